@@ -1,0 +1,99 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "proto/dataset.pb.h"
+#include "util/buffer.h"
+#include "util/numeric.h"
+
+namespace pipesort {
+
+inline constexpr std::size_t kMaxRecordSize = kMiB;
+inline constexpr std::size_t kMaxKeyFieldCount = 64;
+
+// On the wire and in runs, each record is followed by its little-endian ordinal. The pair is a "tagged record".
+inline constexpr std::size_t kOrdinalSize = 6;
+inline constexpr std::uint64_t kMaxRecordCount = std::uint64_t{1} << (8 * kOrdinalSize);
+
+inline std::uint64_t load_ordinal(const std::byte* source) {
+  std::uint32_t low = 0;
+  std::uint16_t high = 0;
+  std::memcpy(&low, source, sizeof low);
+  std::memcpy(&high, source + sizeof low, sizeof high);
+  return low | std::uint64_t{high} << 32;
+}
+
+inline void store_ordinal(std::byte* destination, std::uint64_t ordinal) {
+  std::memcpy(destination, &ordinal, kOrdinalSize);
+}
+
+struct KeyField {
+  std::uint32_t offset = 0;
+  std::uint32_t length = 0;
+  bool descending = false;
+};
+
+using KeyFieldMessages = google::protobuf::RepeatedPtrField<pb::KeyField>;
+
+// Throws InvalidInputError unless `record_size` is in [1, kMaxRecordSize].
+void validate_record_size(std::uint64_t record_size);
+
+// The record size and key of a sort. A record's sort key is its key fields in order, descending ones inverted, followed
+// by its big-endian ordinal. Sort keys are unique, and compare as unsigned bytes. Immutable.
+class SortKeyFormat {
+ public:
+  // Throws InvalidInputError if a field is empty or lies outside the record, or a limit is exceeded.
+  SortKeyFormat(std::size_t record_size, std::vector<KeyField> fields);
+  SortKeyFormat(std::size_t record_size, const KeyFieldMessages& fields);
+
+  std::size_t get_record_size() const { return record_size_; }
+  std::size_t get_tagged_size() const { return record_size_ + kOrdinalSize; }
+  std::size_t get_key_size() const { return key_size_; }
+  std::size_t get_sort_key_size() const { return key_size_ + kOrdinalSize; }
+  const std::vector<KeyField>& get_fields() const { return fields_; }
+
+  // Writes bytes [start, start + output.size()) of the sort key. Bytes past its end are zero.
+  void encode(const std::byte* record, std::uint64_t ordinal, std::size_t start, MutableBytes output) const;
+
+  // Returns the whole sort key.
+  std::string encode(const std::byte* record, std::uint64_t ordinal) const;
+
+  // Returns bytes [start, start + 16) of the sort key as a big-endian integer. Bytes past its end are zero.
+  Uint128 load_window(const std::byte* record, std::uint64_t ordinal, std::size_t start = 0) const {
+    const KeyField& field = fields_.front();
+    const Uint128 inversion = field.descending ? ~Uint128{0} : 0;
+    if (start + sizeof(Uint128) <= field.length) return load_big_endian(record + field.offset + start) ^ inversion;
+    if (start == 0 && has_short_key_) {
+      const Uint128 key = (load_big_endian(record + field.offset) ^ inversion) & short_key_mask_;
+      return key | Uint128{ordinal} << (8 * (sizeof(Uint128) - get_sort_key_size()));
+    }
+    std::byte window[sizeof(Uint128)];
+    encode(record, ordinal, start, window);
+    return load_big_endian(window);
+  }
+
+  // Compares the sort keys of two tagged records, like memcmp.
+  int compare_tagged(const std::byte* left, const std::byte* right) const;
+
+  static Uint128 load_big_endian(const std::byte* source) {
+    std::uint64_t words[2];
+    std::memcpy(words, source, sizeof words);
+    return Uint128{__builtin_bswap64(words[0])} << 64 | __builtin_bswap64(words[1]);
+  }
+
+ private:
+  std::size_t record_size_;
+  std::vector<KeyField> fields_;
+  std::size_t key_size_ = 0;
+  // The sort key is one field and the ordinal in at most 16 bytes, and 16 bytes can be loaded at the field's offset.
+  bool has_short_key_ = false;
+  Uint128 short_key_mask_ = 0;
+};
+
+}  // namespace pipesort

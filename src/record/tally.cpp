@@ -1,0 +1,64 @@
+#include "record/tally.h"
+
+#include <fmt/format.h>
+#include <isa-l/crc.h>
+
+namespace pipesort {
+namespace {
+
+// Calls `get_hash(record index, CRC-32)` for each record, and returns the tally.
+template <typename GetHash>
+Tally compute_tally(Bytes records, std::size_t record_size, GetHash get_hash) {
+  Tally tally{.record_count = records.size() / record_size};
+  const auto* record = reinterpret_cast<const unsigned char*>(records.data());
+  for (std::size_t index = 0; index < tally.record_count; ++index, record += record_size) {
+    const std::uint32_t crc = crc32_gzip_refl(0, record, record_size);
+    tally.checksum += crc;
+    tally.ordinal_hash += get_hash(index, crc);
+  }
+  return tally;
+}
+
+std::uint64_t hash_ordinal(std::uint64_t ordinal, std::uint32_t crc) { return mix_bits(mix_bits(ordinal + 1) + crc); }
+
+}  // namespace
+
+void Tally::add_consecutive(Bytes records, std::size_t record_size, std::uint64_t first_ordinal) {
+  *this += compute_tally(records, record_size, [&](std::size_t index, std::uint32_t crc) {
+    return hash_ordinal(first_ordinal + index, crc);
+  });
+}
+
+void Tally::add_with_ordinals(Bytes records, std::size_t record_size, std::span<const std::uint64_t> ordinals) {
+  *this += compute_tally(records, record_size,
+                         [&](std::size_t index, std::uint32_t crc) { return hash_ordinal(ordinals[index], crc); });
+}
+
+void Tally::add_without_ordinals(Bytes records, std::size_t record_size) {
+  *this += compute_tally(records, record_size, [](std::size_t, std::uint32_t) { return std::uint64_t{0}; });
+}
+
+Tally& Tally::operator+=(const Tally& other) {
+  record_count += other.record_count;
+  checksum += other.checksum;
+  ordinal_hash += other.ordinal_hash;
+  return *this;
+}
+
+std::string Tally::format_checksum() const { return fmt::format("{:x}", checksum); }
+
+pb::Tally Tally::to_message() const {
+  pb::Tally message;
+  message.set_record_count(record_count);
+  message.set_checksum_low(static_cast<std::uint64_t>(checksum));
+  message.set_checksum_high(static_cast<std::uint64_t>(checksum >> 64));
+  message.set_ordinal_hash(ordinal_hash);
+  return message;
+}
+
+Tally Tally::from_message(const pb::Tally& message) {
+  return {message.record_count(), Uint128{message.checksum_high()} << 64 | message.checksum_low(),
+          message.ordinal_hash()};
+}
+
+}  // namespace pipesort

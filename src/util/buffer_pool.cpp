@@ -1,0 +1,70 @@
+#include "util/buffer_pool.h"
+
+#include <algorithm>
+
+#include "util/numeric.h"
+#include "util/wait.h"
+
+namespace pipesort {
+
+BufferPool::BufferPool(std::shared_ptr<MemoryArena> arena, std::size_t buffer_size, std::size_t buffer_count,
+                       const std::stop_token& stop)
+    : arena_(std::move(arena)), buffer_size_(round_up(buffer_size, kIoAlignment)) {
+  grow(buffer_count, stop);
+}
+
+void BufferPool::grow(std::size_t buffer_count, const std::stop_token& stop) {
+  // Slabs are small enough to fit between other allocations.
+  const std::size_t buffers_per_slab = std::max<std::size_t>(1, kMiB / buffer_size_);
+  std::vector<Buffer> slabs;
+  std::vector<std::byte*> addresses;
+  while (addresses.size() < buffer_count) {
+    const std::size_t count = std::min(buffers_per_slab, buffer_count - addresses.size());
+    const Buffer& slab = slabs.emplace_back(arena_->allocate(count * buffer_size_, stop));
+    for (std::size_t index = 0; index < count; ++index) addresses.push_back(slab.data() + index * buffer_size_);
+  }
+  const std::lock_guard lock(mutex_);
+  std::ranges::move(slabs, std::back_inserter(slabs_));
+  buffer_count_ += buffer_count;
+  free_addresses_.reserve(buffer_count_);
+  free_addresses_.insert(free_addresses_.begin(), addresses.rbegin(), addresses.rend());
+  released_.notify_all();
+}
+
+Buffer BufferPool::acquire(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  wait_until(released_, lock, stop, [&] { return !free_addresses_.empty(); });
+  return take_free_buffer();
+}
+
+Buffer BufferPool::try_acquire() {
+  const std::lock_guard lock(mutex_);
+  return free_addresses_.empty() ? Buffer() : take_free_buffer();
+}
+
+std::size_t BufferPool::get_buffer_count() const {
+  const std::lock_guard lock(mutex_);
+  return buffer_count_;
+}
+
+std::size_t BufferPool::get_free_count() const {
+  const std::lock_guard lock(mutex_);
+  return free_addresses_.size();
+}
+
+Buffer BufferPool::take_free_buffer() {
+  std::byte* address = free_addresses_.back();
+  free_addresses_.pop_back();
+  return {shared_from_this(), {address, buffer_size_}};
+}
+
+void BufferPool::release(MutableBytes memory) noexcept {
+  {
+    const std::lock_guard lock(mutex_);
+    free_addresses_.push_back(memory.data());
+    released_.notify_all();
+  }
+  if (release_callback_) release_callback_();
+}
+
+}  // namespace pipesort

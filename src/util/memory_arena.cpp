@@ -1,0 +1,75 @@
+#include "util/memory_arena.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "util/numeric.h"
+#include "util/wait.h"
+
+namespace pipesort {
+
+MemoryArena::MemoryArena(std::size_t capacity) {
+  capacity = round_up(capacity, kIoAlignment);
+  void* address = mmap(nullptr, capacity, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (address == MAP_FAILED) throw RefusedError("cannot map memory of capacity={}: {}", capacity, describe_errno());
+  madvise(address, capacity, MADV_HUGEPAGE);
+  // Records are payment data, and do not belong in core dumps.
+  madvise(address, capacity, MADV_DONTDUMP);
+  memory_ = {static_cast<std::byte*>(address), capacity};
+  free_ranges_.emplace(memory_.data(), capacity);
+}
+
+MemoryArena::~MemoryArena() { munmap(memory_.data(), memory_.size()); }
+
+Buffer MemoryArena::allocate(std::size_t size, const std::stop_token& stop) {
+  if (size > get_capacity()) throw RefusedError("buffer size={} exceeds the memory budget={}", size, get_capacity());
+  // Declared before the lock: on cancellation, the buffer must be released after the mutex.
+  Buffer buffer;
+  std::unique_lock lock(mutex_);
+  wait_until(released_, lock, stop, [&] {
+    if (!buffer) buffer = take_first_fit(size);
+    return static_cast<bool>(buffer);
+  });
+  return buffer;
+}
+
+Buffer MemoryArena::try_allocate(std::size_t size) {
+  const std::lock_guard lock(mutex_);
+  return take_first_fit(size);
+}
+
+std::size_t MemoryArena::get_free_bytes() const {
+  const std::lock_guard lock(mutex_);
+  std::size_t free_bytes = 0;
+  for (const auto& [address, size] : free_ranges_) free_bytes += size;
+  return free_bytes;
+}
+
+Buffer MemoryArena::take_first_fit(std::size_t size) {
+  const std::size_t capacity = round_up(std::max<std::size_t>(size, 1), kIoAlignment);
+  const auto range = std::ranges::find_if(free_ranges_, [&](const auto& entry) { return entry.second >= capacity; });
+  if (range == free_ranges_.end()) return {};
+  const auto [address, range_size] = *range;
+  free_ranges_.erase(range);
+  if (range_size > capacity) free_ranges_.emplace(address + capacity, range_size - capacity);
+  Buffer buffer(shared_from_this(), {address, capacity});
+  buffer.resize(size);
+  return buffer;
+}
+
+void MemoryArena::release(MutableBytes memory) noexcept {
+  const std::lock_guard lock(mutex_);
+  const auto range = free_ranges_.emplace(memory.data(), memory.size()).first;
+  const auto coalesce_with_next = [&](auto first) {
+    const auto next = std::next(first);
+    if (next == free_ranges_.end() || first->first + first->second != next->first) return;
+    first->second += next->second;
+    free_ranges_.erase(next);
+  };
+  coalesce_with_next(range);
+  if (range != free_ranges_.begin()) coalesce_with_next(std::prev(range));
+  released_.notify_all();
+}
+
+}  // namespace pipesort

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <stop_token>
+
+#include "util/buffer.h"
+
+namespace pipesort {
+
+// The memory budget of a process: one mapping that all record buffers come from. Pages are touched on first use and
+// then kept, because a first touch is expensive on virtual machines. Thread-safe.
+class MemoryArena final : public BufferOwner, public std::enable_shared_from_this<MemoryArena> {
+ public:
+  // Use std::make_shared.
+  explicit MemoryArena(std::size_t capacity);
+  ~MemoryArena() override;
+
+  // Returns a buffer of `size` bytes whose capacity is rounded up to kIoAlignment, waiting until there is room.
+  // Throws RefusedError if `size` exceeds the arena's capacity, and CancelledError.
+  Buffer allocate(std::size_t size, const std::stop_token& stop = {});
+
+  // Returns an empty buffer if there is no room.
+  Buffer try_allocate(std::size_t size);
+
+  std::size_t get_capacity() const { return memory_.size(); }
+  std::size_t get_free_bytes() const;
+
+ private:
+  Buffer take_first_fit(std::size_t size);
+  void release(MutableBytes memory) noexcept override;
+
+  MutableBytes memory_;
+  mutable std::mutex mutex_;
+  std::condition_variable_any released_;
+  // Sizes of the free ranges by address. Adjacent ranges are coalesced.
+  std::map<std::byte*, std::size_t> free_ranges_;
+};
+
+}  // namespace pipesort
