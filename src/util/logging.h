@@ -1,0 +1,23 @@
+// Structured logs on stderr. Code logs through spdlog's default logger, as an event name followed by named fields:
+//   spdlog::info("worker_lost worker={} reason={}", name, quote_log_value(reason));
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <string>
+#include <string_view>
+
+namespace pipesort {
+
+// Makes the default logger write one JSON object per line, with the members time, level, process, event and one per
+// name=value field. A message of another shape becomes the member "message". `level` is one of debug, info, warning
+// and error; anything else throws InvalidInputError. Call it once, before starting threads.
+void configure_logging(const std::string& process_name, const std::string& level = "info");
+
+// Returns `text` as a JSON string literal, for a field value that may contain spaces or control characters.
+std::string quote_log_value(std::string_view text);
+
+// Returns the JSON members, without braces, that represent the log message `message`.
+std::string format_log_members(std::string_view message);
+
+}  // namespace pipesort
