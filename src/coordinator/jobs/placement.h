@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace pipesort {
+
+// A worker that may receive replicas.
+struct PlacementNode {
+  std::string name;
+  std::string failure_domain;
+  // The usable disks. A node without any receives nothing.
+  std::vector<std::uint32_t> disk_indexes;
+};
+
+// One disk. `node_index` is an index into the caller's list of nodes.
+struct DiskLocation {
+  std::uint32_t node_index = 0;
+  std::uint32_t disk_index = 0;
+
+  auto operator<=>(const DiskLocation&) const = default;
+};
+
+// Chooses the disks of replicas. The replicas of a file lie in different failure domains. A node's files are spread
+// evenly over the disks of its peers, which are the next kMaxPeerCount nodes of other domains on a ring. The choices
+// are deterministic. Not thread-safe.
+class ReplicaPlacement {
+ public:
+  static constexpr std::size_t kMaxPeerCount = 16;
+
+  explicit ReplicaPlacement(std::vector<PlacementNode> nodes);
+
+  const std::vector<PlacementNode>& get_nodes() const { return nodes_; }
+
+  // Returns the number of failure domains with a usable disk, which is the largest possible replica count.
+  std::uint32_t get_domain_count() const { return domain_count_; }
+
+  // Returns `requested_count`, or if that is zero the default: 2, or 1 in a single failure domain.
+  // Throws InvalidInputError if `requested_count` exceeds get_domain_count().
+  std::uint32_t resolve_replica_count(std::uint32_t requested_count) const;
+
+  // Returns the number of files to cut `byte_count` bytes of node `node_index` into: one per disk for a single replica,
+  // otherwise about 64. Files are not made smaller than 1 MB. The result is at least 1.
+  std::size_t choose_file_count(std::uint32_t node_index, std::uint64_t byte_count, std::uint32_t replica_count) const;
+
+  // Returns the disks of file `file_index` of node `node_index`, which must have a usable disk. The first is on that
+  // node. There are min(replica_count, get_domain_count()) of them.
+  std::vector<DiskLocation> place_file(std::uint32_t node_index, std::size_t file_index,
+                                       std::uint32_t replica_count) const;
+
+  // Returns the disk for one more replica of a file of `byte_count` bytes, or nothing if every domain is in
+  // `used_domains`. It is the disk, among the peers of worker `holder`, that earlier calls have given the fewest bytes.
+  // `holder` need not be one of the nodes.
+  std::optional<DiskLocation> place_additional_replica(const std::string& holder,
+                                                       std::span<const std::string> used_domains,
+                                                       std::uint64_t byte_count);
+
+ private:
+  // Returns up to `limit` nodes outside `excluded_domains`, in ring order after `ring_index`.
+  std::vector<std::uint32_t> find_successors(std::size_t ring_index, std::span<const std::string> excluded_domains,
+                                             std::size_t limit) const;
+  std::vector<std::uint32_t> find_peers(std::uint32_t node_index) const;
+
+  std::vector<PlacementNode> nodes_;
+  // Indexes of the nodes with a usable disk, ordered so that each domain's nodes are evenly spaced.
+  std::vector<std::uint32_t> ring_;
+  std::map<std::string, std::size_t> ring_index_by_name_;
+  std::uint32_t domain_count_ = 0;
+  std::map<DiskLocation, std::uint64_t> added_bytes_;
+};
+
+// A file that one of its holders has to read.
+struct OwnableFile {
+  std::uint64_t byte_count = 0;
+  // Not empty. In order of preference.
+  std::vector<DiskLocation> holders;
+};
+
+// Returns for each file the index in `holders` of the replica to read, such that the most loaded disk has little to
+// read. A file keeps its first holder unless another one improves the balance.
+std::vector<std::size_t> assign_file_owners(std::span<const OwnableFile> files);
+
+}  // namespace pipesort
