@@ -1,0 +1,32 @@
+#include "coordinator/core/cluster_view.h"
+
+#include <algorithm>
+#include <string_view>
+
+namespace pipesort {
+
+bool WorkerInfo::is_disk_usable(std::size_t disk_index) const {
+  return disk_index < disks.size() && disks[disk_index].failure().empty();
+}
+
+bool WorkerInfo::accepts_data() const {
+  return is_live && !is_draining &&
+         std::ranges::any_of(disks, [](const pb::DiskStatus& disk) { return disk.failure().empty(); });
+}
+
+bool is_replica_usable(const WorkerMap& workers, std::uint64_t file_id, const pb::Replica& replica) {
+  const auto entry = workers.find(replica.worker());
+  if (entry == workers.end()) return false;
+  const WorkerInfo& worker = entry->second;
+  return worker.is_live && worker.is_disk_usable(replica.disk_index()) && !worker.bad_file_ids.contains(file_id);
+}
+
+std::uint32_t count_writable_failure_domains(const WorkerMap& workers) {
+  std::set<std::string_view> domains;
+  for (const auto& [name, worker] : workers) {
+    if (worker.accepts_data()) domains.insert(worker.failure_domain);
+  }
+  return domains.size();
+}
+
+}  // namespace pipesort

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "proto/common.pb.h"
+#include "proto/dataset.pb.h"
+
+namespace pipesort {
+
+// What the coordinator knows about one worker.
+struct WorkerInfo {
+  std::string name;
+  // Zero until the worker has registered with this leader.
+  std::uint64_t incarnation = 0;
+  std::string address;
+  std::string host;
+  std::string failure_domain;
+  pb::NodeHardware hardware;
+  std::vector<pb::DiskStatus> disks;
+  // Cumulative since process start, as of the job clock's `usage_seconds`.
+  pb::NodeUsage usage;
+  double usage_seconds = 0;
+  // Registered, and heard from within the failure timeout.
+  bool is_live = false;
+  bool is_draining = false;
+  // Files of published datasets whose replica on this worker is missing or corrupt.
+  std::set<std::uint64_t> bad_file_ids;
+
+  bool is_disk_usable(std::size_t disk_index) const;
+  // Live, not draining, and with at least one usable disk.
+  bool accepts_data() const;
+};
+
+using WorkerMap = std::map<std::string, WorkerInfo>;
+
+// Bytes by worker name and disk index.
+using SpaceRequirement = std::map<std::string, std::vector<std::uint64_t>>;
+
+// Returns whether the replica of `file_id` is on a usable disk of a live worker, and not known to be bad.
+bool is_replica_usable(const WorkerMap& workers, std::uint64_t file_id, const pb::Replica& replica);
+
+// Returns the number of distinct failure domains among the workers that accept data.
+std::uint32_t count_writable_failure_domains(const WorkerMap& workers);
+
+}  // namespace pipesort
