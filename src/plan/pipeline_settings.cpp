@@ -1,0 +1,119 @@
+#include "plan/pipeline_settings.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "record/sort_key.h"
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+// Code, stacks and heap of a worker, and the kernel's page tables.
+constexpr std::size_t kProcessOverheadBytes = 20 * kMiB;
+constexpr std::size_t kMemoryPerOverheadByte = 64;
+// Two connections, with their kernel and TLS state, and the member's entry in the round's plan.
+constexpr std::size_t kPeerOverheadBytes = 48 * kKiB;
+// Left in the arena for readers and uploads that run beside the sort.
+constexpr std::size_t kServiceReserveBytes = 4 * kMiB;
+// Input bytes per second that one thread partitions or sorts, with slack for slow processors.
+constexpr double kPartitionRate = 800e6;
+constexpr double kSortRate = 400e6;
+
+struct DiskSummary {
+  std::size_t count;
+  double total_rate = 0;
+  // Bytes that a disk transfers in the time of one seek.
+  double seek_bytes = 0;
+};
+
+DiskSummary summarize_disks(const pb::NodeHardware& hardware) {
+  DiskSummary summary{.count = std::max<std::size_t>(1, hardware.disks().size())};
+  for (const pb::DiskRates& disk : hardware.disks()) {
+    summary.total_rate += disk.read_bytes_per_second();
+    summary.seek_bytes += disk.read_bytes_per_second() * disk.seek_seconds() / static_cast<double>(summary.count);
+  }
+  return summary;
+}
+
+// Requests of r bytes waste io_bytes * seek_bytes / r on seeks. Their buffers, about four per disk, displace
+// retained runs, which are then written and read. The sum is smallest where the two costs are equal.
+std::size_t choose_request_bytes(const DiskSummary& disks, std::size_t usable_bytes, const RoundShape& shape) {
+  const double io_bytes = 3.5 * static_cast<double>(shape.bytes_per_member);
+  const auto balanced_bytes =
+      static_cast<std::size_t>(std::sqrt(io_bytes * disks.seek_bytes / static_cast<double>(8 * disks.count)));
+  const std::size_t max_bytes = std::min(32 * kMiB, usable_bytes / (11 * std::max<std::size_t>(disks.count, 4)));
+  return std::max(shape.record_size, std::min(std::max(balanced_bytes, kMiB), max_bytes));
+}
+
+// A partitioner keeps one open page per member, so pages shrink as the cluster grows.
+std::size_t choose_page_bytes(const RoundShape& shape) {
+  const std::size_t tagged_size = shape.record_size + kOrdinalSize;
+  const std::size_t target_bytes =
+      std::clamp(round_down(2 * kMiB / shape.member_count, kIoAlignment), 16 * kKiB, 256 * kKiB);
+  return round_up(std::max(tagged_size, round_down(target_bytes, tagged_size)), kIoAlignment);
+}
+
+std::size_t choose_thread_count(double disk_rate, double thread_rate, std::size_t max_count) {
+  return std::clamp<std::size_t>(static_cast<std::size_t>(std::ceil(disk_rate / thread_rate)), 1,
+                                 std::max<std::size_t>(1, max_count));
+}
+
+// Prefers a whole number of I/O blocks, so that stripes are appended without a copy.
+std::size_t choose_stripe_record_count(std::size_t request_bytes, std::size_t record_size) {
+  const std::size_t aligned_bytes = round_down(request_bytes, std::lcm(record_size, kIoAlignment));
+  return (aligned_bytes > 0 ? aligned_bytes : request_bytes) / record_size;
+}
+
+}  // namespace
+
+std::size_t get_arena_bytes(std::size_t memory_bytes) {
+  if (memory_bytes < kMinWorkerMemoryBytes) {
+    throw InvalidInputError("memory={} bytes is below the minimum of {} bytes", memory_bytes, kMinWorkerMemoryBytes);
+  }
+  return round_down(memory_bytes - kProcessOverheadBytes - memory_bytes / kMemoryPerOverheadByte, kMiB);
+}
+
+PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, const RoundShape& shape) {
+  const std::size_t arena_bytes = get_arena_bytes(hardware.memory_bytes());
+  const DiskSummary disks = summarize_disks(hardware);
+  PipelineSettings settings;
+  settings.request_bytes = choose_request_bytes(disks, arena_bytes, shape);
+  settings.readers_per_disk = disks.count == 1 ? 2 : 1;
+  settings.chunk_buffers_per_disk = shape.record_size > arena_bytes / 64 ? 1 : 2 * settings.readers_per_disk;
+
+  settings.page_bytes = choose_page_bytes(shape);
+  const auto count_pages = [&](std::size_t bytes) { return divide_rounding_up(bytes, settings.page_bytes); };
+  // Each further thread takes memory from retained runs.
+  const std::size_t max_thread_count = std::min<std::size_t>(hardware.thread_count(), arena_bytes / (64 * kMiB));
+  settings.partition_thread_count = choose_thread_count(disks.total_rate, kPartitionRate, max_thread_count / 2);
+  settings.sort_thread_count = choose_thread_count(disks.total_rate, kSortRate, max_thread_count);
+  const bool has_open_pages = settings.page_bytes >= 2 * (shape.record_size + kOrdinalSize);
+  const std::size_t open_page_count = has_open_pages ? shape.member_count * settings.partition_thread_count : 0;
+  settings.send_page_count = open_page_count * 3 / 2 + count_pages(2 * settings.request_bytes);
+  settings.batch_page_count = count_pages(std::clamp(arena_bytes / 64, kMiB, 32 * kMiB));
+  settings.receive_page_count = settings.batch_page_count * (settings.sort_thread_count + 1);
+
+  settings.stripe_record_count = choose_stripe_record_count(settings.request_bytes, shape.record_size);
+  settings.stripe_buffer_count = disks.count * settings.readers_per_disk + 2;
+
+  const std::size_t exchange_bytes = disks.count * settings.chunk_buffers_per_disk * settings.request_bytes +
+                                     (settings.send_page_count + settings.receive_page_count) * settings.page_bytes;
+  const std::size_t replica_bytes = (shape.output_replica_count - 1) * disks.count * settings.request_bytes;
+  const std::size_t output_bytes =
+      settings.stripe_buffer_count * settings.request_bytes + std::min(replica_bytes, arena_bytes / 8);
+  const std::size_t stage_bytes = std::max(exchange_bytes, output_bytes);
+  const std::size_t reserved_bytes = stage_bytes + kServiceReserveBytes + shape.member_count * kPeerOverheadBytes;
+  const std::size_t min_run_memory_bytes = std::max(4 * kMiB, 8 * shape.record_size);
+  if (reserved_bytes + min_run_memory_bytes > arena_bytes) {
+    throw RefusedError("memory={} bytes is too small for record_size={} on {} nodes; at least {} bytes are needed",
+                       hardware.memory_bytes(), shape.record_size, shape.member_count,
+                       hardware.memory_bytes() + 2 * (reserved_bytes + min_run_memory_bytes - arena_bytes));
+  }
+  settings.run_memory_bytes = arena_bytes - reserved_bytes;
+  settings.merge_extra_bytes = stage_bytes - output_bytes;
+  return settings;
+}
+
+}  // namespace pipesort

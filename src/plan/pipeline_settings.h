@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "proto/common.pb.h"
+#include "util/numeric.h"
+
+namespace pipesort {
+
+inline constexpr std::size_t kMinWorkerMemoryBytes = 48 * kMiB;
+
+// Returns the part of a process's `memory_bytes` that may hold records. The rest is for code, stacks and the heap.
+// Throws InvalidInputError below kMinWorkerMemoryBytes.
+std::size_t get_arena_bytes(std::size_t memory_bytes);
+
+struct RoundShape {
+  std::size_t record_size = 0;
+  std::size_t member_count = 0;
+  // Input bytes divided by member_count.
+  std::uint64_t bytes_per_member = 0;
+  std::size_t output_replica_count = 1;
+};
+
+// How one member divides its memory and threads among the stages of a round.
+struct PipelineSettings {
+  // Size of input chunks, run writes and output stripes: the balance between seeks and memory that could retain runs.
+  std::size_t request_bytes = 0;
+  std::size_t readers_per_disk = 0;
+  std::size_t chunk_buffers_per_disk = 0;
+
+  // The same on all members.
+  std::size_t page_bytes = 0;
+  std::size_t partition_thread_count = 0;
+  std::size_t send_page_count = 0;
+  std::size_t receive_page_count = 0;
+
+  std::size_t sort_thread_count = 0;
+  std::size_t batch_page_count = 0;
+  // Memory for sorted batches. What it holds at the barrier is never written to a run.
+  std::size_t run_memory_bytes = 0;
+
+  std::size_t stripe_record_count = 0;
+  std::size_t stripe_buffer_count = 0;
+  // Memory of the exchange stages that the merge may add to run_memory_bytes.
+  std::size_t merge_extra_bytes = 0;
+};
+
+// Throws RefusedError, with the memory needed, if the stages do not fit in hardware.memory_bytes().
+PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, const RoundShape& shape);
+
+}  // namespace pipesort

@@ -1,0 +1,169 @@
+#include "plan/splitters.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <queue>
+#include <string_view>
+
+#include "plan/range_sizes.h"
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::uint32_t kMaxSampleBlockCount = 8192;
+// An excess byte of the largest range is written to a run, read back and written to the output.
+constexpr double kTransfersPerExcessByte = 3;
+// Planned sizes leave this part of max_output_record_count for sampling error.
+constexpr double kPlannedSizeLimit = 0.9;
+
+std::size_t get_quantile_count(const pb::SampleSummary& summary) {
+  if (summary.quantiles().empty()) return 0;
+  if (summary.quantile_size() == 0 || summary.quantiles().size() % summary.quantile_size() != 0 ||
+      !std::isfinite(summary.quantile_weight()) || summary.quantile_weight() <= 0) {
+    throw CorruptionError("sample summary of size={} has quantile_size={} and quantile_weight={}",
+                          summary.quantiles().size(), summary.quantile_size(), summary.quantile_weight());
+  }
+  return summary.quantiles().size() / summary.quantile_size();
+}
+
+bool is_below_upper_bound(std::string_view key, const pb::KeyRange& range) {
+  return range.upper().empty() || key < range.upper();
+}
+
+// Yields the quantiles of all summaries in ascending order, without copying them.
+class QuantileMerger {
+ public:
+  explicit QuantileMerger(std::span<const pb::SampleSummary> summaries) {
+    for (const pb::SampleSummary& summary : summaries) {
+      if (get_quantile_count(summary) > 0) push(summary, 0);
+    }
+  }
+
+  // Consumes quantiles below the upper bound of `range` while their weight stays nearest to `max_weight`.
+  // Returns their weight.
+  double consume(const pb::KeyRange& range, double max_weight) {
+    double weight = 0;
+    while (has_key_in(range) && weight + heap_.top().summary->quantile_weight() / 2 <= max_weight) {
+      const Cursor cursor = heap_.top();
+      heap_.pop();
+      weight += cursor.summary->quantile_weight();
+      push(*cursor.summary, cursor.offset + cursor.key.size());
+    }
+    return weight;
+  }
+
+  bool has_key_in(const pb::KeyRange& range) const { return !heap_.empty() && is_below_upper_bound(get_key(), range); }
+  std::string_view get_key() const { return heap_.top().key; }
+
+ private:
+  struct Cursor {
+    std::string_view key;
+    const pb::SampleSummary* summary;
+    std::size_t offset;
+    bool operator<(const Cursor& other) const { return key > other.key; }
+  };
+
+  void push(const pb::SampleSummary& summary, std::size_t offset) {
+    const std::string_view key = std::string_view(summary.quantiles()).substr(offset, summary.quantile_size());
+    if (!key.empty()) heap_.push({key, &summary, offset});
+  }
+
+  std::priority_queue<Cursor> heap_;
+};
+
+// Gives each range one member, and each further member to the range with the most weight per member.
+std::vector<std::size_t> apportion_members(std::span<const double> range_weights, std::size_t member_count) {
+  std::vector<std::size_t> counts(range_weights.size(), 1);
+  const auto get_load = [&](std::size_t index) { return range_weights[index] / static_cast<double>(counts[index]); };
+  for (std::size_t assigned = counts.size(); assigned < member_count; ++assigned) {
+    std::size_t best_index = 0;
+    for (std::size_t index = 1; index < counts.size(); ++index) {
+      if (get_load(index) > get_load(best_index)) best_index = index;
+    }
+    ++counts[best_index];
+  }
+  return counts;
+}
+
+pb::KeyRange make_range(std::string_view lower, std::string_view upper) {
+  pb::KeyRange range;
+  range.set_lower(std::string(lower));
+  range.set_upper(std::string(upper));
+  return range;
+}
+
+// Appends one range per entry of `sizes`. They tile `range`, which holds `range_weight` records.
+void split_range(const pb::KeyRange& range, double range_weight, std::span<const double> sizes, QuantileMerger& merger,
+                 std::vector<pb::KeyRange>& ranges) {
+  const double weight_per_byte = range_weight / std::reduce(sizes.begin(), sizes.end());
+  const std::size_t end_index = ranges.size() + sizes.size();
+  std::string_view lower = range.lower();
+  double pending_weight = 0;
+  for (const double size : sizes.first(sizes.size() - 1)) {
+    pending_weight += size * weight_per_byte;
+    pending_weight -= merger.consume(range, pending_weight);
+    if (!merger.has_key_in(range)) break;
+    // A truncated quantile can be a prefix of the lower bound.
+    const std::string_view upper = std::max(lower, merger.get_key());
+    ranges.push_back(make_range(lower, upper));
+    lower = upper;
+  }
+  ranges.push_back(make_range(lower, range.upper()));
+  merger.consume(range, HUGE_VAL);
+  ranges.resize(end_index, make_range("\xff", "\xff"));
+}
+
+}  // namespace
+
+std::uint32_t choose_sample_block_count(std::span<const pb::SampleSummary> summaries, std::size_t record_size) {
+  double variance = 0;
+  double disk_rate = 0;
+  double seconds_per_block = 0;
+  std::uint32_t block_count = 0;
+  for (const pb::SampleSummary& summary : summaries) {
+    if (summary.stage() > 0) return 0;
+    variance += summary.variance();
+    disk_rate += summary.capacity().disk_bytes_per_second();
+    seconds_per_block = std::max(seconds_per_block, summary.seconds_per_block());
+    block_count = std::max(block_count, summary.block_count());
+  }
+  if (!(variance > 0 && disk_rate > 0 && seconds_per_block > 0)) return 0;
+
+  const auto member_count = static_cast<double>(summaries.size());
+  const double excess_bytes = std::sqrt(2 * std::log(member_count) * variance) * static_cast<double>(record_size);
+  const double excess_seconds = excess_bytes * kTransfersPerExcessByte / (disk_rate / member_count);
+  // With k blocks the cost is excess_seconds * sqrt(block_count / k) + k * seconds_per_block.
+  const double best_count = std::min<double>(
+      kMaxSampleBlockCount, std::pow(excess_seconds * std::sqrt(block_count) / (2 * seconds_per_block), 2.0 / 3));
+  const double best_seconds = excess_seconds * std::sqrt(block_count / best_count) + best_count * seconds_per_block;
+  return best_seconds < excess_seconds ? static_cast<std::uint32_t>(best_count) : 0;
+}
+
+std::vector<pb::KeyRange> select_ranges(std::span<const pb::SampleSummary> summaries,
+                                        std::span<const pb::KeyRange> unfinished_ranges, std::size_t record_size,
+                                        std::uint64_t max_output_record_count) {
+  unfinished_ranges = unfinished_ranges.first(std::min(unfinished_ranges.size(), summaries.size()));
+  std::vector<double> range_weights;
+  QuantileMerger weighing_merger(summaries);
+  for (const pb::KeyRange& range : unfinished_ranges) range_weights.push_back(weighing_merger.consume(range, HUGE_VAL));
+
+  std::vector<pb::MemberCapacity> capacities;
+  for (const pb::SampleSummary& summary : summaries) capacities.push_back(summary.capacity());
+  const auto bytes_per_record = static_cast<double>(record_size);
+  const std::vector<double> sizes = choose_range_sizes(
+      capacities, std::max(1.0, std::reduce(range_weights.begin(), range_weights.end())) * bytes_per_record,
+      kPlannedSizeLimit * static_cast<double>(max_output_record_count) * bytes_per_record);
+
+  const std::vector<std::size_t> member_counts = apportion_members(range_weights, summaries.size());
+  std::vector<pb::KeyRange> ranges;
+  QuantileMerger merger(summaries);
+  for (std::size_t index = 0; index < unfinished_ranges.size(); ++index) {
+    split_range(unfinished_ranges[index], range_weights[index],
+                std::span(sizes).subspan(ranges.size(), member_counts[index]), merger, ranges);
+  }
+  return ranges;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "proto/sort_round.pb.h"
+
+namespace pipesort {
+
+// Returns the number of blocks that each member should sample in a further stage, or 0 if the imbalance that the
+// present summaries leave costs less time than more seeks would. `summaries` has one entry per member.
+std::uint32_t choose_sample_block_count(std::span<const pb::SampleSummary> summaries, std::size_t record_size);
+
+// Divides `unfinished_ranges` among the members, and returns one range per summary, for RoundUpdate.ranges.
+// The sizes follow the members' capacities, and stay below `max_output_record_count` as far as the sample tells.
+// A member's range lies inside one unfinished range, and ranges that are not empty ascend with the member index.
+// `unfinished_ranges` must not be empty. If there are more unfinished ranges than members, the last ones are left for
+// another round. Throws CorruptionError if a summary is malformed.
+std::vector<pb::KeyRange> select_ranges(std::span<const pb::SampleSummary> summaries,
+                                        std::span<const pb::KeyRange> unfinished_ranges, std::size_t record_size,
+                                        std::uint64_t max_output_record_count);
+
+}  // namespace pipesort
