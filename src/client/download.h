@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <stop_token>
+#include <string>
+
+#include "record/tally.h"
+
+namespace pipesort {
+
+class ApiClient;
+class Transport;
+
+struct DownloadOptions {
+  std::string name;
+  // "-" for standard output. A regular file appears atomically, by rename.
+  std::string output_path;
+  std::optional<std::uint32_t> partition_index;
+  // Selects the records of a sorted dataset from start_key, inclusive, to end_key, exclusive, in the dataset's order.
+  // Each is the raw bytes of the concatenated key fields, or a prefix of them. Empty means unbounded.
+  std::string start_key;
+  std::string end_key;
+  // If set, it is called on one thread at a time.
+  std::function<void(std::uint64_t done_bytes, std::uint64_t total_bytes)> on_progress;
+};
+
+// Reads one generation of a dataset from the workers under a read lease, and returns the count and checksum of what it
+// wrote. Throws NotFoundError, InvalidInputError, UnavailableError if a file has no readable replica, CorruptionError
+// if a checksum differs from the manifest's, IoError and CancelledError.
+Tally download_dataset(ApiClient& api, Transport& transport, const DownloadOptions& options,
+                       const std::stop_token& stop);
+
+}  // namespace pipesort

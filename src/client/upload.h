@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "proto/api.pb.h"
+#include "storage/input_validation.h"
+
+namespace pipesort {
+
+class ApiClient;
+class Transport;
+
+struct UploadOptions {
+  // Has `put` set, with name, record_size, replica_count and replace. The upload fills in the other fields of `put`,
+  // and job_id must not be empty.
+  pb::JobRequest request;
+  // Files, directories, or "-" for standard input, in input order.
+  std::vector<std::string> paths;
+  std::uint64_t header_bytes = 0;
+  std::uint64_t trailer_bytes = 0;
+  // If set, it is called on one thread at a time. `total_bytes` is 0 if unknown.
+  std::function<void(std::uint64_t done_bytes, std::uint64_t total_bytes)> on_progress;
+};
+
+// Submits a put job, writes the records to the workers, asks for the commit, and returns the job's latest status; the
+// caller waits for the job to end. Throws InvalidInputError before submitting if a path is unreadable or a file has a
+// partial record. After any later error, it cancels the job and rethrows.
+pb::JobStatus upload_dataset(ApiClient& api, Transport& transport, const UploadOptions& options,
+                             const std::stop_token& stop);
+
+}  // namespace pipesort

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+namespace pipesort {
+
+// How records lie in a user's file.
+struct InputLayout {
+  std::size_t record_size = 0;
+  // Bytes to skip at the start and at the end of each file.
+  std::uint64_t header_bytes = 0;
+  std::uint64_t trailer_bytes = 0;
+};
+
+// Returns the number of records in the file at `path`, which has `file_size` bytes. Throws InvalidInputError, naming
+// the path, the values and the likely cause (a trailing newline, CRLF line ends, another record size), if it is not a
+// whole number. Reads the file only in that case.
+std::uint64_t count_input_records(const std::filesystem::path& path, std::uint64_t file_size,
+                                  const InputLayout& layout);
+
+}  // namespace pipesort

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <vector>
+
+#include "proto/dataset.pb.h"
+#include "util/numeric.h"
+
+namespace pipesort {
+
+// Managed files have one checksum per block of this size.
+inline constexpr std::size_t kChecksumBlockSize = 64 * kKiB;
+
+// Consecutive records of one file of a partition.
+struct Extent {
+  // Index in Partition.files.
+  std::uint32_t file_index = 0;
+  // Index in the file of the extent's first record.
+  std::uint64_t first_record = 0;
+  std::uint64_t record_count = 0;
+
+  bool operator==(const Extent&) const = default;
+};
+
+// The ordinals of one file's records, in the form of pb::InputFile.
+struct FileOrdinals {
+  // Points into the manifest.
+  const pb::DataFile* file = nullptr;
+  // A file that is not striped is one stripe. An empty file has no stripe.
+  std::uint64_t stripe_record_count = 0;
+  std::vector<std::uint64_t> stripe_first_ordinals;
+};
+
+// Returns the sum of the record counts of the partition's files.
+std::uint64_t count_records(const pb::Partition& partition);
+
+// Returns the nonempty extents in order. Throws CorruptionError if the stripes do not tile the files.
+std::vector<Extent> list_extents(const pb::Partition& partition);
+
+// Returns one entry per file, in the order of partitions and files. Throws like list_extents().
+std::vector<FileOrdinals> list_file_ordinals(const pb::Manifest& manifest);
+
+// Returns a record count of at least 1 whose size does not exceed `max_bytes` (unless one record does). If that costs
+// less than half of `max_bytes`, the size is a multiple of kChecksumBlockSize, or else of kIoAlignment. Reads of such a
+// size fetch no extra bytes, and appends copy nothing.
+std::uint64_t choose_aligned_record_count(std::size_t record_size, std::size_t max_bytes);
+
+// Returns DISK/data/<dataset id>.
+std::filesystem::path get_dataset_directory(const std::filesystem::path& disk_directory, std::uint64_t dataset_id);
+
+// Returns DISK/data/<dataset id>/<file id>.dat.
+std::filesystem::path get_managed_path(const std::filesystem::path& disk_directory, std::uint64_t dataset_id,
+                                       std::uint64_t file_id);
+
+}  // namespace pipesort

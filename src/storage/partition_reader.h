@@ -1,0 +1,46 @@
+#pragma once
+
+#include <limits>
+#include <memory>
+#include <stop_token>
+
+#include "storage/storage_context.h"
+#include "util/numeric.h"
+
+namespace pipesort {
+
+// Returns a partition that consists of `file`, for reading one file.
+pb::Partition make_single_file_partition(const pb::DataFile& file);
+
+// Reads a record range of a partition in order, with checksums verified and with read-ahead across disks and workers.
+// It prefers a local replica, and fails over to the others. Not thread-safe.
+class PartitionReader {
+ public:
+  struct Options {
+    std::uint64_t dataset_id = 0;
+    std::size_t record_size = 0;
+    // The range to read, clamped to the partition.
+    std::uint64_t first_record = 0;
+    std::uint64_t record_count = std::numeric_limits<std::uint64_t>::max();
+    // Taken from the arena until the reader and its buffers are destroyed. Raised to two records if it is smaller.
+    std::size_t memory_bytes = 32 * kMiB;
+  };
+
+  // Replicas on workers that are neither local nor in `addresses` are skipped, so an empty map means local reads only.
+  // Waits until the arena has room. Throws CancelledError.
+  PartitionReader(const StorageContext& context, const Options& options, const pb::Partition& partition,
+                  const WorkerAddresses& addresses, const std::stop_token& stop);
+  ~PartitionReader();
+
+  // Returns the next size() bytes of whole records, which start at data(), or an empty buffer at the end. The buffer
+  // may be passed to FileWriter::append(). Holding buffers reduces read-ahead, and holding more than one may block
+  // forever. If no replica is readable, throws the last one's error: BadReplicaError if it is local, otherwise
+  // UnavailableError. Also throws InputChangedError and CancelledError.
+  Buffer read_next(const std::stop_token& stop);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace pipesort

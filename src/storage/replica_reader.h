@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <stop_token>
+
+#include "storage/manifest_layout.h"
+#include "storage/storage_context.h"
+
+namespace pipesort {
+
+// Returns the buffer capacity that suffices for a read of `size` bytes of records at any offset.
+constexpr std::size_t get_read_capacity(std::size_t size) {
+  return round_up(size, kChecksumBlockSize) + kChecksumBlockSize;
+}
+
+// The same for ReadMode::kSample.
+constexpr std::size_t get_sample_read_capacity(std::size_t size) { return round_up(size, kIoAlignment) + kIoAlignment; }
+
+enum class ReadMode : std::uint8_t {
+  // Queued in order. Extended to whole checksum blocks if the replica is managed.
+  kVerified,
+  // Overtakes other requests, and is not checked against checksums.
+  kSample,
+};
+
+// Records, and the buffer that they lie in. They need not start at the buffer's first byte.
+struct RecordBlock {
+  Buffer buffer;
+  MutableBytes records;
+};
+
+// A read that was submitted to a disk. It may be destroyed at any time; the buffer is released when the disk is done.
+class PendingRead {
+ public:
+  struct State;
+
+  PendingRead() = default;
+  explicit PendingRead(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  // Waits for the disk, then verifies checksums or the imported file's identity on the calling thread. Call it once.
+  // Throws BadReplicaError, InputChangedError and CancelledError.
+  RecordBlock wait(const std::stop_token& stop);
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+// Reads record ranges of one replica on this worker. Construction does no I/O, and a descriptor is open only while
+// reads are pending, so a task may hold a reader for each of thousands of files. Thread-safe.
+class ReplicaReader {
+ public:
+  // Runs on a disk thread, or inside read(). It must not block: pass the read on, and call wait() there.
+  using Callback = std::function<void(PendingRead)>;
+
+  ReplicaReader(FileStore& store, const DataFileInfo& file, pb::Replica replica);
+
+  // Submits a read of records [first_record, first_record + record_count), which must not be empty. `buffer` needs
+  // get_read_capacity() or get_sample_read_capacity(). All failures of the replica are reported by PendingRead::wait().
+  // `on_complete`, if set, receives a second handle to the read when wait() no longer blocks.
+  PendingRead read(std::uint64_t first_record, std::uint64_t record_count, Buffer buffer,
+                   ReadMode mode = ReadMode::kVerified, Callback on_complete = {}) const;
+
+  struct Source;
+
+ private:
+  std::shared_ptr<Source> source_;
+};
+
+}  // namespace pipesort

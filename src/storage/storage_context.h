@@ -1,0 +1,66 @@
+#pragma once
+
+#include <google/protobuf/map.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "proto/dataset.pb.h"
+#include "util/clock.h"
+#include "util/error.h"
+#include "util/memory_arena.h"
+
+namespace pipesort {
+
+class FileStore;
+class Transport;
+
+// Transport addresses of the live workers by name.
+using WorkerAddresses = google::protobuf::Map<std::string, std::string>;
+
+// What readers and writers need to reach local and remote replicas. Cheap to copy; the referents must outlive them.
+struct StorageContext {
+  std::shared_ptr<MemoryArena> arena;
+  Transport* transport = nullptr;
+  // Null in a client, for which every replica is remote.
+  FileStore* store = nullptr;
+  // A peer that is silent for this long has failed.
+  Seconds failure_timeout{10};
+};
+
+// Identifies the content of a data file.
+struct DataFileInfo {
+  std::uint64_t dataset_id = 0;
+  std::uint64_t file_id = 0;
+  std::size_t record_size = 0;
+  std::uint64_t record_count = 0;
+};
+
+// The disk that receives one replica. It is local if `worker` is the name of the context's store.
+struct ReplicaTarget {
+  std::string worker;
+  std::string address;
+  std::uint32_t disk_index = 0;
+};
+
+// Returns a target for each replica of `file` whose worker is in `addresses`.
+std::vector<ReplicaTarget> get_replica_targets(const pb::DataFile& file, const WorkerAddresses& addresses);
+
+// This worker's replica of a file is missing, corrupt or on a failed disk. Another replica may be usable.
+class BadReplicaError : public Error {
+ public:
+  BadReplicaError(std::uint64_t file_id, const std::string& message)
+      : Error(ErrorCode::kFailed, "{}", message), file_id_(file_id) {}
+
+  std::uint64_t get_file_id() const { return file_id_; }
+
+ private:
+  std::uint64_t file_id_;
+};
+
+// An imported file was modified or replaced after the import. The job must fail.
+using InputChangedError = CodedError<ErrorCode::kFailed, struct InputChangedErrorTag>;
+
+}  // namespace pipesort

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <stop_token>
+#include <vector>
+
+#include "proto/sort_round.pb.h"
+#include "storage/storage_context.h"
+#include "util/buffer_pool.h"
+
+namespace pipesort {
+
+// The replicas of one file that a StripedPartitionWriter may create.
+using StripeCandidate = std::vector<ReplicaTarget>;
+
+// Resolves member indexes.
+std::vector<StripeCandidate> get_stripe_candidates(
+    const google::protobuf::RepeatedPtrField<pb::OutputCandidate>& candidates,
+    const google::protobuf::RepeatedPtrField<pb::RoundMember>& members);
+
+// Writes one partition as stripes, each to the candidate whose disks will finish their remaining work first.
+// acquire(), add_candidates() and drop_worker() are thread-safe; submit() and finish() belong to one thread at a time.
+class StripedPartitionWriter {
+ public:
+  struct Options {
+    std::uint64_t dataset_id = 0;
+    std::size_t record_size = 0;
+    // Take it from choose_aligned_record_count().
+    std::uint64_t stripe_record_count = 0;
+  };
+
+  // The buffers of `pool` must hold one stripe. The caller may grow the pool at any time.
+  StripedPartitionWriter(const StorageContext& context, const Options& options, std::shared_ptr<BufferPool> pool,
+                         const std::vector<StripeCandidate>& candidates);
+  ~StripedPartitionWriter();
+
+  // Waits for a buffer, whose size() is one stripe. Throws CancelledError.
+  Buffer acquire(const std::stop_token& stop);
+
+  // Queues the next stripe, without waiting. Only the last one may be shorter, and none may be empty. The buffer may
+  // come from any pool. Throws IoError or UnavailableError once a file has lost all its replicas.
+  void submit(Buffer stripe);
+
+  // Adds the candidates that the writer does not have yet.
+  void add_candidates(const std::vector<StripeCandidate>& candidates);
+
+  // Fails the replicas on `worker` at once, instead of after the failure timeout.
+  void drop_worker(const std::string& worker);
+
+  // Syncs all files in parallel. Returns the files, with their synced replicas, and the stripe layout; the caller adds
+  // the tally and the keys. Throws like submit(), and CancelledError.
+  pb::Partition finish(const std::stop_token& stop);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace pipesort

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "proto/control.pb.h"
+#include "storage/storage_context.h"
+
+namespace pipesort {
+
+class DiskSet;
+
+// The resources of a worker process, as one task sees them. The referents outlive all tasks. Cheap to copy.
+struct WorkerContext {
+  std::string name;
+  std::uint64_t incarnation = 0;
+  // Holds the arena, the transport, the file store and the failure timeout.
+  StorageContext storage;
+  DiskSet* disks = nullptr;
+  // As measured when the task was started.
+  pb::NodeHardware hardware;
+  // Absolute, with symbolic links resolved.
+  std::vector<std::filesystem::path> import_roots;
+  std::vector<std::filesystem::path> export_roots;
+  // Sends the task's report at once instead of with the next heartbeat. Thread-safe, and does not block, so it may be
+  // called with the task's own locks held.
+  std::function<void()> notify;
+  // Stores a new calibration, and reports it to the coordinator. Thread-safe.
+  std::function<void(const pb::NodeHardware&)> store_hardware;
+};
+
+// Thrown by a task that knows the cause of its failure. Other exceptions map as follows: BadReplicaError to
+// bad_replica; IoError, CorruptionError, UnavailableError and CancelledError to transient; all others to permanent.
+class TaskError : public Error {
+ public:
+  TaskError(pb::TaskFailure::Cause cause, const std::string& message)
+      : Error(ErrorCode::kFailed, "{}", message), cause_(cause) {}
+
+  pb::TaskFailure::Cause get_cause() const { return cause_; }
+
+ private:
+  pb::TaskFailure::Cause cause_;
+};
+
+// Work that the coordinator has started on this worker. The constructor runs on the control thread, and must not block;
+// if it throws, the task has failed. The object lives until the coordinator releases the task and run() has returned,
+// and is then destroyed on the task's thread, so the destructor may block.
+class Task {
+ public:
+  virtual ~Task() = default;
+
+  // Runs on the task's own thread. Returning means success, and an exception means failure. `stop` is requested when
+  // the task is released, which may be after run() has returned.
+  virtual void run(const std::stop_token& stop) = 0;
+
+  // Runs on the control thread before, during or after run(), and must not block.
+  virtual void update(const pb::TaskUpdate& /*update*/) {}
+
+  // Sets the progress fields and, once available, the sample and the result. The caller sets task_id, state, failure
+  // and usage. `is_first_report` is true for the first report on a control connection: what is sent only once (the
+  // sample) must then be repeated. Runs on the control thread, concurrently with run(), and must not block.
+  // A finished task is reported once per connection, and again after each WorkerContext::notify().
+  virtual void fill_report(pb::TaskReport& report, bool is_first_report) = 0;
+};
+
+// Creates the task for `spec`. The daemon calls create_round_task(context, spec.round()), declared in
+// worker/round/round_task.h, or create_dataset_task(context, spec.dataset()), declared in worker/tasks/dataset_task.h.
+using TaskFactory = std::function<std::unique_ptr<Task>(const WorkerContext& context, const pb::TaskSpec& spec)>;
+
+}  // namespace pipesort
