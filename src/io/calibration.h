@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "io/disk_set.h"
+#include "util/memory_arena.h"
+
+namespace pipesort {
+
+enum class CalibrationMode : std::uint8_t {
+  // All disks at once, in about 0.3 s. For a worker that starts without a measurement.
+  kQuick,
+  // Each disk alone and then all at once, in about 2 s per disk plus 2 s.
+  kFull,
+};
+
+// Rates by disk index. They are zero for a disk that has failed or is full.
+struct DiskCalibration {
+  // Empty in quick mode.
+  std::vector<pb::DiskRates> alone;
+  // With all disks busy, as in a sort. Lower than `alone` if disks share a controller or a device.
+  std::vector<pb::DiskRates> together;
+};
+
+// Measures sequential read and write rates and the seek time with scratch files, and passes `together` to each disk's
+// set_rates(). Takes at most 4 MiB per disk from `arena`. The disks should be idle. Throws CancelledError.
+DiskCalibration calibrate_disks(DiskSet& disks, MemoryArena& arena, CalibrationMode mode,
+                                const std::stop_token& stop = {});
+
+}  // namespace pipesort

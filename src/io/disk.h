@@ -1,0 +1,94 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "io/declared_bytes.h"
+#include "io/disk_request.h"
+#include "proto/common.pb.h"
+#include "util/clock.h"
+
+namespace pipesort {
+
+class Device;
+class DiskDispatcher;
+
+struct DiskOptions {
+  std::filesystem::path directory;
+  // Empty for a real disk. Otherwise the file that configures the emulation; see io/disk_emulation.h.
+  std::filesystem::path emulation_file;
+  // A request that the device has not finished this long after its start marks the disk failed.
+  Seconds io_deadline{60};
+};
+
+// One disk directory with its request queue. Requests complete in any order: the scheduler prefers the request that
+// continues the previous one, within a time slice. Requests may name files outside the directory, such as imported
+// ones.
+//
+// A device error on the directory's file system, or a missed deadline, marks the disk failed until the process
+// restarts: all pending and later requests fail with DiskFailedError. Thread-safe.
+class Disk {
+ public:
+  // A directory that cannot be accessed gives a failed disk. Throws InvalidInputError for a bad emulation file.
+  explicit Disk(const DiskOptions& options);
+  Disk(const DiskOptions& options, std::unique_ptr<Device> device);
+  Disk(const Disk&) = delete;
+  Disk& operator=(const Disk&) = delete;
+  // Fails queued requests with CancelledError, and waits for running ones unless they have missed the deadline.
+  ~Disk();
+
+  // Queues `request` and returns at once. The queue is bounded only by the callers' buffers.
+  void submit(DiskRequest request, DiskCallback callback);
+  DiskFuture submit(DiskRequest request);
+
+  // Queues File::sync() of a file or directory. It covers only the writes that have completed before this call.
+  void submit_sync(std::shared_ptr<File> file, DiskCallback callback);
+  DiskFuture submit_sync(std::shared_ptr<File> file);
+
+  // Blocking calls, which throw the request's error or CancelledError. Both transfer buffer.size() rounded up to
+  // kIoAlignment, and return the buffer. read() shrinks it if the file ends earlier; write() pads with zeros.
+  Buffer read(std::shared_ptr<File> file, std::uint64_t offset, Buffer buffer, const std::stop_token& stop = {},
+              bool is_urgent = false);
+  Buffer write(std::shared_ptr<File> file, std::uint64_t offset, Buffer buffer, const std::stop_token& stop = {});
+  void sync(std::shared_ptr<File> file, const std::stop_token& stop = {});
+
+  // Creates an anonymous file in the directory. Throws DiskFailedError if the disk has failed.
+  std::shared_ptr<File> create_scratch_file();
+
+  // Announces reads that will be submitted later (unread input, unread runs), so that writes avoid a busy disk.
+  DeclaredBytes declare_reads(std::uint64_t bytes);
+  std::uint64_t get_declared_read_bytes() const { return *declared_read_bytes_; }
+  // Bytes of the queued and running requests.
+  std::uint64_t get_queued_bytes() const;
+  std::uint64_t get_queued_bytes(IoDirection direction) const;
+
+  // Supplies calibrated rates, which set the time slice and start the running estimate.
+  void set_rates(const pb::DiskRates& rates);
+  // Returns what set_rates() was given, or zeros.
+  pb::DiskRates get_rates() const;
+  // Running estimate of the transfer rate without seeks. Always positive.
+  double get_bytes_per_second() const;
+  // Cumulative since construction. seek_count counts the requests that did not continue the previous one.
+  pb::DiskUsage get_usage() const;
+
+  // Free space of the file system. Zero if the disk has failed, and for a short time after a NoSpaceError.
+  std::uint64_t get_available_bytes() const;
+  // All fields except disk_id, which comes from io/disk_marker.h.
+  pb::DiskStatus get_status() const;
+  const std::filesystem::path& get_directory() const { return directory_; }
+
+  bool is_usable() const;
+  // Only the first `reason` is kept.
+  void mark_failed(const std::string& reason);
+  // Marks the disk failed if a running request has missed the deadline. DiskSet calls this periodically.
+  void enforce_deadline();
+
+ private:
+  const std::filesystem::path directory_;
+  const std::shared_ptr<DeclaredBytes::Counter> declared_read_bytes_ = std::make_shared<DeclaredBytes::Counter>(0);
+  std::uint64_t file_system_id_ = 0;
+  std::shared_ptr<DiskDispatcher> dispatcher_;
+};
+
+}  // namespace pipesort

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+namespace pipesort {
+
+enum class DiskFault : std::uint8_t {
+  kNone,
+  // Reads, writes and syncs fail with EIO.
+  kIoError,
+  // Writes fail with ENOSPC.
+  kNoSpace,
+  // Requests block until the fault is cleared.
+  kHang,
+};
+
+// The contents of an emulation file, which a running disk rereads when it changes. All keys are optional:
+//
+//   bytes_per_second = 20000000  # 0: unlimited
+//   seek_seconds = 0.008
+//   fault = "none"               # or "io_error", "no_space", "hang"
+struct DiskEmulation {
+  double bytes_per_second = 0;
+  double seek_seconds = 0;
+  DiskFault fault = DiskFault::kNone;
+
+  bool operator==(const DiskEmulation&) const = default;
+};
+
+// Throws InvalidInputError if the file is missing or malformed, or has an unknown key or a negative value.
+DiskEmulation read_disk_emulation(const std::filesystem::path& path);
+
+// Replaces the file atomically.
+void write_disk_emulation(const std::filesystem::path& path, const DiskEmulation& emulation);
+
+}  // namespace pipesort

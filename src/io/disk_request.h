@@ -1,0 +1,64 @@
+#pragma once
+
+#include <condition_variable>
+#include <exception>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <vector>
+
+#include "io/file.h"
+
+namespace pipesort {
+
+// One vectored transfer. Offset, addresses and sizes must be multiples of kIoAlignment.
+struct DiskRequest {
+  IoDirection direction = IoDirection::kRead;
+  std::shared_ptr<File> file;
+  std::uint64_t offset = 0;
+  // Any number of spans. A write does not modify them.
+  std::vector<MutableBytes> spans;
+  // Owns the memory of `spans`, for example a std::shared_ptr<std::vector<Buffer>>. The disk holds this reference for
+  // as long as the kernel may touch the memory, even if the caller has been cancelled or the request has timed out.
+  // Otherwise it drops the reference before it reports completion.
+  std::shared_ptr<const void> memory_owner;
+  // Goes before all other queued requests. Meant for small reads that a whole job waits for, such as samples.
+  bool is_urgent = false;
+  // If a stop is requested before the transfer starts, the request fails with CancelledError and costs no disk time.
+  std::stop_token stop;
+};
+
+struct DiskResult {
+  // Less than requested only for a read at the end of the file.
+  std::size_t transferred_bytes = 0;
+  // Null on success. Otherwise NoSpaceError, DiskFailedError, another IoError, or CancelledError.
+  std::exception_ptr error;
+};
+
+// Runs exactly once, with no lock of the disk held: on a disk thread, on the thread that marks the disk failed, or
+// inside submit() if the disk has already failed. It must not block or throw. It may submit further requests.
+using DiskCallback = std::function<void(const DiskResult&)>;
+
+// The result of a request that may still be pending. Copyable and thread-safe. Destruction neither waits nor cancels.
+class DiskFuture {
+ public:
+  // Returns the callback that completes this future.
+  DiskCallback make_callback() const;
+
+  bool is_ready() const;
+
+  // Waits, and returns the number of bytes transferred. Throws the request's error, or CancelledError.
+  std::size_t wait(const std::stop_token& stop = {}) const;
+
+ private:
+  struct State {
+    std::mutex mutex;
+    std::condition_variable_any completed;
+    std::optional<DiskResult> result;
+  };
+  std::shared_ptr<State> state_ = std::make_shared<State>();
+};
+
+}  // namespace pipesort

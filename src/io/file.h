@@ -1,0 +1,78 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string_view>
+
+#include "io/io_error.h"
+#include "util/buffer.h"
+
+namespace pipesort {
+
+enum class IoDirection : std::uint8_t { kRead, kWrite };
+
+struct FileStatus {
+  std::uint64_t size = 0;
+  std::int64_t mtime_ns = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t file_system_id = 0;
+};
+
+// An open file that bypasses the page cache with O_DIRECT. If the file system rejects O_DIRECT with EINVAL, the file
+// uses buffered I/O and evicts what it has transferred, and the process logs one warning. Move data and sync through
+// Disk, which schedules, counts and times out requests. All methods throw as throw_io_error() does. Thread-safe.
+class File {
+ public:
+  // Opens an existing regular file read-only.
+  static std::shared_ptr<File> open_for_reading(const std::filesystem::path& path);
+  // Creates a file with mode 0600 for reading and writing. Fails if `path` exists.
+  static std::shared_ptr<File> create(const std::filesystem::path& path);
+  // Creates a file without a name in `directory`. The kernel reclaims it on close or crash, unless link() is called.
+  static std::shared_ptr<File> create_anonymous(const std::filesystem::path& directory);
+  // Opens a directory, for sync() only.
+  static std::shared_ptr<File> open_directory(const std::filesystem::path& path);
+
+  // Takes ownership of `descriptor`. `path` appears in error messages.
+  File(int descriptor, std::filesystem::path path, bool is_direct);
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File();
+
+  // Reads or writes the concatenation of `spans` at `offset`. Offset, addresses and sizes must be multiples of
+  // kIoAlignment. Returns the number of bytes transferred, which is short only for a read at the end of the file.
+  std::size_t transfer(IoDirection direction, std::uint64_t offset, std::span<const MutableBytes> spans);
+
+  // Allocates [offset, offset + size) and extends the file to cover it. Does nothing if the file system cannot.
+  void preallocate(std::uint64_t offset, std::uint64_t size);
+  // Frees the blocks in [offset, offset + size), which then read as zeros. Does nothing if the file system cannot.
+  void punch_hole(std::uint64_t offset, std::uint64_t size);
+  // Sets the size, which need not be aligned. Use it to remove the padding of the last write.
+  void truncate(std::uint64_t size);
+  // Calls fsync. After one failure every later call fails too, because the kernel may have dropped the dirty data.
+  void sync();
+  // Gives a file from create_anonymous() the name `path`, which must not exist.
+  void link(const std::filesystem::path& path);
+
+  FileStatus get_status() const;
+  const std::filesystem::path& get_path() const { return path_; }
+  // Unique among all files that this process ever opens.
+  std::uint64_t get_id() const { return id_; }
+
+ private:
+  const int descriptor_;
+  const std::filesystem::path path_;
+  const bool is_direct_;
+  const std::uint64_t id_;
+  std::mutex sync_mutex_;
+  int sync_error_number_ = 0;
+};
+
+// Replaces `path` atomically and durably with a file of mode 0600 that holds `contents`. For small metadata only: the
+// I/O is buffered and does not go through a Disk.
+void write_file_atomically(const std::filesystem::path& path, std::string_view contents);
+
+}  // namespace pipesort

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string_view>
+
+#include "util/error.h"
+
+namespace pipesort {
+
+// ENOSPC or EDQUOT. The disk stays usable.
+class NoSpaceError : public IoError {
+ public:
+  using IoError::IoError;
+};
+
+// The device reported a failure (such as EIO or EROFS), missed the I/O deadline, or had failed before.
+class DiskFailedError : public IoError {
+ public:
+  using IoError::IoError;
+};
+
+// Throws NoSpaceError, DiskFailedError or IoError, depending on `error_number`. `operation` starts the message.
+[[noreturn]] void throw_io_error(int error_number, std::string_view operation);
+
+}  // namespace pipesort

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "plan/sort_shape.h"
+#include "proto/api.pb.h"
+
+namespace pipesort {
+
+// Conditions that a prediction assumes. The defaults are incompressible records and no fault.
+struct SortScenario {
+  // Raw size of the records divided by their compressed size. At least 1.
+  double compression_ratio = 1;
+  // One disk of one node is this many times slower than measured. At least 1.
+  double slow_disk_factor = 1;
+  // The network core carries the sum of the link rates divided by this. At least 1.
+  double network_oversubscription = 1;
+  // One node is lost at this fraction, in [0, 1], of the fault-free time. Needs at least 2 input replicas.
+  std::optional<double> node_loss_progress;
+  double failure_timeout_seconds = 10;
+  bool uses_tls = false;
+};
+
+// Predicts the time of a sort whose input is spread evenly over `nodes` and their disks. The phases are sample,
+// exchange, merge and commit, with recovery before commit if a node is lost. Disks without rates are left out, unless a
+// node has no others; a link without a rate is unlimited. Takes time linear in the number of disks.
+// Throws InvalidInputError if `nodes` is empty or a parameter is out of range.
+pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                            const SortScenario& scenario = {});
+
+}  // namespace pipesort

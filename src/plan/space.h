@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+
+#include "plan/sort_shape.h"
+
+namespace pipesort {
+
+// Disk space that one node needs for a sort, on all its disks together.
+struct SpaceReservation {
+  // Covers runs, output replicas, an uneven split, and one recovery round after the loss of one node.
+  std::uint64_t bytes = 0;
+  // The largest range that fits in `bytes`, for pb::RoundSpec. In a recovery round it also bounds the node's new range.
+  std::uint64_t max_output_record_count = 0;
+};
+
+// `range_fraction`, in (0, 1], is the share of the records that the node is meant to receive: 1 / node_count on equal
+// hardware. Consumed runs are released during the merge, so runs and output do not add up.
+// Throws InvalidInputError if a parameter is out of range.
+SpaceReservation compute_space_reservation(const SortShape& shape, std::uint32_t node_count, double range_fraction);
+
+// Returns the largest range whose runs and output fit in `available_bytes`. A job that may use more than it has
+// reserved survives a worse sample with this limit.
+std::uint64_t get_max_output_record_count(const SortShape& shape, std::uint64_t available_bytes);
+
+}  // namespace pipesort

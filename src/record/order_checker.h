@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "record/sort_key.h"
+
+namespace pipesort {
+
+// Checks that a stream of raw records is sorted. It compares each key field with memcmp, and shares no code with
+// SortKeyFormat's encoding, so that a defect there cannot hide itself. Use only one of the two check methods on an
+// object. Not thread-safe.
+class OrderChecker {
+ public:
+  // `fields` must lie inside `record_size`.
+  OrderChecker(std::size_t record_size, std::vector<KeyField> fields);
+
+  // Throws ProofError, naming the record's index in the stream, if a key is less than the previous one.
+  void check_without_ordinals(Bytes records);
+
+  // Record i has ordinals[i]. Throws ProofError unless (key, ordinal) ascends strictly.
+  void check_with_ordinals(Bytes records, std::span<const std::uint64_t> ordinals);
+
+  // Continues this stream with the one that `next` has checked, as if this object had checked both.
+  void append(const OrderChecker& next);
+
+  std::uint64_t get_record_count() const { return record_count_; }
+
+  // The key fields of the first and last record, concatenated, as in pb::Partition. Empty if there are no records.
+  const std::string& get_first_key() const { return first_.key; }
+  const std::string& get_last_key() const { return last_.key; }
+
+  // The sort keys of the first and last record, as in pb::RoundResult. Empty if there are no records.
+  std::string get_first_sort_key() const { return make_sort_key(first_); }
+  std::string get_last_sort_key() const { return make_sort_key(last_); }
+
+ private:
+  struct Boundary {
+    std::string key;
+    std::uint64_t ordinal = 0;
+  };
+
+  void check(Bytes records, std::span<const std::uint64_t> ordinals);
+  void extend(Boundary first, Boundary last, std::uint64_t record_count);
+  std::string extract_key(const std::byte* record) const;
+  std::string make_sort_key(const Boundary& boundary) const;
+
+  std::size_t record_size_;
+  std::vector<KeyField> fields_;
+  bool has_ordinals_ = false;
+  std::uint64_t record_count_ = 0;
+  Boundary first_;
+  Boundary last_;
+};
+
+// Compares two keys in the form of OrderChecker::get_first_key(), like memcmp, and honours descending fields.
+// Throws CorruptionError if the size of a key is not the sum of the field lengths.
+int compare_concatenated_keys(std::span<const KeyField> fields, std::string_view left, std::string_view right);
+
+}  // namespace pipesort
