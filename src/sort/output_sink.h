@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <stop_token>
+#include <string>
+
+#include "record/tally.h"
+#include "util/buffer.h"
+
+namespace pipesort {
+
+// Receives the sorted output as stripes of raw records. The merge holds at most two buffers at a time (one if its
+// thread_count is 1), and may call acquire() and submit() concurrently from different threads.
+class OutputSink {
+ public:
+  virtual ~OutputSink() = default;
+
+  // Returns the number of records in every stripe but the last. Positive and constant.
+  virtual std::size_t get_stripe_record_count() const = 0;
+
+  // Returns a buffer with capacity for one stripe, waiting until one is free.
+  virtual Buffer acquire(const std::stop_token& stop) = 0;
+
+  // Takes the next stripe in key order. Its size() is a positive multiple of the record size.
+  virtual void submit(Buffer stripe, const std::stop_token& stop) = 0;
+};
+
+// What the online proof established about the stripes that a sink received.
+struct OutputSummary {
+  // Includes the ordinal hash.
+  Tally tally;
+  // Empty if there are no records.
+  std::string first_sort_key;
+  std::string last_sort_key;
+};
+
+}  // namespace pipesort

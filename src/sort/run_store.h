@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <stop_token>
+#include <vector>
+
+#include "proto/sort_round.pb.h"
+#include "record/sort_key.h"
+#include "sort/output_sink.h"
+#include "util/memory_arena.h"
+
+namespace pipesort {
+
+class DiskSet;
+
+enum class CompressionMode : std::uint8_t {
+  kOff,
+  // Compresses while the data exceeds memory, the measured ratio pays, and compression is much faster than the disks.
+  kAuto,
+  // Compresses every block that shrinks.
+  kAlways,
+};
+
+struct RunStoreSettings {
+  // Arena bytes for retained runs, spill writes and prefetch. At least get_min_run_store_bytes().
+  std::size_t memory_bytes = 0;
+  // Upper bound on the bytes of one add_batch() call. About memory_bytes / 100 (and at most 16 MiB) is best.
+  std::size_t batch_bytes = 2 * kMiB;
+  // With 2 or more, merge() runs the proof on a second thread.
+  std::size_t thread_count = 1;
+  // Size of a spill write, and so the largest contiguous part of a run on one disk when there are several disks.
+  std::size_t spill_request_bytes = 4 * kMiB;
+  // Bytes of spill writes to keep queued under memory pressure. One to two requests per disk.
+  std::size_t spill_queue_bytes = 20 * kMiB;
+  // Upper bound on a merge read. Reads are smaller when memory / run count requires it.
+  std::size_t read_request_bytes = 8 * kMiB;
+  // Bytes that one disk transfers in the time of one seek. Decides between retention, prefetch and extra merge passes.
+  std::size_t seek_bytes = 160'000;
+  // Sum of the disks' rates. Only CompressionMode::kAuto uses it.
+  double disk_bytes_per_second = 0;
+  CompressionMode compression = CompressionMode::kAuto;
+  // Estimate of the total bytes of tagged records. An error costs time only.
+  std::uint64_t expected_bytes = 0;
+};
+
+struct MergeResult {
+  OutputSummary output;
+  std::uint64_t duplicate_record_count = 0;
+  // Runs written to disk, and their stored bytes. Both include intermediate merges.
+  std::uint32_t run_count = 0;
+  std::uint64_t spilled_bytes = 0;
+  // Stages "sort", "spill", "merge" and "check".
+  std::vector<pb::StageTime> stage_times;
+};
+
+// Returns the smallest RunStoreSettings::memory_bytes that works for `format`.
+std::size_t get_min_run_store_bytes(const SortKeyFormat& format);
+
+// Returns the heap bytes, outside the arena, that one thread uses inside add_batch(). Budget this once for each thread
+// that calls add_batch(), and once more for the thread that spills and merges.
+std::size_t get_sort_heap_bytes(const SortKeyFormat& format, std::size_t batch_bytes);
+
+// An external sort of tagged records by sort key. Batches are sorted on arrival and stay in memory; a background thread
+// merges them into runs on disk only as fast as new batches need their pages. Runs are anonymous files.
+class RunStore {
+ public:
+  // Waits until `arena` has settings.memory_bytes free. `disks` must outlive the store.
+  // Throws RefusedError if memory_bytes is below the minimum.
+  RunStore(const SortKeyFormat& format, std::shared_ptr<MemoryArena> arena, DiskSet& disks,
+           const RunStoreSettings& settings, const std::stop_token& stop = {});
+  ~RunStore();
+
+  // Sorts and copies the records on the calling thread. Each page holds whole tagged records, and is not used after the
+  // call. Blocks only for memory. Thread-safe. Throws CancelledError, or the IoError of a failed spill.
+  void add_batch(std::span<const Bytes> pages, const std::stop_token& stop);
+
+  // Writes all records to `sink` in order, without their ordinals. Call it once, after all add_batch() calls have
+  // returned. It first takes `extra_memory_bytes` more from the arena, waiting until they are free.
+  // A repeated sort key is dropped. Throws ProofError if its payload differs or the output is out of order,
+  // CorruptionError if a run fails its checksum, IoError, and CancelledError.
+  MergeResult merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace pipesort
