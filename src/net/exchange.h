@@ -1,0 +1,97 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "net/transport.h"
+#include "util/memory_arena.h"
+#include "util/numeric.h"
+
+namespace pipesort {
+
+struct ExchangeMember {
+  // "host:port".
+  std::string address;
+  // Distinct for each member.
+  std::uint64_t incarnation = 0;
+};
+
+struct ExchangeOptions {
+  std::uint64_t round_id = 0;
+  std::vector<ExchangeMember> members;
+  std::uint32_t member_index = 0;
+  // The same on all members. Each page takes this size, rounded up to kIoAlignment, from the arena.
+  std::size_t page_size = 0;
+  // Must exceed the number of partly filled pages that the senders hold.
+  std::size_t send_page_count = 0;
+  std::size_t receive_page_count = 0;
+  std::chrono::milliseconds failure_timeout{10'000};
+  // Limits on what this receiver has granted and not yet received. At least one page is always allowed.
+  std::size_t max_granted_bytes = 4 * kMiB;
+  std::size_t max_grantee_count = 16;
+  // Optional. Runs on the event loop thread when is_sealed(), is_delivered() or get_unreachable_members() changes.
+  std::function<void()> on_change;
+};
+
+// One member's end of the all-to-all page transfer of a round. Every member must construct its Exchange before any
+// member sends, and keep it until all have finished. Thread-safe.
+//
+// The epoch is the number of members that have left the round. The receiver seals when the latest end marker of every
+// remaining member has exactly its epoch, and all pages that those markers count have arrived. After that it
+// acknowledges further markers at once, and their pages are dropped.
+class Exchange {
+ public:
+  // Waits until `arena` has room for all pages, and starts to connect to the other members.
+  Exchange(Transport& transport, const std::shared_ptr<MemoryArena>& arena, ExchangeOptions options,
+           const std::stop_token& stop = {});
+  // Drops the queued pages. No other call may be in progress. The pages' memory returns to the arena when the last page
+  // that a caller holds is destroyed.
+  ~Exchange();
+
+  // Returns a page with size() == page_size, waiting until one is free. Throws CancelledError.
+  Buffer acquire_send_page(const std::stop_token& stop);
+
+  // Returns an empty handle if no page is free.
+  Buffer try_acquire_send_page();
+
+  // Queues the first size() bytes, at least one, of a page from acquire_send_page(). Does not block. A page for this
+  // member is not copied, and a page for a lost member is dropped.
+  void send(std::uint32_t member_index, Buffer page);
+
+  // Sends each member an end marker that counts all pages passed to send() so far. `epoch` must not decrease.
+  void finish_sending(std::uint32_t epoch);
+
+  // Waits for `max_page_count` pages and returns them, from any senders. Returns fewer if all receive pages are in use,
+  // so that no more can arrive, or if the exchange is sealed. Returns none only when sealed and drained.
+  // Destroying a page lets the next one arrive. Throws CancelledError.
+  std::vector<Buffer> receive(std::size_t max_page_count, const std::stop_token& stop);
+
+  // Stops all traffic with these members, and sets the epoch to the length of the list, which is cumulative. Pages that
+  // have already arrived from them are still returned by receive().
+  void remove_members(std::span<const std::uint32_t> lost_member_indexes);
+
+  // Once true, it stays true. receive() may still have pages.
+  bool is_sealed() const;
+
+  // Returns whether every remaining member has acknowledged this member's end marker of `epoch`, or a later one.
+  bool is_delivered(std::uint32_t epoch) const;
+
+  // Waits for is_delivered(epoch). Throws CancelledError.
+  void wait_until_delivered(std::uint32_t epoch, const std::stop_token& stop);
+
+  // Returns, ascending, the remaining members with which pages were lost or corrupted, or that have been silent for
+  // `failure_timeout` while an answer was due. Back-pressure is not silence. A silent member that answers again leaves
+  // the list.
+  std::vector<std::uint32_t> get_unreachable_members() const;
+
+ private:
+  class State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace pipesort
