@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "plan/range_sizes.h"
+#include "sort/key_range.h"
 #include "util/error.h"
 
 namespace pipesort {
@@ -26,10 +27,6 @@ std::size_t get_quantile_count(const pb::SampleSummary& summary) {
                           summary.quantiles().size(), summary.quantile_size(), summary.quantile_weight());
   }
   return summary.quantiles().size() / summary.quantile_size();
-}
-
-bool is_below_upper_bound(std::string_view key, const pb::KeyRange& range) {
-  return range.upper().empty() || key < range.upper();
 }
 
 // Yields the quantiles of all summaries in ascending order, without copying them.
@@ -87,13 +84,6 @@ std::vector<std::size_t> apportion_members(std::span<const double> range_weights
   return counts;
 }
 
-pb::KeyRange make_range(std::string_view lower, std::string_view upper) {
-  pb::KeyRange range;
-  range.set_lower(std::string(lower));
-  range.set_upper(std::string(upper));
-  return range;
-}
-
 // Appends one range per entry of `sizes`. They tile `range`, which holds `range_weight` records.
 void split_range(const pb::KeyRange& range, double range_weight, std::span<const double> sizes, QuantileMerger& merger,
                  std::vector<pb::KeyRange>& ranges) {
@@ -107,12 +97,12 @@ void split_range(const pb::KeyRange& range, double range_weight, std::span<const
     if (!merger.has_key_in(range)) break;
     // A truncated quantile can be a prefix of the lower bound.
     const std::string_view upper = std::max(lower, merger.get_key());
-    ranges.push_back(make_range(lower, upper));
+    ranges.push_back(make_key_range(lower, upper));
     lower = upper;
   }
-  ranges.push_back(make_range(lower, range.upper()));
+  ranges.push_back(make_key_range(lower, range.upper()));
   merger.consume(range, HUGE_VAL);
-  ranges.resize(end_index, make_range("\xff", "\xff"));
+  ranges.resize(end_index, make_key_range("\xff", "\xff"));
 }
 
 }  // namespace

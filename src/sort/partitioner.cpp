@@ -22,11 +22,11 @@ Uint128 load_bound_window(const std::string& bound, std::size_t start) {
 
 }  // namespace
 
-RangeTable::RangeTable(SortKeyFormat format, std::span<const pb::KeyRange* const> ranges)
+RangeTable::RangeTable(SortKeyFormat format, const KeyRangeMessages& ranges)
     : format_(std::move(format)), range_count_(ranges.size()), bucket_range_indexes_{kNoRange} {
-  for (std::uint32_t index = 0; index < ranges.size(); ++index) {
-    const pb::KeyRange& range = *ranges[index];
-    if (!range.upper().empty() && range.lower() == range.upper()) continue;
+  for (std::uint32_t index = 0; index < range_count_; ++index) {
+    const pb::KeyRange& range = ranges[static_cast<int>(index)];
+    if (is_empty_range(range)) continue;
     const std::string previous_upper = bounds_.empty() ? "" : bounds_.back();
     if (bucket_range_indexes_.back() != kNoRange || range.lower() < previous_upper ||
         (!range.upper().empty() && range.upper() < range.lower())) {

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "proto/sort_round.pb.h"
 #include "record/sort_key.h"
 #include "record/tally.h"
+#include "sort/key_range.h"
 
 namespace pipesort {
 
@@ -18,7 +18,7 @@ class RangeTable {
   static constexpr std::uint32_t kNoRange = UINT32_MAX;
 
   // Ranges that are not empty must be ascending and disjoint; otherwise throws CorruptionError.
-  RangeTable(SortKeyFormat format, std::span<const pb::KeyRange* const> ranges);
+  RangeTable(SortKeyFormat format, const KeyRangeMessages& ranges);
 
   // Stores the range index of each record. The records have consecutive ordinals.
   void find_ranges(const std::byte* records, std::uint64_t first_ordinal, std::span<std::uint32_t> range_indexes) const;

@@ -39,7 +39,7 @@ bool Sample::has_many_ties() const {
   return tie_count * 1000 > sorted_indexes_.size();
 }
 
-pb::SampleSummary Sample::summarize(std::span<const pb::KeyRange* const> ranges, std::uint64_t record_count,
+pb::SampleSummary Sample::summarize(const KeyRangeMessages& ranges, std::uint64_t record_count,
                                     std::size_t member_count, std::size_t max_quantile_count,
                                     std::mt19937_64& random) const {
   const auto find_key = [&](std::string_view bound) {
@@ -47,9 +47,9 @@ pb::SampleSummary Sample::summarize(std::span<const pb::KeyRange* const> ranges,
                                     [&](std::uint32_t index) { return get_key(index); });
   };
   std::vector<std::uint32_t> key_indexes;
-  for (const pb::KeyRange* range : ranges) {
-    key_indexes.insert(key_indexes.end(), find_key(range->lower()),
-                       range->upper().empty() ? sorted_indexes_.end() : find_key(range->upper()));
+  for (const pb::KeyRange& range : ranges) {
+    key_indexes.insert(key_indexes.end(), find_key(range.lower()),
+                       range.upper().empty() ? sorted_indexes_.end() : find_key(range.upper()));
   }
   pb::SampleSummary summary;
   summary.set_block_count(block_count_);

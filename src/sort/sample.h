@@ -5,8 +5,8 @@
 #include <string_view>
 #include <vector>
 
-#include "proto/sort_round.pb.h"
 #include "record/sort_key.h"
+#include "sort/key_range.h"
 
 namespace pipesort {
 
@@ -30,8 +30,8 @@ class Sample {
 
   // Returns at most `max_quantile_count` quantiles of the keys in `ranges`, at a random phase, with their weight and
   // the variance. `record_count` is the size of the sampled input, and `member_count` the number of ranges to be made.
-  pb::SampleSummary summarize(std::span<const pb::KeyRange* const> ranges, std::uint64_t record_count,
-                              std::size_t member_count, std::size_t max_quantile_count, std::mt19937_64& random) const;
+  pb::SampleSummary summarize(const KeyRangeMessages& ranges, std::uint64_t record_count, std::size_t member_count,
+                              std::size_t max_quantile_count, std::mt19937_64& random) const;
 
  private:
   std::string_view get_key(std::uint32_t key_index) const;

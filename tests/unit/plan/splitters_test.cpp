@@ -1,0 +1,117 @@
+#include "plan/splitters.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+
+#include "plan/range_sizes.h"
+#include "sort/sample.h"
+#include "util/memory_arena.h"
+
+namespace pipesort {
+namespace {
+
+using testing::DoubleNear;
+using testing::Each;
+
+constexpr std::uint64_t kRecordsPerMember = 20'000'000;
+constexpr std::size_t kRecordSize = 100;
+constexpr std::size_t kBlockCount = 64;
+constexpr std::size_t kRecordsPerBlock = 200;
+
+// Returns the key of the record with an ordinal.
+using KeyFunction = std::function<std::uint64_t(std::uint64_t)>;
+
+pb::MemberCapacity make_capacity(double disk_bytes_per_second) {
+  pb::MemberCapacity capacity;
+  capacity.set_disk_bytes_per_second(disk_bytes_per_second);
+  capacity.set_scan_bytes(kRecordsPerMember * kRecordSize);
+  capacity.set_scan_seconds(kRecordsPerMember * kRecordSize / disk_bytes_per_second);
+  capacity.set_retained_bytes(180'000'000);
+  return capacity;
+}
+
+std::vector<pb::SampleSummary> sample_members(std::size_t member_count, const KeyFunction& get_key,
+                                              const std::vector<pb::KeyRange>& ranges) {
+  const SortKeyFormat format(sizeof(std::uint64_t), {{0, sizeof(std::uint64_t)}});
+  const auto arena = std::make_shared<MemoryArena>(kMiB);
+  std::mt19937_64 random(member_count);
+  std::vector<pb::SampleSummary> summaries;
+  for (std::size_t member = 0; member < member_count; ++member) {
+    Sample sample(format, format.get_sort_key_size(), kBlockCount, kRecordsPerBlock, arena->allocate(kMiB));
+    for (std::size_t block = 0; block < kBlockCount; ++block) {
+      constexpr std::uint64_t kStratumSize = kRecordsPerMember / kBlockCount;
+      const std::uint64_t ordinal = (member * kBlockCount + block) * kStratumSize + random() % kStratumSize;
+      std::vector<std::uint64_t> records(kRecordsPerBlock);
+      for (std::size_t index = 0; index < records.size(); ++index) {
+        records[index] = __builtin_bswap64(get_key(ordinal + index));
+      }
+      sample.store_records(block * kRecordsPerBlock, std::as_bytes(std::span(records)), ordinal);
+    }
+    sample.sort();
+    summaries.push_back(
+        sample.summarize({ranges.begin(), ranges.end()}, kRecordsPerMember, member_count, 1024, random));
+    summaries.back().set_seconds_per_block(0.003);
+    *summaries.back().mutable_capacity() = make_capacity(80e6);
+  }
+  return summaries;
+}
+
+// Returns the part of the key space that each range covers.
+std::vector<double> get_key_space_fractions(const std::vector<pb::KeyRange>& ranges) {
+  const auto get_position = [](std::string bound) {
+    bound.resize(sizeof(Uint128));
+    return static_cast<double>(SortKeyFormat::load_big_endian(reinterpret_cast<std::byte*>(bound.data()))) / 0x1p128;
+  };
+  std::vector<double> fractions;
+  fractions.reserve(ranges.size());
+  for (const pb::KeyRange& range : ranges) {
+    fractions.push_back((range.upper().empty() ? 1 : get_position(range.upper())) - get_position(range.lower()));
+  }
+  return fractions;
+}
+
+TEST(SplittersTest, BalancesUniformKeysWithOneSampleStage) {
+  const std::vector<pb::KeyRange> all_keys(1);
+  const auto summaries = sample_members(16, mix_bits, all_keys);
+  EXPECT_EQ(choose_sample_block_count(summaries, kRecordSize), 0);
+  const auto ranges = select_ranges(summaries, all_keys, kRecordSize, 2 * kRecordsPerMember);
+  EXPECT_THAT(get_key_space_fractions(ranges), Each(DoubleNear(1.0 / 16, 0.03 / 16)));
+}
+
+TEST(SplittersTest, AsksForMoreBlocksIfInputIsClustered) {
+  const auto get_key = [](std::uint64_t ordinal) { return mix_bits(ordinal / 10'000); };
+  EXPECT_GT(choose_sample_block_count(sample_members(8, get_key, {{}}), kRecordSize), 4 * kBlockCount);
+}
+
+TEST(SplittersTest, DividesMembersAmongUnfinishedRangesByWeight) {
+  const std::vector unfinished = {make_key_range("\x10", "\x20"), make_key_range("\xd0", "")};
+  const auto ranges =
+      select_ranges(sample_members(8, mix_bits, unfinished), unfinished, kRecordSize, kRecordsPerMember);
+  EXPECT_THAT(get_key_space_fractions(ranges), Each(DoubleNear(1.0 / 32, 0.1 / 32)));
+  EXPECT_EQ(ranges[0].lower(), "\x10");
+  EXPECT_EQ(ranges[1].upper(), "\x20");
+  EXPECT_EQ(ranges[2].lower(), "\xd0");
+  EXPECT_EQ(ranges[7].upper(), "");
+}
+
+TEST(SplittersTest, GivesAllKeysToOneMemberIfTheSampleIsEmpty) {
+  const auto ranges = select_ranges(std::vector<pb::SampleSummary>(3), std::vector<pb::KeyRange>(1), kRecordSize, 0);
+  EXPECT_THAT(get_key_space_fractions(ranges), testing::ElementsAre(1, 0, 0));
+}
+
+TEST(RangeSizesTest, IgnoresMeasurementNoise) {
+  const std::vector capacities = {make_capacity(77e6), make_capacity(80e6), make_capacity(83e6)};
+  EXPECT_THAT(choose_range_sizes(capacities, 6e9, 4e9), Each(DoubleNear(2e9, 1e4)));
+}
+
+TEST(RangeSizesTest, LeavesASlowMemberTimeToScanItsInput) {
+  std::vector capacities(8, make_capacity(80e6));
+  capacities[0] = capacities[1] = make_capacity(40e6);
+  const std::vector<double> sizes = choose_range_sizes(capacities, 16e9, 4e9);
+  EXPECT_LT(sizes[0], sizes[2] / 4);
+  EXPECT_THAT(choose_range_sizes(capacities, 16e9, 2.2e9), Each(testing::Le(2.2e9)));
+}
+
+}  // namespace
+}  // namespace pipesort

@@ -1,0 +1,94 @@
+#include "sort/partitioner.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "util/buffer_pool.h"
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+using RangeIndexByOrdinal = std::map<std::uint64_t, std::uint32_t>;
+
+RangeTable make_table(const SortKeyFormat& format, const std::vector<pb::KeyRange>& ranges) {
+  google::protobuf::RepeatedPtrField<pb::KeyRange> field(ranges.begin(), ranges.end());
+  return {format, field};
+}
+
+// Returns ranges between random prefixes of `sort_keys`, with gaps and empty ranges.
+std::vector<pb::KeyRange> generate_ranges(const std::vector<std::string>& sort_keys, std::mt19937_64& random) {
+  std::vector<std::string> bounds(random() % 40);
+  for (std::string& bound : bounds) {
+    bound = sort_keys[random() % sort_keys.size()];
+    if (random() % 8 == 0) bound.resize(1 + random() % bound.size());
+  }
+  std::ranges::sort(bounds);
+  std::vector<pb::KeyRange> ranges;
+  for (std::size_t index = 0; index <= bounds.size(); ++index) {
+    if (random() % 5 == 0) continue;
+    ranges.emplace_back().set_lower(index == 0 ? "" : bounds[index - 1]);
+    ranges.back().set_upper(index == bounds.size() ? "" : bounds[index]);
+  }
+  return ranges;
+}
+
+TEST(PartitionerTest, SendsEachRecordToTheRangeThatContainsItsSortKey) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const std::uint32_t record_size = seed % 3 == 0 ? 100 : 1 + random() % 80;
+    const std::uint32_t offset = random() % record_size;
+    const std::uint32_t length = 1 + random() % (record_size - offset);
+    const SortKeyFormat format(record_size, {{offset, length, random() % 2 == 0}});
+    const std::uint64_t first_ordinal = random() % (kMaxRecordCount / 2);
+    // Most bytes are equal, so that keys share long prefixes.
+    std::vector<std::byte> records(std::size_t{500} * record_size, seed % 2 == 0 ? std::byte{0} : std::byte{0xff});
+    const std::uint64_t variation_period = 1 + random() % 300;
+    for (std::byte& value : records) value = random() % variation_period == 0 ? std::byte(random()) : value;
+
+    std::vector<std::string> sort_keys;
+    for (std::size_t index = 0; index < 500; ++index) {
+      sort_keys.push_back(format.encode(&records[index * record_size], first_ordinal + index));
+    }
+    const std::vector<pb::KeyRange> ranges = generate_ranges(sort_keys, random);
+    RangeIndexByOrdinal expected;
+    for (std::size_t index = 0; index < sort_keys.size(); ++index) {
+      const auto range = std::ranges::find_if(ranges, [&](const pb::KeyRange& candidate) {
+        return candidate.lower() <= sort_keys[index] &&
+               (candidate.upper().empty() || sort_keys[index] < candidate.upper());
+      });
+      if (range != ranges.end()) expected[first_ordinal + index] = range - ranges.begin();
+    }
+
+    const auto pool = std::make_shared<BufferPool>(std::make_shared<MemoryArena>(kMiB), kIoAlignment, 64);
+    const RangeTable table = make_table(format, ranges);
+    RangeIndexByOrdinal actual;
+    const auto receive_page = [&](std::uint32_t range_index, const Buffer& page) {
+      for (std::size_t start = 0; start < page.size(); start += format.get_tagged_size()) {
+        const std::uint64_t ordinal = load_ordinal(page.data() + start + record_size);
+        EXPECT_TRUE(actual.emplace(ordinal, range_index).second);
+        EXPECT_EQ(std::memcmp(page.data() + start, &records.at((ordinal - first_ordinal) * record_size), record_size),
+                  0);
+      }
+    };
+    Partitioner partitioner(
+        table, [&] { return pool->acquire(); }, receive_page);
+    partitioner.add_records(records, first_ordinal);
+    partitioner.flush();
+    ASSERT_EQ(actual, expected);
+    EXPECT_EQ(partitioner.get_tally().record_count, 500);
+  }
+}
+
+TEST(PartitionerTest, RefusesOverlappingRanges) {
+  std::vector<pb::KeyRange> ranges(2);
+  ranges[0].set_upper("b");
+  ranges[1].set_lower("a");
+  EXPECT_THROW(make_table(SortKeyFormat(100, {{0, 10}}), ranges), CorruptionError);
+}
+
+}  // namespace
+}  // namespace pipesort

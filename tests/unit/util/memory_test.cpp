@@ -1,0 +1,55 @@
+#include <gtest/gtest.h>
+
+#include "util/blocking_queue.h"
+#include "util/buffer_pool.h"
+#include "util/numeric.h"
+#include "util/thread_group.h"
+
+namespace pipesort {
+namespace {
+
+TEST(MemoryArenaTest, CoalescesReleasedBuffers) {
+  const auto arena = std::make_shared<MemoryArena>(3 * kMiB);
+  std::vector<Buffer> buffers(3);
+  for (Buffer& buffer : buffers) buffer = arena->allocate(kMiB);
+  EXPECT_FALSE(arena->try_allocate(1));
+  buffers[0] = {};
+  buffers[2] = {};
+  EXPECT_FALSE(arena->try_allocate(2 * kMiB));
+  buffers[1] = {};
+  EXPECT_TRUE(arena->try_allocate(3 * kMiB));
+}
+
+TEST(MemoryArenaTest, RefusesMoreThanItsCapacity) {
+  EXPECT_THROW(std::make_shared<MemoryArena>(kMiB)->allocate(kMiB + 1), RefusedError);
+}
+
+TEST(BufferPoolTest, KeepsItsMemoryUntilTheLastBufferIsDestroyed) {
+  const auto arena = std::make_shared<MemoryArena>(kMiB);
+  Buffer buffer = std::make_shared<BufferPool>(arena, 64 * kKiB, 4)->acquire();
+  EXPECT_EQ(arena->get_free_bytes(), kMiB - 256 * kKiB);
+  buffer = {};
+  EXPECT_EQ(arena->get_free_bytes(), kMiB);
+}
+
+TEST(BufferPoolTest, ReleaseWakesAWaitingThread) {
+  const auto pool = std::make_shared<BufferPool>(std::make_shared<MemoryArena>(kMiB), 1, 1);
+  Buffer buffer = pool->acquire();
+  const std::byte* const expected_address = buffer.data();
+  ThreadGroup threads;
+  threads.spawn("acquire",
+                [&](const std::stop_token& stop) { EXPECT_EQ(pool->acquire(stop).data(), expected_address); });
+  buffer = {};
+  threads.join();
+}
+
+TEST(ThreadGroupTest, FirstExceptionCancelsTheOtherThreads) {
+  BlockingQueue<int> queue;
+  ThreadGroup threads;
+  threads.spawn("wait", [&](const std::stop_token& stop) { queue.pop(stop); });
+  threads.spawn("fail", [](const std::stop_token&) { throw IoError("injected"); });
+  EXPECT_THROW(threads.join(), IoError);
+}
+
+}  // namespace
+}  // namespace pipesort
