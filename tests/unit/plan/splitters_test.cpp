@@ -17,7 +17,7 @@ using testing::Each;
 constexpr std::uint64_t kRecordsPerMember = 20'000'000;
 constexpr std::size_t kRecordSize = 100;
 constexpr std::size_t kBlockCount = 64;
-constexpr std::size_t kRecordsPerBlock = 200;
+constexpr std::size_t kRecordsPerBlock = 750;
 
 // Returns the key of the record with an ordinal.
 using KeyFunction = std::function<std::uint64_t(std::uint64_t)>;
