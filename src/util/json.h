@@ -1,6 +1,6 @@
 // The JSON form of protobuf messages, which the HTTP API and the command line share: proto field names, default values
-// printed, 64-bit counts as numbers, fixed64 IDs as 16 hex digits, bytes as hex and enums by name. A message field, oneof
-// member or optional field that is not set is omitted. All functions are thread-safe.
+// printed, 64-bit counts as numbers, fixed64 IDs as 16 hex digits, bytes as hex and enums by name. A message field,
+// oneof member or optional field that is not set is omitted. All functions are thread-safe.
 #pragma once
 
 #include <google/protobuf/message.h>

@@ -1,0 +1,204 @@
+#include <utility>
+
+#include "util/error.h"
+#include "util/hex.h"
+#include "util/json.h"
+
+namespace pipesort {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+using google::protobuf::Reflection;
+
+constexpr std::size_t kMaxDepth = 32;
+
+// Stores the parser's events directly in a message, so that memory use is that of the message and not of a JSON tree.
+// Error messages name fields but not their values, which may be keys.
+class MessageReader final : public nlohmann::json_sax<Json> {
+ public:
+  MessageReader(Message& root, UnknownFields unknown_fields) : root_(root), unknown_fields_(unknown_fields) {}
+
+  bool null() override { return store(nullptr); }
+  bool boolean(bool value) override { return store(value); }
+  bool number_integer(std::int64_t value) override { return store(value); }
+  bool number_unsigned(std::uint64_t value) override { return store(value); }
+  bool number_float(double value, const std::string& /*text*/) override { return store(value); }
+  bool string(std::string& value) override { return store(std::move(value)); }
+  bool binary(binary_t& /*value*/) override { return false; }
+
+  bool key(std::string& name) override {
+    Scope& scope = scopes_.back();
+    if (scope.kind == ScopeKind::kMap) {
+      scope.message = scope.parent->GetReflection()->AddMessage(scope.parent, scope.parent_field);
+      scope.message->GetReflection()->SetString(scope.message, scope.message->GetDescriptor()->map_key(), name);
+      scope.field = scope.message->GetDescriptor()->map_value();
+    } else if (scope.kind == ScopeKind::kMessage) {
+      scope.field = find_field(*scope.message, name);
+    }
+    return true;
+  }
+
+  bool start_object(std::size_t /*size*/) override {
+    if (scopes_.empty()) return open({.kind = ScopeKind::kMessage, .message = &root_});
+    const Scope& scope = get_scope();
+    if (scope.field == nullptr) return open({.kind = ScopeKind::kIgnored});
+    if (scope.field->is_map()) {
+      return open({.kind = ScopeKind::kMap, .parent = scope.message, .parent_field = scope.field});
+    }
+    require_element(scope.field->cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE);
+    const Reflection* reflection = scope.message->GetReflection();
+    return open({.kind = ScopeKind::kMessage,
+                 .message = scope.field->is_repeated() ? reflection->AddMessage(scope.message, scope.field)
+                                                       : reflection->MutableMessage(scope.message, scope.field)});
+  }
+
+  bool start_array(std::size_t /*size*/) override {
+    const Scope& scope = get_scope();
+    if (scope.field == nullptr) return open({.kind = ScopeKind::kIgnored});
+    require(scope.kind == ScopeKind::kMessage && scope.field->is_repeated() && !scope.field->is_map());
+    return open({.kind = ScopeKind::kArray, .message = scope.message, .field = scope.field});
+  }
+
+  bool end_object() override { return close(); }
+  bool end_array() override { return close(); }
+
+  bool parse_error(std::size_t offset, const std::string& /*token*/, const Json::exception& /*error*/) override {
+    throw InvalidInputError("{}: invalid JSON at offset={}", root_.GetDescriptor()->name(), offset);
+  }
+
+ private:
+  enum class ScopeKind : std::uint8_t { kMessage, kArray, kMap, kIgnored };
+
+  // One open JSON object or array.
+  struct Scope {
+    ScopeKind kind;
+    // Where the next value goes. `field` is null if the value is ignored.
+    Message* message = nullptr;
+    const FieldDescriptor* field = nullptr;
+    // The map field of a kMap scope.
+    Message* parent = nullptr;
+    const FieldDescriptor* parent_field = nullptr;
+  };
+
+  const FieldDescriptor* find_field(const Message& message, const std::string& name) const {
+    const google::protobuf::Descriptor* type = message.GetDescriptor();
+    const FieldDescriptor* field = type->FindFieldByName(name);
+    if (field == nullptr && unknown_fields_ == UnknownFields::kRefuse) {
+      throw InvalidInputError("{}: unknown field {:.100}", type->name(), name);
+    }
+    const google::protobuf::OneofDescriptor* oneof = field == nullptr ? nullptr : field->real_containing_oneof();
+    if (oneof != nullptr && message.GetReflection()->HasOneof(message, oneof)) {
+      throw InvalidInputError("{}: fields {} and {} are mutually exclusive", type->name(),
+                              message.GetReflection()->GetOneofFieldDescriptor(message, oneof)->name(), name);
+    }
+    return field;
+  }
+
+  bool store(const Json& value) {
+    const Scope& scope = get_scope();
+    if (scope.field == nullptr || value.is_null()) return true;
+    require_element(true);
+    const auto set = [&](auto set_singular, auto add_repeated, auto converted) {
+      const Reflection* reflection = scope.message->GetReflection();
+      (reflection->*(scope.field->is_repeated() ? add_repeated : set_singular))(scope.message, scope.field,
+                                                                                std::move(converted));
+      return true;
+    };
+    switch (scope.field->cpp_type()) {
+      case FieldDescriptor::CPPTYPE_INT32:
+        return set(&Reflection::SetInt32, &Reflection::AddInt32, get_integer<std::int32_t>(value));
+      case FieldDescriptor::CPPTYPE_INT64:
+        return set(&Reflection::SetInt64, &Reflection::AddInt64, get_integer<std::int64_t>(value));
+      case FieldDescriptor::CPPTYPE_UINT32:
+        return set(&Reflection::SetUInt32, &Reflection::AddUInt32, get_integer<std::uint32_t>(value));
+      case FieldDescriptor::CPPTYPE_UINT64:
+        return set(&Reflection::SetUInt64, &Reflection::AddUInt64,
+                   scope.field->type() == FieldDescriptor::TYPE_FIXED64
+                       ? require_value(parse_hex_number(get_string(value)))
+                       : get_integer<std::uint64_t>(value));
+      case FieldDescriptor::CPPTYPE_DOUBLE:
+        require(value.is_number());
+        return set(&Reflection::SetDouble, &Reflection::AddDouble, value.get<double>());
+      case FieldDescriptor::CPPTYPE_BOOL:
+        require(value.is_boolean());
+        return set(&Reflection::SetBool, &Reflection::AddBool, value.get<bool>());
+      case FieldDescriptor::CPPTYPE_ENUM: {
+        const auto* enum_value = scope.field->enum_type()->FindValueByName(get_string(value));
+        require(enum_value != nullptr);
+        return set(&Reflection::SetEnum, &Reflection::AddEnum, enum_value);
+      }
+      case FieldDescriptor::CPPTYPE_STRING:
+        return set(&Reflection::SetString, &Reflection::AddString,
+                   scope.field->type() == FieldDescriptor::TYPE_BYTES ? require_value(decode_hex(get_string(value)))
+                                                                      : get_string(value));
+      default:
+        throw_wrong_type();
+    }
+  }
+
+  template <typename Integer>
+  Integer get_integer(const Json& value) const {
+    require(value.is_number_unsigned()
+                ? std::in_range<Integer>(value.get<std::uint64_t>())
+                : value.is_number_integer() && std::in_range<Integer>(value.get<std::int64_t>()));
+    return value.get<Integer>();
+  }
+
+  std::string get_string(const Json& value) const {
+    require(value.is_string());
+    return value.get<std::string>();
+  }
+
+  template <typename Value>
+  Value require_value(std::optional<Value> value) const {
+    if (!value) throw_wrong_type();
+    return std::move(*value);
+  }
+
+  // Also requires that a value of a repeated field is inside an array.
+  void require_element(bool condition) const {
+    require(condition && get_scope().field->is_repeated() == (get_scope().kind == ScopeKind::kArray));
+  }
+
+  void require(bool condition) const {
+    if (!condition) throw_wrong_type();
+  }
+
+  [[noreturn]] void throw_wrong_type() const {
+    const FieldDescriptor* field = get_scope().field;
+    throw InvalidInputError("{}.{}: expected a value of type {}{}", field->containing_type()->name(), field->name(),
+                            field->is_repeated() ? "repeated " : "", field->type_name());
+  }
+
+  const Scope& get_scope() const {
+    if (scopes_.empty()) throw InvalidInputError("{}: expected a JSON object", root_.GetDescriptor()->name());
+    return scopes_.back();
+  }
+
+  bool open(const Scope& scope) {
+    if (scopes_.size() == kMaxDepth) {
+      throw InvalidInputError("{}: JSON nesting exceeds max_depth={}", root_.GetDescriptor()->name(), kMaxDepth);
+    }
+    scopes_.push_back(scope);
+    return true;
+  }
+
+  bool close() {
+    scopes_.pop_back();
+    return true;
+  }
+
+  Message& root_;
+  const UnknownFields unknown_fields_;
+  std::vector<Scope> scopes_;
+};
+
+}  // namespace
+
+void merge_json(std::string_view text, Message& message, UnknownFields unknown_fields) {
+  MessageReader reader(message, unknown_fields);
+  Json::sax_parse(text, &reader);
+}
+
+}  // namespace pipesort
