@@ -29,6 +29,9 @@ struct WorkerContext {
   // Sends the task's report at once instead of with the next heartbeat. Thread-safe, and does not block, so it may be
   // called with the task's own locks held.
   std::function<void()> notify;
+  // Reports the task as succeeded, at once, while run() continues. A later exception turns the state into failed.
+  // Thread-safe, and does not block.
+  std::function<void()> report_success;
   // Stores a new calibration, and reports it to the coordinator. Thread-safe.
   std::function<void(const pb::NodeHardware&)> store_hardware;
 };
