@@ -1,16 +1,19 @@
 #pragma once
 
 #include <map>
+#include <stdexcept>
 #include <string>
 #include <vector>
-
-#include "util/error.h"
 
 namespace pipesort {
 
 // This process can no longer write the catalog. The outcome of the interrupted commit is unknown, but it is atomic and
 // cannot take effect after a later leader's load(). The caller discards all state that it derived from the store.
-using LeadershipLost = CodedError<ErrorCode::kUnavailable, struct LeadershipLostTag>;
+// It is not an Error, so that no handler mistakes it for the failure of a job.
+class LeadershipLost : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 // Values by key. Keys are printable strings of at most 1 KiB; values are arbitrary bytes of any size.
 using CatalogEntries = std::map<std::string, std::string>;
