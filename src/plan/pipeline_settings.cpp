@@ -2,9 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
-#include "record/sort_key.h"
+#include "sort/run_store.h"
 #include "util/error.h"
 
 namespace pipesort {
@@ -17,6 +16,8 @@ constexpr std::size_t kMemoryPerOverheadByte = 64;
 constexpr std::size_t kPeerOverheadBytes = 48 * kKiB;
 // Left in the arena for readers and uploads that run beside the sort.
 constexpr std::size_t kServiceReserveBytes = 4 * kMiB;
+// A read is extended to whole checksum blocks.
+constexpr std::size_t kReadSlackBytes = 128 * kKiB;
 // Input bytes per second that one thread partitions or sorts, with slack for slow processors.
 constexpr double kPartitionRate = 800e6;
 constexpr double kSortRate = 400e6;
@@ -60,12 +61,6 @@ std::size_t choose_thread_count(double disk_rate, double thread_rate, std::size_
                                  std::max<std::size_t>(1, max_count));
 }
 
-// Prefers a whole number of I/O blocks, so that stripes are appended without a copy.
-std::size_t choose_stripe_record_count(std::size_t request_bytes, std::size_t record_size) {
-  const std::size_t aligned_bytes = round_down(request_bytes, std::lcm(record_size, kIoAlignment));
-  return (aligned_bytes > 0 ? aligned_bytes : request_bytes) / record_size;
-}
-
 }  // namespace
 
 std::size_t get_arena_bytes(std::size_t memory_bytes) {
@@ -95,17 +90,21 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   settings.batch_page_count = count_pages(std::clamp(arena_bytes / 64, kMiB, 32 * kMiB));
   settings.receive_page_count = settings.batch_page_count * (settings.sort_thread_count + 1);
 
-  settings.stripe_record_count = choose_stripe_record_count(settings.request_bytes, shape.record_size);
   settings.stripe_buffer_count = disks.count * settings.readers_per_disk + 2;
 
-  const std::size_t exchange_bytes = disks.count * settings.chunk_buffers_per_disk * settings.request_bytes +
-                                     (settings.send_page_count + settings.receive_page_count) * settings.page_bytes;
+  const std::size_t exchange_bytes =
+      disks.count * settings.chunk_buffers_per_disk * (settings.request_bytes + kReadSlackBytes) +
+      (settings.send_page_count + settings.receive_page_count) * settings.page_bytes;
   const std::size_t replica_bytes = (shape.output_replica_count - 1) * disks.count * settings.request_bytes;
   const std::size_t output_bytes =
       settings.stripe_buffer_count * settings.request_bytes + std::min(replica_bytes, arena_bytes / 8);
   const std::size_t stage_bytes = std::max(exchange_bytes, output_bytes);
-  const std::size_t reserved_bytes = stage_bytes + kServiceReserveBytes + shape.member_count * kPeerOverheadBytes;
-  const std::size_t min_run_memory_bytes = std::max(4 * kMiB, 8 * shape.record_size);
+  const SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
+  const std::size_t heap_bytes =
+      (settings.sort_thread_count + 1) * get_sort_heap_bytes(format, settings.batch_page_count * settings.page_bytes) +
+      shape.member_count * kPeerOverheadBytes;
+  const std::size_t reserved_bytes = stage_bytes + heap_bytes + kServiceReserveBytes;
+  const std::size_t min_run_memory_bytes = get_min_run_store_bytes(format);
   if (reserved_bytes + min_run_memory_bytes > arena_bytes) {
     throw RefusedError("memory={} bytes is too small for record_size={} on {} nodes; at least {} bytes are needed",
                        hardware.memory_bytes(), shape.record_size, shape.member_count,

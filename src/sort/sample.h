@@ -33,6 +33,8 @@ class Sample {
   pb::SampleSummary summarize(const KeyRangeMessages& ranges, std::uint64_t record_count, std::size_t member_count,
                               std::size_t max_quantile_count, std::mt19937_64& random) const;
 
+  std::size_t get_key_size() const { return key_size_; }
+
  private:
   std::string_view get_key(std::uint32_t key_index) const;
   double estimate_block_variance(std::span<const std::uint32_t> key_indexes, std::size_t bin_count) const;

@@ -13,6 +13,7 @@
 namespace pipesort {
 
 class DiskSet;
+class StealService;
 
 // The resources of a worker process, as one task sees them. The referents outlive all tasks. Cheap to copy.
 struct WorkerContext {
@@ -21,6 +22,7 @@ struct WorkerContext {
   // Holds the arena, the transport, the file store and the failure timeout.
   StorageContext storage;
   DiskSet* disks = nullptr;
+  StealService* stealing = nullptr;
   // As measured when the task was started.
   pb::NodeHardware hardware;
   // Absolute, with symbolic links resolved.

@@ -1,0 +1,36 @@
+#include "worker/round/round.h"
+
+namespace pipesort {
+namespace {
+
+pb::RoundSpec validate_spec(pb::RoundSpec spec) {
+  if (spec.member_index() >= static_cast<std::uint32_t>(spec.members().size())) {
+    throw CorruptionError("member_index={} is not below member_count={}", spec.member_index(), spec.members().size());
+  }
+  return spec;
+}
+
+std::size_t get_output_replica_count(const pb::RoundSpec& spec) {
+  return spec.output_candidates().empty() ? 1 : std::max(1, spec.output_candidates(0).targets().size());
+}
+
+}  // namespace
+
+Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
+    : context(std::move(worker_context)),
+      spec(validate_spec(std::move(round_spec))),
+      format(spec.record_size(), spec.key()),
+      settings(
+          choose_pipeline_settings(context.hardware, {.record_size = spec.record_size(),
+                                                      .member_count = static_cast<std::size_t>(spec.members().size()),
+                                                      .bytes_per_member = get_bytes_per_member(),
+                                                      .output_replica_count = get_output_replica_count(spec)})),
+      input(*context.storage.store, spec) {}
+
+double Round::get_seek_seconds() const {
+  double seconds = 0;
+  for (const pb::DiskRates& disk : context.hardware.disks()) seconds = std::max(seconds, disk.seek_seconds());
+  return seconds;
+}
+
+}  // namespace pipesort

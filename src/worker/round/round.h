@@ -1,0 +1,34 @@
+#pragma once
+
+#include "net/exchange.h"
+#include "plan/pipeline_settings.h"
+#include "record/sort_key.h"
+#include "worker/round/round_input.h"
+#include "worker/round/round_state.h"
+#include "worker/task.h"
+
+namespace pipesort {
+
+// What the stages of one round share on one member.
+struct Round {
+  // Does not block. Throws RefusedError if the worker's memory is too small for the round.
+  Round(WorkerContext worker_context, pb::RoundSpec round_spec);
+
+  std::uint64_t get_bytes_per_member() const {
+    return spec.input_record_count() * spec.record_size() / spec.members().size();
+  }
+  // The longest seek time of the worker's disks.
+  double get_seek_seconds() const;
+  std::chrono::milliseconds get_failure_timeout() const {
+    return std::chrono::duration_cast<std::chrono::milliseconds>(context.storage.failure_timeout);
+  }
+
+  const WorkerContext context;
+  const pb::RoundSpec spec;
+  const SortKeyFormat format;
+  const PipelineSettings settings;
+  const RoundInput input;
+  SharedRoundState state;
+};
+
+}  // namespace pipesort

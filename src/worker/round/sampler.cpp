@@ -1,0 +1,175 @@
+#include "worker/round/sampler.h"
+
+#include <cmath>
+#include <deque>
+#include <map>
+
+#include "io/disk_set.h"
+#include "sort/sample.h"
+#include "util/random_id.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::uint64_t kFirstStageBlockCount = 64;
+// Small inputs get fewer blocks, so that sampling stays cheap beside the scan.
+constexpr std::uint64_t kMinStratumBytes = 256 * kKiB;
+// Enough independent keys for an error of 0.5% of a partition. Nodes with more memory take more.
+constexpr std::size_t kMinKeyCount = 48'000;
+constexpr std::size_t kMaxKeyCount = 200'000;
+constexpr std::size_t kMaxBlockBytes = 256 * kKiB;
+// Longer keys are sampled in full only if this many bytes do not tell them apart.
+constexpr std::size_t kShortKeySize = 64;
+// Limits for the whole cluster, which bound the coordinator's memory and its messages.
+constexpr std::size_t kClusterQuantileBytes = 48 * kMiB;
+constexpr std::size_t kClusterSplitterBytes = 4 * kMiB;
+
+class Sampler {
+ public:
+  explicit Sampler(const Round& round) : round_(round), member_count_(round.spec.members().size()) {
+    for (std::size_t index = 0; index < round.input.get_file_count(); ++index) {
+      if (!round.input.is_owned(index) || round.input.get_file(index).record_count() == 0) continue;
+      file_indexes_by_first_record_.emplace(record_count_, index);
+      record_count_ += round.input.get_file(index).record_count();
+    }
+  }
+
+  // A `block_count` of zero selects the first stage's.
+  pb::SampleSummary sample(std::uint64_t block_count, const std::stop_token& stop) {
+    pb::SampleSummary summary;
+    if (record_count_ > 0 && member_count_ > 1) {
+      if (block_count == 0) {
+        block_count = std::min(kFirstStageBlockCount, 1 + record_count_ * round_.spec.record_size() / kMinStratumBytes);
+      }
+      summary = summarize_blocks(std::min(block_count, record_count_), stop);
+    }
+    *summary.mutable_capacity() = measure_capacity();
+    return summary;
+  }
+
+ private:
+  // A part of a sample block, and where its keys go.
+  struct Piece {
+    Chunk chunk;
+    std::size_t key_index;
+  };
+
+  pb::SampleSummary summarize_blocks(std::uint64_t block_count, const std::stop_token& stop) {
+    const std::size_t sort_key_size = round_.format.get_sort_key_size();
+    std::optional<Sample> sample(read_sample(block_count, std::min(sort_key_size, kShortKeySize), stop));
+    if (sort_key_size > kShortKeySize && sample->has_many_ties()) {
+      sample.reset();
+      const std::size_t max_key_size = std::min(kClusterSplitterBytes / member_count_, get_memory_bytes() / 4);
+      sample.emplace(read_sample(block_count, std::min(sort_key_size, max_key_size), stop));
+    }
+    // The quantiles' rounding adds a relative error of sqrt(member_count / 6) / quantile_count to a range.
+    const auto useful_count = static_cast<std::size_t>(std::max(2048.0, 128 * std::sqrt(member_count_)));
+    const std::size_t affordable_count = kClusterQuantileBytes / member_count_ / sample->get_key_size();
+    pb::SampleSummary summary = sample->summarize(round_.spec.unfinished_ranges(), record_count_, member_count_,
+                                                  std::min(useful_count, affordable_count), random_);
+    const DiskSet& disks = *round_.context.disks;
+    summary.set_seconds_per_block(round_.get_seek_seconds() / static_cast<double>(disks.get_disk_count()) +
+                                  static_cast<double>(get_sample_read_capacity(round_.spec.record_size())) /
+                                      disks.get_bytes_per_second());
+    return summary;
+  }
+
+  // The keys and the read buffers each take this much of the memory that will later hold runs.
+  std::size_t get_memory_bytes() const { return round_.settings.run_memory_bytes / 3; }
+
+  Sample read_sample(std::uint64_t block_count, std::size_t key_size, const std::stop_token& stop) {
+    const std::size_t record_size = round_.spec.record_size();
+    const std::size_t key_count =
+        std::min(std::clamp(round_.settings.run_memory_bytes / (16 * kKiB), kMinKeyCount, kMaxKeyCount),
+                 get_memory_bytes() / key_size);
+    block_count = std::min(block_count, key_count);
+    const std::uint64_t records_per_block =
+        std::clamp<std::uint64_t>(kMaxBlockBytes / record_size, 1, std::min(key_count, record_count_) / block_count);
+    const std::shared_ptr<MemoryArena>& arena = round_.context.storage.arena;
+    Sample sample(round_.format, key_size, block_count, records_per_block,
+                  arena->allocate(block_count * records_per_block * key_size, stop));
+
+    const std::size_t buffer_size = get_sample_read_capacity(records_per_block * record_size);
+    const std::size_t buffer_count =
+        std::clamp<std::size_t>(get_memory_bytes() / buffer_size, 1, kFirstStageBlockCount);
+    std::deque<std::pair<Piece, PendingRead>> reads;
+    const auto store_oldest_read = [&] {
+      auto& [piece, read] = reads.front();
+      sample.store_records(piece.key_index, read.wait(stop).records, round_.input.get_first_ordinal(piece.chunk));
+      reads.pop_front();
+    };
+    for (const Piece& piece : choose_pieces(block_count, records_per_block)) {
+      if (reads.size() == buffer_count) store_oldest_read();
+      reads.emplace_back(piece, round_.input.read(piece.chunk, arena->allocate(buffer_size, stop), ReadMode::kSample));
+    }
+    while (!reads.empty()) store_oldest_read();
+    sample.sort();
+    return sample;
+  }
+
+  // Places one block at a random position in each stratum. The result is shuffled, so that all disks work at once.
+  std::vector<Piece> choose_pieces(std::uint64_t block_count, std::uint64_t records_per_block) {
+    std::vector<Piece> pieces;
+    for (std::uint64_t block = 0; block < block_count; ++block) {
+      const std::uint64_t stratum_size =
+          record_count_ * (block + 1) / block_count - record_count_ * block / block_count;
+      const std::uint64_t start =
+          record_count_ * block / block_count + random_() % (stratum_size - records_per_block + 1);
+      for (std::uint64_t offset = 0; offset < records_per_block; offset += pieces.back().chunk.record_count) {
+        const auto file = std::prev(file_indexes_by_first_record_.upper_bound(start + offset));
+        pieces.push_back(
+            {round_.input.make_chunk(file->second, start + offset - file->first, records_per_block - offset),
+             block * records_per_block + offset});
+      }
+    }
+    std::ranges::shuffle(pieces, random_);
+    return pieces;
+  }
+
+  pb::MemberCapacity measure_capacity() const {
+    const DiskSet& disks = *round_.context.disks;
+    pb::MemberCapacity capacity;
+    capacity.set_disk_bytes_per_second(disks.get_bytes_per_second());
+    capacity.set_link_bytes_per_second(round_.context.hardware.link_bytes_per_second());
+    capacity.set_retained_bytes(round_.settings.run_memory_bytes);
+    capacity.set_scan_bytes(record_count_ * round_.spec.record_size());
+    std::vector<double> scan_seconds(disks.get_disk_count());
+    for (std::size_t index = 0; index < round_.input.get_file_count(); ++index) {
+      if (!round_.input.is_owned(index)) {
+        capacity.set_can_steal(true);
+        continue;
+      }
+      const std::size_t disk_index = round_.input.get_disk_index(index);
+      const auto bytes = static_cast<double>(round_.input.get_file(index).record_count() * round_.spec.record_size());
+      scan_seconds.at(disk_index) += bytes / disks.get_disk(disk_index).get_bytes_per_second();
+    }
+    capacity.set_scan_seconds(std::ranges::max(scan_seconds));
+    return capacity;
+  }
+
+  const Round& round_;
+  const std::size_t member_count_;
+  // The owned files, as one sequence of record_count_ records.
+  std::map<std::uint64_t, std::size_t> file_indexes_by_first_record_;
+  std::uint64_t record_count_ = 0;
+  std::mt19937_64 random_{generate_random_id()};
+};
+
+}  // namespace
+
+void sample_until_ranges_arrive(Round& round, const std::stop_token& stop) {
+  Sampler sampler(round);
+  pb::RoundUpdate update;
+  while (update.ranges().empty()) {
+    pb::SampleSummary summary = sampler.sample(update.sample_block_count(), stop);
+    summary.set_stage(update.sample_stage());
+    round.state.modify([&](RoundState& state) { state.unreported_sample = std::move(summary); });
+    round.context.notify();
+    round.state.wait(stop, [&](const RoundState& state) {
+      return state.has_ranges() || state.update.sample_stage() != update.sample_stage();
+    });
+    update = round.state.read([](const RoundState& state) { return state.update; });
+  }
+}
+
+}  // namespace pipesort

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <atomic>
+
+#include "record/tally.h"
+#include "util/blocking_queue.h"
+#include "util/buffer_pool.h"
+#include "worker/round/chunk_queue.h"
+#include "worker/round/round.h"
+#include "worker/round/steal_service.h"
+
+namespace pipesort {
+
+// The sending half of a round: reads chunks, partitions their records and passes the pages to the exchange.
+class Scanner {
+ public:
+  // Waits for the memory of the first scan. The arguments must outlive the scanner.
+  Scanner(Round& round, ChunkQueue& queue, Exchange& exchange, const std::stop_token& stop);
+
+  // Scans the queue and sends the end marker, and does so again in each later epoch. Reading starts at once, and
+  // sending when the ranges have arrived. Ends only by an exception: CancelledError, or a fault of a replica.
+  void run(const std::stop_token& stop);
+
+  // Thread-safe.
+  std::uint64_t get_scanned_record_count() const { return scanned_record_count_; }
+
+ private:
+  struct LoadedChunk {
+    RecordBlock block;
+    std::uint64_t first_ordinal;
+  };
+  using LoadedChunks = BlockingQueue<LoadedChunk>;
+
+  void allocate_buffers(const std::stop_token& stop);
+  void scan_queue(const std::stop_token& stop);
+  void read_disk(std::size_t disk_index, LoadedChunks& chunks, const std::stop_token& stop);
+  bool steal_chunk(std::uint32_t owner_index, pb::StealRequest& request, const std::stop_token& stop);
+  void partition_chunks(LoadedChunks& chunks, const std::stop_token& stop);
+
+  Round& round_;
+  ChunkQueue& queue_;
+  Exchange& exchange_;
+  const StealService::Offer offer_;
+  // One pool per disk, so that a slow disk never waits for the buffers of faster ones. Empty between scans.
+  std::vector<std::shared_ptr<BufferPool>> chunk_pools_;
+  std::shared_ptr<BufferPool> page_pool_;
+  std::atomic<std::uint64_t> scanned_record_count_ = 0;
+
+  std::mutex totals_mutex_;
+  Tally tally_;
+  std::uint64_t coverage_ = 0;
+  std::uint64_t stolen_chunk_count_ = 0;
+  pb::StageTime read_time_;
+  pb::StageTime partition_time_;
+};
+
+}  // namespace pipesort
