@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "coordinator/jobs/job_support.h"
+#include "coordinator/jobs/task_group.h"
+
+namespace pipesort {
+
+struct PreCommitResult {
+  // Lists only confirmed replicas on live workers, unless files are lost.
+  pb::Manifest manifest;
+  // Files without any replica left. If there are none, publish `manifest` from inside the callback.
+  std::vector<std::uint64_t> lost_file_ids;
+  // Names the first lost file, its holders and the cause.
+  std::string loss_description;
+};
+
+// The step before every commit: copies the files that have too few usable replicas, and then has all holders confirm
+// their files. It takes one round trip if nothing is missing. It repeats the confirmation if a holder is lost or
+// restarts meanwhile. With fewer live failure domains than replicas it accepts fewer replicas, and records the event
+// dataset_degraded. Destruction releases its tasks.
+class PreCommit {
+ public:
+  using Callback = std::function<void(PreCommitResult)>;
+
+  explicit PreCommit(JobContext& context) : context_(context), tasks_(context), retries_(context) {}
+
+  // `manifest` is the job's output, with record_size and replica_count set. `on_done` may destroy this object or call
+  // start() again, and is called from inside start() if no task is needed. Repeated failures are thrown as an Error.
+  void start(pb::Manifest manifest, Callback on_done);
+
+  // Returns the finished fraction of the current copies, or 0 if there have been none.
+  double get_copy_progress() const;
+
+ private:
+  void start_attempt();
+  void handle_copies(const TaskOutcomes& outcomes);
+  void confirm_replicas();
+  void handle_confirmations(const TaskOutcomes& outcomes);
+  // Returns whether any replica was removed.
+  bool remove_unusable_replicas();
+  void remove_replica(pb::DataFile& file, const std::string& worker, const std::string& reason);
+  void finish();
+
+  JobContext& context_;
+  TaskGroup tasks_;
+  RetryBudget retries_;
+  PreCommitResult result_;
+  Callback on_done_;
+  std::set<std::string> avoided_workers_;
+  // Of the holders, when the current confirmation started.
+  std::map<std::string, std::uint64_t> incarnations_;
+  // Why the latest copies are incomplete, or empty.
+  std::string copy_failure_;
+  std::uint64_t copy_byte_count_ = 0;
+  bool is_copying_ = false;
+};
+
+// Publishes the manifest. Throws Error if files are lost.
+void publish_or_fail(JobContext& context, PreCommitResult result);
+
+}  // namespace pipesort

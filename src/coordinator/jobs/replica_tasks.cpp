@@ -1,0 +1,143 @@
+#include "coordinator/jobs/replica_tasks.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "coordinator/jobs/job_support.h"
+
+namespace pipesort {
+namespace {
+
+// Chooses targets for one plan.
+class TargetChooser {
+ public:
+  TargetChooser(const WorkerMap& workers, const std::set<std::string>& avoided_workers)
+      : placements_{make_placement(workers, avoided_workers), make_placement(workers)} {}
+
+  std::optional<pb::Replica> choose_target(const std::string& holder, const std::vector<std::string>& used_domains,
+                                           std::uint64_t byte_count) {
+    for (ReplicaPlacement& placement : placements_) {
+      const auto location = placement.place_additional_replica(holder, used_domains, byte_count);
+      if (location) return make_replica(placement, *location);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  // In order of preference.
+  std::array<ReplicaPlacement, 2> placements_;
+};
+
+}  // namespace
+
+TaskSpecs plan_confirmations(const pb::Manifest& manifest, const WorkerMap& workers, bool scrub) {
+  TaskSpecs specs;
+  for (const pb::DataFile* file : list_files(manifest)) {
+    for (const pb::Replica& replica : list_usable_replicas(workers, *file)) {
+      pb::ConfirmTask& task = *get_or_add_spec(specs, replica.worker(), manifest.header()).mutable_confirm();
+      task.set_scrub(scrub);
+      pb::DataFile& entry = *task.add_files();
+      entry.set_id(file->id());
+      entry.set_record_count(file->record_count());
+      *entry.add_replicas() = replica;
+    }
+  }
+  return specs;
+}
+
+std::vector<ReplicaFailure> list_replica_failures(const TaskOutcomes& outcomes) {
+  std::vector<ReplicaFailure> failures;
+  for (const auto& [worker, outcome] : outcomes) {
+    for (const pb::FileResult& result : outcome.report.dataset_result().files()) {
+      failures.push_back({worker, result.file_id(), fmt::format("worker {}: {}", worker, result.failure())});
+    }
+  }
+  return failures;
+}
+
+std::vector<std::string> list_holder_domains(const pb::DataFile& file, const WorkerMap& workers, DrainPolicy policy) {
+  std::vector<std::string> domains;
+  for (const pb::Replica& replica : file.replicas()) {
+    if (!is_replica_usable(workers, file.id(), replica)) continue;
+    const WorkerInfo& worker = workers.at(replica.worker());
+    if (policy == DrainPolicy::kVacate && worker.is_draining) continue;
+    if (std::ranges::find(domains, worker.failure_domain) == domains.end()) domains.push_back(worker.failure_domain);
+  }
+  return domains;
+}
+
+CopyPlan plan_copies(const pb::Manifest& manifest, const WorkerMap& workers, DrainPolicy policy,
+                     const std::set<std::string>& avoided_workers) {
+  const pb::DatasetHeader& header = manifest.header();
+  std::vector<const pb::DataFile*> files = list_files(manifest);
+  std::erase_if(files, [&](const pb::DataFile* file) {
+    return list_holder_domains(*file, workers, policy).size() >= header.replica_count() ||
+           list_usable_replicas(workers, *file).empty();
+  });
+  CopyPlan plan;
+  if (files.empty()) return plan;
+
+  TargetChooser chooser(workers, avoided_workers);
+  const std::vector<std::vector<pb::Replica>> source_lists = order_read_replicas(workers, files);
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    pb::DataFile source = *files[index];
+    source.mutable_replicas()->Assign(source_lists[index].begin(), source_lists[index].end());
+    const std::uint64_t byte_count = source.record_count() * header.record_size();
+    std::vector<std::string> domains = list_holder_domains(source, workers, policy);
+    while (domains.size() < header.replica_count()) {
+      const std::optional<pb::Replica> target = chooser.choose_target(source.replicas(0).worker(), domains, byte_count);
+      if (!target) break;
+      domains.push_back(workers.at(target->worker()).failure_domain);
+      pb::DatasetTaskSpec& spec = get_or_add_spec(plan.specs, target->worker(), header);
+      pb::CopyTask::File& copy = *spec.mutable_copy()->add_files();
+      *copy.mutable_source() = source;
+      copy.set_disk_index(target->disk_index());
+      add_holder_addresses(spec, workers, source);
+      add_required_space(plan.space, *target, byte_count);
+      plan.byte_count += byte_count;
+    }
+  }
+  return plan;
+}
+
+CopyResult apply_copies(pb::Manifest& manifest, const TaskOutcomes& outcomes) {
+  std::unordered_map<std::uint64_t, pb::DataFile*> files_by_id;
+  for (pb::DataFile* file : list_files(manifest)) files_by_id[file->id()] = file;
+
+  CopyResult result{.failure = describe_first_failure(outcomes)};
+  for (const auto& entry : outcomes) {
+    const std::string& worker = entry.first;
+    const TaskOutcome& outcome = entry.second;
+    std::set<std::uint64_t> copied_file_ids;
+    for (const pb::FileResult& file_result : outcome.report.dataset_result().files()) {
+      if (file_result.failure().empty()) {
+        copied_file_ids.insert(file_result.file_id());
+      } else {
+        result.failure = fmt::format("worker {}: {}", worker, file_result.failure());
+      }
+    }
+    for (const pb::CopyTask::File& copy : outcome.spec.copy().files()) {
+      if (!copied_file_ids.contains(copy.source().id())) {
+        result.failed_workers.insert(worker);
+        continue;
+      }
+      pb::DataFile& file = *files_by_id.at(copy.source().id());
+      remove_replicas(file, [&](const pb::Replica& replica) { return replica.worker() == worker; });
+      pb::Replica& replica = *file.add_replicas();
+      replica.set_worker(worker);
+      replica.set_disk_index(copy.disk_index());
+      result.new_replicas.emplace_back(worker, file.id());
+    }
+  }
+  return result;
+}
+
+std::size_t remove_replicas(pb::DataFile& file, const std::function<bool(const pb::Replica&)>& predicate) {
+  auto& replicas = *file.mutable_replicas();
+  const auto removed = std::remove_if(replicas.begin(), replicas.end(), predicate);
+  const auto removed_count = static_cast<std::size_t>(replicas.end() - removed);
+  replicas.erase(removed, replicas.end());
+  return removed_count;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "coordinator/core/job.h"
+
+namespace pipesort {
+
+// Tasks by worker name.
+using TaskSpecs = std::map<std::string, pb::DatasetTaskSpec>;
+
+// Returns the spec for `worker`, after adding it with the dataset's ID and record size if it is missing.
+pb::DatasetTaskSpec& get_or_add_spec(TaskSpecs& specs, const std::string& worker, const pb::DatasetHeader& header);
+
+struct TaskOutcome {
+  pb::DatasetTaskSpec spec;
+  // The terminal report.
+  pb::TaskReport report;
+
+  bool has_succeeded() const { return report.state() == pb::TaskReport::succeeded; }
+};
+
+using TaskOutcomes = std::map<std::string, TaskOutcome>;
+
+// Returns the message of the first failed task, with the worker's name, or an empty string if all succeeded.
+std::string describe_first_failure(const TaskOutcomes& outcomes);
+
+// Runs one dataset task on each of several workers, and reports when all have ended. Destruction releases the tasks.
+class TaskGroup {
+ public:
+  using Callback = std::function<void(const TaskOutcomes&)>;
+
+  explicit TaskGroup(JobContext& context) : context_(context) {}
+  TaskGroup(const TaskGroup&) = delete;
+  TaskGroup& operator=(const TaskGroup&) = delete;
+  ~TaskGroup();
+
+  // The previous run must have ended. `on_done` may call run() or destroy the group; it is called from inside run() if
+  // `specs` is empty. A permanent failure of a task is thrown as an Error, which fails the job at once.
+  void run(TaskSpecs specs, Callback on_done);
+
+  // Returns the sum over the tasks of the latest run.
+  std::uint64_t get_processed_bytes() const { return processed_bytes_; }
+
+ private:
+  void handle_report(const std::string& worker, const pb::TaskReport& report);
+  void finish_if_done();
+
+  JobContext& context_;
+  std::map<std::string, TaskId> running_tasks_;
+  TaskOutcomes outcomes_;
+  Callback on_done_;
+  std::uint64_t processed_bytes_ = 0;
+};
+
+}  // namespace pipesort
