@@ -25,10 +25,8 @@ struct ExchangeOptions {
   std::uint64_t round_id = 0;
   std::vector<ExchangeMember> members;
   std::uint32_t member_index = 0;
-  // The same on all members. Each page takes this size, rounded up to kIoAlignment, from the arena.
+  // The same on all members. Each receive page takes this size, rounded up to kIoAlignment, from the arena.
   std::size_t page_size = 0;
-  // Must exceed the number of partly filled pages that the senders hold.
-  std::size_t send_page_count = 0;
   std::size_t receive_page_count = 0;
   std::chrono::milliseconds failure_timeout{10'000};
   // Limits on what this receiver has granted and not yet received. At least one page is always allowed.
@@ -43,24 +41,19 @@ struct ExchangeOptions {
 //
 // The epoch is the number of members that have left the round. The receiver seals when the latest end marker of every
 // remaining member has exactly its epoch, and all pages that those markers count have arrived. After that it
-// acknowledges further markers at once, and their pages are dropped.
+// acknowledges further markers at once, and their pages are dropped. The receive pages return to the arena as soon as
+// the exchange is sealed or destroyed and the last page is released.
 class Exchange {
  public:
-  // Waits until `arena` has room for all pages, and starts to connect to the other members.
+  // Waits until `arena` has room for the receive pages, and starts to connect to the other members.
   Exchange(Transport& transport, const std::shared_ptr<MemoryArena>& arena, ExchangeOptions options,
            const std::stop_token& stop = {});
-  // Drops the queued pages. No other call may be in progress. The pages' memory returns to the arena when the last page
-  // that a caller holds is destroyed.
+  // Drops the queued pages. No other call may be in progress.
   ~Exchange();
 
-  // Returns a page with size() == page_size, waiting until one is free. Throws CancelledError.
-  Buffer acquire_send_page(const std::stop_token& stop);
-
-  // Returns an empty handle if no page is free.
-  Buffer try_acquire_send_page();
-
-  // Queues the first size() bytes, at least one, of a page from acquire_send_page(). Does not block. A page for this
-  // member is not copied, and a page for a lost member is dropped.
+  // Queues the first size() bytes of `page`, and releases it once they are written to the socket. Does not block.
+  // A page for this member is copied into a receive page in turn with the other senders, so the receiver never holds
+  // the caller's pages. A page for a lost member is dropped. Throws InvalidInputError unless 0 < size() <= page_size.
   void send(std::uint32_t member_index, Buffer page);
 
   // Sends each member an end marker that counts all pages passed to send() so far. `epoch` must not decrease.
