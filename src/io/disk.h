@@ -5,13 +5,13 @@
 #include <string>
 
 #include "io/declared_bytes.h"
+#include "io/device.h"
 #include "io/disk_request.h"
 #include "proto/common.pb.h"
 #include "util/clock.h"
 
 namespace pipesort {
 
-class Device;
 class DiskDispatcher;
 
 struct DiskOptions {
@@ -72,7 +72,7 @@ class Disk {
   // Cumulative since construction. seek_count counts the requests that did not continue the previous one.
   pb::DiskUsage get_usage() const;
 
-  // Free space of the file system. Zero if the disk has failed, and for a short time after a NoSpaceError.
+  // Free space of the file system. Zero if the disk has failed.
   std::uint64_t get_available_bytes() const;
   // All fields except disk_id, which comes from io/disk_marker.h.
   pb::DiskStatus get_status() const;
@@ -81,14 +81,14 @@ class Disk {
   bool is_usable() const;
   // Only the first `reason` is kept.
   void mark_failed(const std::string& reason);
-  // Marks the disk failed if a running request has missed the deadline. DiskSet calls this periodically.
+  // Marks the disk failed if a running request has missed the deadline. DiskSet calls this
+  // kChecksPerIoDeadline times per deadline.
   void enforce_deadline();
 
  private:
   const std::filesystem::path directory_;
   const std::shared_ptr<DeclaredBytes::Counter> declared_read_bytes_ = std::make_shared<DeclaredBytes::Counter>(0);
-  std::uint64_t file_system_id_ = 0;
-  std::shared_ptr<DiskDispatcher> dispatcher_;
+  const std::shared_ptr<DiskDispatcher> dispatcher_;
 };
 
 }  // namespace pipesort

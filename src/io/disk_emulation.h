@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string_view>
 
 namespace pipesort {
 
@@ -28,8 +29,11 @@ struct DiskEmulation {
   bool operator==(const DiskEmulation&) const = default;
 };
 
-// Throws InvalidInputError if the file is missing or malformed, or has an unknown key or a negative value.
+// Throws InvalidInputError if the file is missing or malformed, or has an unknown key or a value out of range.
 DiskEmulation read_disk_emulation(const std::filesystem::path& path);
+
+// Like read_disk_emulation(), for the contents `text` of the file at `path`.
+DiskEmulation parse_disk_emulation(std::string_view text, const std::filesystem::path& path);
 
 // Replaces the file atomically.
 void write_disk_emulation(const std::filesystem::path& path, const DiskEmulation& emulation);

@@ -28,6 +28,8 @@ struct DiskRequest {
   bool is_urgent = false;
   // If a stop is requested before the transfer starts, the request fails with CancelledError and costs no disk time.
   std::stop_token stop;
+
+  std::size_t get_size() const;
 };
 
 struct DiskResult {
@@ -38,7 +40,7 @@ struct DiskResult {
 };
 
 // Runs exactly once, with no lock of the disk held: on a disk thread, on the thread that marks the disk failed, or
-// inside submit() if the disk has already failed. It must not block or throw. It may submit further requests.
+// inside submit() if the disk has already failed. It must not block, throw or destroy the disk. It may submit requests.
 using DiskCallback = std::function<void(const DiskResult&)>;
 
 // The result of a request that may still be pending. Copyable and thread-safe. Destruction neither waits nor cancels.

@@ -5,20 +5,14 @@
 #include <vector>
 
 #include "io/disk.h"
+#include "io/write_placement.h"
 
 namespace pipesort {
-
-enum class DiskPolicy : std::uint8_t {
-  // Every disk reads and writes, in time slices.
-  kTimeSliced,
-  // Writes go only to the half of the disks that has the least to read; see journal/disk-policy.md.
-  kSeparateRoles,
-};
 
 // The disks of one node, and the thread that enforces their I/O deadlines. Thread-safe.
 class DiskSet {
  public:
-  // Throws InvalidInputError if `disks` is empty.
+  // Throws InvalidInputError if `disks` is empty, or unless all have the same positive io_deadline.
   explicit DiskSet(const std::vector<DiskOptions>& disks, DiskPolicy policy = DiskPolicy::kTimeSliced);
 
   // Includes failed disks, so indexes are stable.
@@ -26,19 +20,21 @@ class DiskSet {
   // Throws InvalidInputError if `disk_index` is out of range.
   Disk& get_disk(std::size_t disk_index) const;
 
-  // Returns the index of the usable disk with room for `bytes` that will finish its remaining work (queued requests and
-  // declared reads) first. Submit the write before choosing again. Throws NoSpaceError if no usable disk has room, and
-  // DiskFailedError if none is usable.
+  // Returns the index of a usable disk with room for `bytes`, chosen so that all disks finish their remaining work
+  // (queued requests, declared reads and future writes) together. Submit the write before choosing again.
+  // Throws NoSpaceError if no usable disk has room, and DiskFailedError if none is usable.
   std::size_t choose_write_disk(std::uint64_t bytes);
 
-  // Announces writes that will be placed by choose_write_disk(). Optional: it lets a disk with more to read take its
-  // share of the writes from the start, instead of none until the others have caught up.
+  // Announces writes that choose_write_disk() will place. If none are declared, it assumes as many bytes as are
+  // declared for reading.
   DeclaredBytes declare_writes(std::uint64_t bytes);
 
   // Sum of the current rates of the usable disks.
   double get_bytes_per_second() const;
 
  private:
+  void run_watchdog(Seconds io_deadline, const std::stop_token& stop);
+
   const DiskPolicy policy_;
   std::vector<std::unique_ptr<Disk>> disks_;
   const std::shared_ptr<DeclaredBytes::Counter> declared_write_bytes_ = std::make_shared<DeclaredBytes::Counter>(0);

@@ -1,15 +1,14 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <mutex>
 #include <span>
-#include <string_view>
 
 #include "io/io_error.h"
 #include "util/buffer.h"
+#include "util/file_descriptor.h"
 
 namespace pipesort {
 
@@ -36,11 +35,8 @@ class File {
   // Opens a directory, for sync() only.
   static std::shared_ptr<File> open_directory(const std::filesystem::path& path);
 
-  // Takes ownership of `descriptor`. `path` appears in error messages.
-  File(int descriptor, std::filesystem::path path, bool is_direct);
-  File(const File&) = delete;
-  File& operator=(const File&) = delete;
-  ~File();
+  // Wraps an open regular file or directory. `path` appears in error messages.
+  File(FileDescriptor descriptor, std::filesystem::path path);
 
   // Reads or writes the concatenation of `spans` at `offset`. Offset, addresses and sizes must be multiples of
   // kIoAlignment. Returns the number of bytes transferred, which is short only for a read at the end of the file.
@@ -61,18 +57,20 @@ class File {
   const std::filesystem::path& get_path() const { return path_; }
   // Unique among all files that this process ever opens.
   std::uint64_t get_id() const { return id_; }
+  std::uint64_t get_file_system_id() const { return file_system_id_; }
 
  private:
-  const int descriptor_;
+  void enable_direct_io();
+  void evict(IoDirection direction, std::uint64_t offset, std::size_t size);
+  void allocate(int mode, std::uint64_t offset, std::uint64_t size);
+
+  const FileDescriptor descriptor_;
   const std::filesystem::path path_;
-  const bool is_direct_;
   const std::uint64_t id_;
+  std::uint64_t file_system_id_ = 0;
+  bool is_direct_ = false;
   std::mutex sync_mutex_;
   int sync_error_number_ = 0;
 };
-
-// Replaces `path` atomically and durably with a file of mode 0600 that holds `contents`. For small metadata only: the
-// I/O is buffered and does not go through a Disk.
-void write_file_atomically(const std::filesystem::path& path, std::string_view contents);
 
 }  // namespace pipesort

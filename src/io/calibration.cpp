@@ -1,0 +1,144 @@
+#include "io/calibration.h"
+
+#include <algorithm>
+#include <array>
+
+#include "util/logging.h"
+#include "util/numeric.h"
+#include "util/thread_group.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::size_t kMinRequestBytes = 64 * kKiB;
+constexpr std::size_t kMaxRequestBytes = 2 * kMiB;
+// The next request is queued while one runs, so that the disk is never idle.
+constexpr std::size_t kRequestsInFlight = 2;
+// The time of the first requests of a stream is not measured, because it includes a seek.
+constexpr std::size_t kMinRequestsPerStream = 4;
+
+struct Effort {
+  double stream_seconds;
+  std::uint64_t max_file_bytes;
+  std::size_t seek_count;
+};
+
+constexpr Effort kQuickEffort{0.07, 16 * kMiB, 5};
+constexpr Effort kFullEffort{0.8, 256 * kMiB, 31};
+
+// Measures one disk with a scratch file.
+class DiskProbe {
+ public:
+  DiskProbe(Disk& disk, MemoryArena& arena, const Effort& effort, std::stop_token stop)
+      : disk_(disk),
+        effort_(effort),
+        stop_(std::move(stop)),
+        file_(disk.create_scratch_file()),
+        buffer_(std::make_shared<Buffer>(arena.allocate(kRequestsInFlight * kMaxRequestBytes, stop_))) {
+    // Incompressible, because some devices and file systems compress or skip zeros.
+    const std::span words(reinterpret_cast<std::uint64_t*>(buffer_->data()), buffer_->size() / sizeof(std::uint64_t));
+    std::ranges::generate(words, [index = std::uint64_t{0}]() mutable { return mix_bits(++index); });
+  }
+
+  pb::DiskRates measure_rates() {
+    const std::size_t request_bytes = choose_request_bytes();
+    std::size_t request_count = effort_.max_file_bytes / request_bytes;
+    pb::DiskRates rates;
+    rates.set_write_bytes_per_second(measure_stream(IoDirection::kWrite, request_bytes, request_count));
+    const std::uint64_t file_bytes = request_count * request_bytes;
+    rates.set_read_bytes_per_second(measure_stream(IoDirection::kRead, request_bytes, request_count));
+    rates.set_seek_seconds(
+        std::max(0.0, measure_read_latency(file_bytes) - kIoAlignment / rates.read_bytes_per_second()));
+    return rates;
+  }
+
+ private:
+  DiskRequest make_request(IoDirection direction, std::uint64_t offset, std::size_t size, std::size_t slot = 0) const {
+    const MutableBytes span = buffer_->get_bytes().subspan(slot * kMaxRequestBytes, size);
+    return {direction, file_, offset, {span}, buffer_, /*is_urgent=*/false, stop_};
+  }
+
+  double time_request(IoDirection direction, std::uint64_t offset, std::size_t size) {
+    const Stopwatch stopwatch;
+    disk_.submit(make_request(direction, offset, size)).wait(stop_);
+    return stopwatch.get_seconds();
+  }
+
+  std::size_t choose_request_bytes() {
+    time_request(IoDirection::kWrite, 0, kMinRequestBytes);
+    const double seconds = time_request(IoDirection::kWrite, kMinRequestBytes, kMinRequestBytes);
+    const double bytes = kMinRequestBytes / seconds * effort_.stream_seconds / (2 * kMinRequestsPerStream);
+    return round_down(static_cast<std::size_t>(std::clamp<double>(bytes, kMinRequestBytes, kMaxRequestBytes)),
+                      kIoAlignment);
+  }
+
+  // Returns bytes per second. Lowers `request_count` to the number of requests that fitted in the time.
+  double measure_stream(IoDirection direction, std::size_t request_bytes, std::size_t& request_count) {
+    std::array<DiskFuture, kRequestsInFlight> futures;
+    const auto submit = [&](std::size_t index) {
+      const std::size_t slot = index % kRequestsInFlight;
+      futures.at(slot) = disk_.submit(make_request(direction, index * request_bytes, request_bytes, slot));
+    };
+    for (std::size_t index = 0; index < kRequestsInFlight; ++index) submit(index);
+    Stopwatch stopwatch;
+    for (std::size_t index = 0; index < request_count; ++index) {
+      futures.at(index % kRequestsInFlight).wait(stop_);
+      if (index + 1 == kRequestsInFlight) stopwatch.restart();
+      const std::size_t next_index = index + kRequestsInFlight;
+      if (next_index >= kMinRequestsPerStream && stopwatch.get_seconds() > effort_.stream_seconds) {
+        request_count = std::min(request_count, next_index);
+      }
+      if (next_index < request_count) submit(next_index);
+    }
+    return static_cast<double>((request_count - kRequestsInFlight) * request_bytes) / stopwatch.get_seconds();
+  }
+
+  // Returns the median time of small reads. They descend, so that none continues another or profits from read-ahead.
+  double measure_read_latency(std::uint64_t file_bytes) {
+    std::vector<double> latencies;
+    for (std::size_t index = effort_.seek_count; index-- > 0;) {
+      const std::uint64_t offset = round_down(file_bytes * index / effort_.seek_count, kIoAlignment);
+      latencies.push_back(time_request(IoDirection::kRead, offset, kIoAlignment));
+    }
+    std::ranges::sort(latencies);
+    return latencies[latencies.size() / 2];
+  }
+
+  Disk& disk_;
+  const Effort effort_;
+  const std::stop_token stop_;
+  const std::shared_ptr<File> file_;
+  const std::shared_ptr<Buffer> buffer_;
+};
+
+pb::DiskRates measure_disk(Disk& disk, MemoryArena& arena, const Effort& effort, const std::stop_token& stop) {
+  try {
+    return DiskProbe(disk, arena, effort, stop).measure_rates();
+  } catch (const IoError& error) {
+    spdlog::warn("disk_calibration_failed error={}", quote_log_value(error.what()));
+    return {};
+  }
+}
+
+}  // namespace
+
+DiskCalibration calibrate_disks(DiskSet& disks, MemoryArena& arena, CalibrationMode mode, const std::stop_token& stop) {
+  const Effort& effort = mode == CalibrationMode::kQuick ? kQuickEffort : kFullEffort;
+  DiskCalibration calibration{.together = std::vector<pb::DiskRates>(disks.get_disk_count())};
+  if (mode == CalibrationMode::kFull) {
+    for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
+      calibration.alone.push_back(measure_disk(disks.get_disk(index), arena, effort, stop));
+    }
+  }
+  ThreadGroup threads(stop);
+  for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
+    threads.spawn("calibrate", [&, index](const std::stop_token& thread_stop) {
+      calibration.together[index] = measure_disk(disks.get_disk(index), arena, effort, thread_stop);
+      disks.get_disk(index).set_rates(calibration.together[index]);
+    });
+  }
+  threads.join();
+  return calibration;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,21 @@
+#include "io/device.h"
+
+namespace pipesort {
+
+std::size_t RealDevice::execute(const DiskOperation& operation, const std::stop_token& /*stop*/) {
+  const DiskRequest& request = operation.request;
+  if (!operation.is_sync) return request.file->transfer(request.direction, request.offset, request.spans);
+  request.file->sync();
+  return 0;
+}
+
+// The kernel splits each large request into many commands, so a few requests saturate an NVMe device.
+std::size_t RealDevice::get_queue_depth() const { return 4; }
+
+std::uint64_t RealDevice::get_available_bytes(const std::filesystem::path& directory) {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(directory, error);
+  return error ? 0 : space.available;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <filesystem>
+
+#include "io/disk_request.h"
+#include "util/clock.h"
+
+namespace pipesort {
+
+// Where a disk's head is after a request. The default value is a position that no request continues.
+struct HeadPosition {
+  std::uint64_t file_id = 0;
+  std::uint64_t offset = 0;
+
+  bool operator==(const HeadPosition&) const = default;
+};
+
+// An entry of a disk's queue: a transfer, or a sync of request.file.
+struct DiskOperation {
+  DiskRequest request;
+  bool is_sync = false;
+  // Sum of the sizes of request.spans.
+  std::size_t size = 0;
+  Clock::time_point submit_time;
+  DiskCallback callback;
+
+  HeadPosition get_start() const {
+    return is_sync ? HeadPosition{} : HeadPosition{request.file->get_id(), request.offset};
+  }
+  HeadPosition get_end() const {
+    return is_sync ? HeadPosition{} : HeadPosition{request.file->get_id(), request.offset + size};
+  }
+  bool continues(const HeadPosition& position) const { return !is_sync && get_start() == position; }
+};
+
+// What lies below a disk's scheduler. Implementations are thread-safe.
+class Device {
+ public:
+  virtual ~Device() = default;
+
+  // Blocks until `operation` is done, and returns the number of bytes transferred. Throws as File does. `stop` is
+  // requested when the result is no longer needed.
+  virtual std::size_t execute(const DiskOperation& operation, const std::stop_token& stop) = 0;
+
+  // Returns how many operations the device can usefully execute at once. Does not block.
+  virtual std::size_t get_queue_depth() const = 0;
+
+  // Returns the free space of the file system of `directory`, or zero if it cannot be accessed.
+  virtual std::uint64_t get_available_bytes(const std::filesystem::path& directory) = 0;
+};
+
+// Passes operations to the kernel.
+class RealDevice final : public Device {
+ public:
+  std::size_t execute(const DiskOperation& operation, const std::stop_token& stop) override;
+  std::size_t get_queue_depth() const override;
+  std::uint64_t get_available_bytes(const std::filesystem::path& directory) override;
+};
+
+}  // namespace pipesort

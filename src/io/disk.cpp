@@ -1,0 +1,118 @@
+#include "io/disk.h"
+
+#include <algorithm>
+
+#include "io/disk_dispatcher.h"
+#include "io/emulated_device.h"
+#include "util/numeric.h"
+
+namespace pipesort {
+namespace {
+
+std::unique_ptr<Device> create_device(const DiskOptions& options) {
+  if (options.emulation_file.empty()) return std::make_unique<RealDevice>();
+  return std::make_unique<EmulatedDevice>(options.emulation_file);
+}
+
+MutableBytes get_padded_bytes(const Buffer& buffer) { return {buffer.data(), round_up(buffer.size(), kIoAlignment)}; }
+
+}  // namespace
+
+Disk::Disk(const DiskOptions& options) : Disk(options, create_device(options)) {}
+
+Disk::Disk(const DiskOptions& options, std::unique_ptr<Device> device)
+    : directory_(options.directory),
+      dispatcher_(std::make_shared<DiskDispatcher>(options.directory, options.io_deadline, std::move(device))) {}
+
+Disk::~Disk() { dispatcher_->shut_down(); }
+
+void Disk::submit(DiskRequest request, DiskCallback callback) {
+  dispatcher_->submit({.request = std::move(request), .callback = std::move(callback)});
+}
+
+DiskFuture Disk::submit(DiskRequest request) {
+  DiskFuture future;
+  submit(std::move(request), future.make_callback());
+  return future;
+}
+
+void Disk::submit_sync(std::shared_ptr<File> file, DiskCallback callback) {
+  dispatcher_->submit({.request = {.file = std::move(file)}, .is_sync = true, .callback = std::move(callback)});
+}
+
+DiskFuture Disk::submit_sync(std::shared_ptr<File> file) {
+  DiskFuture future;
+  submit_sync(std::move(file), future.make_callback());
+  return future;
+}
+
+Buffer Disk::read(std::shared_ptr<File> file, std::uint64_t offset, Buffer buffer, const std::stop_token& stop,
+                  bool is_urgent) {
+  const auto owner = std::make_shared<Buffer>(std::move(buffer));
+  const DiskFuture future =
+      submit({IoDirection::kRead, std::move(file), offset, {get_padded_bytes(*owner)}, owner, is_urgent, stop});
+  const std::size_t read_bytes = future.wait(stop);
+  owner->resize(std::min(owner->size(), read_bytes));
+  return std::move(*owner);
+}
+
+Buffer Disk::write(std::shared_ptr<File> file, std::uint64_t offset, Buffer buffer, const std::stop_token& stop) {
+  const auto owner = std::make_shared<Buffer>(std::move(buffer));
+  const MutableBytes bytes = get_padded_bytes(*owner);
+  std::ranges::fill(bytes.subspan(owner->size()), std::byte{0});
+  submit({IoDirection::kWrite, std::move(file), offset, {bytes}, owner, /*is_urgent=*/false, stop}).wait(stop);
+  return std::move(*owner);
+}
+
+void Disk::sync(std::shared_ptr<File> file, const std::stop_token& stop) { submit_sync(std::move(file)).wait(stop); }
+
+std::shared_ptr<File> Disk::create_scratch_file() {
+  dispatcher_->check_usable();
+  try {
+    return File::create_anonymous(directory_);
+  } catch (const DiskFailedError& error) {
+    mark_failed(error.what());
+    throw;
+  }
+}
+
+DeclaredBytes Disk::declare_reads(std::uint64_t bytes) { return {declared_read_bytes_, bytes}; }
+
+std::uint64_t Disk::get_queued_bytes() const {
+  const auto [read_bytes, write_bytes] = dispatcher_->get_statistics().queued_bytes;
+  return read_bytes + write_bytes;
+}
+
+std::uint64_t Disk::get_queued_bytes(IoDirection direction) const {
+  return dispatcher_->get_statistics().queued_bytes.at(static_cast<std::size_t>(direction));
+}
+
+void Disk::set_rates(const pb::DiskRates& rates) { dispatcher_->set_rates(rates); }
+
+pb::DiskRates Disk::get_rates() const { return dispatcher_->get_statistics().calibrated_rates; }
+
+double Disk::get_bytes_per_second() const { return dispatcher_->get_statistics().bytes_per_second; }
+
+pb::DiskUsage Disk::get_usage() const { return dispatcher_->get_statistics().usage; }
+
+std::uint64_t Disk::get_available_bytes() const {
+  return is_usable() ? dispatcher_->get_device().get_available_bytes(directory_) : 0;
+}
+
+pb::DiskStatus Disk::get_status() const {
+  pb::DiskStatus status;
+  status.set_directory(directory_.string());
+  status.set_failure(dispatcher_->get_failure());
+  status.set_available_bytes(get_available_bytes());
+  status.set_file_system_id(dispatcher_->get_file_system_id());
+  status.set_current_bytes_per_second(get_bytes_per_second());
+  return status;
+}
+
+bool Disk::is_usable() const { return dispatcher_->get_failure().empty(); }
+
+void Disk::mark_failed(const std::string& reason) { dispatcher_->mark_failed(reason); }
+
+void Disk::enforce_deadline() { dispatcher_->enforce_deadline(); }
+
+}  // namespace pipesort

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <string>
+
+#include "io/rate_estimator.h"
+#include "io/request_queue.h"
+
+namespace pipesort {
+
+// The deadline is counted in calls of enforce_deadline(), so the time for which a process is paused does not count.
+inline constexpr int kChecksPerIoDeadline = 8;
+
+// The part of Disk that its threads share. Threads start on demand, up to the device's queue depth, and exit when idle.
+// Each holds a reference to the dispatcher, so one that hangs in the kernel can outlive the Disk. Thread-safe.
+class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
+ public:
+  struct Statistics {
+    pb::DiskRates calibrated_rates;
+    pb::DiskUsage usage;
+    double bytes_per_second = 0;
+    // Of queued and running requests, indexed by IoDirection.
+    std::array<std::uint64_t, 2> queued_bytes{};
+  };
+
+  DiskDispatcher(std::filesystem::path directory, Seconds io_deadline, std::unique_ptr<Device> device);
+
+  void submit(DiskOperation operation);
+  // Cancels queued operations, and waits for the running ones and their callbacks, at most until the I/O deadline.
+  void shut_down();
+
+  void mark_failed(const std::string& reason);
+  void enforce_deadline();
+  // Empty while the disk is usable.
+  std::string get_failure() const;
+  // Throws DiskFailedError if the disk has failed.
+  void check_usable() const;
+
+  void set_rates(const pb::DiskRates& rates);
+  Statistics get_statistics() const;
+  Device& get_device() const { return *device_; }
+  std::uint64_t get_file_system_id() const { return file_system_id_; }
+
+ private:
+  struct RunningOperation {
+    // Its callback is empty if the failure of the disk has already been reported to it.
+    DiskOperation operation;
+    bool needs_seek;
+    int deadline_check_count = 0;
+  };
+
+  void run_thread();
+  void run_next_operation(std::unique_lock<std::mutex>& lock);
+  DiskResult execute(const DiskOperation& operation);
+  void record_completion(const RunningOperation& running, const DiskResult& result);
+  // Takes the callbacks of all queued operations, and of running ones if `includes_running`, and fails them.
+  void fail_operations(std::unique_lock<std::mutex>& lock, const std::exception_ptr& error, bool includes_running);
+  std::exception_ptr make_failure_error() const;
+  std::size_t get_queue_depth() const;
+  bool can_start_operation() const { return queue_.get_size() > 0 && running_.size() < get_queue_depth(); }
+  std::uint64_t& get_queued_bytes(const DiskOperation& operation);
+
+  const std::filesystem::path directory_;
+  const Seconds io_deadline_;
+  const std::unique_ptr<Device> device_;
+  std::uint64_t file_system_id_ = 0;
+  // Requested on failure and shutdown.
+  std::stop_source stop_source_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable work_available_;
+  std::condition_variable operation_finished_;
+  RequestQueue queue_;
+  std::list<RunningOperation> running_;
+  std::size_t thread_count_ = 0;
+  // Threads that are in the device or in a callback.
+  std::size_t busy_thread_count_ = 0;
+  std::size_t active_callback_count_ = 0;
+  std::string failure_;
+  RateEstimator rate_estimator_;
+  Statistics statistics_;
+  // While operations run: the time up to which statistics_ includes their busy time.
+  Clock::time_point accounted_time_;
+};
+
+}  // namespace pipesort

@@ -1,0 +1,40 @@
+#include "io/disk_marker.h"
+
+#include <charconv>
+
+#include "io/io_error.h"
+#include "util/random_id.h"
+#include "util/small_file.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::string_view kMarkerName = "pipesort-disk";
+constexpr std::string_view kMarkerPrefix = "format_version=1\ndisk_id=";
+
+std::string format_marker(std::uint64_t disk_id) { return fmt::format("{}{}\n", kMarkerPrefix, format_id(disk_id)); }
+
+}  // namespace
+
+std::optional<std::uint64_t> read_disk_marker(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kMarkerName;
+  std::error_code error;
+  if (!std::filesystem::exists(path, error) && !error) return std::nullopt;
+  const std::string text = read_small_file(path);
+  std::uint64_t disk_id = 0;
+  if (text.starts_with(kMarkerPrefix)) {
+    std::from_chars(text.data() + kMarkerPrefix.size(), text.data() + text.size(), disk_id, 16);
+  }
+  if (text != format_marker(disk_id)) {
+    throw CorruptionError("{} is not a disk marker with format_version=1", path.string());
+  }
+  return disk_id;
+}
+
+std::uint64_t create_disk_marker(const std::filesystem::path& directory) {
+  const std::uint64_t disk_id = generate_random_id();
+  write_file_atomically(directory / kMarkerName, format_marker(disk_id));
+  return disk_id;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,72 @@
+#include "io/disk_set.h"
+
+#include <condition_variable>
+
+#include "io/disk_dispatcher.h"
+
+namespace pipesort {
+
+DiskSet::DiskSet(const std::vector<DiskOptions>& disks, DiskPolicy policy) : policy_(policy) {
+  if (disks.empty()) throw InvalidInputError("at least one disk directory is required");
+  const Seconds io_deadline = disks.front().io_deadline;
+  for (const DiskOptions& options : disks) {
+    if (options.io_deadline != io_deadline || io_deadline <= Seconds(0)) {
+      throw InvalidInputError("disk {}: io_deadline={} s must be positive and the same for all disks",
+                              options.directory.string(), options.io_deadline.count());
+    }
+    disks_.push_back(std::make_unique<Disk>(options));
+  }
+  watchdog_ = std::jthread([this, io_deadline](const std::stop_token& stop) { run_watchdog(io_deadline, stop); });
+}
+
+void DiskSet::run_watchdog(Seconds io_deadline, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  while (!stopped.wait_for(lock, stop, io_deadline / kChecksPerIoDeadline, [&] { return stop.stop_requested(); })) {
+    for (const std::unique_ptr<Disk>& disk : disks_) disk->enforce_deadline();
+  }
+}
+
+Disk& DiskSet::get_disk(std::size_t disk_index) const {
+  if (disk_index >= disks_.size()) {
+    throw InvalidInputError("disk_index={} is out of range for disk_count={}", disk_index, disks_.size());
+  }
+  return *disks_[disk_index];
+}
+
+std::size_t DiskSet::choose_write_disk(std::uint64_t bytes) {
+  std::vector<DiskLoad> loads;
+  std::uint64_t declared_read_bytes = 0;
+  bool has_usable_disk = false;
+  const std::size_t first_index = choice_count_++;
+  for (std::size_t step = 0; step < disks_.size(); ++step) {
+    const std::size_t disk_index = (first_index + step) % disks_.size();
+    const Disk& disk = *disks_[disk_index];
+    if (!disk.is_usable()) continue;
+    has_usable_disk = true;
+    declared_read_bytes += disk.get_declared_read_bytes();
+    const DiskLoad load{disk_index, disk.get_bytes_per_second(),
+                        disk.get_declared_read_bytes() + disk.get_queued_bytes(IoDirection::kRead),
+                        disk.get_queued_bytes(IoDirection::kWrite)};
+    if (disk.get_available_bytes() >= load.queued_write_bytes + bytes) loads.push_back(load);
+  }
+  if (!has_usable_disk) {
+    throw DiskFailedError("all {} disks have failed; {}: {}", disks_.size(), disks_.front()->get_directory().string(),
+                          disks_.front()->get_status().failure());
+  }
+  if (loads.empty()) throw NoSpaceError("none of the {} disks has room for bytes={}", disks_.size(), bytes);
+  const std::uint64_t declared_write_bytes = *declared_write_bytes_;
+  const std::uint64_t future_write_bytes = declared_write_bytes > 0 ? declared_write_bytes : declared_read_bytes;
+  return choose_write_target(std::move(loads), bytes, future_write_bytes, policy_);
+}
+
+DeclaredBytes DiskSet::declare_writes(std::uint64_t bytes) { return {declared_write_bytes_, bytes}; }
+
+double DiskSet::get_bytes_per_second() const {
+  double total_rate = 0;
+  for (const std::unique_ptr<Disk>& disk : disks_) total_rate += disk->is_usable() ? disk->get_bytes_per_second() : 0;
+  return total_rate;
+}
+
+}  // namespace pipesort

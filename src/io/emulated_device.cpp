@@ -1,0 +1,93 @@
+#include "io/emulated_device.h"
+
+#include "util/logging.h"
+#include "util/small_file.h"
+#include "util/wait.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::chrono::milliseconds kHangPollInterval{50};
+
+bool is_throttled(const DiskEmulation& emulation) {
+  return emulation.bytes_per_second > 0 || emulation.seek_seconds > 0;
+}
+
+}  // namespace
+
+Clock::time_point TimeSource::get_time() { return Clock::now(); }
+
+void TimeSource::sleep_until(Clock::time_point time, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_until(lock, stop, time, [] { return false; });
+  throw_if_cancelled(stop);
+}
+
+EmulatedDevice::EmulatedDevice(std::filesystem::path emulation_file, std::shared_ptr<TimeSource> time_source)
+    : emulation_file_(std::move(emulation_file)),
+      time_source_(std::move(time_source)),
+      emulation_(read_disk_emulation(emulation_file_)) {
+  is_throttled_ = is_throttled(emulation_);
+}
+
+std::size_t EmulatedDevice::execute(const DiskOperation& operation, const std::stop_token& stop) {
+  const DiskEmulation emulation = apply_fault(operation, stop);
+  if (!is_throttled(emulation)) return real_device_.execute(operation, stop);
+  const Clock::time_point due_time = reserve_head(operation, emulation);
+  const std::size_t transferred_bytes = real_device_.execute(operation, stop);
+  time_source_->sleep_until(due_time, stop);
+  return transferred_bytes;
+}
+
+std::size_t EmulatedDevice::get_queue_depth() const { return is_throttled_ ? 1 : real_device_.get_queue_depth(); }
+
+std::uint64_t EmulatedDevice::get_available_bytes(const std::filesystem::path& directory) {
+  return reload_emulation().fault == DiskFault::kNoSpace ? 0 : real_device_.get_available_bytes(directory);
+}
+
+// Compares contents, because two rewrites can leave the same size, inode and timestamp.
+DiskEmulation EmulatedDevice::reload_emulation() {
+  const std::lock_guard lock(mutex_);
+  try {
+    std::string text = read_small_file(emulation_file_);
+    if (text != emulation_text_) {
+      emulation_ = parse_disk_emulation(text, emulation_file_);
+      emulation_text_ = std::move(text);
+      is_throttled_ = is_throttled(emulation_);
+    }
+  } catch (const Error& error) {
+    if (std::exchange(reload_error_, error.what()) != error.what()) {
+      spdlog::warn("disk_emulation_invalid error={}", quote_log_value(reload_error_));
+    }
+  }
+  return emulation_;
+}
+
+DiskEmulation EmulatedDevice::apply_fault(const DiskOperation& operation, const std::stop_token& stop) {
+  DiskEmulation emulation = reload_emulation();
+  while (emulation.fault == DiskFault::kHang) {
+    time_source_->sleep_until(time_source_->get_time() + kHangPollInterval, stop);
+    emulation = reload_emulation();
+  }
+  const bool is_write = !operation.is_sync && operation.request.direction == IoDirection::kWrite;
+  if (emulation.fault == DiskFault::kIoError || (emulation.fault == DiskFault::kNoSpace && is_write)) {
+    throw_io_error(emulation.fault == DiskFault::kIoError ? EIO : ENOSPC,
+                   fmt::format("emulated fault on {} at offset={}", operation.request.file->get_path().string(),
+                               operation.request.offset));
+  }
+  return emulation;
+}
+
+Clock::time_point EmulatedDevice::reserve_head(const DiskOperation& operation, const DiskEmulation& emulation) {
+  const std::lock_guard lock(mutex_);
+  Seconds cost(operation.continues(head_position_) ? 0 : emulation.seek_seconds);
+  if (emulation.bytes_per_second > 0) cost += Seconds(static_cast<double>(operation.size) / emulation.bytes_per_second);
+  const Clock::time_point start_time =
+      std::max({head_free_time_, operation.submit_time, time_source_->get_time() - kMaxCatchUp});
+  head_free_time_ = start_time + std::chrono::ceil<Clock::duration>(cost);
+  head_position_ = operation.get_end();
+  return head_free_time_;
+}
+
+}  // namespace pipesort

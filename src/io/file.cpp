@@ -1,0 +1,170 @@
+#include "io/file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <atomic>
+#include <climits>
+#include <vector>
+
+#include "util/logging.h"
+#include "util/numeric.h"
+#include "util/small_file.h"
+
+namespace pipesort {
+namespace {
+
+std::atomic<std::uint64_t> next_file_id = 1;
+
+[[noreturn]] void throw_errno(std::string_view verb, const std::filesystem::path& path) {
+  const int error_number = errno;
+  throw_io_error(error_number, fmt::format("cannot {} {}", verb, path.string()));
+}
+
+// O_NONBLOCK keeps open() from blocking on a FIFO, which the constructor then rejects.
+std::shared_ptr<File> open_file(const std::filesystem::path& path, int flags, std::string_view verb) {
+  const char* name = path.empty() ? "." : path.c_str();
+  FileDescriptor descriptor(::open(name, flags | O_CLOEXEC | O_NONBLOCK, kPrivateFileMode));
+  if (!descriptor) throw_errno(verb, path);
+  return std::make_shared<File>(std::move(descriptor), path);
+}
+
+struct stat read_stat(const FileDescriptor& descriptor, const std::filesystem::path& path) {
+  struct stat status {};
+  if (::fstat(descriptor.get(), &status) != 0) throw_errno("stat", path);
+  return status;
+}
+
+// Alignment is checked on every file system, so that a misaligned request cannot pass on a lenient one.
+std::vector<iovec> make_io_vectors(const std::filesystem::path& path, std::uint64_t offset,
+                                   std::span<const MutableBytes> spans) {
+  std::vector<iovec> vectors;
+  vectors.reserve(spans.size());
+  for (const MutableBytes span : spans) {
+    const auto address = reinterpret_cast<std::uintptr_t>(span.data());
+    if ((offset | address | span.size()) % kIoAlignment != 0) {
+      throw IoError("request for {}: offset={}, span_size={} and address={:#x} must be multiples of {}", path.string(),
+                    offset, span.size(), address, kIoAlignment);
+    }
+    if (!span.empty()) vectors.push_back({span.data(), span.size()});
+  }
+  return vectors;
+}
+
+std::span<iovec> remove_prefix(std::span<iovec> vectors, std::size_t size) {
+  while (!vectors.empty() && size >= vectors.front().iov_len) {
+    size -= vectors.front().iov_len;
+    vectors = vectors.subspan(1);
+  }
+  if (size > 0) {
+    vectors.front() = {static_cast<std::byte*>(vectors.front().iov_base) + size, vectors.front().iov_len - size};
+  }
+  return vectors;
+}
+
+}  // namespace
+
+std::shared_ptr<File> File::open_for_reading(const std::filesystem::path& path) {
+  return open_file(path, O_RDONLY, "open");
+}
+
+std::shared_ptr<File> File::create(const std::filesystem::path& path) {
+  return open_file(path, O_RDWR | O_CREAT | O_EXCL, "create");
+}
+
+std::shared_ptr<File> File::create_anonymous(const std::filesystem::path& directory) {
+  return open_file(directory, O_RDWR | O_TMPFILE, "create an anonymous file in");
+}
+
+std::shared_ptr<File> File::open_directory(const std::filesystem::path& path) {
+  return open_file(path, O_RDONLY | O_DIRECTORY, "open directory");
+}
+
+File::File(FileDescriptor descriptor, std::filesystem::path path)
+    : descriptor_(std::move(descriptor)), path_(std::move(path)), id_(next_file_id++) {
+  const struct stat status = read_stat(descriptor_, path_);
+  file_system_id_ = status.st_dev;
+  if (S_ISDIR(status.st_mode)) return;
+  if (!S_ISREG(status.st_mode)) throw IoError("cannot open {}: not a regular file", path_.string());
+  enable_direct_io();
+}
+
+void File::enable_direct_io() {
+  is_direct_ = ::fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0;
+  if (is_direct_) return;
+  if (errno != EINVAL) throw_errno("enable O_DIRECT for", path_);
+  static std::once_flag warning;
+  std::call_once(warning, [&] { spdlog::warn("direct_io_unsupported path={}", quote_log_value(path_.string())); });
+}
+
+std::size_t File::transfer(IoDirection direction, std::uint64_t offset, std::span<const MutableBytes> spans) {
+  const bool is_read = direction == IoDirection::kRead;
+  const auto system_call = is_read ? ::preadv : ::pwritev;
+  std::vector<iovec> vectors = make_io_vectors(path_, offset, spans);
+  std::size_t total_bytes = 0;
+  for (std::span<iovec> pending = vectors; !pending.empty();) {
+    const auto vector_count = static_cast<int>(std::min<std::size_t>(pending.size(), IOV_MAX));
+    const auto position = static_cast<off_t>(offset + total_bytes);
+    const ssize_t bytes = TEMP_FAILURE_RETRY(system_call(descriptor_.get(), pending.data(), vector_count, position));
+    if (bytes < 0) {
+      const int error_number = errno;
+      throw_io_error(error_number,
+                     fmt::format("cannot {} {} at offset={}", is_read ? "read" : "write", path_.string(), position));
+    }
+    total_bytes += static_cast<std::size_t>(bytes);
+    // O_DIRECT cannot continue at an unaligned offset, which only the end of the file produces.
+    if (is_read && (bytes == 0 || (is_direct_ && total_bytes % kIoAlignment != 0))) break;
+    pending = remove_prefix(pending, static_cast<std::size_t>(bytes));
+  }
+  if (!is_direct_ && total_bytes > 0) evict(direction, offset, total_bytes);
+  return total_bytes;
+}
+
+// The page cache counts toward the memory limit of the process's cgroup. Only clean pages can be evicted.
+void File::evict(IoDirection direction, std::uint64_t offset, std::size_t size) {
+  constexpr unsigned kWriteBack = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  if (direction == IoDirection::kWrite && ::sync_file_range(descriptor_.get(), offset, size, kWriteBack) != 0) {
+    throw_errno("write back", path_);
+  }
+  ::posix_fadvise(descriptor_.get(), offset, size, POSIX_FADV_DONTNEED);
+}
+
+void File::allocate(int mode, std::uint64_t offset, std::uint64_t size) {
+  if (size == 0 || TEMP_FAILURE_RETRY(::fallocate(descriptor_.get(), mode, offset, size)) == 0) return;
+  const int error_number = errno;
+  if (error_number == EOPNOTSUPP) return;
+  throw_io_error(error_number, fmt::format("cannot {} size={} at offset={} of {}", mode == 0 ? "allocate" : "free",
+                                           size, offset, path_.string()));
+}
+
+void File::preallocate(std::uint64_t offset, std::uint64_t size) { allocate(0, offset, size); }
+
+void File::punch_hole(std::uint64_t offset, std::uint64_t size) {
+  allocate(FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size);
+}
+
+void File::truncate(std::uint64_t size) {
+  if (TEMP_FAILURE_RETRY(::ftruncate(descriptor_.get(), size)) != 0) throw_errno("truncate", path_);
+}
+
+void File::sync() {
+  const std::lock_guard lock(sync_mutex_);
+  if (sync_error_number_ == 0 && ::fsync(descriptor_.get()) != 0) sync_error_number_ = errno;
+  if (sync_error_number_ != 0) throw_io_error(sync_error_number_, fmt::format("cannot sync {}", path_.string()));
+}
+
+void File::link(const std::filesystem::path& path) {
+  const std::string source = fmt::format("/proc/self/fd/{}", descriptor_.get());
+  if (::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) != 0) throw_errno("create", path);
+}
+
+FileStatus File::get_status() const {
+  const struct stat status = read_stat(descriptor_, path_);
+  return {.size = static_cast<std::uint64_t>(status.st_size),
+          .mtime_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec,
+          .inode = status.st_ino,
+          .file_system_id = status.st_dev};
+}
+
+}  // namespace pipesort

@@ -1,0 +1,22 @@
+#include "io/io_error.h"
+
+namespace pipesort {
+
+void throw_io_error(int error_number, std::string_view operation) {
+  const std::string message = fmt::format("{}: {}", operation, describe_errno(error_number));
+  switch (error_number) {
+    case ENOSPC:
+    case EDQUOT:
+      throw NoSpaceError("{}", message);
+    case EIO:
+    case ENODEV:
+    case ENXIO:
+    case EROFS:
+    case EUCLEAN:
+      throw DiskFailedError("{}", message);
+    default:
+      throw IoError("{}", message);
+  }
+}
+
+}  // namespace pipesort

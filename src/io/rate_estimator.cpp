@@ -1,0 +1,37 @@
+#include "io/rate_estimator.h"
+
+#include <algorithm>
+
+#include "util/numeric.h"
+
+namespace pipesort {
+namespace {
+
+constexpr double kDecayPerRequest = 0.75;
+constexpr std::size_t kMinRequestBytes = 128 * kKiB;
+// The weight of the calibrated rate, as bytes transferred.
+constexpr double kCalibrationBytes = kMiB;
+constexpr double kUnmeasuredBytesPerSecond = 200e6;
+
+}  // namespace
+
+void RateEstimator::reset(const pb::DiskRates& rates) {
+  const double mean_rate = (rates.read_bytes_per_second() + rates.write_bytes_per_second()) / 2;
+  seek_seconds_ = rates.seek_seconds();
+  weighted_bytes_ = mean_rate > 0 ? kCalibrationBytes : 0;
+  weighted_seconds_ = mean_rate > 0 ? kCalibrationBytes / mean_rate : 0;
+}
+
+void RateEstimator::add_request(std::size_t bytes, double seconds, bool needed_seek) {
+  if (bytes < kMinRequestBytes) return;
+  // A seek can be shorter than the calibrated mean, so it never accounts for all of the time.
+  const double seek_seconds = needed_seek ? std::min(seek_seconds_, 0.9 * seconds) : 0;
+  weighted_bytes_ = weighted_bytes_ * kDecayPerRequest + static_cast<double>(bytes);
+  weighted_seconds_ = weighted_seconds_ * kDecayPerRequest + seconds - seek_seconds;
+}
+
+double RateEstimator::get_bytes_per_second() const {
+  return weighted_seconds_ > 0 ? weighted_bytes_ / weighted_seconds_ : kUnmeasuredBytesPerSecond;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+
+#include "proto/common.pb.h"
+
+namespace pipesort {
+
+// Running estimate of a disk's transfer rate without seeks: recent bytes divided by recent busy time. Each large
+// request reduces the weight of all earlier ones by a quarter. Not thread-safe.
+class RateEstimator {
+ public:
+  // Restarts from calibrated rates. Without them, the first request sets the estimate.
+  void reset(const pb::DiskRates& rates);
+
+  // Ignores a request that is so small that its latency says little about the rate.
+  void add_request(std::size_t bytes, double seconds, bool needed_seek);
+
+  // Always positive.
+  double get_bytes_per_second() const;
+
+ private:
+  double seek_seconds_ = 0;
+  double weighted_bytes_ = 0;
+  double weighted_seconds_ = 0;
+};
+
+}  // namespace pipesort

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <list>
+
+#include "io/device.h"
+
+namespace pipesort {
+
+// Orders the pending operations of one disk. Urgent ones go first. Otherwise the operation that continues the previous
+// one goes next, until the time slice is over; then the stream of the oldest operation gets a slice. Not thread-safe.
+class RequestQueue {
+ public:
+  struct Selection {
+    DiskOperation operation;
+    bool needs_seek = false;
+  };
+
+  void set_time_slice(Seconds time_slice) { time_slice_ = time_slice; }
+  std::size_t get_size() const { return operations_.size(); }
+
+  void push(DiskOperation operation) { operations_.push_back(std::move(operation)); }
+
+  // Removes the operation to start at time `now`. The queue must not be empty.
+  Selection pop(Clock::time_point now);
+
+  std::list<DiskOperation> take_all() { return std::exchange(operations_, {}); }
+
+ private:
+  using Iterator = std::list<DiskOperation>::iterator;
+
+  Iterator select(Clock::time_point now);
+  Iterator find_stream_start(Iterator operation);
+
+  // In submission order.
+  std::list<DiskOperation> operations_;
+  Seconds time_slice_{0};
+  HeadPosition head_position_;
+  Clock::time_point slice_start_time_;
+};
+
+}  // namespace pipesort
