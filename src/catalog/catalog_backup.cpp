@@ -1,0 +1,66 @@
+#include "catalog/catalog_backup.h"
+
+#include "catalog/catalog_format.h"
+#include "catalog/etcd_catalog_store.h"
+#include "proto/catalog_store.pb.h"
+#include "util/error.h"
+#include "util/random_id.h"
+#include "util/small_file.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::string_view kBackupMagic = "pipesort catalog backup\n";
+constexpr std::uint32_t kBackupFormatVersion = 1;
+
+}  // namespace
+
+CatalogEntries read_catalog(const CatalogOptions& options) {
+  EtcdClient client(options.etcd, options.election_timeout);
+  CatalogEntries entries = read_catalog_snapshot(client, options.prefix).entries;
+  apply_pending_change(entries);
+  return entries;
+}
+
+void fill_empty_catalog(const CatalogOptions& options, const CatalogEntries& entries) {
+  const std::unique_ptr<Leadership> leadership =
+      LeaderElection(options, "restore-" + format_id(generate_random_id())).try_campaign();
+  if (!leadership) throw RefusedError("catalog_prefix={} has a leader: stop all coordinators first", options.prefix);
+  try {
+    EtcdCatalogStore store(options, *leadership);
+    if (const std::size_t entry_count = store.load().size(); entry_count > 0) {
+      throw RefusedError("catalog_prefix={} is not empty (entry_count={}): use a new etcd cluster or another prefix",
+                         options.prefix, entry_count);
+    }
+    store.commit(entries, {});
+  } catch (const LeadershipLost& error) {
+    throw UnavailableError("catalog_prefix={}: {}", options.prefix, error.what());
+  }
+}
+
+void write_backup_file(const std::filesystem::path& path, const CatalogEntries& entries) {
+  pb::CatalogBackup backup;
+  backup.set_format_version(kBackupFormatVersion);
+  backup.set_content(serialize_change(entries, {}));
+  backup.set_crc32(compute_crc32(backup.content()));
+  std::string bytes(kBackupMagic);
+  backup.AppendToString(&bytes);
+  write_file_atomically(path, bytes, kPrivateFileMode);
+}
+
+CatalogEntries read_backup_file(const std::filesystem::path& path) {
+  const std::string bytes = read_small_file(path);
+  if (!bytes.starts_with(kBackupMagic)) throw InvalidInputError("{} is not a catalog backup", path.string());
+  pb::CatalogBackup backup;
+  if (!backup.ParseFromString(bytes.substr(kBackupMagic.size())) || backup.content().empty() ||
+      compute_crc32(backup.content()) != backup.crc32()) {
+    throw InvalidInputError("backup {} with size={} is truncated or corrupt", path.string(), bytes.size());
+  }
+  if (backup.format_version() != kBackupFormatVersion) {
+    throw InvalidInputError("backup {}: format_version={} is not the supported version {}", path.string(),
+                            backup.format_version(), kBackupFormatVersion);
+  }
+  return parse_change(backup.content()).puts;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+
+#include "catalog/catalog_store.h"
+#include "catalog/leadership.h"
+
+namespace pipesort {
+
+// Returns the committed entries at one revision, without becoming leader.
+// Throws CorruptionError, and the errors of EtcdGateway::post().
+CatalogEntries read_catalog(const CatalogOptions& options);
+
+// Becomes leader and commits `entries` atomically. Throws RefusedError if the catalog has a leader or any entry, and
+// UnavailableError.
+void fill_empty_catalog(const CatalogOptions& options, const CatalogEntries& entries);
+
+// Replaces `path` atomically with a file of mode 0600. Throws IoError.
+void write_backup_file(const std::filesystem::path& path, const CatalogEntries& entries);
+
+// Throws InvalidInputError unless `path` is an intact backup of a supported version, and IoError.
+CatalogEntries read_backup_file(const std::filesystem::path& path);
+
+}  // namespace pipesort

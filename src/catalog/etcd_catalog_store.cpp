@@ -1,0 +1,109 @@
+#include "catalog/etcd_catalog_store.h"
+
+#include "catalog/catalog_format.h"
+#include "util/error.h"
+#include "util/logging.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::size_t kMaxKeysPerTransaction = EtcdClient::kMaxOperationCount / 2;
+constexpr Seconds kRetryTimeout{60};
+constexpr Seconds kRetryInterval{0.1};
+
+}  // namespace
+
+EtcdCatalogStore::EtcdCatalogStore(const CatalogOptions& options, const Leadership& leadership)
+    : prefix_(options.prefix),
+      leadership_(leadership),
+      client_(options.etcd, options.election_timeout),
+      guard_(leadership.get_leader_entry()) {}
+
+CatalogEntries EtcdCatalogStore::load() {
+  CatalogSnapshot snapshot;
+  retry_request([&] { snapshot = read_catalog_snapshot(client_, prefix_); });
+  std::vector<EtcdOperation> deletions;
+  for (const std::string& key : snapshot.orphan_page_keys) deletions.push_back(EtcdOperation::make_delete(key));
+  write_in_batches(std::move(deletions));
+  if (const std::optional<CatalogChange> change = apply_pending_change(snapshot.entries)) {
+    write_pending_change(change->puts, change->deletes);
+  }
+  return std::move(snapshot.entries);
+}
+
+void EtcdCatalogStore::commit(const CatalogEntries& puts, const std::vector<std::string>& deletes) {
+  if (puts.size() + deletes.size() <= kMaxKeysPerTransaction) return write_keys(puts, deletes);
+  write_keys({{kPendingChangeKey, serialize_change(puts, deletes)}}, {});
+  write_pending_change(puts, deletes);
+}
+
+void EtcdCatalogStore::write_keys(const CatalogEntries& puts, const std::vector<std::string>& deletes) {
+  const std::string generation = fmt::format("{:016x}-{:016x}", guard_.create_revision, guard_.version);
+  EncodedCommit encoded = encode_commit(prefix_, generation, puts, deletes);
+  write_in_batches(std::move(encoded.page_puts));
+  write_transaction(encoded.transaction);
+}
+
+void EtcdCatalogStore::write_pending_change(const CatalogEntries& puts, const std::vector<std::string>& deletes) {
+  CatalogChange batch;
+  const auto write_if_full = [&] {
+    if (batch.puts.size() + batch.deletes.size() < kMaxKeysPerTransaction) return;
+    write_keys(batch.puts, batch.deletes);
+    batch = {};
+  };
+  for (const std::string& key : deletes) {
+    batch.deletes.push_back(key);
+    write_if_full();
+  }
+  for (const auto& entry : puts) {
+    batch.puts.insert(entry);
+    write_if_full();
+  }
+  batch.deletes.push_back(kPendingChangeKey);
+  write_keys(batch.puts, batch.deletes);
+}
+
+void EtcdCatalogStore::write_in_batches(std::vector<EtcdOperation> operations) {
+  std::vector<EtcdOperation> batch;
+  std::size_t batch_size = 0;
+  for (EtcdOperation& operation : operations) {
+    const std::size_t size = operation.key.size() + operation.argument.size();
+    if (batch.size() == EtcdClient::kMaxOperationCount || batch_size + size > EtcdClient::kMaxTransactionSize) {
+      write_transaction(std::exchange(batch, {}));
+      batch_size = 0;
+    }
+    batch_size += size;
+    batch.push_back(std::move(operation));
+  }
+  if (!batch.empty()) write_transaction(batch);
+}
+
+void EtcdCatalogStore::write_transaction(const std::vector<EtcdOperation>& operations) {
+  std::optional<EtcdEntry> leader;
+  retry_request([&] { leader = client_.write_if_unchanged(guard_, operations); });
+  // Only this store changes the version, so the increment proves that this attempt or an earlier one was applied.
+  if (!leader || leader->create_revision != guard_.create_revision || leader->version != guard_.version + 1) {
+    throw LeadershipLost(fmt::format("the leader key no longer has create_revision={} and version={}",
+                                     guard_.create_revision, guard_.version));
+  }
+  ++guard_.version;
+}
+
+void EtcdCatalogStore::retry_request(const std::function<void()>& request) const {
+  const Stopwatch stopwatch;
+  while (true) {
+    try {
+      return request();
+    } catch (const UnavailableError& error) {
+      if (!leadership_.is_valid() || stopwatch.get_seconds() > kRetryTimeout.count()) throw LeadershipLost(error.what());
+      spdlog::warn("catalog_request_failed error={}", quote_log_value(error.what()));
+    } catch (const RefusedError& error) {
+      throw LeadershipLost(error.what());
+    } catch (const NotFoundError& error) {
+      throw LeadershipLost(error.what());
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+}  // namespace pipesort

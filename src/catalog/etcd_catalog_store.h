@@ -1,0 +1,37 @@
+#pragma once
+
+#include "catalog/catalog_store.h"
+#include "catalog/leadership.h"
+
+namespace pipesort {
+
+// The catalog in etcd. Every transaction is conditional on the leader key's creation revision, which fences a deposed
+// leader, and on its version, which each transaction increments, so that a retried or delayed one applies at most once.
+// Requests are retried while the leadership is valid, for at most a minute. Not thread-safe.
+class EtcdCatalogStore final : public CatalogStore {
+ public:
+  // `leadership` must outlive the store, and may have only one store.
+  EtcdCatalogStore(const CatalogOptions& options, const Leadership& leadership);
+
+  // Also finishes or cleans up the commit that an earlier leader was making. Throws CorruptionError.
+  CatalogEntries load() override;
+  void commit(const CatalogEntries& puts, const std::vector<std::string>& deletes) override;
+
+ private:
+  // Writes the pages, and then switches all keys in one transaction. The number of keys is limited.
+  void write_keys(const CatalogEntries& puts, const std::vector<std::string>& deletes);
+  // Applies the change that the entry kPendingChangeKey holds, a few keys at a time, and deletes that entry.
+  void write_pending_change(const CatalogEntries& puts, const std::vector<std::string>& deletes);
+  // Uses as many transactions as etcd's limits require.
+  void write_in_batches(std::vector<EtcdOperation> operations);
+  void write_transaction(const std::vector<EtcdOperation>& operations);
+  void retry_request(const std::function<void()>& request) const;
+
+  const std::string prefix_;
+  const Leadership& leadership_;
+  EtcdClient client_;
+  // The leader key after this store's latest transaction.
+  EtcdEntry guard_;
+};
+
+}  // namespace pipesort

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "catalog/etcd_gateway.h"
+
+namespace pipesort {
+
+struct EtcdEntry {
+  std::string key;
+  std::string value;
+  std::int64_t create_revision = 0;
+  // The number of puts since the key was created.
+  std::int64_t version = 0;
+  std::int64_t lease_id = 0;
+};
+
+struct EtcdOperation {
+  enum class Kind : std::uint8_t { kPut, kDeleteRange };
+
+  static EtcdOperation make_put(std::string key, std::string value);
+  static EtcdOperation make_delete(const std::string& key);
+  // Deletes the keys in [key, range_end).
+  static EtcdOperation make_delete_range(std::string key, std::string range_end);
+
+  Kind kind;
+  std::string key;
+  // The value of a put, or the end of the deleted range.
+  std::string argument;
+};
+
+// Returns the smallest key above all keys that start with `prefix`, whose last byte must be below 0xff.
+std::string get_prefix_end(std::string prefix);
+
+// The etcd requests that the catalog needs. All throw the errors of EtcdGateway::post(). Reads are linearizable.
+// Not thread-safe.
+class EtcdClient {
+ public:
+  // Limits for write_if_unchanged() that stay below etcd's defaults of 128 operations and 1.5 MiB.
+  static constexpr std::size_t kMaxOperationCount = 126;
+  static constexpr std::size_t kMaxTransactionSize = 1'200'000;
+
+  EtcdClient(const EtcdOptions& options, Seconds timeout) : gateway_(options, timeout) {}
+
+  std::optional<EtcdEntry> get(const std::string& key);
+
+  // Calls `visit` for each key that starts with `prefix`, in ascending order and at one revision.
+  void scan(const std::string& prefix, const std::function<void(EtcdEntry)>& visit);
+
+  // Creates `key` unless it exists, and returns the entry that exists afterwards.
+  EtcdEntry create(const std::string& key, const std::string& value, std::int64_t lease_id);
+
+  // If guard.key still has the creation revision and version of `guard`, atomically increments that version and applies
+  // `operations`. Returns the entry at guard.key afterwards. A repeated or delayed request therefore has no effect.
+  std::optional<EtcdEntry> write_if_unchanged(const EtcdEntry& guard, const std::vector<EtcdOperation>& operations);
+
+  // Returns the lease's ID.
+  std::int64_t grant_lease(std::chrono::seconds ttl);
+  // Returns false if the lease has expired.
+  bool renew_lease(std::int64_t lease_id);
+  // Deletes the lease's keys. Ignores an unknown lease.
+  void revoke_lease(std::int64_t lease_id);
+
+  std::int64_t get_revision();
+  // Discards the history below `revision`. Throws RefusedError if it has been discarded already.
+  void compact(std::int64_t revision);
+
+ private:
+  // Runs one transaction whose branches both end by reading `key`, and returns that entry.
+  std::optional<EtcdEntry> run_transaction(const std::string& key, Json comparisons, Json operations);
+
+  EtcdGateway gateway_;
+};
+
+}  // namespace pipesort

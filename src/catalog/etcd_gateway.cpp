@@ -1,0 +1,72 @@
+#include "catalog/etcd_gateway.h"
+
+#include <httplib.h>
+
+#include <csignal>
+
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+std::unique_ptr<httplib::SSLClient> create_client(const Address& address, const Credentials& credentials,
+                                                  Seconds timeout) {
+  auto client = std::make_unique<httplib::SSLClient>(address.host, address.port, credentials.certificate_path.string(),
+                                                     credentials.key_path.string());
+  if (!client->is_valid()) {
+    throw InvalidInputError("cannot load certificate={} with key={}", credentials.certificate_path.string(),
+                            credentials.key_path.string());
+  }
+  SSL_CTX_set_min_proto_version(client->ssl_context(), TLS1_2_VERSION);
+  client->set_ca_cert_path(credentials.ca_path.string());
+  client->enable_server_certificate_verification(true);
+  client->set_keep_alive(true);
+  client->set_tcp_nodelay(true);
+  const auto timeout_ms = std::chrono::duration_cast<std::chrono::milliseconds>(timeout);
+  client->set_connection_timeout(timeout_ms);
+  client->set_read_timeout(timeout_ms);
+  client->set_write_timeout(timeout_ms);
+  // A member without a quorum then fails at once instead of after 7 s.
+  client->set_default_headers({{"Grpc-Metadata-hasleader", "true"}});
+  return client;
+}
+
+// Throws the errors that EtcdGateway::post() documents.
+Json parse_response(const httplib::Result& result, const std::string& request_name) {
+  if (!result) throw UnavailableError("{}: {}", request_name, httplib::to_string(result.error()));
+  Json response = Json::parse(result->body, nullptr, /*allow_exceptions=*/false);
+  // Streaming methods report errors in a response with status 200.
+  if (result->status == 200 && response.is_object() && !response.contains("error")) return response;
+  const std::string message = fmt::format("{}: status={} {:.300}", request_name, result->status, result->body);
+  if (result->status == 404) throw NotFoundError("{}", message);
+  if (result->status == 400 || result->status == 429) throw RefusedError("{}", message);
+  throw UnavailableError("{}", message);
+}
+
+}  // namespace
+
+EtcdGateway::EtcdGateway(const EtcdOptions& options, Seconds timeout) {
+  // OpenSSL writes to the socket without MSG_NOSIGNAL.
+  std::signal(SIGPIPE, SIG_IGN);
+  for (const Address& address : options.endpoints) {
+    endpoints_.push_back({format_address(address), create_client(address, options.credentials, timeout)});
+  }
+}
+
+EtcdGateway::~EtcdGateway() = default;
+
+Json EtcdGateway::post(const std::string& method, const Json& request) {
+  const std::string body = request.dump();
+  for (std::size_t attempt_count = 1;; ++attempt_count) {
+    const Endpoint& endpoint = endpoints_[current_index_];
+    try {
+      return parse_response(endpoint.client->Post("/v3/" + method, body, "application/json"),
+                            fmt::format("etcd endpoint={} method={}", endpoint.address, method));
+    } catch (const UnavailableError&) {
+      current_index_ = (current_index_ + 1) % endpoints_.size();
+      if (attempt_count == endpoints_.size()) throw;
+    }
+  }
+}
+
+}  // namespace pipesort

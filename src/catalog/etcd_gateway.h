@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "net/address.h"
+#include "net/credentials.h"
+#include "util/clock.h"
+#include "util/json.h"
+
+namespace httplib {
+class SSLClient;
+}
+
+namespace pipesort {
+
+struct EtcdOptions {
+  // At least one.
+  std::vector<Address> endpoints;
+  Credentials credentials;
+};
+
+// Persistent TLS connections to the JSON gateways of one etcd cluster. Not thread-safe.
+class EtcdGateway {
+ public:
+  // `timeout` applies to each endpoint that a request tries.
+  EtcdGateway(const EtcdOptions& options, Seconds timeout);
+  ~EtcdGateway();
+
+  // Posts `request` to /v3/`method` on the endpoint that answered last, and then once on each other endpoint, so the
+  // request must be idempotent. Throws UnavailableError if none answered, in which case the request may still take
+  // effect; NotFoundError for an unknown lease; and RefusedError if etcd rejected the request for another reason.
+  Json post(const std::string& method, const Json& request);
+
+ private:
+  struct Endpoint {
+    std::string address;
+    std::unique_ptr<httplib::SSLClient> client;
+  };
+
+  std::vector<Endpoint> endpoints_;
+  std::size_t current_index_ = 0;
+};
+
+}  // namespace pipesort
