@@ -80,6 +80,15 @@ if(EXISTS ${CMAKE_SOURCE_DIR}/src/cli/main.cpp)
   target_link_libraries(pipesort PRIVATE pipesort_cli)
 endif()
 
+# Wraps each file of the status page in a string literal, which status_page.cpp includes.
+file(GLOB status_page_files CONFIGURE_DEPENDS src/coordinator/server/status_page/*)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${status_page_files})
+foreach(path ${status_page_files})
+  cmake_path(GET path FILENAME name)
+  file(READ ${path} content)
+  file(CONFIGURE OUTPUT status_page/${name}.inc CONTENT "R\"file(@content@)file\"" @ONLY)
+endforeach()
+
 # bench/<layer>/<name>.cpp becomes program <name>, linked with that layer.
 file(GLOB benchmark_sources CONFIGURE_DEPENDS bench/*/*.cpp)
 foreach(source ${benchmark_sources})

@@ -17,7 +17,9 @@ constexpr std::size_t kMaxInlineSize = 512 * kKiB;
 std::string get_entry_prefix(const std::string& prefix) { return prefix + "entries/"; }
 
 // The pages of one key are adjacent and ordered by generation, because keys contain no NUL byte.
-std::string get_page_prefix(const std::string& prefix, const std::string& key) { return prefix + "pages/" + key + '\0'; }
+std::string get_page_prefix(const std::string& prefix, const std::string& key) {
+  return prefix + "pages/" + key + '\0';
+}
 
 std::string decode_value(const std::string& prefix, const std::string& key, const std::string& bytes,
                          std::map<std::string, std::string>& pages) {

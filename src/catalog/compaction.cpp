@@ -1,8 +1,9 @@
 #include "catalog/compaction.h"
 
 #include "catalog/etcd_client.h"
+#include "util/error.h"
 #include "util/logging.h"
-#include "util/wait.h"
+#include "util/sleep.h"
 
 namespace pipesort {
 

@@ -95,7 +95,8 @@ void EtcdCatalogStore::retry_request(const std::function<void()>& request) const
     try {
       return request();
     } catch (const UnavailableError& error) {
-      if (!leadership_.is_valid() || stopwatch.get_seconds() > kRetryTimeout.count()) throw LeadershipLost(error.what());
+      if (!leadership_.is_valid() || stopwatch.get_seconds() > kRetryTimeout.count())
+        throw LeadershipLost(error.what());
       spdlog::warn("catalog_request_failed error={}", quote_log_value(error.what()));
     } catch (const RefusedError& error) {
       throw LeadershipLost(error.what());

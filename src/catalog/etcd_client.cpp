@@ -44,13 +44,15 @@ std::optional<EtcdEntry> parse_single_entry(const Json& range_response) {
 }
 
 Json make_comparison(const std::string& key, const char* target, const char* field, std::int64_t expected_value) {
-  return {{"key", encode_base64(key)}, {"target", target}, {"result", "EQUAL"}, {field, std::to_string(expected_value)}};
+  return {
+      {"key", encode_base64(key)}, {"target", target}, {"result", "EQUAL"}, {field, std::to_string(expected_value)}};
 }
 
 Json encode_operation(const EtcdOperation& operation) {
   const bool is_put = operation.kind == EtcdOperation::Kind::kPut;
-  return {{is_put ? "request_put" : "request_delete_range",
-           {{"key", encode_base64(operation.key)}, {is_put ? "value" : "range_end", encode_base64(operation.argument)}}}};
+  return {
+      {is_put ? "request_put" : "request_delete_range",
+       {{"key", encode_base64(operation.key)}, {is_put ? "value" : "range_end", encode_base64(operation.argument)}}}};
 }
 
 }  // namespace

@@ -1,7 +1,8 @@
 #include "catalog/leadership.h"
 
+#include "util/error.h"
 #include "util/logging.h"
-#include "util/wait.h"
+#include "util/sleep.h"
 
 namespace pipesort {
 namespace {

@@ -1,0 +1,227 @@
+#include "coordinator/server/api_routes.h"
+
+#include <charconv>
+
+#include "coordinator/server/dataset_layout.h"
+#include "coordinator/server/status_page.h"
+#include "util/error.h"
+#include "util/hex.h"
+#include "util/json.h"
+
+namespace pipesort {
+namespace {
+
+constexpr double kMaxWaitSeconds = 60;
+// The other connections stay free for requests that answer at once.
+constexpr std::ptrdiff_t kMaxWaitingClientCount = kMaxHttpConnectionCount / 2;
+
+// Calls a method of the state machine, and returns its result as a response. The JSON is written outside the mutex.
+template <typename Method, typename... Arguments>
+HttpResponse respond(LeaderState& state, Method method, const Arguments&... arguments) {
+  if constexpr (std::is_void_v<std::invoke_result_t<Method, Coordinator&, Arguments...>>) {
+    state.call(method, arguments...);
+    return {"{}"};
+  } else {
+    return {format_json(state.call(method, arguments...))};
+  }
+}
+
+std::uint64_t parse_lease_id(const HttpRequest& request) {
+  const std::optional<std::uint64_t> lease_id = parse_hex_number(request.path_parameter);
+  if (!lease_id) throw InvalidInputError("lease_id={} is not a hex number", request.path_parameter);
+  return *lease_id;
+}
+
+// The query parameters of the routes that can wait for a job.
+struct JobQuery {
+  Seconds timeout{0};
+  bool is_summary = false;
+};
+
+JobQuery parse_job_query(const HttpRequest& request) {
+  JobQuery query;
+  if (request.query.contains("wait_seconds")) {
+    const std::string_view text = request.query.at("wait_seconds");
+    double seconds = -1;
+    if (std::from_chars(text.begin(), text.end(), seconds).ptr != text.end() ||
+        !(seconds >= 0 && seconds <= kMaxWaitSeconds)) {
+      throw InvalidInputError("wait_seconds={} is not a number in [0, {}]", text, kMaxWaitSeconds);
+    }
+    query.timeout = Seconds(seconds);
+  }
+  if (request.query.contains("view")) {
+    const std::string& view = request.query.at("view");
+    if (view != "summary" && view != "full") throw InvalidInputError("view={} is neither summary nor full", view);
+    query.is_summary = view == "summary";
+  }
+  return query;
+}
+
+// Answers with a job's status, after the wait that the request asks for.
+class JobWaiter {
+ public:
+  explicit JobWaiter(LeaderState& state) : state_(state) {}
+
+  HttpResponse respond_with_status(const std::string& job_id, const JobQuery& query) {
+    if (query.timeout.count() > 0) wait_for_job(job_id, query.timeout);
+    pb::JobStatus status = state_.call(&Coordinator::get_job_status, job_id);
+    if (query.is_summary && (status.state() == pb::JobStatus::queued || status.state() == pb::JobStatus::running)) {
+      status.clear_nodes();
+      status.clear_utilization();
+    }
+    return {format_json(status)};
+  }
+
+ private:
+  // Beyond the limit a client gets a short wait, which frees its thread and keeps it from polling in a tight loop.
+  void wait_for_job(const std::string& job_id, Seconds timeout) {
+    constexpr Seconds kOverloadTimeout{0.2};
+    const bool is_overloaded = ++waiting_client_count_ > kMaxWaitingClientCount;
+    const std::unique_ptr<JobWaiter, void (*)(JobWaiter*)> decrement_on_exit(
+        this, [](JobWaiter* waiter) { --waiter->waiting_client_count_; });
+    state_.wait_for_job(job_id, is_overloaded ? std::min(timeout, kOverloadTimeout) : timeout);
+  }
+
+  LeaderState& state_;
+  std::atomic<std::ptrdiff_t> waiting_client_count_ = 0;
+};
+
+std::vector<Route> create_job_routes(LeaderState& state) {
+  const auto waiter = std::make_shared<JobWaiter>(state);
+  return {
+      {"POST",
+       "/v1/jobs",
+       [&state, waiter](const HttpRequest& request) {
+         const JobQuery query = parse_job_query(request);
+         const pb::JobStatus status = state.call(&Coordinator::submit_job, parse_json<pb::JobRequest>(request.body));
+         return waiter->respond_with_status(status.job_id(), query);
+       },
+       {"wait_seconds", "view"}},
+      {"GET", "/v1/jobs", [&](const HttpRequest&) { return respond(state, &Coordinator::list_jobs); }},
+      {"GET",
+       "/v1/jobs/{job_id}",
+       [waiter](const HttpRequest& request) {
+         return waiter->respond_with_status(request.path_parameter, parse_job_query(request));
+       },
+       {"wait_seconds", "view"}},
+      {"POST", "/v1/jobs/{job_id}/cancel",
+       [&](const HttpRequest& request) { return respond(state, &Coordinator::cancel_job, request.path_parameter); }},
+      {"POST", "/v1/jobs/{job_id}/allocations",
+       [&](const HttpRequest& request) {
+         return respond(state, &Coordinator::allocate_put_files, request.path_parameter,
+                        parse_json<pb::PutAllocationRequest>(request.body));
+       }},
+      {"POST", "/v1/jobs/{job_id}/commit",
+       [&](const HttpRequest& request) {
+         return respond(state, &Coordinator::commit_put, request.path_parameter,
+                        parse_json<pb::PutCommitRequest>(request.body));
+       }},
+      {"POST", "/v1/plan", [&](const HttpRequest& request) {
+         const auto job = parse_json<pb::JobRequest>(request.body);
+         if (!job.has_sort()) throw InvalidInputError("only a sort can be planned: the request has no field sort");
+         return respond(state, &Coordinator::predict_sort, job.sort());
+       }}};
+}
+
+HttpResponse expire_datasets(LeaderState& state, const pb::ExpireRequest& request) {
+  if (request.older_than_seconds() < 0 || (request.older_than_seconds() == 0 && request.keep_count() == 0)) {
+    throw InvalidInputError("older_than_seconds={} and keep_count={}: at least one must be positive, and none negative",
+                            request.older_than_seconds(), request.keep_count());
+  }
+  const pb::DatasetList removed = state.call(&Coordinator::expire_datasets, request.prefix(),
+                                             request.older_than_seconds(), request.keep_count(), request.dry_run());
+  pb::ExpireResult result;
+  for (const pb::DatasetStatus& dataset : removed.datasets()) result.add_removed(dataset.name());
+  return {format_json(result)};
+}
+
+std::vector<Route> create_dataset_routes(LeaderState& state) {
+  return {
+      {"GET", "/v1/datasets", [&](const HttpRequest&) { return respond(state, &Coordinator::list_datasets); }},
+      {"GET", "/v1/datasets/{name}/manifest",
+       [&](const HttpRequest& request) { return respond(state, &Coordinator::get_manifest, request.path_parameter); }},
+      {"GET", "/v1/datasets/{name}/layout",
+       [&](const HttpRequest& request) {
+         const pb::Manifest manifest = state.call(&Coordinator::get_manifest, request.path_parameter);
+         return HttpResponse{format_json(describe_layout(manifest, state.call(&Coordinator::list_nodes)))};
+       }},
+      {"DELETE", "/v1/datasets/{name}",
+       [&](const HttpRequest& request) {
+         return respond(state, &Coordinator::remove_dataset, request.path_parameter);
+       }},
+      {"POST", "/v1/expire",
+       [&](const HttpRequest& request) { return expire_datasets(state, parse_json<pb::ExpireRequest>(request.body)); }},
+      {"POST", "/v1/datasets/{name}/leases",
+       [&](const HttpRequest& request) { return respond(state, &Coordinator::acquire_lease, request.path_parameter); }},
+      {"POST", "/v1/leases/{lease_id}/renew",
+       [&](const HttpRequest& request) { return respond(state, &Coordinator::renew_lease, parse_lease_id(request)); }},
+      {"DELETE", "/v1/leases/{lease_id}", [&](const HttpRequest& request) {
+         return respond(state, &Coordinator::release_lease, parse_lease_id(request));
+       }}};
+}
+
+std::vector<Route> create_node_routes(LeaderState& state) {
+  const auto make_drain_handler = [&](bool is_draining) {
+    return [&state, is_draining](const HttpRequest& request) {
+      return respond(state, &Coordinator::set_node_draining, request.path_parameter, is_draining);
+    };
+  };
+  return {{"GET", "/v1/nodes", [&](const HttpRequest&) { return respond(state, &Coordinator::list_nodes); }},
+          {"POST", "/v1/nodes/{name}/drain", make_drain_handler(true)},
+          {"POST", "/v1/nodes/{name}/undrain", make_drain_handler(false)},
+          {"DELETE", "/v1/nodes/{name}", [&](const HttpRequest& request) {
+             return respond(state, &Coordinator::forget_node, request.path_parameter);
+           }}};
+}
+
+HttpResponse report_health(const LeaderState& state, int standby_status) {
+  const bool is_leader = state.is_leader();
+  pb::Health health;
+  health.set_role(is_leader ? pb::Health::leader : pb::Health::standby);
+  return {.body = format_json(health), .status = is_leader ? 200 : standby_status};
+}
+
+std::optional<ClusterSnapshot> take_snapshot(LeaderState& state) {
+  try {
+    return state.call([](const Coordinator& coordinator) {
+      return ClusterSnapshot{coordinator.list_jobs(), coordinator.list_nodes(), coordinator.list_datasets()};
+    });
+  } catch (const UnavailableError&) {
+    return std::nullopt;
+  }
+}
+
+std::vector<Route> create_monitoring_routes(LeaderState& state, const Metrics& metrics) {
+  return {{.method = "GET",
+           .path = "/healthz",
+           .handler = [&](const HttpRequest&) { return report_health(state, /*standby_status=*/200); },
+           .requires_token = false},
+          {.method = "GET",
+           .path = "/readyz",
+           .handler = [&](const HttpRequest&) { return report_health(state, /*standby_status=*/503); },
+           .requires_token = false},
+          {"GET", "/metrics", [&](const HttpRequest&) {
+             return HttpResponse{metrics.format(take_snapshot(state)), "text/plain; version=0.0.4; charset=utf-8"};
+           }}};
+}
+
+}  // namespace
+
+std::vector<Route> create_api_routes(LeaderState& state, Metrics& metrics) {
+  std::vector<Route> routes;
+  for (const std::vector<Route>& group :
+       {create_job_routes(state), create_dataset_routes(state), create_node_routes(state),
+        create_monitoring_routes(state, metrics), create_status_page_routes()}) {
+    for (const Route& route : group) {
+      routes.push_back(route);
+      routes.back().handler = [&counter = metrics.add_request_counter(route.method, route.path),
+                               handler = route.handler](const HttpRequest& request) {
+        counter.Increment();
+        return handler(request);
+      };
+    }
+  }
+  return routes;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,78 @@
+#include "coordinator/server/coordinator_config.h"
+
+#include "util/config.h"
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+constexpr double kMaxDurationSeconds = 30 * 24 * 3600;
+
+Address parse_configured_address(const ConfigTable& table, std::string_view key, const std::string& text) {
+  try {
+    return parse_address(text);
+  } catch (const InvalidInputError& error) {
+    table.reject_value(key, error.what());
+  }
+}
+
+Address get_address(const ConfigTable& table, std::string_view key, const std::string& default_text) {
+  return parse_configured_address(table, key, table.get_string(key, default_text));
+}
+
+double get_seconds(const ConfigTable& table, std::string_view key, double minimum, double default_value) {
+  const double seconds = table.get_duration(key, Seconds(default_value)).count();
+  if (seconds < minimum || seconds > kMaxDurationSeconds) {
+    table.reject_value(key, fmt::format("must be between {}s and 30d", minimum));
+  }
+  return seconds;
+}
+
+CatalogOptions read_catalog_options(const ConfigTable& table, const Credentials& credentials) {
+  CatalogOptions catalog{.etcd = {.credentials = credentials}};
+  for (const std::string& endpoint : table.get_strings("etcd_endpoints")) {
+    catalog.etcd.endpoints.push_back(parse_configured_address(table, "etcd_endpoints", endpoint));
+  }
+  if (catalog.etcd.endpoints.empty()) table.reject_value("etcd_endpoints", "needs at least one host:port");
+  catalog.prefix = table.get_string("catalog_prefix", catalog.prefix);
+  if (!catalog.prefix.ends_with('/')) table.reject_value("catalog_prefix", "must end with a slash");
+  catalog.election_timeout = std::chrono::ceil<std::chrono::seconds>(
+      Seconds(get_seconds(table, "election_timeout", 2, Seconds(catalog.election_timeout).count())));
+  return catalog;
+}
+
+CoordinatorOptions read_coordinator_options(const ConfigTable& table) {
+  CoordinatorOptions options;
+  const auto read_seconds = [&](std::string_view key, double minimum, double& value) {
+    value = get_seconds(table, key, minimum, value);
+  };
+  read_seconds("failure_timeout", 1, options.failure_timeout_seconds);
+  read_seconds("input_wait_timeout", 0, options.input_wait_seconds);
+  read_seconds("no_progress_timeout", 1, options.no_progress_timeout_seconds);
+  read_seconds("repair_delay", 0, options.repair_delay_seconds);
+  read_seconds("read_lease_ttl", 1, options.lease_ttl_seconds);
+  options.max_round_count = table.get_integer("max_round_count", 1, 1000, options.max_round_count);
+  options.max_finished_job_count =
+      table.get_integer("max_finished_job_count", 1, 1'000'000, options.max_finished_job_count);
+  return options;
+}
+
+}  // namespace
+
+CoordinatorConfig load_coordinator_config(const std::filesystem::path& path) {
+  const ConfigTable table = ConfigTable::load(path);
+  CoordinatorConfig config;
+  config.credentials = load_credentials(table.get_path("credentials_directory"));
+  config.listen_address = get_address(table, "listen_address", "127.0.0.1:7400");
+  config.api_address = get_address(table, "api_address", "127.0.0.1:7401");
+  config.force_tls = table.get_bool("tls", false);
+  config.name = table.get_string("name", "coordinator");
+  config.log_level = table.get_string("log_level", "info");
+  config.catalog = read_catalog_options(table, config.credentials);
+  config.compaction_interval = Seconds(get_seconds(table, "compaction_interval", 0, 300));
+  config.options = read_coordinator_options(table);
+  table.reject_unknown_keys();
+  return config;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,73 @@
+#include "coordinator/server/dataset_layout.h"
+
+#include <map>
+
+#include "record/tally.h"
+#include "storage/manifest_layout.h"
+
+namespace pipesort {
+namespace {
+
+using NodesByName = std::map<std::string, const pb::NodeStatus*>;
+
+pb::FileLocation locate_replica(std::uint64_t dataset_id, std::uint64_t file_id, const pb::Replica& replica,
+                                const NodesByName& nodes) {
+  pb::FileLocation location;
+  location.set_worker(replica.worker());
+  location.set_path(replica.imported().path());
+  location.set_offset(replica.imported().offset());
+  const auto found = nodes.find(replica.worker());
+  if (found == nodes.end()) return location;
+  const pb::NodeStatus& node = *found->second;
+  location.set_host(node.host());
+  if (!replica.has_imported() && std::cmp_less(replica.disk_index(), node.disks_size())) {
+    const std::string& disk_directory = node.disks(static_cast<int>(replica.disk_index())).directory();
+    location.set_path(get_managed_path(disk_directory, dataset_id, file_id));
+  }
+  return location;
+}
+
+pb::PartitionLayout describe_partition(std::uint64_t dataset_id, const pb::Partition& partition,
+                                       const NodesByName& nodes) {
+  pb::PartitionLayout layout;
+  layout.set_record_count(partition.tally().record_count());
+  layout.set_first_key(partition.first_key());
+  layout.set_last_key(partition.last_key());
+  layout.set_stripe_record_count(partition.stripe_record_count());
+  *layout.mutable_stripe_file_indexes() = partition.stripe_file_indexes();
+  for (const pb::DataFile& file : partition.files()) {
+    pb::FileLayout& file_layout = *layout.add_files();
+    file_layout.set_record_count(file.record_count());
+    for (const pb::Replica& replica : file.replicas()) {
+      *file_layout.add_locations() = locate_replica(dataset_id, file.id(), replica, nodes);
+    }
+  }
+  return layout;
+}
+
+}  // namespace
+
+pb::DatasetLayout describe_layout(const pb::Manifest& manifest, const pb::NodeList& nodes) {
+  NodesByName nodes_by_name;
+  for (const pb::NodeStatus& node : nodes.nodes()) nodes_by_name[node.name()] = &node;
+  const pb::DatasetHeader& header = manifest.header();
+  pb::DatasetLayout layout;
+  layout.set_name(header.name());
+  layout.set_dataset_id(header.dataset_id());
+  layout.set_record_size(header.record_size());
+  layout.set_record_count(header.tally().record_count());
+  if (header.has_checksum()) layout.set_checksum(Tally::from_message(header.tally()).format_checksum());
+  *layout.mutable_key() = header.key();
+  layout.set_replica_count(header.replica_count());
+  layout.set_created_unix_ms(header.created_unix_ms());
+  std::uint64_t first_ordinal = 0;
+  for (const pb::Partition& partition : manifest.partitions()) {
+    pb::PartitionLayout& partition_layout = *layout.add_partitions();
+    partition_layout = describe_partition(header.dataset_id(), partition, nodes_by_name);
+    partition_layout.set_first_ordinal(first_ordinal);
+    first_ordinal += partition_layout.record_count();
+  }
+  return layout;
+}
+
+}  // namespace pipesort

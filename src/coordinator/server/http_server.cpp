@@ -1,0 +1,191 @@
+#include "coordinator/server/http_server.h"
+
+#include <httplib.h>
+
+#include "coordinator/server/connection_threads.h"
+#include "util/error.h"
+#include "util/json.h"
+#include "util/logging.h"
+
+namespace pipesort {
+namespace {
+
+using HandlerResponse = httplib::Server::HandlerResponse;
+
+// An idle connection delays shutdown by this long.
+constexpr int kKeepAliveSeconds = 2;
+constexpr std::size_t kMaxRequestsPerConnection = 10'000;
+constexpr std::chrono::seconds kSocketTimeout{10};
+
+int get_http_status(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kInvalidInput:
+      return 400;
+    case ErrorCode::kNotFound:
+      return 404;
+    case ErrorCode::kRefused:
+    case ErrorCode::kCancelled:
+      return 409;
+    case ErrorCode::kUnavailable:
+      return 503;
+    case ErrorCode::kFailed:
+      break;
+  }
+  return 500;
+}
+
+void write_response(HttpResponse source, httplib::Response& response) {
+  response.status = source.status;
+  response.body = std::move(source.body);
+  response.set_header("Content-Type", source.content_type);
+}
+
+void write_error(int status, ErrorCode code, const std::string& message, httplib::Response& response) {
+  Json error{{"code", static_cast<int>(code)}, {"message", message}};
+  write_response({.body = format_json(error), .status = status}, response);
+}
+
+void write_exception(const httplib::Request& request, httplib::Response& response, const std::exception_ptr& pointer) {
+  try {
+    std::rethrow_exception(pointer);
+  } catch (const Error& error) {
+    write_error(get_http_status(error.get_code()), error.get_code(), error.what(), response);
+  } catch (const std::exception& error) {
+    spdlog::error("api_request_failed path={} error={}", quote_log_value(request.path), quote_log_value(error.what()));
+    write_error(500, ErrorCode::kFailed, error.what(), response);
+  }
+}
+
+// Gives a body to the errors that cpp-httplib detects itself.
+HandlerResponse describe_protocol_error(const httplib::Request& request, httplib::Response& response) {
+  if (!response.body.empty()) return HandlerResponse::Unhandled;
+  if (response.status == 404) {
+    write_error(404, ErrorCode::kNotFound, fmt::format("no route for {} {}", request.method, request.path), response);
+  } else {
+    write_error(response.status, ErrorCode::kInvalidInput, "malformed HTTP request", response);
+  }
+  return HandlerResponse::Handled;
+}
+
+std::string read_body(const httplib::Request& request, const httplib::ContentReader& reader) {
+  // Without these headers there is no body, but cpp-httplib would read until the connection closes.
+  if (!request.has_header("Content-Length") && !request.has_header("Transfer-Encoding")) return {};
+  if (request.is_multipart_form_data()) throw InvalidInputError("the request body must be JSON, not multipart");
+  std::string body;
+  std::size_t size = 0;
+  const bool is_complete = reader([&](const char* data, std::size_t length) {
+    size += length;
+    if (size <= kMaxHttpBodySize) body.append(data, length);
+    return true;
+  });
+  if (size > kMaxHttpBodySize) throw InvalidInputError("body size={} exceeds max_size={}", size, kMaxHttpBodySize);
+  if (!is_complete) throw InvalidInputError("the request body is incomplete: size={}", size);
+  return body;
+}
+
+void dispatch(const Route& route, const httplib::Request& request, std::string body, httplib::Response& response) {
+  for (const auto& [name, value] : request.params) {
+    if (std::ranges::count(route.query_parameters, name) == 0) {
+      throw InvalidInputError("{} {}: unknown query parameter {}", route.method, route.path, name);
+    }
+  }
+  write_response(route.handler({.path_parameter = request.matches.size() > 1 ? request.matches.str(1) : "",
+                                .query = {request.params.begin(), request.params.end()},
+                                .body = std::move(body)}),
+                 response);
+}
+
+std::unique_ptr<httplib::Server> create_server(const Credentials& credentials, bool uses_tls) {
+  if (!uses_tls) return std::make_unique<httplib::Server>();
+  auto server =
+      std::make_unique<httplib::SSLServer>(credentials.certificate_path.c_str(), credentials.key_path.c_str());
+  if (!server->is_valid()) {
+    throw InvalidInputError("cannot load certificate={} with key={}", credentials.certificate_path.string(),
+                            credentials.key_path.string());
+  }
+  SSL_CTX_set_min_proto_version(server->ssl_context(), TLS1_3_VERSION);
+  return server;
+}
+
+}  // namespace
+
+HttpServer::HttpServer(const Address& address, Credentials credentials, bool force_tls, std::vector<Route> routes)
+    : credentials_(std::move(credentials)),
+      routes_(std::move(routes)),
+      server_(create_server(credentials_, is_tls_required(address.host, force_tls))) {
+  server_->new_task_queue = [] { return new ConnectionThreads(kMaxHttpConnectionCount); };
+  server_->set_tcp_nodelay(true)
+      .set_keep_alive_timeout(kKeepAliveSeconds)
+      .set_keep_alive_max_count(kMaxRequestsPerConnection)
+      .set_read_timeout(kSocketTimeout)
+      .set_write_timeout(kSocketTimeout)
+      .set_exception_handler(write_exception)
+      .set_error_handler(httplib::Server::HandlerWithResponse(describe_protocol_error))
+      .set_default_headers({{"Cache-Control", "no-store"},
+                            {"X-Content-Type-Options", "nosniff"},
+                            {"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"}});
+  require_token_before_routing();
+  for (const Route& route : routes_) add_route(route);
+  bind(address);
+  accept_thread_ = std::jthread([this] { server_->listen_after_bind(); });
+  // Until then, stop() would have no effect.
+  while (!server_->is_running()) std::this_thread::yield();
+}
+
+HttpServer::~HttpServer() { server_->stop(); }
+
+void HttpServer::add_route(const Route& route) {
+  // The length is bounded because std::regex recurses for each character.
+  const std::string pattern = std::regex_replace(route.path, std::regex(R"(\{\w+\})"), "([^/]{1,1024})");
+  const auto handle_with_body = [&route](const httplib::Request& request, httplib::Response& response,
+                                         const httplib::ContentReader& reader) {
+    dispatch(route, request, read_body(request, reader), response);
+  };
+  if (route.method == "POST") {
+    server_->Post(pattern, handle_with_body);
+  } else if (route.method == "DELETE") {
+    server_->Delete(pattern, handle_with_body);
+  } else {
+    server_->Get(pattern, [&route](const httplib::Request& request, httplib::Response& response) {
+      dispatch(route, request, "", response);
+    });
+  }
+}
+
+// Before routing, no request body has been read.
+void HttpServer::require_token_before_routing() {
+  server_->set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
+    const bool is_public = std::ranges::any_of(routes_, [&](const Route& route) {
+      return !route.requires_token && route.method == request.method && route.path == request.path;
+    });
+    constexpr std::string_view kScheme = "Bearer ";
+    const std::string authorization = request.get_header_value("Authorization");
+    if (is_public ||
+        (authorization.starts_with(kScheme) && credentials_.is_token_accepted(authorization.substr(kScheme.size())))) {
+      return HandlerResponse::Unhandled;
+    }
+    write_error(401, ErrorCode::kInvalidInput, "the Authorization header lacks this cluster's bearer token", response);
+    response.set_header("WWW-Authenticate", "Bearer");
+    response.set_header("Connection", "close");
+    return HandlerResponse::Handled;
+  });
+}
+
+void HttpServer::bind(const Address& address) {
+  const auto listener = std::make_shared<int>(-1);
+  // The default, SO_REUSEPORT, would let two coordinators share one port.
+  server_->set_socket_options([listener](int descriptor) {
+    const int enabled = 1;
+    ::setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
+    *listener = descriptor;
+  });
+  const int port = address.port == 0 ? server_->bind_to_any_port(address.host)
+                                     : (server_->bind_to_port(address.host, address.port) ? address.port : -1);
+  // cpp-httplib's backlog of 5 drops connections that arrive together.
+  if (port < 0 || ::listen(*listener, SOMAXCONN) != 0) {
+    throw UnavailableError("cannot listen on api_address={}: {}", format_address(address), describe_errno());
+  }
+  port_ = port;
+}
+
+}  // namespace pipesort

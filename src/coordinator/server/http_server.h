@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "net/address.h"
+#include "net/credentials.h"
+#include "util/numeric.h"
+
+namespace httplib {
+class Server;
+}
+
+namespace pipesort {
+
+// Each connection has a thread. Further connections wait.
+inline constexpr std::size_t kMaxHttpConnectionCount = 512;
+inline constexpr std::size_t kMaxHttpBodySize = 64 * kMiB;
+
+struct HttpRequest {
+  // The segment that matches the route's {parameter}, if it has one.
+  std::string path_parameter;
+  std::map<std::string, std::string> query;
+  std::string body;
+};
+
+struct HttpResponse {
+  std::string body;
+  // With the charset, cpp-httplib does not apply Brotli, which it runs at about 1 MB/s.
+  std::string content_type = "application/json; charset=utf-8";
+  int status = 200;
+};
+
+struct Route {
+  // GET, POST or DELETE.
+  std::string method;
+  // As in OpenAPI, with at most one {parameter}.
+  std::string path;
+  // Runs concurrently with other handlers. An exception becomes a pb::Error with the matching HTTP status.
+  std::function<HttpResponse(const HttpRequest&)> handler;
+  // Any other query parameter is refused.
+  std::vector<std::string> query_parameters = {};
+  bool requires_token = true;
+};
+
+// Serves `routes` while it exists, with TLS 1.3 where is_tls_required(). Destruction waits for the running handlers.
+class HttpServer {
+ public:
+  // Port 0 selects a free port. Throws UnavailableError if `address` cannot be bound.
+  HttpServer(const Address& address, Credentials credentials, bool force_tls, std::vector<Route> routes);
+  ~HttpServer();
+
+  std::uint16_t get_port() const { return port_; }
+
+ private:
+  void add_route(const Route& route);
+  void require_token_before_routing();
+  void bind(const Address& address);
+
+  const Credentials credentials_;
+  const std::vector<Route> routes_;
+  const std::unique_ptr<httplib::Server> server_;
+  std::uint16_t port_ = 0;
+  std::jthread accept_thread_;
+};
+
+}  // namespace pipesort

@@ -1,0 +1,36 @@
+#include "coordinator/server/leader_state.h"
+
+#include "util/logging.h"
+
+namespace pipesort {
+
+void LeaderState::attach(Coordinator& coordinator, const Leadership& leadership) {
+  const std::lock_guard lock(mutex_);
+  coordinator_ = &coordinator;
+  leadership_ = &leadership;
+  is_attached_ = true;
+}
+
+void LeaderState::detach() {
+  is_attached_ = false;
+  const std::lock_guard lock(mutex_);
+  job_changed_.notify_all();
+}
+
+void LeaderState::discard_coordinator(const std::exception& error) {
+  spdlog::error("state_machine_discarded error={}", quote_log_value(error.what()));
+  is_attached_ = false;
+  throw UnavailableError("the coordinator has stepped down: {}", error.what());
+}
+
+void LeaderState::wait_for_job(const std::string& job_id, Seconds timeout) {
+  std::unique_lock lock(mutex_);
+  job_changed_.wait_for(lock, timeout, [&] { return get_coordinator().is_job_finished(job_id); });
+}
+
+Coordinator& LeaderState::get_coordinator() const {
+  if (!is_attached_ || !leadership_->is_valid()) throw UnavailableError("this coordinator is not the leader");
+  return *coordinator_;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+
+#include "catalog/leadership.h"
+#include "coordinator/core/coordinator.h"
+#include "util/error.h"
+
+namespace pipesort {
+
+// The state machine of the current term, if this process leads, behind the one mutex that serializes its inputs.
+// Thread-safe.
+class LeaderState {
+ public:
+  // Makes `coordinator` available until detach(). If it throws anything but an Error, its state is unknown: it becomes
+  // unavailable at once.
+  void attach(Coordinator& coordinator, const Leadership& leadership);
+  // Waits for the call in progress, and wakes the waiting threads.
+  void detach();
+
+  // Does not wait for the call in progress.
+  bool is_leader() const { return is_attached_; }
+
+  // Returns the result of invoking `function` on the state machine, with exclusive access. Throws UnavailableError if
+  // this process does not lead, or stops leading during the call, and passes on any Error.
+  template <typename Function, typename... Arguments>
+  auto call(Function function, const Arguments&... arguments) {
+    const std::lock_guard lock(mutex_);
+    try {
+      return std::invoke(function, get_coordinator(), arguments...);
+    } catch (const Error&) {
+      throw;
+    } catch (const std::exception& error) {
+      discard_coordinator(error);
+    }
+  }
+
+  // Returns when the job has finished or `timeout` has passed. Throws as call() does, and NotFoundError.
+  void wait_for_job(const std::string& job_id, Seconds timeout);
+
+  // May be called from within call().
+  void notify_job_changed() { job_changed_.notify_all(); }
+
+ private:
+  Coordinator& get_coordinator() const;
+  [[noreturn]] void discard_coordinator(const std::exception& error);
+
+  std::mutex mutex_;
+  std::condition_variable job_changed_;
+  std::atomic<bool> is_attached_ = false;
+  Coordinator* coordinator_ = nullptr;
+  const Leadership* leadership_ = nullptr;
+};
+
+}  // namespace pipesort

@@ -1,0 +1,135 @@
+#include "coordinator/server/leader_term.h"
+
+#include "catalog/compaction.h"
+#include "catalog/etcd_catalog_store.h"
+#include "coordinator/server/worker_connections.h"
+#include "util/logging.h"
+#include "util/random_id.h"
+#include "util/sleep.h"
+#include "util/thread_group.h"
+
+namespace pipesort {
+namespace {
+
+constexpr Seconds kTickInterval{Coordinator::kTickSeconds};
+constexpr int kHeartbeatsPerFailureTimeout = 5;
+
+class ProcessEnvironment final : public CoordinatorEnvironment {
+ public:
+  ProcessEnvironment(WorkerConnections& connections, LeaderState& state, Metrics& metrics)
+      : connections_(connections), state_(state), metrics_(metrics) {}
+
+  double get_monotonic_seconds() override { return Seconds(Clock::now().time_since_epoch()).count(); }
+
+  std::int64_t get_unix_ms() override {
+    return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+  }
+
+  std::uint64_t generate_id() override { return generate_random_id(); }
+
+  void send_message(ConnectionId connection, const pb::CoordinatorMessage& message) override {
+    connections_.send(connection, message);
+  }
+
+  void close_connection(ConnectionId connection) override { connections_.close(connection); }
+
+  void notify_job_changed(const std::string& /*job_id*/) override { state_.notify_job_changed(); }
+
+  void log_event(const std::string& job_id, const std::string& kind, const std::string& message) override {
+    metrics_.count_event(kind);
+    spdlog::info("{} job_id={} message={}", kind, quote_log_value(job_id), quote_log_value(message));
+  }
+
+ private:
+  WorkerConnections& connections_;
+  LeaderState& state_;
+  Metrics& metrics_;
+};
+
+// Records the duration of each commit.
+class TimedCatalogStore final : public CatalogStore {
+ public:
+  TimedCatalogStore(CatalogStore& store, Metrics& metrics) : store_(store), metrics_(metrics) {}
+
+  CatalogEntries load() override { return store_.load(); }
+
+  void commit(const CatalogEntries& puts, const std::vector<std::string>& deletes) override {
+    const Stopwatch stopwatch;
+    store_.commit(puts, deletes);
+    metrics_.observe_commit(stopwatch.get_seconds());
+  }
+
+ private:
+  CatalogStore& store_;
+  Metrics& metrics_;
+};
+
+[[noreturn]] void deliver_worker_events(WorkerConnections& connections, LeaderState& state, Metrics& metrics,
+                                        const std::stop_token& stop) {
+  while (true) {
+    const WorkerEvent event = connections.wait_for_event(stop);
+    if (event.message) {
+      metrics.count_worker_message();
+      state.call(&Coordinator::handle_worker_message, event.connection, *event.message);
+    } else {
+      connections.close(event.connection);
+      state.call(&Coordinator::handle_connection_closed, event.connection);
+    }
+  }
+}
+
+// Runs the threads of a term until one of them fails or `stop` is requested.
+void drive_state_machine(const CoordinatorConfig& config, const Leadership& leadership, WorkerConnections& connections,
+                         LeaderState& state, Metrics& metrics, const std::stop_token& term_stop) {
+  ThreadGroup threads(term_stop);
+  threads.spawn("worker-events",
+                [&](const std::stop_token& stop) { deliver_worker_events(connections, state, metrics, stop); });
+  threads.spawn("ticks", [&](const std::stop_token& stop) {
+    while (sleep_unless_stopped(kTickInterval, stop)) state.call(&Coordinator::handle_tick);
+  });
+  threads.spawn("heartbeats", [&](const std::stop_token& stop) {
+    const Seconds idle_time(config.options.failure_timeout_seconds / kHeartbeatsPerFailureTimeout);
+    while (sleep_unless_stopped(std::min(kTickInterval, idle_time), stop) && leadership.is_valid()) {
+      connections.send_heartbeats(idle_time);
+    }
+  });
+  if (config.compaction_interval.count() > 0) {
+    threads.spawn("compaction", [&](const std::stop_token& stop) {
+      run_compaction(config.catalog.etcd, config.compaction_interval, stop);
+    });
+  }
+  threads.join();
+}
+
+}  // namespace
+
+void run_leader_term(const CoordinatorConfig& config, const Leadership& leadership, Transport& transport,
+                     LeaderState& state, Metrics& metrics, const std::stop_token& stop) {
+  const std::int64_t revision = leadership.get_leader_entry().create_revision;
+  EtcdCatalogStore etcd_store(config.catalog, leadership);
+  TimedCatalogStore store(etcd_store, metrics);
+  WorkerConnections connections(transport);
+  ProcessEnvironment environment(connections, state, metrics);
+  std::optional<Coordinator> coordinator;
+  try {
+    coordinator.emplace(store, environment, revision, config.options);
+  } catch (const LeadershipLost& error) {
+    spdlog::warn("catalog_load_failed error={}", quote_log_value(error.what()));
+    return;
+  }
+
+  spdlog::info("term_started leader_revision={}", revision);
+  metrics.count_event("term_started");
+  // After a failure, the next tick finds the state machine unavailable and ends the term.
+  state.attach(*coordinator, leadership);
+  std::string reason = "stop requested";
+  try {
+    drive_state_machine(config, leadership, connections, state, metrics, stop);
+  } catch (const std::exception& error) {
+    if (!stop.stop_requested()) reason = error.what();
+  }
+  state.detach();
+  spdlog::info("term_ended leader_revision={} reason={}", revision, quote_log_value(reason));
+}
+
+}  // namespace pipesort

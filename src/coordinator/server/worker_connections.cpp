@@ -1,0 +1,62 @@
+#include "coordinator/server/worker_connections.h"
+
+#include "net/message.h"
+#include "util/logging.h"
+
+namespace pipesort {
+
+WorkerConnections::WorkerConnections(Transport& transport) {
+  listener_.emplace(transport, [this](std::unique_ptr<Channel> channel) { return accept(std::move(channel)); });
+}
+
+WorkerConnections::~WorkerConnections() {
+  listener_.reset();
+  connections_.clear();
+}
+
+ChannelCallbacks WorkerConnections::accept(std::unique_ptr<Channel> channel) {
+  const std::lock_guard lock(mutex_);
+  const ConnectionId connection = ++last_connection_id_;
+  connections_[connection].channel = std::move(channel);
+  return {.on_message =
+              [this, connection](const std::string& bytes) {
+                events_.push({connection, parse_message<pb::WorkerMessage>(bytes)});
+              },
+          .on_close =
+              [this, connection](const std::string& reason) {
+                spdlog::debug("worker_connection_closed connection={} reason={}", connection, quote_log_value(reason));
+                events_.push({connection, std::nullopt});
+              }};
+}
+
+void WorkerConnections::send(ConnectionId connection, const pb::CoordinatorMessage& message) {
+  auto bytes = std::make_shared<const std::string>(message.SerializeAsString());
+  const std::lock_guard lock(mutex_);
+  const auto found = connections_.find(connection);
+  if (found == connections_.end()) return;
+  found->second.channel->send(std::move(bytes));
+  found->second.last_send_time = Clock::now();
+  heartbeat_.set_leader_revision(message.leader_revision());
+  heartbeat_.set_catalog_id(message.catalog_id());
+  heartbeat_.set_failure_timeout_ms(message.failure_timeout_ms());
+}
+
+void WorkerConnections::close(ConnectionId connection) {
+  std::unique_lock lock(mutex_);
+  const auto closed_connection = connections_.extract(connection);
+  // The channel's destructor waits for the event loop, which takes the mutex in accept().
+  lock.unlock();
+}
+
+void WorkerConnections::send_heartbeats(Seconds idle_time) {
+  const std::lock_guard lock(mutex_);
+  const auto bytes = std::make_shared<const std::string>(heartbeat_.SerializeAsString());
+  const Clock::time_point now = Clock::now();
+  for (auto& [id, connection] : connections_) {
+    if (!connection.last_send_time || now - *connection.last_send_time < idle_time) continue;
+    connection.channel->send(bytes);
+    connection.last_send_time = now;
+  }
+}
+
+}  // namespace pipesort
