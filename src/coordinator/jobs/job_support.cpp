@@ -1,6 +1,8 @@
 #include "coordinator/jobs/job_support.h"
 
 #include <algorithm>
+#include <climits>
+#include <filesystem>
 
 #include "record/tally.h"
 #include "util/natural_order.h"
@@ -13,6 +15,16 @@ void RetryBudget::record_failure(const std::string& reason) {
     throw Error(ErrorCode::kFailed, "failed after attempt_count={}: {}", failure_count_, reason);
   }
   context_.add_event("task_retried", reason);
+}
+
+void validate_worker_path(std::string_view parameter, const std::string& path) {
+  if (path.empty() || path.size() >= PATH_MAX || path.find('\0') != std::string::npos) {
+    throw InvalidInputError("{} must have 1 to {} bytes and no NUL byte, but has size={}", parameter, PATH_MAX - 1,
+                            path.size());
+  }
+  for (const std::filesystem::path& component : std::filesystem::path(path)) {
+    if (component == "..") throw InvalidInputError("{}={} must not have a '..' component", parameter, path);
+  }
 }
 
 ReplicaPlacement make_placement(const WorkerMap& workers, const std::set<std::string>& excluded_workers) {
@@ -52,6 +64,13 @@ pb::Replica make_replica(const ReplicaPlacement& placement, DiskLocation locatio
   replica.set_worker(placement.get_nodes()[location.node_index].name);
   replica.set_disk_index(location.disk_index);
   return replica;
+}
+
+std::vector<pb::Replica> make_replicas(const ReplicaPlacement& placement, const std::vector<DiskLocation>& locations) {
+  std::vector<pb::Replica> replicas;
+  replicas.reserve(locations.size());
+  for (const DiskLocation location : locations) replicas.push_back(make_replica(placement, location));
+  return replicas;
 }
 
 std::vector<pb::DataFile*> list_files(pb::Manifest& manifest) {

@@ -10,8 +10,19 @@
 // Small pieces that several jobs share.
 namespace pipesort {
 
+// For requests whose record_size is zero.
+inline constexpr std::uint32_t kDefaultRecordSize = 100;
+
+// Bounds the size of a manifest, and the coordinator's memory.
+inline constexpr std::size_t kMaxDatasetFileCount = 2'000'000;
+
 // A job gives up after this many attempts at a step that failed for transient causes.
 inline constexpr int kMaxAttemptCount = 8;
+
+// Returns the size of part `index` when `total` is divided into `count` parts that differ by at most 1.
+constexpr std::uint64_t get_share(std::uint64_t total, std::uint64_t count, std::uint64_t index) {
+  return total / count + (index < total % count ? 1 : 0);
+}
 
 // Counts failed attempts.
 class RetryBudget {
@@ -26,6 +37,9 @@ class RetryBudget {
   int failure_count_ = 0;
 };
 
+// Throws InvalidInputError, naming `parameter`, if `path` is empty, too long, or has a NUL byte or a ".." component.
+void validate_worker_path(std::string_view parameter, const std::string& path);
+
 // Returns a placement over the workers that accept data and are not in `excluded_workers`, in natural name order.
 ReplicaPlacement make_placement(const WorkerMap& workers, const std::set<std::string>& excluded_workers = {});
 
@@ -36,6 +50,7 @@ ReplicaPlacement make_nonempty_placement(const WorkerMap& workers, const std::se
 std::vector<std::string> list_live_workers(const WorkerMap& workers);
 
 pb::Replica make_replica(const ReplicaPlacement& placement, DiskLocation location);
+std::vector<pb::Replica> make_replicas(const ReplicaPlacement& placement, const std::vector<DiskLocation>& locations);
 
 // Returns the files of all partitions in order.
 std::vector<pb::DataFile*> list_files(pb::Manifest& manifest);

@@ -1,0 +1,72 @@
+#include "coordinator/jobs/dataset_scan.h"
+
+#include "record/order_checker.h"
+
+namespace pipesort {
+
+DatasetScan::DatasetScan(JobContext& context, ManifestPointer manifest, KeyFieldMessages key)
+    : context_(context), manifest_(std::move(manifest)), key_(std::move(key)), tasks_(context), retries_(context) {}
+
+void DatasetScan::start(Callback on_done) {
+  on_done_ = std::move(on_done);
+  segments_ = list_segments(*manifest_);
+  scan_pending_segments();
+}
+
+double DatasetScan::get_progress() const {
+  const pb::DatasetHeader& header = manifest_->header();
+  return pipesort::get_progress(scanned_bytes_ + tasks_.get_processed_bytes(),
+                                header.tally().record_count() * header.record_size());
+}
+
+void DatasetScan::scan_pending_segments() {
+  std::vector<pb::Segment> pending = segments_;
+  std::erase_if(pending, [&](const pb::Segment& segment) { return results_.contains(segment.index()); });
+  const WorkerMap& workers = context_.get_workers();
+  TaskSpecs specs;
+  for (const auto& [worker, segments] : assign_segments(manifest_->header(), std::move(pending), workers)) {
+    pb::DatasetTaskSpec& spec = get_or_add_spec(specs, worker, manifest_->header());
+    *spec.mutable_scan()->mutable_key() = key_;
+    add_segments(spec, *spec.mutable_scan()->mutable_segments(), segments, workers);
+  }
+  tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) { handle_outcomes(outcomes); });
+}
+
+void DatasetScan::handle_outcomes(const TaskOutcomes& outcomes) {
+  for (const auto& [worker, outcome] : outcomes) {
+    for (const pb::SegmentResult& result : outcome.report.dataset_result().segments()) {
+      results_[result.index()] = result;
+    }
+  }
+  if (!record_read_failures(context_, retries_, outcomes)) return on_done_(combine_results());
+  scanned_bytes_ = 0;
+  for (const auto& [index, result] : results_) {
+    scanned_bytes_ += result.tally().record_count() * manifest_->header().record_size();
+  }
+  scan_pending_segments();
+}
+
+std::vector<ScanSummary> DatasetScan::combine_results() const {
+  const pb::DatasetHeader& header = manifest_->header();
+  std::vector<KeyField> fields;
+  if (!key_.empty()) fields = SortKeyFormat(header.record_size(), key_).get_fields();
+  std::vector<ScanSummary> summaries(manifest_->partitions_size());
+  const pb::SegmentResult* previous = nullptr;
+  for (const pb::Segment& segment : segments_) {
+    const pb::SegmentResult& result = results_.at(segment.index());
+    if (previous != nullptr && compare_concatenated_keys(fields, previous->last_key(), result.first_key()) > 0) {
+      throw ProofError(
+          "dataset {} is out of order: the key at partition_index={} record_index={} is less than the "
+          "previous record's",
+          header.name(), segment.partition_index(), segment.first_record());
+    }
+    previous = &result;
+    ScanSummary& summary = summaries[segment.partition_index()];
+    if (segment.first_record() == 0) summary.first_key = result.first_key();
+    summary.last_key = result.last_key();
+    summary.tally += Tally::from_message(result.tally());
+  }
+  return summaries;
+}
+
+}  // namespace pipesort

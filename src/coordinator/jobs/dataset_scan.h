@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "coordinator/jobs/segments.h"
+#include "record/sort_key.h"
+#include "record/tally.h"
+
+namespace pipesort {
+
+// What a scan found in consecutive records.
+struct ScanSummary {
+  Tally tally;
+  // As in pb::Partition. Empty without a key.
+  std::string first_key;
+  std::string last_key;
+};
+
+// Reads a whole dataset on its holders, and checks its order. Segments of a lost worker or a bad replica are read again
+// from other replicas. Destruction releases its tasks.
+class DatasetScan {
+ public:
+  // Receives one summary per partition.
+  using Callback = std::function<void(const std::vector<ScanSummary>&)>;
+
+  // If `key` is empty, the order is not checked.
+  DatasetScan(JobContext& context, ManifestPointer manifest, KeyFieldMessages key);
+
+  // Throws, from here or from a task callback, ProofError if records are out of order, and Error if a file is
+  // unreadable.
+  void start(Callback on_done);
+
+  double get_progress() const;
+
+ private:
+  void scan_pending_segments();
+  void handle_outcomes(const TaskOutcomes& outcomes);
+  std::vector<ScanSummary> combine_results() const;
+
+  JobContext& context_;
+  const ManifestPointer manifest_;
+  const KeyFieldMessages key_;
+  TaskGroup tasks_;
+  RetryBudget retries_;
+  Callback on_done_;
+  std::vector<pb::Segment> segments_;
+  std::map<std::uint32_t, pb::SegmentResult> results_;
+  // Of the attempts before the current one.
+  std::uint64_t scanned_bytes_ = 0;
+};
+
+}  // namespace pipesort

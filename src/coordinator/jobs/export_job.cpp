@@ -1,0 +1,110 @@
+#include "coordinator/jobs/create_job.h"
+#include "coordinator/jobs/segments.h"
+#include "record/tally.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::uint32_t kMarkerFormatVersion = 1;
+
+// Writes each segment as plain files on the worker that holds it. All live workers take part in the first and last
+// step, so that every export directory is free of stale files and gets a marker. After a failure all steps start over.
+class ExportJob final : public Job {
+ public:
+  ExportJob(const pb::ExportRequest& request, JobContext& context)
+      : context_(context),
+        dataset_(context.get_input(request.name())),
+        directory_(request.directory()),
+        tasks_(context),
+        retries_(context) {
+    validate_worker_path("directory", directory_);
+    marker_.set_job_id(context.get_job_id());
+  }
+
+  void start() override {
+    assignment_ = assign_segments(dataset_->header(), list_segments(*dataset_), context_.get_workers());
+    participants_ = list_live_workers(context_.get_workers());
+    is_written_ = false;
+    run_step("prepare", make_specs(pb::ExportTask::prepare), [this](const TaskOutcomes&) { write_files(); });
+  }
+
+  void fill_status(pb::JobStatus& status) const override {
+    const pb::DatasetHeader& header = dataset_->header();
+    const std::uint64_t total_bytes = header.tally().record_count() * header.record_size();
+    status.set_progress(is_written_ ? 1 : get_progress(tasks_.get_processed_bytes(), total_bytes));
+    status.set_record_count(marker_.record_count());
+    status.set_checksum(marker_.checksum());
+  }
+
+ private:
+  TaskSpecs make_specs(pb::ExportTask::Step step) const {
+    TaskSpecs specs;
+    for (const std::string& worker : participants_) {
+      pb::ExportTask& task = *get_or_add_spec(specs, worker, dataset_->header()).mutable_export_();
+      task.set_step(step);
+      task.set_directory(directory_);
+      *task.mutable_marker() = marker_;
+    }
+    return specs;
+  }
+
+  void run_step(const std::string& phase, TaskSpecs specs, TaskGroup::Callback on_success) {
+    context_.set_phase(phase);
+    tasks_.run(std::move(specs), [this, on_success = std::move(on_success)](const TaskOutcomes& outcomes) {
+      if (record_read_failures(context_, retries_, outcomes)) return start();
+      on_success(outcomes);
+    });
+  }
+
+  void write_files() {
+    TaskSpecs specs = make_specs(pb::ExportTask::write);
+    for (const auto& [worker, segments] : assignment_) {
+      pb::DatasetTaskSpec& spec = specs.at(worker);
+      add_segments(spec, *spec.mutable_export_()->mutable_segments(), segments, context_.get_workers());
+    }
+    run_step("write", std::move(specs), [this](const TaskOutcomes& outcomes) {
+      fill_marker(outcomes);
+      is_written_ = true;
+      run_step("complete", make_specs(pb::ExportTask::complete), [this](const TaskOutcomes&) { context_.succeed(); });
+    });
+  }
+
+  // Throws ProofError if the written records are not the dataset's.
+  void fill_marker(const TaskOutcomes& outcomes) {
+    Tally tally;
+    std::uint64_t file_count = 0;
+    for (const auto& [worker, outcome] : outcomes) {
+      for (const pb::SegmentResult& result : outcome.report.dataset_result().segments()) {
+        tally += Tally::from_message(result.tally());
+        file_count += result.file_count();
+      }
+    }
+    const pb::DatasetHeader& header = dataset_->header();
+    compare_tallies("the export", tally, "dataset " + header.name(), Tally::from_message(header.tally()),
+                    header.has_checksum());
+    marker_.set_format_version(kMarkerFormatVersion);
+    marker_.set_dataset(header.name());
+    marker_.set_record_size(header.record_size());
+    marker_.set_record_count(tally.record_count);
+    marker_.set_checksum(tally.format_checksum());
+    marker_.set_file_count(file_count);
+  }
+
+  JobContext& context_;
+  const ManifestPointer dataset_;
+  const std::string directory_;
+  TaskGroup tasks_;
+  RetryBudget retries_;
+  std::map<std::string, std::vector<pb::Segment>> assignment_;
+  std::vector<std::string> participants_;
+  pb::ExportMarker marker_;
+  bool is_written_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Job> create_export_job(const pb::ExportRequest& request, JobContext& context) {
+  return std::make_unique<ExportJob>(request, context);
+}
+
+}  // namespace pipesort

@@ -1,0 +1,178 @@
+#include <unordered_map>
+
+#include "coordinator/jobs/create_job.h"
+#include "coordinator/jobs/pre_commit.h"
+#include "record/generator.h"
+#include "record/tally.h"
+
+namespace pipesort {
+namespace {
+
+// Gives each node an equal share of the records as one partition. Every holder generates its own replica. A file that
+// loses all its replicas is generated again on other nodes.
+class GenerateJob final : public Job {
+ public:
+  GenerateJob(pb::GenerateRequest request, JobContext& context)
+      : request_(std::move(request)), context_(context), tasks_(context), retries_(context), pre_commit_(context) {
+    if (request_.distribution().empty()) request_.set_distribution(GeneratorOptions().distribution);
+    if (request_.record_size() == 0) request_.set_record_size(kDefaultRecordSize);
+    // The constructor validates the options.
+    const RecordGenerator generator({.distribution = request_.distribution(),
+                                     .record_size = request_.record_size(),
+                                     .record_count = request_.record_count(),
+                                     .seed = request_.seed()});
+  }
+
+  void start() override {
+    const ReplicaPlacement placement = make_nonempty_placement(context_.get_workers());
+    pb::DatasetHeader& header = *manifest_.mutable_header();
+    header.set_dataset_id(context_.get_output_dataset_id());
+    header.set_record_size(request_.record_size());
+    header.set_replica_count(placement.resolve_replica_count(request_.replica_count()));
+    header.mutable_tally()->set_record_count(request_.record_count());
+
+    Targets targets;
+    const std::size_t node_count = placement.get_nodes().size();
+    for (std::uint32_t node_index = 0; node_index < node_count; ++node_index) {
+      add_partition(placement, node_index, get_share(request_.record_count(), node_count, node_index), targets);
+    }
+    generate_files(targets);
+  }
+
+  void fill_status(pb::JobStatus& status) const override {
+    status.set_progress(get_progress(tasks_.get_processed_bytes(), total_bytes_));
+    fill_dataset_status(header_, status);
+  }
+
+ private:
+  // The replicas to create, by file ID.
+  using Targets = std::unordered_map<std::uint64_t, std::vector<pb::Replica>>;
+
+  void add_partition(const ReplicaPlacement& placement, std::uint32_t node_index, std::uint64_t record_count,
+                     Targets& targets) {
+    if (record_count == 0) return;
+    const std::uint32_t replica_count = manifest_.header().replica_count();
+    const std::size_t file_count = std::min<std::uint64_t>(
+        placement.choose_file_count(node_index, record_count * request_.record_size(), replica_count), record_count);
+    pb::Partition& partition = *manifest_.add_partitions();
+    for (std::size_t file_index = 0; file_index < file_count; ++file_index) {
+      pb::DataFile& file = *partition.add_files();
+      file.set_id(context_.generate_id());
+      file.set_record_count(get_share(record_count, file_count, file_index));
+      targets[file.id()] = make_replicas(placement, placement.place_file(node_index, file_index, replica_count));
+    }
+  }
+
+  void generate_files(const Targets& targets) {
+    TaskSpecs specs;
+    SpaceRequirement space;
+    std::uint64_t ordinal = 0;
+    total_bytes_ = 0;
+    for (const pb::DataFile* file : list_files(manifest_)) {
+      const std::uint64_t first_ordinal = std::exchange(ordinal, ordinal + file->record_count());
+      if (!targets.contains(file->id())) continue;
+      for (const pb::Replica& replica : targets.at(file->id())) {
+        pb::GenerateTask& task = *get_or_add_spec(specs, replica.worker(), manifest_.header()).mutable_generate();
+        task.set_distribution(request_.distribution());
+        task.set_seed(request_.seed());
+        task.set_dataset_record_count(request_.record_count());
+        pb::GenerateTask::File& entry = *task.add_files();
+        entry.set_file_id(file->id());
+        entry.set_first_ordinal(first_ordinal);
+        entry.set_record_count(file->record_count());
+        entry.set_disk_index(replica.disk_index());
+        add_required_space(space, replica, file->record_count() * request_.record_size());
+        total_bytes_ += file->record_count() * request_.record_size();
+      }
+    }
+    context_.reserve_space(space);
+    context_.set_phase("generate");
+    tasks_.run(std::move(specs), [this, targets](const TaskOutcomes& outcomes) {
+      const std::string failure = record_results(outcomes, targets);
+      continue_generation(failure);
+    });
+  }
+
+  // Adds the created replicas to the manifest, in the order of `targets`. Returns an error message, if there is any.
+  std::string record_results(const TaskOutcomes& outcomes, const Targets& targets) {
+    std::string failure = describe_first_failure(outcomes);
+    std::set<std::pair<std::string, std::uint64_t>> created_replicas;
+    for (const auto& [worker, outcome] : outcomes) {
+      for (const pb::FileResult& result : outcome.report.dataset_result().files()) {
+        if (!result.failure().empty()) {
+          failure = fmt::format("worker {}: {}", worker, result.failure());
+          continue;
+        }
+        created_replicas.emplace(worker, result.file_id());
+        const Tally tally = Tally::from_message(result.tally());
+        if (tallies_.emplace(result.file_id(), tally).first->second != tally) {
+          throw ProofError("worker {} generated other records for a file than another worker did", worker);
+        }
+      }
+    }
+    for (pb::DataFile* file : list_files(manifest_)) {
+      if (!targets.contains(file->id())) continue;
+      for (const pb::Replica& replica : targets.at(file->id())) {
+        if (created_replicas.contains({replica.worker(), file->id()})) *file->add_replicas() = replica;
+      }
+    }
+    return failure;
+  }
+
+  // Generates the files without a usable replica again, or else commits.
+  void continue_generation(const std::string& failure) {
+    std::vector<pb::DataFile*> lost_files = list_files(manifest_);
+    std::erase_if(lost_files, [&](const pb::DataFile* file) {
+      return !list_usable_replicas(context_.get_workers(), *file).empty();
+    });
+    if (lost_files.empty()) return commit();
+    retries_.record_failure(failure.empty() ? "a worker was lost after it had generated its files" : failure);
+
+    const ReplicaPlacement placement = make_nonempty_placement(context_.get_workers());
+    const std::size_t node_count = placement.get_nodes().size();
+    Targets targets;
+    for (std::size_t index = 0; index < lost_files.size(); ++index) {
+      lost_files[index]->clear_replicas();
+      targets[lost_files[index]->id()] = make_replicas(
+          placement, placement.place_file(index % node_count, index / node_count, manifest_.header().replica_count()));
+    }
+    generate_files(targets);
+  }
+
+  void commit() {
+    Tally dataset_tally;
+    for (pb::Partition& partition : *manifest_.mutable_partitions()) {
+      Tally partition_tally;
+      for (const pb::DataFile& file : partition.files()) partition_tally += tallies_.at(file.id());
+      *partition.mutable_tally() = partition_tally.to_message();
+      dataset_tally += partition_tally;
+    }
+    *manifest_.mutable_header()->mutable_tally() = dataset_tally.to_message();
+    manifest_.mutable_header()->set_has_checksum(true);
+    header_ = manifest_.header();
+    pre_commit_.start(std::move(manifest_), [this](PreCommitResult result) {
+      if (result.lost_file_ids.empty()) return context_.publish(std::move(result.manifest));
+      manifest_ = std::move(result.manifest);
+      continue_generation(result.loss_description);
+    });
+  }
+
+  pb::GenerateRequest request_;
+  JobContext& context_;
+  TaskGroup tasks_;
+  RetryBudget retries_;
+  PreCommit pre_commit_;
+  pb::Manifest manifest_;
+  // Set once all files have been generated.
+  pb::DatasetHeader header_;
+  std::unordered_map<std::uint64_t, Tally> tallies_;
+  std::uint64_t total_bytes_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Job> create_generate_job(const pb::GenerateRequest& request, JobContext& context) {
+  return std::make_unique<GenerateJob>(request, context);
+}
+
+}  // namespace pipesort

@@ -1,0 +1,129 @@
+#include <algorithm>
+
+#include "coordinator/jobs/create_job.h"
+#include "coordinator/jobs/import_layout.h"
+#include "coordinator/jobs/pre_commit.h"
+#include "record/sort_key.h"
+
+namespace pipesort {
+namespace {
+
+// Lists the matching files on the addressed workers, and registers them in place.
+class ImportJob final : public Job {
+ public:
+  ImportJob(pb::ImportRequest request, JobContext& context)
+      : request_(std::move(request)), context_(context), tasks_(context), pre_commit_(context) {
+    if (request_.record_size() == 0) request_.set_record_size(kDefaultRecordSize);
+    if (request_.replica_count() == 0) request_.set_replica_count(1);
+    validate_record_size(request_.record_size());
+    validate_worker_path("glob", request_.glob());
+    if (!pb::ImportRequest::Mode_IsValid(request_.mode())) {
+      throw InvalidInputError("import has unknown mode={}", static_cast<int>(request_.mode()));
+    }
+  }
+
+  void start() override {
+    if (request_.replica_count() > 1) {
+      make_placement(context_.get_workers()).resolve_replica_count(request_.replica_count());
+    }
+    pb::DatasetHeader header;
+    header.set_record_size(request_.record_size());
+    TaskSpecs specs;
+    for (const std::string& worker : list_addressed_workers()) {
+      pb::ListTask& task = *get_or_add_spec(specs, worker, header).mutable_list();
+      task.set_glob(request_.glob());
+      task.set_header_bytes(request_.header_bytes());
+      task.set_trailer_bytes(request_.trailer_bytes());
+    }
+    context_.set_phase("list");
+    tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) { register_files(outcomes); });
+  }
+
+  void fill_status(pb::JobStatus& status) const override {
+    status.set_progress(pre_commit_.get_copy_progress());
+    status.set_record_count(record_count_);
+  }
+
+ private:
+  // A worker that is down is addressed too, because its files would otherwise be left out silently. Only a drained one
+  // is exempt, and none is needed for a shared file system.
+  std::vector<std::string> list_addressed_workers() const {
+    const WorkerMap& workers = context_.get_workers();
+    std::vector<std::string> names(request_.workers().begin(), request_.workers().end());
+    if (names.empty()) {
+      for (const auto& [name, worker] : workers) {
+        const bool is_optional = worker.is_draining || request_.mode() == pb::ImportRequest::shared;
+        if (worker.is_live || !is_optional) names.push_back(name);
+      }
+    }
+    if (names.empty()) throw RefusedError("none of worker_count={} workers is up", workers.size());
+    for (const std::string& name : names) {
+      if (!workers.contains(name)) throw InvalidInputError("import addresses unknown worker {}", name);
+      if (!workers.at(name).is_live) {
+        throw Error(ErrorCode::kFailed, "import needs an answer from every addressed worker, but worker {} is down",
+                    name);
+      }
+    }
+    return names;
+  }
+
+  void register_files(const TaskOutcomes& outcomes) {
+    if (const std::string failure = describe_first_failure(outcomes); !failure.empty()) {
+      throw Error(ErrorCode::kFailed, "import needs an answer from every addressed worker: {}", failure);
+    }
+    ImportListings listings;
+    for (const auto& [worker, outcome] : outcomes) {
+      const auto& files = outcome.report.dataset_result().listed_files();
+      listings[worker].assign(files.begin(), files.end());
+    }
+    const std::vector<ImportSource> sources = resolve_import_sources(request_.mode(), listings, context_.get_workers());
+    validate_sources(sources, listings.size());
+    pb::Manifest manifest = lay_out_import(request_, sources, listings.size(), context_.get_workers(),
+                                           [this] { return context_.generate_id(); });
+    record_count_ = manifest.header().tally().record_count();
+    context_.add_event("files_listed", fmt::format("file_count={} record_count={}", sources.size(), record_count_));
+    pre_commit_.start(std::move(manifest),
+                      [this](PreCommitResult result) { publish_or_fail(context_, std::move(result)); });
+  }
+
+  void validate_sources(const std::vector<ImportSource>& sources, std::size_t worker_count) const {
+    if (sources.empty()) {
+      throw InvalidInputError("glob={} matches no file below the import roots of worker_count={} workers",
+                              request_.glob(), worker_count);
+    }
+    if (sources.size() > kMaxDatasetFileCount) {
+      throw InvalidInputError("glob={} matches file_count={} files, above max_file_count={}", request_.glob(),
+                              sources.size(), kMaxDatasetFileCount);
+    }
+    if (request_.has_expected_file_count() && request_.expected_file_count() != sources.size()) {
+      throw InvalidInputError("glob={} matches file_count={} files, but expected_file_count={}", request_.glob(),
+                              sources.size(), request_.expected_file_count());
+    }
+    Uint128 record_count = 0;
+    for (const ImportSource& source : sources) record_count += source.record_count;
+    if (record_count > kMaxRecordCount) {
+      throw InvalidInputError("glob={} matches record_count={} records, above max_record_count={}", request_.glob(),
+                              record_count, kMaxRecordCount);
+    }
+    if (request_.has_expected_record_count() && request_.expected_record_count() != record_count) {
+      throw InvalidInputError(
+          "glob={} matches record_count={} records in file_count={} files, but "
+          "expected_record_count={}",
+          request_.glob(), record_count, sources.size(), request_.expected_record_count());
+    }
+  }
+
+  pb::ImportRequest request_;
+  JobContext& context_;
+  TaskGroup tasks_;
+  PreCommit pre_commit_;
+  std::uint64_t record_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Job> create_import_job(const pb::ImportRequest& request, JobContext& context) {
+  return std::make_unique<ImportJob>(request, context);
+}
+
+}  // namespace pipesort

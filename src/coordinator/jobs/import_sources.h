@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "coordinator/core/cluster_view.h"
+#include "proto/api.pb.h"
+#include "proto/dataset_tasks.pb.h"
+#include "util/natural_order.h"
+
+namespace pipesort {
+
+// The files that each addressed worker has listed.
+using ImportListings = std::map<std::string, std::vector<pb::ListedFile>, NaturalLess>;
+
+// One input file of an import.
+struct ImportSource {
+  std::uint64_t record_count = 0;
+  // The workers that can read it, in natural order. The offset is that of its first record.
+  std::vector<pb::Replica> holders;
+};
+
+// Returns the input files in input order, empty ones included. Throws InvalidInputError if the listings contradict
+// `mode`, or would import a file twice.
+std::vector<ImportSource> resolve_import_sources(pb::ImportRequest::Mode mode, const ImportListings& listings,
+                                                 const WorkerMap& workers);
+
+}  // namespace pipesort

@@ -1,0 +1,161 @@
+#include <algorithm>
+#include <unordered_set>
+
+#include "coordinator/jobs/create_job.h"
+#include "coordinator/jobs/pre_commit.h"
+#include "record/sort_key.h"
+#include "util/random_id.h"
+
+namespace pipesort {
+namespace {
+
+// File sizes for a stream of unknown size. They grow with the stream, so that a short one still reaches all disks and a
+// long one has few files.
+constexpr std::uint64_t kMinStreamFileBytes = 4 * kMiB;
+constexpr std::uint64_t kMaxStreamFileBytes = 256 * kMiB;
+constexpr std::uint64_t kStreamFilesPerNode = 16;
+
+// Allocates files for a client that writes them to the workers, and commits the files that the client reports. Each
+// file is one partition.
+class PutJob final : public Job {
+ public:
+  PutJob(pb::PutRequest request, JobContext& context)
+      : request_(std::move(request)), context_(context), pre_commit_(context) {
+    if (request_.record_size() == 0) request_.set_record_size(kDefaultRecordSize);
+    validate_record_size(request_.record_size());
+    if (request_.expected_bytes() / request_.record_size() > kMaxRecordCount) {
+      throw InvalidInputError("expected_bytes={} exceeds max_record_count={} at record_size={}",
+                              request_.expected_bytes(), kMaxRecordCount, request_.record_size());
+    }
+  }
+
+  void start() override {
+    const ReplicaPlacement placement = make_nonempty_placement(context_.get_workers());
+    header_.set_record_size(request_.record_size());
+    header_.set_replica_count(placement.resolve_replica_count(request_.replica_count()));
+
+    SpaceRequirement space;
+    const std::uint64_t file_bytes = choose_record_count(placement) * request_.record_size();
+    for (std::uint64_t index = 0; index * file_bytes < request_.expected_bytes(); ++index) {
+      for (const pb::Replica& replica : place_file(placement, index)) add_required_space(space, replica, file_bytes);
+    }
+    context_.reserve_space(space);
+    context_.set_phase("upload");
+    last_request_seconds_ = context_.get_seconds();
+  }
+
+  void handle_tick() override {
+    const double silent_seconds = context_.get_seconds() - last_request_seconds_;
+    const double timeout_seconds = context_.get_options().lease_ttl_seconds;
+    if (is_committing_ || silent_seconds <= timeout_seconds) return;
+    throw Error(ErrorCode::kFailed, "the client of put has sent no request within timeout_seconds={}", timeout_seconds);
+  }
+
+  pb::PutAllocation allocate_put_files(const pb::PutAllocationRequest& request) override {
+    last_request_seconds_ = context_.get_seconds();
+    context_.record_progress();
+    if (file_count_ + request.record_counts_size() > kMaxDatasetFileCount) {
+      throw InvalidInputError("put exceeds max_file_count={}", kMaxDatasetFileCount);
+    }
+    const ReplicaPlacement placement = make_nonempty_placement(context_.get_workers());
+    pb::PutAllocation allocation;
+    allocation.set_dataset_id(context_.get_output_dataset_id());
+    for (const std::uint64_t record_count : request.record_counts()) {
+      pb::DataFile& file = *allocation.add_files();
+      file.set_id(context_.generate_id());
+      file.set_record_count(record_count);
+      for (const pb::Replica& replica : place_file(placement, file_count_++)) {
+        *file.add_replicas() = replica;
+        (*allocation.mutable_worker_addresses())[replica.worker()] =
+            context_.get_workers().at(replica.worker()).address;
+      }
+      allocated_bytes_ += record_count * request_.record_size();
+    }
+    allocation.set_preferred_record_count(choose_record_count(placement));
+    return allocation;
+  }
+
+  void commit_put(const pb::PutCommitRequest& request) override {
+    if (is_committing_) return;
+    validate_commit(request);
+    is_committing_ = true;
+    *header_.mutable_tally() = request.tally();
+    header_.set_has_checksum(true);
+    pb::Manifest manifest;
+    *manifest.mutable_header() = header_;
+    for (const pb::DataFile& file : request.files()) {
+      if (file.record_count() == 0) continue;
+      pb::Partition& partition = *manifest.add_partitions();
+      *partition.add_files() = file;
+      partition.mutable_tally()->set_record_count(file.record_count());
+    }
+    pre_commit_.start(std::move(manifest),
+                      [this](PreCommitResult result) { publish_or_fail(context_, std::move(result)); });
+  }
+
+  void fill_status(pb::JobStatus& status) const override {
+    status.set_progress(get_progress(allocated_bytes_, request_.expected_bytes()));
+    fill_dataset_status(header_, status);
+  }
+
+ private:
+  std::uint64_t choose_record_count(const ReplicaPlacement& placement) const {
+    const std::uint64_t node_count = placement.get_nodes().size();
+    std::uint64_t file_bytes =
+        std::clamp(allocated_bytes_ / (kStreamFilesPerNode * node_count), kMinStreamFileBytes, kMaxStreamFileBytes);
+    if (request_.expected_bytes() > 0) {
+      const std::uint64_t node_bytes = divide_rounding_up(request_.expected_bytes(), node_count);
+      file_bytes = divide_rounding_up(node_bytes, placement.choose_file_count(0, node_bytes, header_.replica_count()));
+    }
+    return divide_rounding_up(file_bytes, request_.record_size());
+  }
+
+  // Consecutive files go to different nodes and disks, so that the client can write them in parallel.
+  std::vector<pb::Replica> place_file(const ReplicaPlacement& placement, std::uint64_t file_index) const {
+    const std::size_t node_count = placement.get_nodes().size();
+    const std::uint32_t node_index = file_index % node_count;
+    return make_replicas(
+        placement, placement.place_file(node_index, file_index / node_count + node_index, header_.replica_count()));
+  }
+
+  static void validate_commit(const pb::PutCommitRequest& request) {
+    std::unordered_set<std::uint64_t> file_ids;
+    std::uint64_t record_count = 0;
+    for (const pb::DataFile& file : request.files()) {
+      if (!file_ids.insert(file.id()).second) throw InvalidInputError("put lists file {} twice", format_id(file.id()));
+      if (file.record_count() > kMaxRecordCount - record_count) {
+        throw InvalidInputError("put exceeds max_record_count={}", kMaxRecordCount);
+      }
+      record_count += file.record_count();
+      std::set<std::string> holders;
+      for (const pb::Replica& replica : file.replicas()) {
+        if (!replica.has_imported()) holders.insert(replica.worker());
+      }
+      if (holders.empty() || std::ssize(holders) != file.replicas_size()) {
+        throw InvalidInputError("put file {} needs managed replicas on distinct workers, but has replica_count={}",
+                                format_id(file.id()), file.replicas_size());
+      }
+    }
+    if (record_count != request.tally().record_count()) {
+      throw InvalidInputError("put files have record_count={}, but the tally has record_count={}", record_count,
+                              request.tally().record_count());
+    }
+  }
+
+  pb::PutRequest request_;
+  JobContext& context_;
+  PreCommit pre_commit_;
+  pb::DatasetHeader header_;
+  std::uint64_t file_count_ = 0;
+  std::uint64_t allocated_bytes_ = 0;
+  double last_request_seconds_ = 0;
+  bool is_committing_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Job> create_put_job(const pb::PutRequest& request, JobContext& context) {
+  return std::make_unique<PutJob>(request, context);
+}
+
+}  // namespace pipesort

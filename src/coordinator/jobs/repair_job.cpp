@@ -1,0 +1,148 @@
+#include <algorithm>
+
+#include "coordinator/jobs/create_job.h"
+#include "coordinator/jobs/job_support.h"
+#include "coordinator/jobs/replica_tasks.h"
+
+namespace pipesort {
+namespace {
+
+// Restores the replica count of one dataset after another, and moves replicas off draining workers. A replica leaves
+// the manifest only when its file has enough others, so that a worker that returns can still contribute its copy.
+class RepairJob final : public Job {
+ public:
+  RepairJob(const pb::RepairRequest& request, JobContext& context)
+      : context_(context), should_scrub_(request.scrub()), tasks_(context) {}
+
+  void start() override {
+    datasets_ = context_.pin_all_datasets();
+    continue_repair();
+  }
+
+  void fill_status(pb::JobStatus& status) const override {
+    const double copy_progress = get_progress(tasks_.get_processed_bytes(), copy_byte_count_);
+    status.set_progress(std::min(1.0, (static_cast<double>(dataset_index_) + copy_progress) /
+                                          static_cast<double>(std::max<std::size_t>(datasets_.size(), 1))));
+  }
+
+ private:
+  // Starts the next dataset that has a usable replica, or ends the job.
+  void continue_repair() {
+    for (; dataset_index_ < datasets_.size(); ++dataset_index_) {
+      manifest_ = *datasets_[dataset_index_];
+      attempt_count_ = 0;
+      avoided_workers_.clear();
+      failure_ = "too few failure domains accept data";
+      if (confirm_replicas(should_scrub_)) return;
+      record_remaining_damage();
+    }
+    if (problems_.empty()) return context_.succeed();
+    throw Error(ErrorCode::kFailed, "dataset_count={} datasets could not be repaired: {}", problems_.size(),
+                problems_.front());
+  }
+
+  // Returns false if there is no replica to confirm.
+  bool confirm_replicas(bool should_scrub) {
+    TaskSpecs specs = plan_confirmations(manifest_, context_.get_workers(), should_scrub);
+    if (specs.empty()) return false;
+    context_.set_phase("check");
+    copy_byte_count_ = 0;
+    tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) {
+      for (const ReplicaFailure& failure : list_replica_failures(outcomes)) {
+        context_.mark_replica_bad(failure.worker, failure.file_id);
+      }
+      copy_replicas();
+    });
+    return true;
+  }
+
+  void copy_replicas() {
+    CopyPlan plan = plan_copies(manifest_, context_.get_workers(), DrainPolicy::kVacate, avoided_workers_);
+    if (plan.specs.empty()) return finish_dataset();
+    try {
+      context_.reserve_space(plan.space);
+    } catch (const InsufficientSpaceError& error) {
+      failure_ = error.what();
+      return finish_dataset();
+    }
+    context_.set_phase("replicate");
+    copy_byte_count_ = plan.byte_count;
+    tasks_.run(std::move(plan.specs), [this](const TaskOutcomes& outcomes) { handle_copies(outcomes); });
+  }
+
+  void handle_copies(const TaskOutcomes& outcomes) {
+    const CopyResult copies = apply_copies(manifest_, outcomes);
+    if (!copies.new_replicas.empty()) {
+      // This makes rewritten replicas usable, so it precedes the removal of the replicas that they supersede.
+      context_.update_placement(manifest_, copies.new_replicas);
+      context_.add_event("replicas_restored", fmt::format("dataset {}: replica_count={}", manifest_.header().name(),
+                                                          copies.new_replicas.size()));
+    }
+    avoided_workers_ = copies.failed_workers;
+    if (!copies.failure.empty()) failure_ = copies.failure;
+    // A second confirmation finds the bad sources behind failed copies.
+    if (++attempt_count_ == kMaxAttemptCount || !confirm_replicas(/*should_scrub=*/false)) finish_dataset();
+  }
+
+  // Removes the unusable and draining replicas of the files that have enough others.
+  void remove_superseded_replicas() {
+    const WorkerMap& workers = context_.get_workers();
+    std::size_t removed_count = 0;
+    for (pb::DataFile* file : list_files(manifest_)) {
+      if (is_degraded(*file)) continue;
+      removed_count += remove_replicas(*file, [&](const pb::Replica& replica) {
+        return !is_replica_usable(workers, file->id(), replica) || workers.at(replica.worker()).is_draining;
+      });
+    }
+    if (removed_count > 0) context_.update_placement(manifest_);
+  }
+
+  bool is_degraded(const pb::DataFile& file) const {
+    return list_holder_domains(file, context_.get_workers(), DrainPolicy::kVacate).size() <
+           manifest_.header().replica_count();
+  }
+
+  void finish_dataset() {
+    remove_superseded_replicas();
+    record_remaining_damage();
+    copy_byte_count_ = 0;
+    ++dataset_index_;
+    continue_repair();
+  }
+
+  void record_remaining_damage() {
+    std::vector<pb::DataFile*> files = list_files(manifest_);
+    std::erase_if(files, [&](const pb::DataFile* file) { return !is_degraded(*file); });
+    if (files.empty()) return;
+    const auto unavailable = std::ranges::find_if(
+        files, [&](const pb::DataFile* file) { return list_usable_replicas(context_.get_workers(), *file).empty(); });
+    problems_.push_back(
+        fmt::format("dataset {} has file_count={} files with fewer than replica_count={} replicas: {}",
+                    manifest_.header().name(), files.size(), manifest_.header().replica_count(),
+                    unavailable == files.end() ? failure_ : describe_file(**unavailable) + " has no usable replica"));
+    context_.add_event("repair_incomplete", problems_.back());
+  }
+
+  JobContext& context_;
+  const bool should_scrub_;
+  TaskGroup tasks_;
+  std::vector<ManifestPointer> datasets_;
+  std::vector<std::string> problems_;
+
+  // State of the current dataset.
+  std::size_t dataset_index_ = 0;
+  pb::Manifest manifest_;
+  int attempt_count_ = 0;
+  std::set<std::string> avoided_workers_;
+  // The reason to report if replicas remain missing.
+  std::string failure_;
+  std::uint64_t copy_byte_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Job> create_repair_job(const pb::RepairRequest& request, JobContext& context) {
+  return std::make_unique<RepairJob>(request, context);
+}
+
+}  // namespace pipesort

@@ -1,0 +1,120 @@
+#include "coordinator/jobs/segments.h"
+
+#include <algorithm>
+
+#include "coordinator/jobs/replica_tasks.h"
+
+namespace pipesort {
+namespace {
+
+void validate_availability(const pb::DatasetHeader& header, const std::vector<const pb::DataFile*>& files,
+                           const WorkerMap& workers) {
+  const auto is_unavailable = [&](const pb::DataFile* file) { return list_usable_replicas(workers, *file).empty(); };
+  const auto first = std::ranges::find_if(files, is_unavailable);
+  if (first == files.end()) return;
+  throw Error(ErrorCode::kFailed,
+              "dataset {} has file_count={} files whose replicas are all corrupt, missing or on workers that are down, "
+              "among them {}",
+              header.name(), std::ranges::count_if(files, is_unavailable), describe_file(**first));
+}
+
+// Returns the worker that holds most of the records of `content`. Ties go to the first replica.
+std::string choose_reader(const pb::Partition& content) {
+  std::map<std::string, std::uint64_t> record_counts;
+  for (const pb::DataFile& file : content.files()) {
+    for (const pb::Replica& replica : file.replicas()) record_counts[replica.worker()] += file.record_count();
+  }
+  std::string reader = content.files(0).replicas(0).worker();
+  for (const auto& [worker, record_count] : record_counts) {
+    if (record_count > record_counts.at(reader)) reader = worker;
+  }
+  return reader;
+}
+
+}  // namespace
+
+std::vector<pb::Segment> list_segments(const pb::Manifest& manifest) {
+  std::vector<pb::Segment> segments;
+  const auto add_segment = [&](int partition_index, std::uint64_t first_record) -> pb::Partition& {
+    pb::Segment& segment = segments.emplace_back();
+    segment.set_index(segments.size() - 1);
+    segment.set_partition_index(partition_index);
+    segment.set_first_record(first_record);
+    return *segment.mutable_content();
+  };
+  for (int partition_index = 0; partition_index < manifest.partitions_size(); ++partition_index) {
+    const pb::Partition& partition = manifest.partitions(partition_index);
+    if (!partition.stripe_file_indexes().empty()) {
+      add_segment(partition_index, 0) = partition;
+      continue;
+    }
+    std::uint64_t first_record = 0;
+    for (const pb::DataFile& file : partition.files()) {
+      if (file.record_count() > 0) *add_segment(partition_index, first_record).add_files() = file;
+      first_record += file.record_count();
+    }
+  }
+  return segments;
+}
+
+std::map<std::string, std::vector<pb::Segment>> assign_segments(const pb::DatasetHeader& header,
+                                                                std::vector<pb::Segment> segments,
+                                                                const WorkerMap& workers) {
+  std::vector<const pb::DataFile*> files;
+  for (const pb::Segment& segment : segments) {
+    for (const pb::DataFile& file : segment.content().files()) files.push_back(&file);
+  }
+  validate_availability(header, files, workers);
+  const std::vector<std::vector<pb::Replica>> replica_lists = order_read_replicas(workers, files);
+
+  std::map<std::string, std::vector<pb::Segment>> assignment;
+  auto replicas = replica_lists.begin();
+  for (pb::Segment& segment : segments) {
+    for (pb::DataFile& file : *segment.mutable_content()->mutable_files()) {
+      file.mutable_replicas()->Assign(replicas->begin(), replicas->end());
+      ++replicas;
+    }
+    const std::string reader = choose_reader(segment.content());
+    const auto is_remote = [&](const pb::Replica& replica) { return replica.worker() != reader; };
+    for (pb::DataFile& file : *segment.mutable_content()->mutable_files()) {
+      if (!std::ranges::all_of(file.replicas(), is_remote)) remove_replicas(file, is_remote);
+    }
+    assignment[reader].push_back(std::move(segment));
+  }
+  return assignment;
+}
+
+void add_segments(pb::DatasetTaskSpec& spec, google::protobuf::RepeatedPtrField<pb::Segment>& destination,
+                  const std::vector<pb::Segment>& segments, const WorkerMap& workers) {
+  for (const pb::Segment& segment : segments) {
+    *destination.Add() = segment;
+    for (const pb::DataFile& file : segment.content().files()) add_holder_addresses(spec, workers, file);
+  }
+}
+
+bool record_read_failures(JobContext& context, RetryBudget& retries, const TaskOutcomes& outcomes) {
+  bool has_bad_replica = false;
+  for (const auto& [worker, outcome] : outcomes) {
+    if (outcome.has_succeeded() || outcome.report.failure().cause() != pb::TaskFailure::bad_replica) continue;
+    has_bad_replica = true;
+    context.add_event("read_failed_over",
+                      fmt::format("worker {}: {}", worker, outcome.report.failure().error().message()));
+  }
+  const std::string failure = describe_first_failure(outcomes);
+  if (!failure.empty() && !has_bad_replica) retries.record_failure(failure);
+  return !failure.empty();
+}
+
+void compare_tallies(const std::string& subject, const Tally& actual, const std::string& reference,
+                     const Tally& expected, bool has_checksum) {
+  if (actual.record_count != expected.record_count) {
+    throw ProofError("{} has record_count={}, but {} has record_count={}", subject, actual.record_count, reference,
+                     expected.record_count);
+  }
+  if (has_checksum && actual.checksum != expected.checksum) {
+    throw ProofError("{} has checksum={}, but {} has checksum={}", subject, actual.format_checksum(), reference,
+                     expected.format_checksum());
+  }
+}
+
+}  // namespace pipesort

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "coordinator/jobs/job_support.h"
+#include "coordinator/jobs/task_group.h"
+#include "record/tally.h"
+
+// Divides the reading of a dataset among its holders, for verify and export.
+namespace pipesort {
+
+// Returns the nonempty segments of `manifest` in record order, with all their replicas.
+std::vector<pb::Segment> list_segments(const pb::Manifest& manifest);
+
+// Returns, by worker, the segments that it should read. A file that the worker holds lists only that replica, so that a
+// bad replica fails the task and gets recorded instead of being hidden by failover. Throws Error if a file has no
+// usable replica.
+std::map<std::string, std::vector<pb::Segment>> assign_segments(const pb::DatasetHeader& header,
+                                                                std::vector<pb::Segment> segments,
+                                                                const WorkerMap& workers);
+
+// Adds `segments` to `destination`, which is a field of `spec`, and the holders' addresses to `spec`.
+void add_segments(pb::DatasetTaskSpec& spec, google::protobuf::RepeatedPtrField<pb::Segment>& destination,
+                  const std::vector<pb::Segment>& segments, const WorkerMap& workers);
+
+// Records the failed tasks among `outcomes`, and returns whether there are any. A bad replica is not charged to
+// `retries`, because it is never read again.
+bool record_read_failures(JobContext& context, RetryBudget& retries, const TaskOutcomes& outcomes);
+
+// Throws ProofError unless the record counts, and if `has_checksum` the checksums, are equal.
+void compare_tallies(const std::string& subject, const Tally& actual, const std::string& reference,
+                     const Tally& expected, bool has_checksum);
+
+}  // namespace pipesort
