@@ -66,6 +66,51 @@ std::string SortKeyFormat::encode(const std::byte* record, std::uint64_t ordinal
   return sort_key;
 }
 
+Uint128 SortKeyFormat::assemble_window(const std::byte* record, std::uint64_t ordinal, std::size_t start) const {
+  Uint128 window = 0;
+  std::size_t window_size = 0;
+  for (const KeyField& field : fields_) {
+    if (start >= field.length) {
+      start -= field.length;
+      continue;
+    }
+    const std::size_t length = field.length - start;
+    Uint128 part = load_left_aligned(record, field.offset + start);
+    if (field.descending) part = ~part;
+    if (length < sizeof(Uint128)) part &= ~(~Uint128{0} >> (8 * length));
+    window |= part >> (8 * window_size);
+    window_size += length;
+    if (window_size >= sizeof(Uint128)) return window;
+    start = 0;
+  }
+  if (start >= kOrdinalSize) return window;
+  return window | Uint128{ordinal} << (8 * (sizeof(Uint128) - kOrdinalSize + start)) >> (8 * window_size);
+}
+
+// Returns the 16 bytes at `offset` as a big-endian integer. Bytes past the end of the record are zero.
+Uint128 SortKeyFormat::load_left_aligned(const std::byte* record, std::size_t offset) const {
+  if (record_size_ >= sizeof(Uint128)) {
+    const std::size_t load_offset = std::min(offset, record_size_ - sizeof(Uint128));
+    return load_big_endian(record + load_offset) << (8 * (offset - load_offset));
+  }
+  Uint128 value = 0;
+  for (std::size_t index = offset; index < record_size_; ++index) value = value << 8 | std::to_integer<int>(record[index]);
+  return value << (8 * (sizeof(Uint128) - (record_size_ - offset)));
+}
+
+std::size_t SortKeyFormat::find_common_key_size(const std::byte* left, const std::byte* right,
+                                                std::size_t max_size) const {
+  std::size_t common_size = 0;
+  for (const KeyField& field : fields_) {
+    const Bytes left_part(left + field.offset, std::min<std::size_t>(field.length, max_size - common_size));
+    if (std::memcmp(left_part.data(), right + field.offset, left_part.size()) != 0) {
+      return common_size + (std::mismatch(left_part.begin(), left_part.end(), right + field.offset).first - left_part.begin());
+    }
+    common_size += left_part.size();
+  }
+  return common_size;
+}
+
 int SortKeyFormat::compare_tagged(const std::byte* left, const std::byte* right) const {
   for (const KeyField& field : fields_) {
     const int order = std::memcmp(left + field.offset, right + field.offset, field.length);

@@ -73,13 +73,14 @@ class SortKeyFormat {
       const Uint128 key = (load_big_endian(record + field.offset) ^ inversion) & short_key_mask_;
       return key | Uint128{ordinal} << (8 * (sizeof(Uint128) - get_sort_key_size()));
     }
-    std::byte window[sizeof(Uint128)];
-    encode(record, ordinal, start, window);
-    return load_big_endian(window);
+    return assemble_window(record, ordinal, start);
   }
 
   // Compares the sort keys of two tagged records, like memcmp.
   int compare_tagged(const std::byte* left, const std::byte* right) const;
+
+  // Returns the length of the common prefix of the keys of two records, up to `max_size` bytes.
+  std::size_t find_common_key_size(const std::byte* left, const std::byte* right, std::size_t max_size) const;
 
   static Uint128 load_big_endian(const std::byte* source) {
     std::uint64_t words[2];
@@ -88,6 +89,9 @@ class SortKeyFormat {
   }
 
  private:
+  Uint128 assemble_window(const std::byte* record, std::uint64_t ordinal, std::size_t start) const;
+  Uint128 load_left_aligned(const std::byte* record, std::size_t offset) const;
+
   std::size_t record_size_;
   std::vector<KeyField> fields_;
   std::size_t key_size_ = 0;

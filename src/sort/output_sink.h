@@ -9,8 +9,8 @@
 
 namespace pipesort {
 
-// Receives the sorted output as stripes of raw records. The merge holds at most two buffers at a time (one if its
-// thread_count is 1), and may call acquire() and submit() concurrently from different threads.
+// Receives the sorted output as stripes of raw records. The merge needs only one buffer to make progress, and may call
+// acquire() and submit() concurrently from different threads.
 class OutputSink {
  public:
   virtual ~OutputSink() = default;

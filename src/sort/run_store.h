@@ -38,8 +38,6 @@ struct RunStoreSettings {
   std::size_t read_request_bytes = 8 * kMiB;
   // Bytes that one disk transfers in the time of one seek. Decides between retention, prefetch and extra merge passes.
   std::size_t seek_bytes = 160'000;
-  // Sum of the disks' rates. Only CompressionMode::kAuto uses it.
-  double disk_bytes_per_second = 0;
   CompressionMode compression = CompressionMode::kAuto;
   // Estimate of the total bytes of tagged records. An error costs time only.
   std::uint64_t expected_bytes = 0;

@@ -42,6 +42,13 @@ Buffer BufferPool::try_acquire() {
   return free_addresses_.empty() ? Buffer() : take_free_buffer();
 }
 
+std::vector<Buffer> BufferPool::try_acquire_many(std::size_t count, std::size_t reserved_count) {
+  const std::lock_guard lock(mutex_);
+  std::vector<Buffer> buffers(free_addresses_.size() >= count + reserved_count ? count : 0);
+  for (Buffer& buffer : buffers) buffer = take_free_buffer();
+  return buffers;
+}
+
 std::size_t BufferPool::get_buffer_count() const {
   const std::lock_guard lock(mutex_);
   return buffer_count_;

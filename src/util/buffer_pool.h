@@ -24,6 +24,9 @@ class BufferPool final : public BufferOwner, public std::enable_shared_from_this
   // Returns an empty buffer if none is free.
   Buffer try_acquire();
 
+  // Returns `count` buffers if `reserved_count` more are free, and otherwise none.
+  std::vector<Buffer> try_acquire_many(std::size_t count, std::size_t reserved_count);
+
   // `callback` runs after each release, on the releasing thread, with no lock of the pool held.
   // It must be set before the first buffer is acquired, and may run as long as any buffer exists.
   void set_release_callback(std::function<void()> callback) { release_callback_ = std::move(callback); }

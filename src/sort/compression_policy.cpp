@@ -1,0 +1,42 @@
+#include "sort/compression_policy.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace pipesort {
+namespace {
+
+constexpr double kMinRatio = 1.1;
+// A spilled record is compressed twice, and the rest of the pipeline needs the CPU too.
+constexpr double kMaxRelativeCost = 0.25;
+constexpr std::uint64_t kProbeInterval = 128;
+// Small, because preemption adds rare but long delays.
+constexpr double kCostSmoothing = 1.0 / 1024;
+// A longer delay is a paused process rather than a busy CPU.
+constexpr double kMaxBlockSeconds = 0.02;
+constexpr double kRatioSmoothing = 0.25;
+// A relative change of the ratio above this is a change in the data rather than noise.
+constexpr double kRatioNoise = 0.05;
+
+}  // namespace
+
+bool CompressionPolicy::should_compress_block() {
+  if (mode_ == CompressionMode::kOff) return false;
+  if (mode_ == CompressionMode::kAlways || get_expected_ratio() > 1) return true;
+  return skipped_block_count_++ % kProbeInterval == 0;
+}
+
+double CompressionPolicy::get_expected_ratio() const {
+  const bool is_affordable = mode_ == CompressionMode::kAlways || relative_cost_ <= kMaxRelativeCost;
+  return is_affordable && ratio_ >= kMinRatio ? ratio_ : 1;
+}
+
+void CompressionPolicy::record_block(std::size_t raw_size, std::size_t compressed_size, double seconds,
+                                     double disk_bytes_per_second) {
+  const double ratio = static_cast<double>(raw_size) / static_cast<double>(compressed_size);
+  ratio_ = std::abs(ratio / ratio_ - 1) > kRatioNoise ? ratio : std::lerp(ratio_, ratio, kRatioSmoothing);
+  const double cost = std::min(seconds, kMaxBlockSeconds) * disk_bytes_per_second / static_cast<double>(raw_size);
+  relative_cost_ = std::lerp(relative_cost_, cost, kCostSmoothing);
+}
+
+}  // namespace pipesort

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "sort/run_store.h"
+
+namespace pipesort {
+
+// Decides for each block whether compression pays, from the ratio and speed of recent blocks. Not thread-safe.
+class CompressionPolicy {
+ public:
+  explicit CompressionPolicy(CompressionMode mode) : mode_(mode) {}
+
+  // Returns whether to pass the next block to the codec. While compression does not pay, a few blocks are still passed
+  // as probes, so that a change in the data is noticed.
+  bool should_compress_block();
+
+  // Returns the ratio expected for the next block, or 1 if compression does not pay.
+  double get_expected_ratio() const;
+
+  // `seconds` is wall time, so that competition for the CPU counts against compression.
+  void record_block(std::size_t raw_size, std::size_t compressed_size, double seconds, double disk_bytes_per_second);
+
+ private:
+  const CompressionMode mode_;
+  double ratio_ = 1;
+  // Moving average of the time to compress a block, divided by the time that the disks need to transfer it.
+  double relative_cost_ = 0;
+  std::uint64_t skipped_block_count_ = 0;
+};
+
+}  // namespace pipesort

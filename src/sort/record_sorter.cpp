@@ -1,0 +1,159 @@
+#include "sort/record_sorter.h"
+
+#include <bit>
+#include <numeric>
+
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+constexpr int kWindowBitCount = 128;
+constexpr std::size_t kMaxComparisonSortCount = 4;
+constexpr std::size_t kPrefixSampleCount = 16;
+// In records. It covers the latency of a load from DRAM.
+constexpr std::size_t kPrefetchDistance = 24;
+constexpr std::size_t kCacheLineSize = 64;
+
+int count_leading_zeros(Uint128 value) {
+  const auto high = static_cast<std::uint64_t>(value >> 64);
+  return high != 0 ? std::countl_zero(high) : 64 + std::countl_zero(static_cast<std::uint64_t>(value));
+}
+
+}  // namespace
+
+void RecordSorter::add(Bytes records) {
+  const std::size_t tagged_size = format_.get_tagged_size();
+  for (std::size_t offset = 0; offset < records.size(); offset += tagged_size) records_.push_back(&records[offset]);
+}
+
+RecordPointers RecordSorter::sort() {
+  index_mask_ = std::bit_ceil(records_.size() + 1) - 1;
+  entries_.resize(records_.size());
+  std::iota(entries_.begin(), entries_.end(), 0);
+  pending_groups_ = {{.entries = entries_}};
+  while (!pending_groups_.empty()) {
+    const Group group = pending_groups_.back();
+    pending_groups_.pop_back();
+    sort_group(group);
+  }
+  sorted_records_.resize(entries_.size());
+  std::size_t record_count = 0;
+  for (const std::uint64_t entry : entries_) {
+    if (entry != index_mask_) sorted_records_[record_count++] = get_record(entry);
+  }
+  records_.clear();
+  return RecordPointers(sorted_records_).first(record_count);
+}
+
+void RecordSorter::drop_duplicate(const std::byte* original, const std::byte* duplicate) {
+  if (std::memcmp(original, duplicate, format_.get_record_size()) != 0) {
+    throw ProofError("two different records have the same key and ordinal={}",
+                     load_ordinal(original + format_.get_record_size()));
+  }
+  ++duplicate_count_;
+}
+
+inline Uint128 RecordSorter::load_window(std::uint64_t entry, std::size_t depth) const {
+  const std::byte* record = get_record(entry);
+  return format_.load_window(record, load_ordinal(record + format_.get_record_size()), depth);
+}
+
+void RecordSorter::sort_group(const Group& group) {
+  if (group.entries.size() <= kMaxComparisonSortCount) return sort_by_comparison(group.entries);
+  // One pass over the records suffices when the sample has found the common prefix.
+  const int estimated_bit_count = std::min(estimate_common_bit_count(group), kWindowBitCount - 1);
+  const int common_bit_count = encode_entries(group, estimated_bit_count);
+  if (common_bit_count == kWindowBitCount) {
+    if (group.depth + sizeof(Uint128) >= format_.get_sort_key_size()) return drop_duplicates(group.entries);
+    pending_groups_.push_back({group.entries, std::max(group.depth + sizeof(Uint128), find_common_key_size(group))});
+    return;
+  }
+  if (common_bit_count != estimated_bit_count) encode_entries(group, common_bit_count);
+  if (!std::ranges::is_sorted(group.entries)) {
+    vector_sorter_(group.entries.data(), group.entries.size(), hwy::SortAscending());
+  }
+  queue_ties(group);
+}
+
+void RecordSorter::sort_by_comparison(std::span<std::uint64_t> entries) {
+  std::ranges::sort(entries, [&](std::uint64_t left, std::uint64_t right) {
+    return format_.compare_tagged(get_record(left), get_record(right)) < 0;
+  });
+  drop_duplicates(entries);
+}
+
+void RecordSorter::drop_duplicates(std::span<std::uint64_t> sorted_entries) {
+  const std::byte* original = nullptr;
+  for (std::uint64_t& entry : sorted_entries) {
+    const std::byte* record = get_record(entry);
+    if (original == nullptr || format_.compare_tagged(original, record) != 0) {
+      original = record;
+      continue;
+    }
+    drop_duplicate(original, record);
+    entry = index_mask_;
+  }
+}
+
+int RecordSorter::estimate_common_bit_count(const Group& group) const {
+  const Uint128 reference = load_window(group.entries.back(), group.depth);
+  const std::size_t stride = std::max<std::size_t>(group.entries.size() / kPrefixSampleCount, 2);
+  Uint128 differing_bits = 0;
+  for (std::size_t index = 0; index < group.entries.size(); index += stride) {
+    differing_bits |= load_window(group.entries[index], group.depth) ^ reference;
+  }
+  return count_leading_zeros(differing_bits);
+}
+
+// Stores the window bits after `skipped_bit_count` in the entries. Returns the length of the windows' common prefix.
+int RecordSorter::encode_entries(const Group& group, int skipped_bit_count) {
+  const std::span<std::uint64_t> entries = group.entries;
+  const std::size_t depth = group.depth;
+  const std::uint64_t index_mask = index_mask_;
+  const std::size_t key_offset = format_.get_fields().front().offset;
+  const std::size_t ordinal_offset = format_.get_record_size();
+  const Uint128 reference = load_window(entries.front(), depth);
+  Uint128 differing_bits = 0;
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    const std::byte* upcoming_record = get_record(entries[std::min(index + kPrefetchDistance, entries.size() - 1)]);
+    __builtin_prefetch(upcoming_record + key_offset);
+    __builtin_prefetch(upcoming_record + ordinal_offset);
+    const Uint128 window = load_window(entries[index], depth);
+    differing_bits |= window ^ reference;
+    const auto prefix = static_cast<std::uint64_t>(window << skipped_bit_count >> 64);
+    entries[index] = (prefix & ~index_mask) | (entries[index] & index_mask);
+  }
+  return count_leading_zeros(differing_bits);
+}
+
+std::size_t RecordSorter::find_common_key_size(const Group& group) const {
+  const std::byte* reference = get_record(group.entries.front());
+  std::size_t common_size = format_.get_key_size();
+  for (const std::uint64_t entry : group.entries) {
+    common_size = format_.find_common_key_size(reference, get_record(entry), common_size);
+  }
+  return common_size;
+}
+
+void RecordSorter::queue_ties(const Group& group) {
+  const auto is_tie = [mask = index_mask_](std::uint64_t left, std::uint64_t right) { return (left ^ right) <= mask; };
+  const auto end = group.entries.end();
+  for (auto first = std::adjacent_find(group.entries.begin(), end, is_tie); first != end;) {
+    const auto last = std::find_if_not(first, end, [&](std::uint64_t entry) { return is_tie(*first, entry); });
+    pending_groups_.push_back({{first, last}, group.depth});
+    first = std::adjacent_find(last, end, is_tie);
+  }
+}
+
+void gather_records(RecordPointers records, std::size_t size, std::byte* destination) {
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    const std::byte* upcoming_record = records[std::min(index + kPrefetchDistance, records.size() - 1)];
+    __builtin_prefetch(upcoming_record);
+    __builtin_prefetch(upcoming_record + std::min(size - 1, kCacheLineSize));
+    __builtin_prefetch(upcoming_record + size - 1);
+    std::memcpy(destination + index * size, records[index], size);
+  }
+}
+
+}  // namespace pipesort

@@ -1,0 +1,134 @@
+#include "sort/run_merger.h"
+
+#include "util/wait.h"
+
+namespace pipesort {
+
+RunMerger::RunMerger(const SortContext& context, std::vector<MemoryRun> memory_runs, Prefetcher* prefetcher,
+                     std::stop_token stop)
+    : context_(context),
+      prefetcher_(prefetcher),
+      stop_(std::move(stop)),
+      codec_(context.layout.tagged_size),
+      sorter_(context.format),
+      cursors_(make_cursors(std::move(memory_runs), prefetcher)),
+      // The records between the fences and the bound then add at most slice_record_count to a slice.
+      fence_stride_(std::max<std::size_t>(1, context.slice_record_count / (cursors_.size() + 1))),
+      tree_(context.format, load_first_fences()) {}
+
+RecordPointers RunMerger::merge_slice() {
+  throw_if_cancelled(stop_);
+  release_slice();
+  drop_repeats_of_last_bound();
+  if (is_finished()) return {};
+  if (prefetcher_ != nullptr) prefetcher_->submit_reads();
+
+  const std::byte* bound = nullptr;
+  do {
+    bound = tree_.get_winner();
+    Cursor& cursor = cursors_[tree_.get_winner_index()];
+    take_records(cursor.run.blocks.front(), cursor.fence_index + 1);
+    tree_.replace_winner(advance_fence(cursor));
+  } while (!is_finished() && sorter_.get_record_count() < context_.slice_record_count / 2 &&
+           used_pages_.size() < context_.max_slice_page_count);
+
+  for (Cursor& cursor : cursors_) take_records_through(bound, cursor);
+  last_bound_.assign(bound, bound + context_.layout.tagged_size);
+  return sorter_.sort();
+}
+
+std::vector<MemoryRun> RunMerger::take_remaining_runs() {
+  std::vector<MemoryRun> runs;
+  for (Cursor& cursor : cursors_) {
+    if (!cursor.run.blocks.empty()) runs.push_back(std::move(cursor.run));
+  }
+  return runs;
+}
+
+std::vector<RunMerger::Cursor> RunMerger::make_cursors(std::vector<MemoryRun> memory_runs,
+                                                       const Prefetcher* prefetcher) {
+  std::vector<Cursor> cursors;
+  for (MemoryRun& run : memory_runs) cursors.push_back({.run = std::move(run)});
+  const std::size_t disk_run_count = prefetcher != nullptr ? prefetcher->get_run_count() : 0;
+  for (std::size_t index = 0; index < disk_run_count; ++index) cursors.push_back({.disk_run_index = index});
+  return cursors;
+}
+
+std::vector<const std::byte*> RunMerger::load_first_fences() {
+  std::vector<const std::byte*> fences;
+  fences.reserve(cursors_.size());
+  for (Cursor& cursor : cursors_) fences.push_back(advance_fence(cursor));
+  return fences;
+}
+
+const std::byte* RunMerger::get_record(const Block& block, std::size_t index) const {
+  return block.get_payload() + index * context_.layout.tagged_size;
+}
+
+// Returns the run's next fence, or null at its end.
+const std::byte* RunMerger::advance_fence(Cursor& cursor) {
+  auto& blocks = cursor.run.blocks;
+  if (!blocks.empty() && blocks.front().consumed_count == blocks.front().record_count) {
+    used_pages_.push_back(std::move(blocks.front().page));
+    blocks.pop_front();
+  }
+  if (blocks.empty() && cursor.disk_run_index) {
+    if (std::optional<Block> block = prefetcher_->take_block(*cursor.disk_run_index)) {
+      blocks.push_back(std::move(*block));
+    }
+  }
+  if (blocks.empty()) return nullptr;
+  if (blocks.front().compressed_size != 0) decompress_first_block(cursor.run);
+  const Block& block = blocks.front();
+  cursor.fence_index = std::min<std::size_t>(block.consumed_count + fence_stride_, block.record_count) - 1;
+  return get_record(block, cursor.fence_index);
+}
+
+void RunMerger::decompress_first_block(MemoryRun& run) {
+  const PageLayout& layout = context_.layout;
+  std::size_t end_index = run.blocks.front().record_count;
+  codec_.decompress({run.blocks.front().get_payload(), run.blocks.front().compressed_size}, end_index);
+  run.blocks.pop_front();
+  while (end_index > 0) {
+    const std::size_t count = std::min(end_index, layout.records_per_page);
+    end_index -= count;
+    run.blocks.push_front({.page = context_.pool->acquire(stop_), .record_count = static_cast<std::uint32_t>(count)});
+    codec_.copy_records(end_index, {run.blocks.front().get_payload(), count * layout.tagged_size});
+  }
+}
+
+void RunMerger::take_records(Block& block, std::size_t end_index) {
+  sorter_.add({get_record(block, block.consumed_count), get_record(block, end_index)});
+  block.consumed_count = end_index;
+}
+
+// Takes the records that precede the run's fence and do not exceed `bound`.
+void RunMerger::take_records_through(const std::byte* bound, Cursor& cursor) {
+  if (cursor.run.blocks.empty()) return;
+  Block& block = cursor.run.blocks.front();
+  std::size_t low = block.consumed_count;
+  std::size_t high = cursor.fence_index;
+  while (low < high) {
+    const std::size_t middle = (low + high) / 2;
+    if (context_.format.compare_tagged(get_record(block, middle), bound) <= 0) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  take_records(block, low);
+}
+
+// A fence equal to the bound of a slice is left for the next slice. Every record before that fence has been taken.
+void RunMerger::drop_repeats_of_last_bound() {
+  if (last_bound_.empty()) return;
+  while (!is_finished() && context_.format.compare_tagged(tree_.get_winner(), last_bound_.data()) == 0) {
+    sorter_.drop_duplicate(last_bound_.data(), tree_.get_winner());
+    Cursor& cursor = cursors_[tree_.get_winner_index()];
+    ++cursor.run.blocks.front().consumed_count;
+    tree_.replace_winner(advance_fence(cursor));
+    release_slice();
+  }
+}
+
+}  // namespace pipesort

@@ -1,0 +1,116 @@
+#include "sort/run_store.h"
+
+#include "sort/batch_sorter.h"
+#include "sort/merge_plan.h"
+#include "sort/output_writer.h"
+
+namespace pipesort {
+namespace {
+
+pb::StageTime make_stage_time(const std::string& stage, double busy_seconds) {
+  pb::StageTime time;
+  time.set_stage(stage);
+  time.set_busy_seconds(busy_seconds);
+  return time;
+}
+
+}  // namespace
+
+std::size_t get_min_run_store_bytes(const SortKeyFormat& format) {
+  return kMinPageCount * choose_page_layout(format.get_tagged_size(), 0).page_size;
+}
+
+std::size_t get_sort_heap_bytes(const SortKeyFormat& format, std::size_t batch_bytes) {
+  // The records of a block, their transposed form and their compressed form; or the copy of a record that ends a slice.
+  const std::size_t page_size = choose_page_layout(format.get_tagged_size(), 100 * batch_bytes).page_size;
+  const std::size_t block_bytes = page_size <= kMaxCompressedPageSize ? 3 * kMaxBlockExpansion * page_size : page_size;
+  return batch_bytes / format.get_tagged_size() * RecordSorter::kHeapBytesPerRecord + block_bytes;
+}
+
+class RunStore::Implementation {
+ public:
+  Implementation(const SortKeyFormat& format, std::shared_ptr<MemoryArena> arena, DiskSet& disks,
+                 const RunStoreSettings& settings, const std::stop_token& stop)
+      : context_(format, std::move(arena), disks, settings, stop),
+        thread_count_(settings.thread_count),
+        spiller_(context_) {}
+
+  void add_batch(std::span<const Bytes> pages, const std::stop_token& stop) {
+    const Stopwatch stopwatch;
+    std::unique_ptr<BatchSorter> sorter = take_idle_sorter();
+    const BatchReport report = sorter->sort_batch(pages, stop);
+    const std::lock_guard lock(mutex_);
+    idle_sorters_.push_back(std::move(sorter));
+    batch_totals_.duplicate_record_count += report.duplicate_record_count;
+    batch_totals_.memory_wait_seconds += report.memory_wait_seconds;
+    batch_seconds_ += stopwatch.get_seconds();
+  }
+
+  MergeResult merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop) {
+    idle_sorters_.clear();
+    context_.pool->grow(extra_memory_bytes / context_.layout.page_size, stop);
+    RunSet runs = spiller_.finish(stop);
+
+    const Stopwatch stopwatch;
+    const std::size_t reserved_page_count =
+        context_.get_merge_reserve() + sum_decode_pages(runs.memory_runs) + sum_decode_pages(runs.disk_runs);
+    Prefetcher prefetcher(context_, spiller_.get_scratch_space(), std::move(runs.disk_runs), reserved_page_count, stop);
+    RunMerger merger(context_, std::move(runs.memory_runs), &prefetcher, stop);
+    const OutputReport output =
+        write_output(context_.format, [&] { return merger.merge_slice(); }, sink, thread_count_ > 1, stop);
+
+    const SpillStatistics& spill = spiller_.get_statistics();
+    return {.output = output.summary,
+            .duplicate_record_count =
+                batch_totals_.duplicate_record_count + spill.duplicate_record_count + merger.take_duplicate_count(),
+            .run_count = spill.run_count,
+            .spilled_bytes = spiller_.get_scratch_space().get_written_page_count() * context_.layout.page_size,
+            .stage_times = make_stage_times(output, stopwatch.get_seconds(), prefetcher.get_wait_seconds())};
+  }
+
+ private:
+  std::unique_ptr<BatchSorter> take_idle_sorter() {
+    const std::lock_guard lock(mutex_);
+    if (idle_sorters_.empty()) return std::make_unique<BatchSorter>(context_, spiller_);
+    std::unique_ptr<BatchSorter> sorter = std::move(idle_sorters_.back());
+    idle_sorters_.pop_back();
+    return sorter;
+  }
+
+  std::vector<pb::StageTime> make_stage_times(const OutputReport& output, double merge_seconds,
+                                              double read_wait_seconds) const {
+    pb::StageTime sort = make_stage_time("sort", batch_seconds_ - batch_totals_.memory_wait_seconds);
+    sort.set_memory_wait_seconds(batch_totals_.memory_wait_seconds);
+    pb::StageTime merge = make_stage_time(
+        "merge", merge_seconds - read_wait_seconds - output.sink_wait_seconds - output.check_wait_seconds);
+    merge.set_input_wait_seconds(read_wait_seconds);
+    merge.set_output_wait_seconds(output.sink_wait_seconds);
+    return {sort, make_stage_time("spill", spiller_.get_statistics().busy_seconds), merge,
+            make_stage_time("check", output.check_seconds)};
+  }
+
+  const SortContext context_;
+  const std::size_t thread_count_;
+  Spiller spiller_;
+  std::mutex mutex_;
+  // Sorters keep their heap memory and compression statistics from batch to batch.
+  std::vector<std::unique_ptr<BatchSorter>> idle_sorters_;
+  BatchReport batch_totals_;
+  double batch_seconds_ = 0;
+};
+
+RunStore::RunStore(const SortKeyFormat& format, std::shared_ptr<MemoryArena> arena, DiskSet& disks,
+                   const RunStoreSettings& settings, const std::stop_token& stop)
+    : implementation_(std::make_unique<Implementation>(format, std::move(arena), disks, settings, stop)) {}
+
+RunStore::~RunStore() = default;
+
+void RunStore::add_batch(std::span<const Bytes> pages, const std::stop_token& stop) {
+  implementation_->add_batch(pages, stop);
+}
+
+MergeResult RunStore::merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop) {
+  return implementation_->merge(sink, extra_memory_bytes, stop);
+}
+
+}  // namespace pipesort

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "sort/block_builder.h"
+#include "sort/run_index.h"
+#include "sort/scratch_space.h"
+
+namespace pipesort {
+
+// Blocks in scratch space whose sort keys ascend strictly.
+struct DiskRun {
+  // Adjacent extents are coalesced.
+  std::deque<Extent> extents;
+  RunIndex index;
+  std::size_t decode_page_count = 0;
+};
+
+// Writes one run, an extent at a time. Not thread-safe.
+class RunWriter final : private BlockSink {
+ public:
+  // Submits the write of `blocks` and returns their location, as ScratchSpace::write() does.
+  using WriteExtent = std::function<Extent(std::vector<Block> blocks)>;
+
+  // `run_number` varies the size of the first extent, so that the runs of a merge do not all need their next extent at
+  // the same time. The writer throws CancelledError if `stop` is requested while it waits for a page.
+  RunWriter(const SortContext& context, WriteExtent write_extent, std::size_t run_number, std::stop_token stop);
+
+  // `records` must ascend, and follow the records of earlier calls.
+  void append(RecordPointers records) { builder_.append(records, *this); }
+
+  // Submits the remaining blocks and returns the run. Call it once.
+  DiskRun finish();
+
+ private:
+  Buffer acquire_page() override;
+  void add_block(Block block, const std::byte* first_record) override;
+  void write_pending_blocks();
+
+  const SortContext& context_;
+  const WriteExtent write_extent_;
+  const std::stop_token stop_;
+  BlockBuilder builder_;
+  std::vector<Block> pending_blocks_;
+  std::size_t extent_page_count_;
+  DiskRun run_;
+};
+
+}  // namespace pipesort

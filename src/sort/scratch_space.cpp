@@ -1,0 +1,78 @@
+#include "sort/scratch_space.h"
+
+namespace pipesort {
+
+ScratchSpace::ScratchSpace(DiskSet& disks, std::size_t page_size, WriteCallback on_write_end)
+    : disks_(disks), page_size_(page_size), on_write_end_(std::move(on_write_end)), files_(disks.get_disk_count()) {}
+
+Extent ScratchSpace::write(std::vector<Block> blocks) {
+  const std::size_t disk_index = disks_.choose_write_disk(blocks.size() * page_size_);
+  Disk& disk = disks_.get_disk(disk_index);
+  ScratchFile& scratch = files_[disk_index];
+  if (!scratch.file) scratch.file = disk.create_scratch_file();
+  if (written_page_count_ == 0) {
+    hole_puncher_.spawn("punch-holes", [this](const std::stop_token& stop) { punch_holes(stop); });
+  }
+  const Extent extent{disk_index, scratch.page_count, blocks.size()};
+  scratch.page_count += extent.page_count;
+  written_page_count_ += extent.page_count;
+
+  auto pages = std::make_shared<std::vector<Buffer>>();
+  for (Block& block : blocks) {
+    seal_block(block, get_block_id(extent, pages->size()));
+    pages->push_back(std::move(block.page));
+  }
+  DiskRequest request = make_request(IoDirection::kWrite, extent, pages);
+  // The request must be the only owner of the pages when the callback runs.
+  pages.reset();
+  disk.submit(std::move(request), [callback = on_write_end_, extent](const DiskResult& result) {
+    callback(extent.page_count, result.error);
+  });
+  return extent;
+}
+
+PendingRead ScratchSpace::read(const Extent& extent, std::vector<Buffer> pages) {
+  const auto shared_pages = std::make_shared<std::vector<Buffer>>(std::move(pages));
+  Disk& disk = disks_.get_disk(extent.disk_index);
+  return {extent, shared_pages, disk.submit(make_request(IoDirection::kRead, extent, shared_pages))};
+}
+
+Block ScratchSpace::take_block(const PendingRead& read, std::size_t index) const {
+  try {
+    // After a short read the page has stale contents, which fail the checksum.
+    return parse_block(std::move((*read.pages)[index]), get_block_id(read.extent, index));
+  } catch (const CorruptionError& error) {
+    throw CorruptionError("scratch file in {}, offset={}: {}",
+                          disks_.get_disk(read.extent.disk_index).get_directory().string(),
+                          (read.extent.first_page_index + index) * page_size_, error.what());
+  }
+}
+
+void ScratchSpace::release(const Extent& extent) {
+  // Only an error of the thread stops its group.
+  if (hole_puncher_.get_stop_token().stop_requested()) hole_puncher_.join();
+  holes_.push({files_[extent.disk_index].file, extent});
+}
+
+DiskRequest ScratchSpace::make_request(IoDirection direction, const Extent& extent,
+                                       const std::shared_ptr<std::vector<Buffer>>& pages) const {
+  DiskRequest request{.direction = direction,
+                      .file = files_[extent.disk_index].file,
+                      .offset = extent.first_page_index * page_size_,
+                      .memory_owner = pages,
+                      .stop = hole_puncher_.get_stop_token()};
+  for (const Buffer& page : *pages) request.spans.push_back(page.get_bytes());
+  return request;
+}
+
+std::uint64_t ScratchSpace::get_block_id(const Extent& extent, std::size_t index) const {
+  return mix_bits(files_[extent.disk_index].file->get_id()) + extent.first_page_index + index;
+}
+
+void ScratchSpace::punch_holes(const std::stop_token& stop) {
+  while (const std::optional<Hole> hole = holes_.pop(stop)) {
+    hole->file->punch_hole(hole->extent.first_page_index * page_size_, hole->extent.page_count * page_size_);
+  }
+}
+
+}  // namespace pipesort

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "io/disk_set.h"
+#include "sort/block.h"
+#include "util/blocking_queue.h"
+#include "util/thread_group.h"
+
+namespace pipesort {
+
+// Consecutive pages of a scratch file.
+struct Extent {
+  std::size_t disk_index = 0;
+  std::uint64_t first_page_index = 0;
+  std::size_t page_count = 0;
+};
+
+// Pages that a disk is filling. They stay allocated until the read has ended, even if this object is destroyed.
+struct PendingRead {
+  Extent extent;
+  std::shared_ptr<std::vector<Buffer>> pages;
+  DiskFuture completion;
+};
+
+// Holds the blocks of a run store in one anonymous, append-only file for each disk. Not thread-safe.
+class ScratchSpace {
+ public:
+  // Runs on a disk thread after the pages of a write have returned to their pool. It may run after the destructor.
+  using WriteCallback = std::function<void(std::size_t page_count, const std::exception_ptr& error)>;
+
+  ScratchSpace(DiskSet& disks, std::size_t page_size, WriteCallback on_write_end);
+
+  // Seals `blocks` and submits one write to the disk that the disk set chooses. Throws IoError.
+  Extent write(std::vector<Block> blocks);
+
+  // Submits a read of `extent`, whose write must have ended, into one page for each of its blocks.
+  PendingRead read(const Extent& extent, std::vector<Buffer> pages);
+
+  // Returns the block at `index` of `read`, which must have succeeded. Throws CorruptionError.
+  Block take_block(const PendingRead& read, std::size_t index) const;
+
+  // Returns the space of `extent` to the file system in the background.
+  void release(const Extent& extent);
+
+  std::uint64_t get_written_page_count() const { return written_page_count_; }
+
+ private:
+  struct ScratchFile {
+    std::shared_ptr<File> file;
+    std::uint64_t page_count = 0;
+  };
+  struct Hole {
+    std::shared_ptr<File> file;
+    Extent extent;
+  };
+
+  DiskRequest make_request(IoDirection direction, const Extent& extent,
+                           const std::shared_ptr<std::vector<Buffer>>& pages) const;
+  std::uint64_t get_block_id(const Extent& extent, std::size_t index) const;
+  void punch_holes(const std::stop_token& stop);
+
+  DiskSet& disks_;
+  const std::size_t page_size_;
+  const WriteCallback on_write_end_;
+  std::vector<ScratchFile> files_;
+  std::uint64_t written_page_count_ = 0;
+  BlockingQueue<Hole> holes_;
+  // Its stop token also cancels the queued requests on destruction.
+  ThreadGroup hole_puncher_;
+};
+
+}  // namespace pipesort
