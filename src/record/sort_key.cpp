@@ -94,7 +94,8 @@ Uint128 SortKeyFormat::load_left_aligned(const std::byte* record, std::size_t of
     return load_big_endian(record + load_offset) << (8 * (offset - load_offset));
   }
   Uint128 value = 0;
-  for (std::size_t index = offset; index < record_size_; ++index) value = value << 8 | std::to_integer<int>(record[index]);
+  for (std::size_t index = offset; index < record_size_; ++index)
+    value = value << 8 | std::to_integer<int>(record[index]);
   return value << (8 * (sizeof(Uint128) - (record_size_ - offset)));
 }
 
@@ -104,7 +105,8 @@ std::size_t SortKeyFormat::find_common_key_size(const std::byte* left, const std
   for (const KeyField& field : fields_) {
     const Bytes left_part(left + field.offset, std::min<std::size_t>(field.length, max_size - common_size));
     if (std::memcmp(left_part.data(), right + field.offset, left_part.size()) != 0) {
-      return common_size + (std::mismatch(left_part.begin(), left_part.end(), right + field.offset).first - left_part.begin());
+      return common_size +
+             (std::mismatch(left_part.begin(), left_part.end(), right + field.offset).first - left_part.begin());
     }
     common_size += left_part.size();
   }

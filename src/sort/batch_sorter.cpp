@@ -6,7 +6,8 @@ BatchReport BatchSorter::sort_batch(std::span<const Bytes> pages, const std::sto
   const PageLayout& layout = context_.layout;
   for (const Bytes page : pages) {
     if (page.size() % layout.tagged_size != 0) {
-      throw InvalidInputError("batch page size={} is not a multiple of tagged_size={}", page.size(), layout.tagged_size);
+      throw InvalidInputError("batch page size={} is not a multiple of tagged_size={}", page.size(),
+                              layout.tagged_size);
     }
     sorter_.add(page);
   }

@@ -39,6 +39,11 @@ std::size_t count_decode_pages(const Block& block, const PageLayout& layout);
 
 // Blocks whose sort keys ascend strictly.
 struct MemoryRun {
+  // Without these, a growing std::vector would try to copy the deque.
+  MemoryRun() = default;
+  MemoryRun(MemoryRun&&) = default;
+  MemoryRun& operator=(MemoryRun&&) = default;
+
   std::deque<Block> blocks;
   // The largest count_decode_pages() of any block.
   std::size_t decode_page_count = 0;

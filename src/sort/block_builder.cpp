@@ -78,7 +78,8 @@ Block BlockBuilder::encode_staged_records(Buffer page) {
       block.compressed_size = compressed.size();
       return block;
     }
-    count = static_cast<std::size_t>(static_cast<double>(count * payload_capacity) * kTargetPageFill) / compressed.size();
+    count =
+        static_cast<std::size_t>(static_cast<double>(count * payload_capacity) * kTargetPageFill) / compressed.size();
   }
   block.record_count = std::min(pending_count_, layout_.records_per_page);
   std::memcpy(block.get_payload(), staging_.data(), block.record_count * layout_.tagged_size);

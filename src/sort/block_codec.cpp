@@ -37,10 +37,9 @@ Bytes BlockCodec::compress(Bytes records) {
 void BlockCodec::decompress(Bytes compressed, std::size_t record_count) {
   uncompressed_.resize(record_count * tagged_size_);
   const int expected_size = static_cast<int>(uncompressed_.size());
-  const int size =
-      LZ4_decompress_safe(reinterpret_cast<const char*>(compressed.data()),
-                          reinterpret_cast<char*>(uncompressed_.data()), static_cast<int>(compressed.size()),
-                          expected_size);
+  const int size = LZ4_decompress_safe(reinterpret_cast<const char*>(compressed.data()),
+                                       reinterpret_cast<char*>(uncompressed_.data()),
+                                       static_cast<int>(compressed.size()), expected_size);
   if (size != expected_size) {
     throw CorruptionError("run block decompresses to size={}, expected {}", size, expected_size);
   }

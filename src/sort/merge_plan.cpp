@@ -15,7 +15,8 @@ std::size_t get_min_pages_per_run(const SortContext& context) {
 std::size_t get_max_fan_in(const SortContext& context) {
   const std::size_t page_count = context.pool->get_buffer_count() - context.get_spill_reserve();
   // A read has 2 * page_count / fan_in pages. Another pass costs two transfers, so it pays below half a seek per read.
-  const double pages_per_run = std::max(static_cast<double>(get_min_pages_per_run(context)), context.seek_page_count / 4);
+  const double pages_per_run =
+      std::max(static_cast<double>(get_min_pages_per_run(context)), context.seek_page_count / 4);
   return std::max<std::size_t>(2, static_cast<std::size_t>(static_cast<double>(page_count) / pages_per_run));
 }
 

@@ -18,8 +18,8 @@ std::size_t sum_decode_pages(const Runs& runs) {
 // small that an intermediate merge is faster. At least 2.
 std::size_t get_max_fan_in(const SortContext& context);
 
-// Returns the pages to free for prefetching `run_count` runs of `page_count` pages in total. Freeing one more page would
-// cost more, in writing and reading it, than larger reads would save in seeks.
+// Returns the pages to free for prefetching `run_count` runs of `page_count` pages in total. Freeing one more page
+// would cost more, in writing and reading it, than larger reads would save in seeks.
 std::size_t choose_prefetch_page_count(const SortContext& context, std::size_t run_count, std::uint64_t page_count);
 
 }  // namespace pipesort

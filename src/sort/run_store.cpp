@@ -56,8 +56,8 @@ class RunStore::Implementation {
         context_.get_merge_reserve() + sum_decode_pages(runs.memory_runs) + sum_decode_pages(runs.disk_runs);
     Prefetcher prefetcher(context_, spiller_.get_scratch_space(), std::move(runs.disk_runs), reserved_page_count, stop);
     RunMerger merger(context_, std::move(runs.memory_runs), &prefetcher, stop);
-    const OutputReport output =
-        write_output(context_.format, [&] { return merger.merge_slice(); }, sink, thread_count_ > 1, stop);
+    const OutputReport output = write_output(
+        context_.format, [&] { return merger.merge_slice(); }, sink, thread_count_ > 1, stop);
 
     const SpillStatistics& spill = spiller_.get_statistics();
     return {.output = output.summary,

@@ -1,5 +1,7 @@
 #include "sort/scratch_space.h"
 
+#include "util/numeric.h"
+
 namespace pipesort {
 
 ScratchSpace::ScratchSpace(DiskSet& disks, std::size_t page_size, WriteCallback on_write_end)

@@ -98,7 +98,6 @@ RunStoreSettings RangeBuilder::make_store_settings() const {
       .spill_queue_bytes = settings.stripe_buffer_count * settings.request_bytes,
       .read_request_bytes = 2 * settings.request_bytes,
       .seek_bytes = static_cast<std::size_t>(disk_rate * round_.get_seek_seconds()),
-      .disk_bytes_per_second = disks.get_bytes_per_second(),
       .expected_bytes = round_.get_bytes_per_member() / round_.spec.record_size() * round_.format.get_tagged_size()};
 }
 
