@@ -1,0 +1,744 @@
+openapi: 3.1.0
+info:
+  title: pipesort coordinator
+  version: "1"
+  description: >-
+    Responses contain every field, except for objects that are not set. Requests may omit any field, and are refused if
+    they contain an unknown one. A standby answers the /v1 routes with 503. See api.md.
+servers:
+  - url: http://127.0.0.1:7401
+security:
+  - token: []
+paths:
+  /v1/jobs:
+    post:
+      operationId: submit_job
+      summary: Submits a job, or returns the earlier job with the same ID and request.
+      parameters: [{$ref: "#/components/parameters/wait_seconds"}, {$ref: "#/components/parameters/view"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/JobRequest"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: list_jobs
+      summary: Lists the history and the queue, oldest first.
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job_id}:
+    parameters: [{name: job_id, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: get_job
+      summary: Returns the status of a job.
+      parameters: [{$ref: "#/components/parameters/wait_seconds"}, {$ref: "#/components/parameters/view"}]
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job_id}/cancel:
+    parameters: [{name: job_id, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: cancel_job
+      summary: Cancels a job. A job that has finished keeps its outcome.
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job_id}/allocations:
+    parameters: [{name: job_id, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: allocate_put_files
+      summary: Chooses the workers and disks for files of a put job.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PutAllocationRequest"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/PutAllocation"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job_id}/commit:
+    parameters: [{name: job_id, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: commit_put
+      summary: Starts to publish the files of a put job.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PutCommitRequest"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/plan:
+    post:
+      operationId: plan_job
+      summary: Applies the checks of a submission to a sort, and predicts its time. Changes nothing.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/JobRequest"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Prediction"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets:
+    get:
+      operationId: list_datasets
+      summary: Lists the published datasets.
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/DatasetList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    delete:
+      operationId: remove_dataset
+      summary: Frees the name. The files are deleted when no job or lease pins them.
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}/manifest:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: get_manifest
+      summary: Returns the manifest as the catalog stores it.
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Manifest"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}/layout:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: get_layout
+      summary: Returns the hosts, paths, offsets and key ranges of a dataset.
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/DatasetLayout"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{name}/leases:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: acquire_lease
+      summary: Pins the current generation of a dataset against deletion.
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/ReadLease"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/leases/{lease_id}/renew:
+    parameters: [{name: lease_id, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: renew_lease
+      summary: Extends a lease by its TTL, and returns it without the manifest.
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/ReadLease"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/leases/{lease_id}:
+    parameters: [{name: lease_id, in: path, required: true, schema: {type: string}}]
+    delete:
+      operationId: release_lease
+      summary: Releases a lease. Ignores an unknown one.
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/expire:
+    post:
+      operationId: expire_datasets
+      summary: Removes old datasets. older_than_seconds or keep_count must be positive.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ExpireRequest"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/ExpireResult"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes:
+    get:
+      operationId: list_nodes
+      summary: Lists the workers with their disks and utilization.
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    delete:
+      operationId: remove_node
+      summary: Forgets a worker that is down.
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/drain:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: drain_node
+      summary: Moves a worker's replicas to other workers, and gives it no new data.
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/undrain:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: undrain_node
+      summary: Returns a draining or drained worker to service.
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: get_health
+      summary: Answers 200 while the process runs.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+  /readyz:
+    get:
+      operationId: get_readiness
+      summary: Answers 200 on the leader and 503 on a standby.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        "503": {$ref: "#/components/responses/Health"}
+  /metrics:
+    get:
+      operationId: get_metrics
+      summary: Returns the Prometheus metrics of a leader or standby.
+      responses:
+        "200": {description: Success, content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The file `token` of the credentials directory.}
+  parameters:
+    wait_seconds:
+      name: wait_seconds
+      in: query
+      description: Delays the response until the job has finished, for at most this long.
+      schema: {type: number, minimum: 0, maximum: 60, default: 0}
+    view:
+      name: view
+      in: query
+      description: The summary of an unfinished job has no nodes and no utilization.
+      schema: {type: string, enum: [full, summary], default: full}
+  responses:
+    Empty:
+      description: Success
+      content: {application/json: {schema: {type: object, additionalProperties: false}}}
+    Error:
+      description: 400 invalid request, 401 wrong token, 404 not found, 409 refused, 500 failed, 503 not the leader
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Health:
+      description: The role of this coordinator
+      content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+  schemas:
+    Id: {type: string, pattern: "^[0-9a-f]{16}$"}
+    HexBytes: {type: string, pattern: "^([0-9a-f]{2})*$"}
+    Error:
+      type: object
+      additionalProperties: false
+      properties:
+        code:
+          type: integer
+          minimum: 0
+          description: "The exit code of the command line."
+        message: {type: string}
+    JobRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        job_id:
+          type: string
+          description: "Generated if empty. The same ID with the same request attaches to the earlier job."
+        priority: {type: integer, description: "Higher values run first."}
+        deadline_seconds: {type: number}
+        sort: {$ref: "#/components/schemas/SortRequest"}
+        generate: {$ref: "#/components/schemas/GenerateRequest"}
+        put: {$ref: "#/components/schemas/PutRequest"}
+        import: {$ref: "#/components/schemas/ImportRequest"}
+        verify: {$ref: "#/components/schemas/VerifyRequest"}
+        export: {$ref: "#/components/schemas/ExportRequest"}
+        repair: {$ref: "#/components/schemas/RepairRequest"}
+        calibrate: {$ref: "#/components/schemas/CalibrateRequest"}
+    JobStatus:
+      type: object
+      additionalProperties: false
+      properties:
+        job_id: {type: string}
+        kind: {type: string, description: "Name of the field that is set in JobRequest.kind."}
+        state: {type: string, enum: [queued, running, succeeded, failed, cancelled]}
+        request: {$ref: "#/components/schemas/JobRequest"}
+        error: {$ref: "#/components/schemas/Error"}
+        submitted_unix_ms: {type: integer, format: int64}
+        elapsed_seconds: {type: number, description: "From submission, queueing included."}
+        phase: {type: string}
+        progress: {type: number, description: "In [0, 1]."}
+        remaining_seconds: {type: number}
+        deadline_at_risk: {type: boolean}
+        record_count: {type: integer, format: int64, minimum: 0}
+        checksum: {type: string, description: "valsort's hex. Empty if unknown."}
+        recovery_round_count: {type: integer, minimum: 0}
+        phases: {type: object, additionalProperties: {type: number}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/JobNodeStatus"}}
+        events: {type: array, items: {$ref: "#/components/schemas/JobEvent"}}
+        counters: {type: object, additionalProperties: {type: integer, format: int64, minimum: 0}}
+        bottleneck: {type: string, description: "disk, link or cpu."}
+        stragglers:
+          type: array
+          items: {type: string}
+          description: "Disks and nodes that are much slower than their peers, slowest first."
+        utilization: {type: array, items: {$ref: "#/components/schemas/UtilizationSample"}}
+    JobList:
+      type: object
+      additionalProperties: false
+      properties:
+        jobs:
+          type: array
+          items: {$ref: "#/components/schemas/JobStatus"}
+          description: "Without nodes, events and utilization."
+    Prediction:
+      type: object
+      additionalProperties: false
+      properties:
+        seconds: {type: number}
+        two_pass_seconds: {type: number}
+        phases: {type: array, items: {$ref: "#/components/schemas/PlanPhase"}}
+        bottleneck: {type: string}
+        node_count: {type: integer, minimum: 0}
+        runs_per_node: {type: integer, minimum: 0}
+        spilled_bytes_per_node: {type: integer, format: int64, minimum: 0}
+        reserved_bytes_per_node: {type: integer, format: int64, minimum: 0}
+    PutAllocationRequest:
+      description: "An empty request keeps the put job alive."
+      type: object
+      additionalProperties: false
+      properties:
+        record_counts: {type: array, items: {type: integer, format: int64, minimum: 0}}
+    PutAllocation:
+      type: object
+      additionalProperties: false
+      properties:
+        dataset_id: {$ref: "#/components/schemas/Id"}
+        files: {type: array, items: {$ref: "#/components/schemas/DataFile"}}
+        worker_addresses: {type: object, additionalProperties: {type: string}}
+        preferred_record_count:
+          type: integer
+          format: int64
+          minimum: 0
+          description: "The file size that spreads expected_bytes evenly over nodes and disks."
+    PutCommitRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        files:
+          type: array
+          items: {$ref: "#/components/schemas/DataFile"}
+          description: "In input order, with the replicas that were synced."
+        tally: {$ref: "#/components/schemas/Tally"}
+    DatasetList:
+      type: object
+      additionalProperties: false
+      properties:
+        datasets: {type: array, items: {$ref: "#/components/schemas/DatasetStatus"}}
+    Manifest:
+      description: "The dataset is the concatenation of the partitions, which defines each record's ordinal."
+      type: object
+      additionalProperties: false
+      properties:
+        header: {$ref: "#/components/schemas/DatasetHeader"}
+        partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
+    DatasetLayout:
+      description: "A manifest for other programs: hosts and paths in place of worker names and file IDs."
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        dataset_id: {$ref: "#/components/schemas/Id"}
+        record_size: {type: integer, minimum: 0}
+        record_count: {type: integer, format: int64, minimum: 0}
+        checksum: {type: string, description: "valsort's hex. Empty if unknown."}
+        key: {type: array, items: {$ref: "#/components/schemas/KeyField"}}
+        replica_count: {type: integer, minimum: 0}
+        created_unix_ms: {type: integer, format: int64}
+        partitions: {type: array, items: {$ref: "#/components/schemas/PartitionLayout"}}
+    ExpireRequest:
+      description: >-
+        Removes the datasets whose name starts with `prefix` and that are older than `older_than_seconds`, except for
+        the `keep_count` newest datasets with that prefix.
+      type: object
+      additionalProperties: false
+      properties:
+        prefix: {type: string}
+        older_than_seconds: {type: number}
+        keep_count: {type: integer, minimum: 0}
+        dry_run: {type: boolean}
+    ExpireResult:
+      type: object
+      additionalProperties: false
+      properties:
+        removed: {type: array, items: {type: string}}
+    ReadLease:
+      description: >-
+        Pins one generation of a dataset against deletion until the lease is released or not renewed in time.
+      type: object
+      additionalProperties: false
+      properties:
+        lease_id: {$ref: "#/components/schemas/Id"}
+        ttl_seconds: {type: number}
+        manifest: {$ref: "#/components/schemas/Manifest"}
+        worker_addresses: {type: object, additionalProperties: {type: string}, description: "Live workers only."}
+    NodeList:
+      type: object
+      additionalProperties: false
+      properties:
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+    Health:
+      type: object
+      additionalProperties: false
+      properties:
+        role: {type: string, enum: [standby, leader]}
+    SortRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        input: {type: string}
+        output: {type: string}
+        key: {type: array, items: {$ref: "#/components/schemas/KeyField"}, description: "Default: offset 0, length 10."}
+        replica_count: {type: integer, minimum: 0, description: "Default: the input's replica count."}
+        replace: {type: boolean}
+    GenerateRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        record_count: {type: integer, format: int64, minimum: 0}
+        record_size: {type: integer, minimum: 0}
+        distribution: {type: string}
+        seed: {type: integer, format: int64, minimum: 0}
+        replica_count: {type: integer, minimum: 0}
+        replace: {type: boolean}
+    PutRequest:
+      description: >-
+        The client allocates files with PutAllocationRequest, writes them to the workers, and sends PutCommitRequest.
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        record_size: {type: integer, minimum: 0}
+        replica_count: {type: integer, minimum: 0}
+        replace: {type: boolean}
+        expected_bytes: {type: integer, format: int64, minimum: 0, description: "Zero if unknown."}
+        source_paths: {type: array, items: {type: string}, description: "The client's paths in input order."}
+    ImportRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        glob: {type: string}
+        record_size: {type: integer, minimum: 0}
+        replica_count: {type: integer, minimum: 0}
+        replace: {type: boolean}
+        expected_record_count: {type: integer, format: int64, minimum: 0}
+        expected_file_count: {type: integer, format: int64, minimum: 0}
+        mode: {type: string, enum: [local, shared, mirrored]}
+        header_bytes: {type: integer, format: int64, minimum: 0}
+        trailer_bytes: {type: integer, format: int64, minimum: 0}
+        workers: {type: array, items: {type: string}, description: "Default: all workers."}
+    VerifyRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        input: {type: string}
+        key:
+          type: array
+          items: {$ref: "#/components/schemas/KeyField"}
+          description: "The order to check. Default: the key that the dataset was sorted by, if any."
+    ExportRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        directory:
+          type: string
+          description: "A relative directory is resolved below the export roots of each worker."
+    RepairRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        scrub:
+          type: boolean
+          description: "Also reads every managed replica, to find corruption that no reader has met yet."
+    CalibrateRequest:
+      type: object
+      additionalProperties: false
+    JobNodeStatus:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        output_record_count: {type: integer, format: int64, minimum: 0}
+        run_count: {type: integer, minimum: 0}
+        peak_rss_bytes: {type: integer, format: int64, minimum: 0}
+        disks: {type: array, items: {$ref: "#/components/schemas/DiskUsage"}}
+        link_bytes_sent: {type: integer, format: int64, minimum: 0}
+        link_bytes_received: {type: integer, format: int64, minimum: 0}
+        cpu_seconds: {type: number}
+        spilled_bytes: {type: integer, format: int64, minimum: 0}
+        stage_times: {type: array, items: {$ref: "#/components/schemas/StageTime"}}
+    JobEvent:
+      type: object
+      additionalProperties: false
+      properties:
+        elapsed_seconds: {type: number}
+        kind: {type: string, description: "The name of the counter that the event increments, such as worker_lost."}
+        message: {type: string}
+    UtilizationSample:
+      description: "Mean utilization of the cluster, each in [0, 1]."
+      type: object
+      additionalProperties: false
+      properties:
+        elapsed_seconds: {type: number}
+        disk: {type: number}
+        link: {type: number}
+        cpu: {type: number}
+    PlanPhase:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        seconds: {type: number}
+        bottleneck: {type: string, description: "disk, link or cpu."}
+    DataFile:
+      description: "The unit of replication: whole raw records, identical in all replicas."
+      type: object
+      additionalProperties: false
+      properties:
+        id: {$ref: "#/components/schemas/Id", description: "Random, and never reused for other content."}
+        record_count: {type: integer, format: int64, minimum: 0}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+    Tally:
+      description: "Order-independent summary of a multiset of records."
+      type: object
+      additionalProperties: false
+      properties:
+        record_count: {type: integer, format: int64, minimum: 0}
+        checksum_low:
+          $ref: "#/components/schemas/Id"
+          description: "128-bit sum of the CRC-32 of each record, as valsort computes it."
+        checksum_high: {$ref: "#/components/schemas/Id"}
+        ordinal_hash:
+          $ref: "#/components/schemas/Id"
+          description: "Sum of mix(ordinal, CRC-32). Zero where records have no ordinals."
+    DatasetStatus:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        health: {type: string, enum: [healthy, degraded, unavailable]}
+        record_count: {type: integer, format: int64, minimum: 0}
+        record_size: {type: integer, minimum: 0}
+        checksum: {type: string}
+        key: {type: array, items: {$ref: "#/components/schemas/KeyField"}}
+        replica_count: {type: integer, minimum: 0}
+        partition_count: {type: integer, minimum: 0}
+        created_unix_ms: {type: integer, format: int64}
+    DatasetHeader:
+      type: object
+      additionalProperties: false
+      properties:
+        format_version: {type: integer, minimum: 0}
+        name: {type: string}
+        dataset_id: {$ref: "#/components/schemas/Id", description: "Random. Identifies immutable content."}
+        placement_version: {type: integer, format: int64, minimum: 0, description: "Incremented when replicas move."}
+        record_size: {type: integer, minimum: 0}
+        tally: {$ref: "#/components/schemas/Tally"}
+        has_checksum: {type: boolean, description: "False for imported data, which is registered without being read."}
+        key:
+          type: array
+          items: {$ref: "#/components/schemas/KeyField"}
+          description: "Empty unless the dataset is sorted."
+        replica_count: {type: integer, minimum: 0}
+        created_unix_ms: {type: integer, format: int64}
+        job_id: {type: string}
+    Partition:
+      description: "An ordered list of extents. In a sorted dataset it is one sort-key range."
+      type: object
+      additionalProperties: false
+      properties:
+        files:
+          type: array
+          items: {$ref: "#/components/schemas/DataFile"}
+          description: "If stripe_file_indexes is empty, the partition is the concatenation of these files."
+        stripe_record_count:
+          type: integer
+          format: int64
+          minimum: 0
+          description: >-
+            Otherwise extent i is the next stripe_record_count records of files[stripe_file_indexes[i]]. Only the last
+            extent may be shorter.
+        stripe_file_indexes: {type: array, items: {type: integer, minimum: 0}}
+        tally: {$ref: "#/components/schemas/Tally", description: "Only record_count is known for imported data."}
+        first_key:
+          $ref: "#/components/schemas/HexBytes"
+          description: "Key fields of the first and last record, concatenated. Empty unless sorted."
+        last_key: {$ref: "#/components/schemas/HexBytes"}
+    KeyField:
+      type: object
+      additionalProperties: false
+      properties:
+        offset: {type: integer, minimum: 0}
+        length: {type: integer, minimum: 0}
+        descending: {type: boolean}
+    PartitionLayout:
+      description: "The fields have the meaning of those of Partition."
+      type: object
+      additionalProperties: false
+      properties:
+        first_ordinal: {type: integer, format: int64, minimum: 0}
+        record_count: {type: integer, format: int64, minimum: 0}
+        first_key: {$ref: "#/components/schemas/HexBytes"}
+        last_key: {$ref: "#/components/schemas/HexBytes"}
+        files: {type: array, items: {$ref: "#/components/schemas/FileLayout"}}
+        stripe_record_count: {type: integer, format: int64, minimum: 0}
+        stripe_file_indexes: {type: array, items: {type: integer, minimum: 0}}
+    NodeStatus:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        state: {type: string, enum: [up, down, draining, drained]}
+        address: {type: string}
+        host: {type: string}
+        failure_domain: {type: string}
+        hardware: {$ref: "#/components/schemas/NodeHardware"}
+        disks: {type: array, items: {$ref: "#/components/schemas/DiskStatus"}}
+        usage: {$ref: "#/components/schemas/NodeUsage"}
+        disk_utilization:
+          type: array
+          items: {type: number}
+          description: "Over the last few heartbeats, each in [0, 1]."
+        link_utilization: {type: number}
+        cpu_utilization: {type: number}
+        process_id:
+          type: integer
+          minimum: 0
+          description: "Of the worker on its host. Zero until the worker has registered with this leader."
+    DiskUsage:
+      type: object
+      additionalProperties: false
+      properties:
+        bytes_read: {type: integer, format: int64, minimum: 0}
+        bytes_written: {type: integer, format: int64, minimum: 0}
+        seek_count: {type: integer, format: int64, minimum: 0}
+        busy_seconds: {type: number}
+    StageTime:
+      type: object
+      additionalProperties: false
+      properties:
+        stage: {type: string}
+        busy_seconds: {type: number}
+        input_wait_seconds: {type: number}
+        output_wait_seconds: {type: number}
+        memory_wait_seconds: {type: number}
+    Replica:
+      type: object
+      additionalProperties: false
+      properties:
+        worker: {type: string}
+        disk_index:
+          type: integer
+          minimum: 0
+          description: "Index in the worker's configured disks. For an imported file, the disk whose queue serves it."
+        imported:
+          $ref: "#/components/schemas/ImportedFile"
+          description: >-
+            Absent for a managed replica: DISK/data/<dataset id>/<file id>.dat, with checksums in <file id>.crc.
+    FileLayout:
+      type: object
+      additionalProperties: false
+      properties:
+        record_count: {type: integer, format: int64, minimum: 0}
+        locations: {type: array, items: {$ref: "#/components/schemas/FileLocation"}}
+    NodeHardware:
+      type: object
+      additionalProperties: false
+      properties:
+        disks: {type: array, items: {$ref: "#/components/schemas/DiskRates"}}
+        memory_bytes: {type: integer, format: int64, minimum: 0, description: "The limit for the whole process."}
+        thread_count: {type: integer, minimum: 0}
+        link_bytes_per_second: {type: number}
+    DiskStatus:
+      type: object
+      additionalProperties: false
+      properties:
+        directory: {type: string}
+        disk_id:
+          $ref: "#/components/schemas/Id"
+          description: "Random; read from the identity marker in the directory."
+        failure: {type: string, description: "Empty while the disk is usable."}
+        available_bytes: {type: integer, format: int64, minimum: 0}
+        file_system_id:
+          $ref: "#/components/schemas/Id"
+          description: "Disks with equal values, on one host, share their available bytes."
+        current_bytes_per_second: {type: number, description: "The scheduler's running estimate of the transfer rate."}
+    NodeUsage:
+      description: >-
+        Cumulative counters of one worker: since process start in a heartbeat, since task start in a task report.
+      type: object
+      additionalProperties: false
+      properties:
+        disks: {type: array, items: {$ref: "#/components/schemas/DiskUsage"}}
+        link_bytes_sent: {type: integer, format: int64, minimum: 0}
+        link_bytes_received: {type: integer, format: int64, minimum: 0}
+        cpu_seconds: {type: number}
+        peak_rss_bytes: {type: integer, format: int64, minimum: 0}
+    ImportedFile:
+      description: "A byte range of a user's file. It is opened read-only and never deleted."
+      type: object
+      additionalProperties: false
+      properties:
+        path: {type: string}
+        offset: {type: integer, format: int64, minimum: 0, description: "Offset of the data file's first record."}
+        size:
+          type: integer
+          format: int64
+          minimum: 0
+          description: "Identity of the whole file at import. A change makes the replica unreadable."
+        mtime_ns: {type: integer, format: int64}
+        inode: {type: integer, format: int64, minimum: 0}
+    FileLocation:
+      type: object
+      additionalProperties: false
+      properties:
+        worker: {type: string}
+        host: {type: string, description: "Host and path are empty for a worker that has not registered."}
+        path: {type: string}
+        offset:
+          type: integer
+          format: int64
+          minimum: 0
+          description: "Byte offset of the data file's first record in `path`."
+    DiskRates:
+      description: "Measured rates. Zero means not measured."
+      type: object
+      additionalProperties: false
+      properties:
+        read_bytes_per_second: {type: number}
+        write_bytes_per_second: {type: number}
+        seek_seconds: {type: number}

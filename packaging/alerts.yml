@@ -1,0 +1,64 @@
+# Prometheus alerting rules for one pipesort cluster. Scrape every coordinator: see docs/monitoring.md.
+groups:
+  - name: pipesort
+    rules:
+      - alert: PipesortDeadlineAtRisk
+        expr: pipesort_job_deadline_at_risk == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Job {{ $labels.job_id }} is expected to miss its deadline.
+          action: Run `pipesort status {{ $labels.job_id }}` for the bottleneck and the stragglers.
+      - alert: PipesortJobFailed
+        expr: time() - pipesort_last_job_finish_timestamp_seconds{state="failed"} < 900
+        labels: {severity: warning}
+        annotations:
+          summary: A {{ $labels.kind }} job has failed in the last 15 minutes.
+          action: Run `pipesort jobs`, and `pipesort status` for the failed job.
+      - alert: PipesortNoRecentSort
+        expr: time() - pipesort_last_job_finish_timestamp_seconds{kind="sort", state="succeeded"} > 26 * 3600
+        labels: {severity: critical}
+        annotations:
+          summary: No sort has succeeded for 26 hours.
+          action: Check the scheduler that submits the nightly sort.
+      - alert: PipesortDatasetUnavailable
+        expr: pipesort_dataset_unhealthy{health="unavailable"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: A file of dataset {{ $labels.dataset }} has no reachable replica.
+          action: Run `pipesort nodes`, and restart the workers that are down.
+      - alert: PipesortDatasetDegraded
+        expr: pipesort_dataset_unhealthy{health="degraded"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Dataset {{ $labels.dataset }} has too few replicas, and automatic repair has not restored them.
+          action: Run `pipesort repair`.
+      - alert: PipesortNoLeader
+        expr: absent(pipesort_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator leads.
+          action: Check that a coordinator runs and that etcd has a quorum. The coordinators log campaign_failed.
+      - alert: PipesortWorkerDown
+        expr: pipesort_worker_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Worker {{ $labels.worker }} is down.
+          action: Restart or replace it.
+      - alert: PipesortDiskFailed
+        expr: pipesort_disk_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Worker {{ $labels.worker }} has stopped using disk {{ $labels.disk }}.
+          action: Run `pipesort nodes` for the reason.
+      - alert: PipesortSlowCatalog
+        expr: histogram_quantile(0.9, rate(pipesort_catalog_commit_seconds_bucket[15m])) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Catalog commits take more than a second.
+          action: Check the disks of the etcd members.
