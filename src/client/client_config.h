@@ -1,22 +1,24 @@
 #pragma once
 
 #include <filesystem>
-#include <string>
 #include <vector>
 
+#include "net/address.h"
 #include "util/clock.h"
 
 namespace pipesort {
 
 // The contents of client.toml.
 struct ClientConfig {
-  // The API address of each coordinator, as host:port.
-  std::vector<std::string> coordinators;
+  // The API address of each coordinator.
+  std::vector<Address> coordinators;
   std::filesystem::path credentials_directory;
   // Uses TLS on loopback too. Other addresses always use it.
   bool tls = false;
-  // How long a request is retried while no leader answers.
-  Seconds retry_timeout{30};
+  // How long a request is retried until some coordinator, leader or standby, has answered this client.
+  Seconds connect_timeout{5};
+  // How long a request is retried after that, while there is no leader.
+  Seconds retry_timeout{60};
 };
 
 // Throws InvalidInputError.

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <stop_token>
 
+#include "util/clock.h"
 #include "util/error.h"
 
 namespace pipesort {
@@ -17,6 +18,14 @@ template <typename Predicate>
 void wait_until(std::condition_variable_any& condition, std::unique_lock<std::mutex>& lock, const std::stop_token& stop,
                 Predicate predicate) {
   condition.wait(lock, stop, predicate);
+  throw_if_cancelled(stop);
+}
+
+// Throws CancelledError as soon as `stop` is requested.
+inline void sleep_for(Seconds duration, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, duration, [] { return false; });
   throw_if_cancelled(stop);
 }
 

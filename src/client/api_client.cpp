@@ -1,0 +1,130 @@
+#include "client/api_client.h"
+
+#include "client/leader_connection.h"
+#include "util/json.h"
+#include "util/random_id.h"
+#include "util/wait.h"
+
+namespace pipesort {
+namespace {
+
+constexpr Seconds kStatusInterval{0.5};
+// Paces the loop if the server ends long polls early.
+constexpr Seconds kMinStatusInterval{0.05};
+
+template <typename Message>
+Message fetch_message(LeaderConnection& connection, const ApiRequest& request, const std::stop_token& stop) {
+  return parse_json<Message>(connection.send(request, stop), UnknownFields::kIgnore);
+}
+
+std::string get_job_path(const std::string& job_id) { return "/v1/jobs/" + encode_path_segment(job_id); }
+std::string get_dataset_path(const std::string& name) { return "/v1/datasets/" + encode_path_segment(name); }
+std::string get_node_path(const std::string& name) { return "/v1/nodes/" + encode_path_segment(name); }
+std::string get_lease_path(std::uint64_t lease_id) { return "/v1/leases/" + format_id(lease_id); }
+
+}  // namespace
+
+ApiClient::ApiClient(const ClientConfig& config) : connection_(std::make_unique<LeaderConnection>(config)) {}
+
+ApiClient::~ApiClient() = default;
+
+pb::JobStatus ApiClient::submit_job(pb::JobRequest request, const std::stop_token& stop) {
+  if (request.job_id().empty()) request.set_job_id(generate_job_id(request));
+  return fetch_message<pb::JobStatus>(*connection_, {"POST", "/v1/jobs", format_json(request)}, stop);
+}
+
+pb::JobStatus ApiClient::get_job(const std::string& job_id, const std::stop_token& stop) {
+  return fetch_message<pb::JobStatus>(*connection_, {"GET", get_job_path(job_id)}, stop);
+}
+
+pb::JobStatus ApiClient::wait_for_job(const std::string& job_id, const StatusCallback& on_status,
+                                      const std::stop_token& stop) {
+  const std::string path =
+      fmt::format("{}?view=summary&wait_seconds={}", get_job_path(job_id), kStatusInterval.count());
+  while (true) {
+    const Stopwatch stopwatch;
+    auto status = fetch_message<pb::JobStatus>(*connection_, {"GET", path}, stop);
+    if (is_job_finished(status)) return status;
+    if (on_status) on_status(status);
+    sleep_for(kMinStatusInterval - Seconds(stopwatch.get_seconds()), stop);
+  }
+}
+
+pb::JobStatus ApiClient::cancel_job(const std::string& job_id, const std::stop_token& stop) {
+  return fetch_message<pb::JobStatus>(*connection_, {"POST", get_job_path(job_id) + "/cancel"}, stop);
+}
+
+pb::JobList ApiClient::list_jobs(const std::stop_token& stop) {
+  return fetch_message<pb::JobList>(*connection_, {"GET", "/v1/jobs"}, stop);
+}
+
+pb::Prediction ApiClient::plan_job(const pb::JobRequest& request, const std::stop_token& stop) {
+  return fetch_message<pb::Prediction>(*connection_, {"POST", "/v1/plan", format_json(request)}, stop);
+}
+
+pb::PutAllocation ApiClient::allocate_put_files(const std::string& job_id, const pb::PutAllocationRequest& request,
+                                                const std::stop_token& stop) {
+  return fetch_message<pb::PutAllocation>(*connection_,
+                                          {"POST", get_job_path(job_id) + "/allocations", format_json(request)}, stop);
+}
+
+pb::JobStatus ApiClient::commit_put(const std::string& job_id, const pb::PutCommitRequest& request,
+                                    const std::stop_token& stop) {
+  return fetch_message<pb::JobStatus>(*connection_, {"POST", get_job_path(job_id) + "/commit", format_json(request)},
+                                      stop);
+}
+
+pb::DatasetList ApiClient::list_datasets(const std::stop_token& stop) {
+  return fetch_message<pb::DatasetList>(*connection_, {"GET", "/v1/datasets"}, stop);
+}
+
+pb::DatasetLayout ApiClient::get_layout(const std::string& name, const std::stop_token& stop) {
+  return fetch_message<pb::DatasetLayout>(*connection_, {"GET", get_dataset_path(name) + "/layout"}, stop);
+}
+
+void ApiClient::remove_dataset(const std::string& name, const std::stop_token& stop) {
+  connection_->send({"DELETE", get_dataset_path(name)}, stop);
+}
+
+pb::ExpireResult ApiClient::expire_datasets(const pb::ExpireRequest& request, const std::stop_token& stop) {
+  return fetch_message<pb::ExpireResult>(*connection_, {"POST", "/v1/expire", format_json(request)}, stop);
+}
+
+pb::ReadLease ApiClient::acquire_lease(const std::string& name, const std::stop_token& stop) {
+  return fetch_message<pb::ReadLease>(*connection_, {"POST", get_dataset_path(name) + "/leases"}, stop);
+}
+
+void ApiClient::renew_lease(std::uint64_t lease_id, const std::stop_token& stop) {
+  connection_->send({"POST", get_lease_path(lease_id) + "/renew"}, stop);
+}
+
+void ApiClient::release_lease(std::uint64_t lease_id, const std::stop_token& stop) {
+  connection_->send({"DELETE", get_lease_path(lease_id)}, stop);
+}
+
+pb::NodeList ApiClient::list_nodes(const std::stop_token& stop) {
+  return fetch_message<pb::NodeList>(*connection_, {"GET", "/v1/nodes"}, stop);
+}
+
+void ApiClient::drain_node(const std::string& name, const std::stop_token& stop) {
+  connection_->send({"POST", get_node_path(name) + "/drain"}, stop);
+}
+
+void ApiClient::undrain_node(const std::string& name, const std::stop_token& stop) {
+  connection_->send({"POST", get_node_path(name) + "/undrain"}, stop);
+}
+
+void ApiClient::remove_node(const std::string& name, const std::stop_token& stop) {
+  connection_->send({"DELETE", get_node_path(name)}, stop);
+}
+
+std::string generate_job_id(const pb::JobRequest& request) {
+  const google::protobuf::FieldDescriptor* kind = pb::JobRequest::descriptor()->FindFieldByNumber(request.kind_case());
+  return fmt::format("{}-{}", kind != nullptr ? kind->name() : "job", format_id(generate_random_id()));
+}
+
+bool is_job_finished(const pb::JobStatus& status) {
+  return status.state() != pb::JobStatus::queued && status.state() != pb::JobStatus::running;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,128 @@
+#include "client/leader_connection.h"
+
+#include <httplib.h>
+
+#include "proto/common.pb.h"
+#include "util/error.h"
+#include "util/json.h"
+#include "util/units.h"
+#include "util/wait.h"
+
+namespace pipesort {
+namespace {
+
+constexpr int kHttpOk = 200;
+constexpr int kHttpNotFound = 404;
+constexpr int kHttpUnavailable = 503;
+constexpr Seconds kProbeTimeout{1};
+constexpr Seconds kRequestTimeout{10};
+constexpr Seconds kFirstRetryDelay{0.02};
+constexpr Seconds kMaxRetryDelay{0.25};
+
+pb::Error parse_error_body(int status, const std::string& body) {
+  try {
+    return parse_json<pb::Error>(body, UnknownFields::kIgnore);
+  } catch (const InvalidInputError&) {
+    pb::Error error;
+    error.set_message(fmt::format("unexpected HTTP response: status={}", status));
+    return error;
+  }
+}
+
+[[noreturn]] void throw_api_error(const pb::Error& error) {
+  switch (static_cast<ErrorCode>(error.code())) {
+    case ErrorCode::kInvalidInput:
+      throw InvalidInputError("{}", error.message());
+    case ErrorCode::kRefused:
+      throw RefusedError("{}", error.message());
+    case ErrorCode::kNotFound:
+      throw NotFoundError("{}", error.message());
+    case ErrorCode::kCancelled:
+      throw CancelledError("{}", error.message());
+    default:
+      throw Error(ErrorCode::kFailed, "{}", error.message());
+  }
+}
+
+}  // namespace
+
+struct LeaderConnection::Response {
+  // Zero if no response arrived.
+  int status = 0;
+  std::string body;
+  // Empty if the leader answered.
+  std::string failure;
+};
+
+LeaderConnection::LeaderConnection(ClientConfig config)
+    : config_(std::move(config)), credentials_(load_credentials(config_.credentials_directory)) {}
+
+LeaderConnection::Response LeaderConnection::send_once(const Address& address, const ApiRequest& request,
+                                                       Seconds timeout) {
+  std::unique_ptr<httplib::ClientImpl> client;
+  if (is_tls_required(address.host, config_.tls)) {
+    client = std::make_unique<httplib::SSLClient>(address.host, address.port, credentials_.certificate_path.string(),
+                                                  credentials_.key_path.string());
+    client->set_ca_cert_path(credentials_.ca_path.string());
+  } else {
+    client = std::make_unique<httplib::ClientImpl>(address.host, address.port);
+  }
+  client->set_connection_timeout(timeout);
+  client->set_read_timeout(timeout);
+  client->set_write_timeout(timeout);
+  client->set_tcp_nodelay(true);
+  client->set_url_encode(false);
+  client->set_bearer_token_auth(credentials_.token);
+
+  httplib::Request http_request;
+  http_request.method = request.method;
+  http_request.path = request.path;
+  http_request.body = request.json_body;
+  http_request.set_header("Content-Type", "application/json");
+  httplib::Result result = client->send(http_request);
+  if (!result) return {.failure = fmt::format("no response ({} error)", httplib::to_string(result.error()))};
+  has_reached_coordinator_ = true;
+  if (result->status == kHttpUnavailable) {
+    const std::string message = parse_error_body(result->status, result->body).message();
+    return {.status = result->status, .failure = message.empty() ? "not the leader" : message};
+  }
+  return {.status = result->status, .body = std::move(result->body)};
+}
+
+std::string LeaderConnection::send(const ApiRequest& request, const std::stop_token& stop) {
+  const int coordinator_count = static_cast<int>(config_.coordinators.size());
+  const Stopwatch stopwatch;
+  bool may_have_been_applied = false;
+  for (Seconds delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    std::vector<std::string> failures;
+    const int first_index = std::max(leader_index_.load(), 0);
+    for (int offset = 0; offset < coordinator_count; ++offset) {
+      const int index = (first_index + offset) % coordinator_count;
+      const Address& address = config_.coordinators[index];
+      Response response;
+      // A paused coordinator still accepts connections. The probe skips it without waiting for kRequestTimeout.
+      if (coordinator_count > 1 && leader_index_ != index) {
+        response = send_once(address, {.method = "GET", .path = "/readyz"}, kProbeTimeout);
+      }
+      if (response.failure.empty()) {
+        response = send_once(address, request, kRequestTimeout);
+        may_have_been_applied |= !response.failure.empty();
+      }
+      leader_index_ = response.failure.empty() ? index : -1;
+      if (response.status == kHttpOk) return std::move(response.body);
+      if (response.status == kHttpNotFound && request.method == "DELETE" && may_have_been_applied) return "{}";
+      if (response.failure.empty()) throw_api_error(parse_error_body(response.status, response.body));
+      failures.push_back(fmt::format("{}: {}", format_address(address), response.failure));
+    }
+    const Seconds elapsed(stopwatch.get_seconds());
+    if (elapsed >= (has_reached_coordinator_ ? config_.retry_timeout : config_.connect_timeout)) {
+      throw UnavailableError("cluster unreachable: no leader answered {} {} in {} ({})", request.method, request.path,
+                             format_duration(elapsed), fmt::join(failures, "; "));
+    }
+    sleep_for(delay, stop);
+  }
+}
+
+std::string encode_path_segment(const std::string& name) { return httplib::detail::encode_query_param(name); }
+
+}  // namespace pipesort
