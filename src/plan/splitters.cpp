@@ -134,24 +134,30 @@ std::uint32_t choose_sample_block_count(std::span<const pb::SampleSummary> summa
 std::vector<pb::KeyRange> select_ranges(std::span<const pb::SampleSummary> summaries,
                                         std::span<const pb::KeyRange> unfinished_ranges, std::size_t record_size,
                                         std::uint64_t max_output_record_count) {
-  unfinished_ranges = unfinished_ranges.first(std::min(unfinished_ranges.size(), summaries.size()));
+  std::vector<pb::MemberCapacity> capacities;
+  for (const pb::SampleSummary& summary : summaries) {
+    if (!summary.is_scan_only()) capacities.push_back(summary.capacity());
+  }
+  unfinished_ranges = unfinished_ranges.first(std::min(unfinished_ranges.size(), capacities.size()));
   std::vector<double> range_weights;
   QuantileMerger weighing_merger(summaries);
   for (const pb::KeyRange& range : unfinished_ranges) range_weights.push_back(weighing_merger.consume(range, HUGE_VAL));
 
-  std::vector<pb::MemberCapacity> capacities;
-  for (const pb::SampleSummary& summary : summaries) capacities.push_back(summary.capacity());
   const auto bytes_per_record = static_cast<double>(record_size);
   const std::vector<double> sizes = choose_range_sizes(
       capacities, std::max(1.0, std::reduce(range_weights.begin(), range_weights.end())) * bytes_per_record,
       kPlannedSizeLimit * static_cast<double>(max_output_record_count) * bytes_per_record);
 
-  const std::vector<std::size_t> member_counts = apportion_members(range_weights, summaries.size());
+  const std::vector<std::size_t> member_counts = apportion_members(range_weights, capacities.size());
   std::vector<pb::KeyRange> ranges;
   QuantileMerger merger(summaries);
   for (std::size_t index = 0; index < unfinished_ranges.size(); ++index) {
     split_range(unfinished_ranges[index], range_weights[index],
                 std::span(sizes).subspan(ranges.size(), member_counts[index]), merger, ranges);
+  }
+  for (auto summary = summaries.begin(); summary != summaries.end(); ++summary) {
+    if (summary->is_scan_only())
+      ranges.insert(ranges.begin() + (summary - summaries.begin()), make_key_range("\xff", "\xff"));
   }
   return ranges;
 }

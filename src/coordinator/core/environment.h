@@ -43,8 +43,8 @@ struct CoordinatorOptions {
   double input_wait_seconds = 60;
   // A running job fails if none of its tasks advances for this long.
   double no_progress_timeout_seconds = 600;
-  // How long the set of usable replicas must be unchanged before degraded datasets are repaired automatically.
-  double repair_delay_seconds = 60;
+  // How long some dataset must lack replicas before a repair job is submitted.
+  double repair_delay_seconds = 30;
   double lease_ttl_seconds = 60;
   std::uint32_t max_round_count = 16;
   // The oldest finished jobs and tombstones beyond these counts are deleted from the catalog.

@@ -80,7 +80,8 @@ class JobContext {
   virtual void succeed() = 0;
 };
 
-// The logic of one job. The constructor runs at submission: it validates the request, and has no side effects. An Error
+// The logic of one job. The constructor runs at submission and again before start(): it validates the request, has no
+// side effects, and must not depend on live workers, which may still be looking for a new leader. An Error
 // thrown by any other method or by a task callback fails the job, except where noted; other exceptions, among them
 // LeadershipLost, must be left to propagate. After the job ends, the object gets no more calls and is destroyed.
 //

@@ -1,0 +1,24 @@
+#include "coordinator/core/catalog_restore.h"
+
+#include "coordinator/core/job_history.h"
+
+namespace pipesort {
+
+CatalogEntries prepare_restored_catalog(CatalogEntries entries, std::uint64_t new_catalog_id) {
+  if (!entries.empty()) read_catalog_id(entries);
+  entries[kCatalogHeaderKey] = make_catalog_header(new_catalog_id).SerializeAsString();
+  take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix);
+  take_catalog_entries<pb::SortProgress>(entries, kSortPrefix);
+  for (pb::JobRecord& record : take_catalog_entries<pb::JobRecord>(entries, kJobPrefix)) {
+    pb::JobStatus& status = *record.mutable_status();
+    if (!is_terminal_state(status.state())) {
+      status.set_state(pb::JobStatus::failed);
+      status.mutable_error()->set_code(static_cast<std::uint32_t>(ErrorCode::kFailed));
+      status.mutable_error()->set_message("the catalog was restored from a backup in which the job was unfinished");
+    }
+    entries[make_catalog_key(kJobPrefix, status.job_id())] = record.SerializeAsString();
+  }
+  return entries;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "coordinator/core/dataset_registry.h"
+#include "coordinator/core/job_history.h"
+#include "coordinator/core/space_ledger.h"
+#include "coordinator/core/task_dispatcher.h"
+#include "coordinator/core/utilization.h"
+
+namespace pipesort {
+
+// The parts of the state machine that jobs act on.
+struct ClusterState {
+  // Takes the entries of these parts out of `entries`.
+  ClusterState(TermState& leader_term, CatalogEntries& entries)
+      : term(leader_term),
+        membership(term, take_catalog_entries<pb::WorkerRecord>(entries, kWorkerPrefix)),
+        tasks(membership),
+        collector(term, membership, take_catalog_entries<pb::Tombstone>(entries, kTombstonePrefix)),
+        datasets(term, membership, collector, entries),
+        space(membership.get_workers()),
+        history(term) {}
+
+  TermState& term;
+  Membership membership;
+  TaskDispatcher tasks;
+  GarbageCollector collector;
+  DatasetRegistry datasets;
+  SpaceLedger space;
+  JobHistory history;
+  UtilizationTracker utilization;
+};
+
+}  // namespace pipesort

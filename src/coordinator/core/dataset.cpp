@@ -1,0 +1,89 @@
+#include "coordinator/core/dataset.h"
+
+#include <algorithm>
+
+#include "record/tally.h"
+
+namespace pipesort {
+namespace {
+
+void add_file_condition(const pb::DataFile& file, std::uint32_t replica_count, std::uint32_t domain_count,
+                        const WorkerMap& workers, DatasetCondition& condition) {
+  std::uint32_t staying_count = 0;
+  std::vector<std::string> draining_workers;
+  for (const pb::Replica& replica : file.replicas()) {
+    if (!is_replica_usable(workers, file.id(), replica)) continue;
+    if (workers.at(replica.worker()).is_draining) {
+      draining_workers.push_back(replica.worker());
+    } else {
+      ++staying_count;
+    }
+  }
+  if (staying_count >= replica_count) return;
+  condition.needed_draining_workers.insert(draining_workers.begin(), draining_workers.end());
+  const std::size_t usable_count = staying_count + draining_workers.size();
+  if (usable_count == 0) {
+    condition.health = pb::DatasetStatus::unavailable;
+    return;
+  }
+  if (usable_count < replica_count) condition.health = std::max(condition.health, pb::DatasetStatus::degraded);
+  if (staying_count < domain_count) condition.is_repairable = true;
+}
+
+}  // namespace
+
+void Dataset::set_manifest(pb::Manifest manifest) {
+  manifest_ = std::make_shared<const pb::Manifest>(std::move(manifest));
+  file_ids_.clear();
+  replicas_by_worker_.clear();
+  condition_version_ = 0;
+  for (const pb::Partition& partition : manifest_->partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      file_ids_.push_back(file.id());
+      for (const pb::Replica& replica : file.replicas()) {
+        replicas_by_worker_[replica.worker()].push_back({file.id(), &replica});
+      }
+    }
+  }
+  std::ranges::sort(file_ids_);
+}
+
+bool Dataset::has_file(std::uint64_t file_id) const { return std::ranges::binary_search(file_ids_, file_id); }
+
+std::span<const Dataset::HeldReplica> Dataset::get_replicas(const std::string& worker) const {
+  const auto entry = replicas_by_worker_.find(worker);
+  if (entry == replicas_by_worker_.end()) return {};
+  return entry->second;
+}
+
+const DatasetCondition& Dataset::get_condition(const Membership& membership) const {
+  if (condition_version_ == membership.get_version()) return condition_;
+  condition_version_ = membership.get_version();
+  condition_ = {};
+  const std::uint32_t domain_count = count_writable_failure_domains(membership.get_workers());
+  const std::uint32_t replica_count = std::max(1U, get_header().replica_count());
+  for (const pb::Partition& partition : manifest_->partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      if (file.record_count() == 0) continue;
+      add_file_condition(file, replica_count, domain_count, membership.get_workers(), condition_);
+    }
+  }
+  return condition_;
+}
+
+pb::DatasetStatus Dataset::get_status(const Membership& membership) const {
+  const pb::DatasetHeader& header = get_header();
+  pb::DatasetStatus status;
+  status.set_name(header.name());
+  status.set_health(get_condition(membership).health);
+  status.set_record_count(header.tally().record_count());
+  status.set_record_size(header.record_size());
+  if (header.has_checksum()) status.set_checksum(Tally::from_message(header.tally()).format_checksum());
+  *status.mutable_key() = header.key();
+  status.set_replica_count(header.replica_count());
+  status.set_partition_count(manifest_->partitions_size());
+  status.set_created_unix_ms(header.created_unix_ms());
+  return status;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "coordinator/core/job.h"
+#include "coordinator/core/membership.h"
+
+namespace pipesort {
+
+struct DatasetCondition {
+  pb::DatasetStatus::Health health = pb::DatasetStatus::healthy;
+  // Some file has a usable replica, and fewer replicas outside draining workers than the live workers could hold.
+  bool is_repairable = false;
+  // Draining workers with a replica that has not been replaced yet.
+  std::set<std::string> needed_draining_workers;
+};
+
+// A published manifest, indexed by worker.
+class Dataset {
+ public:
+  struct HeldReplica {
+    std::uint64_t file_id;
+    const pb::Replica* replica;
+  };
+
+  explicit Dataset(pb::Manifest manifest) { set_manifest(std::move(manifest)); }
+
+  void set_manifest(pb::Manifest manifest);
+  const ManifestPointer& get_manifest() const { return manifest_; }
+  const pb::DatasetHeader& get_header() const { return manifest_->header(); }
+  std::uint64_t get_id() const { return get_header().dataset_id(); }
+
+  bool has_file(std::uint64_t file_id) const;
+  std::span<const HeldReplica> get_replicas(const std::string& worker) const;
+
+  // Takes time linear in the number of files, once per version of `membership`.
+  const DatasetCondition& get_condition(const Membership& membership) const;
+  pb::DatasetStatus get_status(const Membership& membership) const;
+
+ private:
+  ManifestPointer manifest_;
+  // Ascending.
+  std::vector<std::uint64_t> file_ids_;
+  std::map<std::string, std::vector<HeldReplica>> replicas_by_worker_;
+  mutable DatasetCondition condition_;
+  mutable std::uint64_t condition_version_ = 0;
+};
+
+// The files of a dataset are not deleted while a pin exists.
+using DatasetPin = std::shared_ptr<const Dataset>;
+
+}  // namespace pipesort

@@ -1,0 +1,123 @@
+#include "coordinator/core/dataset_registry.h"
+
+#include <utility>
+
+#include "util/random_id.h"
+
+namespace pipesort {
+
+DatasetRegistry::DatasetRegistry(TermState& term, Membership& membership, GarbageCollector& collector,
+                                 CatalogEntries& entries)
+    : term_(term), membership_(membership), collector_(collector) {
+  for (const pb::RetiredDataset& retired : take_catalog_entries<pb::RetiredDataset>(entries, kRetiredPrefix)) {
+    retired_ids_.insert(retired.dataset_id());
+  }
+  for (pb::Manifest& manifest : take_catalog_entries<pb::Manifest>(entries, kDatasetPrefix)) {
+    const auto dataset = std::make_shared<Dataset>(std::move(manifest));
+    datasets_[dataset->get_id()] = dataset;
+    if (!retired_ids_.contains(dataset->get_id())) ids_by_name_[dataset->get_header().name()] = dataset->get_id();
+  }
+}
+
+DatasetPin DatasetRegistry::get_by_name(const std::string& name) const {
+  const auto entry = ids_by_name_.find(name);
+  if (entry == ids_by_name_.end()) throw NotFoundError("dataset {:?} does not exist", name);
+  return datasets_.at(entry->second);
+}
+
+DatasetPin DatasetRegistry::find_by_id(std::uint64_t dataset_id) const {
+  const auto entry = datasets_.find(dataset_id);
+  return entry == datasets_.end() ? nullptr : entry->second;
+}
+
+std::vector<DatasetPin> DatasetRegistry::list_named() const {
+  std::vector<DatasetPin> datasets;
+  datasets.reserve(ids_by_name_.size());
+  for (const auto& [name, dataset_id] : ids_by_name_) datasets.push_back(datasets_.at(dataset_id));
+  return datasets;
+}
+
+void DatasetRegistry::stage_manifest(const DatasetPin& dataset) {
+  term_.catalog.put(make_catalog_key(kDatasetPrefix, dataset->get_id()), *dataset->get_manifest());
+  collector_.stage_publication(dataset);
+}
+
+void DatasetRegistry::stage_publication(pb::Manifest manifest) {
+  const auto dataset = std::make_shared<Dataset>(std::move(manifest));
+  const std::string& name = dataset->get_header().name();
+  if (has_name(name)) stage_retirement(name);
+  datasets_[dataset->get_id()] = dataset;
+  ids_by_name_[name] = dataset->get_id();
+  stage_manifest(dataset);
+}
+
+void DatasetRegistry::stage_placement(pb::Manifest manifest) {
+  const std::shared_ptr<Dataset>& dataset = datasets_.at(manifest.header().dataset_id());
+  const Dataset previous = *dataset;
+  *manifest.mutable_header() = previous.get_header();
+  manifest.mutable_header()->set_placement_version(previous.get_header().placement_version() + 1);
+  dataset->set_manifest(std::move(manifest));
+
+  // A mark applies only to a replica that both placements list.
+  for (const auto& [name, worker] : membership_.get_workers()) {
+    if (worker.bad_file_ids.empty()) continue;
+    std::set<std::pair<std::uint64_t, std::string>> changed_replicas;
+    for (const Dataset* placement : {&previous, static_cast<const Dataset*>(dataset.get())}) {
+      for (const Dataset::HeldReplica& held : placement->get_replicas(name)) {
+        const auto [entry, is_new] = changed_replicas.emplace(held.file_id, held.replica->SerializeAsString());
+        if (!is_new) changed_replicas.erase(entry);
+      }
+    }
+    for (const auto& replica : changed_replicas) membership_.set_replica_bad(name, replica.first, false);
+  }
+  stage_manifest(dataset);
+}
+
+void DatasetRegistry::stage_retirement(const std::string& name) {
+  pb::RetiredDataset retired;
+  retired.set_dataset_id(get_by_name(name)->get_id());
+  term_.catalog.put(make_catalog_key(kRetiredPrefix, retired.dataset_id()), retired);
+  retired_ids_.insert(retired.dataset_id());
+  ids_by_name_.erase(name);
+}
+
+void DatasetRegistry::stage_unpinned_deletions() {
+  std::erase_if(retired_ids_, [this](std::uint64_t dataset_id) {
+    const std::shared_ptr<Dataset>& dataset = datasets_.at(dataset_id);
+    if (dataset.use_count() > 1) return false;
+    for (const auto& [name, worker] : membership_.get_workers()) {
+      for (const Dataset::HeldReplica& held : dataset->get_replicas(name)) {
+        if (!worker.bad_file_ids.empty()) membership_.set_replica_bad(name, held.file_id, false);
+      }
+    }
+    term_.record_event("", "dataset_deleted",
+                       fmt::format("dataset {} with id={}", dataset->get_header().name(), format_id(dataset_id)));
+    term_.catalog.erase(make_catalog_key(kDatasetPrefix, dataset_id));
+    term_.catalog.erase(make_catalog_key(kRetiredPrefix, dataset_id));
+    collector_.stage_tombstone(dataset_id, pb::DatasetCommand::remove);
+    datasets_.erase(dataset_id);
+    return true;
+  });
+}
+
+void DatasetRegistry::reconcile_inventory(const pb::Registration& registration) {
+  const std::string& worker = registration.worker();
+  std::set<std::pair<std::uint32_t, std::uint64_t>> stored_files;
+  for (const pb::StoredDataset& stored : registration.datasets()) {
+    for (const std::uint64_t file_id : stored.file_ids()) stored_files.emplace(stored.disk_index(), file_id);
+  }
+  std::size_t missing_count = 0;
+  for (const auto& [dataset_id, dataset] : datasets_) {
+    for (const Dataset::HeldReplica& held : dataset->get_replicas(worker)) {
+      if (held.replica->has_imported() || stored_files.contains({held.replica->disk_index(), held.file_id})) continue;
+      membership_.set_replica_bad(worker, held.file_id, true);
+      ++missing_count;
+    }
+  }
+  if (missing_count > 0) {
+    term_.record_event("", "replicas_missing", fmt::format("worker {} lacks file_count={}", worker, missing_count));
+  }
+  collector_.reconcile_inventory(registration, [this](std::uint64_t dataset_id) { return find_by_id(dataset_id); });
+}
+
+}  // namespace pipesort

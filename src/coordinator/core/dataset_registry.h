@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "coordinator/core/garbage_collector.h"
+
+namespace pipesort {
+
+// The published datasets. One that is removed or replaced is *retired*: it has no name, and is deleted once nothing
+// pins it. The methods named stage_* leave the commit to the caller.
+class DatasetRegistry {
+ public:
+  // Takes its entries out of `entries`.
+  DatasetRegistry(TermState& term, Membership& membership, GarbageCollector& collector, CatalogEntries& entries);
+
+  bool has_name(const std::string& name) const { return ids_by_name_.contains(name); }
+  // Throws NotFoundError.
+  DatasetPin get_by_name(const std::string& name) const;
+  // Includes retired datasets. Returns null for an unknown ID.
+  DatasetPin find_by_id(std::uint64_t dataset_id) const;
+  // In name order.
+  std::vector<DatasetPin> list_named() const;
+
+  // Retires the previous dataset of the same name.
+  void stage_publication(pb::Manifest manifest);
+  void stage_placement(pb::Manifest manifest);
+  // Throws NotFoundError.
+  void stage_retirement(const std::string& name);
+  // Stages the deletion of the retired datasets that nothing pins.
+  void stage_unpinned_deletions();
+
+  // Marks the managed replicas that the worker's inventory lacks as bad, and sends the commands that it has missed.
+  void reconcile_inventory(const pb::Registration& registration);
+
+ private:
+  void stage_manifest(const DatasetPin& dataset);
+
+  TermState& term_;
+  Membership& membership_;
+  GarbageCollector& collector_;
+  std::map<std::uint64_t, std::shared_ptr<Dataset>> datasets_;
+  std::map<std::string, std::uint64_t> ids_by_name_;
+  std::set<std::uint64_t> retired_ids_;
+};
+
+}  // namespace pipesort

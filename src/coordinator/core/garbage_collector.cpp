@@ -1,0 +1,106 @@
+#include "coordinator/core/garbage_collector.h"
+
+#include <algorithm>
+
+namespace pipesort {
+namespace {
+
+// An inventory lacks the files that are still being written, so the newest tombstones are repeated to every worker.
+constexpr std::size_t kRepeatedTombstoneCount = 8;
+// Released tasks free their runs without a confirmation, and the next heartbeat reports the space.
+constexpr double kMinReclaimSeconds = 2.5;
+constexpr double kMaxReclaimSeconds = 60;
+
+pb::DatasetCommand make_command(std::uint64_t dataset_id, pb::DatasetCommand::Action action) {
+  pb::DatasetCommand command;
+  command.set_dataset_id(dataset_id);
+  command.set_action(action);
+  return command;
+}
+
+}  // namespace
+
+GarbageCollector::GarbageCollector(TermState& term, Membership& membership, std::vector<pb::Tombstone> tombstones)
+    : term_(term), membership_(membership) {
+  std::ranges::sort(tombstones, {}, &pb::Tombstone::sequence);
+  for (pb::Tombstone& tombstone : tombstones) {
+    tombstone_order_.push_back(tombstone.command().dataset_id());
+    tombstones_[tombstone_order_.back()] = std::move(tombstone);
+  }
+}
+
+void GarbageCollector::stage_tombstone(std::uint64_t dataset_id, pb::DatasetCommand::Action action) {
+  pb::Tombstone tombstone;
+  tombstone.set_sequence(tombstone_order_.empty() ? 1 : tombstones_.at(tombstone_order_.back()).sequence() + 1);
+  *tombstone.mutable_command() = make_command(dataset_id, action);
+  term_.catalog.put(make_catalog_key(kTombstonePrefix, dataset_id), tombstone);
+  term_.catalog.run_after_commit([this, command = tombstone.command()] {
+    for (const auto& entry : membership_.get_workers()) send_command(entry.first, command);
+  });
+  tombstones_[dataset_id] = std::move(tombstone);
+  tombstone_order_.push_back(dataset_id);
+  for (; tombstone_order_.size() > term_.options.max_tombstone_count; tombstone_order_.pop_front()) {
+    term_.catalog.erase(make_catalog_key(kTombstonePrefix, tombstone_order_.front()));
+    tombstones_.erase(tombstone_order_.front());
+  }
+}
+
+void GarbageCollector::stage_publication(const DatasetPin& dataset) {
+  term_.catalog.run_after_commit([this, dataset] {
+    for (const auto& entry : membership_.get_workers()) {
+      pb::DatasetCommand command = make_command(dataset->get_id(), pb::DatasetCommand::publish);
+      for (const Dataset::HeldReplica& held : dataset->get_replicas(entry.first)) command.add_file_ids(held.file_id);
+      send_command(entry.first, command);
+    }
+  });
+}
+
+void GarbageCollector::reconcile_inventory(const pb::Registration& registration,
+                                           const std::function<DatasetPin(std::uint64_t)>& find_dataset) {
+  unsettled_dataset_ids_.erase(registration.worker());
+  std::map<std::uint64_t, pb::DatasetCommand> commands;
+  const std::size_t repeated_count = std::min(kRepeatedTombstoneCount, tombstone_order_.size());
+  for (std::size_t index = tombstone_order_.size() - repeated_count; index < tombstone_order_.size(); ++index) {
+    commands[tombstone_order_[index]] = tombstones_.at(tombstone_order_[index]).command();
+  }
+  for (const pb::StoredDataset& stored : registration.datasets()) {
+    const std::uint64_t dataset_id = stored.dataset_id();
+    if (const auto entry = tombstones_.find(dataset_id); entry != tombstones_.end()) {
+      commands[dataset_id] = entry->second.command();
+    } else if (!stored.published() && find_dataset(dataset_id)) {
+      commands[dataset_id] = make_command(dataset_id, pb::DatasetCommand::publish);
+    }
+  }
+  // Every file of the manifest is kept, whoever is listed as its holder: a repair may be about to add this replica.
+  for (const pb::StoredDataset& stored : registration.datasets()) {
+    const DatasetPin dataset = find_dataset(stored.dataset_id());
+    const auto entry = commands.find(stored.dataset_id());
+    if (!dataset || entry == commands.end()) continue;
+    for (const std::uint64_t file_id : stored.file_ids()) {
+      if (dataset->has_file(file_id)) entry->second.add_file_ids(file_id);
+    }
+  }
+  for (const auto& entry : commands) send_command(registration.worker(), entry.second);
+}
+
+void GarbageCollector::send_command(const std::string& worker, const pb::DatasetCommand& command) {
+  if (!membership_.is_connected(worker)) return;
+  pb::CoordinatorMessage message;
+  *message.add_dataset_commands() = command;
+  membership_.send(worker, std::move(message));
+  unsettled_dataset_ids_[worker] = command.dataset_id();
+  last_command_seconds_ = term_.get_seconds();
+}
+
+void GarbageCollector::mark_settled(const std::string& worker, std::uint64_t dataset_id) {
+  const auto entry = unsettled_dataset_ids_.find(worker);
+  if (entry != unsettled_dataset_ids_.end() && entry->second == dataset_id) unsettled_dataset_ids_.erase(entry);
+}
+
+bool GarbageCollector::is_reclaiming_space() const {
+  const bool is_unsettled = std::ranges::any_of(
+      unsettled_dataset_ids_, [this](const auto& entry) { return membership_.is_connected(entry.first); });
+  return term_.get_seconds() - last_command_seconds_ < (is_unsettled ? kMaxReclaimSeconds : kMinReclaimSeconds);
+}
+
+}  // namespace pipesort

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "coordinator/core/dataset.h"
+
+namespace pipesort {
+
+// Owns the tombstones, and sends every DatasetCommand. A command follows only from a committed manifest or tombstone,
+// so a dataset that the catalog does not know is left alone.
+class GarbageCollector {
+ public:
+  GarbageCollector(TermState& term, Membership& membership, std::vector<pb::Tombstone> tombstones);
+
+  // Stages a tombstone, and tells the workers after the commit. `action` is `abandon` or `remove`.
+  void stage_tombstone(std::uint64_t dataset_id, pb::DatasetCommand::Action action);
+  // After the commit, tells each worker which of its files the manifest lists.
+  void stage_publication(const DatasetPin& dataset);
+
+  // Sends the commands that a registering worker has missed. `find_dataset` returns null for an unknown ID.
+  void reconcile_inventory(const pb::Registration& registration,
+                           const std::function<DatasetPin(std::uint64_t)>& find_dataset);
+  void mark_settled(const std::string& worker, std::uint64_t dataset_id);
+
+  // Returns whether a live worker may be about to report more available bytes.
+  bool is_reclaiming_space() const;
+
+ private:
+  void send_command(const std::string& worker, const pb::DatasetCommand& command);
+
+  TermState& term_;
+  Membership& membership_;
+  std::map<std::uint64_t, pb::Tombstone> tombstones_;
+  // Dataset IDs of the tombstones, oldest first.
+  std::deque<std::uint64_t> tombstone_order_;
+  // The dataset of the last command that each worker has not confirmed.
+  std::map<std::string, std::uint64_t> unsettled_dataset_ids_;
+  double last_command_seconds_ = 0;
+};
+
+}  // namespace pipesort

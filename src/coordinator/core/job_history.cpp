@@ -1,0 +1,69 @@
+#include "coordinator/core/job_history.h"
+
+#include <utility>
+
+#include "util/numeric.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::size_t kMaxRecordBytes = 8 * kMiB;
+constexpr std::size_t kMaxDetailBytes = 8 * kMiB;
+
+}  // namespace
+
+bool is_terminal_state(pb::JobStatus::State state) {
+  return state != pb::JobStatus::queued && state != pb::JobStatus::running;
+}
+
+void JobHistory::restore_job(pb::JobRecord record, std::string detail) {
+  job_ids_.push_back(record.status().job_id());
+  record_bytes_ += record.ByteSizeLong();
+  detail_bytes_ += detail.size();
+  entries_[job_ids_.back()] = {std::move(record), std::move(detail)};
+}
+
+void JobHistory::stage_job(pb::JobRecord record) {
+  const std::string job_id = record.status().job_id();
+  ++staged_count_;
+  pb::JobStatus detail;
+  detail.mutable_nodes()->Swap(record.mutable_status()->mutable_nodes());
+  detail.mutable_utilization()->Swap(record.mutable_status()->mutable_utilization());
+  term_.catalog.put(make_catalog_key(kJobPrefix, job_id), record);
+  term_.catalog.put(make_catalog_key(kJobDetailPrefix, job_id), detail);
+  restore_job(std::move(record), detail.SerializeAsString());
+
+  while (job_ids_.size() > 1 &&
+         (job_ids_.size() > term_.options.max_finished_job_count || record_bytes_ > kMaxRecordBytes)) {
+    const std::string& oldest_id = job_ids_.front();
+    stage_detail_deletion(oldest_id);
+    term_.catalog.erase(make_catalog_key(kJobPrefix, oldest_id));
+    record_bytes_ -= entries_.extract(oldest_id).mapped().record.ByteSizeLong();
+    job_ids_.pop_front();
+  }
+  for (std::size_t index = 0; index + 1 < job_ids_.size() && detail_bytes_ > kMaxDetailBytes; ++index) {
+    if (!entries_.at(job_ids_[index]).detail.empty()) stage_detail_deletion(job_ids_[index]);
+  }
+}
+
+void JobHistory::stage_detail_deletion(const std::string& job_id) {
+  detail_bytes_ -= std::exchange(entries_.at(job_id).detail, {}).size();
+  term_.catalog.erase(make_catalog_key(kJobDetailPrefix, job_id));
+}
+
+const pb::JobRecord* JobHistory::find_record(const std::string& job_id) const {
+  const auto entry = entries_.find(job_id);
+  return entry == entries_.end() ? nullptr : &entry->second.record;
+}
+
+pb::JobStatus JobHistory::get_status(const std::string& job_id) const {
+  const auto entry = entries_.find(job_id);
+  if (entry == entries_.end()) throw NotFoundError("job {:?} does not exist", job_id);
+  pb::JobStatus status = entry->second.record.status();
+  if (!status.MergeFromString(entry->second.detail)) {
+    throw CorruptionError("catalog key={} is not a valid JobStatus", make_catalog_key(kJobDetailPrefix, job_id));
+  }
+  return status;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,212 @@
+#include "coordinator/core/membership.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/core/names.h"
+#include "util/random_id.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::size_t kMaxWorkerCount = 16384;
+constexpr int kMaxDiskCount = 256;
+constexpr std::size_t kMaxSupersededIncarnationCount = 8;
+
+pb::WorkerRecord make_record(const WorkerInfo& worker, bool is_awaited) {
+  pb::WorkerRecord record;
+  record.set_name(worker.name);
+  record.set_address(worker.address);
+  record.set_host(worker.host);
+  record.set_failure_domain(worker.failure_domain);
+  for (const pb::DiskStatus& disk : worker.disks) record.add_disk_directories(disk.directory());
+  record.set_is_live(worker.is_live || is_awaited);
+  record.set_is_draining(worker.is_draining);
+  return record;
+}
+
+}  // namespace
+
+Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& records) : term_(term) {
+  for (const pb::WorkerRecord& record : records) {
+    WorkerInfo& worker = workers_[record.name()];
+    worker.name = record.name();
+    worker.address = record.address();
+    worker.host = record.host();
+    worker.failure_domain = record.failure_domain();
+    worker.is_draining = record.is_draining();
+    for (const std::string& directory : record.disk_directories()) worker.disks.emplace_back().set_directory(directory);
+    sessions_[record.name()] = {};
+    if (record.is_live()) awaited_names_.insert(record.name());
+  }
+}
+
+bool Membership::is_connected(const std::string& name) const {
+  const auto entry = sessions_.find(name);
+  return entry != sessions_.end() && entry->second.connection != 0;
+}
+
+const WorkerInfo* Membership::find_worker(ConnectionId connection) const {
+  const auto entry = workers_by_connection_.find(connection);
+  return entry == workers_by_connection_.end() ? nullptr : entry->second;
+}
+
+const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb::Registration& registration) {
+  const std::string& name = registration.worker();
+  validate_name("worker name", name);
+  if (registration.incarnation() == 0 || registration.disks_size() > kMaxDiskCount) {
+    throw InvalidInputError("worker {} has incarnation={} and disk_count={}, expected nonzero and at most {}", name,
+                            registration.incarnation(), registration.disks_size(), kMaxDiskCount);
+  }
+  if (!workers_.contains(name) && workers_.size() >= kMaxWorkerCount) {
+    throw RefusedError("worker {} would exceed max_worker_count={}", name, kMaxWorkerCount);
+  }
+  Session& session = sessions_[name];
+  if (session.connection != 0 && std::ranges::count(session.superseded_incarnations, registration.incarnation()) > 0) {
+    throw RefusedError("worker {} at address={} has incarnation={}, but a newer process with this name is connected",
+                       name, registration.address(), format_id(registration.incarnation()));
+  }
+  close_connection(session);
+  session.connection = connection;
+  session.received_seconds = term_.get_seconds();
+
+  WorkerInfo& worker = workers_[name];
+  workers_by_connection_[connection] = &worker;
+  const std::string previous_record = make_record(worker, awaited_names_.erase(name) > 0).SerializeAsString();
+  worker.name = name;
+  worker.address = registration.address();
+  worker.host = registration.host();
+  worker.failure_domain = registration.failure_domain();
+  worker.process_id = registration.process_id();
+  worker.hardware = registration.hardware();
+  worker.is_live = true;
+  replace_incarnation(worker, registration.incarnation());
+  update_disks(worker, registration.disks());
+  if (make_record(worker, false).SerializeAsString() != previous_record) changed_names_.insert(name);
+  ++version_;
+  send(name, {});
+  return worker;
+}
+
+void Membership::replace_incarnation(WorkerInfo& worker, std::uint64_t incarnation) {
+  const std::uint64_t previous = std::exchange(worker.incarnation, incarnation);
+  const std::string description =
+      fmt::format("worker {} at address={} has incarnation={}", worker.name, worker.address, format_id(incarnation));
+  if (previous == 0 || previous == incarnation) {
+    term_.record_event("", previous == 0 ? "worker_registered" : "worker_reconnected", description);
+    return;
+  }
+  term_.record_event("", "worker_restarted", description);
+  std::deque<std::uint64_t>& superseded = sessions_.at(worker.name).superseded_incarnations;
+  std::erase(superseded, incarnation);
+  superseded.push_back(previous);
+  if (superseded.size() > kMaxSupersededIncarnationCount) superseded.pop_front();
+  // An operator may have repaired the disks. A replica that is still bad is reported again by its next reader.
+  worker.bad_file_ids.clear();
+  worker.usage.Clear();
+}
+
+void Membership::apply_heartbeat(ConnectionId connection, const pb::Heartbeat& heartbeat) {
+  WorkerInfo& worker = *workers_by_connection_.at(connection);
+  sessions_.at(worker.name).received_seconds = term_.get_seconds();
+  if (!heartbeat.disks().empty()) update_disks(worker, heartbeat.disks());
+  if (heartbeat.has_hardware()) worker.hardware = heartbeat.hardware();
+  if (heartbeat.has_usage()) {
+    worker.usage = heartbeat.usage();
+    worker.usage_seconds = term_.get_seconds();
+  }
+}
+
+void Membership::update_disks(WorkerInfo& worker, const google::protobuf::RepeatedPtrField<pb::DiskStatus>& disks) {
+  worker.disks.resize(std::min(disks.size(), kMaxDiskCount));
+  for (std::size_t index = 0; index < worker.disks.size(); ++index) {
+    const bool was_usable = worker.is_disk_usable(index);
+    const pb::DiskStatus& disk = worker.disks[index] = disks[static_cast<int>(index)];
+    if (was_usable == worker.is_disk_usable(index)) continue;
+    ++version_;
+    if (was_usable) {
+      term_.record_event("", "disk_failed", fmt::format("worker {} disk {}: {}", worker.name, index, disk.failure()));
+    }
+  }
+}
+
+void Membership::remove_connection(ConnectionId connection) {
+  const auto node = workers_by_connection_.extract(connection);
+  if (node) sessions_.at(node.mapped()->name).connection = 0;
+}
+
+void Membership::close_connection(Session& session) {
+  if (session.connection == 0) return;
+  term_.environment.close_connection(session.connection);
+  remove_connection(session.connection);
+}
+
+std::vector<std::string> Membership::detect_failures() {
+  const double now = term_.get_seconds();
+  const double timeout_seconds = term_.options.failure_timeout_seconds;
+  std::vector<std::string> lost_names;
+  for (auto& [name, session] : sessions_) {
+    if (now - session.received_seconds < timeout_seconds) continue;
+    if (!std::exchange(workers_.at(name).is_live, false) && awaited_names_.erase(name) == 0) continue;
+    close_connection(session);
+    mark_changed(name);
+    term_.record_event("", "worker_lost",
+                       fmt::format("worker {} sent nothing for failure_timeout={} s", name, timeout_seconds));
+    lost_names.push_back(name);
+  }
+  return lost_names;
+}
+
+void Membership::mark_changed(const std::string& name) {
+  changed_names_.insert(name);
+  ++version_;
+}
+
+void Membership::stage_changed_records() {
+  for (const std::string& name : std::exchange(changed_names_, {})) {
+    const std::string key = make_catalog_key(kWorkerPrefix, name);
+    if (const auto entry = workers_.find(name); entry != workers_.end()) {
+      term_.catalog.put(key, make_record(entry->second, is_awaited(name)));
+    } else {
+      term_.catalog.erase(key);
+    }
+  }
+}
+
+void Membership::send(const std::string& name, pb::CoordinatorMessage message) {
+  if (!is_connected(name)) return;
+  message.set_leader_revision(term_.leader_revision);
+  message.set_catalog_id(term_.catalog_id);
+  message.set_failure_timeout_ms(static_cast<std::uint32_t>(term_.options.failure_timeout_seconds * 1000));
+  term_.environment.send_message(sessions_.at(name).connection, message);
+}
+
+void Membership::set_replica_bad(const std::string& name, std::uint64_t file_id, bool is_bad) {
+  const auto entry = workers_.find(name);
+  if (entry == workers_.end()) return;
+  std::set<std::uint64_t>& bad_file_ids = entry->second.bad_file_ids;
+  if (is_bad ? bad_file_ids.insert(file_id).second : bad_file_ids.erase(file_id) > 0) ++version_;
+}
+
+WorkerInfo& Membership::get_worker(const std::string& name) {
+  const auto entry = workers_.find(name);
+  if (entry == workers_.end()) throw NotFoundError("worker {:?} is not known", name);
+  return entry->second;
+}
+
+void Membership::set_draining(const std::string& name, bool is_draining) {
+  get_worker(name).is_draining = is_draining;
+  mark_changed(name);
+}
+
+void Membership::forget_worker(const std::string& name) {
+  if (get_worker(name).is_live || is_awaited(name)) {
+    throw RefusedError("worker {} is not down: stop it, and wait for failure_timeout={} s", name,
+                       term_.options.failure_timeout_seconds);
+  }
+  mark_changed(name);
+  sessions_.erase(name);
+  workers_.erase(name);
+}
+
+}  // namespace pipesort

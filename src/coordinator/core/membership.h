@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "coordinator/core/cluster_view.h"
+#include "coordinator/core/term_state.h"
+
+namespace pipesort {
+
+// The known workers, their control connections, and failure detection.
+//
+// A new leader *awaits* the workers that were live under the previous one: for one failure timeout they are neither
+// live nor lost.
+class Membership {
+ public:
+  Membership(TermState& term, const std::vector<pb::WorkerRecord>& records);
+
+  const WorkerMap& get_workers() const { return workers_; }
+  // Changes whenever a worker or a replica may have become usable or unusable.
+  std::uint64_t get_version() const { return version_; }
+  bool is_awaiting_workers() const { return !awaited_names_.empty(); }
+  bool is_awaited(const std::string& name) const { return awaited_names_.contains(name); }
+  bool is_connected(const std::string& name) const;
+  // Returns null if no worker has registered on `connection`.
+  const WorkerInfo* find_worker(ConnectionId connection) const;
+
+  // Makes the worker live, closes its previous connection, and answers the registration.
+  // Throws InvalidInputError if it is malformed, and RefusedError if a newer process of that name is connected.
+  const WorkerInfo& register_worker(ConnectionId connection, const pb::Registration& registration);
+  // `connection` must be registered.
+  void apply_heartbeat(ConnectionId connection, const pb::Heartbeat& heartbeat);
+  // The worker stays live until its failure timeout.
+  void remove_connection(ConnectionId connection);
+
+  // Returns the workers that have just been lost.
+  std::vector<std::string> detect_failures();
+  // Adds the changed worker records to the catalog's next commit.
+  void stage_changed_records();
+
+  // Adds the leader's header. Does nothing if the worker is not connected.
+  void send(const std::string& name, pb::CoordinatorMessage message);
+
+  void set_replica_bad(const std::string& name, std::uint64_t file_id, bool is_bad);
+  // These throw NotFoundError, and forget_worker() throws RefusedError unless the worker is down.
+  void set_draining(const std::string& name, bool is_draining);
+  void forget_worker(const std::string& name);
+
+ private:
+  struct Session {
+    ConnectionId connection = 0;
+    double received_seconds = 0;
+    std::deque<std::uint64_t> superseded_incarnations;
+  };
+
+  WorkerInfo& get_worker(const std::string& name);
+  void replace_incarnation(WorkerInfo& worker, std::uint64_t incarnation);
+  void update_disks(WorkerInfo& worker, const google::protobuf::RepeatedPtrField<pb::DiskStatus>& disks);
+  void close_connection(Session& session);
+  void mark_changed(const std::string& name);
+
+  TermState& term_;
+  WorkerMap workers_;
+  std::map<std::string, Session> sessions_;
+  std::unordered_map<ConnectionId, WorkerInfo*> workers_by_connection_;
+  std::set<std::string> awaited_names_;
+  std::set<std::string> changed_names_;
+  std::uint64_t version_ = 1;
+};
+
+}  // namespace pipesort

@@ -1,0 +1,64 @@
+#include "coordinator/core/names.h"
+
+#include <algorithm>
+
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::string_view kNamePunctuation = "._-+=:@,";
+
+bool is_name_byte(char byte) {
+  return (byte >= 'a' && byte <= 'z') || (byte >= 'A' && byte <= 'Z') || (byte >= '0' && byte <= '9') ||
+         static_cast<unsigned char>(byte) >= 0x80 || kNamePunctuation.find(byte) != std::string_view::npos;
+}
+
+template <typename Request>
+RequestNames get_output_name(const Request& request) {
+  return {.has_output = true, .output = request.name(), .replaces_output = request.replace()};
+}
+
+}  // namespace
+
+void validate_name(std::string_view parameter, std::string_view name) {
+  if (name.empty() || name.size() > kMaxNameSize) {
+    throw InvalidInputError("{} has size={} bytes, expected 1 to {}", parameter, name.size(), kMaxNameSize);
+  }
+  if (!std::ranges::all_of(name, is_name_byte) || name.front() == '.' || name.front() == '-') {
+    throw InvalidInputError("{}={:?} must consist of letters, digits and \"{}\", and not start with '.' or '-'",
+                            parameter, name, kNamePunctuation);
+  }
+}
+
+RequestNames get_request_names(const pb::JobRequest& request) {
+  switch (request.kind_case()) {
+    case pb::JobRequest::kSort:
+      return {.inputs = {request.sort().input()},
+              .has_output = true,
+              .output = request.sort().output(),
+              .replaces_output = request.sort().replace()};
+    case pb::JobRequest::kGenerate:
+      return get_output_name(request.generate());
+    case pb::JobRequest::kPut:
+      return get_output_name(request.put());
+    case pb::JobRequest::kImport:
+      return get_output_name(request.import());
+    case pb::JobRequest::kVerify:
+      if (request.verify().input().empty()) return {.inputs = {request.verify().name()}};
+      return {.inputs = {request.verify().name(), request.verify().input()}};
+    case pb::JobRequest::kExport:
+      return {.inputs = {request.export_().name()}};
+    default:
+      return {};
+  }
+}
+
+std::string get_job_kind(const pb::JobRequest& request) {
+  if (request.kind_case() == pb::JobRequest::KIND_NOT_SET) {
+    throw InvalidInputError("job request has no kind, expected a field such as \"sort\"");
+  }
+  return pb::JobRequest::descriptor()->FindFieldByNumber(request.kind_case())->name();
+}
+
+}  // namespace pipesort

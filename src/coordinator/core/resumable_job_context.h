@@ -1,0 +1,24 @@
+#pragma once
+
+#include "coordinator/core/job.h"
+#include "coordinator/core/space_ledger.h"
+#include "coordinator/core/task_dispatcher.h"
+
+namespace pipesort {
+
+// The further services that a job needs to continue its tasks under a new leader. Only sort does.
+class ResumableJobContext : public JobContext {
+ public:
+  virtual const Membership& get_membership() const = 0;
+  virtual const SpaceLedger& get_space_ledger() const = 0;
+
+  // Starts a task, or takes over one that an earlier leader has started.
+  virtual void add_task(TaskDefinition definition) = 0;
+  virtual void send_update(TaskId task_id) = 0;
+
+  // Commits `progress` together with the job's events. After a failover, a job with committed progress is started at
+  // once, before any worker has registered.
+  virtual void commit_progress(const pb::SortProgress& progress) = 0;
+};
+
+}  // namespace pipesort

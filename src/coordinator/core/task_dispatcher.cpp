@@ -1,0 +1,129 @@
+#include "coordinator/core/task_dispatcher.h"
+
+#include <utility>
+
+namespace pipesort {
+
+std::shared_ptr<TaskDispatcher::Task> TaskDispatcher::find_task(TaskId task_id) const {
+  const auto entry = tasks_.find(task_id);
+  return entry == tasks_.end() ? nullptr : entry->second;
+}
+
+bool TaskDispatcher::has_tasks(const std::string& worker) const {
+  const auto entry = task_ids_by_worker_.find(worker);
+  return entry != task_ids_by_worker_.end() && !entry->second.empty();
+}
+
+void TaskDispatcher::add_task(TaskDefinition definition) {
+  const bool is_new = definition.build_spec != nullptr;
+  const auto task = std::make_shared<Task>(Task{.definition = std::move(definition), .is_acknowledged = !is_new});
+  const std::string& name = task->definition.worker;
+  tasks_[task->definition.task_id] = task;
+  task_ids_by_worker_[name].insert(task->definition.task_id);
+
+  if (!is_new && membership_.is_awaited(name)) return;
+  const auto worker = membership_.get_workers().find(name);
+  if (worker == membership_.get_workers().end() || !worker->second.is_live ||
+      worker->second.incarnation != task->definition.incarnation) {
+    queue_loss(*task, "is down");
+  } else if (is_new) {
+    send_start(*task);
+  }
+}
+
+void TaskDispatcher::send_start(const Task& task) {
+  pb::CoordinatorMessage message;
+  pb::TaskSpec& spec = *message.add_start_tasks() = task.definition.build_spec();
+  spec.set_task_id(task.definition.task_id);
+  membership_.send(task.definition.worker, std::move(message));
+}
+
+void TaskDispatcher::send_update(TaskId task_id) {
+  const std::shared_ptr<Task> task = find_task(task_id);
+  if (!task || !task->definition.build_update || !membership_.is_connected(task->definition.worker)) return;
+  pb::CoordinatorMessage message;
+  pb::TaskUpdate& update = *message.add_update_tasks();
+  update.set_task_id(task_id);
+  *update.mutable_round() = task->definition.build_update();
+  membership_.send(task->definition.worker, std::move(message));
+}
+
+void TaskDispatcher::release_task(TaskId task_id) {
+  const auto node = tasks_.extract(task_id);
+  if (!node) return;
+  const std::string& name = node.mapped()->definition.worker;
+  task_ids_by_worker_.at(name).erase(task_id);
+  pb::CoordinatorMessage message;
+  message.add_release_task_ids(task_id);
+  membership_.send(name, std::move(message));
+}
+
+void TaskDispatcher::reconcile_tasks(const WorkerInfo& worker, const pb::Registration& registration) {
+  const std::set<TaskId>& expected_ids = task_ids_by_worker_[worker.name];
+  std::set<TaskId> reported_ids;
+  pb::CoordinatorMessage releases;
+  for (const pb::TaskReport& report : registration.tasks()) {
+    reported_ids.insert(report.task_id());
+    if (!expected_ids.contains(report.task_id())) releases.add_release_task_ids(report.task_id());
+  }
+  if (!releases.release_task_ids().empty()) membership_.send(worker.name, std::move(releases));
+
+  for (const TaskId task_id : expected_ids) {
+    const Task& task = *tasks_.at(task_id);
+    const bool is_reported = reported_ids.contains(task_id);
+    if (task.is_finished) continue;
+    if (task.definition.incarnation != worker.incarnation) {
+      queue_loss(task, "has restarted");
+    } else if (!is_reported && task.is_acknowledged) {
+      queue_loss(task, "no longer has the task");
+    } else {
+      if (!is_reported) send_start(task);
+      send_update(task_id);
+    }
+  }
+}
+
+void TaskDispatcher::handle_report(const WorkerInfo& worker, const pb::TaskReport& report) {
+  const std::shared_ptr<Task> task = find_task(report.task_id());
+  if (!task || task->definition.worker != worker.name || task->definition.incarnation != worker.incarnation) return;
+  task->is_acknowledged = true;
+  deliver_report(*task, report);
+}
+
+void TaskDispatcher::deliver_report(Task& task, const pb::TaskReport& report) {
+  if (task.is_finished) return;
+  task.is_finished = report.state() == pb::TaskReport::failed ||
+                     (report.state() == pb::TaskReport::succeeded && !task.definition.build_update);
+  task.definition.callback(report);
+}
+
+void TaskDispatcher::handle_worker_lost(const std::string& worker) {
+  for (const TaskId task_id : task_ids_by_worker_[worker]) queue_loss(*tasks_.at(task_id), "is down");
+}
+
+void TaskDispatcher::queue_loss(const Task& task, std::string_view reason) {
+  pb::TaskReport& report = queued_losses_.emplace_back();
+  report.set_task_id(task.definition.task_id);
+  report.set_state(pb::TaskReport::failed);
+  pb::TaskFailure& failure = *report.mutable_failure();
+  failure.set_cause(pb::TaskFailure::transient);
+  failure.set_is_loss(true);
+  failure.mutable_error()->set_code(static_cast<std::uint32_t>(ErrorCode::kFailed));
+  failure.mutable_error()->set_message(fmt::format("worker {} {}", task.definition.worker, reason));
+}
+
+bool TaskDispatcher::deliver_losses() {
+  const std::deque<pb::TaskReport> reports = std::exchange(queued_losses_, {});
+  for (const pb::TaskReport& report : reports) {
+    if (const std::shared_ptr<Task> task = find_task(report.task_id())) deliver_report(*task, report);
+  }
+  return !reports.empty();
+}
+
+void TaskDispatcher::clear() {
+  tasks_.clear();
+  task_ids_by_worker_.clear();
+  queued_losses_.clear();
+}
+
+}  // namespace pipesort

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "coordinator/core/job.h"
+#include "coordinator/core/membership.h"
+
+namespace pipesort {
+
+// A task on one incarnation of one worker. Messages are built on demand, because those of a round are large.
+struct TaskDefinition {
+  TaskId task_id = 0;
+  std::string worker;
+  std::uint64_t incarnation = 0;
+  // Null for a task that an earlier leader has started.
+  std::function<pb::TaskSpec()> build_spec;
+  // Set for the task of a round. Its callback gets reports after success too, since it may still fail or be lost.
+  std::function<pb::RoundUpdate()> build_update;
+  TaskCallback callback;
+};
+
+// Keeps the tasks of the workers equal to those that the jobs expect, across reconnects and failovers.
+class TaskDispatcher {
+ public:
+  explicit TaskDispatcher(Membership& membership) : membership_(membership) {}
+
+  bool has_tasks(const std::string& worker) const;
+  void add_task(TaskDefinition definition);
+  // These ignore an unknown task.
+  void send_update(TaskId task_id);
+  void release_task(TaskId task_id);
+
+  // Releases the reported tasks that are unknown, repeats commands that may have been lost, and queues the loss of
+  // tasks that the worker no longer has. Does not deliver the reports.
+  void reconcile_tasks(const WorkerInfo& worker, const pb::Registration& registration);
+  void handle_report(const WorkerInfo& worker, const pb::TaskReport& report);
+  // Queues the loss of all tasks of `worker`.
+  void handle_worker_lost(const std::string& worker);
+  // Calls the callbacks of the queued losses. Returns whether there were any.
+  bool deliver_losses();
+
+  // Forgets all tasks without releasing them, so that the next leader finds them.
+  void clear();
+
+ private:
+  struct Task {
+    TaskDefinition definition;
+    // The worker is known to have received the task.
+    bool is_acknowledged = false;
+    // The callback has had its last report.
+    bool is_finished = false;
+  };
+
+  std::shared_ptr<Task> find_task(TaskId task_id) const;
+  void send_start(const Task& task);
+  void queue_loss(const Task& task, std::string_view reason);
+  static void deliver_report(Task& task, const pb::TaskReport& report);
+
+  Membership& membership_;
+  // Shared, so that a callback can release its own task.
+  std::map<TaskId, std::shared_ptr<Task>> tasks_;
+  std::map<std::string, std::set<TaskId>> task_ids_by_worker_;
+  std::deque<pb::TaskReport> queued_losses_;
+};
+
+}  // namespace pipesort

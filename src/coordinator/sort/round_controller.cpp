@@ -1,0 +1,236 @@
+#include "coordinator/sort/round_controller.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "plan/splitters.h"
+
+namespace pipesort {
+namespace {
+
+// The part of the failure timeout for which reports of broken links are collected before an eviction, so that one
+// isolated member is evicted rather than each peer that happens to report it first.
+constexpr double kEvictionDelayFraction = 0.2;
+
+pb::InputFile make_input_file(const FileOrdinals& ordinals, const pb::FilePlan& plan, const std::string& worker) {
+  pb::InputFile file;
+  file.set_file_id(ordinals.file->id());
+  file.set_record_count(ordinals.file->record_count());
+  *file.mutable_replica() = get_replica_on(*ordinals.file, worker);
+  file.set_stripe_record_count(ordinals.stripe_record_count);
+  file.mutable_stripe_first_ordinals()->Add(ordinals.stripe_first_ordinals.begin(),
+                                            ordinals.stripe_first_ordinals.end());
+  file.set_owner_index(plan.initial_owner_index());
+  return file;
+}
+
+}  // namespace
+
+RoundController::RoundController(ResumableJobContext& context, const SortParameters& parameters,
+                                 pb::SortProgress& progress, std::function<void()> on_change)
+    : context_(context),
+      parameters_(parameters),
+      progress_(progress),
+      plan_(*progress.mutable_round()),
+      on_change_(std::move(on_change)),
+      members_(parameters, context.get_workers(), plan_) {}
+
+void RoundController::start(std::vector<pb::KeyRange> unfinished_ranges, std::uint64_t max_output_record_count) {
+  plan_.set_round_id(context_.generate_id());
+  unfinished_ranges_ = std::move(unfinished_ranges);
+  max_output_record_count_ = max_output_record_count;
+  output_candidates_ = plan_output_candidates(plan_, context_.get_workers(), parameters_.shape.output_replica_count);
+  for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
+    add_task(index, [this, index] { return build_spec(index); });
+  }
+}
+
+void RoundController::resume() {
+  for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
+    if (members_.is_active(index)) add_task(index, nullptr);
+  }
+}
+
+TaskId RoundController::get_task_id(std::uint32_t index) const { return mix_bits(plan_.round_id() + index); }
+
+void RoundController::add_task(std::uint32_t index, std::function<pb::TaskSpec()> build_spec) {
+  context_.add_task({.task_id = get_task_id(index),
+                     .worker = members_.get_name(index),
+                     .incarnation = plan_.members(static_cast<int>(index)).incarnation(),
+                     .build_spec = std::move(build_spec),
+                     .build_update = [this, index] { return build_update(index); },
+                     .callback =
+                         [this, index, on_change = on_change_](const pb::TaskReport& report) {
+                           handle_report(index, report);
+                           on_change();
+                         }});
+}
+
+std::vector<TaskId> RoundController::list_task_ids() const {
+  std::vector<TaskId> task_ids(members_.get_count());
+  for (std::uint32_t index = 0; index < task_ids.size(); ++index) task_ids[index] = get_task_id(index);
+  return task_ids;
+}
+
+pb::TaskSpec RoundController::build_spec(std::uint32_t index) const {
+  pb::TaskSpec task;
+  task.set_job_id(context_.get_job_id());
+  pb::RoundSpec& spec = *task.mutable_round();
+  spec.set_round_id(plan_.round_id());
+  spec.set_input_dataset_id(parameters_.input->header().dataset_id());
+  spec.set_output_dataset_id(context_.get_output_dataset_id());
+  spec.set_record_size(parameters_.shape.record_size);
+  *spec.mutable_key() = parameters_.key;
+  spec.set_input_record_count(parameters_.shape.record_count);
+  *spec.mutable_members() = plan_.members();
+  spec.set_member_index(index);
+  for (const int file_index : members_.get_file_indexes(index)) {
+    *spec.add_input_files() =
+        make_input_file(parameters_.files[file_index], plan_.files(file_index), members_.get_name(index));
+  }
+  spec.mutable_unfinished_ranges()->Add(unfinished_ranges_.begin(), unfinished_ranges_.end());
+  spec.set_max_output_record_count(max_output_record_count_);
+  spec.mutable_output_candidates()->Add(output_candidates_[index].begin(), output_candidates_[index].end());
+  return task;
+}
+
+pb::RoundUpdate RoundController::build_update(std::uint32_t index) const {
+  pb::RoundUpdate update;
+  update.set_sample_stage(sample_stage_);
+  update.set_sample_block_count(sample_block_count_);
+  *update.mutable_ranges() = plan_.ranges();
+  *update.mutable_lost_member_indexes() = plan_.lost_member_indexes();
+  for (const int file_index : members_.get_file_indexes(index)) {
+    const pb::FilePlan& file = plan_.files(file_index);
+    if (file.owner_index() == index && file.initial_owner_index() != index) {
+      update.add_adopted_file_ids(parameters_.files[file_index].file->id());
+    }
+  }
+  return update;
+}
+
+void RoundController::send_updates() {
+  for (std::uint32_t index = 0; index < members_.get_count(); ++index) context_.send_update(get_task_id(index));
+}
+
+void RoundController::handle_report(std::uint32_t index, const pb::TaskReport& report) {
+  if (report.state() == pb::TaskReport::failed) {
+    handle_failure(index, report.failure());
+    return;
+  }
+  members_.apply_report(index, report);
+  if (!has_ranges() && report.has_sample()) handle_summary(index, report.sample());
+}
+
+void RoundController::handle_failure(std::uint32_t index, const pb::TaskFailure& failure) {
+  const std::string& name = members_.get_name(index);
+  const std::string& reason = failure.error().message();
+  if (failure.is_loss()) {
+    add_departure(index, "member_lost", reason);
+    return;
+  }
+  switch (failure.cause()) {
+    case pb::TaskFailure::bad_replica:
+      (*progress_.mutable_worker_faults())[name].set_has_bad_replica(true);
+      add_departure(index, "bad_replica", reason);
+      break;
+    case pb::TaskFailure::range_overflow:
+      add_departure(index, "range_overflow", reason);
+      break;
+    case pb::TaskFailure::transient: {
+      pb::WorkerFaults& faults = (*progress_.mutable_worker_faults())[name];
+      faults.set_failed_task_count(faults.failed_task_count() + 1);
+      add_departure(index, "task_failed", reason);
+      break;
+    }
+    default:
+      throw Error(static_cast<ErrorCode>(std::clamp(failure.error().code(), 1U, 3U)), "worker {}: {}", name, reason);
+  }
+}
+
+void RoundController::handle_summary(std::uint32_t index, const pb::SampleSummary& summary) {
+  if (summary.stage() != sample_stage_) return;
+  summaries_[index] = summary;
+  if (summaries_.size() == members_.get_count() && departures_.empty()) issue_ranges();
+}
+
+void RoundController::issue_ranges() {
+  std::vector<pb::SampleSummary> summaries;
+  for (auto& [index, summary] : std::exchange(summaries_, {})) summaries.push_back(std::move(summary));
+  if (const std::uint32_t block_count = choose_sample_block_count(summaries, parameters_.shape.record_size)) {
+    ++sample_stage_;
+    sample_block_count_ = block_count;
+    context_.add_event("sample_extended", fmt::format("each member samples block_count={}", block_count));
+  } else {
+    for (const std::uint32_t index : plan_.scan_only_member_indexes()) summaries[index].set_is_scan_only(true);
+    const std::vector<pb::KeyRange> ranges =
+        select_ranges(summaries, unfinished_ranges_, parameters_.shape.record_size, max_output_record_count_);
+    plan_.mutable_ranges()->Add(ranges.begin(), ranges.end());
+    progress_.set_round_count(progress_.round_count() + 1);
+    context_.commit_progress(progress_);
+  }
+  send_updates();
+}
+
+void RoundController::handle_tick() {
+  if (context_.get_membership().is_awaiting_workers()) return;
+  evict_unreachable_members();
+  if (departures_.empty()) return;
+  if (has_ranges()) {
+    apply_departures();
+  } else {
+    is_aborted_ = true;
+  }
+}
+
+void RoundController::evict_unreachable_members() {
+  std::vector<BrokenLink> links = members_.list_broken_links();
+  // A member that neither a peer nor the coordinator can reach has crashed. Its failure timeout would add nothing.
+  for (const auto& [reporter, peer] : links) {
+    if (departures_.contains(peer) || context_.get_membership().is_connected(members_.get_name(peer))) continue;
+    add_departure(peer, "member_lost",
+                  fmt::format("it has lost its connections to the coordinator and to {}", members_.get_name(reporter)));
+  }
+  std::erase_if(links, [this](const BrokenLink& link) {
+    return departures_.contains(link.first) || departures_.contains(link.second);
+  });
+  if (links.empty()) {
+    broken_link_seconds_.reset();
+    return;
+  }
+  broken_link_seconds_ = broken_link_seconds_.value_or(context_.get_seconds());
+  const double delay_seconds = kEvictionDelayFraction * context_.get_options().failure_timeout_seconds;
+  if (context_.get_seconds() - *broken_link_seconds_ < delay_seconds) return;
+  broken_link_seconds_.reset();
+  for (const std::uint32_t index :
+       choose_evictions(links, [this](std::uint32_t member) { return members_.get_departure_cost(member); })) {
+    const pb::RoundMember& member = plan_.members(static_cast<int>(index));
+    (*progress_.mutable_worker_faults())[member.worker()].set_evicted_incarnation(member.incarnation());
+    add_departure(index, "member_evicted", "it cannot exchange data with all other members");
+  }
+}
+
+void RoundController::add_departure(std::uint32_t index, const std::string& event_kind, const std::string& reason) {
+  if (!departures_.insert(index).second) return;
+  progress_.set_last_fault(fmt::format("worker {} leaves the round: {}", members_.get_name(index), reason));
+  context_.add_event(event_kind, progress_.last_fault());
+}
+
+void RoundController::apply_departures() {
+  for (const std::uint32_t index : std::exchange(departures_, {})) members_.remove_member(index);
+  if (const std::vector<std::uint32_t> unsealed = members_.list_unsealed_members(); !unsealed.empty()) {
+    if (const std::optional<std::size_t> file_count = members_.adopt_orphaned_files()) {
+      context_.add_event("files_adopted", fmt::format("other members scan file_count={} again", *file_count));
+    } else {
+      for (const std::uint32_t index : unsealed) members_.remove_member(index);
+      context_.add_event("unsealed_members_removed",
+                         fmt::format("member_count={} need input that no member can scan", unsealed.size()));
+    }
+  }
+  context_.commit_progress(progress_);
+  context_.record_progress();
+  for (const std::uint32_t index : plan_.lost_member_indexes()) context_.release_task(get_task_id(index));
+  send_updates();
+}
+
+}  // namespace pipesort

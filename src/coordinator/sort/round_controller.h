@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "coordinator/core/resumable_job_context.h"
+#include "coordinator/sort/round_members.h"
+
+namespace pipesort {
+
+// Runs the round in `progress.round`: starts its tasks, chooses the ranges, and removes faulty members. Each change of
+// the plan is committed before a member hears of it. Faults are handled on ticks, so that simultaneous ones cost one
+// epoch, and not while the leader awaits workers, whose state it needs for the decision.
+class RoundController {
+ public:
+  // `on_change` is called after a report, and may destroy the object. The references must outlive it.
+  RoundController(ResumableJobContext& context, const SortParameters& parameters, pb::SortProgress& progress,
+                  std::function<void()> on_change);
+
+  // Starts a plan that has no ranges yet.
+  void start(std::vector<pb::KeyRange> unfinished_ranges, std::uint64_t max_output_record_count);
+  // Takes over the tasks of a plan that an earlier leader has committed.
+  void resume();
+  void handle_tick();
+  // The owner releases these tasks. Destruction does not, because a new leader may continue them.
+  std::vector<TaskId> list_task_ids() const;
+
+  // A member was lost before the ranges were chosen, and the round cannot go on.
+  bool is_aborted() const { return is_aborted_; }
+  // Every active member has reported its result.
+  bool is_finished() const { return has_ranges() && members_.has_all_results(); }
+  bool has_ranges() const { return !plan_.ranges().empty(); }
+  const RoundMembers& get_members() const { return members_; }
+
+ private:
+  TaskId get_task_id(std::uint32_t index) const;
+  void add_task(std::uint32_t index, std::function<pb::TaskSpec()> build_spec);
+  pb::TaskSpec build_spec(std::uint32_t index) const;
+  pb::RoundUpdate build_update(std::uint32_t index) const;
+  void send_updates();
+
+  void handle_report(std::uint32_t index, const pb::TaskReport& report);
+  void handle_failure(std::uint32_t index, const pb::TaskFailure& failure);
+  void handle_summary(std::uint32_t index, const pb::SampleSummary& summary);
+  void issue_ranges();
+
+  void evict_unreachable_members();
+  void add_departure(std::uint32_t index, const std::string& event_kind, const std::string& reason);
+  void apply_departures();
+
+  ResumableJobContext& context_;
+  const SortParameters& parameters_;
+  pb::SortProgress& progress_;
+  pb::RoundPlan& plan_;
+  std::function<void()> on_change_;
+  RoundMembers members_;
+
+  // Used only until the ranges are chosen.
+  std::vector<pb::KeyRange> unfinished_ranges_;
+  std::uint64_t max_output_record_count_ = 0;
+  std::vector<std::vector<pb::OutputCandidate>> output_candidates_;
+  std::map<std::uint32_t, pb::SampleSummary> summaries_;
+  std::uint32_t sample_stage_ = 0;
+  std::uint32_t sample_block_count_ = 0;
+  bool is_aborted_ = false;
+
+  // Active members that will leave on the next tick.
+  std::set<std::uint32_t> departures_;
+  std::optional<double> broken_link_seconds_;
+};
+
+}  // namespace pipesort

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "coordinator/sort/eviction.h"
+#include "coordinator/sort/round_planner.h"
+
+namespace pipesort {
+
+// The state of each member of a round, and the rules by which members leave it. It keeps `plan` up to date, and sends
+// nothing. A member is *active* until it leaves.
+class RoundMembers {
+ public:
+  // The arguments must outlive the object.
+  RoundMembers(const SortParameters& parameters, const WorkerMap& workers, pb::RoundPlan& plan);
+
+  std::uint32_t get_count() const { return members_.size(); }
+  const std::string& get_name(std::uint32_t index) const { return plan_.members(static_cast<int>(index)).worker(); }
+  bool is_active(std::uint32_t index) const { return members_[index].is_active; }
+  // Indexes in the plan's files of the files that the member holds.
+  const std::vector<int>& get_file_indexes(std::uint32_t index) const { return members_[index].file_indexes; }
+  const pb::RoundProgress& get_progress(std::uint32_t index) const { return members_[index].progress; }
+  const std::optional<pb::RoundResult>& get_result(std::uint32_t index) const { return members_[index].result; }
+
+  // These three take constant time. `report` is not a failure.
+  void apply_report(std::uint32_t index, const pb::TaskReport& report);
+  // The earliest phase of an active member.
+  pb::RoundProgress::Phase get_phase() const;
+  bool has_all_results() const { return stage_counts_[kResultStage] == active_count_; }
+
+  // Returns the links between active members that one of the two reports as broken.
+  std::vector<BrokenLink> list_broken_links() const;
+  // Returns what it would cost if the member left: 0 if its range is finished, 1 if the range has to be redone, and 2
+  // or 3 if also no other member could scan its files.
+  int get_departure_cost(std::uint32_t index) const;
+
+  // Appends an active member to the plan's lost members.
+  void remove_member(std::uint32_t index);
+  // Returns the active members that still need input.
+  std::vector<std::uint32_t> list_unsealed_members() const;
+  // Gives the files of lost members to active holders, and returns their number. Returns nothing, and changes nothing,
+  // if some file has no such holder.
+  std::optional<std::size_t> adopt_orphaned_files();
+
+ private:
+  // A member's stage is its phase, or this once it has reported a result.
+  static constexpr int kResultStage = pb::RoundProgress::Phase_ARRAYSIZE;
+
+  struct Member {
+    bool is_active = true;
+    int stage = pb::RoundProgress::sample;
+    pb::RoundProgress progress;
+    std::optional<pb::RoundResult> result;
+    std::vector<int> file_indexes;
+  };
+
+  void deactivate_member(Member& member);
+  std::vector<std::uint32_t> list_other_holders(int file_index) const;
+
+  const SortParameters& parameters_;
+  const WorkerMap& workers_;
+  pb::RoundPlan& plan_;
+  std::vector<Member> members_;
+  // Over the active members.
+  std::array<std::size_t, kResultStage + 1> stage_counts_{};
+  std::size_t active_count_;
+};
+
+}  // namespace pipesort

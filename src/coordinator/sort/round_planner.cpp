@@ -1,0 +1,200 @@
+#include "coordinator/sort/round_planner.h"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+namespace pipesort {
+namespace {
+
+// A fault elsewhere can fail the tasks of many members, so only failures beyond the median count against a worker.
+constexpr std::uint32_t kScanOnlyFailureCount = 2;
+constexpr std::uint32_t kAvoidedFailureCount = 3;
+
+class MemberChooser {
+ public:
+  MemberChooser(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults)
+      : parameters_(parameters), membership_(membership), workers_(membership.get_workers()), faults_(faults) {
+    std::vector<std::uint32_t> failure_counts;
+    for (const auto& [name, worker] : workers_) {
+      if (worker.accepts_data()) failure_counts.push_back(get_faults(name).failed_task_count());
+    }
+    std::ranges::sort(failure_counts);
+    median_failure_count_ = failure_counts[(failure_counts.size() - 1) / 2];
+  }
+
+  // The result includes a worker that accepts data.
+  std::set<std::string> choose_members() const {
+    std::set<std::string> names;
+    for (const auto& [name, worker] : workers_) {
+      if (worker.accepts_data() && !is_avoided(worker)) names.insert(name);
+    }
+    if (names.empty()) {
+      names.insert(
+          std::ranges::find_if(workers_, [](const auto& entry) { return entry.second.accepts_data(); })->first);
+    }
+    for (const FileOrdinals& entry : parameters_.files) {
+      const std::vector<const std::string*> holders = list_holders(*entry.file);
+      if (std::ranges::any_of(holders, [&](const std::string* name) { return names.contains(*name); })) continue;
+      names.insert(**std::ranges::max_element(
+          holders, {}, [this](const std::string* name) { return membership_.is_connected(*name); }));
+    }
+    return names;
+  }
+
+  // Returns the workers with a usable replica. One with a bad replica may have more, each of which would cost a round
+  // to discover, so it is listed only if there is no other.
+  std::vector<const std::string*> list_holders(const pb::DataFile& file) const {
+    std::vector<const std::string*> holders;
+    for (const pb::Replica& replica : file.replicas()) {
+      if (is_replica_usable(workers_, file.id(), replica)) holders.push_back(&replica.worker());
+    }
+    const auto is_suspect = [this](const std::string* name) { return get_faults(*name).has_bad_replica(); };
+    if (!std::ranges::all_of(holders, is_suspect)) std::erase_if(holders, is_suspect);
+    return holders;
+  }
+
+  bool keeps_failing(const std::string& name) const { return has_excess_failures(name, kScanOnlyFailureCount); }
+
+ private:
+  const pb::WorkerFaults& get_faults(const std::string& name) const {
+    const auto entry = faults_.find(name);
+    return entry == faults_.end() ? pb::WorkerFaults::default_instance() : entry->second;
+  }
+
+  bool has_excess_failures(const std::string& name, std::uint32_t excess_count) const {
+    return get_faults(name).failed_task_count() >= median_failure_count_ + excess_count;
+  }
+
+  bool is_avoided(const WorkerInfo& worker) const {
+    return !membership_.is_connected(worker.name) || has_excess_failures(worker.name, kAvoidedFailureCount) ||
+           get_faults(worker.name).evicted_incarnation() == worker.incarnation;
+  }
+
+  const SortParameters& parameters_;
+  const Membership& membership_;
+  const WorkerMap& workers_;
+  const WorkerFaultMap& faults_;
+  std::uint32_t median_failure_count_ = 0;
+};
+
+void choose_scan_only_members(const MemberChooser& chooser, const WorkerMap& workers, pb::RoundPlan& plan) {
+  const auto accepts_data = [&](const pb::RoundMember& member) { return workers.at(member.worker()).accepts_data(); };
+  const bool has_sound_receiver = std::ranges::any_of(plan.members(), [&](const pb::RoundMember& member) {
+    return accepts_data(member) && !chooser.keeps_failing(member.worker());
+  });
+  for (int index = 0; index < plan.members_size(); ++index) {
+    const pb::RoundMember& member = plan.members(index);
+    if (!accepts_data(member) || (has_sound_receiver && chooser.keeps_failing(member.worker()))) {
+      plan.add_scan_only_member_indexes(index);
+    }
+  }
+}
+
+std::vector<std::uint32_t> list_usable_disks(const WorkerInfo& worker) {
+  std::vector<std::uint32_t> disk_indexes;
+  for (std::uint32_t index = 0; index < worker.disks.size(); ++index) {
+    if (worker.is_disk_usable(index)) disk_indexes.push_back(index);
+  }
+  return disk_indexes;
+}
+
+pb::OutputCandidate make_candidate(std::span<const DiskLocation> locations) {
+  pb::OutputCandidate candidate;
+  for (const DiskLocation& location : locations) {
+    pb::OutputTarget& target = *candidate.add_targets();
+    target.set_member_index(location.node_index);
+    target.set_disk_index(location.disk_index);
+  }
+  return candidate;
+}
+
+}  // namespace
+
+pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults) {
+  const MemberChooser chooser(parameters, membership, faults);
+  pb::RoundPlan plan;
+  std::map<std::string, std::uint32_t> member_indexes;
+  for (const std::string& name : chooser.choose_members()) {
+    const WorkerInfo& worker = membership.get_workers().at(name);
+    member_indexes[name] = plan.members_size();
+    pb::RoundMember& member = *plan.add_members();
+    member.set_worker(name);
+    member.set_address(worker.address);
+    member.set_incarnation(worker.incarnation);
+  }
+  choose_scan_only_members(chooser, membership.get_workers(), plan);
+
+  std::vector<std::vector<std::uint32_t>> holder_indexes;
+  for (const FileOrdinals& entry : parameters.files) {
+    std::vector<std::uint32_t>& indexes = holder_indexes.emplace_back();
+    for (const std::string* name : chooser.list_holders(*entry.file)) {
+      if (const auto member = member_indexes.find(*name); member != member_indexes.end()) {
+        indexes.push_back(member->second);
+      }
+    }
+    plan.add_files()->mutable_holder_indexes()->Add(indexes.begin(), indexes.end());
+  }
+  std::vector<std::size_t> file_indexes(parameters.files.size());
+  std::iota(file_indexes.begin(), file_indexes.end(), 0);
+  assign_owners(parameters, file_indexes, holder_indexes, plan);
+  for (pb::FilePlan& file : *plan.mutable_files()) file.set_initial_owner_index(file.owner_index());
+  return plan;
+}
+
+std::vector<std::uint32_t> list_receiver_indexes(const pb::RoundPlan& plan) {
+  std::vector<std::uint32_t> indexes(plan.members_size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::erase_if(
+      indexes, [&](std::uint32_t index) { return std::ranges::binary_search(plan.scan_only_member_indexes(), index); });
+  return indexes;
+}
+
+const pb::Replica& get_replica_on(const pb::DataFile& file, const std::string& worker) {
+  return *std::ranges::find(file.replicas(), worker, &pb::Replica::worker);
+}
+
+void assign_owners(const SortParameters& parameters, std::span<const std::size_t> file_indexes,
+                   std::span<const std::vector<std::uint32_t>> candidates, pb::RoundPlan& plan) {
+  std::vector<OwnableFile> files(file_indexes.size());
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    const pb::DataFile& file = *parameters.files[file_indexes[index]].file;
+    files[index].byte_count = file.record_count() * parameters.shape.record_size;
+    for (const std::uint32_t member_index : candidates[index]) {
+      const std::string& worker = plan.members(static_cast<int>(member_index)).worker();
+      files[index].holders.push_back({member_index, get_replica_on(file, worker).disk_index()});
+    }
+  }
+  const std::vector<std::size_t> choices = assign_file_owners(files);
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    plan.mutable_files(static_cast<int>(file_indexes[index]))->set_owner_index(candidates[index][choices[index]]);
+  }
+}
+
+std::vector<std::vector<pb::OutputCandidate>> plan_output_candidates(const pb::RoundPlan& plan,
+                                                                     const WorkerMap& workers,
+                                                                     std::uint32_t replica_count) {
+  std::vector<PlacementNode> nodes;
+  std::vector<std::vector<pb::OutputCandidate>> candidates;
+  for (const pb::RoundMember& member : plan.members()) {
+    const WorkerInfo& worker = workers.at(member.worker());
+    // A member without a range writes nothing, but its writer needs a candidate.
+    const DiskLocation local{static_cast<std::uint32_t>(nodes.size()), list_usable_disks(worker).front()};
+    candidates.push_back({make_candidate({&local, 1})});
+    nodes.push_back({.name = worker.name, .failure_domain = worker.failure_domain});
+  }
+  const std::vector<std::uint32_t> receiver_indexes = list_receiver_indexes(plan);
+  for (const std::uint32_t index : receiver_indexes) {
+    nodes[index].disk_indexes = list_usable_disks(workers.at(nodes[index].name));
+  }
+  const ReplicaPlacement placement(std::move(nodes));
+  for (const std::uint32_t index : receiver_indexes) {
+    candidates[index].clear();
+    for (std::size_t file_index = 0; file_index < placement.get_nodes()[index].disk_indexes.size(); ++file_index) {
+      candidates[index].push_back(make_candidate(placement.place_file(index, file_index, replica_count)));
+    }
+  }
+  return candidates;
+}
+
+}  // namespace pipesort

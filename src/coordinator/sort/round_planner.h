@@ -1,0 +1,36 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "coordinator/core/membership.h"
+#include "coordinator/jobs/placement.h"
+#include "coordinator/sort/sort_admission.h"
+
+namespace pipesort {
+
+using WorkerFaultMap = google::protobuf::Map<std::string, pb::WorkerFaults>;
+
+// Chooses the members of a round and the owner of each file. find_obstacle() must have found nothing.
+//
+// A worker is left out, unless it holds the only usable replica of some file, if it is draining, has no control
+// connection, or was evicted earlier in the job. One whose tasks keep failing scans its files but gets no range.
+pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults);
+
+// Returns the members that may get a range, in ascending order. Not empty.
+std::vector<std::uint32_t> list_receiver_indexes(const pb::RoundPlan& plan);
+
+// Returns the replica of `file` on `worker`, which must have one.
+const pb::Replica& get_replica_on(const pb::DataFile& file, const std::string& worker);
+
+// Gives each file in `file_indexes` to one of its `candidates`, which are members and not empty, so that the disks have
+// about equal numbers of bytes to read.
+void assign_owners(const SortParameters& parameters, std::span<const std::size_t> file_indexes,
+                   std::span<const std::vector<std::uint32_t>> candidates, pb::RoundPlan& plan);
+
+// Returns for each member one candidate per usable disk, with replicas on receivers in other failure domains.
+std::vector<std::vector<pb::OutputCandidate>> plan_output_candidates(const pb::RoundPlan& plan,
+                                                                     const WorkerMap& workers,
+                                                                     std::uint32_t replica_count);
+
+}  // namespace pipesort

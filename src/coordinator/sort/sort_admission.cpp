@@ -1,0 +1,149 @@
+#include "coordinator/sort/sort_admission.h"
+
+#include <algorithm>
+#include <set>
+
+#include "plan/cost_model.h"
+#include "plan/space.h"
+#include "util/random_id.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::uint32_t kDefaultKeyLength = 10;
+constexpr std::size_t kMaxNamedWorkerCount = 8;
+constexpr std::size_t kMaxNamedFileCount = 4;
+// Limits the range of a member to this multiple of its reservation, which keeps the arithmetic in range.
+constexpr double kMaxSpaceFactor = 1024;
+
+std::uint32_t resolve_replica_count(std::uint32_t requested_count, const pb::DatasetHeader& input,
+                                    const WorkerMap& workers) {
+  if (requested_count == 0) return std::max(1U, input.replica_count());
+  std::set<std::string_view> domains;
+  for (const auto& [name, worker] : workers) domains.insert(worker.failure_domain);
+  if (requested_count > std::max<std::size_t>({1, domains.size(), input.replica_count()})) {
+    throw InvalidInputError("replica_count={} exceeds failure_domain_count={}", requested_count, domains.size());
+  }
+  return requested_count;
+}
+
+pb::NodeHardware get_usable_hardware(const WorkerInfo& worker) {
+  pb::NodeHardware hardware = worker.hardware;
+  hardware.clear_disks();
+  for (int index = 0; index < std::ssize(worker.disks); ++index) {
+    if (!worker.is_disk_usable(index)) continue;
+    *hardware.add_disks() = index < worker.hardware.disks_size() ? worker.hardware.disks(index) : pb::DiskRates();
+  }
+  return hardware;
+}
+
+std::string describe_worker_state(const WorkerMap& workers, const std::string& name) {
+  const auto entry = workers.find(name);
+  return entry != workers.end() && entry->second.is_live ? "has a failed disk or a bad replica" : "is down";
+}
+
+std::string describe_missing_files(const WorkerMap& workers,
+                                   const std::map<std::string, std::vector<std::string>>& files_by_worker) {
+  std::string description;
+  std::size_t worker_count = 0;
+  for (const auto& [name, files] : files_by_worker) {
+    if (++worker_count > kMaxNamedWorkerCount) {
+      return fmt::format("{}; and {} more workers", description, files_by_worker.size() - kMaxNamedWorkerCount);
+    }
+    description +=
+        fmt::format("; worker {} {}, and holds {} of them: {}{}", name, describe_worker_state(workers, name),
+                    files.size(), fmt::join(std::span(files).first(std::min(files.size(), kMaxNamedFileCount)), ", "),
+                    files.size() > kMaxNamedFileCount ? ", ..." : "");
+  }
+  return description;
+}
+
+bool may_replica_return(const WorkerMap& workers, const pb::Replica& replica) {
+  const auto entry = workers.find(replica.worker());
+  return entry == workers.end() || !entry->second.is_live || !entry->second.is_disk_usable(replica.disk_index());
+}
+
+}  // namespace
+
+SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestPointer input,
+                                       const WorkerMap& workers) {
+  const pb::DatasetHeader& header = input->header();
+  SortParameters parameters{.input = std::move(input), .key = request.key()};
+  if (parameters.key.empty()) parameters.key.Add()->set_length(kDefaultKeyLength);
+  const SortKeyFormat format(header.record_size(), parameters.key);
+  parameters.files = list_file_ordinals(*parameters.input);
+  std::erase_if(parameters.files, [](const FileOrdinals& entry) { return entry.file->record_count() == 0; });
+  parameters.shape = {.record_count = header.tally().record_count(),
+                      .record_size = static_cast<std::uint32_t>(format.get_record_size()),
+                      .input_replica_count = std::max(1U, header.replica_count()),
+                      .output_replica_count = resolve_replica_count(request.replica_count(), header, workers)};
+  return parameters;
+}
+
+SortAdmission plan_admission(const SortShape& requested_shape, std::span<const WorkerInfo* const> receivers,
+                             const SpaceLedger& ledger, const std::string& job_id) {
+  const auto node_count = static_cast<std::uint32_t>(receivers.size());
+  SortShape shape = requested_shape;
+  shape.input_replica_count = std::min(shape.input_replica_count, node_count);
+  shape.output_replica_count = std::min(shape.output_replica_count, node_count);
+  const SpaceReservation reservation = compute_space_reservation(shape, node_count, 1.0 / node_count);
+
+  SortAdmission admission;
+  std::vector<pb::NodeHardware> nodes;
+  for (const WorkerInfo* worker : receivers) {
+    const std::uint64_t disk_count = nodes.emplace_back(get_usable_hardware(*worker)).disks_size();
+    std::vector<std::uint64_t>& disk_bytes = admission.requirement[worker->name];
+    for (std::size_t index = 0; index < worker->disks.size(); ++index) {
+      disk_bytes.push_back(worker->is_disk_usable(index) ? divide_rounding_up(reservation.bytes, disk_count) : 0);
+    }
+  }
+  const double factor = std::min(ledger.get_space_factor(job_id, admission.requirement), kMaxSpaceFactor);
+  const auto usable_bytes = static_cast<std::uint64_t>(factor * static_cast<double>(reservation.bytes));
+  admission.max_output_record_count =
+      std::max(reservation.max_output_record_count, get_max_output_record_count(shape, usable_bytes));
+  admission.prediction = predict_sort(nodes, shape);
+  admission.prediction.set_reserved_bytes_per_node(reservation.bytes);
+  return admission;
+}
+
+pb::Prediction check_and_predict_sort(const SortParameters& parameters, const WorkerMap& workers,
+                                      const SpaceLedger& ledger) {
+  if (const std::optional<Obstacle> obstacle = find_obstacle(parameters, workers)) {
+    throw Error(ErrorCode::kFailed, "{}", obstacle->description);
+  }
+  std::vector<const WorkerInfo*> receivers;
+  for (const auto& [name, worker] : workers) {
+    if (worker.accepts_data()) receivers.push_back(&worker);
+  }
+  const SortAdmission admission = plan_admission(parameters.shape, receivers, ledger, "");
+  ledger.check_space("", admission.requirement);
+  return admission.prediction;
+}
+
+std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const WorkerMap& workers) {
+  Obstacle obstacle;
+  std::size_t missing_count = 0;
+  std::map<std::string, std::vector<std::string>> files_by_worker;
+  for (const FileOrdinals& entry : parameters.files) {
+    const pb::DataFile& file = *entry.file;
+    const auto is_usable = [&](const pb::Replica& replica) { return is_replica_usable(workers, file.id(), replica); };
+    if (std::ranges::any_of(file.replicas(), is_usable)) continue;
+    ++missing_count;
+    obstacle.may_pass &= std::ranges::any_of(
+        file.replicas(), [&](const pb::Replica& replica) { return may_replica_return(workers, replica); });
+    for (const pb::Replica& replica : file.replicas()) {
+      files_by_worker[replica.worker()].push_back(replica.has_imported() ? replica.imported().path()
+                                                                         : format_id(file.id()) + ".dat");
+    }
+  }
+  if (missing_count > 0) {
+    obstacle.description =
+        fmt::format("{} files of dataset {} have no usable replica{}", missing_count, parameters.input->header().name(),
+                    describe_missing_files(workers, files_by_worker));
+    return obstacle;
+  }
+  if (count_writable_failure_domains(workers) > 0) return std::nullopt;
+  return Obstacle{.description = "every worker is down, draining or without a usable disk"};
+}
+
+}  // namespace pipesort

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "coordinator/core/job.h"
+#include "coordinator/core/space_ledger.h"
+#include "plan/sort_shape.h"
+#include "record/sort_key.h"
+#include "storage/manifest_layout.h"
+
+namespace pipesort {
+
+// A sort request with its defaults filled in.
+struct SortParameters {
+  ManifestPointer input;
+  // The nonempty files of `input`, in manifest order.
+  std::vector<FileOrdinals> files;
+  KeyFieldMessages key;
+  SortShape shape;
+};
+
+// Throws InvalidInputError if the key does not fit the records, or the request asks for more replicas than the known
+// workers have failure domains.
+SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestPointer input, const WorkerMap& workers);
+
+// What a sort needs from the workers that receive its ranges.
+struct SortAdmission {
+  SpaceRequirement requirement;
+  // As large as the available space allows, so that a poor sample costs time rather than a round.
+  std::uint64_t max_output_record_count = 0;
+  pb::Prediction prediction;
+};
+
+// `receivers` must not be empty, and each must have a usable disk. Does not check that the requirement fits.
+SortAdmission plan_admission(const SortShape& shape, std::span<const WorkerInfo* const> receivers,
+                             const SpaceLedger& ledger, const std::string& job_id);
+
+// The dry run. Throws InsufficientSpaceError, and Error if no worker accepts data or some input has no usable replica.
+pb::Prediction check_and_predict_sort(const SortParameters& parameters, const WorkerMap& workers,
+                                      const SpaceLedger& ledger);
+
+// Why a round cannot start.
+struct Obstacle {
+  // Names the workers and files.
+  std::string description;
+  // False if all holders of some file are up, and have lost it.
+  bool may_pass = true;
+};
+
+// Returns nothing if every input file has a usable replica and some worker accepts data.
+std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const WorkerMap& workers);
+
+}  // namespace pipesort

@@ -1,0 +1,213 @@
+#include "coordinator/sort/sort_job.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/sort/sort_progress.h"
+#include "sort/key_range.h"
+
+namespace pipesort {
+namespace {
+
+// A round that is aborted while it samples costs little, so the limit for those is higher by this factor.
+constexpr std::uint32_t kAbortedRoundsPerRound = 4;
+// A recovery round takes about one scan of the input, which is this part of a whole sort.
+constexpr double kScanFraction = 0.3;
+constexpr double kFullyMeasuredProgress = 0.25;
+
+}  // namespace
+
+SortJob::SortJob(const pb::SortRequest& request, ResumableJobContext& context, pb::SortProgress progress)
+    : context_(context),
+      parameters_(resolve_sort_parameters(request, context.get_input(request.input()), context.get_workers())),
+      progress_(std::move(progress)) {}
+
+void SortJob::start() {
+  if (parameters_.shape.record_count == 0) {
+    *progress_.add_finished_ranges()->mutable_range() = make_key_range("", "");
+    progress_.mutable_input_tally();
+  }
+  if (progress_.has_round()) {
+    context_.add_event("round_resumed", fmt::format("round {} continues", progress_.round_count()));
+    create_round();
+    round_->resume();
+  } else {
+    choose_next_step();
+  }
+}
+
+void SortJob::create_round() {
+  round_start_seconds_ = context_.get_seconds();
+  round_ = std::make_unique<RoundController>(context_, parameters_, progress_, [this] { handle_round_change(); });
+}
+
+void SortJob::handle_tick() {
+  if (round_) {
+    round_->handle_tick();
+    handle_round_change();
+  } else if (!pre_commit_) {
+    choose_next_step();
+  }
+}
+
+void SortJob::handle_round_change() {
+  if (round_->is_aborted() || round_->is_finished()) {
+    end_round();
+    choose_next_step();
+    return;
+  }
+  // After a failover, members that have not registered yet are in an unknown phase.
+  if (context_.get_membership().is_awaiting_workers()) return;
+  const bool has_ranges = round_->has_ranges();
+  const pb::RoundProgress::Phase phase =
+      has_ranges ? std::max(pb::RoundProgress::exchange, round_->get_members().get_phase()) : pb::RoundProgress::sample;
+  const bool is_recovery = progress_.round_count() > (has_ranges ? 1 : 0);
+  context_.set_phase((is_recovery ? "recovery_" : "") + pb::RoundProgress::Phase_Name(phase));
+}
+
+void SortJob::end_round() {
+  const std::vector<TaskId> task_ids = round_->list_task_ids();
+  if (round_->is_aborted()) {
+    context_.add_event("round_restarted", "a member left before the ranges were chosen");
+    ++aborted_round_count_;
+    progress_.clear_round();
+  } else {
+    add_round_results(round_->get_members(), parameters_.shape.record_count, progress_);
+    // The workers keep the results for a new leader until this commit.
+    context_.commit_progress(progress_);
+  }
+  round_.reset();
+  for (const TaskId task_id : task_ids) context_.release_task(task_id);
+}
+
+bool SortJob::is_output_complete() const {
+  return progress_.has_input_tally() && list_unfinished_ranges(progress_).empty() &&
+         std::ranges::none_of(progress_.finished_ranges(), [this](const pb::FinishedRange& finished) {
+           return is_range_unreachable(finished, context_.get_workers());
+         });
+}
+
+void SortJob::choose_next_step() {
+  if (context_.get_membership().is_awaiting_workers()) return;
+  if (is_output_complete()) {
+    wait_start_seconds_.reset();
+    start_commit();
+  } else if (const std::optional<Obstacle> obstacle = find_obstacle(parameters_, context_.get_workers())) {
+    // Unreachable ranges are kept meanwhile: the worker that the job waits for may bring them back.
+    wait_for_workers(*obstacle);
+  } else {
+    wait_start_seconds_.reset();
+    remove_ranges_to_redo();
+    start_round();
+  }
+}
+
+void SortJob::wait_for_workers(const Obstacle& obstacle) {
+  if (!obstacle.may_pass) throw Error(ErrorCode::kFailed, "{}", obstacle.description);
+  if (!wait_start_seconds_) {
+    wait_start_seconds_ = context_.get_seconds();
+    context_.set_phase("waiting_for_input");
+    context_.add_event("input_wait", obstacle.description);
+  }
+  context_.record_progress();
+  const double timeout_seconds = context_.get_options().input_wait_seconds;
+  if (context_.get_seconds() - *wait_start_seconds_ >= timeout_seconds) {
+    throw Error(ErrorCode::kFailed, "after input_wait={} s, {}", timeout_seconds, obstacle.description);
+  }
+}
+
+void SortJob::remove_ranges_to_redo() {
+  const int lost_count = remove_finished_ranges(progress_, [this](const pb::FinishedRange& finished) {
+    return is_range_unreachable(finished, context_.get_workers());
+  });
+  if (lost_count > 0) {
+    context_.add_event("finished_ranges_lost", fmt::format("range_count={} have no usable replica", lost_count));
+  }
+  if (!list_unfinished_ranges(progress_).empty()) return;
+  context_.add_event("tally_rescan", "no round has scanned each record exactly once, so the smallest range is redone");
+  FinishedRanges& ranges = *progress_.mutable_finished_ranges();
+  ranges.erase(std::ranges::min_element(
+      ranges, {}, [](const pb::FinishedRange& finished) { return finished.partition().tally().record_count(); }));
+}
+
+void SortJob::start_round() {
+  const std::uint32_t max_round_count = context_.get_options().max_round_count;
+  if (progress_.round_count() >= max_round_count || aborted_round_count_ >= kAbortedRoundsPerRound * max_round_count) {
+    context_.add_event("round_limit_reached", fmt::format("max_round_count={}", max_round_count));
+    throw Error(ErrorCode::kFailed,
+                "the sort is unfinished after round_count={} and aborted_round_count={}; last fault: {}",
+                progress_.round_count(), aborted_round_count_, progress_.last_fault());
+  }
+  pb::RoundPlan plan = plan_round(parameters_, context_.get_membership(), progress_.worker_faults());
+  std::vector<const WorkerInfo*> receivers;
+  for (const std::uint32_t index : list_receiver_indexes(plan)) {
+    receivers.push_back(&context_.get_workers().at(plan.members(static_cast<int>(index)).worker()));
+  }
+  const SortAdmission admission =
+      plan_admission(parameters_.shape, receivers, context_.get_space_ledger(), context_.get_job_id());
+  predicted_seconds_ = admission.prediction.seconds();
+  std::vector<pb::KeyRange> unfinished_ranges = list_unfinished_ranges(progress_);
+  // The first reservation includes a recovery round.
+  if (progress_.round_count() == 0) {
+    context_.reserve_space(admission.requirement);
+  } else {
+    context_.add_event("recovery_round",
+                       fmt::format("round {} redoes range_count={} on member_count={}", progress_.round_count() + 1,
+                                   unfinished_ranges.size(), plan.members_size()));
+  }
+  *progress_.mutable_round() = std::move(plan);
+  create_round();
+  round_->start(std::move(unfinished_ranges), admission.max_output_record_count);
+  context_.record_progress();
+  handle_round_change();
+}
+
+void SortJob::start_commit() {
+  pb::Manifest manifest =
+      prove_output(parameters_, progress_.finished_ranges(), Tally::from_message(progress_.input_tally()));
+  context_.reserve_space({});
+  pre_commit_ = std::make_unique<PreCommit>(context_);
+  pre_commit_->start(std::move(manifest), [this](PreCommitResult result) { handle_pre_commit(std::move(result)); });
+}
+
+void SortJob::handle_pre_commit(PreCommitResult result) {
+  if (result.lost_file_ids.empty()) {
+    context_.publish(std::move(result.manifest));
+    return;
+  }
+  std::ranges::sort(result.lost_file_ids);
+  const int lost_count = remove_finished_ranges(progress_, [&](const pb::FinishedRange& finished) {
+    return std::ranges::any_of(finished.partition().files(), [&](const pb::DataFile& file) {
+      return std::ranges::binary_search(result.lost_file_ids, file.id());
+    });
+  });
+  progress_.set_last_fault(result.loss_description);
+  context_.add_event("finished_ranges_lost", fmt::format("range_count={}: {}", lost_count, result.loss_description));
+  pre_commit_.reset();
+  choose_next_step();
+}
+
+double SortJob::estimate_remaining_seconds(double progress) const {
+  if (!round_) return 0;
+  const double round_seconds = context_.get_seconds() - round_start_seconds_;
+  if (progress_.round_count() > (round_->has_ranges() ? 1 : 0)) {
+    return std::max(kScanFraction * predicted_seconds_ - round_seconds, (1 - progress) * predicted_seconds_);
+  }
+  // A leader that has resumed the round does not know when it started.
+  if (predicted_seconds_ == 0) return 0;
+  // The measured rate replaces the prediction as the round advances.
+  const double measured_weight = std::min(1.0, progress / kFullyMeasuredProgress);
+  const double measured_seconds = round_seconds / std::max(progress, kFullyMeasuredProgress);
+  return (1 - progress) * (measured_seconds + (1 - measured_weight) * predicted_seconds_);
+}
+
+void SortJob::fill_status(pb::JobStatus& status) const {
+  status.set_record_count(parameters_.shape.record_count);
+  if (progress_.has_input_tally()) status.set_checksum(Tally::from_message(progress_.input_tally()).format_checksum());
+  const std::uint32_t started_count = progress_.round_count() + (round_ && !round_->has_ranges() ? 1 : 0);
+  status.set_recovery_round_count(std::max(1U, started_count) - 1);
+  fill_sort_progress(progress_, round_ ? &round_->get_members() : nullptr, parameters_.shape.record_count, status);
+  status.set_remaining_seconds(estimate_remaining_seconds(status.progress()));
+}
+
+}  // namespace pipesort

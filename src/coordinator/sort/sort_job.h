@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "coordinator/jobs/pre_commit.h"
+#include "coordinator/sort/round_controller.h"
+
+namespace pipesort {
+
+// Runs rounds until every key range is finished, proves the output, and publishes it.
+class SortJob final : public Job {
+ public:
+  // `progress` is empty unless an earlier leader has committed some. Throws InvalidInputError.
+  SortJob(const pb::SortRequest& request, ResumableJobContext& context, pb::SortProgress progress);
+
+  void start() override;
+  void handle_tick() override;
+  void fill_status(pb::JobStatus& status) const override;
+
+ private:
+  void create_round();
+  void handle_round_change();
+  void end_round();
+
+  // Starts the next round or the commit, or goes on waiting.
+  void choose_next_step();
+  bool is_output_complete() const;
+  void wait_for_workers(const Obstacle& obstacle);
+  void remove_ranges_to_redo();
+  void start_round();
+
+  void start_commit();
+  void handle_pre_commit(PreCommitResult result);
+  double estimate_remaining_seconds(double progress) const;
+
+  ResumableJobContext& context_;
+  const SortParameters parameters_;
+  pb::SortProgress progress_;
+  // At most one of these two exists.
+  std::unique_ptr<RoundController> round_;
+  std::unique_ptr<PreCommit> pre_commit_;
+  std::uint32_t aborted_round_count_ = 0;
+  std::optional<double> wait_start_seconds_;
+  // For a whole fault-free sort. Zero under a leader that has not planned a round.
+  double predicted_seconds_ = 0;
+  double round_start_seconds_ = 0;
+};
+
+}  // namespace pipesort

@@ -1,0 +1,125 @@
+#include "coordinator/sort/sort_progress.h"
+
+#include <algorithm>
+
+#include "sort/key_range.h"
+
+namespace pipesort {
+namespace {
+
+// The part of a round's progress that the scan stands for. The rest is the merge.
+constexpr double kScanWeight = 0.5;
+// Progress reaches 1 only with the commit.
+constexpr double kMaxProgress = 0.99;
+
+void add_statistics(const pb::RoundResult& result, pb::JobNodeStatus& node) {
+  node.set_run_count(node.run_count() + result.run_count());
+  node.set_spilled_bytes(node.spilled_bytes() + result.spilled_bytes());
+  for (const pb::StageTime& time : result.stage_times()) {
+    const auto entry = std::ranges::find(*node.mutable_stage_times(), time.stage(), &pb::StageTime::stage);
+    pb::StageTime& sum = entry == node.mutable_stage_times()->end() ? *node.add_stage_times() : *entry;
+    sum.set_stage(time.stage());
+    sum.set_busy_seconds(sum.busy_seconds() + time.busy_seconds());
+    sum.set_input_wait_seconds(sum.input_wait_seconds() + time.input_wait_seconds());
+    sum.set_output_wait_seconds(sum.output_wait_seconds() + time.output_wait_seconds());
+    sum.set_memory_wait_seconds(sum.memory_wait_seconds() + time.memory_wait_seconds());
+  }
+}
+
+// The scans of lost members complete the coverage if their files were not adopted, and spoil it if they were.
+void update_input_tally(const RoundMembers& members, std::uint64_t record_count, pb::SortProgress& progress) {
+  for (const bool includes_lost_members : {false, true}) {
+    std::vector<const pb::RoundResult*> results;
+    for (std::uint32_t index = 0; index < members.get_count(); ++index) {
+      const std::optional<pb::RoundResult>& result = members.get_result(index);
+      if (result && (includes_lost_members || members.is_active(index))) results.push_back(&*result);
+    }
+    const std::optional<Tally> tally = find_input_tally(results, record_count);
+    if (!tally) continue;
+    if (progress.has_input_tally()) {
+      check_same_tally("this scan of the input", *tally, "an earlier scan",
+                       Tally::from_message(progress.input_tally()));
+    }
+    *progress.mutable_input_tally() = tally->to_message();
+  }
+}
+
+}  // namespace
+
+void add_round_results(const RoundMembers& members, std::uint64_t record_count, pb::SortProgress& progress) {
+  update_input_tally(members, record_count, progress);
+  for (std::uint32_t index = 0; index < members.get_count(); ++index) {
+    const std::optional<pb::RoundResult>& result = members.get_result(index);
+    if (!result) continue;
+    add_statistics(*result, (*progress.mutable_node_statistics())[members.get_name(index)]);
+    const pb::KeyRange& range = progress.round().ranges(static_cast<int>(index));
+    if (is_empty_range(range)) continue;
+    pb::FinishedRange& finished = *progress.add_finished_ranges();
+    finished.set_worker(members.get_name(index));
+    *finished.mutable_range() = range;
+    *finished.mutable_partition() = result->partition();
+    finished.set_first_sort_key(result->first_sort_key());
+    finished.set_last_sort_key(result->last_sort_key());
+  }
+  FinishedRanges& ranges = *progress.mutable_finished_ranges();
+  std::sort(ranges.pointer_begin(), ranges.pointer_end(),
+            [](const auto* left, const auto* right) { return left->range().lower() < right->range().lower(); });
+  progress.clear_round();
+}
+
+bool is_range_unreachable(const pb::FinishedRange& finished, const WorkerMap& workers) {
+  return std::ranges::any_of(finished.partition().files(), [&](const pb::DataFile& file) {
+    return std::ranges::none_of(
+        file.replicas(), [&](const pb::Replica& replica) { return is_replica_usable(workers, file.id(), replica); });
+  });
+}
+
+int remove_finished_ranges(pb::SortProgress& progress, const std::function<bool(const pb::FinishedRange&)>& is_lost) {
+  FinishedRanges& ranges = *progress.mutable_finished_ranges();
+  const int previous_count = ranges.size();
+  ranges.erase(std::remove_if(ranges.begin(), ranges.end(), is_lost), ranges.end());
+  return previous_count - ranges.size();
+}
+
+std::vector<pb::KeyRange> list_unfinished_ranges(const pb::SortProgress& progress) {
+  std::vector<pb::KeyRange> ranges;
+  for (const pb::FinishedRange& finished : progress.finished_ranges()) ranges.push_back(finished.range());
+  return find_missing_ranges(ranges);
+}
+
+void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* members, std::uint64_t record_count,
+                        pb::JobStatus& status) {
+  std::map<std::string, std::uint64_t> output_counts;
+  std::uint64_t finished_count = 0;
+  for (const pb::FinishedRange& finished : progress.finished_ranges()) {
+    output_counts[finished.worker()] += finished.partition().tally().record_count();
+    finished_count += finished.partition().tally().record_count();
+  }
+  std::uint64_t scanned_count = 0;
+  std::uint64_t merged_count = 0;
+  for (std::uint32_t index = 0; members != nullptr && index < members->get_count(); ++index) {
+    if (!members->is_active(index)) continue;
+    scanned_count += members->get_progress(index).scanned_record_count();
+    merged_count += members->get_progress(index).output_record_count();
+    output_counts[members->get_name(index)] += members->get_progress(index).output_record_count();
+  }
+  const auto get_fraction = [&](std::uint64_t count) {
+    return std::min(1.0, static_cast<double>(count) / static_cast<double>(std::max<std::uint64_t>(1, record_count)));
+  };
+  const double finished_fraction = get_fraction(finished_count);
+  status.set_progress(std::min(kMaxProgress, finished_fraction +
+                                                 kScanWeight * get_fraction(scanned_count) * (1 - finished_fraction) +
+                                                 (1 - kScanWeight) * get_fraction(merged_count)));
+
+  // Workers that finished their part under an earlier leader have no element yet.
+  std::map<std::string, pb::JobNodeStatus> nodes(progress.node_statistics().begin(), progress.node_statistics().end());
+  for (const pb::JobNodeStatus& node : status.nodes()) nodes[node.name()].MergeFrom(node);
+  status.clear_nodes();
+  for (auto& [name, node] : nodes) {
+    node.set_name(name);
+    node.set_output_record_count(output_counts[name]);
+    *status.add_nodes() = std::move(node);
+  }
+}
+
+}  // namespace pipesort

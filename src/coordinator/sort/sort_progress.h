@@ -1,0 +1,27 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "coordinator/sort/round_members.h"
+#include "coordinator/sort/sort_proof.h"
+
+namespace pipesort {
+
+// Moves the results of the finished round into `progress`, and clears its plan, to which `members` refers.
+// Throws ProofError if the round has read other input than an earlier one.
+void add_round_results(const RoundMembers& members, std::uint64_t record_count, pb::SortProgress& progress);
+
+// Returns whether some file of the range has no usable replica.
+bool is_range_unreachable(const pb::FinishedRange& finished, const WorkerMap& workers);
+
+// Removes the finished ranges for which `is_lost` holds, and returns their number.
+int remove_finished_ranges(pb::SortProgress& progress, const std::function<bool(const pb::FinishedRange&)>& is_lost);
+
+std::vector<pb::KeyRange> list_unfinished_ranges(const pb::SortProgress& progress);
+
+// Sets progress, and the output counts and statistics of `status.nodes`. `members` is null between rounds.
+void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* members, std::uint64_t record_count,
+                        pb::JobStatus& status);
+
+}  // namespace pipesort
