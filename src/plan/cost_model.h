@@ -23,9 +23,10 @@ struct SortScenario {
 };
 
 // Predicts the time of a sort whose input is spread evenly over `nodes` and their disks. The phases are sample,
-// exchange, merge and commit, with recovery before commit if a node is lost. Disks without rates are left out, unless a
-// node has no others; a link without a rate is unlimited. Takes time linear in the number of disks.
-// Throws InvalidInputError if `nodes` is empty or a parameter is out of range.
+// exchange, merge and commit, with recovery before commit if a node is lost. Disks without rates are left out, and a
+// link without a rate is unlimited. Takes time linear in the number of disks.
+// Throws InvalidInputError if there are fewer nodes than replicas, a node has no disk with rates, or a parameter is out
+// of range, and RefusedError if a node has too little memory.
 pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
                             const SortScenario& scenario = {});
 

@@ -10,6 +10,12 @@ struct SortShape {
   std::uint32_t record_size = 100;
   std::uint32_t input_replica_count = 1;
   std::uint32_t output_replica_count = 1;
+
+  // Size of one replica of the input or output.
+  double get_bytes() const { return static_cast<double>(record_count) * record_size; }
+
+  // Throws InvalidInputError if a field is out of range.
+  void validate() const;
 };
 
 }  // namespace pipesort

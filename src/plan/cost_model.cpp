@@ -1,0 +1,142 @@
+#include "plan/cost_model.h"
+
+#include <cmath>
+#include <limits>
+
+#include "plan/node_model.h"
+#include "plan/range_sizes.h"
+#include "plan/space.h"
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+// A step that waits for all workers and for one catalog transaction.
+constexpr double kCoordinationSeconds = 0.03;
+constexpr double kCoordinationSecondsPerNode = 0.001;
+// The largest range relative to its planned size.
+constexpr double kRangeImbalance = 1.01;
+// The number of peers over which a node's replicas are spread.
+constexpr double kReplicaPeerCount = 16;
+
+struct RoundPrediction {
+  ResourceSeconds sample;
+  ResourceSeconds exchange;
+  ResourceSeconds merge;
+  ResourceSeconds commit;
+  SpillEstimate largest_spill;
+  double largest_range_bytes = 0;
+};
+
+void validate_factor(std::string_view name, double value) {
+  if (!(value >= 1 && value <= 1e6)) throw InvalidInputError("{}={} must be in [1, 1e6]", name, value);
+}
+
+void validate_scenario(const SortScenario& scenario, const SortShape& shape, std::size_t node_count) {
+  validate_factor("compression_ratio", scenario.compression_ratio);
+  validate_factor("slow_disk_factor", scenario.slow_disk_factor);
+  validate_factor("network_oversubscription", scenario.network_oversubscription);
+  const std::uint32_t replica_count = std::max(shape.input_replica_count, shape.output_replica_count);
+  if (node_count < replica_count) {
+    throw InvalidInputError("node_count={} is less than replica_count={}", node_count, replica_count);
+  }
+  if (!scenario.node_loss_progress) return;
+  const double progress = *scenario.node_loss_progress;
+  if (!(progress >= 0 && progress <= 1) || shape.input_replica_count < 2) {
+    throw InvalidInputError("node_loss_progress={} must be in [0, 1], with input_replica_count={} at least 2", progress,
+                            shape.input_replica_count);
+  }
+}
+
+// Predicts a round that scans the whole input and sorts `sorted_fraction` of it.
+RoundPrediction predict_round(std::span<const NodeModel> nodes, const SortShape& shape, double sorted_fraction) {
+  const auto node_count = static_cast<double>(nodes.size());
+  const double input_bytes_per_node = shape.get_bytes() / node_count;
+  const double sorted_bytes = shape.get_bytes() * sorted_fraction;
+  std::vector<pb::MemberCapacity> capacities;
+  double total_scan_rate = 0;
+  for (const NodeModel& node : nodes) {
+    capacities.push_back(node.get_capacity(input_bytes_per_node));
+    total_scan_rate += node.get_scan_rate();
+  }
+  const std::vector<double> range_sizes = choose_range_sizes(capacities, sorted_bytes, sorted_bytes);
+
+  RoundPrediction round;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const NodeModel& node = nodes[index];
+    const double rate_share = node.get_scan_rate() / total_scan_rate;
+    const double scan_bytes = shape.input_replica_count > 1 ? shape.get_bytes() * rate_share : input_bytes_per_node;
+    const double range_bytes = std::min(sorted_bytes, range_sizes[index] * kRangeImbalance);
+    round.sample.raise_to(node.predict_sample(input_bytes_per_node));
+    round.exchange.raise_to(node.predict_exchange(scan_bytes, sorted_fraction, range_bytes));
+    round.merge.raise_to(node.predict_merge(range_bytes, sorted_bytes * (shape.output_replica_count - 1) * rate_share));
+    round.commit.raise_to(node.predict_commit());
+    if (range_bytes > round.largest_range_bytes) {
+      round.largest_range_bytes = range_bytes;
+      round.largest_spill = node.estimate_spill(range_bytes);
+    }
+  }
+  return round;
+}
+
+// Returns the time that the loss of the last node adds to `round`.
+double predict_loss_delay(const RoundPrediction& round, const SortScenario& scenario, double node_count) {
+  const double scan_end_seconds = round.sample.get_seconds() + round.exchange.get_seconds();
+  const double round_seconds = scan_end_seconds + round.merge.get_seconds();
+  const double loss_seconds = scenario.node_loss_progress.value_or(1) * round_seconds;
+  if (loss_seconds >= scan_end_seconds)
+    return std::max(0.0, loss_seconds + scenario.failure_timeout_seconds - round_seconds);
+  // The exchange stalls until the loss is detected, and then the lost node's peers scan all of its input.
+  return scenario.failure_timeout_seconds +
+         round.exchange.get_seconds() / 2 / std::min(kReplicaPeerCount, node_count - 1);
+}
+
+void add_phase(pb::Prediction& prediction, const std::string& name, const ResourceSeconds& resources,
+               double fixed_seconds) {
+  const double seconds = resources.get_seconds();
+  pb::PlanPhase& phase = *prediction.add_phases();
+  phase.set_name(name);
+  phase.set_seconds(seconds + fixed_seconds);
+  phase.set_bottleneck(seconds == resources.disk ? "disk" : seconds == resources.link ? "link" : "cpu");
+  prediction.set_seconds(prediction.seconds() + phase.seconds());
+}
+
+}  // namespace
+
+pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                            const SortScenario& scenario) {
+  shape.validate();
+  validate_scenario(scenario, shape, nodes.size());
+  std::vector<NodeModel> models;
+  double total_disk_rate = 0;
+  for (const pb::NodeHardware& hardware : nodes) {
+    models.emplace_back(hardware, shape, scenario, nodes.size(), models.empty() ? scenario.slow_disk_factor : 1);
+    total_disk_rate += models.back().get_nominal_rate();
+  }
+  const auto node_count = static_cast<double>(nodes.size());
+  const double coordination_seconds = kCoordinationSeconds + kCoordinationSecondsPerNode * node_count;
+  const RoundPrediction round = shape.record_count > 0 ? predict_round(models, shape, 1) : RoundPrediction{};
+
+  pb::Prediction prediction;
+  add_phase(prediction, "sample", round.sample, coordination_seconds);
+  add_phase(prediction, "exchange", round.exchange, 0);
+  add_phase(prediction, "merge", round.merge, 0);
+  if (scenario.node_loss_progress && shape.record_count > 0) {
+    const RoundPrediction recovery = predict_round(std::span(models).first(nodes.size() - 1), shape, 1 / node_count);
+    add_phase(prediction, "recovery", recovery.exchange,
+              predict_loss_delay(round, scenario, node_count) + recovery.sample.get_seconds() +
+                  recovery.merge.get_seconds() + coordination_seconds);
+  }
+  add_phase(prediction, "commit", round.commit, coordination_seconds);
+
+  prediction.set_bottleneck(std::ranges::max_element(prediction.phases(), {}, &pb::PlanPhase::seconds)->bottleneck());
+  prediction.set_two_pass_seconds(4 * shape.get_bytes() / total_disk_rate);
+  prediction.set_node_count(nodes.size());
+  prediction.set_runs_per_node(static_cast<std::uint32_t>(
+      std::min<double>(round.largest_spill.run_count, std::numeric_limits<std::uint32_t>::max())));
+  prediction.set_spilled_bytes_per_node(static_cast<std::uint64_t>(round.largest_spill.spilled_bytes));
+  prediction.set_reserved_bytes_per_node(compute_space_reservation(shape, nodes.size(), 1 / node_count).bytes);
+  return prediction;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,180 @@
+#include "plan/node_model.h"
+
+#include <cmath>
+#include <limits>
+
+#include "record/sort_key.h"
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+// CPU costs in nanoseconds on one core; docs/planning.md says how they were obtained.
+constexpr double kScanPerRecord = 30;
+constexpr double kScanPerByte = 0.25;
+constexpr double kSortPerRecord = 45;
+constexpr double kSortPerByte = 0.3;
+constexpr double kMergePerRecord = 45;
+constexpr double kMergePerByte = 0.3;
+constexpr double kNetworkPerByte = 0.5;
+constexpr double kTlsPerByte = 0.95;
+constexpr double kCompressPerByte = 1.6;
+constexpr double kDecompressPerByte = 0.5;
+// The sort engine compresses only if that takes at most this share of the time that the disks need for the same bytes.
+constexpr double kMaxCompressionCost = 0.25;
+
+constexpr double kSampleBlockCount = 64;
+constexpr double kSampleBlockBytes = 76 * kKiB;
+constexpr double kMinMergeBytesPerRun = 64 * kKiB;
+// Each disk syncs an output file, its checksums and their directory.
+constexpr double kSyncsPerDisk = 3;
+
+double get_effective_rate(double bytes_per_second, double seek_seconds, double request_bytes) {
+  return request_bytes / (request_bytes / bytes_per_second + seek_seconds);
+}
+
+bool has_rates(const pb::DiskRates& disk) {
+  return disk.read_bytes_per_second() > 0 && disk.write_bytes_per_second() > 0;
+}
+
+}  // namespace
+
+NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, const SortScenario& scenario,
+                     std::size_t node_count, double slow_disk_factor)
+    : shape_(shape),
+      settings_(choose_pipeline_settings(
+          hardware, {.record_size = shape.record_size,
+                     .member_count = node_count,
+                     .bytes_per_member = static_cast<std::uint64_t>(shape.get_bytes()) / node_count,
+                     .output_replica_count = shape.output_replica_count})),
+      link_rate_(hardware.link_bytes_per_second() > 0
+                     ? hardware.link_bytes_per_second() / scenario.network_oversubscription
+                     : std::numeric_limits<double>::infinity()),
+      thread_count_(std::max(1U, hardware.thread_count())),
+      remote_fraction_(1 - 1 / static_cast<double>(node_count)),
+      uses_tls_(scenario.uses_tls) {
+  std::ranges::copy_if(hardware.disks(), std::back_inserter(disks_), has_rates);
+  if (disks_.empty()) {
+    throw InvalidInputError("none of a node's {} disks has positive read and write rates", hardware.disks_size());
+  }
+  for (const pb::DiskRates& disk : disks_) {
+    nominal_rate_ += (disk.read_bytes_per_second() + disk.write_bytes_per_second()) / 2;
+    mean_seek_seconds_ += disk.seek_seconds() / static_cast<double>(disks_.size());
+  }
+  disks_.front().set_read_bytes_per_second(disks_.front().read_bytes_per_second() / slow_disk_factor);
+  disks_.front().set_write_bytes_per_second(disks_.front().write_bytes_per_second() / slow_disk_factor);
+  if (kCompressPerByte * 1e-9 * nominal_rate_ <= kMaxCompressionCost) compression_ratio_ = scenario.compression_ratio;
+}
+
+pb::MemberCapacity NodeModel::get_capacity(double scan_bytes) const {
+  pb::MemberCapacity capacity;
+  capacity.set_disk_bytes_per_second(get_scan_rate());
+  capacity.set_link_bytes_per_second(std::isinf(link_rate_) ? 0 : link_rate_);
+  capacity.set_scan_bytes(static_cast<std::uint64_t>(scan_bytes));
+  capacity.set_scan_seconds(get_slowest_scan_seconds(scan_bytes));
+  capacity.set_retained_bytes(settings_.run_memory_bytes);
+  capacity.set_can_steal(shape_.input_replica_count > 1);
+  return capacity;
+}
+
+// Follows the sort engine: runs are as large as its memory, and at the barrier it trades retained records for prefetch
+// buffers until one more byte of buffer saves as much time in seeks as it costs in writing and reading.
+SpillEstimate NodeModel::estimate_spill(double range_bytes) const {
+  const auto memory_bytes = static_cast<double>(settings_.run_memory_bytes);
+  const auto extra_bytes = static_cast<double>(settings_.merge_extra_bytes);
+  const double overflow_bytes = range_bytes * get_run_bytes_per_byte() - memory_bytes;
+  if (overflow_bytes <= 0) return {};
+  const double seek_bytes = mean_seek_seconds_ * nominal_rate_ / static_cast<double>(disks_.size());
+  const double max_fan_in = std::max(2.0, memory_bytes / std::max(kMinMergeBytesPerRun, seek_bytes / 4));
+  const double run_count = std::ceil(overflow_bytes / memory_bytes);
+  const double fan_in = std::min(run_count, max_fan_in);
+  const double prefetch_bytes = std::min(
+      memory_bytes + extra_bytes,
+      std::max({extra_bytes, fan_in * kMinMergeBytesPerRun, std::sqrt(overflow_bytes * fan_in * seek_bytes / 4)}));
+  const double spilled_bytes = overflow_bytes + prefetch_bytes - extra_bytes;
+  return {.spilled_bytes = spilled_bytes,
+          .run_count = run_count,
+          .merge_read_bytes = std::min(2 * prefetch_bytes / fan_in, static_cast<double>(settings_.request_bytes)),
+          .remerged_bytes = spilled_bytes * (1 - fan_in / run_count)};
+}
+
+ResourceSeconds NodeModel::predict_sample(double scan_bytes) const {
+  const double sample_bytes = std::min(scan_bytes, kSampleBlockCount * kSampleBlockBytes);
+  return {.disk = sample_bytes / get_read_rate(kSampleBlockBytes), .cpu = get_cpu_seconds(sample_bytes, 0, 200)};
+}
+
+ResourceSeconds NodeModel::predict_exchange(double scan_bytes, double sent_fraction, double range_bytes) const {
+  const double spilled_bytes = estimate_spill(range_bytes).spilled_bytes;
+  // Peers that hold replicas take over the chunks of a slow disk.
+  const double min_scan_seconds = shape_.input_replica_count > 1 ? 0 : get_slowest_scan_seconds(scan_bytes);
+  const double tagged_factor = 1 + static_cast<double>(kOrdinalSize) / shape_.record_size;
+  const double link_bytes = std::max(scan_bytes * sent_fraction, range_bytes) * tagged_factor * remote_fraction_;
+  const double spilled_raw_bytes = spilled_bytes / get_run_bytes_per_byte();
+  const double compression_seconds = get_cpu_seconds(range_bytes, kCompressPerByte, 0) +
+                                     get_cpu_seconds(spilled_raw_bytes, kDecompressPerByte + kCompressPerByte, 0);
+  const double sort_seconds = get_cpu_seconds(range_bytes, kSortPerByte, kSortPerRecord);
+  const double spill_seconds = get_cpu_seconds(spilled_raw_bytes, kMergePerByte, kMergePerRecord);
+  const double scan_seconds = get_cpu_seconds(scan_bytes, kScanPerByte, kScanPerRecord);
+  const double network_seconds = get_cpu_seconds(link_bytes, get_network_nanoseconds_per_byte(), 0);
+  const double cpu_seconds = scan_seconds + network_seconds + sort_seconds + spill_seconds +
+                             (compression_ratio_ > 1 && spilled_bytes > 0 ? compression_seconds : 0);
+  return {.disk = std::max(min_scan_seconds, scan_bytes / get_scan_rate() + spilled_bytes / get_write_rate()),
+          .link = link_bytes / link_rate_,
+          .cpu = std::max({cpu_seconds / thread_count_, network_seconds, spill_seconds})};
+}
+
+ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_bytes) const {
+  const SpillEstimate spill = estimate_spill(range_bytes);
+  const double read_bytes = spill.spilled_bytes + spill.remerged_bytes;
+  const double read_seconds = read_bytes > 0 ? read_bytes / get_read_rate(spill.merge_read_bytes) : 0;
+  const double link_bytes = std::max(replica_bytes, range_bytes * (shape_.output_replica_count - 1));
+  const double merge_seconds =
+      get_cpu_seconds(range_bytes + spill.remerged_bytes,
+                      kMergePerByte + (compression_ratio_ > 1 ? kDecompressPerByte : 0), kMergePerRecord);
+  const double proof_seconds = get_cpu_seconds(range_bytes, kScanPerByte, 0);
+  const double network_seconds = get_cpu_seconds(link_bytes, get_network_nanoseconds_per_byte(), 0);
+  return {.disk = read_seconds + (spill.remerged_bytes + range_bytes + replica_bytes) / get_write_rate(),
+          .link = link_bytes / link_rate_,
+          .cpu = std::max(
+              {(merge_seconds + proof_seconds + network_seconds) / thread_count_, merge_seconds, network_seconds})};
+}
+
+ResourceSeconds NodeModel::predict_commit() const {
+  return {.disk = kSyncsPerDisk * shape_.output_replica_count * mean_seek_seconds_};
+}
+
+double NodeModel::get_read_rate(double request_bytes) const {
+  double rate = 0;
+  for (const pb::DiskRates& disk : disks_) {
+    rate += get_effective_rate(disk.read_bytes_per_second(), disk.seek_seconds(), request_bytes);
+  }
+  return rate;
+}
+
+double NodeModel::get_write_rate() const {
+  double rate = 0;
+  for (const pb::DiskRates& disk : disks_) {
+    rate += get_effective_rate(disk.write_bytes_per_second(), disk.seek_seconds(),
+                               static_cast<double>(settings_.request_bytes));
+  }
+  return rate;
+}
+
+double NodeModel::get_slowest_scan_seconds(double scan_bytes) const {
+  const pb::DiskRates& disk = *std::ranges::min_element(disks_, {}, &pb::DiskRates::read_bytes_per_second);
+  return scan_bytes / static_cast<double>(disks_.size()) /
+         get_effective_rate(disk.read_bytes_per_second(), disk.seek_seconds(),
+                            static_cast<double>(settings_.request_bytes));
+}
+
+double NodeModel::get_run_bytes_per_byte() const {
+  return 1 / compression_ratio_ + static_cast<double>(kOrdinalSize) / shape_.record_size;
+}
+
+double NodeModel::get_cpu_seconds(double bytes, double nanoseconds_per_byte, double nanoseconds_per_record) const {
+  return bytes * (nanoseconds_per_byte + nanoseconds_per_record / shape_.record_size) * 1e-9;
+}
+
+double NodeModel::get_network_nanoseconds_per_byte() const { return kNetworkPerByte + (uses_tls_ ? kTlsPerByte : 0); }
+
+}  // namespace pipesort

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "plan/cost_model.h"
+#include "plan/pipeline_settings.h"
+#include "proto/sort_round.pb.h"
+
+namespace pipesort {
+
+// Seconds for which a phase needs each resource of a node. The stages overlap, so the largest is the phase's time.
+struct ResourceSeconds {
+  double disk = 0;
+  double link = 0;
+  double cpu = 0;
+
+  double get_seconds() const { return std::max({disk, link, cpu}); }
+  void raise_to(const ResourceSeconds& other) {
+    *this = {std::max(disk, other.disk), std::max(link, other.link), std::max(cpu, other.cpu)};
+  }
+};
+
+// What a node writes to runs and reads back.
+struct SpillEstimate {
+  double spilled_bytes = 0;
+  double run_count = 0;
+  double merge_read_bytes = 0;
+  // Bytes that intermediate merges read and write again.
+  double remerged_bytes = 0;
+};
+
+// The cost of one round on one node, with the settings that the node would choose. Immutable.
+class NodeModel {
+ public:
+  // The first disk is `slow_disk_factor` times slower than `hardware` says. Throws as choose_pipeline_settings() does,
+  // and InvalidInputError if no disk has rates.
+  NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, const SortScenario& scenario,
+            std::size_t node_count, double slow_disk_factor);
+
+  // Returns what the node would report to the coordinator if it held `scan_bytes` of input.
+  pb::MemberCapacity get_capacity(double scan_bytes) const;
+
+  SpillEstimate estimate_spill(double range_bytes) const;
+
+  ResourceSeconds predict_sample(double scan_bytes) const;
+  // The node scans `scan_bytes` and receives `range_bytes`. It sends the `sent_fraction` of what it scans.
+  ResourceSeconds predict_exchange(double scan_bytes, double sent_fraction, double range_bytes) const;
+  // The node writes `range_bytes` of its own output and `replica_bytes` for its peers.
+  ResourceSeconds predict_merge(double range_bytes, double replica_bytes) const;
+  ResourceSeconds predict_commit() const;
+
+  // Returns the total rate of the disks for reads of input chunks.
+  double get_scan_rate() const { return get_read_rate(static_cast<double>(settings_.request_bytes)); }
+  // Returns the sum of the disks' sequential rates, as `hardware` states them.
+  double get_nominal_rate() const { return nominal_rate_; }
+
+ private:
+  double get_read_rate(double request_bytes) const;
+  double get_write_rate() const;
+  double get_slowest_scan_seconds(double scan_bytes) const;
+  double get_run_bytes_per_byte() const;
+  // `nanoseconds_per_byte` applies to `bytes`, and `nanoseconds_per_record` to the records in them.
+  double get_cpu_seconds(double bytes, double nanoseconds_per_byte, double nanoseconds_per_record) const;
+  double get_network_nanoseconds_per_byte() const;
+
+  SortShape shape_;
+  std::vector<pb::DiskRates> disks_;
+  PipelineSettings settings_;
+  double nominal_rate_ = 0;
+  double mean_seek_seconds_ = 0;
+  double link_rate_;
+  double thread_count_;
+  // The share of a node's traffic that crosses the network.
+  double remote_fraction_;
+  // 1 if the node would not compress.
+  double compression_ratio_ = 1;
+  bool uses_tls_;
+};
+
+}  // namespace pipesort

@@ -1,0 +1,28 @@
+#include "plan/sort_shape.h"
+
+#include "record/sort_key.h"
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+// One exbibyte, which leaves room for margins in 64-bit byte counts.
+constexpr double kMaxOutputBytes = 0x1p60;
+
+}  // namespace
+
+void SortShape::validate() const {
+  validate_record_size(record_size);
+  if (input_replica_count == 0 || output_replica_count == 0) {
+    throw InvalidInputError("input_replica_count={} and output_replica_count={} must be at least 1",
+                            input_replica_count, output_replica_count);
+  }
+  if (record_count > kMaxRecordCount || get_bytes() * output_replica_count > kMaxOutputBytes) {
+    throw InvalidInputError(
+        "record_count={} with record_size={} and output_replica_count={} exceeds the limit of {} records or {:.0f} "
+        "bytes",
+        record_count, record_size, output_replica_count, kMaxRecordCount, kMaxOutputBytes);
+  }
+}
+
+}  // namespace pipesort

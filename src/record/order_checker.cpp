@@ -1,0 +1,112 @@
+#include "record/order_checker.h"
+
+#include <cstring>
+
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+int compare_field(const KeyField& field, const void* left, const void* right) {
+  return field.descending ? std::memcmp(right, left, field.length) : std::memcmp(left, right, field.length);
+}
+
+int compare_record_keys(std::span<const KeyField> fields, const std::byte* left, const std::byte* right) {
+  for (const KeyField& field : fields) {
+    if (const int order = compare_field(field, left + field.offset, right + field.offset)) return order;
+  }
+  return 0;
+}
+
+[[noreturn]] void throw_order_error(std::uint64_t record_index, int key_order) {
+  throw ProofError("record_index={} is out of order: {}", record_index,
+                   key_order > 0 ? "its key sorts before the previous key"
+                                 : "its key equals the previous key, and its ordinal is not greater");
+}
+
+}  // namespace
+
+int compare_concatenated_keys(std::span<const KeyField> fields, std::string_view left, std::string_view right) {
+  std::size_t key_size = 0;
+  for (const KeyField& field : fields) key_size += field.length;
+  if (left.size() != key_size || right.size() != key_size) {
+    throw CorruptionError("keys of {} and {} bytes do not match key_size={}", left.size(), right.size(), key_size);
+  }
+  std::size_t offset = 0;
+  for (const KeyField& field : fields) {
+    if (const int order = compare_field(field, left.data() + offset, right.data() + offset)) return order;
+    offset += field.length;
+  }
+  return 0;
+}
+
+OrderChecker::OrderChecker(std::size_t record_size, std::vector<KeyField> fields)
+    : record_size_(record_size), fields_(std::move(fields)) {}
+
+void OrderChecker::check_without_ordinals(Bytes records) { check(records, {}); }
+
+void OrderChecker::check_with_ordinals(Bytes records, std::span<const std::uint64_t> ordinals) {
+  if (ordinals.size() * record_size_ < records.size()) {
+    throw ProofError("ordinal_count={} is too small for {} bytes of records with record_size={}", ordinals.size(),
+                     records.size(), record_size_);
+  }
+  has_ordinals_ = true;
+  check(records, ordinals);
+}
+
+void OrderChecker::check(Bytes records, std::span<const std::uint64_t> ordinals) {
+  if (records.size() % record_size_ != 0) {
+    throw ProofError("size={} is not a multiple of record_size={}", records.size(), record_size_);
+  }
+  const std::size_t count = records.size() / record_size_;
+  if (count == 0) return;
+  const std::byte* previous = records.data();
+  for (std::size_t index = 1; index < count; ++index, previous += record_size_) {
+    const int order = compare_record_keys(fields_, previous, previous + record_size_);
+    if (order > 0 || (order == 0 && !ordinals.empty() && ordinals[index - 1] >= ordinals[index])) {
+      throw_order_error(record_count_ + index, order);
+    }
+  }
+  extend({extract_key(records.data()), ordinals.empty() ? 0 : ordinals.front()},
+         {extract_key(previous), ordinals.empty() ? 0 : ordinals[count - 1]}, count);
+}
+
+void OrderChecker::append(const OrderChecker& next) {
+  if (next.record_count_ == 0) return;
+  has_ordinals_ = next.has_ordinals_;
+  extend(next.first_, next.last_, next.record_count_);
+}
+
+void OrderChecker::extend(Boundary first, Boundary last, std::uint64_t record_count) {
+  if (record_count_ == 0) {
+    first_ = std::move(first);
+  } else {
+    const int order = compare_concatenated_keys(fields_, last_.key, first.key);
+    if (order > 0 || (order == 0 && has_ordinals_ && last_.ordinal >= first.ordinal)) {
+      throw_order_error(record_count_, order);
+    }
+  }
+  last_ = std::move(last);
+  record_count_ += record_count;
+}
+
+std::string OrderChecker::extract_key(const std::byte* record) const {
+  std::string key;
+  for (const KeyField& field : fields_) key.append(reinterpret_cast<const char*>(record) + field.offset, field.length);
+  return key;
+}
+
+std::string OrderChecker::make_sort_key(const Boundary& boundary) const {
+  if (record_count_ == 0) return {};
+  std::string sort_key;
+  for (const KeyField& field : fields_) {
+    for (const char byte : std::string_view(boundary.key).substr(sort_key.size(), field.length)) {
+      sort_key.push_back(field.descending ? static_cast<char>(~byte) : byte);
+    }
+  }
+  for (std::size_t index = kOrdinalSize; index-- > 0;)
+    sort_key.push_back(static_cast<char>(boundary.ordinal >> 8 * index));
+  return sort_key;
+}
+
+}  // namespace pipesort
