@@ -39,6 +39,7 @@ target_link_libraries(pipesort_proto PUBLIC protobuf::libprotobuf)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror)
 include_directories(src)
+set_source_files_properties(src/cli/command.cpp PROPERTIES COMPILE_DEFINITIONS PIPESORT_VERSION="${PROJECT_VERSION}")
 enable_testing()
 
 # Defines library pipesort_<layer> from src/<layer>, and test program <layer>_test from tests/unit/<layer>.

@@ -1,0 +1,98 @@
+#include "cli/argument_parsers.h"
+
+#include <charconv>
+#include <cmath>
+#include <limits>
+#include <optional>
+
+#include "plan/profiles.h"
+#include "record/sort_key.h"
+#include "util/error.h"
+#include "util/hex.h"
+#include "util/units.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::uint32_t kMaxThreadCount = 1024;
+
+// Returns nothing unless all of `text` is a number that fits in `Number`.
+template <typename Number>
+std::optional<Number> convert_number(std::string_view text) {
+  Number number{};
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc{} || end != text.end()) return std::nullopt;
+  return number;
+}
+
+}  // namespace
+
+std::string parse_nonempty_string(const std::string& text) {
+  if (text.empty()) throw InvalidInputError("the value is empty");
+  return text;
+}
+
+std::function<std::uint32_t(const std::string&)> make_range_parser(std::uint32_t minimum, std::uint32_t maximum) {
+  return [minimum, maximum](const std::string& text) {
+    const std::optional<std::uint32_t> value = convert_number<std::uint32_t>(text);
+    if (!value || *value < minimum || *value > maximum) {
+      throw InvalidInputError("'{}' is not a whole number in [{}, {}]", text, minimum, maximum);
+    }
+    return *value;
+  };
+}
+
+std::int32_t parse_signed_integer(const std::string& text) {
+  const std::optional<std::int32_t> value = convert_number<std::int32_t>(text);
+  if (!value) throw InvalidInputError("'{}' is not a 32-bit integer", text);
+  return *value;
+}
+
+double parse_real_number(const std::string& text) {
+  const std::optional<double> value = convert_number<double>(text);
+  if (!value || !std::isfinite(*value)) throw InvalidInputError("'{}' is not a number", text);
+  return *value;
+}
+
+std::uint32_t parse_record_size(const std::string& text) {
+  const std::uint64_t record_size = parse_size(text);
+  validate_record_size(record_size);
+  return static_cast<std::uint32_t>(record_size);
+}
+
+std::uint32_t parse_replica_count(const std::string& text) {
+  return make_range_parser(1, std::numeric_limits<std::uint32_t>::max())(text);
+}
+
+std::uint32_t parse_thread_count(const std::string& text) { return make_range_parser(1, kMaxThreadCount)(text); }
+
+pb::KeyField parse_key_field(const std::string& text) {
+  std::string_view range = text;
+  const bool descending = range.ends_with(":desc");
+  if (descending || range.ends_with(":asc")) range = range.substr(0, range.rfind(':'));
+  const std::size_t separator = range.find(':');
+  const auto offset = convert_number<std::uint32_t>(range.substr(0, separator));
+  const auto length = convert_number<std::uint32_t>(range.substr(separator + 1));
+  if (separator == std::string_view::npos || !offset || !length || *length == 0) {
+    throw InvalidInputError("'{}' is not OFFSET:LENGTH[:desc] with a LENGTH of at least 1, such as 0:10", text);
+  }
+  pb::KeyField field;
+  field.set_offset(*offset);
+  field.set_length(*length);
+  field.set_descending(descending);
+  return field;
+}
+
+std::string parse_hex_bytes(const std::string& text) {
+  const std::optional<std::string> bytes = decode_hex(parse_nonempty_string(text));
+  if (!bytes) throw InvalidInputError("expected an even number of hex digits");
+  return *bytes;
+}
+
+std::string list_profile_names() {
+  std::vector<std::string_view> names;
+  for (const Profile& profile : get_profiles()) names.push_back(profile.name);
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+}  // namespace pipesort

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "proto/dataset.pb.h"
+
+// Parsers for option values, beside those of util/units.h. Each throws InvalidInputError.
+namespace pipesort {
+
+inline constexpr std::uint32_t kDefaultRecordSize = 100;
+
+std::string parse_nonempty_string(const std::string& text);
+
+// Returns a parser of whole numbers in [minimum, maximum].
+std::function<std::uint32_t(const std::string&)> make_range_parser(std::uint32_t minimum, std::uint32_t maximum);
+
+std::int32_t parse_signed_integer(const std::string& text);
+double parse_real_number(const std::string& text);
+std::uint32_t parse_record_size(const std::string& text);
+std::uint32_t parse_replica_count(const std::string& text);
+std::uint32_t parse_thread_count(const std::string& text);
+
+// Parses OFFSET:LENGTH, followed by an optional :asc or :desc.
+pb::KeyField parse_key_field(const std::string& text);
+
+// Returns the bytes that the hex digits `text` denote.
+std::string parse_hex_bytes(const std::string& text);
+
+// Returns the valid values of --profile, for help texts.
+std::string list_profile_names();
+
+}  // namespace pipesort

@@ -1,0 +1,142 @@
+#include "cli/argument_parsers.h"
+#include "cli/commands/commands.h"
+#include "cli/local_cluster/local_cluster.h"
+#include "cli/progress_line.h"
+#include "plan/profiles.h"
+#include "util/error.h"
+#include "util/units.h"
+
+namespace pipesort {
+namespace {
+
+using SettingsUpdate = std::function<void(ClusterSettings&)>;
+
+struct StartArguments {
+  std::string directory;
+  const Profile* profile = nullptr;
+  // One for each option given. They override the profile.
+  std::vector<SettingsUpdate> updates;
+};
+
+void apply_arguments(const StartArguments& arguments, ClusterSettings& settings) {
+  if (const Profile* profile = arguments.profile) {
+    settings.memory_bytes = profile->memory_bytes;
+    settings.disk_count = profile->disk_count;
+    settings.thread_count = profile->thread_count;
+    settings.disk_bytes_per_second = profile->disk_bytes_per_second;
+    settings.seek_time = Seconds(profile->seek_seconds);
+    settings.link_bytes_per_second = profile->link_bytes_per_second;
+  }
+  for (const SettingsUpdate& update : arguments.updates) update(settings);
+}
+
+LocalCluster start_with_progress(Context& context, const StartArguments& arguments) {
+  ProgressLine progress(context.is_quiet());
+  return start_local_cluster(
+      arguments.directory, [&](ClusterSettings& settings) { apply_arguments(arguments, settings); },
+      [&](const std::string& details) { progress.show("starting", details); }, context.get_stop_token());
+}
+
+void run_start(Context& context, const StartArguments& arguments) {
+  const LocalCluster cluster = start_with_progress(context, arguments);
+  const ClusterLayout& layout = cluster.layout;
+  context.print_result(
+      format_process_table(layout, cluster.processes),
+      fmt::format("cluster is ready with {} worker(s)\nclient configuration: {}\nstatus page: {}://{}/ (token in {})\n",
+                  layout.settings.node_count, layout.get_client_config_path().string(),
+                  layout.settings.tls ? "https" : "http",
+                  format_address(layout.get_service_address({Role::kCoordinator, 0})),
+                  layout.get_credentials_directory().string()));
+}
+
+Command add_directory_command(Context& context, Command group, const std::string& name, const std::string& description,
+                              const std::vector<std::string>& examples, std::string& directory) {
+  const Command command = group.add_command(name, description, examples);
+  context.add_output_options(command);
+  command.add_string("--directory", "DIR", "Holds the cluster's data, configuration and logs", directory).require();
+  return command;
+}
+
+void add_start_command(Context& context, Command group) {
+  const auto arguments = std::make_shared<StartArguments>();
+  const Command command = add_directory_command(
+      context, group, "start", "Start or reopen a cluster; options that are left out keep their stored values",
+      {"cluster start --directory demo --nodes 4", "cluster start --directory demo --nodes 8 --profile standin"},
+      arguments->directory);
+  const auto add_setting = [&](const char* name, const char* value_name, const char* description, auto member,
+                               auto parse) {
+    command.add_option(name, value_name, description, [arguments, member, parse](const std::string& text) {
+      arguments->updates.push_back(
+          [member, value = parse(text)](ClusterSettings& settings) { settings.*member = value; });
+    });
+  };
+  add_setting("--nodes", "N", "Workers; required for a new cluster", &ClusterSettings::node_count,
+              make_range_parser(1, kMaxLocalNodeCount));
+  add_setting("--coordinators", "K", "One leader and K-1 standbys (default: 1)", &ClusterSettings::coordinator_count,
+              make_range_parser(1, kMaxLocalCoordinatorCount));
+  add_setting("--etcd-members", "M", "Members of the catalog (default: 1)", &ClusterSettings::etcd_member_count,
+              make_range_parser(1, kMaxLocalEtcdMemberCount));
+  command.add_option("--profile", "NAME", "Emulated hardware: " + list_profile_names(), arguments->profile,
+                     [](const std::string& name) { return &find_profile(name); });
+  add_setting("--memory", "SIZE", "Per worker (default: 256MiB)", &ClusterSettings::memory_bytes, parse_size);
+  add_setting("--disks", "D", "Per worker (default: 4)", &ClusterSettings::disk_count,
+              make_range_parser(1, kMaxLocalDiskCount));
+  add_setting("--threads", "T", "Per worker (default: its share of the CPUs, up to 4)", &ClusterSettings::thread_count,
+              parse_thread_count);
+  add_setting("--disk-bandwidth", "RATE", "Of each emulated disk (default: no limit)",
+              &ClusterSettings::disk_bytes_per_second, parse_rate);
+  add_setting("--seek-time", "DURATION", "Of each emulated disk (default: 0)", &ClusterSettings::seek_time,
+              parse_duration);
+  add_setting("--link-bandwidth", "RATE", "Of each worker's emulated link (default: no limit)",
+              &ClusterSettings::link_bytes_per_second, parse_rate);
+  add_setting("--failure-timeout", "DURATION", "Silence after which a worker is lost (default: 10s)",
+              &ClusterSettings::failure_timeout, parse_duration);
+  command.add_flag("--tls", "Use TLS although all traffic is on loopback", [arguments] {
+    arguments->updates.emplace_back([](ClusterSettings& settings) { settings.tls = true; });
+  });
+  command.set_action([&context, arguments] { run_start(context, *arguments); });
+}
+
+void add_stop_command(Context& context, Command group) {
+  const auto directory = std::make_shared<std::string>();
+  add_directory_command(context, group, "stop", "Stop the processes and keep the data",
+                        {"cluster stop --directory demo"}, *directory)
+      .set_action([&context, directory] {
+        stop_local_cluster(*directory);
+        context.print_result("{}", "cluster is stopped\n");
+      });
+}
+
+void add_throttle_command(Context& context, Command group) {
+  const auto directory = std::make_shared<std::string>();
+  const auto throttle = std::make_shared<DiskThrottle>();
+  const Command command =
+      add_directory_command(context, group, "throttle", "Change one emulated disk without telling the planner",
+                            {"cluster throttle --directory demo --node 0 --disk 1 --disk-bandwidth 7MB/s"}, *directory);
+  command
+      .add_option("--node", "I", "Worker index, from 0", throttle->node_index, make_range_parser(0, kMaxLocalNodeCount))
+      .require();
+  command
+      .add_option("--disk", "J", "Disk index, from 0", throttle->disk_index, make_range_parser(0, kMaxLocalDiskCount))
+      .require();
+  command.add_option("--disk-bandwidth", "RATE", "0B/s removes the limit", throttle->bytes_per_second, parse_rate)
+      .require();
+  command.add_option("--seek-time", "DURATION", "Default: unchanged", throttle->seek_time, parse_duration);
+  command.set_action([&context, directory, throttle] {
+    throttle_local_disk(*directory, *throttle);
+    context.print_result("{}", "");
+  });
+}
+
+}  // namespace
+
+void add_cluster_commands(Context& context, Command root) {
+  const Command group = root.add_command("cluster", "Run a cluster of separate processes on this machine",
+                                         {"cluster start --directory demo --nodes 4", "cluster stop --directory demo"});
+  group.require_command();
+  add_start_command(context, group);
+  add_stop_command(context, group);
+  add_throttle_command(context, group);
+}
+
+}  // namespace pipesort

@@ -1,0 +1,135 @@
+#include <limits>
+
+#include "cli/commands/commands.h"
+#include "cli/job_runner.h"
+#include "cli/progress_line.h"
+#include "cli/text_output.h"
+#include "client/download.h"
+#include "util/error.h"
+#include "util/json.h"
+#include "util/units.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::uint32_t kMaxUint32 = std::numeric_limits<std::uint32_t>::max();
+
+Tally download_with_progress(Context& context, DownloadOptions options) {
+  ProgressLine progress(context.is_quiet());
+  options.on_progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
+    progress.show_transfer("download", done_bytes, total_bytes);
+  };
+  return download_dataset(context.get_api(), context.get_transport(), options, context.get_stop_token());
+}
+
+void run_get(Context& context, const DownloadOptions& options) {
+  const bool uses_stdout = options.output_path == "-";
+  if (uses_stdout && context.is_json()) throw InvalidInputError("--json and FILE=- both need stdout");
+  const Tally tally = download_with_progress(context, options);
+  if (uses_stdout) return;
+  context.print_result(format_json(Json{{"record_count", tally.record_count}, {"checksum", tally.format_checksum()}}),
+                       fmt::format("wrote {} records to {}, checksum {}\n", tally.record_count, options.output_path,
+                                   tally.format_checksum()));
+}
+
+void add_get_command(Context& context, Command root) {
+  const Command command =
+      context.add_client_command(root, "get", "Download a dataset, a partition or a key range, verifying checksums",
+                                 {"get output sorted.dat", "get output - --partition 3 | head -c 1000",
+                                  "get output part.dat --from-key 40 --to-key 80"});
+  const auto options = std::make_shared<DownloadOptions>();
+  command.add_string("NAME", "", "Dataset to read", options->name).require();
+  command.add_string("FILE", "", "Appears atomically; - is stdout", options->output_path).require();
+  command.add_option("--partition", "K", "Only this partition, counted from 0", options->partition_index,
+                     make_range_parser(0, kMaxUint32));
+  command.add_option("--from-key", "HEX", "First key, or key prefix, to include", options->start_key, parse_hex_bytes);
+  command.add_option("--to-key", "HEX", "First key, or key prefix, to exclude", options->end_key, parse_hex_bytes);
+  command.set_action([&context, options] { run_get(context, *options); });
+}
+
+void add_export_command(Context& context, Command root) {
+  const Command command =
+      context.add_client_command(root, "export", "Write each partition as a plain file on its node, in parallel",
+                                 {"export output sorted/2027-01-08"});
+  pb::ExportRequest& request = *declare_job(context, command)->request.mutable_export_();
+  command.add_string("NAME", "", "Dataset to export", *request.mutable_name()).require();
+  command
+      .add_string("DIRECTORY", "", "A relative path is resolved below each worker's export roots",
+                  *request.mutable_directory())
+      .require();
+}
+
+void add_manifest_command(Context& context, Command root) {
+  const Command command = context.add_client_command(
+      root, "manifest", "Print a dataset's hosts, paths and key ranges as JSON", {"manifest output"});
+  const auto name = std::make_shared<std::string>();
+  command.add_string("NAME", "", "Dataset to describe", *name).require();
+  command.set_action([&context, name] {
+    const pb::DatasetLayout layout = context.get_api().get_layout(*name);
+    context.print_result(layout, context.is_json() ? "" : format_json(convert_to_json(layout), /*indent=*/2) + "\n");
+  });
+}
+
+void add_ls_command(Context& context, Command root) {
+  context.add_client_command(root, "ls", "List the datasets and their health", {"ls", "ls --json"})
+      .set_action([&context] {
+        const pb::DatasetList list = context.get_api().list_datasets();
+        context.print_result(list, format_dataset_list(list));
+      });
+}
+
+void add_rm_command(Context& context, Command root) {
+  const Command command =
+      context.add_client_command(root, "rm", "Remove a dataset; imported files stay on their disks", {"rm output"});
+  const auto name = std::make_shared<std::string>();
+  command.add_string("NAME", "", "Dataset to remove", *name).require();
+  command.set_action([&context, name] {
+    context.get_api().remove_dataset(*name);
+    context.print_result(format_json(Json{{"removed", Json::array({*name})}}), "");
+  });
+}
+
+void add_expire_command(Context& context, Command root) {
+  const Command command = context.add_client_command(
+      root, "expire", "Remove old datasets",
+      {"expire --prefix sorted- --older-than 7d --dry-run", "expire --prefix sorted- --older-than 7d --keep 3"});
+  const auto request = std::make_shared<pb::ExpireRequest>();
+  command
+      .add_option(
+          "--older-than", "DURATION", "Only datasets of at least this age",
+          [request](const std::string& value) { request->set_older_than_seconds(parse_duration(value).count()); })
+      .require();
+  command.add_string("--prefix", "PREFIX", "Only names that start with it (default: all)", *request->mutable_prefix());
+  command.add_option(
+      "--keep", "N", "Keep the N newest datasets with the prefix, whatever their age",
+      [request](const std::string& value) { request->set_keep_count(make_range_parser(0, kMaxUint32)(value)); });
+  command.add_flag("--dry-run", "List the datasets without removing them", [request] { request->set_dry_run(true); });
+  command.set_action([&context, request] {
+    const pb::ExpireResult result = context.get_api().expire_datasets(*request);
+    std::vector<TableRow> rows;
+    for (const std::string& name : result.removed())
+      rows.push_back({request->dry_run() ? "would remove" : "removed", name});
+    context.print_result(result, format_table(rows));
+  });
+}
+
+void add_repair_command(Context& context, Command root) {
+  const Command command = context.add_client_command(root, "repair", "Restore the lost replicas of all datasets now",
+                                                     {"repair", "repair --scrub"});
+  pb::RepairRequest& request = *declare_job(context, command)->request.mutable_repair();
+  command.add_flag("--scrub", "Also reread every replica to find corruption", [&request] { request.set_scrub(true); });
+}
+
+}  // namespace
+
+void add_dataset_commands(Context& context, Command root) {
+  add_get_command(context, root);
+  add_export_command(context, root);
+  add_manifest_command(context, root);
+  add_ls_command(context, root);
+  add_rm_command(context, root);
+  add_expire_command(context, root);
+  add_repair_command(context, root);
+}
+
+}  // namespace pipesort

@@ -1,0 +1,103 @@
+#include "cli/commands/commands.h"
+#include "cli/job_runner.h"
+#include "cli/progress_line.h"
+#include "client/upload.h"
+#include "record/generator.h"
+#include "util/error.h"
+#include "util/units.h"
+
+namespace pipesort {
+namespace {
+
+constexpr const char* kDefaultReplicaCount = "2, or 1 on a single node";
+
+template <typename Request>
+void add_new_dataset_options(Command command, Request& request, const std::string& default_replica_count) {
+  command.add_string("NAME", "", "Name of the new dataset", *request.mutable_name()).require();
+  request.set_record_size(kDefaultRecordSize);
+  command.add_option("--record-size", "SIZE", "Bytes per record, up to 1MiB (default: 100)",
+                     [&request](const std::string& value) { request.set_record_size(parse_record_size(value)); });
+  add_output_dataset_options(command, request, default_replica_count);
+}
+
+void add_generate_command(Context& context, Command root) {
+  const Command command = context.add_client_command(
+      root, "generate", "Create a dataset of test records in parallel on the nodes",
+      {"generate input --records 10000000", "generate skewed --records 1e8 --distribution heavy-keys --seed 7"});
+  pb::GenerateRequest& request = *declare_job(context, command)->request.mutable_generate();
+  add_new_dataset_options(command, request, kDefaultReplicaCount);
+  command
+      .add_option("--records", "N", "Number of records",
+                  [&request](const std::string& value) { request.set_record_count(parse_count(value)); })
+      .require();
+  request.set_distribution(GeneratorOptions().distribution);
+  command.add_string("--distribution", "D",
+                     fmt::format("One of {} (default: uniform)", fmt::join(get_distribution_names(), ", ")),
+                     *request.mutable_distribution());
+  command.add_option("--seed", "S", "Equal seeds give equal records (default: 0)",
+                     [&request](const std::string& value) { request.set_seed(parse_count(value)); });
+}
+
+pb::JobStatus upload_with_progress(Context& context, UploadOptions options) {
+  if (options.request.job_id().empty()) options.request.set_job_id(generate_job_id(options.request));
+  ProgressLine progress(context.is_quiet());
+  options.on_progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
+    progress.show_transfer("upload", done_bytes, total_bytes);
+  };
+  return upload_dataset(context.get_api(), context.get_transport(), options, context.get_stop_token());
+}
+
+void add_put_command(Context& context, Command root) {
+  const Command command = context.add_client_command(
+      root, "put", "Upload files, spread evenly over nodes and disks",
+      {"put input part-1.dat part-2.dat", "put input /data/tonight --replicas 3", "put input - < records.dat"});
+  const auto options = std::make_shared<UploadOptions>();
+  add_new_dataset_options(command, *options->request.mutable_put(), kDefaultReplicaCount);
+  command.add_strings("PATH", "", "Files, directories, or - for stdin, in input order", options->paths).require();
+  command.add_option("--header-bytes", "SIZE", "Skip this much at the start of each file", options->header_bytes,
+                     parse_size);
+  command.add_option("--trailer-bytes", "SIZE", "Skip this much at the end of each file", options->trailer_bytes,
+                     parse_size);
+  add_job_options(command, options->request);
+  command.set_action(
+      [&context, options] { report_job(context, follow_job(context, upload_with_progress(context, *options))); });
+}
+
+void add_import_command(Context& context, Command root) {
+  const Command command = context.add_client_command(
+      root, "import", "Register files that lie on the workers' disks, in place",
+      {"import input --glob 'tonight/part-*' --expect-files 1600", "import input --glob '/mnt/nfs/*.dat' --shared"});
+  pb::ImportRequest& request = *declare_job(context, command)->request.mutable_import();
+  add_new_dataset_options(command, request, "1");
+  command
+      .add_string("--glob", "PATTERN", "A relative pattern is matched under every import root", *request.mutable_glob())
+      .require();
+  command.add_option("--expect-records", "N", "Fail unless the files hold N records",
+                     [&request](const std::string& value) { request.set_expected_record_count(parse_count(value)); });
+  command.add_option("--expect-files", "N", "Fail unless N files match",
+                     [&request](const std::string& value) { request.set_expected_file_count(parse_count(value)); });
+  command.add_option("--header-bytes", "SIZE", "Skip this much at the start of each file",
+                     [&request](const std::string& value) { request.set_header_bytes(parse_size(value)); });
+  command.add_option("--trailer-bytes", "SIZE", "Skip this much at the end of each file",
+                     [&request](const std::string& value) { request.set_trailer_bytes(parse_size(value)); });
+  const Option shared = command.add_flag("--shared", "All workers see the same files, and divide them",
+                                         [&request] { request.set_mode(pb::ImportRequest::shared); });
+  command
+      .add_flag("--mirrored", "Files with the same path below an import root are copies of each other",
+                [&request] { request.set_mode(pb::ImportRequest::mirrored); })
+      .exclude(shared);
+  command
+      .add_option("--worker", "NAME", "Address only this worker; repeatable (default: all)",
+                  [&request](const std::string& value) { request.add_workers(value); })
+      .allow_repeats();
+}
+
+}  // namespace
+
+void add_input_commands(Context& context, Command root) {
+  add_generate_command(context, root);
+  add_put_command(context, root);
+  add_import_command(context, root);
+}
+
+}  // namespace pipesort

@@ -1,0 +1,46 @@
+#include "cli/commands/commands.h"
+#include "cli/job_runner.h"
+#include "cli/text_output.h"
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+void print_job_status(Context& context, const std::string& job_id) {
+  const pb::JobStatus status = context.get_api().get_job(job_id);
+  context.print_result(status, format_job_details(status));
+}
+
+void wait_for_job(Context& context, const std::string& job_id) {
+  report_job(context, follow_job(context, context.get_api().get_job(job_id)));
+}
+
+void cancel_job(Context& context, const std::string& job_id) {
+  const pb::JobStatus status = follow_job(context, context.get_api().cancel_job(job_id));
+  context.print_result(status, format_job_result(status));
+  if (status.state() == pb::JobStatus::succeeded) throw RefusedError("job {} has already succeeded", job_id);
+}
+
+void add_job_id_command(Context& context, Command root, const std::string& name, const std::string& description,
+                        void (*run)(Context&, const std::string&)) {
+  const Command command = context.add_client_command(root, name, description, {name + " nightly-0412"});
+  const auto job_id = std::make_shared<std::string>();
+  command.add_string("ID", "", "Job ID", *job_id).require();
+  command.set_action([&context, job_id, run] { run(context, *job_id); });
+}
+
+}  // namespace
+
+void add_job_commands(Context& context, Command root) {
+  context.add_client_command(root, "jobs", "List queued, running and recent jobs", {"jobs", "jobs --json"})
+      .set_action([&context] {
+        const pb::JobList list = context.get_api().list_jobs();
+        context.print_result(list, format_job_list(list));
+      });
+  add_job_id_command(context, root, "status", "Show a job's progress, bottleneck, stragglers and events",
+                     print_job_status);
+  add_job_id_command(context, root, "wait", "Wait for a job, and exit with its result", wait_for_job);
+  add_job_id_command(context, root, "cancel", "Cancel a job that has not been published", cancel_job);
+}
+
+}  // namespace pipesort

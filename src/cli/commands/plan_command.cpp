@@ -1,0 +1,161 @@
+#include <algorithm>
+#include <optional>
+
+#include "cli/argument_parsers.h"
+#include "cli/commands/commands.h"
+#include "cli/text_output.h"
+#include "plan/cost_model.h"
+#include "plan/profiles.h"
+#include "record/sort_key.h"
+#include "util/error.h"
+#include "util/units.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::uint32_t kMaxPlannedNodeCount = 100'000;
+constexpr std::uint32_t kMaxPlannedDiskCount = 256;
+
+struct PlanArguments {
+  std::string input;
+  std::optional<std::uint64_t> record_count;
+  std::optional<std::uint64_t> input_bytes;
+  SortShape shape;
+  std::optional<std::uint32_t> output_replica_count;
+  SortScenario scenario;
+  // Each hardware option overrides the profile or, without one, the live cluster.
+  const Profile* profile = nullptr;
+  std::optional<std::uint32_t> node_count;
+  std::optional<std::uint64_t> memory_bytes;
+  std::optional<std::uint32_t> disk_count;
+  std::optional<std::uint32_t> thread_count;
+  std::optional<double> disk_bytes_per_second;
+  std::optional<Seconds> seek_time;
+  std::optional<double> link_bytes_per_second;
+};
+
+std::vector<pb::NodeHardware> fetch_live_hardware(Context& context) {
+  const pb::NodeList list = context.get_api().list_nodes();
+  std::vector<pb::NodeHardware> nodes;
+  for (const pb::NodeStatus& node : list.nodes()) {
+    if (node.state() == pb::NodeStatus::up) nodes.push_back(node.hardware());
+  }
+  if (nodes.empty()) throw UnavailableError("the cluster has no live worker");
+  return nodes;
+}
+
+void override_hardware(const PlanArguments& arguments, pb::NodeHardware& node) {
+  if (arguments.memory_bytes) node.set_memory_bytes(*arguments.memory_bytes);
+  if (arguments.thread_count) node.set_thread_count(*arguments.thread_count);
+  if (arguments.link_bytes_per_second) node.set_link_bytes_per_second(*arguments.link_bytes_per_second);
+  if (arguments.disk_count && node.disks_size() > 0) {
+    const std::vector<pb::DiskRates> disks(*arguments.disk_count, node.disks(0));
+    node.mutable_disks()->Assign(disks.begin(), disks.end());
+  }
+  for (pb::DiskRates& disk : *node.mutable_disks()) {
+    if (arguments.seek_time) disk.set_seek_seconds(arguments.seek_time->count());
+    if (!arguments.disk_bytes_per_second) continue;
+    disk.set_read_bytes_per_second(*arguments.disk_bytes_per_second);
+    disk.set_write_bytes_per_second(*arguments.disk_bytes_per_second);
+  }
+}
+
+std::vector<pb::NodeHardware> select_hardware(Context& context, const PlanArguments& arguments) {
+  const Profile* profile = arguments.profile;
+  if (profile != nullptr && !arguments.node_count) throw InvalidInputError("--profile needs --nodes");
+  if (profile == nullptr && arguments.node_count && arguments.disk_bytes_per_second) profile = &find_profile("ledger");
+  const std::vector<pb::NodeHardware> base =
+      profile != nullptr ? std::vector{profile->to_hardware()} : fetch_live_hardware(context);
+  std::vector<pb::NodeHardware> nodes;
+  for (std::size_t index = 0; index < arguments.node_count.value_or(base.size()); ++index) {
+    override_hardware(arguments, nodes.emplace_back(base[index % base.size()]));
+  }
+  return nodes;
+}
+
+SortShape get_dataset_shape(Context& context, const std::string& name) {
+  const pb::DatasetList list = context.get_api().list_datasets();
+  const auto dataset = std::ranges::find(list.datasets(), name, &pb::DatasetStatus::name);
+  if (dataset == list.datasets().end()) throw NotFoundError("dataset {} does not exist", name);
+  return {.record_count = dataset->record_count(),
+          .record_size = dataset->record_size(),
+          .input_replica_count = dataset->replica_count()};
+}
+
+std::uint64_t select_record_count(const PlanArguments& arguments) {
+  if (arguments.record_count) return *arguments.record_count;
+  if (arguments.input_bytes) return *arguments.input_bytes / arguments.shape.record_size;
+  if (arguments.profile == nullptr)
+    throw InvalidInputError("the input size is unknown; give INPUT, --records or --size");
+  return arguments.profile->input_bytes_per_node * arguments.node_count.value_or(1) / arguments.shape.record_size;
+}
+
+void run_plan(Context& context, const PlanArguments& arguments) {
+  SortShape shape = arguments.shape;
+  if (arguments.input.empty()) {
+    shape.record_count = select_record_count(arguments);
+  } else {
+    shape = get_dataset_shape(context, arguments.input);
+  }
+  if (shape.record_count > kMaxRecordCount) {
+    throw InvalidInputError("record_count={} exceeds the limit of {}", shape.record_count, kMaxRecordCount);
+  }
+  shape.output_replica_count = arguments.output_replica_count.value_or(shape.input_replica_count);
+  const pb::Prediction prediction = predict_sort(select_hardware(context, arguments), shape, arguments.scenario);
+  context.print_result(prediction, format_prediction(prediction));
+}
+
+void add_input_options(Command command, PlanArguments& arguments) {
+  const Option input = command.add_string("INPUT", "", "Take the input's size from this dataset", arguments.input);
+  const Option records =
+      command.add_option("--records", "N", "Records in the input", arguments.record_count, parse_count).exclude(input);
+  command.add_option("--size", "SIZE", "Bytes in the input (default: the profile's)", arguments.input_bytes, parse_size)
+      .exclude(input)
+      .exclude(records);
+  command.add_option("--record-size", "SIZE", "Default: 100", arguments.shape.record_size, parse_record_size)
+      .exclude(input);
+  command.add_option("--input-replicas", "R", "Default: 1", arguments.shape.input_replica_count, parse_replica_count)
+      .exclude(input);
+  command.add_option("--replicas", "R", "Of the output (default: the input's)", arguments.output_replica_count,
+                     parse_replica_count);
+}
+
+void add_hardware_options(Command command, PlanArguments& arguments) {
+  command.add_option("--profile", "NAME", "Hardware in place of the live cluster's: " + list_profile_names(),
+                     arguments.profile, [](const std::string& name) { return &find_profile(name); });
+  command.add_option("--nodes", "N", "With --disk-bandwidth it implies the hardware of --profile ledger",
+                     arguments.node_count, make_range_parser(1, kMaxPlannedNodeCount));
+  command.add_option("--memory", "SIZE", "Per node", arguments.memory_bytes, parse_size);
+  command.add_option("--disks", "D", "Per node", arguments.disk_count, make_range_parser(1, kMaxPlannedDiskCount));
+  command.add_option("--threads", "T", "Per node", arguments.thread_count, parse_thread_count);
+  command.add_option("--disk-bandwidth", "RATE", "Per disk", arguments.disk_bytes_per_second, parse_rate);
+  command.add_option("--seek-time", "DURATION", "Per disk request", arguments.seek_time, parse_duration);
+  command.add_option("--link-bandwidth", "RATE", "Per node", arguments.link_bytes_per_second, parse_rate);
+}
+
+void add_scenario_options(Command command, SortScenario& scenario) {
+  command.add_option("--compression-ratio", "X", "Raw size over compressed size (default: 1)",
+                     scenario.compression_ratio, parse_real_number);
+  command.add_option("--slow-disk", "X", "One disk is X times slower", scenario.slow_disk_factor, parse_real_number);
+  command.add_option("--oversubscription", "X", "The network core carries 1/X of the link rates",
+                     scenario.network_oversubscription, parse_real_number);
+  command.add_option("--lose-node-at", "FRACTION", "One node is lost at this point in [0, 1]; needs 2 input replicas",
+                     scenario.node_loss_progress, parse_real_number);
+  command.add_flag("--tls", "Traffic is encrypted", scenario.uses_tls);
+}
+
+}  // namespace
+
+void add_plan_command(Context& context, Command root) {
+  const Command command = context.add_client_command(
+      root, "plan", "Predict a sort's time on the live cluster or on hypothetical hardware",
+      {"plan input", "plan --profile ledger --nodes 400 --input-replicas 2 --replicas 1 --lose-node-at 0.5",
+       "plan --size 400TB --nodes 1000 --memory 64GB --disks 4 --disk-bandwidth 200MB/s --link-bandwidth 10Gb/s"});
+  const auto arguments = std::make_shared<PlanArguments>();
+  add_input_options(command, *arguments);
+  add_hardware_options(command, *arguments);
+  add_scenario_options(command, arguments->scenario);
+  command.set_action([&context, arguments] { run_plan(context, *arguments); });
+}
+
+}  // namespace pipesort

@@ -1,0 +1,93 @@
+#include "cli/commands/commands.h"
+#include "coordinator/server/run_coordinator.h"
+#include "net/credentials.h"
+#include "util/error.h"
+#include "util/json.h"
+#include "worker/worker.h"
+
+namespace pipesort {
+namespace {
+
+void add_process_command(Command root, const std::string& role, const std::function<void(const std::string&)>& run) {
+  const Command command = root.add_command(role, fmt::format("Run one {} until SIGTERM", role),
+                                           {fmt::format("{0} --config /etc/pipesort/{0}.toml", role)});
+  const auto config_path = std::make_shared<std::string>();
+  command.add_string("--config", "FILE", "TOML configuration", *config_path).require();
+  command.set_action([config_path, run] { run(*config_path); });
+}
+
+struct CredentialsArguments {
+  std::string directory;
+  std::vector<std::string> hosts;
+};
+
+void run_credentials_create(Context& context, const CredentialsArguments& arguments) {
+  create_credentials(arguments.directory, arguments.hosts);
+  context.print_result(format_json(Json{{"directory", arguments.directory}}),
+                       fmt::format("created credentials in {}\n", arguments.directory));
+}
+
+void run_credentials_rotate(Context& context, const CredentialsArguments& arguments) {
+  const RotationStage stage = rotate_credentials(arguments.directory, arguments.hosts);
+  const int stage_number = static_cast<int>(stage) + 1;
+  const bool is_finished = stage == RotationStage::kFinished;
+  context.print_result(
+      format_json(Json{{"directory", arguments.directory}, {"stage", stage_number}, {"finished", is_finished}}),
+      fmt::format("rotation stage {} of 3: copy {} to every host and restart each process, one at a time{}\n",
+                  stage_number, arguments.directory, is_finished ? "" : "; then run this command again"));
+}
+
+void add_credentials_command(Context& context, Command group, const std::string& name, const std::string& description,
+                             void (*run)(Context&, const CredentialsArguments&)) {
+  const Command command = group.add_command(
+      name, description,
+      {"credentials " + name + " --directory credentials --host '*.sort.example.com' --host 10.0.0.5"});
+  context.add_output_options(command);
+  const auto arguments = std::make_shared<CredentialsArguments>();
+  command.add_string("--directory", "DIR", "The credentials directory", arguments->directory).require();
+  command.add_strings("--host", "HOST", "DNS name, wildcard or IP address of a coordinator or etcd member; repeatable",
+                      arguments->hosts);
+  command.set_action([&context, arguments, run] { run(context, *arguments); });
+}
+
+using CatalogOperation = std::size_t (*)(const std::filesystem::path&, const std::filesystem::path&);
+
+void add_catalog_command(Context& context, Command group, const std::string& name, const std::string& description,
+                         CatalogOperation operation) {
+  const Command command = group.add_command(
+      name, description, {"catalog " + name + " --config /etc/pipesort/coordinator.toml catalog.bak"});
+  context.add_output_options(command);
+  const auto config_path = std::make_shared<std::string>();
+  const auto backup_path = std::make_shared<std::string>();
+  command.add_string("--config", "FILE", "A coordinator's configuration, which names etcd", *config_path).require();
+  command.add_string("PATH", "", "The backup file", *backup_path).require();
+  command.set_action([&context, name, config_path, backup_path, operation] {
+    const std::size_t entry_count = operation(*config_path, *backup_path);
+    context.print_result(format_json(Json{{"entry_count", entry_count}}),
+                         fmt::format("catalog {} finished: {} entries\n", name, entry_count));
+  });
+}
+
+}  // namespace
+
+void add_service_commands(Context& context, Command root) {
+  add_process_command(root, "coordinator",
+                      [&context](const std::string& path) { run_coordinator(path, context.get_stop_token()); });
+  add_process_command(root, "worker", run_worker);
+
+  const Command credentials = root.add_command("credentials", "Create or rotate a cluster's certificates and token",
+                                               {"credentials create --directory credentials --host 10.0.0.5"});
+  credentials.require_command();
+  add_credentials_command(context, credentials, "create", "Create a CA, a certificate, its key and a token",
+                          run_credentials_create);
+  add_credentials_command(context, credentials, "rotate", "Advance a rotation by one of its three stages",
+                          run_credentials_rotate);
+
+  const Command catalog = root.add_command("catalog", "Back up or restore the catalog",
+                                           {"catalog backup --config /etc/pipesort/coordinator.toml catalog.bak"});
+  catalog.require_command();
+  add_catalog_command(context, catalog, "backup", "Write a consistent snapshot of the catalog", back_up_catalog);
+  add_catalog_command(context, catalog, "restore", "Load a snapshot into an empty catalog", restore_catalog);
+}
+
+}  // namespace pipesort

@@ -1,0 +1,121 @@
+#include "cli/commands/commands.h"
+#include "cli/job_runner.h"
+#include "cli/progress_line.h"
+#include "cli/text_output.h"
+#include "sort/file_sort.h"
+#include "util/cpu_count.h"
+#include "util/error.h"
+#include "util/json.h"
+#include "util/units.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::size_t kMaxDefaultThreadCount = 8;
+
+void add_key_option(Command command, KeyFieldMessages& key, const std::string& default_key = "0:10") {
+  command
+      .add_option("--key", "OFFSET:LENGTH[:desc]",
+                  "Key field, compared as unsigned bytes; repeatable (default: " + default_key + ")",
+                  [&key](const std::string& value) { *key.Add() = parse_key_field(value); })
+      .allow_repeats();
+}
+
+void add_sort_command(Context& context, Command root) {
+  const Command command = context.add_client_command(
+      root, "sort", "Sort a dataset stably, and publish the result atomically",
+      {"sort input output", "sort input output --job-id nightly-0412 --deadline 25m --priority 10 --json",
+       "sort input output --key 20:8:desc --key 0:10 --replace"});
+  const std::shared_ptr<JobArguments> arguments = declare_job(context, command);
+  pb::SortRequest& request = *arguments->request.mutable_sort();
+  command.add_string("INPUT", "", "Dataset to sort", *request.mutable_input()).require();
+  command.add_string("OUTPUT", "", "Name of the sorted dataset", *request.mutable_output()).require();
+  add_key_option(command, *request.mutable_key());
+  add_output_dataset_options(command, request, "the input's");
+  const auto dry_run = std::make_shared<bool>();
+  command.add_flag("--dry-run", "Check the request and predict its time, without running it", *dry_run);
+  command.set_action([&context, arguments, dry_run] {
+    if (!*dry_run) return run_job(context, *arguments);
+    const pb::Prediction prediction = context.get_api().plan_job(arguments->request);
+    context.print_result(prediction, format_prediction(prediction));
+  });
+}
+
+struct SortFileArguments {
+  FileSortOptions options;
+  KeyFieldMessages key;
+};
+
+FileSortResult sort_file_with_progress(Context& context, FileSortOptions options) {
+  ProgressLine progress_line(context.is_quiet());
+  options.report_progress = [&](const FileSortProgress& progress) {
+    const bool is_merging = progress.written_record_count > 0;
+    progress_line.show_transfer(
+        is_merging ? "merge" : "read",
+        (is_merging ? progress.written_record_count : progress.read_record_count) * options.record_size,
+        progress.total_record_count * options.record_size);
+  };
+  return sort_file(options, context.get_stop_token());
+}
+
+void run_sort_file(Context& context, const SortFileArguments& arguments) {
+  FileSortOptions options = arguments.options;
+  if (!arguments.key.empty()) options.key = SortKeyFormat(options.record_size, arguments.key).get_fields();
+  const FileSortResult result = sort_file_with_progress(context, options);
+  context.print_result(format_json(Json{{"state", "succeeded"},
+                                        {"record_count", result.tally.record_count},
+                                        {"checksum", result.tally.format_checksum()},
+                                        {"elapsed_seconds", result.elapsed_seconds},
+                                        {"run_count", result.run_count},
+                                        {"spilled_bytes", result.spilled_bytes}}),
+                       fmt::format("sorted {} records in {}, checksum {}\n", result.tally.record_count,
+                                   format_duration(Seconds(result.elapsed_seconds)), result.tally.format_checksum()));
+}
+
+void add_sort_file_command(Context& context, Command root) {
+  const Command command = root.add_command(
+      "sort-file", "Sort one file on this machine, without a cluster",
+      {"sort-file input.dat output.dat",
+       "sort-file input.dat output.dat --memory 4GiB --threads 8 --temp-directory /disk1 --temp-directory /disk2"});
+  context.add_output_options(command);
+  const auto arguments = std::make_shared<SortFileArguments>();
+  FileSortOptions& options = arguments->options;
+  options.thread_count = std::min(get_cpu_count(), kMaxDefaultThreadCount);
+  command.add_option("INPUT", "", "File of records", options.input_path, parse_nonempty_string).require();
+  command.add_option("OUTPUT", "", "Appears atomically; must not be INPUT", options.output_path, parse_nonempty_string)
+      .require();
+  command.add_option("--record-size", "SIZE", "Bytes per record, up to 1MiB (default: 100)", options.record_size,
+                     parse_record_size);
+  add_key_option(command, arguments->key);
+  command.add_option("--memory", "SIZE", "Limit for the whole process (default: 256MiB)", options.memory_bytes,
+                     parse_size);
+  command.add_option("--threads", "T", "Sorting threads (default: one per CPU, up to 8)", options.thread_count,
+                     parse_thread_count);
+  command
+      .add_option(
+          "--temp-directory", "DIR", "Directory for runs, one per disk; repeatable (default: that of OUTPUT)",
+          [&options](const std::string& value) { options.temp_directories.emplace_back(parse_nonempty_string(value)); })
+      .allow_repeats();
+  command.set_action([&context, arguments] { run_sort_file(context, *arguments); });
+}
+
+void add_verify_command(Context& context, Command root) {
+  const Command command =
+      context.add_client_command(root, "verify", "Reread a dataset on its nodes, and check order, count and checksum",
+                                 {"verify output", "verify output --input input"});
+  pb::VerifyRequest& request = *declare_job(context, command)->request.mutable_verify();
+  command.add_string("NAME", "", "Dataset to check", *request.mutable_name()).require();
+  command.add_string("--input", "INPUT", "Also require the count and checksum of this dataset",
+                     *request.mutable_input());
+  add_key_option(command, *request.mutable_key(), "the key that it was sorted by");
+}
+
+}  // namespace
+
+void add_sort_commands(Context& context, Command root) {
+  add_sort_command(context, root);
+  add_sort_file_command(context, root);
+  add_verify_command(context, root);
+}
+
+}  // namespace pipesort

@@ -1,0 +1,69 @@
+#include "cli/context.h"
+
+#include <cstdlib>
+#include <iostream>
+
+#include "util/error.h"
+#include "util/json.h"
+
+namespace pipesort {
+
+void Context::add_output_options(Command command) {
+  command.add_flag("--json", "Print one JSON document on stdout", json_);
+  command.add_flag("-q,--quiet", "Print no progress on stderr", quiet_);
+}
+
+void Context::add_client_options(Command command) {
+  command.add_string("--cluster", "FILE", "The cluster's client.toml (default: $PIPESORT_CLUSTER)", cluster_path_);
+  add_output_options(command);
+}
+
+Command Context::add_client_command(Command parent, const std::string& name, const std::string& description,
+                                    const std::vector<std::string>& examples) {
+  const Command command = parent.add_command(name, description, examples);
+  add_client_options(command);
+  return command;
+}
+
+std::stop_token Context::get_stop_token() {
+  if (!interrupt_handler_) interrupt_handler_.emplace();
+  return interrupt_handler_->get_stop_token();
+}
+
+const ClientConfig& Context::get_config() {
+  if (config_) return *config_;
+  const char* environment_value = std::getenv("PIPESORT_CLUSTER");
+  std::filesystem::path path = cluster_path_;
+  if (path.empty() && environment_value != nullptr) path = environment_value;
+  if (path.empty()) throw InvalidInputError("no cluster is selected; pass --cluster FILE or set PIPESORT_CLUSTER");
+  return config_.emplace(load_client_config(std::filesystem::is_directory(path) ? path / "client.toml" : path));
+}
+
+ApiClient& Context::get_api() { return api_ ? *api_ : api_.emplace(get_config()); }
+
+Transport& Context::get_transport() {
+  if (transport_) return *transport_;
+  // The event loop thread must inherit the signal mask.
+  get_stop_token();
+  const ClientConfig& config = get_config();
+  return transport_.emplace(
+      TransportOptions{.credentials = load_credentials(config.credentials_directory), .force_tls = config.tls});
+}
+
+void Context::print_result(const std::string& json, const std::string& text) {
+  has_printed_result_ = true;
+  std::cout << (json_ ? json + "\n" : text) << std::flush;
+  if (!std::cout) throw IoError("cannot write to stdout: {}", describe_errno());
+}
+
+void Context::print_result(const google::protobuf::Message& message, const std::string& text) {
+  print_result(json_ ? format_json(message) : "", text);
+}
+
+void Context::print_error(int exit_code, const std::string& message) const {
+  std::cerr << "pipesort: error: " << message << '\n';
+  if (!json_ || has_printed_result_) return;
+  std::cout << format_json(Json{{"error", {{"code", exit_code}, {"message", message}}}}) << '\n';
+}
+
+}  // namespace pipesort

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <optional>
+#include <string>
+
+#include "cli/command.h"
+#include "cli/interrupt_handler.h"
+#include "client/api_client.h"
+#include "net/transport.h"
+
+namespace pipesort {
+
+// The options and resources that all commands share. Not thread-safe.
+class Context {
+ public:
+  // Adds --json and --quiet.
+  void add_output_options(Command command);
+  // Adds --cluster and the output options.
+  void add_client_options(Command command);
+  // Adds a command that has the client options.
+  Command add_client_command(Command parent, const std::string& name, const std::string& description,
+                             const std::vector<std::string>& examples);
+
+  // The token is stopped by SIGINT and SIGTERM. The first call must precede the start of any thread.
+  std::stop_token get_stop_token();
+  ApiClient& get_api();
+  // Returns a transport for connections to the workers.
+  Transport& get_transport();
+
+  bool is_json() const { return json_; }
+  bool is_quiet() const { return quiet_; }
+
+  // Prints the command's one result on stdout: `json` with --json, and otherwise `text`. Throws IoError.
+  void print_result(const std::string& json, const std::string& text);
+  void print_result(const google::protobuf::Message& message, const std::string& text);
+
+  // Prints the error on stderr, and with --json on stdout too unless a result is already there.
+  void print_error(int exit_code, const std::string& message) const;
+
+ private:
+  const ClientConfig& get_config();
+
+  std::string cluster_path_;
+  bool json_ = false;
+  bool quiet_ = false;
+  bool has_printed_result_ = false;
+  std::optional<InterruptHandler> interrupt_handler_;
+  std::optional<ClientConfig> config_;
+  std::optional<ApiClient> api_;
+  std::optional<Transport> transport_;
+};
+
+}  // namespace pipesort

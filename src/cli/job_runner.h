@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "cli/argument_parsers.h"
+#include "cli/context.h"
+
+namespace pipesort {
+
+// The arguments of a command that submits a job.
+struct JobArguments {
+  pb::JobRequest request;
+  bool detach = false;
+};
+
+// Adds --job-id, --priority and --deadline, which fill in `request`.
+void add_job_options(Command command, pb::JobRequest& request);
+
+// Adds the job options and --detach, and makes run_job() the action of `command`. The action keeps the returned
+// arguments alive.
+std::shared_ptr<JobArguments> declare_job(Context& context, Command command);
+
+// Submits the job, waits for it unless it is detached, and reports its status.
+void run_job(Context& context, const JobArguments& arguments);
+
+// Returns the final status of the job, showing its progress and events. An interrupt leaves the job running, and throws
+// UnavailableError.
+pb::JobStatus follow_job(Context& context, const pb::JobStatus& initial_status);
+
+// Prints `status`. If the job has failed or been cancelled, then throws the Error that gives the exit code.
+void report_job(Context& context, const pb::JobStatus& status);
+
+// Adds --replicas and --replace to a command that creates a dataset.
+template <typename Request>
+void add_output_dataset_options(Command command, Request& request, const std::string& default_replica_count) {
+  command.add_option("--replicas", "R", "Copies, in different failure domains (default: " + default_replica_count + ")",
+                     [&request](const std::string& value) { request.set_replica_count(parse_replica_count(value)); });
+  command.add_flag("--replace", "Swap an existing dataset of that name atomically",
+                   [&request] { request.set_replace(true); });
+}
+
+}  // namespace pipesort

@@ -1,0 +1,150 @@
+#include "cli/local_cluster/cluster_files.h"
+
+#include <fmt/format.h>
+
+#include "io/disk_emulation.h"
+#include "net/credentials.h"
+#include "util/config.h"
+#include "util/cpu_count.h"
+#include "util/small_file.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::size_t kMaxDefaultThreadCount = 4;
+
+using AddressGetter = Address (ClusterLayout::*)(ProcessSlot) const;
+
+std::string format_toml_array(std::vector<std::string> values) {
+  for (std::string& value : values) value = quote_toml(value);
+  return fmt::format("[{}]", fmt::join(values, ", "));
+}
+
+std::string format_addresses(const ClusterLayout& layout, Role role, std::uint32_t count, AddressGetter get_address) {
+  std::vector<std::string> addresses;
+  for (std::uint32_t index = 0; index < count; ++index) {
+    addresses.push_back(format_address((layout.*get_address)({role, index})));
+  }
+  return format_toml_array(addresses);
+}
+
+// etcd resolves relative paths against its working directory, which is the process directory.
+std::string format_etcd_config(const ClusterLayout& layout, ProcessSlot slot) {
+  const Credentials credentials = load_credentials(layout.get_credentials_directory());
+  const auto format_path = [&](const std::filesystem::path& path) {
+    return path.lexically_relative(layout.get_process_directory(slot)).string();
+  };
+  const std::string security = fmt::format(
+      "  cert-file: {}\n  key-file: {}\n  trusted-ca-file: {}\n  client-cert-auth: true",
+      format_path(credentials.certificate_path), format_path(credentials.key_path), format_path(credentials.ca_path));
+  std::vector<std::string> members;
+  for (std::uint32_t index = 0; index < layout.settings.etcd_member_count; ++index) {
+    const ProcessSlot member{Role::kEtcd, index};
+    members.push_back(
+        fmt::format("{}=https://{}", member.get_name(), format_address(layout.get_internal_address(member))));
+  }
+  constexpr const char* kTemplate = R"(name: {0}
+data-dir: data
+listen-client-urls: https://{1}
+advertise-client-urls: https://{1}
+listen-peer-urls: https://{2}
+initial-advertise-peer-urls: https://{2}
+initial-cluster: {3}
+enable-grpc-gateway: true
+logger: zap
+log-level: warn
+client-transport-security:
+{4}
+peer-transport-security:
+{4}
+)";
+  return fmt::format(kTemplate, slot.get_name(), format_address(layout.get_service_address(slot)),
+                     format_address(layout.get_internal_address(slot)), fmt::join(members, ","), security);
+}
+
+std::string format_coordinator_config(const ClusterLayout& layout, ProcessSlot slot) {
+  const ClusterSettings& settings = layout.settings;
+  constexpr const char* kTemplate = R"(name = "{}"
+api_address = "{}"
+listen_address = "{}"
+etcd_endpoints = {}
+credentials_directory = "../credentials"
+tls = {}
+failure_timeout = "{}s"
+)";
+  return fmt::format(
+      kTemplate, slot.get_name(), format_address(layout.get_service_address(slot)),
+      format_address(layout.get_internal_address(slot)),
+      format_addresses(layout, Role::kEtcd, settings.etcd_member_count, &ClusterLayout::get_service_address),
+      settings.tls, settings.failure_timeout.count());
+}
+
+std::string format_disk_paths(const ClusterLayout& layout, ProcessSlot slot, std::string_view suffix) {
+  std::vector<std::string> paths;
+  for (const std::filesystem::path& disk : layout.list_disks(slot)) {
+    paths.push_back(fmt::format("{}{}", disk.filename().string(), suffix));
+  }
+  return format_toml_array(paths);
+}
+
+std::string format_worker_config(const ClusterLayout& layout, ProcessSlot slot) {
+  const ClusterSettings& settings = layout.settings;
+  const std::size_t thread_count =
+      settings.thread_count > 0
+          ? settings.thread_count
+          : std::clamp<std::size_t>(get_cpu_count() / settings.node_count, 1, kMaxDefaultThreadCount);
+  constexpr const char* kTemplate = R"(name = "{0}"
+failure_domain = "{0}"
+listen = "{1}"
+coordinators = {2}
+credentials = "../credentials"
+tls = {3}
+memory = {4}
+threads = {5}
+disks = {6}
+import_roots = {7}
+export_roots = {8}
+)";
+  std::string text = fmt::format(
+      kTemplate, slot.get_name(), format_address(layout.get_service_address(slot)),
+      format_addresses(layout, Role::kCoordinator, settings.coordinator_count, &ClusterLayout::get_internal_address),
+      settings.tls, settings.memory_bytes, thread_count, format_disk_paths(layout, slot, ""),
+      format_disk_paths(layout, slot, "/import"), format_disk_paths(layout, slot, "/export"));
+  if (settings.link_bytes_per_second > 0) {
+    text += fmt::format("\n[emulation]\nlink_bandwidth = \"{}B/s\"\n", settings.link_bytes_per_second);
+  }
+  return text;
+}
+
+std::string format_process_config(const ClusterLayout& layout, ProcessSlot slot) {
+  if (slot.role == Role::kEtcd) return format_etcd_config(layout, slot);
+  return slot.role == Role::kCoordinator ? format_coordinator_config(layout, slot) : format_worker_config(layout, slot);
+}
+
+}  // namespace
+
+void write_client_config(const ClusterLayout& layout) {
+  const ClusterSettings& settings = layout.settings;
+  write_file_atomically(layout.get_client_config_path(),
+                        fmt::format("coordinators = {}\ncredentials = \"credentials\"\ntls = {}\n",
+                                    format_addresses(layout, Role::kCoordinator, settings.coordinator_count,
+                                                     &ClusterLayout::get_service_address),
+                                    settings.tls));
+}
+
+void write_process_files(const ClusterLayout& layout, ProcessSlot slot, bool overwrite) {
+  std::filesystem::create_directories(layout.get_process_directory(slot));
+  if (overwrite || !std::filesystem::exists(layout.get_config_path(slot))) {
+    write_file_atomically(layout.get_config_path(slot), format_process_config(layout, slot));
+  }
+  for (const std::filesystem::path& disk : layout.list_disks(slot)) {
+    std::filesystem::create_directories(disk / "import");
+    std::filesystem::create_directories(disk / "export");
+    if (overwrite || !std::filesystem::exists(get_emulation_path(disk))) {
+      write_disk_emulation(get_emulation_path(disk), {.bytes_per_second = layout.settings.disk_bytes_per_second,
+                                                      .seek_seconds = layout.settings.seek_time.count()});
+    }
+  }
+}
+
+}  // namespace pipesort

@@ -1,0 +1,159 @@
+#include "cli/local_cluster/cluster_launcher.h"
+
+#include <deque>
+#include <fstream>
+#include <optional>
+
+#include "cli/local_cluster/loopback_ports.h"
+#include "client/api_client.h"
+#include "util/error.h"
+#include "util/units.h"
+#include "util/wait.h"
+
+namespace pipesort {
+namespace {
+
+constexpr Seconds kPollInterval{0.02};
+// The longest time in which no process becomes ready.
+constexpr Seconds kProgressTimeout{60};
+constexpr std::size_t kLogTailLineCount = 5;
+
+std::vector<std::string> get_command(const ClusterLayout& layout, ProcessSlot slot) {
+  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");
+  const std::string config_path = layout.get_config_path(slot).string();
+  if (slot.role != Role::kEtcd) return {program.string(), get_role_name(slot.role), "--config", config_path};
+  // The self-contained tarball has etcd beside pipesort.
+  const std::filesystem::path bundled_etcd = program.parent_path() / "etcd";
+  return {std::filesystem::exists(bundled_etcd) ? bundled_etcd.string() : "etcd", "--config-file", config_path};
+}
+
+std::string describe_log_tail(const std::filesystem::path& path) {
+  std::ifstream log(path);
+  std::deque<std::string> lines;
+  for (std::string line; std::getline(log, line);) {
+    lines.push_back(line);
+    if (lines.size() > kLogTailLineCount) lines.pop_front();
+  }
+  return fmt::format("the end of {} is:\n{}", path.string(), fmt::join(lines, "\n"));
+}
+
+ClientConfig load_single_attempt_config(const ClusterLayout& layout) {
+  ClientConfig config = load_client_config(layout.get_client_config_path());
+  config.connect_timeout = config.retry_timeout = Seconds(0);
+  return config;
+}
+
+class Launcher {
+ public:
+  Launcher(const ClusterLayout& layout, ProcessTable table, const std::function<void(const std::string&)>& on_wait,
+           const std::stop_token& stop)
+      : layout_(layout),
+        table_(std::move(table)),
+        on_wait_(on_wait),
+        stop_(stop),
+        api_(load_single_attempt_config(layout)) {}
+
+  ProcessTable launch() {
+    try {
+      for (const Role role : {Role::kEtcd, Role::kCoordinator, Role::kWorker}) start_role(role);
+    } catch (...) {
+      terminate_in_order(started_);
+      throw;
+    }
+    return table_;
+  }
+
+ private:
+  void start_role(Role role) {
+    Stopwatch since_progress;
+    std::size_t fewest_unready_count = SIZE_MAX;
+    while (true) {
+      spawn_missing(role);
+      const Stopwatch poll_stopwatch;
+      throw_if_started_process_exited();
+      const std::vector<ProcessSlot> unready = list_unready(role);
+      if (unready.empty()) return;
+      if (unready.size() < fewest_unready_count) since_progress.restart();
+      fewest_unready_count = std::min(fewest_unready_count, unready.size());
+      if (since_progress.get_seconds() > kProgressTimeout.count()) {
+        throw UnavailableError("{} is not ready after {}; {}", unready.front().get_name(),
+                               format_duration(kProgressTimeout),
+                               describe_log_tail(layout_.get_log_path(unready.front())));
+      }
+      on_wait_(fmt::format("{} {} process(es) not ready", unready.size(), get_role_name(role)));
+      // A poll of 1,000 workers is costly for the coordinator, so polls take at most a third of the time.
+      sleep_for(kPollInterval + 2 * Seconds(poll_stopwatch.get_seconds()), stop_);
+    }
+  }
+
+  void spawn_missing(Role role) {
+    const std::size_t previous_count = started_.size();
+    for (const ProcessSlot slot : layout_.list_slots()) {
+      if (slot.role != role || started_.contains(slot)) continue;
+      if (table_.contains(slot) && get_process_state(table_.at(slot)) != ProcessState::kExited) continue;
+      throw_if_cancelled(stop_);
+      table_[slot] = started_[slot] =
+          spawn_process(get_command(layout_, slot), layout_.get_process_directory(slot), layout_.get_log_path(slot));
+    }
+    if (started_.size() != previous_count) save_process_table(layout_, table_);
+  }
+
+  void throw_if_started_process_exited() const {
+    for (const auto& [slot, process] : started_) {
+      if (get_process_state(process) != ProcessState::kExited) continue;
+      const auto code = static_cast<ErrorCode>(reap_exit_code(process));
+      const bool is_specific =
+          slot.role != Role::kEtcd && (code == ErrorCode::kInvalidInput || code == ErrorCode::kRefused);
+      throw Error(is_specific ? code : ErrorCode::kFailed, "{} exited during startup; {}", slot.get_name(),
+                  describe_log_tail(layout_.get_log_path(slot)));
+    }
+  }
+
+  // Returns the pid of each live worker by name, or nothing if there is no leader.
+  std::optional<std::map<std::string, pid_t>> fetch_worker_pids() {
+    try {
+      const pb::NodeList list = api_.list_nodes(stop_);
+      std::map<std::string, pid_t> pids;
+      for (const pb::NodeStatus& node : list.nodes()) {
+        if (node.state() != pb::NodeStatus::down) pids[node.name()] = static_cast<pid_t>(node.process_id());
+      }
+      return pids;
+    } catch (const UnavailableError&) {
+      return std::nullopt;
+    }
+  }
+
+  std::vector<ProcessSlot> list_unready(Role role) {
+    auto worker_pids = role == Role::kEtcd ? std::nullopt : fetch_worker_pids();
+    const auto is_serving = [&](ProcessSlot slot, ProcessId process) {
+      if (role == Role::kEtcd) return is_listening(layout_.get_service_address(slot));
+      if (!worker_pids) return false;
+      return role == Role::kWorker ? (*worker_pids)[slot.get_name()] == process.pid
+                                   : is_listening(layout_.get_service_address(slot));
+    };
+    std::vector<ProcessSlot> unready;
+    for (const auto& [slot, process] : table_) {
+      if (slot.role != role) continue;
+      const ProcessState state = get_process_state(process);
+      if (state == ProcessState::kPaused || (state == ProcessState::kRunning && is_serving(slot, process))) continue;
+      unready.push_back(slot);
+    }
+    return unready;
+  }
+
+  const ClusterLayout& layout_;
+  ProcessTable table_;
+  ProcessTable started_;
+  const std::function<void(const std::string&)>& on_wait_;
+  const std::stop_token& stop_;
+  ApiClient api_;
+};
+
+}  // namespace
+
+ProcessTable launch_processes(const ClusterLayout& layout, ProcessTable table,
+                              const std::function<void(const std::string&)>& on_wait, const std::stop_token& stop) {
+  return Launcher(layout, std::move(table), on_wait, stop).launch();
+}
+
+}  // namespace pipesort

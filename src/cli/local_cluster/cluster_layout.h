@@ -1,0 +1,55 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cli/local_cluster/cluster_settings.h"
+#include "net/address.h"
+
+namespace pipesort {
+
+// In start order.
+enum class Role : std::uint8_t { kEtcd, kCoordinator, kWorker };
+
+const char* get_role_name(Role role);
+
+struct ProcessSlot {
+  Role role = Role::kWorker;
+  std::uint32_t index = 0;
+
+  // Such as "worker-3". It names the process's directory, and a worker in the cluster.
+  std::string get_name() const;
+  auto operator<=>(const ProcessSlot&) const = default;
+};
+
+// Where the files and listeners of a one-machine cluster are.
+struct ClusterLayout {
+  // Absolute.
+  std::filesystem::path directory;
+  ClusterSettings settings;
+
+  // In start order.
+  std::vector<ProcessSlot> list_slots() const;
+
+  std::filesystem::path get_settings_path() const { return directory / "cluster.toml"; }
+  std::filesystem::path get_process_table_path() const { return directory / "cluster.json"; }
+  std::filesystem::path get_client_config_path() const { return directory / "client.toml"; }
+  std::filesystem::path get_credentials_directory() const { return directory / "credentials"; }
+  std::filesystem::path get_process_directory(ProcessSlot slot) const { return directory / slot.get_name(); }
+  std::filesystem::path get_config_path(ProcessSlot slot) const;
+  std::filesystem::path get_log_path(ProcessSlot slot) const;
+  // Empty unless `slot` is a worker.
+  std::vector<std::filesystem::path> list_disks(ProcessSlot slot) const;
+
+  // The listener for clients: etcd's API, a coordinator's HTTP API, or a worker's transport.
+  Address get_service_address(ProcessSlot slot) const;
+  // The second listener: etcd's for its peers, or a coordinator's for the workers.
+  Address get_internal_address(ProcessSlot slot) const;
+  // The number of ports from settings.first_port that the cluster may use.
+  std::uint32_t get_port_count() const;
+};
+
+std::filesystem::path get_emulation_path(const std::filesystem::path& disk_directory);
+
+}  // namespace pipesort

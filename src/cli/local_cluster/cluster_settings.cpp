@@ -1,0 +1,83 @@
+#include "cli/local_cluster/cluster_settings.h"
+
+#include <limits>
+
+#include "util/config.h"
+#include "util/error.h"
+#include "util/small_file.h"
+
+namespace pipesort {
+namespace {
+
+constexpr int kFormatVersion = 1;
+
+}  // namespace
+
+ClusterSettings load_cluster_settings(const std::filesystem::path& path) {
+  const ConfigTable table = ConfigTable::load(path);
+  table.get_integer("format_version", kFormatVersion, kFormatVersion);
+  constexpr std::uint16_t kMaxUint16 = std::numeric_limits<std::uint16_t>::max();
+  ClusterSettings settings;
+  settings.host = table.get_string("host");
+  settings.first_port = table.get_integer("first_port", 1, kMaxUint16);
+  settings.node_count = table.get_integer("nodes", 1, kMaxLocalNodeCount);
+  settings.coordinator_count = table.get_integer("coordinators", 1, kMaxLocalCoordinatorCount);
+  settings.etcd_member_count = table.get_integer("etcd_members", 1, kMaxLocalEtcdMemberCount);
+  settings.disk_count = table.get_integer("disks", 1, kMaxLocalDiskCount);
+  settings.thread_count = table.get_integer("threads", 0, kMaxUint16);
+  settings.memory_bytes = table.get_size("memory");
+  settings.disk_bytes_per_second = table.get_rate("disk_bandwidth");
+  settings.seek_time = table.get_duration("seek_time");
+  settings.link_bytes_per_second = table.get_rate("link_bandwidth");
+  settings.failure_timeout = table.get_duration("failure_timeout");
+  settings.tls = table.get_bool("tls");
+  table.reject_unknown_keys();
+  return settings;
+}
+
+void save_cluster_settings(const std::filesystem::path& path, const ClusterSettings& settings) {
+  constexpr const char* kTemplate = R"(# Written by 'pipesort cluster start'. Change it through that command's options.
+format_version = {}
+host = "{}"
+first_port = {}
+nodes = {}
+coordinators = {}
+etcd_members = {}
+disks = {}
+threads = {}
+memory = {}
+disk_bandwidth = "{}B/s"
+seek_time = "{}s"
+link_bandwidth = "{}B/s"
+failure_timeout = "{}s"
+tls = {}
+)";
+  write_file_atomically(
+      path,
+      fmt::format(kTemplate, kFormatVersion, settings.host, settings.first_port, settings.node_count,
+                  settings.coordinator_count, settings.etcd_member_count, settings.disk_count, settings.thread_count,
+                  settings.memory_bytes, settings.disk_bytes_per_second, settings.seek_time.count(),
+                  settings.link_bytes_per_second, settings.failure_timeout.count(), settings.tls));
+}
+
+void validate_settings_change(const ClusterSettings& stored, const ClusterSettings& requested, bool is_running) {
+  if (requested.node_count < stored.node_count) {
+    throw InvalidInputError("--nodes={} is below the existing cluster's {}, whose data would become unreachable",
+                            requested.node_count, stored.node_count);
+  }
+  if (requested.disk_count != stored.disk_count) {
+    throw InvalidInputError("--disks={} differs from the existing cluster's {}", requested.disk_count,
+                            stored.disk_count);
+  }
+  if (requested.etcd_member_count != stored.etcd_member_count) {
+    throw InvalidInputError("--etcd-members={} differs from the existing cluster's {}", requested.etcd_member_count,
+                            stored.etcd_member_count);
+  }
+  ClusterSettings grown = stored;
+  grown.node_count = requested.node_count;
+  if (is_running && requested != grown) {
+    throw InvalidInputError("only --nodes can change while the cluster runs; run 'pipesort cluster stop' first");
+  }
+}
+
+}  // namespace pipesort

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "util/clock.h"
+#include "util/numeric.h"
+
+namespace pipesort {
+
+inline constexpr std::uint32_t kMaxLocalNodeCount = 10'000;
+inline constexpr std::uint32_t kMaxLocalCoordinatorCount = 9;
+inline constexpr std::uint32_t kMaxLocalEtcdMemberCount = 7;
+inline constexpr std::uint32_t kMaxLocalDiskCount = 64;
+
+// What DIR/cluster.toml remembers of a one-machine cluster. A rate of zero means no throttle.
+struct ClusterSettings {
+  // The loopback address that only this cluster listens on. Its processes use consecutive ports from first_port.
+  std::string host;
+  std::uint16_t first_port = 0;
+  std::uint32_t node_count = 0;
+  std::uint32_t coordinator_count = 1;
+  std::uint32_t etcd_member_count = 1;
+  std::uint32_t disk_count = 4;
+  // Zero divides the machine's CPUs among the workers.
+  std::uint32_t thread_count = 0;
+  std::uint64_t memory_bytes = 256 * kMiB;
+  double disk_bytes_per_second = 0;
+  Seconds seek_time{0};
+  double link_bytes_per_second = 0;
+  Seconds failure_timeout{10};
+  bool tls = false;
+
+  bool operator==(const ClusterSettings&) const = default;
+};
+
+// Throws InvalidInputError.
+ClusterSettings load_cluster_settings(const std::filesystem::path& path);
+
+void save_cluster_settings(const std::filesystem::path& path, const ClusterSettings& settings);
+
+// Throws InvalidInputError if reopening with `requested` would strand data, or would differ from running processes.
+void validate_settings_change(const ClusterSettings& stored, const ClusterSettings& requested, bool is_running);
+
+}  // namespace pipesort

@@ -1,0 +1,124 @@
+#include "cli/local_cluster/local_cluster.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+
+#include "cli/local_cluster/cluster_files.h"
+#include "cli/local_cluster/cluster_launcher.h"
+#include "cli/local_cluster/loopback_ports.h"
+#include "io/disk_emulation.h"
+#include "net/credentials.h"
+#include "util/error.h"
+#include "util/file_descriptor.h"
+#include "util/thread_group.h"
+
+namespace pipesort {
+namespace {
+
+// Each file is synced, and the file system commits concurrent syncs together.
+constexpr std::size_t kFileWriterCount = 32;
+
+FileDescriptor lock_directory(const std::filesystem::path& directory) {
+  FileDescriptor lock(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock || TEMP_FAILURE_RETRY(::flock(lock.get(), LOCK_EX)) != 0) {
+    throw InvalidInputError("cannot lock cluster directory {}: {}", directory.string(), describe_errno());
+  }
+  return lock;
+}
+
+ClusterLayout load_layout(const std::filesystem::path& directory) {
+  ClusterLayout layout{.directory = std::filesystem::weakly_canonical(std::filesystem::absolute(directory))};
+  if (!std::filesystem::exists(layout.get_settings_path())) {
+    throw InvalidInputError("directory {} holds no cluster: cluster.toml is missing", directory.string());
+  }
+  layout.settings = load_cluster_settings(layout.get_settings_path());
+  return layout;
+}
+
+bool is_alive(const ProcessTable::value_type& entry) {
+  return get_process_state(entry.second) != ProcessState::kExited;
+}
+
+void write_all_process_files(const ClusterLayout& layout, bool overwrite) {
+  const std::vector<ProcessSlot> slots = layout.list_slots();
+  ThreadGroup writers;
+  for (std::size_t first_index = 0; first_index < std::min(kFileWriterCount, slots.size()); ++first_index) {
+    writers.spawn("file-writer", [&, first_index](const std::stop_token&) {
+      for (std::size_t index = first_index; index < slots.size(); index += kFileWriterCount) {
+        write_process_files(layout, slots[index], overwrite);
+      }
+    });
+  }
+  writers.join();
+}
+
+LocalCluster create_cluster(ClusterLayout layout) {
+  if (layout.settings.node_count == 0) throw InvalidInputError("--nodes is required for a new cluster");
+  for (const std::filesystem::path& path : {layout.get_client_config_path(), layout.get_process_table_path()}) {
+    if (std::filesystem::exists(path)) throw RefusedError("{} exists, and is not part of a cluster", path.string());
+  }
+  const Address first_address = choose_loopback_ports(layout.get_port_count());
+  layout.settings.host = first_address.host;
+  layout.settings.first_port = first_address.port;
+  create_credentials(layout.get_credentials_directory(), {first_address.host});
+  save_cluster_settings(layout.get_settings_path(), layout.settings);
+  write_client_config(layout);
+  write_all_process_files(layout, /*overwrite=*/true);
+  return {.layout = layout};
+}
+
+LocalCluster reopen_cluster(const ClusterLayout& stored, const ClusterLayout& requested) {
+  ProcessTable processes = load_process_table(stored);
+  const bool is_running = std::ranges::any_of(processes, is_alive);
+  validate_settings_change(stored.settings, requested.settings, is_running);
+  const bool is_reconfigured = !is_running && requested.settings != stored.settings;
+  if (is_reconfigured) processes.clear();
+  if (is_reconfigured || !std::filesystem::exists(requested.get_client_config_path())) write_client_config(requested);
+  write_all_process_files(requested, is_reconfigured);
+  save_cluster_settings(requested.get_settings_path(), requested.settings);
+  return {.layout = requested, .processes = processes};
+}
+
+}  // namespace
+
+LocalCluster start_local_cluster(const std::filesystem::path& directory,
+                                 const std::function<void(ClusterSettings&)>& update_settings,
+                                 const std::function<void(const std::string&)>& on_wait, const std::stop_token& stop) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (error) throw InvalidInputError("cannot create cluster directory {}: {}", directory.string(), error.message());
+  const FileDescriptor lock = lock_directory(directory);
+
+  ClusterLayout stored{.directory = std::filesystem::canonical(directory)};
+  const bool is_new = !std::filesystem::exists(stored.get_settings_path());
+  if (!is_new) stored = load_layout(directory);
+  ClusterLayout requested = stored;
+  update_settings(requested.settings);
+  LocalCluster cluster = is_new ? create_cluster(requested) : reopen_cluster(stored, requested);
+  cluster.processes = launch_processes(cluster.layout, cluster.processes, on_wait, stop);
+  return cluster;
+}
+
+void stop_local_cluster(const std::filesystem::path& directory) {
+  const FileDescriptor lock = lock_directory(directory);
+  terminate_in_order(load_process_table(load_layout(directory)));
+}
+
+void throttle_local_disk(const std::filesystem::path& directory, const DiskThrottle& throttle) {
+  const ClusterLayout layout = load_layout(directory);
+  if (throttle.node_index >= layout.settings.node_count || throttle.disk_index >= layout.settings.disk_count) {
+    throw InvalidInputError("--node={} --disk={} is outside the cluster's {} nodes of {} disks, counted from 0",
+                            throttle.node_index, throttle.disk_index, layout.settings.node_count,
+                            layout.settings.disk_count);
+  }
+  const std::filesystem::path path =
+      get_emulation_path(layout.list_disks({Role::kWorker, throttle.node_index}).at(throttle.disk_index));
+  DiskEmulation emulation = read_disk_emulation(path);
+  emulation.bytes_per_second = throttle.bytes_per_second;
+  if (throttle.seek_time) emulation.seek_seconds = throttle.seek_time->count();
+  write_disk_emulation(path, emulation);
+}
+
+}  // namespace pipesort

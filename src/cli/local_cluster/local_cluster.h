@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <stop_token>
+
+#include "cli/local_cluster/process_table.h"
+
+// A cluster of separate processes on this machine, which lives in one directory. Concurrent starts and stops of a
+// directory run one after the other.
+namespace pipesort {
+
+struct LocalCluster {
+  ClusterLayout layout;
+  ProcessTable processes;
+};
+
+// Creates or reopens the cluster, and returns when it is ready. `update_settings` edits the defaults, or the settings
+// that the directory has stored. Throws InvalidInputError for settings that do not suit it, and as launch_processes().
+LocalCluster start_local_cluster(const std::filesystem::path& directory,
+                                 const std::function<void(ClusterSettings&)>& update_settings,
+                                 const std::function<void(const std::string&)>& on_wait, const std::stop_token& stop);
+
+// Ends the processes, and keeps the data. Throws InvalidInputError if `directory` holds no cluster.
+void stop_local_cluster(const std::filesystem::path& directory);
+
+struct DiskThrottle {
+  std::uint32_t node_index = 0;
+  std::uint32_t disk_index = 0;
+  // Zero removes the limit.
+  double bytes_per_second = 0;
+  std::optional<Seconds> seek_time;
+};
+
+// Changes one emulated disk, which a running worker notices by itself. Throws InvalidInputError for a bad index.
+void throttle_local_disk(const std::filesystem::path& directory, const DiskThrottle& throttle);
+
+}  // namespace pipesort

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "util/clock.h"
+
+// Detached processes that outlive the command that started them.
+namespace pipesort {
+
+// Identifies a process within one boot, even after its pid has been reused.
+struct ProcessId {
+  pid_t pid = 0;
+  // Clock ticks from boot to the start of the process.
+  std::uint64_t start_ticks = 0;
+};
+
+enum class ProcessState : std::uint8_t {
+  kRunning,
+  // Stopped by a signal.
+  kPaused,
+  // Killed or partly exited. It may still hold its ports and locks.
+  kExiting,
+  kExited,
+};
+
+ProcessState get_process_state(ProcessId process);
+
+// Starts `command` in a session of its own, with its output appended to `log_path`. A program name without a slash is
+// looked up in PATH. Throws Error.
+ProcessId spawn_process(const std::vector<std::string>& command, const std::filesystem::path& working_directory,
+                        const std::filesystem::path& log_path);
+
+// Sends SIGTERM, and SIGKILL after `grace_period`, and returns when all have exited. Throws Error if one survives.
+void terminate_processes(std::vector<ProcessId> processes, Seconds grace_period);
+
+// Returns the exit status of a child that has exited, or 0 if it has none.
+int reap_exit_code(ProcessId process);
+
+}  // namespace pipesort

@@ -1,0 +1,191 @@
+#include "cli/text_output.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <map>
+
+#include "client/api_client.h"
+#include "util/units.h"
+
+namespace pipesort {
+namespace {
+
+constexpr const char* kAbsent = "-";
+
+std::string format_seconds(double seconds) { return format_duration(Seconds(seconds)); }
+
+std::string format_percentage(double fraction) { return fmt::format("{:.0f}%", 100 * fraction); }
+
+std::string format_time(std::int64_t unix_ms) { return fmt::format("{:%FT%TZ}", fmt::gmtime(unix_ms / 1000)); }
+
+std::string format_measured_rate(double rate) { return rate > 0 ? format_rate(rate) : kAbsent; }
+
+std::string format_key(const google::protobuf::RepeatedPtrField<pb::KeyField>& key) {
+  std::vector<std::string> fields;
+  for (const pb::KeyField& field : key) {
+    fields.push_back(fmt::format("{}:{}{}", field.offset(), field.length(), field.descending() ? ":desc" : ""));
+  }
+  return fields.empty() ? kAbsent : fmt::format("{}", fmt::join(fields, ","));
+}
+
+std::string format_job_subject(const pb::JobRequest& request) {
+  if (request.has_sort()) return fmt::format("{} -> {}", request.sort().input(), request.sort().output());
+  if (request.has_generate()) return request.generate().name();
+  if (request.has_put()) return request.put().name();
+  if (request.has_import()) return request.import().name();
+  if (request.has_verify()) return request.verify().name();
+  if (request.has_export_()) return request.export_().name();
+  return kAbsent;
+}
+
+TableRow make_node_row(const pb::NodeStatus& node) {
+  int usable_disk_count = 0;
+  std::map<std::uint64_t, std::uint64_t> available_bytes_by_file_system;
+  for (const pb::DiskStatus& disk : node.disks()) {
+    if (!disk.failure().empty()) continue;
+    ++usable_disk_count;
+    available_bytes_by_file_system[disk.file_system_id()] = disk.available_bytes();
+  }
+  std::uint64_t available_bytes = 0;
+  for (const auto& [file_system_id, bytes] : available_bytes_by_file_system) available_bytes += bytes;
+  return {node.name(),
+          pb::NodeStatus::State_Name(node.state()),
+          node.address(),
+          node.failure_domain(),
+          fmt::format("{}/{}", usable_disk_count, node.disks_size()),
+          format_size(available_bytes),
+          format_size(node.hardware().memory_bytes())};
+}
+
+}  // namespace
+
+std::string format_table(const std::vector<TableRow>& rows) {
+  std::vector<std::size_t> widths;
+  for (const TableRow& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (std::size_t index = 0; index < row.size(); ++index) widths[index] = std::max(widths[index], row[index].size());
+  }
+  std::string text;
+  for (const TableRow& row : rows) {
+    std::string line;
+    for (std::size_t index = 0; index < row.size(); ++index) {
+      line += index + 1 < row.size() ? fmt::format("{:<{}}  ", row[index], widths[index]) : row[index];
+    }
+    std::ranges::replace_if(
+        line, [](unsigned char character) { return std::iscntrl(character) != 0; }, '?');
+    text += line + "\n";
+  }
+  return text;
+}
+
+std::string format_job_progress(const pb::JobStatus& status) {
+  std::string text =
+      fmt::format("{}, {} elapsed", format_percentage(status.progress()), format_seconds(status.elapsed_seconds()));
+  if (status.remaining_seconds() > 0) text += fmt::format(", {} left", format_seconds(status.remaining_seconds()));
+  if (status.deadline_at_risk()) text += ", DEADLINE AT RISK";
+  if (!status.bottleneck().empty()) text += ", bottleneck: " + status.bottleneck();
+  if (!status.stragglers().empty()) text += ", slow: " + status.stragglers(0);
+  return text;
+}
+
+std::string format_job_result(const pb::JobStatus& status) {
+  std::string text = fmt::format("job {} {}", status.job_id(), pb::JobStatus::State_Name(status.state()));
+  if (is_job_finished(status)) text += " in " + format_seconds(status.elapsed_seconds());
+  if (status.state() == pb::JobStatus::succeeded) {
+    if (status.record_count() > 0) text += fmt::format(", {} records", status.record_count());
+    if (!status.checksum().empty()) text += ", checksum " + status.checksum();
+    if (status.recovery_round_count() > 0) text += fmt::format(", recovery rounds: {}", status.recovery_round_count());
+  }
+  return text + "\n";
+}
+
+std::string format_job_details(const pb::JobStatus& status) {
+  std::vector<TableRow> rows = {{"job", status.job_id()},
+                                {status.kind(), format_job_subject(status.request())},
+                                {"state", pb::JobStatus::State_Name(status.state())},
+                                {"submitted", format_time(status.submitted_unix_ms())},
+                                {"elapsed", format_seconds(status.elapsed_seconds())},
+                                {"records", std::to_string(status.record_count())}};
+  if (status.request().deadline_seconds() > 0) {
+    rows.push_back({"deadline", format_seconds(status.request().deadline_seconds())});
+  }
+  if (!is_job_finished(status)) rows.push_back({"progress", status.phase() + ", " + format_job_progress(status)});
+  if (status.has_error()) rows.push_back({"error", status.error().message()});
+  if (!status.checksum().empty()) rows.push_back({"checksum", status.checksum()});
+  for (const auto& [name, seconds] : std::map<std::string, double>(status.phases().begin(), status.phases().end())) {
+    rows.push_back({"phase " + name, format_seconds(seconds)});
+  }
+  for (const std::string& straggler : status.stragglers()) rows.push_back({"straggler", straggler});
+  for (const pb::JobEvent& event : status.events()) {
+    rows.push_back({"at " + format_seconds(event.elapsed_seconds()), event.kind() + ": " + event.message()});
+  }
+  return format_table(rows);
+}
+
+std::string format_job_list(const pb::JobList& list) {
+  std::vector<TableRow> rows = {{"ID", "KIND", "STATE", "PRIORITY", "SUBMITTED", "ELAPSED", "DATASETS"}};
+  for (const pb::JobStatus& job : list.jobs()) {
+    rows.push_back({job.job_id(), job.kind(), pb::JobStatus::State_Name(job.state()),
+                    std::to_string(job.request().priority()), format_time(job.submitted_unix_ms()),
+                    format_seconds(job.elapsed_seconds()), format_job_subject(job.request())});
+  }
+  return format_table(rows);
+}
+
+std::string format_dataset_list(const pb::DatasetList& list) {
+  std::vector<TableRow> rows = {{"NAME", "HEALTH", "RECORDS", "SIZE", "KEY", "REPLICAS", "PARTITIONS", "CREATED"}};
+  for (const pb::DatasetStatus& dataset : list.datasets()) {
+    rows.push_back({dataset.name(), pb::DatasetStatus::Health_Name(dataset.health()),
+                    std::to_string(dataset.record_count()), format_size(dataset.record_count() * dataset.record_size()),
+                    format_key(dataset.key()), std::to_string(dataset.replica_count()),
+                    std::to_string(dataset.partition_count()), format_time(dataset.created_unix_ms())});
+  }
+  return format_table(rows);
+}
+
+std::string format_node_list(const pb::NodeList& list) {
+  std::vector<TableRow> rows = {{"NAME", "STATE", "ADDRESS", "DOMAIN", "DISKS", "AVAILABLE", "MEMORY"}};
+  std::vector<TableRow> failure_rows;
+  for (const pb::NodeStatus& node : list.nodes()) {
+    rows.push_back(make_node_row(node));
+    for (const pb::DiskStatus& disk : node.disks()) {
+      if (!disk.failure().empty())
+        failure_rows.push_back({"failed disk:", node.name(), disk.directory(), disk.failure()});
+    }
+  }
+  return format_table(rows) + format_table(failure_rows);
+}
+
+std::string format_hardware_list(const pb::NodeList& list) {
+  std::vector<TableRow> rows = {{"NAME", "MEMORY", "THREADS", "LINK", "DISK", "READ", "WRITE", "SEEK"}};
+  for (const pb::NodeStatus& node : list.nodes()) {
+    const pb::NodeHardware& hardware = node.hardware();
+    for (int index = 0; index < hardware.disks_size(); ++index) {
+      const pb::DiskRates& disk = hardware.disks(index);
+      rows.push_back({node.name(), format_size(hardware.memory_bytes()), std::to_string(hardware.thread_count()),
+                      format_measured_rate(hardware.link_bytes_per_second()), std::to_string(index),
+                      format_measured_rate(disk.read_bytes_per_second()),
+                      format_measured_rate(disk.write_bytes_per_second()), format_seconds(disk.seek_seconds())});
+    }
+  }
+  return format_table(rows);
+}
+
+std::string format_prediction(const pb::Prediction& prediction) {
+  std::vector<TableRow> phase_rows = {{"PHASE", "TIME", "BOTTLENECK"}};
+  for (const pb::PlanPhase& phase : prediction.phases()) {
+    phase_rows.push_back({phase.name(), format_seconds(phase.seconds()), phase.bottleneck()});
+  }
+  phase_rows.push_back({"total", format_seconds(prediction.seconds()), prediction.bottleneck()});
+  return "Projected by the cost model:\n\n" + format_table(phase_rows) + "\n" +
+         format_table({{"nodes", std::to_string(prediction.node_count())},
+                       {"perfect two-pass sort", format_seconds(prediction.two_pass_seconds())},
+                       {"runs per node", std::to_string(prediction.runs_per_node())},
+                       {"spilled per node", format_size(prediction.spilled_bytes_per_node())},
+                       {"reserved per node", format_size(prediction.reserved_bytes_per_node())}});
+}
+
+}  // namespace pipesort

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "proto/api.pb.h"
+
+// What commands print without --json. Each result ends with a newline unless stated otherwise.
+namespace pipesort {
+
+using TableRow = std::vector<std::string>;
+
+// Aligns the columns, and replaces control characters.
+std::string format_table(const std::vector<TableRow>& rows);
+
+// Percentage, times and warnings of an unfinished job, without a newline.
+std::string format_job_progress(const pb::JobStatus& status);
+// One line.
+std::string format_job_result(const pb::JobStatus& status);
+std::string format_job_details(const pb::JobStatus& status);
+std::string format_job_list(const pb::JobList& list);
+std::string format_dataset_list(const pb::DatasetList& list);
+std::string format_node_list(const pb::NodeList& list);
+// Measured rates, one row per disk.
+std::string format_hardware_list(const pb::NodeList& list);
+std::string format_prediction(const pb::Prediction& prediction);
+
+}  // namespace pipesort
