@@ -1,0 +1,34 @@
+#!/usr/bin/env bash
+# Builds pipesort_VERSION_ARCHITECTURE.deb. The package enables no service, since each needs its configuration first.
+# Usage: build-deb.sh BINARY OUTPUT_DIRECTORY
+set -euo pipefail
+
+binary=$1
+output_directory=$2
+repository=$(dirname "$0")/..
+packaging=$repository/packaging
+staging_directory=$(mktemp --directory)
+trap 'rm -r "$staging_directory"' EXIT
+root=$staging_directory/debian/pipesort
+umask 022
+
+install -D --strip "$binary" "$root/usr/bin/pipesort"
+install -D -m 644 -t "$root/lib/systemd/system" "$packaging"/systemd/*
+install -D -m 644 "$packaging/pipesort.bash" "$root/usr/share/bash-completion/completions/pipesort"
+install -D -m 644 -t "$root/usr/share/pipesort" "$packaging"/config/* "$packaging/alerts.yml"
+install -D -m 644 -t "$root/usr/share/doc/pipesort" "$repository"/{README.md,CHANGELOG.md}
+cp -r --no-preserve=mode "$repository/docs" "$root/usr/share/doc/pipesort"
+install -d "$root/etc/pipesort"
+install -D -t "$root/DEBIAN" "$packaging/debian/postinst"
+install -m 644 -t "$staging_directory/debian" "$packaging/debian/control"
+
+version=$("$binary" --version | cut -d ' ' -f 2)
+(
+  cd "$staging_directory"
+  printf 'pipesort (%s) bookworm; urgency=medium\n\n  * See CHANGELOG.md.\n\n -- %s  %s\n' \
+    "$version" "$(sed -n 's/^Maintainer: //p' debian/control)" "$(date --rfc-email)" >debian/changelog
+  dpkg-shlibdeps "$root/usr/bin/pipesort"
+  dpkg-gencontrol -P"$root"
+)
+mkdir -p "$output_directory"
+dpkg-deb --root-owner-group --build "$root" "$output_directory"

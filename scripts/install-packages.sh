@@ -1,0 +1,35 @@
+#!/usr/bin/env bash
+# Installs the missing Debian 12 packages of the named groups: build, test, lint, package.
+set -euo pipefail
+
+declare -A packages_by_group=(
+  [build]="g++ cmake ninja-build pkg-config protobuf-compiler libprotobuf-dev libssl-dev libspdlog-dev libfmt-dev
+    libasio-dev libisal-dev libhwy-dev liblz4-dev libcpp-httplib-dev libtomlplusplus-dev libcli11-dev
+    nlohmann-json3-dev prometheus-cpp-dev libgtest-dev libgmock-dev libbenchmark-dev etcd-server"
+  [test]="python3 python3-pytest python3-pytest-xdist python3-numpy python3-yaml"
+  [lint]="git clang-format clang-tidy flake8 mypy shellcheck"
+  [package]="dpkg-dev patchelf"
+)
+
+run_as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+missing_packages=()
+for group in "$@"; do
+  for package in ${packages_by_group[$group]:?unknown package group}; do
+    if [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
+      missing_packages+=("$package")
+    fi
+  done
+done
+((${#missing_packages[@]} > 0)) || exit 0
+
+echo "Installing: ${missing_packages[*]}" >&2
+run_as_root apt-get update
+run_as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends "${missing_packages[@]}"
+
+# Debian starts an unauthenticated etcd on installation. pipesort runs its own, and needs only the program.
+if [[ " ${missing_packages[*]} " == *" etcd-server "* && -d /run/systemd/system ]]; then
+  run_as_root systemctl disable --now etcd.service
+fi

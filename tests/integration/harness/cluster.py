@@ -1,0 +1,156 @@
+"""A one-machine cluster of real processes, with fault injection."""
+
+import json
+import os
+import re
+import select
+import shutil
+import signal
+from pathlib import Path
+
+from harness.program import Invocation, assert_no_sanitizer_report, run_pipesort
+from harness.waiting import wait_until
+
+LOG_TAIL_LINE_COUNT = 25
+EXIT_TIMEOUT_SECONDS = 60
+
+
+def format_options(options):
+    """Turns {"disk_bandwidth": "5MB/s", "tls": True} into ["--disk-bandwidth", "5MB/s", "--tls"]."""
+    arguments = []
+    for name, value in options.items():
+        arguments.append("--" + name.replace("_", "-"))
+        if value is not True:
+            arguments.append(value)
+    return arguments
+
+
+class Cluster:
+    """`role` is "worker", "coordinator" or "etcd". Worker I is named "worker-I"."""
+
+    def __init__(self, directory):
+        self.directory = Path(directory)
+        self.client_config = self.directory / "client.toml"
+
+    def start(self, **options):
+        """Takes the options of `cluster start`. On an existing cluster it restarts the processes that have exited."""
+        run_pipesort("cluster", "start", "--directory", self.directory, *format_options(options))
+        return self
+
+    def stop(self):
+        run_pipesort("cluster", "stop", "--directory", self.directory)
+
+    def destroy(self):
+        """Stops the cluster, checks its logs for sanitizer reports, and deletes everything but the logs."""
+        if not (self.directory / "cluster.toml").exists():
+            return
+        self.stop()
+        for data_directory in [*self.directory.glob("worker-*/disk-*"), *self.directory.glob("etcd-*/data")]:
+            shutil.rmtree(data_directory, ignore_errors=True)
+        for log_path in self.list_logs():
+            assert_no_sanitizer_report(log_path.read_text(errors="replace"), log_path)
+
+    def run(self, *arguments, **wait_options):
+        """Runs a client command, and returns its Invocation. `wait_options` are those of Invocation.wait()."""
+        return run_pipesort(*arguments, client_config=self.client_config, **wait_options)
+
+    def run_json(self, *arguments, **wait_options):
+        return self.run(*arguments, "--json", **wait_options).parse_json()
+
+    def spawn(self, *arguments, **popen_options):
+        """Starts a client command, and returns its Invocation without waiting."""
+        return Invocation(arguments, self.client_config, **popen_options)
+
+    def put_bytes(self, name, data, *arguments):
+        path = self.directory / f"upload-{name}.dat"
+        path.write_bytes(data)
+        status = self.run_json("put", name, path, *arguments)
+        path.unlink()
+        return status
+
+    def get_bytes(self, name, *arguments):
+        return self.run("get", name, "-", *arguments).stdout
+
+    def write_import_file(self, node_index, disk_index, relative_path, data):
+        path = self.list_disks(node_index)[disk_index] / "import" / relative_path
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(data)
+        return path
+
+    def list_datasets(self):
+        return {dataset["name"]: dataset for dataset in self.run_json("ls")["datasets"]}
+
+    def list_nodes(self):
+        return {node["name"]: node for node in self.run_json("nodes")["nodes"]}
+
+    def wait_for_status(self, job_id, predicate, description, **wait_options):
+        """Returns the first status of the job that satisfies `predicate`."""
+
+        def get_matching_status():
+            status = self.run_json("status", job_id)
+            return status if predicate(status) else None
+
+        return wait_until(get_matching_status, f"job {job_id}: {description}", **wait_options)
+
+    def list_processes(self, role=None):
+        processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
+        return [process for process in processes if role in (None, process["role"])]
+
+    def get_process(self, role, index):
+        """Returns the entry of cluster.json, which has pid, name, address, config, log and disks."""
+        return self.list_processes(role)[index]
+
+    def list_disks(self, node_index):
+        return [Path(disk) for disk in self.get_process("worker", node_index)["disks"]]
+
+    def list_managed_files(self):
+        """Returns the files of all datasets that the service has written, on all disks."""
+        return [
+            Path(directory, name)
+            for data_directory in self.directory.glob("worker-*/disk-*/data")
+            for directory, _, names in os.walk(data_directory)
+            for name in names
+        ]
+
+    def list_logs(self):
+        return sorted(self.directory.glob("*/*.log"))
+
+    def format_log_tails(self, max_log_count=12):
+        tails = [
+            f"==> {path} <==\n" + "\n".join(path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:])
+            for path in self.list_logs()
+            if path.name != "etcd.log"
+        ]
+        return "\n".join(tails[:max_log_count])
+
+    def kill(self, role, index):
+        """Sends SIGKILL, and waits for the exit."""
+        descriptor = os.pidfd_open(self.get_process(role, index)["pid"])
+        signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+        poller = select.poll()
+        poller.register(descriptor)
+        has_exited = poller.poll(EXIT_TIMEOUT_SECONDS * 1000)
+        os.close(descriptor)
+        assert has_exited
+
+    def pause(self, role, index):
+        os.kill(self.get_process(role, index)["pid"], signal.SIGSTOP)
+
+    def resume(self, role, index):
+        os.kill(self.get_process(role, index)["pid"], signal.SIGCONT)
+
+    def restart(self, role, index):
+        """Kills the process, and then starts it along with any other that has exited."""
+        self.kill(role, index)
+        self.start()
+
+    def throttle(self, node_index, disk_index, disk_bandwidth):
+        options = {"directory": self.directory, "node": node_index, "disk": disk_index}
+        run_pipesort("cluster", "throttle", *format_options(options), "--disk-bandwidth", disk_bandwidth)
+
+    def set_disk_fault(self, node_index, disk_index, fault):
+        """`fault` is "none", "io_error", "no_space" or "hang"."""
+        path = self.list_disks(node_index)[disk_index] / "emulation.toml"
+        temporary_path = path.with_suffix(".new")
+        temporary_path.write_text(re.sub(r"(?m)^fault\b.*$", "", path.read_text()) + f'\nfault = "{fault}"\n')
+        temporary_path.rename(path)
