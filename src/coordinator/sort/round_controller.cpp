@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/sort/offload.h"
 #include "plan/splitters.h"
 
 namespace pipesort {
@@ -106,6 +107,9 @@ pb::RoundUpdate RoundController::build_update(std::uint32_t index) const {
       update.add_adopted_file_ids(parameters_.files[file_index].file->id());
     }
   }
+  if (const auto offload = offloads_.find(index); offload != offloads_.end()) {
+    update.mutable_offload_candidates()->Add(offload->second.begin(), offload->second.end());
+  }
   return update;
 }
 
@@ -174,12 +178,37 @@ void RoundController::issue_ranges() {
 
 void RoundController::handle_tick() {
   if (context_.get_membership().is_awaiting_workers()) return;
+  offer_offloads();
   evict_unreachable_members();
   if (departures_.empty()) return;
   if (has_ranges()) {
     apply_departures();
   } else {
     is_aborted_ = true;
+  }
+}
+
+void RoundController::offer_offloads() {
+  if (output_candidates_.empty() || members_.get_phase() != pb::RoundProgress::merge) return;
+  std::vector<MergeBacklog> backlogs;
+  for (const std::uint32_t index : list_receiver_indexes(plan_)) {
+    const auto worker = context_.get_workers().find(members_.get_name(index));
+    if (!members_.is_active(index) || worker == context_.get_workers().end()) continue;
+    const pb::RoundProgress& progress = members_.get_progress(index);
+    const std::uint64_t record_count = progress.received_record_count() - progress.output_record_count();
+    MergeBacklog& backlog = backlogs.emplace_back(
+        MergeBacklog{.member_index = index,
+                     .output_bytes = static_cast<double>(record_count * parameters_.shape.record_size),
+                     .candidates = output_candidates_[index]});
+    for (const pb::DiskStatus& disk : worker->second.disks) {
+      if (disk.failure().empty()) backlog.disk_bytes_per_second += disk.current_bytes_per_second();
+    }
+  }
+  for (auto& [index, candidates] : plan_offloads(std::move(backlogs))) {
+    if (!offloads_.try_emplace(index, std::move(candidates)).second) continue;
+    context_.add_event("output_offloaded",
+                       fmt::format("worker {} lags, and may write to its peers' disks", members_.get_name(index)));
+    context_.send_update(get_task_id(index));
   }
 }
 

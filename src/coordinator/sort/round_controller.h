@@ -46,6 +46,8 @@ class RoundController {
   void handle_summary(std::uint32_t index, const pb::SampleSummary& summary);
   void issue_ranges();
 
+  void offer_offloads();
+
   void evict_unreachable_members();
   void add_departure(std::uint32_t index, const std::string& event_kind, const std::string& reason);
   void apply_departures();
@@ -60,11 +62,15 @@ class RoundController {
   // Used only until the ranges are chosen.
   std::vector<pb::KeyRange> unfinished_ranges_;
   std::uint64_t max_output_record_count_ = 0;
-  std::vector<std::vector<pb::OutputCandidate>> output_candidates_;
   std::map<std::uint32_t, pb::SampleSummary> summaries_;
   std::uint32_t sample_stage_ = 0;
   std::uint32_t sample_block_count_ = 0;
   bool is_aborted_ = false;
+
+  // By member. Empty under a leader that has resumed the round.
+  std::vector<std::vector<pb::OutputCandidate>> output_candidates_;
+  // By member. Each late member gets one offer.
+  std::map<std::uint32_t, std::vector<pb::OutputCandidate>> offloads_;
 
   // Active members that will leave on the next tick.
   std::set<std::uint32_t> departures_;
