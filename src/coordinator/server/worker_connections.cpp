@@ -9,11 +9,6 @@ WorkerConnections::WorkerConnections(Transport& transport) {
   listener_.emplace(transport, [this](std::unique_ptr<Channel> channel) { return accept(std::move(channel)); });
 }
 
-WorkerConnections::~WorkerConnections() {
-  listener_.reset();
-  connections_.clear();
-}
-
 ChannelCallbacks WorkerConnections::accept(std::unique_ptr<Channel> channel) {
   const std::lock_guard lock(mutex_);
   const ConnectionId connection = ++last_connection_id_;
@@ -45,6 +40,13 @@ void WorkerConnections::close(ConnectionId connection) {
   std::unique_lock lock(mutex_);
   const auto closed_connection = connections_.extract(connection);
   // The channel's destructor waits for the event loop, which takes the mutex in accept().
+  lock.unlock();
+}
+
+void WorkerConnections::close_all() {
+  listener_.reset();
+  std::unique_lock lock(mutex_);
+  const auto closed_connections = std::exchange(connections_, {});
   lock.unlock();
 }
 

@@ -21,7 +21,7 @@ struct WorkerEvent {
 class WorkerConnections {
  public:
   explicit WorkerConnections(Transport& transport);
-  ~WorkerConnections();
+  ~WorkerConnections() { close_all(); }
 
   // Returns the next event in arrival order. Throws CancelledError.
   WorkerEvent wait_for_event(const std::stop_token& stop) { return *events_.pop(stop); }
@@ -29,6 +29,9 @@ class WorkerConnections {
   // Both ignore a closed connection.
   void send(ConnectionId connection, const pb::CoordinatorMessage& message);
   void close(ConnectionId connection);
+
+  // Also stops accepting connections. Two calls must not be concurrent.
+  void close_all();
 
   // Sends a message without commands on each connection whose last message is older than `idle_time`. It repeats that
   // message's leader identity, so that workers keep their leader while the state machine waits for the catalog.

@@ -71,7 +71,7 @@ function createCell(utilization, isDown) {
 
 // Draws one button for each NodeStatus. The buttons are reused, so that focus and tooltips survive an update.
 export function drawHeatMap(container, nodes, stragglers) {
-  const stragglerWords = new Set(stragglers.flatMap((straggler) => straggler.split(/[\s:,]+/)));
+  const stragglerNames = new Set(stragglers.map((description) => description.split(' ')[0]));
   container.classList.toggle('dense', nodes.length > MAX_LABELED_NODE_COUNT);
   while (container.childElementCount > nodes.length) container.lastChild.remove();
   while (container.childElementCount < nodes.length) container.append(createElement('button', ''));
@@ -85,7 +85,7 @@ export function drawHeatMap(container, nodes, stragglers) {
     const label = node.state === 'up' ? node.name : `${node.name} (${node.state})`;
     const button = buttons[index];
     button.replaceChildren(createElement('span', 'name', label), cells);
-    button.className = isDown ? 'down' : stragglerWords.has(node.name) ? 'straggler' : '';
+    button.className = isDown ? 'down' : stragglerNames.has(node.name) ? 'straggler' : '';
     button.value = node.name;
     button.title = describeNode(node);
   });

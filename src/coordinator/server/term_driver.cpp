@@ -1,4 +1,4 @@
-#include "coordinator/server/leader_term.h"
+#include "coordinator/server/term_driver.h"
 
 #include "catalog/compaction.h"
 #include "catalog/etcd_catalog_store.h"
@@ -92,6 +92,8 @@ void drive_state_machine(const CoordinatorConfig& config, const Leadership& lead
     while (sleep_unless_stopped(std::min(kTickInterval, idle_time), stop) && leadership.is_valid()) {
       connections.send_heartbeats(idle_time);
     }
+    // A commit may block for several more timeouts, but the next leader is already waiting for the workers.
+    connections.close_all();
   });
   if (config.compaction_interval.count() > 0) {
     threads.spawn("compaction", [&](const std::stop_token& stop) {
