@@ -1,0 +1,80 @@
+#include "coordinator/server/run_coordinator.h"
+
+#include <sys/utsname.h>
+
+#include "catalog/catalog_backup.h"
+#include "coordinator/core/catalog_restore.h"
+#include "coordinator/server/api_routes.h"
+#include "coordinator/server/term_driver.h"
+#include "util/logging.h"
+#include "util/random_id.h"
+#include "util/sleep.h"
+
+namespace pipesort {
+namespace {
+
+constexpr Seconds kCampaignInterval{0.2};
+
+// No other live process has this identity, because this one has bound the address.
+std::string get_process_identity(const Address& api_address) {
+  utsname system{};
+  ::uname(&system);
+  return fmt::format("{} {}", system.nodename, format_address(api_address));
+}
+
+// Returns null if `stop` is requested first.
+std::unique_ptr<Leadership> wait_for_leadership(LeaderElection& election, const std::stop_token& stop) {
+  std::string logged_error;
+  while (!stop.stop_requested()) {
+    try {
+      if (std::unique_ptr<Leadership> leadership = election.try_campaign()) return leadership;
+      logged_error.clear();
+    } catch (const Error& error) {
+      if (std::exchange(logged_error, error.what()) != error.what()) {
+        spdlog::warn("campaign_failed error={}", quote_log_value(error.what()));
+      }
+    }
+    sleep_unless_stopped(kCampaignInterval, stop);
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void run_coordinator(const std::filesystem::path& config_path, const std::stop_token& stop) {
+  const CoordinatorConfig config = load_coordinator_config(config_path);
+  configure_logging(config.name, config.log_level);
+  Transport transport(
+      {.credentials = config.credentials, .listen_address = config.listen_address, .force_tls = config.force_tls});
+  LeaderState state;
+  Metrics metrics;
+  const HttpServer server(config.api_address, config.credentials, config.force_tls, create_api_routes(state, metrics));
+  const Address api_address{config.api_address.host, server.get_port()};
+  spdlog::info("coordinator_started listen_address={} api_address={}", format_address(transport.get_listen_address()),
+               format_address(api_address));
+
+  LeaderElection election(config.catalog, get_process_identity(api_address));
+  while (std::unique_ptr<Leadership> leadership = wait_for_leadership(election, stop)) {
+    run_leader_term(config, *leadership, transport, state, metrics, stop);
+    leadership.reset();
+    // A standby gets the first attempt, in case the term ended for a reason that is local to this process.
+    sleep_unless_stopped(2 * kCampaignInterval, stop);
+  }
+}
+
+std::size_t back_up_catalog(const std::filesystem::path& config_path, const std::filesystem::path& backup_path) {
+  const CatalogOptions catalog = load_coordinator_config(config_path).catalog;
+  const CatalogEntries entries = read_catalog(catalog);
+  if (entries.empty()) throw RefusedError("catalog_prefix={} is empty: no backup was written", catalog.prefix);
+  write_backup_file(backup_path, entries);
+  return entries.size();
+}
+
+std::size_t restore_catalog(const std::filesystem::path& config_path, const std::filesystem::path& backup_path) {
+  const CatalogOptions catalog = load_coordinator_config(config_path).catalog;
+  const CatalogEntries entries = prepare_restored_catalog(read_backup_file(backup_path), generate_random_id());
+  fill_empty_catalog(catalog, entries);
+  return entries.size();
+}
+
+}  // namespace pipesort
