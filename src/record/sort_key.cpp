@@ -13,6 +13,16 @@ std::vector<KeyField> convert_fields(const KeyFieldMessages& messages) {
 
 }  // namespace
 
+std::byte* tag_records(Bytes records, std::size_t record_size, std::uint64_t first_ordinal, std::byte* destination) {
+  std::uint64_t ordinal = first_ordinal;
+  for (std::size_t offset = 0; offset < records.size(); offset += record_size) {
+    std::memcpy(destination, &records[offset], record_size);
+    store_ordinal(destination + record_size, ordinal++);
+    destination += record_size + kOrdinalSize;
+  }
+  return destination;
+}
+
 void validate_record_size(std::uint64_t record_size) {
   if (record_size == 0 || record_size > kMaxRecordSize) {
     throw InvalidInputError("record_size={} is not in [1, {}]", record_size, kMaxRecordSize);

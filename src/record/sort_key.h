@@ -33,6 +33,9 @@ inline void store_ordinal(std::byte* destination, std::uint64_t ordinal) {
   std::memcpy(destination, &ordinal, kOrdinalSize);
 }
 
+// Copies raw `records` to `destination` as tagged records with consecutive ordinals. Returns the end of the copy.
+std::byte* tag_records(Bytes records, std::size_t record_size, std::uint64_t first_ordinal, std::byte* destination);
+
 struct KeyField {
   std::uint32_t offset = 0;
   std::uint32_t length = 0;

@@ -55,16 +55,12 @@ Tally FileScanner::tag_chunk(const Chunk& chunk, Buffer& tagged_records, const s
                   chunk.first_ordinal * record_size);
   }
   Tally tally;
-  std::uint64_t ordinal = chunk.first_ordinal;
   std::byte* destination = tagged_records.data();
   for (Bytes records = chunk.records; !records.empty();) {
     const Bytes segment = records.first(std::min<std::size_t>(records.size(), round_up(kSegmentBytes, record_size)));
-    tally.add_consecutive(segment, record_size, ordinal);
-    for (std::size_t offset = 0; offset < segment.size(); offset += record_size) {
-      std::memcpy(destination, &segment[offset], record_size);
-      store_ordinal(destination + record_size, ordinal++);
-      destination += record_size + kOrdinalSize;
-    }
+    const std::uint64_t first_ordinal = chunk.first_ordinal + tally.record_count;
+    tally.add_consecutive(segment, record_size, first_ordinal);
+    destination = tag_records(segment, record_size, first_ordinal, destination);
     records = records.subspan(segment.size());
   }
   tagged_records.resize(destination - tagged_records.data());

@@ -48,8 +48,7 @@ void OutputFile::submit(Buffer stripe, const std::stop_token& stop) {
                                   .file = file_,
                                   .offset = offset,
                                   .spans = {{bytes.data(), size}},
-                                  .memory_owner = std::make_shared<Buffer>(std::move(stripe)),
-                                  .stop = stop}));
+                                  .memory_owner = std::make_shared<Buffer>(std::move(stripe))}));
   for (; !writes_.empty() && writes_.front().is_ready(); writes_.pop_front()) writes_.front().wait(stop);
   options_.report_progress(submitted_bytes_ / options_.record_size);
 }

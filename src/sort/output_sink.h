@@ -10,7 +10,8 @@
 namespace pipesort {
 
 // Receives the sorted output as stripes of raw records. The merge needs only one buffer to make progress, and may call
-// acquire() and submit() concurrently from different threads.
+// acquire() and submit() concurrently from different threads. Their `stop` is requested when the merge ends, even
+// successfully, so work that outlasts a call must not depend on it.
 class OutputSink {
  public:
   virtual ~OutputSink() = default;

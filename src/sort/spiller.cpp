@@ -92,14 +92,13 @@ void Spiller::spill_on_demand(const std::stop_token& stop) {
   while (true) {
     std::unique_lock lock(monitor_->mutex);
     monitor_->changed.notify_all();
-    const auto should_spill = [&] {
-      return has_spillable_records() && count_available_pages() < count_required_pages();
-    };
+    bool should_spill = false;
     // The available pages are exact only between writes, because a write frees its pages before it reports its end.
     wait_until(monitor_->changed, lock, stop, [&] {
-      return monitor_->error || should_spill() || (is_finishing_ && monitor_->writing_page_count == 0);
+      should_spill = has_spillable_records() && count_available_pages() < count_required_pages();
+      return monitor_->error || should_spill || (is_finishing_ && monitor_->writing_page_count == 0);
     });
-    if (monitor_->error || !should_spill()) return;
+    if (monitor_->error || !should_spill) return;
     lock.unlock();
     spill_slice(stop);
   }

@@ -1,0 +1,181 @@
+// Microbenchmarks of the sort engine on 100-byte records. The counter `record` is the time per record.
+
+#include <benchmark/benchmark.h>
+
+#include <filesystem>
+
+#include "record/generator.h"
+#include "sort/block_builder.h"
+#include "sort/run_merger.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::size_t kRecordSize = 100;
+constexpr std::size_t kTaggedSize = kRecordSize + kOrdinalSize;
+// Much larger than the CPU caches, so that records come from DRAM as they do in a sort.
+constexpr std::size_t kRecordCount = 2'000'000;
+constexpr std::size_t kBatchRecordCount = 20'000;
+
+// The key is the first 10 bytes of a generated record, preceded by `prefix_size` bytes that all records share.
+struct Workload {
+  Workload(const std::string& distribution, std::uint32_t prefix_size)
+      : format(kRecordSize, {{.offset = 0, .length = prefix_size + 10}}), tagged(kRecordCount * kTaggedSize) {
+    const std::vector<std::byte> records = generate_records({distribution, kRecordSize, kRecordCount, 1});
+    for (std::size_t index = 0; index < kRecordCount; ++index) {
+      std::memcpy(&tagged[index * kTaggedSize + prefix_size], &records[index * kRecordSize], kRecordSize - prefix_size);
+      store_ordinal(&tagged[index * kTaggedSize + kRecordSize], index);
+    }
+  }
+
+  // Returns the part at `index` of consecutive parts with `record_count` records.
+  Bytes get_part(std::size_t index, std::size_t record_count) const {
+    return Bytes(tagged).subspan(index % (kRecordCount / record_count) * record_count * kTaggedSize,
+                                 record_count * kTaggedSize);
+  }
+
+  SortKeyFormat format;
+  std::vector<std::byte> tagged;
+};
+
+// Holds a workload as sorted runs in a page pool.
+class RunFactory final : private BlockSink {
+ public:
+  RunFactory(const Workload& workload, CompressionMode compression)
+      : workload_(workload),
+        disks_({{.directory = std::filesystem::temp_directory_path()}}),
+        context_(
+            workload.format, std::make_shared<MemoryArena>(kMemoryBytes), disks_,
+            {.memory_bytes = kMemoryBytes, .batch_bytes = kBatchRecordCount * kTaggedSize, .compression = compression}),
+        sorter_(workload.format),
+        builder_(context_) {}
+
+  std::vector<MemoryRun> make_runs(std::size_t run_count) {
+    for (std::size_t index = 0; index < run_count; ++index) {
+      runs_.emplace_back();
+      sorter_.add(workload_.get_part(index, kRecordCount / run_count));
+      builder_.append(sorter_.sort(), *this);
+      builder_.flush(*this);
+    }
+    return std::exchange(runs_, {});
+  }
+
+  const SortContext& get_context() const { return context_; }
+
+ private:
+  static constexpr std::size_t kMemoryBytes = 230 * kMiB;
+
+  Buffer acquire_page() override { return context_.pool->acquire(); }
+  void add_block(Block block, const std::byte* /*first_record*/) override {
+    runs_.back().blocks.push_back(std::move(block));
+  }
+
+  const Workload& workload_;
+  DiskSet disks_;
+  SortContext context_;
+  RecordSorter sorter_;
+  BlockBuilder builder_;
+  std::vector<MemoryRun> runs_;
+};
+
+void report_time_per_record(benchmark::State& state, std::size_t record_count) {
+  state.counters["record"] = {static_cast<double>(record_count),
+                              benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
+}
+
+// Sorts batches and packs them into blocks.
+void form_runs(benchmark::State& state, const char* distribution, std::uint32_t prefix_size, CompressionMode mode) {
+  const Workload workload(distribution, prefix_size);
+  RunFactory factory(workload, mode);
+  std::size_t stored_bytes = 0;
+  for ([[maybe_unused]] auto iteration : state) {
+    stored_bytes = 0;
+    for (const MemoryRun& run : factory.make_runs(kRecordCount / kBatchRecordCount)) {
+      stored_bytes += run.blocks.size() * factory.get_context().layout.page_size;
+    }
+  }
+  report_time_per_record(state, kRecordCount);
+  state.counters["ratio"] = static_cast<double>(workload.tagged.size()) / static_cast<double>(stored_bytes);
+}
+
+// The comparison for form_runs(): std::sort on pointers, and the same copy.
+void form_runs_with_std_sort(benchmark::State& state) {
+  const Workload workload("uniform", 0);
+  std::vector<const std::byte*> records(kBatchRecordCount);
+  std::vector<std::byte> output(workload.tagged.size());
+  std::size_t batch_index = 0;
+  for ([[maybe_unused]] auto iteration : state) {
+    const Bytes batch = workload.get_part(batch_index++, kBatchRecordCount);
+    for (std::size_t index = 0; index < records.size(); ++index) records[index] = &batch[index * kTaggedSize];
+    std::ranges::sort(records, [&](auto left, auto right) { return workload.format.compare_tagged(left, right) < 0; });
+    gather_records(records, kTaggedSize, &output[batch.data() - workload.tagged.data()]);
+  }
+  report_time_per_record(state, kBatchRecordCount);
+}
+
+// Merges state.range(0) runs and copies the records out.
+void merge_slices(benchmark::State& state, const char* distribution, std::uint32_t prefix_size, CompressionMode mode) {
+  const Workload workload(distribution, prefix_size);
+  RunFactory factory(workload, mode);
+  std::vector<std::byte> output(4 * kBatchRecordCount * kRecordSize);
+  for ([[maybe_unused]] auto iteration : state) {
+    state.PauseTiming();
+    std::vector<MemoryRun> runs = factory.make_runs(state.range(0));
+    state.ResumeTiming();
+    RunMerger merger(factory.get_context(), std::move(runs), nullptr, {});
+    while (!merger.is_finished()) gather_records(merger.merge_slice(), kRecordSize, output.data());
+  }
+  report_time_per_record(state, kRecordCount);
+}
+
+// The comparison for merge_slices(): every record passes through the loser tree.
+void merge_records(benchmark::State& state, const char* distribution, std::uint32_t prefix_size) {
+  const Workload workload(distribution, prefix_size);
+  const std::size_t run_size = kRecordCount / state.range(0) * kTaggedSize;
+  std::vector<std::byte> runs(workload.tagged.size() + 4 * kTaggedSize);
+  std::vector<const std::byte*> first_records;
+  RecordSorter sorter(workload.format);
+  for (std::size_t offset = 0; offset + run_size <= workload.tagged.size(); offset += run_size) {
+    sorter.add(Bytes(workload.tagged).subspan(offset, run_size));
+    gather_records(sorter.sort(), kTaggedSize, &runs[offset]);
+    first_records.push_back(&runs[offset]);
+  }
+  std::vector<std::byte> output(kBatchRecordCount * kRecordSize);
+  for ([[maybe_unused]] auto iteration : state) {
+    LoserTree tree(workload.format, first_records);
+    for (std::size_t index = 0; tree.get_winner() != nullptr; ++index) {
+      const std::byte* next_record = tree.get_winner() + kTaggedSize;
+      __builtin_prefetch(next_record + 2 * kTaggedSize);
+      __builtin_prefetch(next_record + 2 * kTaggedSize + kTaggedSize / 2);
+      std::memcpy(&output[index % kBatchRecordCount * kRecordSize], tree.get_winner(), kRecordSize);
+      tree.replace_winner(next_record == first_records[tree.get_winner_index()] + run_size ? nullptr : next_record);
+    }
+  }
+  report_time_per_record(state, kRecordCount);
+}
+
+void set_run_counts(benchmark::internal::Benchmark* benchmark) { benchmark->Arg(8)->Arg(32)->Arg(125)->Arg(500); }
+
+constexpr CompressionMode kOff = CompressionMode::kOff;
+BENCHMARK(form_runs_with_std_sort);
+BENCHMARK_CAPTURE(form_runs, binary, "uniform", 0, kOff);
+BENCHMARK_CAPTURE(form_runs, ascii, "gensort-ascii", 0, kOff);
+BENCHMARK_CAPTURE(form_runs, heavy_keys, "heavy-keys", 0, kOff);
+BENCHMARK_CAPTURE(form_runs, zipf, "zipf", 0, kOff);
+BENCHMARK_CAPTURE(form_runs, all_equal, "all-equal", 0, kOff);
+BENCHMARK_CAPTURE(form_runs, sorted, "sorted", 0, kOff);
+BENCHMARK_CAPTURE(form_runs, shared_prefix, "uniform", 60, kOff);
+BENCHMARK_CAPTURE(form_runs, binary_probed, "uniform", 0, CompressionMode::kAuto);
+BENCHMARK_CAPTURE(form_runs, payments_compressed, "payments", 0, CompressionMode::kAlways);
+BENCHMARK_CAPTURE(merge_slices, binary, "uniform", 0, kOff)->Apply(set_run_counts);
+BENCHMARK_CAPTURE(merge_records, binary, "uniform", 0)->Apply(set_run_counts);
+BENCHMARK_CAPTURE(merge_slices, ascii, "gensort-ascii", 0, kOff)->Arg(125);
+BENCHMARK_CAPTURE(merge_records, ascii, "gensort-ascii", 0)->Arg(125);
+BENCHMARK_CAPTURE(merge_slices, shared_prefix, "uniform", 60, kOff)->Arg(125);
+BENCHMARK_CAPTURE(merge_records, shared_prefix, "uniform", 60)->Arg(125);
+BENCHMARK_CAPTURE(merge_slices, payments_compressed, "payments", 0, CompressionMode::kAlways)->Arg(125);
+
+}  // namespace
+}  // namespace pipesort
+
+BENCHMARK_MAIN();

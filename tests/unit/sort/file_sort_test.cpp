@@ -1,0 +1,130 @@
+#include "sort/file_sort.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "record/generator.h"
+#include "sort/sort_test_support.h"
+#include "temporary_directory.h"
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+using testing::UnorderedElementsAre;
+
+void write_file(const fs::path& path, const ByteVector& bytes) {
+  std::ofstream(path).write(reinterpret_cast<const char*>(bytes.data()), static_cast<std::streamsize>(bytes.size()));
+}
+
+ByteVector read_file(const fs::path& path) {
+  ByteVector bytes(fs::file_size(path));
+  std::ifstream(path).read(reinterpret_cast<char*>(bytes.data()), static_cast<std::streamsize>(bytes.size()));
+  return bytes;
+}
+
+class FileSortTest : public testing::Test {
+ protected:
+  std::vector<std::string> list_names() const {
+    std::vector<std::string> names;
+    for (const auto& entry : fs::directory_iterator(directory_.get_path())) names.push_back(entry.path().filename());
+    return names;
+  }
+
+  const TemporaryDirectory directory_;
+  FileSortOptions options_{.input_path = directory_.get_path() / "input",
+                           .output_path = directory_.get_path() / "output",
+                           .memory_bytes = 26 * kMiB};
+};
+
+TEST_F(FileSortTest, MatchesStableSortAndReplacesTheOutput) {
+  std::uint32_t run_count = 0;
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    Random random(seed);
+    const SortKeyFormat format = draw_format(random, seed % 2 == 0 ? 200 : 9000);
+    options_.record_size = format.get_record_size();
+    options_.key = format.get_fields();
+    options_.thread_count = 1 + seed % 4;
+    const ByteVector records =
+        draw_records(random, options_.record_size, seed * kMiB / (options_.record_size + 10), 20, 256);
+    write_file(options_.input_path, records);
+    FileSortProgress progress;
+    options_.report_progress = [&](const FileSortProgress& report) { progress = report; };
+
+    const FileSortResult result = sort_file(options_);
+    ASSERT_TRUE(read_file(options_.output_path) == sort_stably(records, format)) << "seed=" << seed;
+    EXPECT_EQ(progress.read_record_count, records.size() / options_.record_size);
+    EXPECT_EQ(progress.written_record_count, result.tally.record_count);
+    EXPECT_THAT(list_names(), UnorderedElementsAre("input", "output"));
+    run_count += result.run_count;
+  }
+  EXPECT_GT(run_count, 0);
+}
+
+TEST_F(FileSortTest, InterruptKeepsTheOldOutputAndLeavesNothingElse) {
+  write_file(options_.input_path, generate_records({.record_count = 100'000}));
+  const ByteVector old_output = {std::byte{1}};
+  write_file(options_.output_path, old_output);
+  for (const auto counter : {&FileSortProgress::read_record_count, &FileSortProgress::written_record_count}) {
+    std::stop_source stop;
+    options_.report_progress = [&](const FileSortProgress& progress) {
+      if (progress.*counter > 70'000) stop.request_stop();
+    };
+    EXPECT_THROW(sort_file(options_, stop.get_token()), CancelledError);
+    EXPECT_THAT(list_names(), UnorderedElementsAre("input", "output"));
+    EXPECT_EQ(read_file(options_.output_path), old_output);
+  }
+}
+
+TEST_F(FileSortTest, FailsIfTheInputChanges) {
+  write_file(options_.input_path, generate_records({.record_count = 20'000}));
+  for (const std::uintmax_t new_size : {3'000'000, 1'000'000}) {
+    options_.report_progress = [&](const FileSortProgress&) { fs::resize_file(options_.input_path, new_size); };
+    EXPECT_THROW(sort_file(options_), IoError) << "new_size=" << new_size;
+    EXPECT_THAT(list_names(), UnorderedElementsAre("input"));
+  }
+}
+
+TEST_F(FileSortTest, RefusesToOverwriteItsInputUnderAnyName) {
+  write_file(options_.input_path, generate_records({.record_count = 10}));
+  fs::create_symlink(options_.input_path, directory_.get_path() / "symlink");
+  fs::create_hard_link(options_.input_path, directory_.get_path() / "hard-link");
+  for (const char* name : {"input", "./input", "symlink", "hard-link"}) {
+    options_.output_path = directory_.get_path() / name;
+    EXPECT_THAT([&] { sort_file(options_); }, ThrowsMessage<InvalidInputError>(HasSubstr("is the input")));
+  }
+}
+
+TEST_F(FileSortTest, RejectsBadInput) {
+  EXPECT_THAT([&] { sort_file(options_); }, ThrowsMessage<InvalidInputError>(HasSubstr("not a regular file")));
+  write_file(options_.input_path, ByteVector(101));
+  EXPECT_THAT([&] { sort_file(options_); }, ThrowsMessage<InvalidInputError>(HasSubstr("file_size=101")));
+  options_.temp_directories = {directory_.get_path() / "missing"};
+  EXPECT_THAT([&] { sort_file(options_); }, ThrowsMessage<InvalidInputError>(HasSubstr("temp directory")));
+  EXPECT_THAT(list_names(), UnorderedElementsAre("input"));
+}
+
+TEST_F(FileSortTest, RefusalNamesAMemoryLimitThatSuffices) {
+  options_.memory_bytes = kMiB;
+  for (const std::size_t record_size : {std::size_t{1}, std::size_t{100}, std::size_t{65'536}, kMaxRecordSize}) {
+    FileSortOptions options = options_;
+    options.record_size = record_size;
+    options.key = {{.offset = 0, .length = 1}};
+    write_file(options.input_path, ByteVector(record_size));
+    try {
+      sort_file(options);
+      FAIL() << "record_size=" << record_size;
+    } catch (const RefusedError& error) {
+      const std::string message = error.what();
+      options.memory_bytes = std::stoull(message.substr(message.find("at least ") + 9));
+    }
+    EXPECT_EQ(sort_file(options).tally.record_count, 1);
+  }
+}
+
+}  // namespace
+}  // namespace pipesort

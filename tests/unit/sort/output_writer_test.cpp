@@ -1,0 +1,107 @@
+#include "sort/output_writer.h"
+
+#include <gtest/gtest.h>
+
+#include "sort/sort_test_support.h"
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+// Injects defects between a correct sort and the proof. The parameter selects the check thread.
+class ProofTest : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr std::size_t kRecordSize = 100;
+  static constexpr std::size_t kStripeRecordCount = 50;
+
+  ProofTest() {
+    Random random(1);
+    const ByteVector input = draw_records(random, kRecordSize, 5000, 20, 256);
+    input_tally_.add_consecutive(input, kRecordSize, 0);
+    tagged_ = tag_records(input, kRecordSize);
+    RecordSorter sorter(format_);
+    sorter.add(tagged_);
+    const RecordPointers sorted = sorter.sort();
+    records_.assign(sorted.begin(), sorted.end());
+  }
+
+  OutputSummary write_records(OutputSink& sink) {
+    RecordPointers remaining = records_;
+    return write_output(format_, [&] { return std::exchange(remaining, {}); }, sink, GetParam(), {}).summary;
+  }
+
+  OutputSummary write_records() {
+    CollectingSink sink(kRecordSize, kStripeRecordCount);
+    return write_records(sink);
+  }
+
+  std::byte* get_mutable_record(std::size_t index) { return &tagged_[records_[index] - tagged_.data()]; }
+
+  // Returns the index of a record whose successor has the same key and another payload.
+  std::size_t find_equal_keys() const {
+    const auto match = std::ranges::adjacent_find(records_, [](const std::byte* left, const std::byte* right) {
+      return std::memcmp(left, right, 10) == 0 && std::memcmp(left, right, kRecordSize) != 0;
+    });
+    return match - records_.begin();
+  }
+
+  const SortKeyFormat format_{kRecordSize, {{.offset = 0, .length = 10}}};
+  ByteVector tagged_;
+  std::vector<const std::byte*> records_;
+  Tally input_tally_;
+};
+
+TEST_P(ProofTest, AcceptsCorrectOutput) {
+  const OutputSummary summary = write_records();
+  EXPECT_EQ(summary.tally, input_tally_);
+  EXPECT_EQ(summary.first_sort_key, format_.encode(records_.front(), load_ordinal(records_.front() + kRecordSize)));
+  EXPECT_EQ(summary.last_sort_key, format_.encode(records_.back(), load_ordinal(records_.back() + kRecordSize)));
+}
+
+TEST_P(ProofTest, DetectsDroppedRecord) {
+  records_.erase(records_.begin() + 1234);
+  EXPECT_NE(write_records().tally, input_tally_);
+}
+
+TEST_P(ProofTest, DetectsRecordDuplicatedInPlaceOfAnother) {
+  records_[1235] = records_[1234];
+  EXPECT_THROW(write_records(), ProofError);
+}
+
+TEST_P(ProofTest, DetectsAlteredPayload) {
+  get_mutable_record(1234)[kRecordSize - 1] ^= std::byte{1};
+  EXPECT_NE(write_records().tally.checksum, input_tally_.checksum);
+}
+
+TEST_P(ProofTest, DetectsMisorderAcrossStripes) {
+  std::swap(records_[kStripeRecordCount - 1], records_[kStripeRecordCount]);
+  EXPECT_THROW(write_records(), ProofError);
+}
+
+TEST_P(ProofTest, DetectsUnstableOrderOfEqualKeys) {
+  const std::size_t index = find_equal_keys();
+  std::swap(records_.at(index), records_.at(index + 1));
+  EXPECT_THROW(write_records(), ProofError);
+}
+
+TEST_P(ProofTest, DetectsPayloadsExchangedBetweenOrdinals) {
+  const std::size_t index = find_equal_keys();
+  std::swap_ranges(get_mutable_record(index), get_mutable_record(index) + kRecordSize, get_mutable_record(index + 1));
+  const Tally tally = write_records().tally;
+  EXPECT_EQ(tally.checksum, input_tally_.checksum);
+  EXPECT_NE(tally.ordinal_hash, input_tally_.ordinal_hash);
+}
+
+TEST_P(ProofTest, ReportsTheErrorOfTheSink) {
+  class FailingSink final : public CollectingSink {
+    using CollectingSink::CollectingSink;
+    void submit(Buffer /*stripe*/, const std::stop_token& /*stop*/) override { throw IoError("injected"); }
+  };
+  FailingSink sink(kRecordSize, kStripeRecordCount);
+  EXPECT_THROW(write_records(sink), IoError);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutCheckThread, ProofTest, testing::Bool());
+
+}  // namespace
+}  // namespace pipesort

@@ -1,0 +1,83 @@
+#include "sort/record_sorter.h"
+
+#include <gtest/gtest.h>
+
+#include "sort/loser_tree.h"
+#include "sort/sort_test_support.h"
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+ByteVector gather(RecordPointers records, std::size_t size) {
+  ByteVector output(records.size() * size);
+  gather_records(records, size, output.data());
+  return output;
+}
+
+TEST(SortKeyFormatTest, WindowEqualsEncodedBytesAtEveryStart) {
+  for (std::uint64_t seed = 0; seed < 500; ++seed) {
+    Random random(seed);
+    const SortKeyFormat format = draw_format(random, 60);
+    const ByteVector record = draw_records(random, format.get_record_size(), 1, 200, 256);
+    const std::uint64_t ordinal = random() % kMaxRecordCount;
+    for (std::size_t start = 0; start < format.get_sort_key_size() + 2; ++start) {
+      std::array<std::byte, sizeof(Uint128)> expected{};
+      format.encode(record.data(), ordinal, start, expected);
+      ASSERT_TRUE(format.load_window(record.data(), ordinal, start) == SortKeyFormat::load_big_endian(expected.data()))
+          << "seed=" << seed << " start=" << start;
+    }
+  }
+}
+
+TEST(RecordSorterTest, MatchesStableSortForRandomFormatsAndKeys) {
+  for (std::uint64_t seed = 0; seed < 600; ++seed) {
+    Random random(seed);
+    const SortKeyFormat format = draw_format(random, seed % 2 == 0 ? 24 : 300);
+    const std::size_t record_size = format.get_record_size();
+    const ByteVector records = draw_records(random, record_size, draw_between(random, 0, 1500),
+                                            draw_between(random, 0, seed % 3 == 0 ? 100 : 3), seed % 5 == 0 ? 2 : 256);
+    const ByteVector tagged = tag_records(records, record_size);
+    // Reversed halves make the order of arrival differ from the order of the ordinals.
+    const std::size_t half_size = round_down(tagged.size() / 2, format.get_tagged_size());
+    RecordSorter sorter(format);
+    sorter.add(Bytes(tagged).subspan(half_size));
+    sorter.add(Bytes(tagged).first(half_size));
+    ASSERT_TRUE(gather(sorter.sort(), record_size) == sort_stably(records, format)) << "seed=" << seed;
+    ASSERT_EQ(sorter.take_duplicate_count(), 0);
+  }
+}
+
+TEST(RecordSorterTest, KeepsOneOfManyCopies) {
+  Random random(1);
+  const SortKeyFormat format(40, {{.offset = 3, .length = 30}});
+  const ByteVector records = draw_records(random, 40, 100, 2, 256);
+  const ByteVector tagged = tag_records(records, 40);
+  for (const std::size_t copy_count : {2, 20}) {
+    RecordSorter sorter(format);
+    for (std::size_t copy = 0; copy < copy_count; ++copy) sorter.add(tagged);
+    EXPECT_EQ(gather(sorter.sort(), 40), sort_stably(records, format));
+    EXPECT_EQ(sorter.take_duplicate_count(), 100 * (copy_count - 1));
+  }
+}
+
+TEST(LoserTreeTest, SelectsRecordsInOrderForAnyInputCount) {
+  const SortKeyFormat format(20, {{.offset = 0, .length = 20}});
+  for (std::size_t input_count = 0; input_count < 20; ++input_count) {
+    Random random(input_count);
+    // All-0xFF windows tie with the value that marks an exhausted input.
+    const ByteVector records = draw_records(random, 20, input_count, 1, 256);
+    const ByteVector tagged = tag_records(records, 20);
+    std::vector<const std::byte*> inputs;
+    for (std::size_t index = 0; index < input_count; ++index)
+      inputs.push_back(&tagged[index * format.get_tagged_size()]);
+    std::vector<const std::byte*> winners;
+    for (LoserTree tree(format, inputs); tree.get_winner() != nullptr; tree.replace_winner(nullptr)) {
+      winners.push_back(tree.get_winner());
+    }
+    EXPECT_EQ(gather(winners, 20), sort_stably(records, format)) << "input_count=" << input_count;
+  }
+}
+
+}  // namespace
+}  // namespace pipesort

@@ -1,0 +1,237 @@
+#include "sort/run_store.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <fstream>
+
+#include "io/disk_emulation.h"
+#include "io/disk_set.h"
+#include "record/generator.h"
+#include "sort/sort_test_support.h"
+#include "temporary_directory.h"
+#include "util/thread_group.h"
+
+namespace pipesort {
+namespace {
+
+namespace fs = std::filesystem;
+
+class RunStoreTest : public testing::Test {
+ protected:
+  void open_store(const RunStoreSettings& settings, std::size_t disk_count = 2, const fs::path& emulation_file = {}) {
+    store_.reset();
+    settings_ = settings;
+    disks_.emplace(std::vector<DiskOptions>(disk_count, {directory_.get_path(), emulation_file}));
+    arena_ = std::make_shared<MemoryArena>(settings.memory_bytes + kExtraMemoryBytes);
+    store_.emplace(format_, arena_, *disks_, settings);
+  }
+
+  void add_records(Bytes tagged, std::size_t thread_count = 1, const std::stop_token& stop = {}) {
+    const std::size_t batch_size = round_up(settings_.batch_bytes, format_.get_tagged_size());
+    std::atomic<std::size_t> next_offset = 0;
+    ThreadGroup threads(stop);
+    for (std::size_t index = 0; index < thread_count; ++index) {
+      threads.spawn("add", [&](const std::stop_token& thread_stop) {
+        for (std::size_t offset = 0; (offset = next_offset.fetch_add(batch_size)) < tagged.size();) {
+          const Bytes batch = tagged.subspan(offset, std::min(batch_size, tagged.size() - offset));
+          const std::size_t split = round_down(batch.size() / 3, format_.get_tagged_size());
+          store_->add_batch(std::array{batch.subspan(split), batch.first(split)}, thread_stop);
+        }
+      });
+    }
+    threads.join();
+  }
+
+  // Merges, and compares the output and its tally with those of `records`.
+  MergeResult merge_and_compare(const ByteVector& records, std::size_t extra_memory_bytes = 0) {
+    CollectingSink sink(format_.get_record_size(), 1 + 100'000 / format_.get_record_size());
+    MergeResult result = store_->merge(sink, extra_memory_bytes, {});
+    EXPECT_TRUE(sink.get_records() == sort_stably(records, format_));
+    Tally expected_tally;
+    expected_tally.add_consecutive(records, format_.get_record_size(), 0);
+    EXPECT_EQ(result.output.tally, expected_tally);
+    return result;
+  }
+
+  MergeResult sort_and_compare(const ByteVector& records, RunStoreSettings settings) {
+    const ByteVector tagged = tag_records(records, format_.get_record_size());
+    settings.expected_bytes = tagged.size();
+    open_store(settings);
+    add_records(tagged);
+    return merge_and_compare(records);
+  }
+
+  void merge_and_discard() {
+    CollectingSink sink(format_.get_record_size(), 1000);
+    store_->merge(sink, 0, {});
+  }
+
+  // Returns paths through which the store's anonymous files can be opened.
+  std::vector<fs::path> list_scratch_files() const {
+    std::vector<fs::path> paths;
+    for (const fs::directory_entry& entry : fs::directory_iterator("/proc/self/fd")) {
+      std::error_code error;
+      const fs::path target = fs::read_symlink(entry.path(), error);
+      if (target.parent_path() == fs::canonical(directory_.get_path())) paths.push_back(entry.path());
+    }
+    return paths;
+  }
+
+  void open_store_with_disk_fault(DiskFault fault) {
+    write_disk_emulation(directory_.get_path() / "emulation", {.fault = fault});
+    open_store(kSmallSettings, 1, directory_.get_path() / "emulation");
+  }
+
+  static constexpr std::size_t kExtraMemoryBytes = 2 * kMiB;
+  static constexpr RunStoreSettings kSmallSettings{.memory_bytes = 4 * kMiB,
+                                                   .batch_bytes = 128 * kKiB,
+                                                   .spill_request_bytes = 128 * kKiB,
+                                                   .spill_queue_bytes = 256 * kKiB,
+                                                   .seek_bytes = 0,
+                                                   .compression = CompressionMode::kOff};
+
+  const TemporaryDirectory directory_;
+  SortKeyFormat format_{100, {{.offset = 0, .length = 10}}};
+  RunStoreSettings settings_;
+  std::shared_ptr<MemoryArena> arena_;
+  std::optional<DiskSet> disks_;
+  std::optional<RunStore> store_;
+};
+
+TEST_F(RunStoreTest, MatchesStableSortForRandomFormatsAndSettings) {
+  constexpr std::array<std::size_t, 4> kMaxRecordSizes = {16, 130, 2000, 40'000};
+  for (std::uint64_t seed = 0; seed < 48 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    Random random(seed);
+    format_ = draw_format(random, kMaxRecordSizes[seed % kMaxRecordSizes.size()]);
+    const std::size_t record_size = format_.get_record_size();
+    const std::size_t record_count = std::min<std::size_t>(draw_between(random, 0, 8 * kMiB) / record_size, 120'000);
+    const ByteVector records =
+        draw_records(random, record_size, record_count, draw_between(random, 0, record_size / (1 + seed % 5)), 256);
+    const ByteVector tagged = tag_records(records, record_size);
+    open_store({.memory_bytes = get_min_run_store_bytes(format_) * (seed % 3 == 0 ? 2 : draw_between(random, 2, 6)) / 2,
+                .batch_bytes = draw_between(random, 8 * kKiB, 400 * kKiB),
+                .thread_count = draw_between(random, 1, 2),
+                .spill_request_bytes = draw_between(random, 1, 500 * kKiB),
+                .spill_queue_bytes = draw_between(random, 0, kMiB),
+                .read_request_bytes = draw_between(random, 1, kMiB),
+                .seek_bytes = draw_between(random, 0, 1) * kMiB,
+                .compression = static_cast<CompressionMode>(draw_between(random, 0, 2)),
+                .expected_bytes = tagged.size() * draw_between(random, 0, 4) / 2},
+               draw_between(random, 1, 3));
+    const Bytes resent = Bytes(tagged).first(round_down(tagged.size() / (1 + seed % 7), format_.get_tagged_size()));
+    add_records(tagged, draw_between(random, 1, 3));
+    add_records(resent);
+    const MergeResult result = merge_and_compare(records, draw_between(random, 0, 1) * kExtraMemoryBytes);
+    EXPECT_EQ(result.duplicate_record_count, resent.size() / format_.get_tagged_size());
+  }
+}
+
+TEST_F(RunStoreTest, SortsEveryDistributionWithManyRuns) {
+  for (const std::string& distribution : get_distribution_names()) {
+    SCOPED_TRACE(distribution);
+    RunStoreSettings settings = kSmallSettings;
+    settings.memory_bytes = kMiB;
+    EXPECT_GE(sort_and_compare(generate_records({distribution, 100, 50'000, 1}), settings).run_count, 5);
+  }
+}
+
+TEST_F(RunStoreTest, SortsRecordsOfTheMaximumSizeInTheMinimumMemory) {
+  Random random(1);
+  format_ = SortKeyFormat(kMaxRecordSize, {{.offset = 0, .length = kMaxRecordSize}});
+  const ByteVector records = draw_records(random, kMaxRecordSize, 50, 1, 256);
+  EXPECT_GE(sort_and_compare(records, {.memory_bytes = get_min_run_store_bytes(format_)}).run_count, 1);
+}
+
+TEST_F(RunStoreTest, SortsNoRecords) {
+  open_store(kSmallSettings);
+  store_->add_batch({}, {});
+  EXPECT_EQ(merge_and_compare({}).output.first_sort_key, "");
+}
+
+TEST_F(RunStoreTest, SpillsOnlyWhatMemoryCannotRetain) {
+  EXPECT_EQ(sort_and_compare(generate_records({.record_count = 30'000}), kSmallSettings).spilled_bytes, 0);
+  const MergeResult result = sort_and_compare(generate_records({.record_count = 50'000}), kSmallSettings);
+  const std::size_t excess_bytes = 50'000 * format_.get_tagged_size() - kSmallSettings.memory_bytes;
+  EXPECT_GE(result.spilled_bytes, excess_bytes);
+  EXPECT_LE(result.spilled_bytes, excess_bytes + kSmallSettings.memory_bytes / 3);
+  EXPECT_EQ(result.run_count, 1);
+}
+
+TEST_F(RunStoreTest, CompressionRetainsDataThatExceedsMemory) {
+  RunStoreSettings settings = kSmallSettings;
+  settings.compression = CompressionMode::kAlways;
+  settings.batch_bytes = 512 * kKiB;
+  const ByteVector records = generate_records({.distribution = "payments", .record_count = 45'000});
+  EXPECT_GT(sort_and_compare(records, kSmallSettings).spilled_bytes, 0);
+  EXPECT_EQ(sort_and_compare(records, settings).spilled_bytes, 0);
+}
+
+TEST_F(RunStoreTest, SortsDataWhoseCompressibilityVaries) {
+  Random random(1);
+  ByteVector records;
+  for (int part_index = 0; part_index < 60; ++part_index) {
+    const ByteVector part =
+        draw_records(random, 100, draw_between(random, 1, 3000), random() % 2 * (random() % 300), 256);
+    records.insert(records.end(), part.begin(), part.end());
+  }
+  const RunStoreSettings settings{.memory_bytes = kMiB, .batch_bytes = kMiB, .compression = CompressionMode::kAlways};
+  EXPECT_GE(sort_and_compare(records, settings).run_count, 2);
+}
+
+TEST_F(RunStoreTest, MergesInSeveralPassesWhenRunsAreTooMany) {
+  const ByteVector records = generate_records({.record_count = 150'000});
+  RunStoreSettings settings = kSmallSettings;
+  settings.memory_bytes = get_min_run_store_bytes(format_);
+  EXPECT_GT(sort_and_compare(records, settings).spilled_bytes, records.size() * 3 / 2);
+}
+
+TEST_F(RunStoreTest, RejectsRepeatedSortKeyWithAnotherPayload) {
+  const ByteVector tagged = tag_records(generate_records({.record_count = 60'000}), 100);
+  ByteVector altered(tagged.begin(), tagged.begin() + 106);
+  altered[50] ^= std::byte{1};
+  open_store(kSmallSettings);
+  add_records(tagged);
+  add_records(altered);
+  EXPECT_THROW(merge_and_discard(), ProofError);
+}
+
+TEST_F(RunStoreTest, DetectsCorruptRun) {
+  open_store(kSmallSettings, 1);
+  add_records(tag_records(generate_records({.record_count = 100'000}), 100));
+  std::fstream(list_scratch_files().at(0), std::ios::in | std::ios::out).seekp(100'000) << "corrupt";
+  EXPECT_THROW(merge_and_discard(), CorruptionError);
+}
+
+TEST_F(RunStoreTest, ReturnsMemoryAndLeavesNoFiles) {
+  EXPECT_GT(sort_and_compare(generate_records({.record_count = 100'000}), kSmallSettings).spilled_bytes, 0);
+  EXPECT_TRUE(fs::is_empty(directory_.get_path()));
+  store_.reset();
+  disks_.reset();
+  EXPECT_TRUE(list_scratch_files().empty());
+  EXPECT_EQ(arena_->get_free_bytes(), arena_->get_capacity());
+}
+
+TEST_F(RunStoreTest, ReportsFailedSpill) {
+  open_store_with_disk_fault(DiskFault::kIoError);
+  EXPECT_THROW(add_records(tag_records(generate_records({.record_count = 200'000}), 100)), IoError);
+}
+
+TEST_F(RunStoreTest, CancelsWhileTheDiskHangs) {
+  open_store_with_disk_fault(DiskFault::kHang);
+  std::stop_source stop;
+  const std::jthread canceller([&] {
+    while (disks_->get_disk(0).get_queued_bytes() == 0) std::this_thread::yield();
+    stop.request_stop();
+  });
+  const ByteVector tagged = tag_records(generate_records({.record_count = 100'000}), 100);
+  EXPECT_THROW(add_records(tagged, 2, stop.get_token()), CancelledError);
+}
+
+TEST_F(RunStoreTest, RefusesTooLittleMemory) {
+  EXPECT_THROW(open_store({.memory_bytes = get_min_run_store_bytes(format_) - 1}), RefusedError);
+}
+
+}  // namespace
+}  // namespace pipesort
