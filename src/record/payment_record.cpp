@@ -45,9 +45,9 @@ void write_row(std::span<std::byte, kRowSize> row, RecordRandom& random) {
   for (std::byte& character : writer.take_field(6)) {  // Authorization code
     character = static_cast<std::byte>(kCodeAlphabet[random.draw_below(kCodeAlphabet.size())]);
   }
-  random.fill(writer.take_field(8));  // Retrieval reference
+  random.fill(writer.take_field(10));  // Retrieval reference
   const std::uint64_t region_draw = random.draw_below(100);
-  writer.write_text(kRegions[region_draw < kRegions.size() ? region_draw : 0].substr(0, 5));
+  writer.write_text(kRegions[region_draw < kRegions.size() ? region_draw : 0]);
   writer.write_text(random.draw_below(100) < 3 ? "51" : "00");  // Response code
   writer.write_text("PURCHASE");
   writer.pad_with_spaces();

@@ -1,7 +1,11 @@
 #include "record/tally.h"
 
 #include <fmt/format.h>
-#include <isa-l/crc.h>
+
+#include <algorithm>
+#include <array>
+
+#include "record/record_crc.h"
 
 namespace pipesort {
 namespace {
@@ -10,11 +14,16 @@ namespace {
 template <typename GetHash>
 Tally compute_tally(Bytes records, std::size_t record_size, GetHash get_hash) {
   Tally tally{.record_count = records.size() / record_size};
-  const auto* record = reinterpret_cast<const unsigned char*>(records.data());
-  for (std::size_t index = 0; index < tally.record_count; ++index, record += record_size) {
-    const std::uint32_t crc = crc32_gzip_refl(0, record, record_size);
-    tally.checksum += crc;
-    tally.ordinal_hash += get_hash(index, crc);
+  std::array<std::uint32_t, 1024> batch;
+  for (std::size_t first_index = 0; first_index < tally.record_count; first_index += batch.size()) {
+    const auto crcs = std::span(batch).first(std::min(batch.size(), tally.record_count - first_index));
+    compute_record_crcs(records.subspan(first_index * record_size), record_size, crcs);
+    std::uint64_t crc_sum = 0;
+    for (std::size_t index = 0; index < crcs.size(); ++index) {
+      crc_sum += crcs[index];
+      tally.ordinal_hash += get_hash(first_index + index, crcs[index]);
+    }
+    tally.checksum += crc_sum;
   }
   return tally;
 }

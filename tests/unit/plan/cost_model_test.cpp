@@ -1,0 +1,130 @@
+#include "plan/cost_model.h"
+
+#include <gmock/gmock.h>
+
+#include "plan/profiles.h"
+#include "plan/space.h"
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::Le;
+
+struct Cluster {
+  Cluster(std::string_view profile_name, std::size_t node_count)
+      : nodes(node_count, find_profile(profile_name).to_hardware()),
+        shape{.record_count = node_count * find_profile(profile_name).input_bytes_per_node / 100} {}
+
+  pb::Prediction predict(const SortScenario& scenario = {}) const { return predict_sort(nodes, shape, scenario); }
+
+  double predict_t2_ratio(const SortScenario& scenario = {}) const {
+    const pb::Prediction prediction = predict(scenario);
+    return prediction.seconds() / prediction.two_pass_seconds();
+  }
+
+  std::vector<pb::NodeHardware> nodes;
+  SortShape shape;
+};
+
+TEST(CostModelTest, PhasesAddUpAndLieAboveTheDiskBound) {
+  for (const Profile& profile : get_profiles()) {
+    SCOPED_TRACE(profile.name);
+    const pb::Prediction prediction = Cluster(profile.name, 8).predict();
+    const auto input_bytes = static_cast<double>(profile.input_bytes_per_node);
+    const double disk_rate = profile.disk_count * profile.disk_bytes_per_second;
+    const double bound_seconds = 2 * (2.06 * input_bytes - static_cast<double>(profile.memory_bytes)) / disk_rate;
+    EXPECT_DOUBLE_EQ(prediction.two_pass_seconds(), 4 * input_bytes / disk_rate);
+    EXPECT_THAT(prediction.seconds() / bound_seconds, AllOf(Ge(1), Le(1.3)));
+    double phase_seconds = 0;
+    for (const pb::PlanPhase& phase : prediction.phases()) phase_seconds += phase.seconds();
+    EXPECT_DOUBLE_EQ(phase_seconds, prediction.seconds());
+  }
+}
+
+TEST(CostModelTest, HandlesFourTrillionRecordsAndNone) {
+  Cluster cluster("ledger", 1000);
+  cluster.shape.record_count = 4'000'000'000'000;
+  const pb::Prediction prediction = cluster.predict();
+  EXPECT_DOUBLE_EQ(prediction.two_pass_seconds(), 2000);
+  EXPECT_THAT(prediction.spilled_bytes_per_node(), AllOf(Ge(360e9), Le(424e9)));
+  EXPECT_THAT(prediction.reserved_bytes_per_node(), AllOf(Ge(424e9), Le(600e9)));
+  cluster.shape.record_count = 0;
+  EXPECT_THAT(cluster.predict().seconds(), AllOf(Ge(0), Le(5)));
+}
+
+TEST(CostModelTest, DataThatFitsInMemoryIsNotSpilled) {
+  Cluster cluster("standin", 8);
+  cluster.shape.record_count /= 20;
+  EXPECT_EQ(cluster.predict().spilled_bytes_per_node(), 0);
+  EXPECT_EQ(cluster.predict().runs_per_node(), 0);
+}
+
+TEST(CostModelTest, CompressionSavesTimeAndReplicasCostOneMoreWrite) {
+  Cluster cluster("ratio", 16);
+  const double ratio = cluster.predict_t2_ratio();
+  EXPECT_THAT(cluster.predict_t2_ratio({.compression_ratio = 2}), AllOf(Ge(0.5), Le(ratio - 0.2)));
+  cluster.shape.output_replica_count = 2;
+  EXPECT_NEAR(cluster.predict_t2_ratio() - ratio, 0.27, 0.04);
+}
+
+TEST(CostModelTest, InputReplicasHideASlowDisk) {
+  Cluster cluster("standin", 8);
+  const double seconds = cluster.predict().seconds();
+  EXPECT_GT(cluster.predict({.slow_disk_factor = 3}).seconds(), 1.15 * seconds);
+  cluster.shape.input_replica_count = 2;
+  EXPECT_THAT(cluster.predict({.slow_disk_factor = 3}).seconds() / seconds, AllOf(Ge(1), Le(1.08)));
+}
+
+TEST(CostModelTest, LostNodeCostsAboutOneScan) {
+  Cluster cluster("ledger", 400);
+  cluster.shape.input_replica_count = 2;
+  for (const double progress : {0.2, 0.95}) {
+    EXPECT_THAT(cluster.predict_t2_ratio({.node_loss_progress = progress}) - cluster.predict_t2_ratio(),
+                AllOf(Ge(0.25), Le(0.35)));
+  }
+}
+
+TEST(CostModelTest, NamesTheBottleneck) {
+  Cluster cluster("ledger", 400);
+  EXPECT_EQ(cluster.predict().bottleneck(), "disk");
+  EXPECT_EQ(cluster.predict({.network_oversubscription = 10}).bottleneck(), "link");
+  for (pb::NodeHardware& node : cluster.nodes) node.set_thread_count(1);
+  EXPECT_EQ(cluster.predict({.uses_tls = true}).bottleneck(), "cpu");
+}
+
+TEST(CostModelTest, RejectsInvalidParameters) {
+  Cluster cluster("standin", 2);
+  EXPECT_THROW(predict_sort({}, cluster.shape), InvalidInputError);
+  EXPECT_THROW(cluster.predict({.compression_ratio = 0}), InvalidInputError);
+  EXPECT_THROW(cluster.predict({.node_loss_progress = 0.5}), InvalidInputError);
+  EXPECT_THROW(predict_sort(cluster.nodes, {.record_count = ~std::uint64_t{0}}), InvalidInputError);
+  cluster.nodes[1].clear_disks();
+  EXPECT_THROW(cluster.predict(), InvalidInputError);
+  EXPECT_THAT([] { find_profile("other"); }, testing::ThrowsMessage<InvalidInputError>(testing::HasSubstr("standin")));
+}
+
+TEST(SpaceTest, ReservationCoversRunsOrOutputButNotBoth) {
+  const SpaceReservation reservation = compute_space_reservation({.record_count = 20'000'000'000}, 1000, 0.001);
+  EXPECT_THAT(reservation.bytes, AllOf(Ge(2.12e9), Le(2.7e9)));
+  EXPECT_GE(reservation.bytes, reservation.max_output_record_count * 106);
+  EXPECT_NEAR(get_max_output_record_count({}, reservation.bytes), reservation.max_output_record_count, 1);
+}
+
+TEST(SpaceTest, ReservationCoversReplicasAndTheRangeOfALostNode) {
+  const SortShape shape{.record_count = 900'000'000, .output_replica_count = 2};
+  const SpaceReservation reservation = compute_space_reservation(shape, 3, 1.0 / 3);
+  EXPECT_GE(reservation.max_output_record_count, shape.record_count / 2);
+  EXPECT_GE(reservation.bytes, shape.record_count * 100);
+}
+
+TEST(SpaceTest, OneNodeMayReceiveAllOfASmallJob) {
+  EXPECT_EQ(compute_space_reservation({.record_count = 1000}, 1000, 0.001).max_output_record_count, 1000);
+  EXPECT_EQ(get_max_output_record_count({}, 1), 0);
+  EXPECT_THROW(compute_space_reservation({}, 1, 0), InvalidInputError);
+}
+
+}  // namespace
+}  // namespace pipesort
