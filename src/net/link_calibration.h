@@ -10,7 +10,7 @@ namespace pipesort {
 
 // Sends filler bytes to the transport that listens at `address` for `duration`, and returns the bytes per second that
 // it acknowledged. Every listening transport answers. With the caller's own address it measures the emulated link, or
-// else the loopback device. Uses 1 MiB of memory. Throws UnavailableError and CancelledError.
+// else the loopback device. Throws UnavailableError and CancelledError.
 double measure_link_rate(Transport& transport, const std::string& address, std::chrono::milliseconds duration,
                          const std::stop_token& stop = {});
 

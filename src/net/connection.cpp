@@ -1,0 +1,279 @@
+#include "net/connection.h"
+
+#include <netinet/tcp.h>
+
+#include <asio/connect.hpp>
+
+#include "util/numeric.h"
+
+namespace pipesort {
+namespace {
+
+using asio::ip::tcp;
+
+// After this many bytes, or transfers, a step yields to the other connections.
+constexpr std::size_t kMaxStepSize = 512 * kKiB;
+constexpr int kMaxStepTransferCount = 16;
+// Bounds the unsent bytes in the kernel, which cost memory and cannot be overtaken by an urgent frame.
+constexpr int kMaxUnsentSize = 256 * kKiB;
+// Frees idle connections to machines that no longer exist. Failure detection does not depend on it.
+constexpr int kKeepaliveIdleSeconds = 600;
+
+void set_socket_option(int descriptor, int level, int name, int value) {
+  if (setsockopt(descriptor, level, name, &value, sizeof(value)) != 0) {
+    throw UnavailableError("setsockopt level={} name={} value={}: {}", level, name, value, describe_errno());
+  }
+}
+
+}  // namespace
+
+ConnectionContext::ConnectionContext(EventLoop& event_loop, TransportOptions transport_options)
+    : loop(event_loop),
+      options(std::move(transport_options)),
+      tls_context(create_tls_context(options.credentials)),
+      send_link(loop.get_context(), options.link_bytes_per_second),
+      receive_link(loop.get_context(), options.link_bytes_per_second) {}
+
+struct Connection::Setup {
+  explicit Setup(asio::io_context& context) : timer(context), resolver(context) {}
+
+  asio::steady_timer timer;
+  tcp::resolver resolver;
+  std::optional<Handshake> handshake;
+};
+
+Connection::Connection(ConnectionContext& context, std::shared_ptr<ConnectionHandler> handler, FrameLimits limits)
+    : context_(context), handler_(std::move(handler)), limits_(limits), socket_(context.loop.get_context()) {}
+
+Connection::~Connection() = default;
+
+void Connection::connect(const Address& address, const ServiceRequest& request) {
+  request_ = request;
+  peer_name_ = format_address(address);
+  start_setup();
+  // Resolving starts a thread, which a numeric address does not need.
+  std::error_code parse_error;
+  const asio::ip::address numeric_address = asio::ip::make_address(address.host, parse_error);
+  if (!parse_error) return connect_to({tcp::endpoint(numeric_address, address.port)});
+  setup_->resolver.async_resolve(
+      address.host, std::to_string(address.port), tcp::resolver::numeric_service,
+      [this, self = shared_from_this()](std::error_code error, const tcp::resolver::results_type& results) {
+        if (error) return fail("resolve: " + error.message());
+        if (handler_) connect_to({results.begin(), results.end()});
+      });
+}
+
+void Connection::accept(tcp::socket socket, const tcp::endpoint& peer) {
+  socket_ = std::move(socket);
+  peer_name_ = format_address({.host = peer.address().to_string(), .port = peer.port()});
+  start_setup();
+  context_.loop.post([this, self = shared_from_this(), peer] { start_handshake(Role::kServer, peer); });
+}
+
+void Connection::set_handler(std::shared_ptr<ConnectionHandler> handler, FrameLimits limits) {
+  handler_ = std::move(handler);
+  limits_ = limits;
+}
+
+void Connection::send(OutgoingFrame frame) {
+  if (!handler_) return;
+  send_queue_.push_back(std::move(frame));
+  if (reader_) start_writing();
+}
+
+void Connection::send_urgent(OutgoingFrame frame) {
+  if (!handler_) return;
+  const auto first_unstarted = std::next(send_queue_.begin(), send_offset_ != 0 ? 1 : 0);
+  send_queue_.insert(std::find_if(first_unstarted, send_queue_.end(), std::mem_fn(&OutgoingFrame::has_payload)),
+                     std::move(frame));
+  if (reader_) start_writing();
+}
+
+void Connection::receive_payload(std::vector<Buffer> buffers) {
+  if (!handler_) return;
+  reader_->set_payload_buffers(std::move(buffers));
+  if (std::exchange(is_reading_paused_, false)) post_step(&Connection::read_frames);
+}
+
+void Connection::close() {
+  const std::shared_ptr<Connection> self = shared_from_this();
+  // Keeps run_step() from reporting a write error to the handler.
+  const std::shared_ptr<ConnectionHandler> handler = std::move(handler_);
+  if (reader_ && !send_queue_.empty()) run_step(&Connection::write_frames, /*has_turn=*/true);
+  release_resources();
+}
+
+void Connection::start_setup() {
+  context_.connections.insert(shared_from_this());
+  setup_ = std::make_unique<Setup>(context_.loop.get_context());
+  setup_->timer.expires_after(context_.options.handshake_timeout);
+  setup_->timer.async_wait([this, self = shared_from_this()](std::error_code) {
+    if (setup_)
+      fail(fmt::format("no answer within handshake_timeout={}ms", context_.options.handshake_timeout.count()));
+  });
+}
+
+void Connection::connect_to(const std::vector<tcp::endpoint>& endpoints) {
+  asio::async_connect(socket_, endpoints,
+                      [this, self = shared_from_this()](std::error_code error, const tcp::endpoint& peer) {
+                        if (error) return fail("connect: " + error.message());
+                        start_handshake(Role::kClient, peer);
+                      });
+}
+
+void Connection::start_handshake(Role role, const tcp::endpoint& peer) {
+  if (!handler_) return;
+  try {
+    const int descriptor = socket_.native_handle();
+    socket_.non_blocking(true);
+    set_socket_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+    set_socket_option(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSize);
+    set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+    set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+    setup_->handshake.emplace(stream_.emplace(descriptor), role, context_.options.credentials,
+                              context_.tls_context.get(),
+                              is_tls_required(peer.address().to_string(), context_.options.force_tls), request_);
+    stream_->flush();
+  } catch (const std::exception& error) {
+    return fail(error.what());
+  }
+  run_step(&Connection::read_frames, /*has_turn=*/false);
+}
+
+bool Connection::advance_handshake() {
+  const bool is_authenticated = setup_->handshake->advance();
+  if (!stream_->flush()) start_writing();
+  if (!is_authenticated) {
+    wait_for_socket(tcp::socket::wait_read, &Connection::read_frames);
+    return false;
+  }
+  request_ = setup_->handshake->get_request();
+  setup_.reset();
+  reader_.emplace();
+  if (!send_queue_.empty()) start_writing();
+  std::shared_ptr(handler_)->on_open(*this);
+  return true;
+}
+
+void Connection::run_step(Step step, bool has_turn) {
+  if (!stream_) return;
+  try {
+    (this->*step)(has_turn);
+  } catch (const CorruptionError& error) {
+    fail(error.what(), /*is_corrupt=*/true);
+  } catch (const std::exception& error) {
+    fail(error.what());
+  }
+}
+
+void Connection::post_step(Step step) {
+  context_.loop.post([self = shared_from_this(), step] { self->run_step(step, /*has_turn=*/false); });
+}
+
+// A socket error is reported by the step's next system call.
+void Connection::wait_for_socket(asio::socket_base::wait_type type, Step step) {
+  socket_.async_wait(type,
+                     [self = shared_from_this(), step](std::error_code) { self->run_step(step, /*has_turn=*/false); });
+}
+
+void Connection::wait_for_link(Link& link, bool has_priority, Step step) {
+  link.wait_for_turn(has_priority, [self = shared_from_this(), step] { self->run_step(step, /*has_turn=*/true); });
+}
+
+// The write is deferred, so that the frames queued by one handler leave in one system call.
+void Connection::start_writing() {
+  if (!std::exchange(is_writing_, true)) post_step(&Connection::write_frames);
+}
+
+void Connection::write_frames(bool has_turn) {
+  for (std::size_t step_size = 0; step_size < kMaxStepSize; has_turn = false) {
+    if (!stream_->flush()) return wait_for_socket(tcp::socket::wait_write, &Connection::write_frames);
+    if (!reader_ || send_queue_.empty()) {
+      is_writing_ = false;
+      return;
+    }
+    const bool is_control = send_offset_ == 0 && !send_queue_.front().has_payload();
+    const std::size_t allowance = context_.send_link.get_allowance(has_turn || is_control);
+    if (allowance == 0) return wait_for_link(context_.send_link, is_control, &Connection::write_frames);
+    const std::size_t size = write_once(allowance);
+    if (size == 0) return wait_for_socket(tcp::socket::wait_write, &Connection::write_frames);
+    step_size += size;
+  }
+  post_step(&Connection::write_frames);
+}
+
+std::size_t Connection::write_once(std::size_t max_size) {
+  IoVector vector(max_size);
+  for (auto frame = send_queue_.begin(); frame != send_queue_.end() && !vector.is_full(); ++frame) {
+    frame->append_to(vector, frame == send_queue_.begin() ? send_offset_ : 0);
+  }
+  const std::size_t size = stream_->write(vector.get_pieces());
+  context_.send_link.charge(size);
+  send_offset_ += size;
+  while (!send_queue_.empty() && send_offset_ >= send_queue_.front().get_size()) {
+    send_offset_ -= send_queue_.front().get_size();
+    send_queue_.pop_front();
+  }
+  return size;
+}
+
+void Connection::read_frames(bool has_turn) {
+  if (setup_ && !advance_handshake()) return;
+  std::size_t step_size = 0;
+  bool is_socket_drained = false;
+  for (int transfer_count = 0; dispatch_events(); ++transfer_count, has_turn = false) {
+    if (is_socket_drained) return wait_for_socket(tcp::socket::wait_read, &Connection::read_frames);
+    if (step_size >= kMaxStepSize || transfer_count == kMaxStepTransferCount)
+      return post_step(&Connection::read_frames);
+    const bool is_control = reader_->is_between_frames();
+    const std::size_t allowance = context_.receive_link.get_allowance(has_turn || is_control);
+    if (allowance == 0) return wait_for_link(context_.receive_link, is_control, &Connection::read_frames);
+
+    IoVector vector(allowance);
+    reader_->prepare_read(vector);
+    const std::size_t size = stream_->read(vector.get_pieces());
+    reader_->commit_read(size);
+    context_.receive_link.charge(size);
+    received_byte_count_ += size;
+    step_size += size;
+    is_socket_drained = size < vector.get_size();
+  }
+}
+
+bool Connection::dispatch_events() {
+  // The copy keeps the handler alive if it closes the connection.
+  while (const std::shared_ptr<ConnectionHandler> handler = handler_) {
+    switch (reader_->advance(limits_)) {
+      case FrameReader::Event::kNeedBytes:
+        return true;
+      case FrameReader::Event::kHeader:
+        handler->on_header(reader_->take_header(), reader_->get_payload_size());
+        break;
+      case FrameReader::Event::kNeedBuffers:
+        is_reading_paused_ = true;
+        return false;
+      case FrameReader::Event::kPayload:
+        handler->on_payload(reader_->take_payload());
+        break;
+    }
+  }
+  return false;
+}
+
+void Connection::fail(const std::string& reason, bool is_corrupt) {
+  const std::shared_ptr<ConnectionHandler> handler = std::move(handler_);
+  release_resources();
+  if (handler) handler->on_close(fmt::format("peer {}: {}", peer_name_, reason), is_corrupt);
+}
+
+void Connection::release_resources() {
+  setup_.reset();
+  reader_.reset();
+  stream_.reset();
+  send_queue_.clear();
+  std::error_code ignored_error;
+  socket_.close(ignored_error);
+  context_.connections.erase(shared_from_this());
+}
+
+}  // namespace pipesort

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "net/connection.h"
+#include "util/numeric.h"
+
+namespace pipesort {
+
+namespace pb {
+class ExchangeHeader;
+}
+
+inline constexpr FrameLimits kExchangeLimits{.max_header_size = 4 * kKiB, .max_payload_size = 64 * kMiB};
+
+// The incarnations at the two ends of an exchange connection.
+struct MemberPair {
+  std::uint64_t local = 0;
+  std::uint64_t remote = 0;
+
+  auto operator<=>(const MemberPair&) const = default;
+
+  // True at exactly one of the two ends, and for about half of a member's peers.
+  bool is_local_client() const { return (local < remote) == (mix_bits(local ^ remote) % 2 == 0); }
+};
+
+// One member's side of one round. `remote` is an incarnation, which need not be a member of the round.
+class RoundHandler {
+ public:
+  virtual ~RoundHandler() = default;
+
+  // `connection` is valid until on_disconnected().
+  virtual void on_connected(std::uint64_t remote, Connection& connection) = 0;
+  virtual void on_disconnected(std::uint64_t remote, bool is_corrupt) = 0;
+
+  // Returns false to have the payload discarded. Otherwise, if there is one, it must call receive_payload().
+  virtual bool on_header(std::uint64_t remote, const pb::ExchangeHeader& header, std::size_t payload_size) = 0;
+  virtual void on_payload(std::uint64_t remote, std::vector<Buffer> pages) = 0;
+};
+
+// Keeps one connection per pair of members, across rounds, and passes each frame to its round. Frames of unknown rounds
+// are discarded. For the event loop thread only.
+class ExchangeRouter {
+ public:
+  explicit ExchangeRouter(ConnectionContext& context) : context_(context) {}
+
+  // Throws InvalidInputError if the member already has this round.
+  void add_round(std::uint64_t round_id, std::uint64_t local, RoundHandler& handler);
+  void remove_round(std::uint64_t round_id, std::uint64_t local) { rounds_.erase({local, round_id}); }
+
+  // Makes one attempt to connect, unless the pair has a connection or an attempt. Attempts start a few at a time.
+  void connect(const MemberPair& pair, const Address& address);
+  bool is_connect_queued(const MemberPair& pair) const;
+
+  // Replaces the pair's connection, if it has one.
+  void accept(Connection& connection);
+
+  // Returns null unless the pair has an open connection.
+  Connection* find_connection(const MemberPair& pair) const;
+
+  void disconnect(const MemberPair& pair, bool is_corrupt = false);
+
+ private:
+  class Route;
+
+  void start_queued_attempts();
+  void open_route(Route& route);
+  RoundHandler* find_round(std::uint64_t round_id, std::uint64_t local) const;
+
+  ConnectionContext& context_;
+  // By local incarnation and round ID.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, RoundHandler*> rounds_;
+  std::map<MemberPair, std::shared_ptr<Route>> routes_;
+  std::deque<std::pair<std::weak_ptr<Route>, Address>> queued_attempts_;
+  std::size_t running_attempt_count_ = 0;
+};
+
+}  // namespace pipesort

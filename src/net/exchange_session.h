@@ -1,0 +1,87 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "net/exchange_mailbox.h"
+#include "net/exchange_receiver.h"
+#include "net/exchange_router.h"
+#include "net/exchange_sender.h"
+#include "net/silence_detector.h"
+
+namespace pipesort {
+
+// The event loop's side of an Exchange: connects the senders and the receiver to the connections and the mailbox. The
+// member itself is a peer whose frames are handed over directly. For the event loop thread only.
+class ExchangeSession final : public RoundHandler, public std::enable_shared_from_this<ExchangeSession> {
+ public:
+  // Use std::make_shared, and then start(). Throws InvalidInputError for invalid members.
+  ExchangeSession(EventLoop& loop, ExchangeRouter& router, ExchangeOptions options, std::shared_ptr<BufferPool> pool,
+                  ExchangeMailbox& mailbox);
+  ~ExchangeSession() override;
+
+  void start();
+
+  // See the functions of Exchange. Call update() afterwards.
+  void send(std::uint32_t member_index, Buffer page);
+  void finish_sending(std::uint32_t epoch);
+  void remove_members(const std::vector<std::uint32_t>& lost_member_indexes);
+
+  // Issues grants, sends the headers that are due, and publishes the received pages and the status.
+  void update();
+
+ private:
+  struct Peer {
+    MemberPair pair;
+    Address address;
+    // Null unless connected.
+    Connection* connection = nullptr;
+    ExchangeSender sender;
+    // The connection's received byte count at the previous tick.
+    std::uint64_t tick_byte_count = 0;
+    // The page sizes of a frame that arrived after its grant had expired, and waits for free pages.
+    std::vector<std::uint32_t> late_page_sizes;
+    bool had_grant_at_tick = false;
+    bool was_connected = false;
+    bool is_lost = false;
+    bool is_header_due = false;
+  };
+
+  void on_connected(std::uint64_t remote, Connection& connection) override;
+  void on_disconnected(std::uint64_t remote, bool is_corrupt) override;
+  bool on_header(std::uint64_t remote, const pb::ExchangeHeader& header, std::size_t payload_size) override;
+  void on_payload(std::uint64_t remote, std::vector<Buffer> pages) override;
+
+  // Returns nothing for a lost member, or an incarnation that is no member.
+  std::optional<std::uint32_t> find_peer_index(std::uint64_t incarnation) const;
+  void connect_if_client(const Peer& peer);
+  pb::ExchangeHeader make_header(std::uint32_t index) const;
+  void request_header(std::uint32_t index);
+  void send_header(std::uint32_t index, const pb::ExchangeHeader& header);
+  void apply_header(std::uint32_t index, const pb::ExchangeHeader& header);
+  void send_frame(std::uint32_t index, std::vector<Buffer> pages);
+  void accept_pages(std::uint32_t index, std::vector<Buffer> pages);
+  void resume_late_frames();
+  void issue_grants();
+  void publish_status();
+
+  void start_tick_timer();
+  void check_peer(std::uint32_t index);
+  bool is_answer_due(std::uint32_t index) const;
+
+  ExchangeRouter& router_;
+  const ExchangeOptions options_;
+  ExchangeMailbox& mailbox_;
+  std::vector<Peer> peers_;
+  std::unordered_map<std::uint64_t, std::uint32_t> indexes_by_incarnation_;
+  ExchangeReceiver receiver_;
+  SilenceDetector silence_detector_;
+  asio::steady_timer tick_timer_;
+  std::vector<std::uint32_t> due_header_indexes_;
+  std::deque<std::uint32_t> late_frame_indexes_;
+  std::vector<Buffer> unpublished_pages_;
+  std::uint32_t marker_number_ = 0;
+  ExchangeStatus status_;
+  bool may_status_differ_ = false;
+};
+
+}  // namespace pipesort

@@ -1,0 +1,16 @@
+#include "net/rpc_server.h"
+
+#include "net/transport_core.h"
+
+namespace pipesort {
+
+RpcMethod::RpcMethod(Transport& transport, std::uint32_t method_id, Handler handler)
+    : core_(transport.get_core()), method_id_(method_id) {
+  core_.loop.run_and_wait([&] { core_.rpc_dispatcher.add_method(method_id_, std::move(handler)); });
+}
+
+RpcMethod::~RpcMethod() {
+  core_.loop.run_and_wait([this] { core_.rpc_dispatcher.remove_method(method_id_); });
+}
+
+}  // namespace pipesort

@@ -1,0 +1,36 @@
+#include "net/transport.h"
+
+#include "net/transport_core.h"
+
+namespace pipesort {
+
+TransportCore::TransportCore(TransportOptions options)
+    : context(loop, std::move(options)), listener(std::make_shared<Listener>(context)), exchange_router(context) {
+  listener->add_service(Service::kRpc, [this](Connection& connection) { rpc_dispatcher.serve(loop, connection); });
+  listener->add_service(Service::kExchange, [this](Connection& connection) { exchange_router.accept(connection); });
+  if (context.options.listen_address) {
+    loop.run_and_wait([this] { listen_port = listener->listen(*context.options.listen_address); });
+  }
+}
+
+TransportCore::~TransportCore() {
+  // Lets the functions that were posted earlier run.
+  loop.run_and_wait([] {});
+  loop.stop();
+  while (!context.connections.empty()) (*context.connections.begin())->close();
+}
+
+Transport::Transport(TransportOptions options) : core_(std::make_unique<TransportCore>(std::move(options))) {}
+
+Transport::~Transport() = default;
+
+Address Transport::get_listen_address() const {
+  return {.host = core_->context.options.listen_address.value().host, .port = core_->listen_port};
+}
+
+LinkUsage Transport::get_link_usage() const {
+  return {.bytes_sent = core_->context.send_link.get_byte_count(),
+          .bytes_received = core_->context.receive_link.get_byte_count()};
+}
+
+}  // namespace pipesort

@@ -1,0 +1,169 @@
+#include <future>
+
+#include "net/link_calibration.h"
+#include "net/rpc_client.h"
+#include "net/rpc_server.h"
+#include "network_fixture.h"
+#include "proto/common.pb.h"
+#include "util/blocking_queue.h"
+
+namespace pipesort {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr std::uint32_t kEchoMethodId = 1;
+constexpr std::uint32_t kDeferredMethodId = 2;
+
+// The parameter is force_tls.
+class RpcTest : public NetworkTest, public testing::WithParamInterface<bool> {
+ protected:
+  RpcRequest make_request(std::uint32_t method_id, std::size_t payload_size = 0) const {
+    RpcRequest request{.address = address, .method_id = method_id};
+    if (payload_size != 0) request.payload = std::make_shared<Buffer>(create_random_buffer(payload_size, payload_size));
+    return request;
+  }
+
+  std::future<RpcResponse> start_call(RpcRequest request, const std::stop_token& stop = {}) {
+    return std::async(std::launch::async, [this, request = std::move(request), stop]() mutable {
+      return client.call(std::move(request), stop);
+    });
+  }
+
+  void echo_call(const std::shared_ptr<RpcCall>& call) const {
+    call->receive_payload(arena->allocate(call->get_payload_size() + 1), [call](Buffer payload) {
+      call->reply(parse_message<pb::Error>(call->get_body()), std::move(payload));
+    });
+  }
+
+  const std::unique_ptr<Transport> server = create_transport({.force_tls = GetParam()});
+  const std::unique_ptr<Transport> client_transport = create_transport();
+  const std::string address = get_address(*server);
+  BlockingQueue<std::shared_ptr<RpcCall>> deferred_calls;
+  const RpcMethod echo_method{*server, kEchoMethodId, [this](const auto& call) { echo_call(call); }};
+  const RpcMethod deferred_method{*server, kDeferredMethodId, [this](const auto& call) { deferred_calls.push(call); }};
+  RpcClient client{*client_transport};
+};
+
+INSTANTIATE_TEST_SUITE_P(PlainAndTls, RpcTest, testing::Bool());
+
+TEST_P(RpcTest, CarriesBodyAndPayloadBothWays) {
+  for (const std::size_t payload_size : {0, 1, 100, 16384, 65537, 5'000'000}) {
+    pb::Error body;
+    body.set_message(std::string(payload_size % 70'000, 'x'));
+    RpcRequest request = make_request(kEchoMethodId, payload_size);
+    request.body = body.SerializeAsString();
+    request.response_buffer = arena->allocate(5'000'000);
+    const std::string expected_payload = request.payload ? convert_to_string(*request.payload) : "";
+    const RpcResponse response = client.call(std::move(request));
+    EXPECT_EQ(parse_message<pb::Error>(response.body).message(), body.message());
+    EXPECT_TRUE(convert_to_string(response.payload) == expected_payload) << "payload_size=" << payload_size;
+  }
+}
+
+TEST_P(RpcTest, ResolvesHostNames) {
+  RpcRequest request = make_request(kEchoMethodId);
+  request.address = format_address({.host = "localhost", .port = server->get_listen_address().port});
+  EXPECT_NO_THROW(client.call(std::move(request)));
+}
+
+TEST_P(RpcTest, ErrorKeepsCodeAndMessageAndSkipsThePayload) {
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    std::future<RpcResponse> response = start_call(make_request(kDeferredMethodId, 3 * kMiB));
+    deferred_calls.pop({}).value()->fail(std::make_exception_ptr(NotFoundError("no file {{7}}")));
+    EXPECT_THAT([&] { response.get(); }, ThrowsMessage<NotFoundError>("no file {7}"));
+  }
+}
+
+TEST_P(RpcTest, UnansweredAndUnknownCallsFail) {
+  std::future<RpcResponse> response = start_call(make_request(kDeferredMethodId));
+  deferred_calls.pop({});
+  EXPECT_THAT([&] { response.get(); }, ThrowsMessage<UnavailableError>(HasSubstr("without a response")));
+  EXPECT_THAT([&] { client.call(make_request(99, kMiB)); }, ThrowsMessage<UnavailableError>(HasSubstr("method_id=99")));
+}
+
+TEST_P(RpcTest, SmallCallPassesBlockedPayload) {
+  RpcRequest upload = make_request(kDeferredMethodId, 32 * kMiB);
+  upload.response_buffer = arena->allocate(32 * kMiB);
+  std::future<RpcResponse> response = start_call(std::move(upload));
+  const std::shared_ptr<RpcCall> blocked_call = deferred_calls.pop({}).value();
+  client.call(make_request(kEchoMethodId));
+  EXPECT_LT(server->get_link_usage().bytes_received, kKiB);
+  echo_call(blocked_call);
+  EXPECT_EQ(response.get().payload.size(), 32 * kMiB);
+}
+
+TEST_P(RpcTest, TimeoutFreesThePayloadAndSparesOtherCalls) {
+  std::future<RpcResponse> other_response = start_call(make_request(kDeferredMethodId));
+  const std::shared_ptr<RpcCall> other_call = deferred_calls.pop({}).value();
+  for (const std::size_t payload_size : {std::size_t{0}, 32 * kMiB}) {
+    RpcRequest request = make_request(kDeferredMethodId, payload_size);
+    request.timeout = 50ms;
+    EXPECT_THAT([&] { client.call(std::move(request)); }, ThrowsMessage<UnavailableError>(HasSubstr("timeout=50ms")));
+  }
+  EXPECT_TRUE(poll_until([&] { return arena->get_free_bytes() == arena->get_capacity(); }));
+  other_call->reply(pb::Error());
+  EXPECT_NO_THROW(other_response.get());
+}
+
+TEST_P(RpcTest, StopRequestAndDestructionCancel) {
+  const std::stop_source stop_source;
+  std::future<RpcResponse> response = start_call(make_request(kDeferredMethodId), stop_source.get_token());
+  const std::shared_ptr<RpcCall> call = deferred_calls.pop({}).value();
+  stop_source.request_stop();
+  EXPECT_THROW(response.get(), CancelledError);
+
+  std::exception_ptr error;
+  RpcClient(*client_transport).start_call(make_request(kDeferredMethodId), [&](std::exception_ptr result, RpcResponse) {
+    error = std::move(result);
+  });
+  EXPECT_THROW(std::rethrow_exception(error), CancelledError);
+}
+
+TEST_P(RpcTest, OversizedResponseFailsOnlyItsCall) {
+  RpcRequest request = make_request(kEchoMethodId, kMiB);
+  request.response_buffer = arena->allocate(kIoAlignment);
+  EXPECT_THROW(client.call(std::move(request)), CorruptionError);
+  request = make_request(kEchoMethodId, kKiB);
+  request.response_buffer = arena->allocate(kIoAlignment);
+  EXPECT_EQ(client.call(std::move(request)).payload.size(), kKiB);
+}
+
+TEST_P(RpcTest, InvalidRequestFails) {
+  EXPECT_THROW(client.call({.address = "no-port"}), InvalidInputError);
+  EXPECT_THROW(client.call({.address = address, .body = std::string(kMaxRpcBodySize + kMiB, 'x')}), InvalidInputError);
+}
+
+using LinkTest = NetworkTest;
+
+// The bytes may be early by the link's queue time and one turn.
+constexpr double kMaxEarlySeconds = 0.013;
+
+TEST_F(LinkTest, CapsEachDirectionOfTheProcessAndBanksNoIdleTime) {
+  constexpr double kRate = 10e6;
+  const std::unique_ptr<Transport> limited = create_transport({.link_bytes_per_second = kRate});
+  const std::array<std::unique_ptr<Transport>, 2> peers = {create_transport(), create_transport()};
+  // The second iteration's direction has been idle during the first.
+  for (const bool is_sending : {true, false}) {
+    const Stopwatch stopwatch;
+    const LinkUsage usage_before = limited->get_link_usage();
+    std::vector<std::future<double>> rates;
+    rates.reserve(peers.size());
+    for (const std::unique_ptr<Transport>& peer : peers) {
+      rates.push_back(std::async(std::launch::async, [&] {
+        return measure_link_rate(is_sending ? *limited : *peer, get_address(is_sending ? *peer : *limited), 200ms);
+      }));
+    }
+    for (std::future<double>& rate : rates) EXPECT_GT(rate.get(), 0);
+    const LinkUsage usage = limited->get_link_usage();
+    const std::uint64_t byte_count =
+        is_sending ? usage.bytes_sent - usage_before.bytes_sent : usage.bytes_received - usage_before.bytes_received;
+    EXPECT_GE(byte_count, kMiB);
+    EXPECT_LE(byte_count, kRate * (stopwatch.get_seconds() + kMaxEarlySeconds));
+  }
+}
+
+}  // namespace
+}  // namespace pipesort
