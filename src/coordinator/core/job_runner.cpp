@@ -66,6 +66,7 @@ void JobRunner::start(pb::SortProgress progress) {
     record_.mutable_status()->set_state(pb::JobStatus::running);
     try {
       job_->start();
+      if (record_.has_put_commit()) job_->commit_put(record_.put_commit());
     } catch (const InsufficientSpaceError&) {
       if (!cluster_.collector.is_reclaiming_space()) throw;
       job_.reset();
@@ -102,7 +103,13 @@ pb::PutAllocation JobRunner::allocate_put_files(const pb::PutAllocationRequest& 
 }
 
 void JobRunner::commit_put(const pb::PutCommitRequest& request) {
-  run_put_request([&] { job_->commit_put(request); });
+  run_put_request([&] {
+    if (record_.has_put_commit()) return;
+    *record_.mutable_put_commit() = request;
+    stage_record();
+    term_.catalog.commit();
+    job_->commit_put(request);
+  });
 }
 
 ManifestPointer JobRunner::get_input(const std::string& name) const {
@@ -228,6 +235,7 @@ void JobRunner::update_placement(pb::Manifest manifest,
 void JobRunner::stage_end(pb::JobStatus::State state) {
   record_.mutable_status()->set_state(state);
   pb::JobRecord final_record = record_;
+  final_record.clear_put_commit();
   *final_record.mutable_status() = get_status();
   cluster_.history.stage_job(std::move(final_record));
   cluster_.membership.stage_changed_records();

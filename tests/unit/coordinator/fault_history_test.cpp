@@ -1,0 +1,101 @@
+#include "coordinator/simulation/fault_history.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <future>
+#include <thread>
+
+namespace pipesort::simulation {
+namespace {
+
+constexpr std::size_t kMaxThreadCount = 8;
+constexpr std::size_t kMaxViolationsPerThread = 3;
+
+struct Outcome {
+  Counters counters;
+  std::vector<std::string> violations;
+};
+
+std::uint64_t get_setting(const char* variable, std::uint64_t default_value) {
+  const char* value = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe): no test sets variables.
+  return value == nullptr ? default_value : std::stoull(value);
+}
+
+Outcome run_histories(std::uint64_t first_seed, std::uint64_t end_seed, std::uint64_t seed_step) {
+  Outcome outcome;
+  for (std::uint64_t seed = first_seed; seed < end_seed && outcome.violations.size() < kMaxViolationsPerThread;
+       seed += seed_step) {
+    try {
+      for (const auto& [kind, count] : run_fault_history(seed)) outcome.counters[kind] += count;
+    } catch (const std::exception& error) {
+      outcome.violations.push_back(fmt::format("seed={}: {}", seed, error.what()));
+    }
+  }
+  return outcome;
+}
+
+// To see one history, set PIPESORT_SIMULATION_FIRST_SEED, PIPESORT_SIMULATION_SEED_COUNT=1 and PIPESORT_SIMULATION_LOG.
+TEST(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
+  const std::uint64_t first_seed = get_setting("PIPESORT_SIMULATION_FIRST_SEED", 0);
+  const std::uint64_t seed_count = get_setting("PIPESORT_SIMULATION_SEED_COUNT", 10000);
+  const std::size_t thread_count = std::clamp<std::size_t>(std::thread::hardware_concurrency(), 1, kMaxThreadCount);
+  std::vector<std::future<Outcome>> outcomes;
+  for (std::size_t index = 0; index < thread_count; ++index) {
+    outcomes.push_back(
+        std::async(std::launch::async, run_histories, first_seed + index, first_seed + seed_count, thread_count));
+  }
+  Counters counters;
+  for (std::future<Outcome>& future : outcomes) {
+    const Outcome outcome = future.get();
+    for (const std::string& violation : outcome.violations) ADD_FAILURE() << violation;
+    for (const auto& [kind, count] : outcome.counters) counters[kind] += count;
+  }
+  for (const auto& [kind, count] : counters) fmt::print("{}={} ", kind, count);
+  fmt::print("\n");
+
+  for (const char* kind : {"bad_replica",
+                           "commit_interrupted",
+                           "coordinator_failover",
+                           "dataset_degraded",
+                           "dataset_deleted",
+                           "disk_failed",
+                           "files_adopted",
+                           "finished_ranges_lost",
+                           "input_wait",
+                           "job_cancelled",
+                           "lease_expired",
+                           "main_failed",
+                           "main_succeeded",
+                           "member_evicted",
+                           "member_lost",
+                           "no_progress_timeout",
+                           "one_victim_main_succeeded",
+                           "proof_failed",
+                           "range_overflow",
+                           "recovery_round",
+                           "repair_triggered",
+                           "replicas_copied",
+                           "replicas_missing",
+                           "replicas_restored",
+                           "round_restarted",
+                           "round_resumed",
+                           "sample_extended",
+                           "tally_rescan",
+                           "task_failed",
+                           "unsealed_members_removed",
+                           "worker_lost",
+                           "worker_reconnected",
+                           "worker_restarted"}) {
+    EXPECT_GT(counters[kind], 0) << kind;
+  }
+}
+
+TEST(FaultHistoryTest, HistoryDependsOnlyOnItsSeed) {
+  for (std::uint64_t seed = 0; seed < 50; ++seed) EXPECT_EQ(run_fault_history(seed), run_fault_history(seed)) << seed;
+}
+
+}  // namespace
+}  // namespace pipesort::simulation

@@ -1,0 +1,114 @@
+#include "coordinator/simulation/checked_store.h"
+
+#include <algorithm>
+
+#include "coordinator/core/job_history.h"
+#include "coordinator/simulation/model_worker.h"
+
+namespace pipesort::simulation {
+namespace {
+
+void require(bool condition, const char* description) {
+  if (!condition) throw InvariantViolation(description);
+}
+
+}  // namespace
+
+const pb::JobRecord* CheckedStore::find_job(const std::string& job_id) const {
+  const auto entry = jobs_.find(job_id);
+  return entry == jobs_.end() ? nullptr : &entry->second;
+}
+
+void CheckedStore::commit(const CatalogEntries& puts, const std::vector<std::string>& deletes) {
+  const bool fails = commits_until_failure && (*commits_until_failure)-- == 0;
+  if (fails) commits_until_failure.reset();
+  if (fails && world_.choose_percent(50)) throw LeadershipLost("the commit was lost");
+
+  for (const std::string& key : deletes) entries.erase(key);
+  for (const auto& [key, value] : puts) entries[key] = value;
+  CatalogEntries changes = puts;
+  const std::vector<pb::JobRecord> jobs = take_catalog_entries<pb::JobRecord>(changes, kJobPrefix);
+  for (const pb::JobRecord& record : jobs) apply_job(record);
+  for (const pb::Manifest& manifest : take_catalog_entries<pb::Manifest>(changes, kDatasetPrefix)) {
+    apply_manifest(manifest);
+  }
+  for (const pb::JobRecord& record : jobs) {
+    const bool has_published = record.status().state() == pb::JobStatus::succeeded && record.output_dataset_id() != 0;
+    require(has_published == world_.manifests.contains(record.output_dataset_id()),
+            "P3: success and manifest are not in one commit");
+  }
+  for (const std::string& key : deletes) {
+    if (key.starts_with(kDatasetPrefix)) apply_deletion(std::stoull(key.substr(kDatasetPrefix.size()), nullptr, 16));
+  }
+  check_names();
+  if (fails) throw LeadershipLost("the reply to the commit was lost");
+}
+
+void CheckedStore::apply_job(const pb::JobRecord& record) {
+  pb::JobRecord& stored = jobs_[record.status().job_id()];
+  require(!is_terminal_state(stored.status().state()), "a finished job has changed");
+  stored = record;
+}
+
+void CheckedStore::apply_manifest(const pb::Manifest& manifest) {
+  const std::uint64_t dataset_id = manifest.header().dataset_id();
+  const Records content = world_.read_dataset(manifest);
+  if (dataset_contents_.emplace(dataset_id, content).second) {
+    const pb::JobRecord& job = jobs_.at(manifest.header().job_id());
+    require(job.status().state() == pb::JobStatus::succeeded, "P3: a manifest appeared before its job succeeded");
+    check_content(manifest, job);
+    check_new_replicas(manifest);
+  }
+  require(content == dataset_contents_.at(dataset_id), "P4: the content of a dataset has changed");
+  world_.manifests[dataset_id] = manifest;
+}
+
+void CheckedStore::check_content(const pb::Manifest& manifest, const pb::JobRecord& job) const {
+  const Records& content = dataset_contents_.at(manifest.header().dataset_id());
+  const Tally tally = Tally::from_message(manifest.header().tally());
+  require(tally == get_file_tally(content), "P1: the manifest's count or checksum is wrong");
+  const pb::JobRequest& request = job.status().request();
+  if (request.has_sort()) {
+    const Records& input = dataset_contents_.at(job.input_dataset_ids().at(request.sort().input()));
+    require(content == sort_stably(input), "P1, P2: the output is not the stable sort of the input");
+  } else if (request.has_generate()) {
+    require(content.size() == request.generate().record_count(), "a generated dataset is incomplete");
+  }
+}
+
+void CheckedStore::check_new_replicas(const pb::Manifest& manifest) const {
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      require(!file.replicas().empty(), "P1: a published file has no replica");
+      std::set<std::string> holders;
+      for (const pb::Replica& replica : file.replicas()) {
+        require(holders.insert(replica.worker()).second, "two replicas share a failure domain");
+        const ModelWorker& holder = world_.get_worker(replica.worker());
+        require(
+            holder.has_file(replica.disk_index(), manifest.header().dataset_id(), file.id()) || !is_registered_(holder),
+            "P1: a published replica is not on its disk, and the leader could have known");
+      }
+    }
+  }
+}
+
+void CheckedStore::apply_deletion(std::uint64_t dataset_id) {
+  require(!leased_dataset_ids.contains(dataset_id), "a dataset was deleted under a reader");
+  for (const auto& [job_id, job] : jobs_) {
+    if (is_terminal_state(job.status().state())) continue;
+    for (const auto& [name, input_id] : job.input_dataset_ids()) {
+      require(input_id != dataset_id, "P4: the input of an unfinished job was deleted");
+    }
+  }
+  world_.manifests.erase(dataset_id);
+}
+
+void CheckedStore::check_names() const {
+  std::set<std::string> names;
+  for (const auto& [dataset_id, manifest] : world_.manifests) {
+    if (entries.contains(make_catalog_key(kRetiredPrefix, dataset_id))) continue;
+    require(names.insert(manifest.header().name()).second, "P3: two generations have one name");
+  }
+}
+
+}  // namespace pipesort::simulation

@@ -1,0 +1,187 @@
+#include "coordinator/simulation/fault_history.h"
+
+#include <algorithm>
+
+#include "coordinator/core/job_history.h"
+#include "coordinator/simulation/fault_injector.h"
+#include "util/error.h"
+
+namespace pipesort::simulation {
+namespace {
+
+constexpr const char* kMainJobId = "main";
+constexpr double kMaxHistorySeconds = 600;
+
+class FaultHistory {
+ public:
+  explicit FaultHistory(std::uint64_t seed)
+      : cluster_(seed, 1 + mix_bits(seed) % 6),
+        world_(cluster_.world),
+        replica_count_(std::min(world_.workers.size(), 1 + world_.choose(3))),
+        has_one_victim_(replica_count_ > 1 && world_.choose_percent(40)),
+        injector_(cluster_, has_one_victim_ ? std::optional(world_.choose(world_.workers.size())) : std::nullopt) {}
+
+  Counters run() {
+    const std::uint64_t record_count = world_.choose(world_.choose_percent(10) ? 4 : 100);
+    cluster_.run_job(make_generate_request("input", record_count, replica_count_));
+    run_main_job();
+    injector_.heal_all();
+    check_outcomes();
+    check_cleanup();
+    return cluster_.counters;
+  }
+
+ private:
+  // The client resubmits the job until it sees the result, while faults and other clients interfere.
+  void run_main_job() {
+    const std::size_t fault_percent = 3 + world_.choose(25);
+    const std::size_t request_percent = world_.choose_percent(50) ? 0 : 15;
+    const double fault_end_seconds = world_.seconds + 15;
+    for (bool is_finished = false; !is_finished; cluster_.step()) {
+      if (world_.seconds > kMaxHistorySeconds) throw InvariantViolation("the main job does not end");
+      injector_.step(world_.seconds < fault_end_seconds ? fault_percent : 0);
+      if (is_submitted_ && world_.seconds < fault_end_seconds && world_.choose_percent(request_percent)) send_request();
+      renew_lease();
+      cluster_.call_leader([&](Coordinator& leader) {
+        if (!is_submitted_) leader.submit_job(make_sort_request(kMainJobId, "input", "output"));
+        is_submitted_ = true;
+        is_finished = leader.is_job_finished(kMainJobId);
+      });
+    }
+  }
+
+  void send_request() {
+    try {
+      cluster_.call_leader([this](Coordinator& leader) { send_request_to(leader); });
+    } catch (const Error&) {
+      ++cluster_.counters["request_rejected"];
+    }
+  }
+
+  void send_request_to(Coordinator& leader) {
+    const std::string name = std::array{"input", "output", "other"}[world_.choose(3)];
+    const std::string job_id = fmt::format("job{}", world_.choose(3));
+    switch (world_.choose(9)) {
+      case 0: {
+        pb::JobRequest request = make_sort_request(job_id, name, world_.choose_percent(50) ? "output" : "other");
+        request.mutable_sort()->set_replace(world_.choose_percent(50));
+        request.set_priority(static_cast<int>(world_.choose(3)));
+        request.set_deadline_seconds(static_cast<double>(world_.choose(2)));
+        leader.submit_job(request);
+        break;
+      }
+      case 1: {
+        pb::JobRequest request = make_generate_request(name, world_.choose(40), 1);
+        request.mutable_generate()->set_replace(true);
+        leader.submit_job(request);
+        break;
+      }
+      case 2:
+        return put_dataset(leader, name);
+      case 3:
+        check_status(leader.cancel_job(world_.choose_percent(40) ? kMainJobId : job_id));
+        break;
+      case 4:
+        return leader.remove_dataset(name);
+      case 5:
+        if (lease_) return release_lease(leader);
+        lease_ = leader.acquire_lease(name);
+        cluster_.store.leased_dataset_ids = {lease_->manifest().header().dataset_id()};
+        break;
+      case 6:
+        if (has_one_victim_) break;
+        return leader.set_node_draining(cluster_.get_worker(world_.choose(world_.workers.size())).name,
+                                        world_.choose_percent(70));
+      case 7:
+        return check_status(leader.submit_job(make_sort_request(kMainJobId, "input", "output")));
+      default:
+        leader.list_datasets();
+        leader.list_nodes();
+        for (const pb::JobList list = leader.list_jobs(); const pb::JobStatus& status : list.jobs())
+          check_status(status);
+    }
+  }
+
+  void put_dataset(Coordinator& leader, const std::string& name) {
+    pb::JobRequest request;
+    request.mutable_put()->set_name(name);
+    request.mutable_put()->set_record_size(kRecordSize);
+    request.mutable_put()->set_replace(world_.choose_percent(50));
+    const std::string job_id = leader.submit_job(request).job_id();
+    const pb::PutCommitRequest commit = cluster_.upload_files(job_id, {3, 5, 2});
+    const bool has_client_died = world_.choose_percent(25);
+    if (!has_client_died) leader.commit_put(job_id, commit);
+  }
+
+  void renew_lease() {
+    if (lease_) cluster_.call_leader([this](Coordinator& leader) { leader.renew_lease(lease_->lease_id()); });
+  }
+
+  void release_lease(Coordinator& leader) {
+    cluster_.store.leased_dataset_ids.clear();
+    const std::uint64_t lease_id = std::exchange(lease_, std::nullopt)->lease_id();
+    const bool has_client_died = world_.choose_percent(50);
+    if (!has_client_died) leader.release_lease(lease_id);
+  }
+
+  void check_status(const pb::JobStatus& status) const {
+    const pb::JobRecord* record = cluster_.store.find_job(status.job_id());
+    if (record == nullptr || (is_terminal_state(status.state()) && status.state() != record->status().state())) {
+      throw InvariantViolation("P1: a client saw a state that the catalog does not have");
+    }
+    if (!(status.progress() >= 0 && status.progress() <= 1 && status.remaining_seconds() >= 0)) {
+      throw InvariantViolation("progress or remaining time is out of range");
+    }
+  }
+
+  void wait_for_all_jobs() {
+    cluster_.run_until("all jobs end", [this] {
+      const pb::JobList list = cluster_.get_leader().list_jobs();
+      return std::ranges::all_of(list.jobs(), is_terminal_state, &pb::JobStatus::state);
+    });
+  }
+
+  void check_outcomes() {
+    cluster_.run_until("there is a leader", [] { return true; });
+    if (lease_) release_lease(cluster_.get_leader());
+    wait_for_all_jobs();
+    for (const pb::JobList list = cluster_.get_leader().list_jobs(); const pb::JobStatus& status : list.jobs()) {
+      check_status(status);
+      const std::string& message = status.error().message();
+      const bool has_failed_proof = message.find("proof failed") != std::string::npos;
+      cluster_.counters["proof_failed"] += has_failed_proof ? 1 : 0;
+      const bool is_unexplained =
+          (has_failed_proof && !injector_.has_injected("dropped_record")) ||
+          (status.counters().contains("no_progress_timeout") && !injector_.has_injected("hang")) ||
+          (has_one_victim_ && status.job_id() == kMainJobId && status.state() == pb::JobStatus::failed &&
+           status.error().code() != static_cast<std::uint32_t>(ErrorCode::kRefused));
+      if (is_unexplained) throw InvariantViolation(fmt::format("job {} failed: {}", status.job_id(), message));
+    }
+    const pb::JobStatus::State state = cluster_.get_leader().get_job_status(kMainJobId).state();
+    ++cluster_.counters[(has_one_victim_ ? "one_victim_main_" : "main_") + pb::JobStatus::State_Name(state)];
+  }
+
+  void check_cleanup() {
+    cluster_.get_leader().expire_datasets("", 0, 0, /*dry_run=*/false);
+    cluster_.run_until("no file, task or manifest is left", [this] {
+      return world_.manifests.empty() && std::ranges::all_of(world_.workers, [](const auto& worker) {
+               return worker->count_files() + worker->count_tasks() == 0;
+             });
+    });
+  }
+
+  SimulatedCluster cluster_;
+  World& world_;
+  const std::uint32_t replica_count_;
+  // Faults hit only the coordinator and one worker, whose files all have another replica, so the sort must succeed.
+  const bool has_one_victim_;
+  FaultInjector injector_;
+  bool is_submitted_ = false;
+  std::optional<pb::ReadLease> lease_;
+};
+
+}  // namespace
+
+Counters run_fault_history(std::uint64_t seed) { return FaultHistory(seed).run(); }
+
+}  // namespace pipesort::simulation

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "coordinator/simulation/simulated_cluster.h"
+
+namespace pipesort::simulation {
+
+// Runs the clients and faults that follow from `seed`, heals the cluster, removes all datasets, and returns the event
+// counts. Throws InvariantViolation if a promise is broken, a job does not end, or a file or task is left.
+Counters run_fault_history(std::uint64_t seed);
+
+}  // namespace pipesort::simulation

@@ -1,0 +1,261 @@
+#include "coordinator/simulation/model_worker.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace pipesort::simulation {
+namespace {
+
+constexpr double kHeartbeatSeconds = 0.75;
+
+void set_failure(pb::TaskReport& report, const pb::TaskFailure& failure) {
+  report.set_state(pb::TaskReport::failed);
+  *report.mutable_failure() = failure;
+}
+
+}  // namespace
+
+ModelWorker::ModelWorker(World& world, std::size_t worker_index, std::size_t disk_count)
+    : index(worker_index), name(fmt::format("w{}", worker_index)), disks(disk_count), world_(world) {}
+
+void ModelWorker::start_process() {
+  stop_process();
+  incarnation = world_.generate_id();
+}
+
+void ModelWorker::stop_process() {
+  incarnation = 0;
+  is_paused = is_hung = false;
+  leader_revision_ = 0;
+  tasks_.clear();
+  deleted_dataset_ids_.clear();
+  settled_dataset_ids_.clear();
+}
+
+void ModelWorker::fill_disks(google::protobuf::RepeatedPtrField<pb::DiskStatus>& statuses) const {
+  for (const ModelDisk& disk : disks) {
+    pb::DiskStatus& status = *statuses.Add();
+    status.set_available_bytes(disk.available_bytes);
+    status.set_file_system_id(statuses.size());
+    if (disk.has_failed) status.set_failure("I/O error");
+  }
+}
+
+void ModelWorker::fill_report(Task& task, bool is_first_report, pb::TaskReport& report) {
+  report = task.report;
+  if (task.round) task.round->fill_report(is_first_report, report);
+  task.has_changed = false;
+}
+
+pb::WorkerMessage ModelWorker::make_registration() {
+  pb::WorkerMessage message;
+  pb::Registration& registration = *message.mutable_registration();
+  registration.set_worker(name);
+  registration.set_incarnation(incarnation);
+  registration.set_address(name);
+  registration.set_host(name);
+  registration.set_failure_domain(name);
+  registration.mutable_hardware()->set_memory_bytes(256 * kMiB);
+  registration.mutable_hardware()->set_thread_count(1);
+  fill_disks(*registration.mutable_disks());
+  for (std::uint32_t disk_index = 0; disk_index < disks.size(); ++disk_index) {
+    pb::DiskRates& rates = *registration.mutable_hardware()->add_disks();
+    rates.set_read_bytes_per_second(2e7);
+    rates.set_write_bytes_per_second(2e7);
+    if (disks[disk_index].has_failed) continue;
+    for (const auto& [dataset_id, directory] : disks[disk_index].datasets) {
+      pb::StoredDataset& stored = *registration.add_datasets();
+      stored.set_dataset_id(dataset_id);
+      stored.set_disk_index(disk_index);
+      stored.set_published(directory.is_published);
+      stored.mutable_file_ids()->Add(directory.file_ids.begin(), directory.file_ids.end());
+    }
+  }
+  for (auto& [task_id, task] : tasks_) fill_report(task, /*is_first_report=*/true, *registration.add_tasks());
+  heartbeat_seconds_ = world_.seconds;
+  return message;
+}
+
+std::optional<pb::WorkerMessage> ModelWorker::make_heartbeat() {
+  const bool has_news = std::ranges::any_of(tasks_, [](const auto& entry) { return entry.second.has_changed; });
+  if (!has_news && settled_dataset_ids_.empty() && world_.seconds - heartbeat_seconds_ < kHeartbeatSeconds) return {};
+  heartbeat_seconds_ = world_.seconds;
+  pb::WorkerMessage message;
+  pb::Heartbeat& heartbeat = *message.mutable_heartbeat();
+  fill_disks(*heartbeat.mutable_disks());
+  for (const std::uint64_t dataset_id : std::exchange(settled_dataset_ids_, {})) {
+    heartbeat.add_settled_dataset_ids(dataset_id);
+  }
+  for (auto& [task_id, task] : tasks_) {
+    if (task.has_changed) fill_report(task, /*is_first_report=*/false, *heartbeat.add_tasks());
+  }
+  return message;
+}
+
+void ModelWorker::handle_message(const pb::CoordinatorMessage& message) {
+  if (message.leader_revision() < leader_revision_) return;
+  leader_revision_ = message.leader_revision();
+  for (const std::uint64_t task_id : message.release_task_ids()) tasks_.erase(task_id);
+  for (const pb::TaskSpec& spec : message.start_tasks()) {
+    if (tasks_.contains(spec.task_id())) continue;
+    Task& task = tasks_[spec.task_id()];
+    task.spec = spec;
+    task.report.set_task_id(spec.task_id());
+    if (spec.has_round()) task.round = std::make_unique<ModelRound>(world_, *this, task.spec.round());
+  }
+  for (const pb::TaskUpdate& update : message.update_tasks()) tasks_.at(update.task_id()).round->update(update.round());
+  for (const pb::DatasetCommand& command : message.dataset_commands()) apply_command(command);
+}
+
+void ModelWorker::check_deletion(std::uint32_t disk_index, std::uint64_t dataset_id, std::uint64_t file_id) const {
+  const auto manifest = world_.manifests.find(dataset_id);
+  if (manifest == world_.manifests.end()) return;
+  for (const pb::Partition& partition : manifest->second.partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      for (const pb::Replica& replica : file.replicas()) {
+        if (file.id() != file_id || replica.worker() != name || replica.disk_index() != disk_index) continue;
+        throw InvariantViolation(
+            fmt::format("{} was told to delete a published file of {}", name, manifest->second.header().name()));
+      }
+    }
+  }
+}
+
+void ModelWorker::apply_command(const pb::DatasetCommand& command) {
+  const std::uint64_t dataset_id = command.dataset_id();
+  const bool is_publish = command.action() == pb::DatasetCommand::publish;
+  if (!is_publish && world_.manifests.contains(dataset_id)) {
+    throw InvariantViolation(fmt::format("{} was told to delete a dataset that is in the catalog", name));
+  }
+  settled_dataset_ids_.push_back(dataset_id);
+  if (!is_publish) deleted_dataset_ids_.insert(dataset_id);
+  for (std::uint32_t disk_index = 0; disk_index < disks.size(); ++disk_index) {
+    ModelDisk& disk = disks[disk_index];
+    const auto entry = disk.datasets.find(dataset_id);
+    if (entry == disk.datasets.end() || disk.has_failed) continue;
+    ModelDisk::Directory& directory = entry->second;
+    if (directory.is_published && command.action() != pb::DatasetCommand::remove) continue;
+    if (!is_publish) {
+      disk.datasets.erase(entry);
+      continue;
+    }
+    std::erase_if(directory.file_ids, [&](std::uint64_t file_id) {
+      if (std::ranges::count(command.file_ids(), file_id) > 0) return false;
+      check_deletion(disk_index, dataset_id, file_id);
+      return true;
+    });
+    directory.is_published = true;
+  }
+}
+
+void ModelWorker::run_tasks() {
+  if (is_hung) return;
+  for (auto& [task_id, task] : tasks_) {
+    if (task.report.state() == pb::TaskReport::failed || world_.choose_percent(15)) continue;
+    if (task.round) {
+      try {
+        task.has_changed |= task.round->advance();
+        if (task.round->has_result()) task.report.set_state(pb::TaskReport::succeeded);
+      } catch (const pb::TaskFailure& failure) {
+        set_failure(task.report, failure);
+        task.has_changed = true;
+      }
+    } else if (task.report.state() == pb::TaskReport::running) {
+      run_dataset_task(task.spec.dataset(), *task.report.mutable_dataset_result());
+      task.report.set_state(pb::TaskReport::succeeded);
+      task.has_changed = true;
+    }
+  }
+}
+
+void ModelWorker::fail_task(pb::TaskFailure::Cause cause) {
+  for (auto& [task_id, task] : tasks_) {
+    if (task.report.state() == pb::TaskReport::failed) continue;
+    if (!task.round && (task.report.state() != pb::TaskReport::running || cause == pb::TaskFailure::range_overflow))
+      continue;
+    set_failure(task.report, make_failure(cause, "injected failure"));
+    task.has_changed = true;
+    return;
+  }
+}
+
+void ModelWorker::run_dataset_task(const pb::DatasetTaskSpec& spec, pb::DatasetTaskResult& result) {
+  const auto add_result = [&](std::uint64_t file_id, bool has_succeeded) -> pb::FileResult& {
+    pb::FileResult& file = *result.add_files();
+    file.set_file_id(file_id);
+    if (!has_succeeded) file.set_failure("the replica is unreadable or unwritable");
+    return file;
+  };
+  for (const pb::GenerateTask::File& file : spec.generate().files()) {
+    Records records;
+    while (records.size() < file.record_count()) {
+      records.push_back(make_record(spec.generate().seed(), file.first_ordinal() + records.size()));
+    }
+    *add_result(file.file_id(), write_file(file.disk_index(), spec.dataset_id(), file.file_id())).mutable_tally() =
+        get_file_tally(records).to_message();
+    world_.file_contents[file.file_id()] = std::move(records);
+  }
+  for (const pb::CopyTask::File& file : spec.copy().files()) {
+    add_result(file.source().id(), copy_file(spec.dataset_id(), file));
+  }
+  for (const pb::DataFile& file : spec.confirm().files()) {
+    if (!can_read(file.replicas(0).disk_index(), spec.dataset_id(), file.id())) add_result(file.id(), false);
+  }
+}
+
+bool ModelWorker::copy_file(std::uint64_t dataset_id, const pb::CopyTask::File& file) {
+  const bool has_source = std::ranges::any_of(file.source().replicas(), [&](const pb::Replica& replica) {
+    const ModelWorker& holder = world_.get_worker(replica.worker());
+    return world_.can_communicate(*this, holder) &&
+           holder.can_read(replica.disk_index(), dataset_id, file.source().id());
+  });
+  return has_source && write_file(file.disk_index(), dataset_id, file.source().id());
+}
+
+bool ModelWorker::has_file(std::uint32_t disk_index, std::uint64_t dataset_id, std::uint64_t file_id) const {
+  const ModelDisk& disk = disks.at(disk_index);
+  const auto entry = disk.datasets.find(dataset_id);
+  return entry != disk.datasets.end() && entry->second.file_ids.contains(file_id);
+}
+
+bool ModelWorker::can_read(std::uint32_t disk_index, std::uint64_t dataset_id, std::uint64_t file_id) const {
+  const ModelDisk& disk = disks.at(disk_index);
+  return !disk.has_failed && !disk.corrupt_file_ids.contains(file_id) && has_file(disk_index, dataset_id, file_id);
+}
+
+bool ModelWorker::write_file(std::uint32_t disk_index, std::uint64_t dataset_id, std::uint64_t file_id) {
+  ModelDisk& disk = disks.at(disk_index);
+  if (disk.has_failed || deleted_dataset_ids_.contains(dataset_id)) return false;
+  disk.datasets[dataset_id].file_ids.insert(file_id);
+  disk.corrupt_file_ids.erase(file_id);
+  return true;
+}
+
+std::size_t ModelWorker::count_files() const {
+  std::size_t file_count = 0;
+  for (const ModelDisk& disk : disks) {
+    for (const auto& [dataset_id, directory] : disk.datasets) file_count += directory.file_ids.size();
+  }
+  return file_count;
+}
+
+const ModelRound* ModelWorker::find_round(std::uint64_t round_id) const {
+  for (const auto& [task_id, task] : tasks_) {
+    if (task.round && task.spec.round().round_id() == round_id && task.report.state() != pb::TaskReport::failed) {
+      return task.round.get();
+    }
+  }
+  return nullptr;
+}
+
+std::optional<pb::RoundProgress::Phase> ModelWorker::get_round_phase() const {
+  std::optional<pb::RoundProgress::Phase> phase;
+  for (const auto& [task_id, task] : tasks_) {
+    if (task.round) phase = std::max(phase, std::optional(task.round->get_phase()));
+  }
+  return phase;
+}
+
+}  // namespace pipesort::simulation

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "coordinator/simulation/model_round.h"
+#include "proto/control.pb.h"
+
+namespace pipesort::simulation {
+
+struct ModelDisk {
+  struct Directory {
+    std::set<std::uint64_t> file_ids;
+    bool is_published = false;
+  };
+
+  std::map<std::uint64_t, Directory> datasets;
+  std::set<std::uint64_t> corrupt_file_ids;
+  bool has_failed = false;
+  std::uint64_t available_bytes = std::uint64_t{1} << 40;
+};
+
+// A worker that follows the control protocol, and keeps file IDs in place of files.
+class ModelWorker {
+ public:
+  ModelWorker(World& world, std::size_t worker_index, std::size_t disk_count);
+
+  // Starts a new incarnation, which has only the disks of the previous one.
+  void start_process();
+  void stop_process();
+  bool is_executing() const { return incarnation != 0 && !is_paused; }
+
+  pb::WorkerMessage make_registration();
+  // Returns nothing if no heartbeat is due.
+  std::optional<pb::WorkerMessage> make_heartbeat();
+  void handle_message(const pb::CoordinatorMessage& message);
+  void run_tasks();
+  // Fails a task that has not failed yet, if there is any. A dataset task fails only while it runs.
+  void fail_task(pb::TaskFailure::Cause cause);
+
+  bool has_file(std::uint32_t disk_index, std::uint64_t dataset_id, std::uint64_t file_id) const;
+  bool can_read(std::uint32_t disk_index, std::uint64_t dataset_id, std::uint64_t file_id) const;
+  // Returns false if the disk has failed, or the dataset has been deleted.
+  bool write_file(std::uint32_t disk_index, std::uint64_t dataset_id, std::uint64_t file_id);
+  std::size_t count_files() const;
+  std::size_t count_tasks() const { return tasks_.size(); }
+  // Returns null unless the round's task exists and has not failed.
+  const ModelRound* find_round(std::uint64_t round_id) const;
+  // Returns the latest phase of a round, or nothing without a round.
+  std::optional<pb::RoundProgress::Phase> get_round_phase() const;
+
+  const std::size_t index;
+  const std::string name;
+  std::vector<ModelDisk> disks;
+  // Zero while no process runs.
+  std::uint64_t incarnation = 0;
+  bool is_paused = false;
+  // Heartbeats continue, but tasks do not advance.
+  bool is_hung = false;
+  // The next merge loses one record without noticing.
+  bool drops_record = false;
+
+ private:
+  struct Task {
+    pb::TaskSpec spec;
+    pb::TaskReport report;
+    std::unique_ptr<ModelRound> round;
+    bool has_changed = true;
+  };
+
+  void fill_report(Task& task, bool is_first_report, pb::TaskReport& report);
+  void fill_disks(google::protobuf::RepeatedPtrField<pb::DiskStatus>& statuses) const;
+  void apply_command(const pb::DatasetCommand& command);
+  void check_deletion(std::uint32_t disk_index, std::uint64_t dataset_id, std::uint64_t file_id) const;
+  void run_dataset_task(const pb::DatasetTaskSpec& spec, pb::DatasetTaskResult& result);
+  bool copy_file(std::uint64_t dataset_id, const pb::CopyTask::File& file);
+
+  World& world_;
+  std::map<std::uint64_t, Task> tasks_;
+  std::set<std::uint64_t> deleted_dataset_ids_;
+  std::vector<std::uint64_t> settled_dataset_ids_;
+  std::int64_t leader_revision_ = 0;
+  double heartbeat_seconds_ = 0;
+};
+
+}  // namespace pipesort::simulation

@@ -1,0 +1,65 @@
+#include "coordinator/simulation/world.h"
+
+#include <algorithm>
+
+#include "coordinator/simulation/model_worker.h"
+#include "storage/manifest_layout.h"
+
+namespace pipesort::simulation {
+namespace {
+
+constexpr int kKeyShift = 60;
+
+}  // namespace
+
+Record make_record(std::uint64_t seed, std::uint64_t ordinal) { return mix_bits(mix_bits(seed + 1) + ordinal); }
+
+std::uint64_t get_sort_key(Record record, std::uint64_t ordinal) { return (record >> kKeyShift << 56) | ordinal; }
+
+std::string encode_sort_key(std::uint64_t sort_key) {
+  std::string bytes(sizeof sort_key, '\0');
+  for (std::size_t index = 0; index < bytes.size(); ++index)
+    bytes[index] = static_cast<char>(sort_key >> (56 - 8 * index));
+  return bytes;
+}
+
+Tally get_record_tally(Record record, std::uint64_t ordinal) {
+  return {.record_count = 1, .checksum = record, .ordinal_hash = mix_bits(record + ordinal)};
+}
+
+Tally get_file_tally(const Records& records) {
+  Tally tally;
+  for (const Record record : records) tally += {.record_count = 1, .checksum = record};
+  return tally;
+}
+
+Records sort_stably(Records records) {
+  std::ranges::stable_sort(records, {}, [](Record record) { return record >> kKeyShift; });
+  return records;
+}
+
+World::World(std::uint64_t seed) : random(seed) {}
+
+World::~World() = default;
+
+ModelWorker& World::get_worker(const std::string& name) const { return *workers.at(std::stoul(name.substr(1))); }
+
+bool World::can_communicate(const ModelWorker& first, const ModelWorker& second) const {
+  return first.is_executing() && second.is_executing() &&
+         !broken_links.contains(std::minmax(first.index, second.index));
+}
+
+Records World::read_dataset(const pb::Manifest& manifest) const {
+  Records records;
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const Extent& extent : list_extents(partition)) {
+      const Records& content = file_contents.at(partition.files(static_cast<int>(extent.file_index)).id());
+      for (std::uint64_t index = 0; index < extent.record_count; ++index) {
+        records.push_back(content.at(extent.first_record + index));
+      }
+    }
+  }
+  return records;
+}
+
+}  // namespace pipesort::simulation
