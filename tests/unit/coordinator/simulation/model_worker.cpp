@@ -227,7 +227,7 @@ bool ModelWorker::can_read(std::uint32_t disk_index, std::uint64_t dataset_id, s
 
 bool ModelWorker::write_file(std::uint32_t disk_index, std::uint64_t dataset_id, std::uint64_t file_id) {
   ModelDisk& disk = disks.at(disk_index);
-  if (disk.has_failed || deleted_dataset_ids_.contains(dataset_id)) return false;
+  if (disk.has_failed || are_writes_failing || deleted_dataset_ids_.contains(dataset_id)) return false;
   disk.datasets[dataset_id].file_ids.insert(file_id);
   disk.corrupt_file_ids.erase(file_id);
   return true;

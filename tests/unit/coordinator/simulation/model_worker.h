@@ -58,6 +58,8 @@ class ModelWorker {
   bool is_paused = false;
   // Heartbeats continue, but tasks do not advance.
   bool is_hung = false;
+  // Writes fail, although no disk reports a failure.
+  bool are_writes_failing = false;
   // The next merge loses one record without noticing.
   bool drops_record = false;
 

@@ -1,0 +1,153 @@
+#include "coordinator/core/catalog.h"
+#include "coordinator/core/catalog_restore.h"
+#include "coordinator/simulation/cluster_test.h"
+
+namespace pipesort::simulation {
+namespace {
+
+class DatasetLifecycleTest : public ClusterTest {
+ protected:
+  DatasetLifecycleTest() { generate_input(/*replica_count=*/2); }
+
+  pb::DatasetStatus::Health get_health() { return get_leader().list_datasets().datasets(0).health(); }
+  pb::NodeStatus::State get_node_state(int index) { return get_leader().list_nodes().nodes(index).state(); }
+
+  void replace_catalog(CatalogEntries entries) {
+    cluster_.stop_leader(0);
+    cluster_.store.entries = std::move(entries);
+    cluster_.run_for(10);
+  }
+};
+
+TEST_F(DatasetLifecycleTest, RemovedInputStaysUntilItsSortEnds) {
+  start_sort_until(pb::RoundProgress::sample);
+  get_leader().remove_dataset("input");
+  EXPECT_THROW(get_leader().get_manifest("input"), NotFoundError);
+  cluster_.stop_leader(1);
+  EXPECT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::succeeded);
+  cluster_.run_for(1);
+  EXPECT_EQ(cluster_.world.manifests.size(), 1);
+}
+
+TEST_F(DatasetLifecycleTest, LeasePinsAReplacedGenerationAcrossFailoverUntilItExpires) {
+  const pb::ReadLease lease = get_leader().acquire_lease("input");
+  const std::uint64_t dataset_id = lease.manifest().header().dataset_id();
+  pb::JobRequest request = make_sort_request("sort", "input", "input");
+  request.mutable_sort()->set_replace(true);
+  get_leader().submit_job(request);
+  cluster_.stop_leader(0);
+  cluster_.run_until("the sort ends", [&] {
+    get_leader().renew_lease(lease.lease_id());
+    return get_leader().is_job_finished("sort");
+  });
+  cluster_.run_for(1);
+  EXPECT_NE(get_leader().get_manifest("input").header().dataset_id(), dataset_id);
+  EXPECT_TRUE(cluster_.get_worker(0).disks[0].datasets.contains(dataset_id));
+
+  cluster_.run_for(lease.ttl_seconds() + 1);
+  EXPECT_THROW(get_leader().renew_lease(lease.lease_id()), NotFoundError);
+  EXPECT_FALSE(cluster_.get_worker(0).disks[0].datasets.contains(dataset_id));
+}
+
+TEST_F(DatasetLifecycleTest, EmptyCatalogDeletesNothing) {
+  start_sort_until(pb::RoundProgress::sync);
+  const std::size_t file_count = count_files();
+  replace_catalog({});
+  EXPECT_EQ(count_files(), file_count);
+}
+
+TEST_F(DatasetLifecycleTest, RestoredCatalogKeepsWhatWasPublishedAfterTheBackup) {
+  start_sort_until(pb::RoundProgress::exchange);
+  const CatalogEntries backup = cluster_.store.entries;
+  ASSERT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::succeeded);
+  const std::size_t file_count = count_files();
+  replace_catalog(prepare_restored_catalog(backup, /*new_catalog_id=*/7));
+  EXPECT_EQ(read_catalog_id(cluster_.store.entries), 7);
+  EXPECT_EQ(get_leader().get_job_status("sort").state(), pb::JobStatus::failed);
+  EXPECT_EQ(get_health(), pb::DatasetStatus::healthy);
+  EXPECT_EQ(count_files(), file_count);
+}
+
+TEST_F(DatasetLifecycleTest, CatalogOfAnotherVersionIsRejected) {
+  pb::CatalogHeader header = make_catalog_header(1);
+  header.set_format_version(header.format_version() + 1);
+  cluster_.store.entries[kCatalogHeaderKey] = header.SerializeAsString();
+  cluster_.stop_leader(0);
+  EXPECT_THROW(cluster_.step(), CorruptionError);
+}
+
+TEST_F(DatasetLifecycleTest, ReturningWorkerDeletesWhatWasRemovedMeanwhile) {
+  cluster_.stop_worker(2);
+  get_leader().remove_dataset("input");
+  cluster_.stop_leader(0);
+  cluster_.run_for(5);
+  EXPECT_GT(count_files(), 0);
+  cluster_.restart_worker(2);
+  cluster_.run_for(2);
+  EXPECT_EQ(count_files(), 0);
+}
+
+TEST_F(DatasetLifecycleTest, EmptyDiskIsNoticedAndRepairedAutomatically) {
+  const std::size_t file_count = count_files();
+  cluster_.get_worker(1).disks.assign(2, {});
+  cluster_.restart_worker(1);
+  cluster_.run_for(1);
+  EXPECT_EQ(get_health(), pb::DatasetStatus::degraded);
+  cluster_.run_until("the dataset is healthy", [&] { return get_health() == pb::DatasetStatus::healthy; });
+  EXPECT_EQ(count_files(), file_count);
+  EXPECT_EQ(cluster_.counters["repair_triggered"], 1);
+}
+
+TEST_F(DatasetLifecycleTest, DatasetIsUnavailableWhileAllHoldersOfAFileAreDown) {
+  for (const std::size_t index : {0, 1}) cluster_.stop_worker(index);
+  cluster_.run_for(kFailureTimeoutSeconds + 1);
+  EXPECT_EQ(get_health(), pb::DatasetStatus::unavailable);
+  EXPECT_EQ(get_node_state(0), pb::NodeStatus::down);
+  for (const std::size_t index : {0, 1}) cluster_.restart_worker(index);
+  cluster_.run_for(1);
+  EXPECT_EQ(get_health(), pb::DatasetStatus::healthy);
+}
+
+TEST_F(DatasetLifecycleTest, DrainedWorkerCanBeForgottenWithoutDegradingData) {
+  get_leader().set_node_draining("w0", true);
+  EXPECT_EQ(get_node_state(0), pb::NodeStatus::draining);
+  cluster_.run_until("the worker is drained", [&] { return get_node_state(0) == pb::NodeStatus::drained; });
+  EXPECT_THROW(get_leader().forget_node("w0"), RefusedError);
+  cluster_.stop_worker(0);
+  cluster_.run_for(kFailureTimeoutSeconds + 1);
+  get_leader().forget_node("w0");
+  cluster_.stop_leader(0);
+  cluster_.run_for(1);
+  EXPECT_EQ(get_leader().list_nodes().nodes_size(), kWorkerCount - 1);
+  EXPECT_EQ(get_health(), pb::DatasetStatus::healthy);
+}
+
+TEST_F(DatasetLifecycleTest, ExpiryKeepsNewestAndYoungDatasets) {
+  for (const char* name : {"day-1", "day-2", "day-3"}) {
+    cluster_.run_job(make_generate_request(name, 4, 1));
+    cluster_.run_for(10);
+  }
+  EXPECT_EQ(get_leader().expire_datasets("day-", 0, /*keep_count=*/1, /*dry_run=*/true).datasets_size(), 2);
+  const pb::DatasetList expired = get_leader().expire_datasets("day-", /*min_age_seconds=*/28, 0, /*dry_run=*/false);
+  ASSERT_EQ(expired.datasets_size(), 1);
+  EXPECT_EQ(expired.datasets(0).name(), "day-1");
+  EXPECT_EQ(get_leader().list_datasets().datasets_size(), 3);
+}
+
+TEST_F(DatasetLifecycleTest, TimeInWhichTheLeaderWasBlockedLosesNoWorker) {
+  cluster_.world.seconds += 10 * kFailureTimeoutSeconds;
+  get_leader().handle_tick();
+  EXPECT_EQ(cluster_.counters["worker_lost"], 0);
+}
+
+TEST_F(DatasetLifecycleTest, SupersededProcessCannotDisplaceItsSuccessor) {
+  const pb::WorkerMessage stale_registration = cluster_.get_worker(0).make_registration();
+  cluster_.restart_worker(0);
+  cluster_.run_for(1);
+  get_leader().handle_worker_message(/*connection=*/1000, stale_registration);
+  EXPECT_EQ(cluster_.counters["connection_rejected"], 1);
+  EXPECT_EQ(cluster_.counters["worker_restarted"], 1);
+}
+
+}  // namespace
+}  // namespace pipesort::simulation

@@ -1,0 +1,172 @@
+#include "coordinator/core/names.h"
+#include "coordinator/simulation/cluster_test.h"
+
+namespace pipesort::simulation {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+class JobQueueTest : public ClusterTest {
+ protected:
+  JobQueueTest() : ClusterTest(make_options()) { generate_input(/*replica_count=*/1); }
+
+  static CoordinatorOptions make_options() {
+    CoordinatorOptions options = make_short_timeouts();
+    options.max_finished_job_count = 5;
+    options.max_tombstone_count = 3;
+    return options;
+  }
+
+  std::string submit_put(const std::string& name) {
+    pb::JobRequest request;
+    request.mutable_put()->set_name(name);
+    request.mutable_put()->set_record_size(kRecordSize);
+    return get_leader().submit_job(request).job_id();
+  }
+};
+
+TEST_F(JobQueueTest, SameJobIdReturnsTheEarlierResultAfterFailover) {
+  const pb::JobRequest request = make_sort_request("nightly", "input", "output");
+  const pb::JobStatus first = cluster_.run_job(request);
+  cluster_.stop_leader(0);
+  cluster_.step();
+  const pb::JobStatus second = get_leader().submit_job(request);
+  EXPECT_EQ(second.state(), pb::JobStatus::succeeded);
+  EXPECT_EQ(second.checksum(), first.checksum());
+  EXPECT_EQ(second.nodes_size(), kWorkerCount);
+  EXPECT_THROW(get_leader().submit_job(make_sort_request("nightly", "input", "other")), RefusedError);
+}
+
+TEST_F(JobQueueTest, InvalidRequestsCreateNothing) {
+  const CatalogEntries entries = cluster_.store.entries;
+  EXPECT_THROW(get_leader().submit_job({}), InvalidInputError);
+  EXPECT_THROW(get_leader().submit_job(make_sort_request("a", "missing", "output")), NotFoundError);
+  EXPECT_THROW(get_leader().submit_job(make_sort_request("a", "input", "input")), RefusedError);
+  EXPECT_THROW(get_leader().submit_job(make_sort_request("a/b", "input", "output")), InvalidInputError);
+  for (const std::string& name : {std::string(), std::string("../x"), std::string("<b>"), std::string("a\nb"),
+                                  std::string("-x"), std::string(kMaxNameSize + 1, 'x')}) {
+    EXPECT_THROW(get_leader().submit_job(make_sort_request("a", "input", name)), InvalidInputError) << name;
+  }
+  pb::JobRequest request = make_sort_request("a", "input", "output");
+  request.mutable_sort()->set_replica_count(kWorkerCount + 1);
+  EXPECT_THROW(get_leader().submit_job(request), InvalidInputError);
+  request.mutable_sort()->clear_replica_count();
+  request.mutable_sort()->add_key()->set_length(kRecordSize + 1);
+  EXPECT_THROW(get_leader().submit_job(request), InvalidInputError);
+  EXPECT_EQ(cluster_.store.entries, entries);
+}
+
+TEST_F(JobQueueTest, HigherPriorityRunsFirst) {
+  for (const auto& [job_id, priority] : {std::pair("running", 0), {"low", 0}, {"high", 5}, {"last", 0}}) {
+    pb::JobRequest request = make_sort_request(job_id, "input", job_id);
+    request.set_priority(priority);
+    get_leader().submit_job(request);
+  }
+  cluster_.wait_for_job("last");
+  std::map<std::int64_t, std::string> names_by_time;
+  for (const pb::DatasetList list = get_leader().list_datasets(); const pb::DatasetStatus& dataset : list.datasets()) {
+    names_by_time[dataset.created_unix_ms()] = dataset.name();
+  }
+  std::vector<std::string> names;
+  names.reserve(names_by_time.size());
+  for (const auto& entry : names_by_time) names.push_back(entry.second);
+  EXPECT_THAT(names, ElementsAre("input", "running", "high", "low", "last"));
+}
+
+TEST_F(JobQueueTest, OnlyOneOfTwoJobsGetsAName) {
+  get_leader().submit_job(make_sort_request("first", "input", "output"));
+  EXPECT_THROW(get_leader().submit_job(make_sort_request("second", "input", "output")), RefusedError);
+
+  const std::array put_ids = {submit_put("upload"), submit_put("upload")};
+  for (const std::string& job_id : put_ids) {
+    const pb::PutCommitRequest commit = cluster_.upload_files(job_id, {4});
+    get_leader().commit_put(job_id, commit);
+    cluster_.wait_for_job(job_id);
+  }
+  EXPECT_EQ(get_leader().get_manifest("upload").header().job_id(), put_ids[0]);
+  EXPECT_EQ(get_leader().get_job_status(put_ids[1]).error().code(), static_cast<int>(ErrorCode::kRefused));
+}
+
+TEST_F(JobQueueTest, NewLeaderFinishesTheCommitOfAPut) {
+  const std::string job_id = submit_put("upload");
+  const pb::PutCommitRequest commit = cluster_.upload_files(job_id, {4, 4});
+  get_leader().commit_put(job_id, commit);
+  cluster_.stop_leader(1);
+  EXPECT_EQ(cluster_.wait_for_job(job_id).state(), pb::JobStatus::succeeded);
+}
+
+TEST_F(JobQueueTest, CancelDeletesOutputOnlyBeforeTheCommit) {
+  const std::size_t input_file_count = count_files();
+  start_sort_until(pb::RoundProgress::sync);
+  ASSERT_GT(count_files(), input_file_count);
+  EXPECT_EQ(get_leader().cancel_job("sort").state(), pb::JobStatus::cancelled);
+  cluster_.run_for(1);
+  EXPECT_EQ(count_files(), input_file_count);
+
+  cluster_.run_job(make_sort_request("again", "input", "output"));
+  EXPECT_EQ(get_leader().cancel_job("again").state(), pb::JobStatus::succeeded);
+  EXPECT_EQ(get_leader().get_manifest("output").header().job_id(), "again");
+}
+
+TEST_F(JobQueueTest, RefusalListsEachShortDiskAndStartsNothing) {
+  cluster_.get_worker(1).disks[0].available_bytes = 1000;
+  cluster_.get_worker(3).disks[1].available_bytes = 2000;
+  cluster_.run_for(5);
+  const pb::JobRequest request = make_sort_request("sort", "input", "output");
+  EXPECT_THROW(get_leader().predict_sort(request.sort()), Error);
+  const pb::JobStatus status = get_leader().submit_job(request);
+  EXPECT_EQ(status.error().code(), static_cast<int>(ErrorCode::kRefused));
+  EXPECT_THAT(status.error().message(),
+              AllOf(HasSubstr("w1 disk 0"), HasSubstr("available_bytes=1000"), HasSubstr("w3 disk 1"),
+                    HasSubstr("available_bytes=2000"), HasSubstr("required_bytes="), Not(HasSubstr("w0"))));
+  EXPECT_TRUE(status.nodes().empty());
+}
+
+TEST_F(JobQueueTest, JobWaitsForSpaceThatIsBeingReclaimed) {
+  cluster_.run_job(make_generate_request("old", 8, 1));
+  cluster_.get_worker(1).disks[0].available_bytes = 1000;
+  cluster_.run_for(5);
+  get_leader().remove_dataset("old");
+  EXPECT_EQ(get_leader().submit_job(make_sort_request("sort", "input", "output")).state(), pb::JobStatus::queued);
+  cluster_.get_worker(1).disks[0].available_bytes = ModelDisk().available_bytes;
+  EXPECT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::succeeded);
+}
+
+TEST_F(JobQueueTest, DryRunChangesNothing) {
+  const CatalogEntries entries = cluster_.store.entries;
+  const pb::Prediction prediction = get_leader().predict_sort(make_sort_request("", "input", "output").sort());
+  EXPECT_GT(prediction.seconds(), 0);
+  EXPECT_EQ(prediction.node_count(), kWorkerCount);
+  EXPECT_GE(prediction.reserved_bytes_per_node(), kRecordCount * kRecordSize / kWorkerCount);
+  EXPECT_EQ(cluster_.store.entries, entries);
+}
+
+TEST_F(JobQueueTest, MissedDeadlineIsReportedAndDoesNotEndTheJob) {
+  pb::JobRequest request = make_sort_request("late", "input", "late");
+  request.set_deadline_seconds(0.01);
+  EXPECT_TRUE(get_leader().submit_job(request).deadline_at_risk());
+  EXPECT_EQ(cluster_.wait_for_job("late").state(), pb::JobStatus::succeeded);
+  request = make_sort_request("early", "input", "early");
+  request.set_deadline_seconds(1000);
+  EXPECT_FALSE(get_leader().submit_job(request).deadline_at_risk());
+}
+
+TEST_F(JobQueueTest, CatalogStopsGrowing) {
+  const auto replace_output = [this] {
+    pb::JobRequest request = make_sort_request("", "input", "output");
+    request.mutable_sort()->set_replace(true);
+    for (int count = 0; count < 8; ++count) ASSERT_EQ(cluster_.run_job(request).state(), pb::JobStatus::succeeded);
+    cluster_.run_for(1);
+  };
+  replace_output();
+  const std::size_t key_count = cluster_.store.entries.size();
+  replace_output();
+  EXPECT_EQ(cluster_.store.entries.size(), key_count);
+  EXPECT_EQ(get_leader().list_jobs().jobs_size(), 5);
+}
+
+}  // namespace
+}  // namespace pipesort::simulation

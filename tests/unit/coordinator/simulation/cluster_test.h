@@ -1,0 +1,50 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "coordinator/simulation/simulated_cluster.h"
+#include "util/error.h"
+
+namespace pipesort::simulation {
+
+// Four workers and a dataset named "input".
+class ClusterTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kWorkerCount = 4;
+  static constexpr std::uint64_t kRecordCount = 96;
+
+  explicit ClusterTest(const CoordinatorOptions& options = make_short_timeouts())
+      : cluster_(/*seed=*/1, kWorkerCount, options) {}
+
+  Coordinator& get_leader() { return cluster_.get_leader(); }
+
+  void generate_input(std::uint32_t replica_count) {
+    ASSERT_EQ(cluster_.run_job(make_generate_request("input", kRecordCount, replica_count)).state(),
+              pb::JobStatus::succeeded);
+  }
+
+  // Submits job "sort", and runs until all workers are in `phase` or later.
+  void start_sort_until(pb::RoundProgress::Phase phase) {
+    get_leader().submit_job(make_sort_request("sort", "input", "output"));
+    cluster_.run_until("the phase is reached", [&] {
+      return std::ranges::all_of(cluster_.world.workers,
+                                 [&](const auto& worker) { return worker->get_round_phase() >= phase; });
+    });
+  }
+
+  std::size_t count_files() const {
+    std::size_t file_count = 0;
+    for (const auto& worker : cluster_.world.workers) file_count += worker->count_files();
+    return file_count;
+  }
+
+  static std::uint64_t get_counter(const pb::JobStatus& status, const std::string& kind) {
+    return status.counters().contains(kind) ? status.counters().at(kind) : 0;
+  }
+
+  SimulatedCluster cluster_;
+};
+
+}  // namespace pipesort::simulation
