@@ -1,0 +1,232 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <random>
+
+#include "coordinator/core/coordinator.h"
+#include "coordinator/simulation/world.h"
+#include "util/clock.h"
+
+namespace pipesort::simulation {
+namespace {
+
+constexpr std::uint32_t kWorkerCount = 1000;
+constexpr int kDiskCount = 4;
+
+struct ScaleCase {
+  std::uint64_t record_count;
+  std::uint64_t stripe_record_count;
+  std::uint64_t memory_bytes;
+};
+
+// Answers the coordinator for kWorkerCount workers with metadata only. Each record has the checksum 1, and keys are
+// uniform, so that worker i gets about the i-th part of the key space.
+class ScaleTest : public testing::TestWithParam<ScaleCase>, public CoordinatorEnvironment, public CatalogStore {
+ protected:
+  CatalogEntries load() override { return entries_; }
+  void commit(const CatalogEntries& puts, const std::vector<std::string>& deletes) override {
+    for (const std::string& key : deletes) entries_.erase(key);
+    for (const auto& [key, value] : puts) entries_[key] = value;
+    ++commit_count_;
+  }
+
+  double get_monotonic_seconds() override { return 0; }
+  std::int64_t get_unix_ms() override { return 0; }
+  std::uint64_t generate_id() override { return random_() | 1; }
+  void close_connection(ConnectionId connection) override { ADD_FAILURE() << "closed connection " << connection; }
+  void notify_job_changed(const std::string& /*job_id*/) override {}
+  void log_event(const std::string& /*job_id*/, const std::string& /*kind*/, const std::string& /*message*/) override {}
+
+  void send_message(ConnectionId connection, const pb::CoordinatorMessage& message) override {
+    ++message_count_;
+    max_message_bytes_ = std::max(max_message_bytes_, message.ByteSizeLong());
+    for (const pb::TaskSpec& spec : message.start_tasks()) {
+      if (spec.has_round()) {
+        start_round(connection, spec.task_id(), spec.round());
+      } else {
+        run_dataset_task(connection, spec.task_id(), spec.dataset());
+      }
+    }
+    for (const pb::TaskUpdate& update : message.update_tasks()) finish_round(connection, update);
+  }
+
+  void register_workers() {
+    for (std::uint32_t index = 0; index < kWorkerCount; ++index) {
+      pb::WorkerMessage message;
+      pb::Registration& registration = *message.mutable_registration();
+      registration.set_worker(get_name(index));
+      registration.set_host(get_name(index));
+      registration.set_failure_domain(get_name(index));
+      registration.set_address("10.100.100.100:7001");
+      registration.set_incarnation(generate_id());
+      registration.mutable_hardware()->set_memory_bytes(GetParam().memory_bytes);
+      registration.mutable_hardware()->set_thread_count(4);
+      for (int disk_index = 0; disk_index < kDiskCount; ++disk_index) {
+        pb::DiskStatus& disk = *registration.add_disks();
+        disk.set_available_bytes(GetParam().record_count);
+        disk.set_file_system_id(disk_index);
+        pb::DiskRates& rates = *registration.mutable_hardware()->add_disks();
+        rates.set_read_bytes_per_second(2e8);
+        rates.set_write_bytes_per_second(2e8);
+      }
+      coordinator_->handle_worker_message(index + 1, message);
+    }
+  }
+
+  pb::JobStatus run_job(const pb::JobRequest& request) {
+    const Stopwatch stopwatch;
+    message_count_ = max_message_bytes_ = commit_count_ = 0;
+    const std::string job_id = coordinator_->submit_job(request).job_id();
+    for (; !replies_.empty(); replies_.pop_front()) {
+      pb::WorkerMessage message;
+      *message.mutable_heartbeat()->add_tasks() = replies_.front().second();
+      coordinator_->handle_worker_message(replies_.front().first, message);
+    }
+    fmt::print("job={} seconds={:.2f} message_count={} max_message_bytes={} commit_count={}\n", job_id,
+               stopwatch.get_seconds(), message_count_, max_message_bytes_, commit_count_);
+    return coordinator_->get_job_status(job_id);
+  }
+
+  static std::string get_name(std::uint32_t index) { return fmt::format("worker-{:04}", index); }
+
+  CatalogEntries entries_;
+  std::unique_ptr<Coordinator> coordinator_;
+  std::size_t message_count_ = 0;
+  std::size_t max_message_bytes_ = 0;
+  std::size_t commit_count_ = 0;
+
+ private:
+  static constexpr std::uint64_t kQuantileCount = 2000;
+
+  struct MemberState {
+    std::vector<pb::OutputCandidate> candidates;
+    std::uint64_t scanned_count = 0;
+    std::uint64_t scan_coverage = 0;
+  };
+
+  static pb::Tally make_tally(std::uint64_t record_count) {
+    return Tally{.record_count = record_count, .checksum = record_count}.to_message();
+  }
+
+  static pb::TaskReport make_report(std::uint64_t task_id, pb::TaskReport::State state) {
+    pb::TaskReport report;
+    report.set_task_id(task_id);
+    report.set_state(state);
+    return report;
+  }
+
+  void run_dataset_task(ConnectionId connection, std::uint64_t task_id, const pb::DatasetTaskSpec& spec) {
+    pb::TaskReport report = make_report(task_id, pb::TaskReport::succeeded);
+    for (const pb::GenerateTask::File& file : spec.generate().files()) {
+      pb::FileResult& result = *report.mutable_dataset_result()->add_files();
+      result.set_file_id(file.file_id());
+      *result.mutable_tally() = make_tally(file.record_count());
+    }
+    replies_.emplace_back(connection, [report = std::move(report)] { return report; });
+  }
+
+  void start_round(ConnectionId connection, std::uint64_t task_id, const pb::RoundSpec& spec) {
+    MemberState& member = members_[connection] = {{spec.output_candidates().begin(), spec.output_candidates().end()}};
+    for (const pb::InputFile& file : spec.input_files()) {
+      if (file.owner_index() != spec.member_index()) continue;
+      member.scanned_count += file.record_count();
+      for (const std::uint64_t ordinal : file.stripe_first_ordinals()) {
+        member.scan_coverage += get_ordinal_coverage(ordinal, file.stripe_record_count());
+      }
+    }
+    EXPECT_EQ(member.scanned_count, GetParam().record_count / kWorkerCount);
+    replies_.emplace_back(connection, [task_id, connection] {
+      pb::TaskReport report = make_report(task_id, pb::TaskReport::running);
+      pb::SampleSummary& sample = *report.mutable_sample();
+      sample.set_quantile_size(16);
+      sample.set_quantile_weight(static_cast<double>(GetParam().record_count) / kWorkerCount / kQuantileCount);
+      for (std::uint64_t index = 0; index < kQuantileCount; ++index) {
+        sample.mutable_quantiles()->append(encode_sort_key(index * kWorkerCount + connection)).append(8, '\0');
+      }
+      return report;
+    });
+  }
+
+  pb::Partition make_partition(const MemberState& member) {
+    pb::Partition partition;
+    *partition.mutable_tally() = make_tally(member.scanned_count);
+    partition.set_stripe_record_count(GetParam().stripe_record_count);
+    for (const pb::OutputCandidate& candidate : member.candidates) {
+      pb::DataFile& file = *partition.add_files();
+      file.set_id(generate_id());
+      file.set_record_count(member.scanned_count / member.candidates.size());
+      for (const pb::OutputTarget& target : candidate.targets()) {
+        pb::Replica& replica = *file.add_replicas();
+        replica.set_worker(get_name(target.member_index()));
+        replica.set_disk_index(target.disk_index());
+      }
+    }
+    for (std::uint64_t index = 0; index < member.scanned_count / GetParam().stripe_record_count; ++index) {
+      partition.add_stripe_file_indexes(index % member.candidates.size());
+    }
+    return partition;
+  }
+
+  void finish_round(ConnectionId connection, const pb::TaskUpdate& update) {
+    const std::string first_key =
+        std::max(update.round().ranges(static_cast<int>(connection - 1)).lower(), std::string(1, '\0'));
+    replies_.emplace_back(connection, [this, connection, first_key, task_id = update.task_id()] {
+      const MemberState& member = members_.at(connection);
+      pb::TaskReport report = make_report(task_id, pb::TaskReport::succeeded);
+      pb::RoundResult& result = *report.mutable_round_result();
+      *result.mutable_partition() = make_partition(member);
+      result.set_first_sort_key(first_key);
+      result.set_last_sort_key(first_key);
+      *result.mutable_scan_tally() = make_tally(member.scanned_count);
+      result.set_scan_coverage(member.scan_coverage);
+      return report;
+    });
+  }
+
+  std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is repeatable.
+  std::map<ConnectionId, MemberState> members_;
+  std::deque<std::pair<ConnectionId, std::function<pb::TaskReport()>>> replies_;
+};
+
+TEST_P(ScaleTest, MessagesAreLinearAndReplicasEven) {
+  coordinator_ = std::make_unique<Coordinator>(*this, *this, /*leader_revision=*/1);
+  register_workers();
+  pb::JobRequest request;
+  request.mutable_generate()->set_name("input");
+  request.mutable_generate()->set_record_count(GetParam().record_count);
+  ASSERT_EQ(run_job(request).state(), pb::JobStatus::succeeded);
+
+  request.mutable_sort()->set_input("input");
+  request.mutable_sort()->set_output("output");
+  const pb::JobStatus status = run_job(request);
+  ASSERT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
+  EXPECT_EQ(status.record_count(), GetParam().record_count);
+  EXPECT_EQ(status.nodes_size(), kWorkerCount);
+  EXPECT_LE(message_count_, 6 * kWorkerCount);
+  EXPECT_LE(max_message_bytes_, 128 * kKiB);
+  EXPECT_LE(commit_count_, 4);
+  for (const auto& [key, value] : entries_) {
+    if (key.starts_with("dataset/")) fmt::print("manifest_bytes={}\n", value.size());
+  }
+
+  coordinator_.reset();
+  coordinator_ = std::make_unique<Coordinator>(*this, *this, /*leader_revision=*/2);
+  const pb::Manifest manifest = coordinator_->get_manifest("output");
+  std::map<std::pair<std::string, std::uint32_t>, int> replica_counts;
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      for (const pb::Replica& replica : file.replicas()) ++replica_counts[{replica.worker(), replica.disk_index()}];
+    }
+  }
+  EXPECT_EQ(replica_counts.size(), kWorkerCount * kDiskCount);
+  for (const auto& [disk, replica_count] : replica_counts) ASSERT_EQ(replica_count, 2) << disk.first;
+}
+
+// 2 TB on small nodes with stripes of 1 MB, and 400 TB on large nodes with stripes of 62.5 MB.
+INSTANTIATE_TEST_SUITE_P(ThousandWorkers, ScaleTest,
+                         testing::Values(ScaleCase{20'000'000'000, 10'000, 256 * kMiB},
+                                         ScaleCase{4'000'000'000'000, 625'000, 64 * kGiB}));
+
+}  // namespace
+}  // namespace pipesort::simulation
