@@ -3,7 +3,7 @@
 #include "catalog/etcd_client.h"
 #include "util/error.h"
 #include "util/logging.h"
-#include "util/sleep.h"
+#include "util/wait.h"
 
 namespace pipesort {
 

@@ -45,7 +45,8 @@ Json parse_response(const httplib::Result& result, const std::string& request_na
 
 }  // namespace
 
-EtcdGateway::EtcdGateway(const EtcdOptions& options, Seconds timeout) {
+EtcdGateway::EtcdGateway(const EtcdOptions& options, Seconds timeout)
+    : last_answering_index_(options.last_answering_index) {
   // OpenSSL writes to the socket without MSG_NOSIGNAL.
   std::signal(SIGPIPE, SIG_IGN);
   for (const Address& address : options.endpoints) {
@@ -57,14 +58,16 @@ EtcdGateway::~EtcdGateway() = default;
 
 Json EtcdGateway::post(const std::string& method, const Json& request) {
   const std::string body = request.dump();
-  for (std::size_t attempt_count = 1;; ++attempt_count) {
-    const Endpoint& endpoint = endpoints_[current_index_];
+  const std::size_t first_index = *last_answering_index_;
+  for (std::size_t attempt_index = 0;; ++attempt_index) {
+    const std::size_t index = (first_index + attempt_index) % endpoints_.size();
     try {
-      return parse_response(endpoint.client->Post("/v3/" + method, body, "application/json"),
-                            fmt::format("etcd endpoint={} method={}", endpoint.address, method));
+      Json response = parse_response(endpoints_[index].client->Post("/v3/" + method, body, "application/json"),
+                                     fmt::format("etcd endpoint={} method={}", endpoints_[index].address, method));
+      *last_answering_index_ = index;
+      return response;
     } catch (const UnavailableError&) {
-      current_index_ = (current_index_ + 1) % endpoints_.size();
-      if (attempt_count == endpoints_.size()) throw;
+      if (attempt_index + 1 == endpoints_.size()) throw;
     }
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 #include <vector>
@@ -19,6 +20,9 @@ struct EtcdOptions {
   // At least one.
   std::vector<Address> endpoints;
   Credentials credentials;
+  // Shared by all gateways that are made from copies of these options, so that only one of them waits for a member that
+  // hangs.
+  std::shared_ptr<std::atomic<std::size_t>> last_answering_index = std::make_shared<std::atomic<std::size_t>>(0);
 };
 
 // Persistent TLS connections to the JSON gateways of one etcd cluster. Not thread-safe.
@@ -40,7 +44,7 @@ class EtcdGateway {
   };
 
   std::vector<Endpoint> endpoints_;
-  std::size_t current_index_ = 0;
+  const std::shared_ptr<std::atomic<std::size_t>> last_answering_index_;
 };
 
 }  // namespace pipesort

@@ -2,7 +2,7 @@
 
 #include "util/error.h"
 #include "util/logging.h"
-#include "util/sleep.h"
+#include "util/wait.h"
 
 namespace pipesort {
 namespace {

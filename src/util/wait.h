@@ -21,11 +21,17 @@ void wait_until(std::condition_variable_any& condition, std::unique_lock<std::mu
   throw_if_cancelled(stop);
 }
 
-// Throws CancelledError as soon as `stop` is requested.
-inline void sleep_for(Seconds duration, const std::stop_token& stop) {
+// Returns true after `duration`, or false as soon as `stop` is requested. It is the condition of a periodic loop.
+inline bool sleep_unless_stopped(Seconds duration, const std::stop_token& stop) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait_for(lock, stop, duration, [] { return false; });
+  return !stop.stop_requested();
+}
+
+// Throws CancelledError as soon as `stop` is requested.
+inline void sleep_for(Seconds duration, const std::stop_token& stop) {
+  sleep_unless_stopped(duration, stop);
   throw_if_cancelled(stop);
 }
 

@@ -8,7 +8,7 @@
 #include "coordinator/server/term_driver.h"
 #include "util/logging.h"
 #include "util/random_id.h"
-#include "util/sleep.h"
+#include "util/wait.h"
 
 namespace pipesort {
 namespace {

@@ -5,8 +5,8 @@
 #include "coordinator/server/worker_connections.h"
 #include "util/logging.h"
 #include "util/random_id.h"
-#include "util/sleep.h"
 #include "util/thread_group.h"
+#include "util/wait.h"
 
 namespace pipesort {
 namespace {

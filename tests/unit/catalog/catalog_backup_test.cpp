@@ -1,0 +1,50 @@
+#include "catalog/catalog_backup.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "catalog/etcd_process.h"
+#include "util/error.h"
+#include "util/small_file.h"
+
+namespace pipesort {
+namespace {
+
+const CatalogEntries kEntries{{"a", std::string("\0\xff", 2)}, {"b", "value"}};
+
+TEST(CatalogBackupTest, FileIsPrivateAndPreservesEntries) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "backup";
+  write_backup_file(path, kEntries);
+  EXPECT_EQ(read_backup_file(path), kEntries);
+  EXPECT_EQ(static_cast<mode_t>(std::filesystem::status(path).permissions()), kPrivateFileMode);
+}
+
+TEST(CatalogBackupTest, EveryTruncationAndBitFlipIsRefused) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "backup";
+  write_backup_file(path, kEntries);
+  const std::string original = read_small_file(path);
+  for (std::size_t offset = 0; offset < original.size(); ++offset) {
+    std::ofstream(path) << original.substr(0, offset);
+    EXPECT_THROW(read_backup_file(path), InvalidInputError) << "size=" << offset;
+    std::string altered = original;
+    altered[offset] ^= 2;
+    std::ofstream(path) << altered;
+    EXPECT_THROW(read_backup_file(path), InvalidInputError) << "offset=" << offset;
+  }
+}
+
+TEST(CatalogBackupTest, OnlyAnEmptyCatalogWithoutLeaderIsFilled) {
+  const CatalogOptions options = EtcdProcess::get_shared().make_options();
+  std::unique_ptr<Leadership> leadership = LeaderElection(options, "a").try_campaign();
+  EXPECT_THROW(fill_empty_catalog(options, kEntries), RefusedError);
+  leadership.reset();
+  fill_empty_catalog(options, kEntries);
+  EXPECT_THROW(fill_empty_catalog(options, {{"c", "value"}}), RefusedError);
+  EXPECT_EQ(read_catalog(options), kEntries);
+}
+
+}  // namespace
+}  // namespace pipesort

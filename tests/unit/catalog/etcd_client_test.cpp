@@ -1,0 +1,106 @@
+#include "catalog/etcd_client.h"
+
+#include <gtest/gtest.h>
+
+#include "catalog/compaction.h"
+#include "catalog/etcd_process.h"
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+constexpr Seconds kTimeout{10};
+
+class EtcdClientTest : public testing::Test {
+ protected:
+  EtcdEntry create_guard() { return client.create(options.prefix + "guard", "", client.grant_lease(kLeaseTtl)); }
+
+  static constexpr std::chrono::seconds kLeaseTtl{60};
+  CatalogOptions options = EtcdProcess::get_shared().make_options();
+  EtcdClient client{options.etcd, kTimeout};
+  const std::string key = options.prefix + "key";
+};
+
+TEST_F(EtcdClientTest, RepeatedTransactionHasNoEffect) {
+  const EtcdEntry guard = create_guard();
+  const EtcdEntry next_guard = client.write_if_unchanged(guard, {EtcdOperation::make_put(key, "first")}).value();
+  EXPECT_EQ(next_guard.version, guard.version + 1);
+  EXPECT_EQ(next_guard.lease_id, guard.lease_id);
+  client.write_if_unchanged(next_guard, {EtcdOperation::make_put(key, "second")});
+  EXPECT_EQ(client.write_if_unchanged(guard, {EtcdOperation::make_put(key, "first")})->version, guard.version + 2);
+  EXPECT_EQ(client.get(key)->value, "second");
+}
+
+TEST_F(EtcdClientTest, RecreatedGuardWithEqualVersionRejectsTransaction) {
+  const EtcdEntry old_guard = create_guard();
+  client.revoke_lease(old_guard.lease_id);
+  ASSERT_EQ(create_guard().version, old_guard.version);
+  client.write_if_unchanged(old_guard, {EtcdOperation::make_put(key, "value")});
+  EXPECT_FALSE(client.get(key));
+}
+
+TEST_F(EtcdClientTest, RevokedLeaseCannotBeRenewed) {
+  const std::int64_t lease_id = client.grant_lease(kLeaseTtl);
+  EXPECT_TRUE(client.renew_lease(lease_id));
+  client.revoke_lease(lease_id);
+  client.revoke_lease(lease_id);
+  EXPECT_FALSE(client.renew_lease(lease_id));
+}
+
+TEST_F(EtcdClientTest, ScanReadsOneRevision) {
+  EtcdEntry guard = create_guard();
+  std::vector<EtcdOperation> puts;
+  for (std::size_t index = 0; index < EtcdClient::kMaxOperationCount; ++index) {
+    puts.push_back(EtcdOperation::make_put(key + std::to_string(index), "value"));
+  }
+  guard = client.write_if_unchanged(guard, puts).value();
+  std::size_t entry_count = 0;
+  client.scan(key, [&](const EtcdEntry&) {
+    if (++entry_count == 1) client.write_if_unchanged(guard, {EtcdOperation::make_delete_range(key, key + "z")});
+  });
+  EXPECT_EQ(entry_count, puts.size());
+  EXPECT_FALSE(client.get(key + "99"));
+}
+
+TEST_F(EtcdClientTest, OversizedRequestIsRefused) {
+  EXPECT_THROW(client.write_if_unchanged(create_guard(), {EtcdOperation::make_put(key, std::string(3'000'000, 'x'))}),
+               RefusedError);
+}
+
+TEST_F(EtcdClientTest, UnreachableEndpointIsSkipped) {
+  const EtcdEntry guard = create_guard();
+  const EtcdOptions two_endpoints{{find_unused_address(), options.etcd.endpoints[0]}, options.etcd.credentials};
+  EXPECT_TRUE(EtcdClient(two_endpoints, kTimeout).get(guard.key));
+  EXPECT_EQ(*two_endpoints.last_answering_index, 1);
+}
+
+TEST_F(EtcdClientTest, CredentialsOfAnotherClusterAreRejectedInBothDirections) {
+  const TemporaryDirectory directory;
+  const Credentials other = create_credentials(directory.get_path() / "credentials");
+  EtcdOptions with_other_ca = options.etcd;
+  with_other_ca.credentials.ca_path = other.ca_path;
+  EXPECT_THROW(EtcdClient(with_other_ca, kTimeout).get(key), UnavailableError);
+  EtcdOptions with_other_certificate{options.etcd.endpoints, other};
+  with_other_certificate.credentials.ca_path = options.etcd.credentials.ca_path;
+  EXPECT_THROW(EtcdClient(with_other_certificate, kTimeout).get(key), UnavailableError);
+}
+
+TEST_F(EtcdClientTest, CompactionDiscardsHistoryAndKeepsValues) {
+  const EtcdEntry guard = create_guard();
+  client.write_if_unchanged(guard, {EtcdOperation::make_put(key, "value")});
+  const std::jthread compaction(
+      [&](const std::stop_token& stop) { run_compaction(options.etcd, Seconds(0.05), stop); });
+  EtcdGateway gateway(options.etcd, kTimeout);
+  EXPECT_TRUE(poll_until([&] {
+    try {
+      gateway.post("kv/range", {{"key", "AA=="}, {"revision", guard.create_revision}});
+      return false;
+    } catch (const RefusedError&) {
+      return true;
+    }
+  }));
+  EXPECT_EQ(client.get(key)->value, "value");
+}
+
+}  // namespace
+}  // namespace pipesort
