@@ -1,19 +1,22 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
 #include <memory>
-#include <mutex>
-#include <set>
 #include <string>
 #include <vector>
 
+#include "io/disk_set.h"
 #include "proto/control.pb.h"
+#include "storage/managed_directory.h"
 #include "storage/storage_context.h"
 
 namespace pipesort {
 
-class DiskSet;
+// Throws InputChangedError unless `file` has the size, modification time and inode that it had at the import.
+void verify_identity(const File& file, const pb::ImportedFile& imported);
+
+// Returns whether `path` is `directory` or lies below it. Both must be absolute, with symbolic links resolved.
+bool is_within_directory(const std::filesystem::path& path, const std::filesystem::path& directory);
 
 // The data files of one worker: managed files below its disks' directories, and users' files below its import roots.
 // Read with ReplicaReader or PartitionReader, and write with FileWriter or StripedPartitionWriter. Thread-safe.
@@ -28,6 +31,9 @@ class FileStore {
   // Returns the complete managed files on the usable disks.
   std::vector<pb::StoredDataset> list_datasets() const;
 
+  // Returns whether any disk has the dataset's published marker.
+  bool is_published(std::uint64_t dataset_id) const;
+
   // Returns normally if this worker can serve `replica` now: a managed file is complete and has the expected size on a
   // usable disk; an imported file is unchanged. Reads no records. Throws BadReplicaError and InputChangedError.
   void confirm_replica(const DataFileInfo& file, const pb::Replica& replica) const;
@@ -37,12 +43,28 @@ class FileStore {
   // unreadable or not below an import root.
   pb::Replica describe_imported_file(const std::filesystem::path& path, std::uint64_t offset) const;
 
+  // Returns the usable disk whose queue serves the existing `path`, which has no symbolic links: the disk that contains
+  // it, or else one on its file system. Other paths, such as those on a network file system, are spread over all disks.
+  // Throws IoError.
+  std::uint32_t find_disk_index(const std::filesystem::path& path) const;
+
   // Carries out `command` durably on the usable disks. Blocks.
   void apply_command(const pb::DatasetCommand& command);
 
+  // Opens an imported replica read-only. Throws InputChangedError, InvalidInputError if it is not below an import root,
+  // and IoError.
+  std::shared_ptr<File> open_imported_file(const pb::ImportedFile& imported) const;
+
+  // Throws InvalidInputError if `disk_index` is out of range.
+  ManagedDirectory& get_directory(std::uint32_t disk_index) const;
+
  private:
+  std::filesystem::path resolve_import_path(const std::filesystem::path& path) const;
+
   const std::string worker_name_;
   DiskSet& disks_;
+  std::vector<std::filesystem::path> import_roots_;
+  std::vector<std::unique_ptr<ManagedDirectory>> directories_;
 };
 
 }  // namespace pipesort

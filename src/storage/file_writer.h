@@ -4,13 +4,16 @@
 #include <stop_token>
 #include <vector>
 
+#include "proto/storage.pb.h"
 #include "storage/storage_context.h"
 
 namespace pipesort {
 
+class ReplicaSet;
+
 // Writes one managed file to several replicas, local or remote. A replica that fails is dropped. A writer that is
 // destroyed before finish() leaves no complete file. Writing a file that a target already has replaces it atomically.
-// Not thread-safe.
+// append(), start_finish() and finish() belong to one thread at a time; the other methods are thread-safe.
 class FileWriter {
  public:
   // Does not block. The record count of `file` is the expected one, for preallocation, or 0 if unknown.
@@ -19,7 +22,7 @@ class FileWriter {
 
   // Checksums buffer.size() bytes and queues them for all replicas, without waiting: the caller's buffer pool bounds
   // the bytes in flight. Any size is allowed. Nothing is copied while all sizes so far are multiples of kIoAlignment.
-  // Throws the last replica's error (IoError, UnavailableError) once all replicas have failed.
+  // Throws IoError once all replicas have failed.
   void append(Buffer buffer);
 
   // Starts to sync all replicas, without waiting. Optional; it lets several files sync in parallel.
@@ -29,9 +32,24 @@ class FileWriter {
   // Throws like append(), and CancelledError.
   pb::DataFile finish(const std::stop_token& stop);
 
+  // Fails the replicas on `worker` that are not yet synced.
+  void drop_worker(const std::string& worker);
+
+  bool has_failed_replica() const;
+
+  // Returns the time until `size` more bytes would be on the slowest replica's disk.
+  double estimate_write_seconds(std::size_t size) const;
+
  private:
-  struct State;
-  std::shared_ptr<State> state_;
+  void write_aligned(Buffer buffer);
+
+  const DataFileInfo file_;
+  const std::shared_ptr<ReplicaSet> replicas_;
+  pb::ChecksumFile checksums_;
+  std::uint64_t next_offset_ = 0;
+  // The bytes after the last multiple of kIoAlignment, which have not been written yet.
+  std::vector<std::byte> tail_;
+  bool is_finishing_ = false;
 };
 
 }  // namespace pipesort

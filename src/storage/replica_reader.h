@@ -57,7 +57,7 @@ class ReplicaReader {
 
   // Submits a read of records [first_record, first_record + record_count), which must not be empty. `buffer` needs
   // get_read_capacity() or get_sample_read_capacity(). All failures of the replica are reported by PendingRead::wait().
-  // `on_complete`, if set, receives a second handle to the read when wait() no longer blocks.
+  // `on_complete`, if set, receives a second handle to the read when the disk has finished it.
   PendingRead read(std::uint64_t first_record, std::uint64_t record_count, Buffer buffer,
                    ReadMode mode = ReadMode::kVerified, Callback on_complete = {}) const;
 

@@ -15,6 +15,7 @@
 namespace pipesort {
 
 class FileStore;
+class PeerClient;
 class Transport;
 
 // Transport addresses of the live workers by name.
@@ -24,10 +25,13 @@ using WorkerAddresses = google::protobuf::Map<std::string, std::string>;
 struct StorageContext {
   std::shared_ptr<MemoryArena> arena;
   Transport* transport = nullptr;
+  PeerClient* peers = nullptr;
   // Null in a client, for which every replica is remote.
   FileStore* store = nullptr;
   // A peer that is silent for this long has failed.
   Seconds failure_timeout{10};
+
+  bool is_local(const std::string& worker) const;
 };
 
 // Identifies the content of a data file.
@@ -43,6 +47,8 @@ struct ReplicaTarget {
   std::string worker;
   std::string address;
   std::uint32_t disk_index = 0;
+
+  bool operator==(const ReplicaTarget&) const = default;
 };
 
 // Returns a target for each replica of `file` whose worker is in `addresses`.
@@ -59,6 +65,9 @@ class BadReplicaError : public Error {
  private:
   std::uint64_t file_id_;
 };
+
+// Rethrows the exception being handled. A failure of the replica becomes a BadReplicaError that names it.
+[[noreturn]] void rethrow_as_replica_error(const DataFileInfo& file, const pb::Replica& replica);
 
 // An imported file was modified or replaced after the import. The job must fail.
 using InputChangedError = CodedError<ErrorCode::kFailed, struct InputChangedErrorTag>;

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
+#include <set>
 #include <stop_token>
 #include <vector>
 
 #include "proto/sort_round.pb.h"
-#include "storage/storage_context.h"
+#include "storage/file_writer.h"
 #include "util/buffer_pool.h"
 
 namespace pipesort {
@@ -38,7 +40,7 @@ class StripedPartitionWriter {
   Buffer acquire(const std::stop_token& stop);
 
   // Queues the next stripe, without waiting. Only the last one may be shorter, and none may be empty. The buffer may
-  // come from any pool. Throws IoError or UnavailableError once a file has lost all its replicas.
+  // come from any pool. Throws IoError once a file has lost all its replicas.
   void submit(Buffer stripe);
 
   // Adds the candidates that the writer does not have yet.
@@ -52,8 +54,19 @@ class StripedPartitionWriter {
   pb::Partition finish(const std::stop_token& stop);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  struct Candidate;
+
+  Candidate& choose_candidate(std::size_t stripe_size);
+
+  const StorageContext context_;
+  const Options options_;
+  const std::shared_ptr<BufferPool> pool_;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Candidate>> candidates_;
+  std::set<std::string> dropped_workers_;
+  // The candidates that have stripes, in the order of Partition.files.
+  std::vector<FileWriter*> files_;
+  pb::Partition partition_;
 };
 
 }  // namespace pipesort

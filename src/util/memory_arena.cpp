@@ -27,10 +27,26 @@ Buffer MemoryArena::allocate(std::size_t size, const std::stop_token& stop) {
   // Declared before the lock: on cancellation, the buffer must be released after the mutex.
   Buffer buffer;
   std::unique_lock lock(mutex_);
-  wait_until(released_, lock, stop, [&] {
+  ++waiter_count_;
+  released_.wait(lock, stop, [&] {
     if (!buffer) buffer = take_first_fit(size);
     return static_cast<bool>(buffer);
   });
+  --waiter_count_;
+  throw_if_cancelled(stop);
+  return buffer;
+}
+
+Buffer MemoryArena::try_borrow(std::size_t size) {
+  const std::size_t capacity = round_up(std::max<std::size_t>(size, 1), kIoAlignment);
+  const std::lock_guard lock(mutex_);
+  const auto range = std::find_if(free_ranges_.rbegin(), free_ranges_.rend(),
+                                  [&](const auto& entry) { return entry.second >= capacity; });
+  if (waiter_count_ > 0 || range == free_ranges_.rend()) return {};
+  range->second -= capacity;
+  Buffer buffer(shared_from_this(), {range->first + range->second, capacity});
+  if (range->second == 0) free_ranges_.erase(std::next(range).base());
+  buffer.resize(size);
   return buffer;
 }
 

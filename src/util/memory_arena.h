@@ -24,6 +24,10 @@ class MemoryArena final : public BufferOwner, public std::enable_shared_from_thi
   // Returns an empty buffer if there is no room.
   Buffer try_allocate(std::size_t size);
 
+  // Like try_allocate(), for a short-lived buffer that must not displace or fragment the others: it takes the highest
+  // free addresses, and fails while any allocate() is waiting.
+  Buffer try_borrow(std::size_t size);
+
   std::size_t get_capacity() const { return memory_.size(); }
   std::size_t get_free_bytes() const;
 
@@ -36,6 +40,7 @@ class MemoryArena final : public BufferOwner, public std::enable_shared_from_thi
   std::condition_variable_any released_;
   // Sizes of the free ranges by address. Adjacent ranges are coalesced.
   std::map<std::byte*, std::size_t> free_ranges_;
+  std::size_t waiter_count_ = 0;
 };
 
 }  // namespace pipesort

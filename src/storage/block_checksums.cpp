@@ -1,0 +1,67 @@
+#include "storage/block_checksums.h"
+
+#include <isa-l/crc.h>
+
+#include <algorithm>
+
+#include "storage/manifest_layout.h"
+#include "util/error.h"
+#include "util/random_id.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::uint32_t kFormatVersion = 1;
+
+std::uint32_t extend_crc(std::uint32_t crc, Bytes bytes) {
+  return crc32_gzip_refl(crc, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+}
+
+}  // namespace
+
+pb::ChecksumFile create_checksums(std::uint64_t file_id) {
+  pb::ChecksumFile checksums;
+  checksums.set_format_version(kFormatVersion);
+  checksums.set_file_id(file_id);
+  return checksums;
+}
+
+void extend_checksums(pb::ChecksumFile& checksums, Bytes bytes) {
+  while (!bytes.empty()) {
+    const std::size_t block_offset = checksums.size() % kChecksumBlockSize;
+    if (block_offset == 0) checksums.add_block_crcs(0);
+    const std::size_t size = std::min(bytes.size(), kChecksumBlockSize - block_offset);
+    const int last_index = checksums.block_crcs_size() - 1;
+    checksums.set_block_crcs(last_index, extend_crc(checksums.block_crcs(last_index), bytes.first(size)));
+    checksums.set_size(checksums.size() + size);
+    bytes = bytes.subspan(size);
+  }
+}
+
+pb::ChecksumFile parse_checksums(Bytes serialized, std::uint64_t file_id) {
+  pb::ChecksumFile checksums;
+  if (!checksums.ParseFromArray(serialized.data(), static_cast<int>(serialized.size()))) {
+    throw CorruptionError("checksum file of size={} is malformed", serialized.size());
+  }
+  if (checksums.format_version() != kFormatVersion) {
+    throw CorruptionError("checksum file has format_version={}, expected {}", checksums.format_version(),
+                          kFormatVersion);
+  }
+  const std::uint64_t block_count = checksums.block_crcs_size();
+  if (checksums.file_id() != file_id || block_count != divide_rounding_up(checksums.size(), kChecksumBlockSize)) {
+    throw CorruptionError("checksum file has file_id={} size={} block_count={}, expected file_id={}",
+                          format_id(checksums.file_id()), checksums.size(), block_count, format_id(file_id));
+  }
+  return checksums;
+}
+
+void verify_blocks(const pb::ChecksumFile& checksums, std::uint64_t offset, Bytes bytes) {
+  for (std::size_t start = 0; start < bytes.size(); start += kChecksumBlockSize) {
+    const Bytes block = bytes.subspan(start, std::min(kChecksumBlockSize, bytes.size() - start));
+    if (extend_crc(0, block) != checksums.block_crcs(static_cast<int>((offset + start) / kChecksumBlockSize))) {
+      throw CorruptionError("checksum mismatch in the block at offset={}", offset + start);
+    }
+  }
+}
+
+}  // namespace pipesort

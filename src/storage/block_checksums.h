@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+
+#include "proto/storage.pb.h"
+#include "util/buffer.h"
+
+namespace pipesort {
+
+// Returns the checksums of an empty file.
+pb::ChecksumFile create_checksums(std::uint64_t file_id);
+
+// Updates `checksums` for `bytes` appended to the file.
+void extend_checksums(pb::ChecksumFile& checksums, Bytes bytes);
+
+// Throws CorruptionError unless `serialized` is a checksum file of a known version for this file ID.
+pb::ChecksumFile parse_checksums(Bytes serialized, std::uint64_t file_id);
+
+// Throws CorruptionError unless `bytes`, which are whole blocks of the file starting at `offset`, match `checksums`.
+void verify_blocks(const pb::ChecksumFile& checksums, std::uint64_t offset, Bytes bytes);
+
+}  // namespace pipesort

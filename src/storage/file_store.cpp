@@ -1,0 +1,154 @@
+#include "storage/file_store.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "util/numeric.h"
+
+namespace pipesort {
+
+namespace fs = std::filesystem;
+
+void verify_identity(const File& file, const pb::ImportedFile& imported) {
+  const FileStatus status = file.get_status();
+  if (status.size == imported.size() && status.mtime_ns == imported.mtime_ns() && status.inode == imported.inode()) {
+    return;
+  }
+  throw InputChangedError(
+      "imported file {} has changed: size={} mtime_ns={} inode={}, but at the import size={} mtime_ns={} inode={}",
+      imported.path(), status.size, status.mtime_ns, status.inode, imported.size(), imported.mtime_ns(),
+      imported.inode());
+}
+
+bool is_within_directory(const fs::path& path, const fs::path& directory) {
+  return (path / "").native().starts_with((directory / "").native());
+}
+
+FileStore::FileStore(std::string worker_name, DiskSet& disks, const std::vector<fs::path>& import_roots)
+    : worker_name_(std::move(worker_name)), disks_(disks) {
+  for (const fs::path& root : import_roots) import_roots_.push_back(fs::weakly_canonical(root));
+  for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
+    directories_.push_back(std::make_unique<ManagedDirectory>(disks_.get_disk(index)));
+  }
+}
+
+std::vector<pb::StoredDataset> FileStore::list_datasets() const {
+  std::vector<pb::StoredDataset> datasets;
+  for (std::uint32_t index = 0; index < directories_.size(); ++index) {
+    if (!disks_.get_disk(index).is_usable()) continue;
+    for (pb::StoredDataset& dataset : directories_[index]->list_datasets()) {
+      dataset.set_disk_index(index);
+      datasets.push_back(std::move(dataset));
+    }
+  }
+  return datasets;
+}
+
+bool FileStore::is_published(std::uint64_t dataset_id) const {
+  return std::ranges::any_of(directories_, [&](const auto& directory) { return directory->is_published(dataset_id); });
+}
+
+void FileStore::confirm_replica(const DataFileInfo& file, const pb::Replica& replica) const {
+  try {
+    const ManagedDirectory& directory = get_directory(replica.disk_index());
+    if (!directory.get_disk().is_usable()) {
+      throw DiskFailedError("the disk has failed: {}", directory.get_disk().get_status().failure());
+    }
+    if (replica.has_imported()) {
+      open_imported_file(replica.imported());
+      return;
+    }
+    if (directory.is_corrupt(file.file_id)) throw CorruptionError("an earlier read did not match its checksum");
+    directory.open_data(file.dataset_id, file.file_id, file.record_count * file.record_size);
+    directory.open_checksums(file.dataset_id, file.file_id);
+  } catch (const Error&) {
+    rethrow_as_replica_error(file, replica);
+  }
+}
+
+pb::Replica FileStore::describe_imported_file(const fs::path& path, std::uint64_t offset) const {
+  fs::path resolved_path;
+  FileStatus status;
+  try {
+    resolved_path = resolve_import_path(path);
+    status = File::open_for_reading(resolved_path)->get_status();
+  } catch (const IoError& error) {
+    throw InvalidInputError("{}", error.what());
+  }
+  pb::Replica replica;
+  replica.set_worker(worker_name_);
+  replica.set_disk_index(find_disk_index(resolved_path));
+  pb::ImportedFile& imported = *replica.mutable_imported();
+  imported.set_path(resolved_path);
+  imported.set_offset(offset);
+  imported.set_size(status.size);
+  imported.set_mtime_ns(status.mtime_ns);
+  imported.set_inode(status.inode);
+  return replica;
+}
+
+void FileStore::apply_command(const pb::DatasetCommand& command) {
+  const std::uint64_t dataset_id = command.dataset_id();
+  const bool deletes = command.action() == pb::DatasetCommand::remove ||
+                       (command.action() == pb::DatasetCommand::abandon && !is_published(dataset_id));
+  const std::set<std::uint64_t> file_ids(command.file_ids().begin(), command.file_ids().end());
+  std::exception_ptr first_error;
+  for (const auto& directory : directories_) {
+    try {
+      if (deletes) directory->delete_dataset(dataset_id);
+      if (command.action() == pb::DatasetCommand::publish && directory->get_disk().is_usable()) {
+        directory->publish_dataset(dataset_id, file_ids);
+      }
+    } catch (const DiskFailedError& error) {
+      directory->get_disk().mark_failed(error.what());
+    } catch (const IoError&) {
+      if (!first_error) first_error = std::current_exception();
+    }
+  }
+  if (first_error) std::rethrow_exception(first_error);
+}
+
+std::shared_ptr<File> FileStore::open_imported_file(const pb::ImportedFile& imported) const {
+  std::shared_ptr<File> file = File::open_for_reading(resolve_import_path(imported.path()));
+  verify_identity(*file, imported);
+  return file;
+}
+
+ManagedDirectory& FileStore::get_directory(std::uint32_t disk_index) const {
+  if (disk_index >= directories_.size()) {
+    throw InvalidInputError("disk_index={} is not below disk_count={}", disk_index, directories_.size());
+  }
+  return *directories_[disk_index];
+}
+
+fs::path FileStore::resolve_import_path(const fs::path& path) const {
+  std::error_code error;
+  fs::path resolved_path = fs::canonical(path, error);
+  if (error) throw_io_error(error.value(), "cannot open " + path.string());
+  const auto contains_path = [&](const fs::path& root) { return is_within_directory(resolved_path, root); };
+  if (std::ranges::none_of(import_roots_, contains_path)) {
+    throw InvalidInputError("{} resolves to {}, which is not below an import root", path.string(),
+                            resolved_path.string());
+  }
+  return resolved_path;
+}
+
+std::uint32_t FileStore::find_disk_index(const fs::path& path) const {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) throw_io_error(errno, "cannot access " + path.string());
+  std::vector<std::uint32_t> usable_indexes;
+  std::vector<std::uint32_t> same_file_system_indexes;
+  for (std::uint32_t index = 0; index < directories_.size(); ++index) {
+    const Disk& disk = disks_.get_disk(index);
+    if (!disk.is_usable()) continue;
+    if (is_within_directory(path, disk.get_directory())) return index;
+    usable_indexes.push_back(index);
+    if (disk.get_status().file_system_id() == status.st_dev) same_file_system_indexes.push_back(index);
+  }
+  const auto& indexes = same_file_system_indexes.empty() ? usable_indexes : same_file_system_indexes;
+  if (indexes.empty()) throw DiskFailedError("cannot access {}: no disk is usable", path.string());
+  return indexes[mix_bits(status.st_ino) % indexes.size()];
+}
+
+}  // namespace pipesort

@@ -1,0 +1,74 @@
+#include "storage/file_writer.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "storage/block_checksums.h"
+#include "storage/buffers.h"
+#include "storage/replica_set.h"
+#include "util/numeric.h"
+
+namespace pipesort {
+
+FileWriter::FileWriter(const StorageContext& context, const DataFileInfo& file,
+                       const std::vector<ReplicaTarget>& targets)
+    : file_(file),
+      replicas_(std::make_shared<ReplicaSet>(context, file, targets)),
+      checksums_(create_checksums(file.file_id)) {}
+
+FileWriter::~FileWriter() { replicas_->cancel(); }
+
+void FileWriter::append(Buffer buffer) {
+  const Bytes bytes = buffer.get_bytes();
+  extend_checksums(checksums_, bytes);
+  const std::size_t aligned_size = round_down(tail_.size() + bytes.size(), kIoAlignment);
+  if (aligned_size == 0) {
+    tail_.insert(tail_.end(), bytes.begin(), bytes.end());
+    return;
+  }
+  // Shifts the bytes in place to make room for the old tail. The capacity is a multiple of kIoAlignment, and so
+  // suffices.
+  const std::size_t kept_size = aligned_size - tail_.size();
+  std::vector<std::byte> next_tail(bytes.data() + kept_size, bytes.data() + bytes.size());
+  if (!tail_.empty()) {
+    std::memmove(buffer.data() + tail_.size(), buffer.data(), kept_size);
+    std::ranges::copy(tail_, buffer.data());
+  }
+  tail_ = std::move(next_tail);
+  buffer.resize(aligned_size);
+  write_aligned(std::move(buffer));
+}
+
+void FileWriter::write_aligned(Buffer buffer) {
+  const std::uint64_t offset = std::exchange(next_offset_, next_offset_ + buffer.size());
+  replicas_->write(offset, std::make_shared<const Buffer>(std::move(buffer)));
+}
+
+void FileWriter::start_finish() {
+  if (std::exchange(is_finishing_, true)) return;
+  if (!tail_.empty()) {
+    Buffer last_block = allocate_heap_buffer(kIoAlignment);
+    std::ranges::copy(tail_, last_block.data());
+    write_aligned(std::move(last_block));
+  }
+  Buffer serialized = allocate_heap_buffer(checksums_.ByteSizeLong());
+  checksums_.SerializeToArray(serialized.data(), static_cast<int>(serialized.size()));
+  replicas_->start_finish(std::make_shared<const Buffer>(std::move(serialized)));
+}
+
+pb::DataFile FileWriter::finish(const std::stop_token& stop) {
+  start_finish();
+  pb::DataFile file;
+  file.set_id(file_.file_id);
+  file.set_record_count(checksums_.size() / file_.record_size);
+  for (pb::Replica& replica : replicas_->wait_until_finished(stop)) *file.add_replicas() = std::move(replica);
+  return file;
+}
+
+void FileWriter::drop_worker(const std::string& worker) { replicas_->drop_worker(worker); }
+
+bool FileWriter::has_failed_replica() const { return replicas_->has_failed_replica(); }
+
+double FileWriter::estimate_write_seconds(std::size_t size) const { return replicas_->estimate_write_seconds(size); }
+
+}  // namespace pipesort

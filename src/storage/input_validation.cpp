@@ -1,0 +1,39 @@
+#include "storage/input_validation.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include "record/partial_record.h"
+#include "util/error.h"
+
+namespace pipesort {
+namespace {
+
+// Returns up to `size` bytes at `offset`, or fewer if the file is unreadable.
+std::string read_bytes(const std::filesystem::path& path, std::uint64_t offset, std::size_t size) {
+  std::ifstream file(path, std::ios::binary);
+  file.seekg(static_cast<std::streamoff>(offset));
+  std::string bytes(size, '\0');
+  file.read(bytes.data(), static_cast<std::streamsize>(size));
+  bytes.resize(file.gcount());
+  return bytes;
+}
+
+}  // namespace
+
+std::uint64_t count_input_records(const std::filesystem::path& path, std::uint64_t file_size,
+                                  const InputLayout& layout) {
+  if (layout.header_bytes > file_size || layout.trailer_bytes > file_size - layout.header_bytes) {
+    throw InvalidInputError("input file {}: file_size={} is less than header_bytes={} plus trailer_bytes={}",
+                            path.string(), file_size, layout.header_bytes, layout.trailer_bytes);
+  }
+  const std::uint64_t body_size = file_size - layout.header_bytes - layout.trailer_bytes;
+  if (body_size % layout.record_size == 0) return body_size / layout.record_size;
+  const std::size_t context_size = std::min<std::uint64_t>(body_size, kPartialRecordContextSize);
+  const std::string head = read_bytes(path, layout.header_bytes, context_size);
+  const std::string tail = read_bytes(path, layout.header_bytes + body_size - context_size, context_size);
+  throw InvalidInputError("input file {} with file_size={}: {}", path.string(), file_size,
+                          describe_partial_record(body_size, layout.record_size, head, tail));
+}
+
+}  // namespace pipesort

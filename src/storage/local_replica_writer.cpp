@@ -1,0 +1,109 @@
+#include <atomic>
+#include <mutex>
+
+#include "storage/block_checksums.h"
+#include "storage/file_store.h"
+#include "storage/replica_writer.h"
+#include "util/numeric.h"
+#include "util/random_id.h"
+
+namespace pipesort {
+namespace {
+
+class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared_from_this<LocalReplicaWriter> {
+ public:
+  LocalReplicaWriter(ManagedDirectory& directory, pb::ReplicaWrite write)
+      : directory_(directory), disk_(directory.get_disk()), write_(std::move(write)) {}
+
+  void write(std::uint64_t offset, std::shared_ptr<const Buffer> bytes, Callback callback) override {
+    DiskRequest request;
+    try {
+      request = make_write_request(open_file(), offset, std::move(bytes));
+    } catch (const Error&) {
+      callback(std::current_exception());
+      return;
+    }
+    disk_.submit(std::move(request),
+                 [self = shared_from_this(), callback = std::move(callback)](const DiskResult& result) {
+                   if (!result.error) self->written_bytes_ += result.transferred_bytes;
+                   callback(result.error);
+                 });
+  }
+
+  void finish(std::shared_ptr<const Buffer> checksums, Callback callback) override {
+    directory_.get_commit_threads().post([self = shared_from_this(), checksums = std::move(checksums),
+                                          callback = std::move(callback)](const std::stop_token& /*stop*/) {
+      std::exception_ptr error;
+      try {
+        self->commit(checksums);
+      } catch (const std::exception&) {
+        error = std::current_exception();
+      }
+      callback(error);
+    });
+  }
+
+  void cancel() override { stop_source_.request_stop(); }
+
+  double estimate_write_seconds(std::size_t size) const override {
+    return static_cast<double>(disk_.get_queued_bytes() + size) / disk_.get_bytes_per_second();
+  }
+
+ private:
+  std::shared_ptr<File> open_file() {
+    if (directory_.is_deleted(write_.dataset_id())) {
+      throw RefusedError("dataset_id={} has been deleted", format_id(write_.dataset_id()));
+    }
+    const std::lock_guard lock(mutex_);
+    if (!file_) {
+      std::shared_ptr<File> file = disk_.create_scratch_file();
+      if (write_.expected_size() > 0) file->preallocate(0, write_.expected_size());
+      file_ = std::move(file);
+    }
+    return file_;
+  }
+
+  DiskRequest make_write_request(std::shared_ptr<File> file, std::uint64_t offset,
+                                 std::shared_ptr<const Buffer> bytes) const {
+    return {.direction = IoDirection::kWrite,
+            .file = std::move(file),
+            .offset = offset,
+            .spans = {{bytes->data(), round_up(bytes->size(), kIoAlignment)}},
+            .memory_owner = std::move(bytes),
+            .stop = stop_source_.get_token()};
+  }
+
+  void commit(const std::shared_ptr<const Buffer>& checksums) {
+    const std::stop_token stop = stop_source_.get_token();
+    const std::uint64_t size = parse_checksums(checksums->get_bytes(), write_.file_id()).size();
+    if (written_bytes_ != round_up(size, kIoAlignment)) {
+      throw IoError("file_id={} of size={} has only written_bytes={}", format_id(write_.file_id()), size,
+                    written_bytes_.load());
+    }
+    const std::shared_ptr<File> data_file = open_file();
+    data_file->truncate(size);
+    const std::shared_ptr<File> checksum_file = disk_.create_scratch_file();
+    disk_.submit(make_write_request(checksum_file, 0, checksums)).wait(stop);
+    checksum_file->truncate(checksums->size());
+    directory_.commit_file(write_.dataset_id(), write_.file_id(), data_file, checksum_file, stop);
+    const std::lock_guard lock(mutex_);
+    file_.reset();
+  }
+
+  ManagedDirectory& directory_;
+  Disk& disk_;
+  const pb::ReplicaWrite write_;
+  std::stop_source stop_source_;
+  std::atomic<std::uint64_t> written_bytes_ = 0;
+  std::mutex mutex_;
+  // Anonymous until the commit, so that neither a crash nor a cancellation leaves anything behind.
+  std::shared_ptr<File> file_;
+};
+
+}  // namespace
+
+std::shared_ptr<ReplicaWriter> create_local_writer(FileStore& store, const pb::ReplicaWrite& write) {
+  return std::make_shared<LocalReplicaWriter>(store.get_directory(write.disk_index()), write);
+}
+
+}  // namespace pipesort

@@ -1,0 +1,249 @@
+#include "storage/managed_directory.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <optional>
+
+#include "storage/manifest_layout.h"
+#include "util/random_id.h"
+
+namespace pipesort {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kPublishedMarker = "published";
+
+// The inverse of format_id().
+std::optional<std::uint64_t> parse_id(const std::string& name) {
+  std::uint64_t id = 0;
+  std::from_chars(name.data(), name.data() + name.size(), id, /*base=*/16);
+  return format_id(id) == name ? std::optional(id) : std::nullopt;
+}
+
+// Returns the entries of `directory`, or none if it does not exist.
+std::vector<fs::path> list_entries(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator(); entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  if (error && error.value() != ENOENT) throw_io_error(error.value(), "cannot list " + directory.string());
+  return paths;
+}
+
+bool is_service_file(const fs::path& path) {
+  const fs::path extension = path.extension();
+  return parse_id(path.stem()) && (extension == ".dat" || extension == ".crc" || extension == ".tmp");
+}
+
+void remove_file(const fs::path& path) {
+  if (unlink(path.c_str()) != 0 && errno != ENOENT) throw_io_error(errno, "cannot delete " + path.string());
+}
+
+void create_private_directory(const fs::path& path) {
+  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) throw_io_error(errno, "cannot create " + path.string());
+}
+
+// A name that an anonymous file has while it is synced. Some file systems persist a new link only with an fsync of the
+// file itself, so the file is linked first and renamed afterwards.
+class TemporaryLink {
+ public:
+  TemporaryLink(File& file, const fs::path& directory) : path_(directory / (format_id(generate_random_id()) + ".tmp")) {
+    file.link(path_);
+  }
+  TemporaryLink(const TemporaryLink&) = delete;
+  TemporaryLink& operator=(const TemporaryLink&) = delete;
+  ~TemporaryLink() { unlink(path_.c_str()); }
+
+  void rename_to(const fs::path& path) const {
+    if (::rename(path_.c_str(), path.c_str()) != 0) throw_io_error(errno, "cannot create " + path.string());
+  }
+
+ private:
+  const fs::path path_;
+};
+
+}  // namespace
+
+ManagedDirectory::ManagedDirectory(Disk& disk) : disk_(disk) {
+  if (!disk_.is_usable()) return;
+  const fs::path root = get_directory(0).parent_path();
+  try {
+    create_private_directory(root);
+    for (const fs::path& path : list_entries(root)) {
+      if (const auto dataset_id = parse_id(path.filename())) scan_dataset(*dataset_id);
+    }
+    // The previous process may have ended before it synced these entries.
+    File::open_directory(root)->sync();
+    File::open_directory(disk_.get_directory())->sync();
+  } catch (const IoError& error) {
+    disk_.mark_failed(error.what());
+  }
+}
+
+void ManagedDirectory::scan_dataset(std::uint64_t dataset_id) {
+  const std::vector<fs::path> entries = list_entries(get_directory(dataset_id));
+  const std::set<fs::path> paths(entries.begin(), entries.end());
+  Dataset& dataset = datasets_[dataset_id];
+  dataset.is_published = paths.contains(get_directory(dataset_id) / kPublishedMarker);
+  for (const fs::path& path : paths) {
+    if (path.extension() == ".tmp" && is_service_file(path)) remove_file(path);
+    const auto file_id = parse_id(path.stem());
+    if (file_id && path == get_data_path(dataset_id, *file_id) &&
+        paths.contains(get_checksum_path(dataset_id, *file_id))) {
+      dataset.file_ids.insert(*file_id);
+    }
+  }
+  File::open_directory(get_directory(dataset_id))->sync();
+}
+
+std::vector<pb::StoredDataset> ManagedDirectory::list_datasets() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<pb::StoredDataset> stored_datasets;
+  for (const auto& [dataset_id, dataset] : datasets_) {
+    pb::StoredDataset& stored = stored_datasets.emplace_back();
+    stored.set_dataset_id(dataset_id);
+    stored.set_published(dataset.is_published);
+    for (const std::uint64_t file_id : dataset.file_ids) {
+      if (!corrupt_file_ids_.contains(file_id)) stored.add_file_ids(file_id);
+    }
+  }
+  return stored_datasets;
+}
+
+bool ManagedDirectory::is_published(std::uint64_t dataset_id) const {
+  const std::lock_guard lock(mutex_);
+  return datasets_.contains(dataset_id) && datasets_.at(dataset_id).is_published;
+}
+
+bool ManagedDirectory::is_deleted(std::uint64_t dataset_id) const {
+  const std::lock_guard lock(mutex_);
+  return deleted_dataset_ids_.contains(dataset_id);
+}
+
+std::shared_ptr<File> ManagedDirectory::open_data(std::uint64_t dataset_id, std::uint64_t file_id,
+                                                  std::uint64_t expected_size) const {
+  const fs::path path = get_data_path(dataset_id, file_id);
+  {
+    const std::lock_guard lock(mutex_);
+    if (!datasets_.contains(dataset_id) || !datasets_.at(dataset_id).file_ids.contains(file_id)) {
+      throw IoError("{} is missing or incomplete", path.string());
+    }
+  }
+  std::shared_ptr<File> file = File::open_for_reading(path);
+  if (const std::uint64_t size = file->get_status().size; size != expected_size) {
+    throw CorruptionError("{} has size={}, expected {}", path.string(), size, expected_size);
+  }
+  return file;
+}
+
+std::shared_ptr<File> ManagedDirectory::open_checksums(std::uint64_t dataset_id, std::uint64_t file_id) const {
+  return File::open_for_reading(get_checksum_path(dataset_id, file_id));
+}
+
+void ManagedDirectory::mark_corrupt(std::uint64_t file_id) {
+  const std::lock_guard lock(mutex_);
+  corrupt_file_ids_.insert(file_id);
+}
+
+bool ManagedDirectory::is_corrupt(std::uint64_t file_id) const {
+  const std::lock_guard lock(mutex_);
+  return corrupt_file_ids_.contains(file_id);
+}
+
+void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_id, const std::shared_ptr<File>& data,
+                                   const std::shared_ptr<File>& checksums, const std::stop_token& stop) {
+  const fs::path directory = get_directory(dataset_id);
+  std::unique_lock directory_lock = lock_for_commit(dataset_id);
+  create_private_directory(directory);
+  const TemporaryLink data_link(*data, directory);
+  const TemporaryLink checksum_link(*checksums, directory);
+  const bool is_new_directory = !datasets_.contains(dataset_id);
+  directory_lock.unlock();
+
+  std::vector<DiskFuture> syncs{disk_.submit_sync(data), disk_.submit_sync(checksums)};
+  if (is_new_directory) syncs.push_back(disk_.submit_sync(File::open_directory(directory.parent_path())));
+  for (const DiskFuture& sync : syncs) sync.wait(stop);
+
+  directory_lock = lock_for_commit(dataset_id);
+  data_link.rename_to(get_data_path(dataset_id, file_id));
+  checksum_link.rename_to(get_checksum_path(dataset_id, file_id));
+  const std::shared_ptr<File> directory_file = File::open_directory(directory);
+  directory_lock.unlock();
+  disk_.sync(directory_file);
+
+  directory_lock = lock_for_commit(dataset_id);
+  const std::lock_guard lock(mutex_);
+  datasets_[dataset_id].file_ids.insert(file_id);
+  corrupt_file_ids_.erase(file_id);
+}
+
+void ManagedDirectory::publish_dataset(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids) {
+  std::unique_lock directory_lock(directory_mutex_);
+  if (!datasets_.contains(dataset_id) || datasets_.at(dataset_id).is_published) return;
+  Dataset& dataset = datasets_.at(dataset_id);
+  for (const std::uint64_t file_id : std::set(dataset.file_ids)) {
+    if (file_ids.contains(file_id)) continue;
+    {
+      const std::lock_guard lock(mutex_);
+      dataset.file_ids.erase(file_id);
+    }
+    remove_file(get_checksum_path(dataset_id, file_id));
+    remove_file(get_data_path(dataset_id, file_id));
+  }
+  const std::shared_ptr<File> marker = File::create(get_directory(dataset_id) / kPublishedMarker);
+  const std::shared_ptr<File> directory_file = File::open_directory(get_directory(dataset_id));
+  {
+    const std::lock_guard lock(mutex_);
+    dataset.is_published = true;
+  }
+  directory_lock.unlock();
+  disk_.sync(marker);
+  disk_.sync(directory_file);
+}
+
+void ManagedDirectory::delete_dataset(std::uint64_t dataset_id) {
+  const fs::path directory = get_directory(dataset_id);
+  std::unique_lock directory_lock(directory_mutex_);
+  {
+    const std::lock_guard lock(mutex_);
+    deleted_dataset_ids_.insert(dataset_id);
+    datasets_.erase(dataset_id);
+  }
+  if (!disk_.is_usable()) return;
+  for (const fs::path& path : list_entries(directory)) {
+    if (is_service_file(path)) remove_file(path);
+  }
+  remove_file(directory / kPublishedMarker);
+  if (rmdir(directory.c_str()) != 0) {
+    // Files that somebody else has put there keep the directory.
+    if (errno == ENOENT || errno == ENOTEMPTY) return;
+    throw_io_error(errno, "cannot delete " + directory.string());
+  }
+  directory_lock.unlock();
+  disk_.sync(File::open_directory(directory.parent_path()));
+}
+
+std::unique_lock<std::mutex> ManagedDirectory::lock_for_commit(std::uint64_t dataset_id) {
+  std::unique_lock lock(directory_mutex_);
+  if (is_deleted(dataset_id)) throw RefusedError("dataset_id={} has been deleted", format_id(dataset_id));
+  return lock;
+}
+
+fs::path ManagedDirectory::get_directory(std::uint64_t dataset_id) const {
+  return get_dataset_directory(disk_.get_directory(), dataset_id);
+}
+
+fs::path ManagedDirectory::get_data_path(std::uint64_t dataset_id, std::uint64_t file_id) const {
+  return get_managed_path(disk_.get_directory(), dataset_id, file_id);
+}
+
+fs::path ManagedDirectory::get_checksum_path(std::uint64_t dataset_id, std::uint64_t file_id) const {
+  return get_data_path(dataset_id, file_id).replace_extension(".crc");
+}
+
+}  // namespace pipesort

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <vector>
+
+#include "io/disk.h"
+#include "proto/control.pb.h"
+#include "util/thread_pool.h"
+
+namespace pipesort {
+
+// The managed files on one disk, below DISK/data. docs/storage-format.md describes the layout. Thread-safe.
+class ManagedDirectory {
+ public:
+  // Scans the directory and deletes incomplete files. An error marks the disk failed.
+  explicit ManagedDirectory(Disk& disk);
+
+  Disk& get_disk() const { return disk_; }
+  // Threads for calls of commit_file().
+  ThreadPool& get_commit_threads() { return commit_threads_; }
+
+  // Returns the datasets, without disk_index, and with the complete files that are not known to be corrupt.
+  std::vector<pb::StoredDataset> list_datasets() const;
+  bool is_published(std::uint64_t dataset_id) const;
+  // Returns whether the dataset has been deleted since the process started.
+  bool is_deleted(std::uint64_t dataset_id) const;
+
+  // Opens the records of a complete file. Throws IoError, and CorruptionError unless it has `expected_size` bytes.
+  std::shared_ptr<File> open_data(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t expected_size) const;
+  std::shared_ptr<File> open_checksums(std::uint64_t dataset_id, std::uint64_t file_id) const;
+
+  // A corrupt file stays readable, because its other blocks may be the only copy. Writing it again clears the mark.
+  void mark_corrupt(std::uint64_t file_id);
+  bool is_corrupt(std::uint64_t file_id) const;
+
+  // Durably turns two fully written anonymous files into a complete file, replacing an earlier copy. Blocks.
+  // Throws RefusedError if the dataset has been deleted, IoError and CancelledError.
+  void commit_file(std::uint64_t dataset_id, std::uint64_t file_id, const std::shared_ptr<File>& data,
+                   const std::shared_ptr<File>& checksums, const std::stop_token& stop);
+
+  // Deletes the complete files that are not in `file_ids` and writes the published marker, unless that exists. Blocks.
+  void publish_dataset(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids);
+
+  // Deletes the files that the service created for the dataset, and refuses later commits to it. Blocks.
+  void delete_dataset(std::uint64_t dataset_id);
+
+ private:
+  struct Dataset {
+    std::set<std::uint64_t> file_ids;
+    bool is_published = false;
+  };
+
+  void scan_dataset(std::uint64_t dataset_id);
+  // Returns a lock on directory_mutex_. Throws RefusedError if the dataset has been deleted.
+  std::unique_lock<std::mutex> lock_for_commit(std::uint64_t dataset_id);
+  std::filesystem::path get_directory(std::uint64_t dataset_id) const;
+  std::filesystem::path get_data_path(std::uint64_t dataset_id, std::uint64_t file_id) const;
+  std::filesystem::path get_checksum_path(std::uint64_t dataset_id, std::uint64_t file_id) const;
+
+  Disk& disk_;
+  // Orders changes of directory entries. It is held across system calls, and taken before mutex_.
+  std::mutex directory_mutex_;
+  mutable std::mutex mutex_;
+  // Their directory entries are synced. Changed under both mutexes, so either one suffices for reading.
+  std::map<std::uint64_t, Dataset> datasets_;
+  std::set<std::uint64_t> deleted_dataset_ids_;
+  std::set<std::uint64_t> corrupt_file_ids_;
+  ThreadPool commit_threads_{4};
+};
+
+}  // namespace pipesort

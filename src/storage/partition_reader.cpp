@@ -1,0 +1,246 @@
+#include "storage/partition_reader.h"
+
+#include <algorithm>
+#include <cstring>
+#include <deque>
+#include <future>
+#include <optional>
+
+#include "storage/peer_client.h"
+#include "storage/peer_protocol.h"
+#include "storage/replica_reader.h"
+#include "util/buffer_pool.h"
+#include "util/logging.h"
+#include "util/random_id.h"
+#include "util/wait.h"
+
+namespace pipesort {
+namespace {
+
+// Memory is divided into at least this many buffers, so that several disks work at once.
+constexpr std::size_t kTargetBufferCount = 8;
+
+// A read of one piece from a local or a remote replica. Destruction cancels it.
+class PieceRead {
+ public:
+  explicit PieceRead(PendingRead local_read) : local_read_(std::move(local_read)) {}
+
+  PieceRead(const StorageContext& context, const std::string& address, const pb::ReadFileRequest& request,
+            Buffer buffer)
+      : address_(address), expected_size_(request.record_count() * request.record_size()) {
+    const auto promise = std::make_shared<std::promise<RpcResponse>>();
+    remote_response_ = promise->get_future();
+    context.peers->start_call({.address = address,
+                               .method_id = kReadFileMethodId,
+                               .body = request.SerializeAsString(),
+                               .response_buffer = std::move(buffer)},
+                              context.failure_timeout, stop_source_.get_token(),
+                              [promise](const std::exception_ptr& error, RpcResponse response) {
+                                error ? promise->set_exception(error) : promise->set_value(std::move(response));
+                              });
+  }
+
+  PieceRead(const PieceRead&) = delete;
+  PieceRead& operator=(const PieceRead&) = delete;
+  ~PieceRead() { stop_source_.request_stop(); }
+
+  Buffer wait(const std::stop_token& stop) { return remote_response_.valid() ? wait_remote(stop) : wait_local(stop); }
+
+ private:
+  Buffer wait_local(const std::stop_token& stop) {
+    RecordBlock block = local_read_.wait(stop);
+    if (block.records.data() != block.buffer.data()) {
+      std::memmove(block.buffer.data(), block.records.data(), block.records.size());
+    }
+    block.buffer.resize(block.records.size());
+    return std::move(block.buffer);
+  }
+
+  Buffer wait_remote(const std::stop_token& stop) {
+    const std::stop_callback cancel(stop, [this] { stop_source_.request_stop(); });
+    RpcResponse response;
+    try {
+      response = remote_response_.get();
+    } catch (const Error& error) {
+      throw_if_cancelled(stop);
+      throw UnavailableError("{}", error.what());
+    }
+    const auto reply = parse_message<pb::ReadFileReply>(response.body);
+    if (!reply.input_change().empty()) throw InputChangedError("{}", reply.input_change());
+    if (response.payload.size() != expected_size_) {
+      throw UnavailableError("{} sent size={}, expected {}", address_, response.payload.size(), expected_size_);
+    }
+    return std::move(response.payload);
+  }
+
+  PendingRead local_read_;
+  std::string address_;
+  std::size_t expected_size_ = 0;
+  std::future<RpcResponse> remote_response_;
+  std::stop_source stop_source_;
+};
+
+// Cuts the part of `extents` that `options` selects at multiples of `block_record_count` in each file, so that
+// consecutive pieces share no checksum block and the disk reads them without a seek.
+std::vector<Extent> list_pieces(const std::vector<Extent>& extents, const PartitionReader::Options& options,
+                                std::uint64_t block_record_count) {
+  std::vector<Extent> pieces;
+  std::uint64_t skip_count = options.first_record;
+  std::uint64_t remaining_count = options.record_count;
+  for (const Extent& extent : extents) {
+    const std::uint64_t end = extent.first_record + extent.record_count;
+    std::uint64_t record = extent.first_record + std::min(skip_count, extent.record_count);
+    skip_count -= record - extent.first_record;
+    while (record < end && remaining_count > 0) {
+      const std::uint64_t count =
+          std::min({end - record, remaining_count, block_record_count - record % block_record_count});
+      pieces.push_back({extent.file_index, record, count});
+      record += count;
+      remaining_count -= count;
+    }
+  }
+  return pieces;
+}
+
+}  // namespace
+
+struct PartitionReader::State {
+  struct Source {
+    pb::Replica replica;
+    // Empty for the local replica.
+    std::string address;
+  };
+
+  struct FileSources {
+    DataFileInfo info;
+    // In order of preference. A source that fails moves to the end.
+    std::vector<Source> sources;
+    std::optional<ReplicaReader> local_reader;
+  };
+
+  void add_file(const pb::DataFile& file, const Options& options, const WorkerAddresses& addresses) {
+    FileSources& entry = files.emplace_back();
+    entry.info = {options.dataset_id, file.id(), options.record_size, file.record_count()};
+    for (const pb::Replica& replica : file.replicas()) {
+      if (context.is_local(replica.worker())) {
+        entry.sources.insert(entry.sources.begin(), {replica, ""});
+        entry.local_reader.emplace(*context.store, entry.info, replica);
+      } else if (addresses.contains(replica.worker())) {
+        entry.sources.push_back({replica, addresses.at(replica.worker())});
+      }
+    }
+  }
+
+  // Throws UnavailableError if a piece has no replica on a live worker.
+  void check_sources(const pb::Partition& partition) const {
+    for (const Extent& piece : pieces) {
+      if (!files[piece.file_index].sources.empty()) continue;
+      const pb::DataFile& file = partition.files(static_cast<int>(piece.file_index));
+      std::vector<std::string> workers;
+      for (const pb::Replica& replica : file.replicas()) workers.push_back(replica.worker());
+      throw UnavailableError("file_id={} has no replica on a live worker; its holders are [{}]", format_id(file.id()),
+                             fmt::join(workers, ", "));
+    }
+  }
+
+  void start_next_read(Buffer buffer) {
+    const Extent& piece = pieces[next_piece_index + reads.size()];
+    FileSources& file = files[piece.file_index];
+    if (failure_count == 0) {
+      std::ranges::stable_partition(file.sources, [&](const Source& source) {
+        return source.address.empty() || !context.peers->is_unreachable(source.address);
+      });
+    }
+    const Source& source = file.sources.front();
+    if (source.address.empty()) {
+      reads.emplace_back(file.local_reader->read(piece.first_record, piece.record_count, std::move(buffer)));
+      return;
+    }
+    pb::ReadFileRequest request;
+    request.set_dataset_id(file.info.dataset_id);
+    request.set_file_id(file.info.file_id);
+    request.set_record_size(file.info.record_size);
+    request.set_file_record_count(file.info.record_count);
+    *request.mutable_replica() = source.replica;
+    request.set_first_record(piece.first_record);
+    request.set_record_count(piece.record_count);
+    reads.emplace_back(context, source.address, request, std::move(buffer));
+  }
+
+  void read_ahead() {
+    while (next_piece_index + reads.size() < pieces.size()) {
+      Buffer buffer = pool->try_acquire();
+      if (!buffer) return;
+      start_next_read(std::move(buffer));
+    }
+  }
+
+  // Call while handling the failure of the next piece. Rethrows it if no other source is left.
+  void fail_over(const Error& error) {
+    // The later reads hold the buffers, and may be waiting for the same source.
+    reads.clear();
+    FileSources& file = files[pieces[next_piece_index].file_index];
+    if (++failure_count > file.sources.size() || file.sources.size() == 1) throw;
+    spdlog::warn("replica_failover file_id={} error={}", format_id(file.info.file_id), quote_log_value(error.what()));
+    std::ranges::rotate(file.sources, file.sources.begin() + 1);
+  }
+
+  StorageContext context;
+  std::vector<FileSources> files;
+  std::vector<Extent> pieces;
+  std::shared_ptr<BufferPool> pool;
+  std::size_t next_piece_index = 0;
+  // Failed attempts at the next piece. The limit is one more than the number of sources, because the order of the
+  // sources may have changed between the start of the first attempt and its failure.
+  std::size_t failure_count = 0;
+  // Of the pieces from next_piece_index on.
+  std::deque<PieceRead> reads;
+};
+
+pb::Partition make_single_file_partition(const pb::DataFile& file) {
+  pb::Partition partition;
+  *partition.add_files() = file;
+  return partition;
+}
+
+PartitionReader::PartitionReader(const StorageContext& context, const Options& options, const pb::Partition& partition,
+                                 const WorkerAddresses& addresses, const std::stop_token& stop)
+    : state_(std::make_unique<State>()) {
+  state_->context = context;
+  for (const pb::DataFile& file : partition.files()) state_->add_file(file, options, addresses);
+  const std::size_t max_piece_size = std::min(options.memory_bytes / kTargetBufferCount, kMaxTransferSize);
+  state_->pieces =
+      list_pieces(list_extents(partition), options, choose_aligned_record_count(options.record_size, max_piece_size));
+  if (state_->pieces.empty()) return;
+  state_->check_sources(partition);
+  const Extent& largest_piece = *std::ranges::max_element(state_->pieces, {}, &Extent::record_count);
+  const std::size_t buffer_size = get_read_capacity(largest_piece.record_count * options.record_size);
+  const std::size_t buffer_count =
+      std::max<std::size_t>(std::min(options.memory_bytes / buffer_size, state_->pieces.size()), 2);
+  state_->pool = std::make_shared<BufferPool>(context.arena, buffer_size, buffer_count, stop);
+  state_->read_ahead();
+}
+
+PartitionReader::~PartitionReader() = default;
+
+Buffer PartitionReader::read_next(const std::stop_token& stop) {
+  State& state = *state_;
+  while (state.next_piece_index < state.pieces.size()) {
+    if (state.reads.empty()) state.start_next_read(state.pool->acquire(stop));
+    state.read_ahead();
+    try {
+      Buffer buffer = state.reads.front().wait(stop);
+      state.reads.pop_front();
+      ++state.next_piece_index;
+      state.failure_count = 0;
+      return buffer;
+    } catch (const BadReplicaError& error) {
+      state.fail_over(error);
+    } catch (const UnavailableError& error) {
+      state.fail_over(error);
+    }
+  }
+  return {};
+}
+
+}  // namespace pipesort

@@ -1,0 +1,149 @@
+#include "storage/peer_client.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "storage/peer_protocol.h"
+
+namespace pipesort {
+namespace {
+
+// Bounds a call to a peer that answers probes but makes no progress.
+constexpr std::chrono::minutes kCallTimeout{10};
+constexpr std::chrono::milliseconds kMonitorInterval{100};
+// A peer is probed after this fraction of the failure timeout without an answer.
+constexpr double kProbeDelayFraction = 0.1;
+
+// A stop source that follows two tokens.
+class CombinedStop {
+ public:
+  CombinedStop(const std::stop_token& first, const std::stop_token& second)
+      : first_callback_(first, [this] { source_.request_stop(); }),
+        second_callback_(second, [this] { source_.request_stop(); }) {}
+
+  std::stop_token get_token() const { return source_.get_token(); }
+
+ private:
+  std::stop_source source_;
+  std::stop_callback<std::function<void()>> first_callback_;
+  std::stop_callback<std::function<void()>> second_callback_;
+};
+
+ErrorCode get_error_code(const std::exception_ptr& exception) {
+  try {
+    std::rethrow_exception(exception);
+  } catch (const Error& error) {
+    return error.get_code();
+  }
+}
+
+}  // namespace
+
+void PeerClient::start_call(RpcRequest request, Seconds failure_timeout, const std::stop_token& stop,
+                            RpcClient::Callback callback) {
+  std::stop_token failure_token;
+  {
+    const std::lock_guard lock(mutex_);
+    Peer& peer = peers_[request.address];
+    if (peer.pending_call_count++ == 0) peer.last_contact_time = Clock::now();
+    peer.failure_timeout = failure_timeout;
+    failure_token = peer.failure_source.get_token();
+    if (!std::exchange(is_monitoring_, true)) {
+      monitor_thread_.post([this](const std::stop_token& monitor_stop) { monitor_peers(monitor_stop); });
+    }
+  }
+  const auto combined_stop = std::make_shared<CombinedStop>(stop, failure_token);
+  auto on_response = [this, address = request.address, failure_timeout, failure_token, combined_stop,
+                      callback = std::move(callback)](std::exception_ptr error, RpcResponse response) {
+    if (error && failure_token.stop_requested()) {
+      error = std::make_exception_ptr(UnavailableError("the worker at {} did not answer within failure_timeout={} s",
+                                                       address, failure_timeout.count()));
+    }
+    finish_call(address, error);
+    callback(error, std::move(response));
+  };
+  request.timeout = kCallTimeout;
+  rpc_client_.start_call(std::move(request), std::move(on_response), combined_stop->get_token());
+}
+
+void PeerClient::finish_call(const std::string& address, const std::exception_ptr& error) {
+  const std::lock_guard lock(mutex_);
+  Peer& peer = peers_[address];
+  --peer.pending_call_count;
+  if (!error) {
+    peer.last_contact_time = Clock::now();
+    peer.is_unreachable = false;
+  } else if (get_error_code(error) == ErrorCode::kUnavailable) {
+    peer.is_unreachable = true;
+  }
+}
+
+bool PeerClient::is_unreachable(const std::string& address) const {
+  const std::lock_guard lock(mutex_);
+  return peers_.contains(address) && peers_.at(address).is_unreachable;
+}
+
+void PeerClient::record_write_start(const std::string& address, std::uint32_t disk_index, std::size_t size) {
+  const std::lock_guard lock(mutex_);
+  peers_[address].disks[disk_index].unacknowledged_bytes += size;
+}
+
+void PeerClient::record_write_end(const std::string& address, std::uint32_t disk_index, std::size_t size,
+                                  const pb::WriteFileReply* reply) {
+  const std::lock_guard lock(mutex_);
+  RemoteDisk& disk = peers_[address].disks[disk_index];
+  disk.unacknowledged_bytes -= size;
+  if (reply == nullptr) return;
+  disk.bytes_per_second = reply->bytes_per_second();
+  disk.idle_time = Clock::now() + std::chrono::duration_cast<Clock::duration>(Seconds(reply->backlog_seconds()));
+}
+
+double PeerClient::estimate_write_seconds(const std::string& address, std::uint32_t disk_index, std::size_t size) {
+  const std::lock_guard lock(mutex_);
+  const RemoteDisk& disk = peers_[address].disks[disk_index];
+  return std::max(0.0, Seconds(disk.idle_time - Clock::now()).count()) +
+         static_cast<double>(disk.unacknowledged_bytes + size) / disk.bytes_per_second;
+}
+
+// Runs only while calls are pending.
+void PeerClient::monitor_peers(const std::stop_token& stop) {
+  std::condition_variable_any timer;
+  std::unique_lock lock(mutex_);
+  while (is_monitoring_) {
+    timer.wait_for(lock, stop, kMonitorInterval, [] { return false; });
+    if (stop.stop_requested()) return;
+    bool has_pending_call = false;
+    std::vector<std::pair<std::string, Seconds>> probes;
+    for (auto& [address, peer] : peers_) {
+      if (peer.pending_call_count == 0) continue;
+      has_pending_call = true;
+      const bool is_overdue = Clock::now() - peer.last_contact_time > kProbeDelayFraction * peer.failure_timeout;
+      if (is_overdue && !std::exchange(peer.is_probing, true)) probes.emplace_back(address, peer.failure_timeout);
+    }
+    is_monitoring_ = has_pending_call;
+    if (probes.empty()) continue;
+    lock.unlock();
+    for (const auto& [address, timeout] : probes) probe_peer(address, timeout);
+    lock.lock();
+  }
+}
+
+void PeerClient::probe_peer(const std::string& address, Seconds timeout) {
+  const Clock::time_point start_time = Clock::now();
+  const auto on_response = [this, address, start_time](const std::exception_ptr& error, const RpcResponse&) {
+    std::unique_lock lock(mutex_);
+    Peer& peer = peers_[address];
+    peer.is_probing = false;
+    if (!error) peer.last_contact_time = Clock::now();
+    if (peer.last_contact_time >= start_time) return;
+    const std::stop_source failure_source = std::exchange(peer.failure_source, {});
+    lock.unlock();
+    failure_source.request_stop();
+  };
+  rpc_client_.start_call({.address = address,
+                          .method_id = kProbeMethodId,
+                          .timeout = std::chrono::duration_cast<std::chrono::milliseconds>(timeout)},
+                         on_response);
+}
+
+}  // namespace pipesort

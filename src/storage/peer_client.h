@@ -1,0 +1,72 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "net/rpc_client.h"
+#include "proto/storage.pb.h"
+#include "util/clock.h"
+#include "util/thread_pool.h"
+
+namespace pipesort {
+
+// Calls the PeerService of other workers. A call may queue there for minutes behind a busy disk, so it has no short
+// timeout. Instead, a peer with overdue calls is probed, and all its calls fail if it does not answer. One instance
+// serves a whole process. Thread-safe.
+class PeerClient {
+ public:
+  explicit PeerClient(Transport& transport) : rpc_client_(transport) {}
+  ~PeerClient() { monitor_thread_.shut_down(); }
+
+  // Like RpcClient::start_call(), but ignores request.timeout. The call fails with UnavailableError if a probe of the
+  // peer is not answered within `failure_timeout`.
+  void start_call(RpcRequest request, Seconds failure_timeout, const std::stop_token& stop,
+                  RpcClient::Callback callback);
+
+  // Returns whether the latest call or probe found the peer unreachable.
+  bool is_unreachable(const std::string& address) const;
+
+  // Track the writes to a peer's disk. `reply` is null if the write failed.
+  void record_write_start(const std::string& address, std::uint32_t disk_index, std::size_t size);
+  void record_write_end(const std::string& address, std::uint32_t disk_index, std::size_t size,
+                        const pb::WriteFileReply* reply);
+
+  // Returns the time until `size` more bytes would be on the peer's disk.
+  double estimate_write_seconds(const std::string& address, std::uint32_t disk_index, std::size_t size);
+
+ private:
+  struct RemoteDisk {
+    std::uint64_t unacknowledged_bytes = 0;
+    // Until the first reply: a guess that neither floods nor excludes the disk.
+    double bytes_per_second = 50e6;
+    // When the queue that the last reply reported will have drained.
+    Clock::time_point idle_time;
+  };
+
+  struct Peer {
+    std::size_t pending_call_count = 0;
+    Seconds failure_timeout{};
+    // The latest answer, or the start of the first call after an idle period.
+    Clock::time_point last_contact_time;
+    bool is_probing = false;
+    bool is_unreachable = false;
+    // Cancels the pending calls. It is replaced after use.
+    std::stop_source failure_source;
+    std::map<std::uint32_t, RemoteDisk> disks;
+  };
+
+  void finish_call(const std::string& address, const std::exception_ptr& error);
+  void monitor_peers(const std::stop_token& stop);
+  void probe_peer(const std::string& address, Seconds timeout);
+
+  mutable std::mutex mutex_;
+  std::map<std::string, Peer> peers_;
+  bool is_monitoring_ = false;
+  ThreadPool monitor_thread_{1};
+  // Last, because its destructor runs the callbacks of pending calls.
+  RpcClient rpc_client_;
+};
+
+}  // namespace pipesort

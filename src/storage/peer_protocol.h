@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+
+#include "storage/replica_reader.h"
+
+namespace pipesort {
+
+// RPC methods of PeerService. proto/storage.proto has their messages.
+inline constexpr std::uint32_t kProbeMethodId = 1;
+inline constexpr std::uint32_t kWriteFileMethodId = 2;
+inline constexpr std::uint32_t kFinishFileMethodId = 3;
+inline constexpr std::uint32_t kAbortFileMethodId = 4;
+inline constexpr std::uint32_t kReadFileMethodId = 5;
+
+// The memory that a PeerService always owns, so that it makes progress while a sort holds the rest of the arena.
+inline constexpr std::size_t kPeerServiceReserveBytes = 4 * kMiB;
+
+// The most file bytes in one request.
+inline constexpr std::size_t kMaxTransferSize = kPeerServiceReserveBytes - kChecksumBlockSize;
+static_assert(get_read_capacity(kMaxTransferSize) <= kPeerServiceReserveBytes);
+
+}  // namespace pipesort

@@ -1,0 +1,228 @@
+#include "storage/peer_service.h"
+
+#include <algorithm>
+#include <list>
+#include <map>
+
+#include "record/sort_key.h"
+#include "storage/buffers.h"
+#include "storage/peer_protocol.h"
+#include "storage/replica_writer.h"
+#include "storage/transfer_memory.h"
+
+namespace pipesort {
+namespace {
+
+using Call = std::shared_ptr<RpcCall>;
+
+// Each unfinished file holds one descriptor.
+constexpr std::size_t kMaxUnfinishedFileCount = 4096;
+constexpr std::chrono::hours kIdleWriteTimeout{6};
+// Each cached reader holds its file's checksums.
+constexpr std::size_t kMaxCachedReaderCount = 128;
+constexpr std::size_t kThreadCountPerDisk = 2;
+
+}  // namespace
+
+// The handle_ methods run on the event loop thread. System calls and checksums run on the threads of the disk
+// concerned.
+class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
+ public:
+  Handlers(FileStore& store, std::shared_ptr<MemoryArena> arena)
+      : store_(store), memory_(std::make_shared<TransferMemory>(std::move(arena))) {
+    while (disk_threads_.size() < store.get_disks().get_disk_count()) disk_threads_.emplace_back(kThreadCountPerDisk);
+  }
+
+  void handle_write(const Call& call) {
+    const auto request = parse_message<pb::WriteFileRequest>(call->get_body());
+    const std::size_t size = call->get_payload_size();
+    if (size == 0 || size % kIoAlignment != 0 || request.offset() % kIoAlignment != 0) {
+      throw InvalidInputError("offset={} and size={} must be multiples of {}", request.offset(), size, kIoAlignment);
+    }
+    Disk& disk = store_.get_disks().get_disk(request.write().disk_index());
+    auto write = [call, &disk, writer = find_or_create_writer(request.write()),
+                  offset = request.offset()](const std::shared_ptr<Buffer>& bytes) {
+      writer->write(offset, bytes, [call, &disk](const std::exception_ptr& error) {
+        if (error) return call->fail(error);
+        pb::WriteFileReply reply;
+        reply.set_bytes_per_second(disk.get_bytes_per_second());
+        reply.set_backlog_seconds(static_cast<double>(disk.get_queued_bytes()) / reply.bytes_per_second());
+        call->reply(reply);
+      });
+    };
+    memory_->request(size, [self = shared_from_this(), call, request, write](Buffer buffer) {
+      call->receive_payload(std::move(buffer), [self, call, request, write](Buffer payload) {
+        self->post(
+            request.write().disk_index(), call,
+            [write, bytes = std::make_shared<Buffer>(std::move(payload))](const std::stop_token&) { write(bytes); });
+      });
+    });
+  }
+
+  void handle_finish(const Call& call) {
+    const auto request = parse_message<pb::FinishFileRequest>(call->get_body());
+    // The checksums of a file of 256 GiB.
+    constexpr std::size_t kMaxPayloadSize = 17 * kMiB;
+    if (call->get_payload_size() > kMaxPayloadSize) {
+      throw InvalidInputError("checksum file size={} exceeds the limit of {}", call->get_payload_size(),
+                              kMaxPayloadSize);
+    }
+    const std::shared_ptr<ReplicaWriter> writer = find_or_create_writer(request.write());
+    remove_writes([&](const pb::ReplicaWrite& write) { return write.write_id() == request.write().write_id(); });
+    call->receive_payload(allocate_heap_buffer(call->get_payload_size()), [call, writer](Buffer checksums) {
+      writer->finish(std::make_shared<Buffer>(std::move(checksums)), [call](const std::exception_ptr& error) {
+        error ? call->fail(error) : call->reply(pb::EmptyReply());
+      });
+    });
+  }
+
+  void handle_abort(const Call& call) {
+    const auto request = parse_message<pb::AbortFileRequest>(call->get_body());
+    abort_writes([&](const pb::ReplicaWrite& write) { return write.write_id() == request.write_id(); });
+    call->reply(pb::EmptyReply());
+  }
+
+  void handle_read(const Call& call) {
+    const auto request = parse_message<pb::ReadFileRequest>(call->get_body());
+    validate_record_size(request.record_size());
+    if (request.record_count() > kMaxTransferSize / request.record_size()) {
+      throw InvalidInputError("record_count={} of record_size={} exceeds the limit of {} bytes", request.record_count(),
+                              request.record_size(), kMaxTransferSize);
+    }
+    // Validates the index.
+    store_.get_directory(request.replica().disk_index());
+    const std::size_t capacity = get_read_capacity(request.record_count() * request.record_size());
+    memory_->request(capacity, [self = shared_from_this(), call, request](Buffer buffer) {
+      self->post(request.replica().disk_index(), call,
+                 [self, call, request, shared_buffer = std::make_shared<Buffer>(std::move(buffer))](
+                     const std::stop_token&) { self->start_read(call, request, std::move(*shared_buffer)); });
+    });
+  }
+
+  void abort_writes(const std::function<bool(const pb::ReplicaWrite&)>& predicate) {
+    for (const auto& writer : remove_writes(predicate)) writer->cancel();
+  }
+
+  void shut_down() {
+    memory_->clear();
+    for (ThreadPool& threads : disk_threads_) threads.shut_down();
+    abort_writes([](const pb::ReplicaWrite&) { return true; });
+  }
+
+ private:
+  struct UnfinishedFile {
+    pb::ReplicaWrite write;
+    std::shared_ptr<ReplicaWriter> writer;
+    Clock::time_point last_request_time;
+  };
+
+  // Runs `function` on a thread of the disk. An exception fails the call.
+  void post(std::uint32_t disk_index, const Call& call, ThreadPool::Function function) {
+    disk_threads_[disk_index].post([call, function = std::move(function)](const std::stop_token& stop) {
+      try {
+        function(stop);
+      } catch (const std::exception&) {
+        call->fail(std::current_exception());
+      }
+    });
+  }
+
+  void start_read(const Call& call, const pb::ReadFileRequest& request, Buffer buffer) {
+    const auto on_complete = [self = shared_from_this(), call, request](const PendingRead& read) {
+      self->post(request.replica().disk_index(), call,
+                 [self, call, request, read](const std::stop_token& stop) { self->finish_read(call, read, stop); });
+    };
+    find_or_create_reader(request).read(request.first_record(), request.record_count(), std::move(buffer),
+                                        ReadMode::kVerified, on_complete);
+  }
+
+  void finish_read(const Call& call, PendingRead read, const std::stop_token& stop) {
+    pb::ReadFileReply reply;
+    try {
+      RecordBlock block = read.wait(stop);
+      call->reply(reply, slice_buffer(std::make_shared<Buffer>(std::move(block.buffer)), block.records));
+    } catch (const InputChangedError& error) {
+      reply.set_input_change(error.what());
+      call->reply(reply);
+    } catch (const BadReplicaError&) {
+      // A reader remembers a bad checksum file, which a repair may replace.
+      const std::lock_guard lock(mutex_);
+      readers_.clear();
+      throw;
+    }
+  }
+
+  ReplicaReader find_or_create_reader(pb::ReadFileRequest request) {
+    request.clear_first_record();
+    request.clear_record_count();
+    const std::string key = request.SerializeAsString();
+    const std::lock_guard lock(mutex_);
+    const auto cached = std::ranges::find(readers_, key, &std::pair<std::string, ReplicaReader>::first);
+    if (cached != readers_.end()) {
+      readers_.splice(readers_.begin(), readers_, cached);
+    } else {
+      const DataFileInfo file{request.dataset_id(), request.file_id(), request.record_size(),
+                              request.file_record_count()};
+      readers_.emplace_front(key, ReplicaReader(store_, file, request.replica()));
+      if (readers_.size() > kMaxCachedReaderCount) readers_.pop_back();
+    }
+    return readers_.front().second;
+  }
+
+  std::shared_ptr<ReplicaWriter> find_or_create_writer(const pb::ReplicaWrite& write) {
+    const Clock::time_point now = Clock::now();
+    const std::lock_guard lock(mutex_);
+    if (!unfinished_files_.contains(write.write_id())) {
+      std::erase_if(unfinished_files_,
+                    [&](const auto& entry) { return now - entry.second.last_request_time > kIdleWriteTimeout; });
+      if (unfinished_files_.size() >= kMaxUnfinishedFileCount) {
+        throw UnavailableError("the worker has reached its limit of {} unfinished files", kMaxUnfinishedFileCount);
+      }
+      unfinished_files_.emplace(write.write_id(), UnfinishedFile{write, create_local_writer(store_, write), now});
+    }
+    UnfinishedFile& file = unfinished_files_.at(write.write_id());
+    file.last_request_time = now;
+    return file.writer;
+  }
+
+  std::vector<std::shared_ptr<ReplicaWriter>> remove_writes(
+      const std::function<bool(const pb::ReplicaWrite&)>& predicate) {
+    std::vector<std::shared_ptr<ReplicaWriter>> writers;
+    const std::lock_guard lock(mutex_);
+    std::erase_if(unfinished_files_, [&](const auto& entry) {
+      if (!predicate(entry.second.write)) return false;
+      writers.push_back(entry.second.writer);
+      return true;
+    });
+    return writers;
+  }
+
+  FileStore& store_;
+  const std::shared_ptr<TransferMemory> memory_;
+  std::deque<ThreadPool> disk_threads_;
+  std::mutex mutex_;
+  // By write ID.
+  std::map<std::uint64_t, UnfinishedFile> unfinished_files_;
+  // Most recently used first.
+  std::list<std::pair<std::string, ReplicaReader>> readers_;
+};
+
+PeerService::PeerService(Transport& transport, FileStore& store, std::shared_ptr<MemoryArena> arena)
+    : handlers_(std::make_shared<Handlers>(store, std::move(arena))) {
+  methods_.emplace_back(transport, kProbeMethodId, [](const Call& call) { call->reply(pb::EmptyReply()); });
+  methods_.emplace_back(transport, kWriteFileMethodId, std::bind_front(&Handlers::handle_write, handlers_));
+  methods_.emplace_back(transport, kFinishFileMethodId, std::bind_front(&Handlers::handle_finish, handlers_));
+  methods_.emplace_back(transport, kAbortFileMethodId, std::bind_front(&Handlers::handle_abort, handlers_));
+  methods_.emplace_back(transport, kReadFileMethodId, std::bind_front(&Handlers::handle_read, handlers_));
+}
+
+PeerService::~PeerService() {
+  methods_.clear();
+  handlers_->shut_down();
+}
+
+void PeerService::abort_writes(std::uint64_t dataset_id) {
+  handlers_->abort_writes([&](const pb::ReplicaWrite& write) { return write.dataset_id() == dataset_id; });
+}
+
+}  // namespace pipesort

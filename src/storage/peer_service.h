@@ -1,0 +1,30 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "net/rpc_server.h"
+#include "storage/file_store.h"
+
+namespace pipesort {
+
+// Serves reads and writes of this worker's files to other workers and to clients. Requests wait for memory instead of
+// failing. Thread-safe.
+class PeerService {
+ public:
+  // Takes kPeerServiceReserveBytes from `arena`. `transport` and `store` must outlive the service, and `transport` must
+  // also outlive the store's disks.
+  PeerService(Transport& transport, FileStore& store, std::shared_ptr<MemoryArena> arena);
+  ~PeerService();
+
+  // Discards the unfinished files of a dataset, whose writers may have died.
+  void abort_writes(std::uint64_t dataset_id);
+
+ private:
+  class Handlers;
+
+  const std::shared_ptr<Handlers> handlers_;
+  std::deque<RpcMethod> methods_;
+};
+
+}  // namespace pipesort

@@ -1,0 +1,164 @@
+#include "storage/replica_reader.h"
+
+#include <mutex>
+#include <optional>
+
+#include "storage/block_checksums.h"
+#include "storage/buffers.h"
+#include "storage/file_store.h"
+
+namespace pipesort {
+namespace {
+
+// Enough for a data file of 1 TiB.
+constexpr std::size_t kMaxChecksumFileSize = 65 * kMiB;
+
+DiskRequest make_read_request(std::shared_ptr<File> file, std::uint64_t offset, std::size_t size,
+                              std::shared_ptr<Buffer> buffer) {
+  return {.direction = IoDirection::kRead,
+          .file = std::move(file),
+          .offset = offset,
+          .spans = {{buffer->data(), round_up(size, kIoAlignment)}},
+          .memory_owner = std::move(buffer)};
+}
+
+}  // namespace
+
+struct ReplicaReader::Source {
+  Source(FileStore& store, const DataFileInfo& info, pb::Replica replica)
+      : store(store), info(info), replica(std::move(replica)) {}
+
+  std::uint64_t get_size() const { return info.record_count * info.record_size; }
+  ManagedDirectory& get_directory() const { return store.get_directory(replica.disk_index()); }
+
+  std::shared_ptr<File> open_file() {
+    const std::lock_guard lock(mutex);
+    std::shared_ptr<File> file = shared_file.lock();
+    if (file) return file;
+    file = replica.has_imported() ? store.open_imported_file(replica.imported())
+                                  : get_directory().open_data(info.dataset_id, info.file_id, get_size());
+    shared_file = file;
+    return file;
+  }
+
+  void request_checksums() {
+    const std::lock_guard lock(mutex);
+    if (checksum_read) return;
+    std::shared_ptr<File> file = get_directory().open_checksums(info.dataset_id, info.file_id);
+    const std::size_t size = std::clamp<std::size_t>(file->get_status().size, 1, kMaxChecksumFileSize);
+    checksum_buffer = std::make_shared<Buffer>(allocate_heap_buffer(size));
+    DiskRequest request = make_read_request(std::move(file), 0, size, checksum_buffer);
+    request.is_urgent = true;
+    checksum_read = get_directory().get_disk().submit(std::move(request));
+  }
+
+  // Requires an earlier request_checksums().
+  const pb::ChecksumFile& wait_for_checksums(const std::stop_token& stop) {
+    const std::size_t size = checksum_read->wait(stop);
+    const std::lock_guard lock(mutex);
+    if (!checksums) {
+      pb::ChecksumFile parsed = parse_checksums({checksum_buffer->data(), size}, info.file_id);
+      if (parsed.size() != get_size()) {
+        throw CorruptionError("checksum file has size={}, expected {}", parsed.size(), get_size());
+      }
+      checksums = std::move(parsed);
+      checksum_buffer.reset();
+    }
+    return *checksums;
+  }
+
+  FileStore& store;
+  const DataFileInfo info;
+  const pb::Replica replica;
+  std::mutex mutex;
+  std::weak_ptr<File> shared_file;
+  std::optional<DiskFuture> checksum_read;
+  std::shared_ptr<Buffer> checksum_buffer;
+  std::optional<pb::ChecksumFile> checksums;
+};
+
+struct PendingRead::State {
+  ~State() { stop_source.request_stop(); }
+
+  void verify(const std::stop_token& stop) const {
+    const std::size_t transferred_size = future.wait(stop);
+    if (source->replica.has_imported()) verify_identity(*file, source->replica.imported());
+    if (transferred_size < read_size) {
+      throw CorruptionError("{} ends at offset={}, expected at least {}", file->get_path().string(),
+                            read_offset + transferred_size, read_offset + read_size);
+    }
+    if (has_checksums) verify_blocks(source->wait_for_checksums(stop), read_offset, {buffer->data(), read_size});
+  }
+
+  std::shared_ptr<ReplicaReader::Source> source;
+  std::shared_ptr<File> file;
+  std::shared_ptr<Buffer> buffer;
+  bool has_checksums = false;
+  // The bytes of the file that have to arrive in `buffer`. They enclose `records`.
+  std::uint64_t read_offset = 0;
+  std::size_t read_size = 0;
+  MutableBytes records;
+  DiskFuture future;
+  std::stop_source stop_source;
+};
+
+RecordBlock PendingRead::wait(const std::stop_token& stop) {
+  const std::shared_ptr<State> state = std::move(state_);
+  const ReplicaReader::Source& source = *state->source;
+  try {
+    state->verify(stop);
+  } catch (const CorruptionError&) {
+    source.get_directory().mark_corrupt(source.info.file_id);
+    rethrow_as_replica_error(source.info, source.replica);
+  } catch (const Error&) {
+    rethrow_as_replica_error(source.info, source.replica);
+  }
+  state->file.reset();
+  return {std::move(*state->buffer), state->records};
+}
+
+ReplicaReader::ReplicaReader(FileStore& store, const DataFileInfo& file, pb::Replica replica)
+    : source_(std::make_shared<Source>(store, file, std::move(replica))) {}
+
+PendingRead ReplicaReader::read(std::uint64_t first_record, std::uint64_t record_count, Buffer buffer, ReadMode mode,
+                                Callback on_complete) const {
+  const DataFileInfo& info = source_->info;
+  if (record_count == 0 || first_record > info.record_count || record_count > info.record_count - first_record) {
+    throw InvalidInputError("first_record={} and record_count={} do not lie in a file with record_count={}",
+                            first_record, record_count, info.record_count);
+  }
+  auto state = std::make_shared<PendingRead::State>();
+  state->source = source_;
+  state->has_checksums = mode == ReadMode::kVerified && !source_->replica.has_imported();
+  const std::uint64_t start = source_->replica.imported().offset() + first_record * info.record_size;
+  const std::uint64_t end = start + record_count * info.record_size;
+  state->read_offset = round_down(start, state->has_checksums ? kChecksumBlockSize : kIoAlignment);
+  state->read_size = (state->has_checksums ? std::min(round_up(end, kChecksumBlockSize), source_->get_size()) : end) -
+                     state->read_offset;
+  if (round_up(state->read_size, kIoAlignment) > buffer.capacity()) {
+    throw InvalidInputError("a read of size={} exceeds the buffer's capacity={}", state->read_size, buffer.capacity());
+  }
+  state->records = {buffer.data() + (start - state->read_offset), end - start};
+  state->buffer = std::make_shared<Buffer>(std::move(buffer));
+
+  DiskCallback callback = state->future.make_callback();
+  if (on_complete) {
+    callback = [state, complete = std::move(callback), on_complete = std::move(on_complete)](const DiskResult& result) {
+      complete(result);
+      on_complete(PendingRead(state));
+    };
+  }
+  try {
+    state->file = source_->open_file();
+    if (state->has_checksums) source_->request_checksums();
+    DiskRequest request = make_read_request(state->file, state->read_offset, state->read_size, state->buffer);
+    request.is_urgent = mode == ReadMode::kSample;
+    request.stop = state->stop_source.get_token();
+    source_->get_directory().get_disk().submit(std::move(request), callback);
+  } catch (const Error&) {
+    callback({.error = std::current_exception()});
+  }
+  return PendingRead(state);
+}
+
+}  // namespace pipesort

@@ -1,0 +1,65 @@
+#include "storage/transfer_memory.h"
+
+#include <algorithm>
+
+#include "storage/buffers.h"
+#include "storage/peer_protocol.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::size_t kMaxWaitingRequestCount = 16'384;
+
+}  // namespace
+
+TransferMemory::TransferMemory(std::shared_ptr<MemoryArena> arena)
+    : arena_(std::move(arena)),
+      reserve_(std::make_shared<BufferPool>(arena_, kPeerServiceReserveBytes, 1)),
+      max_granted_bytes_(std::min(arena_->get_capacity() / 2, kGiB)) {}
+
+void TransferMemory::request(std::size_t size, Callback callback) {
+  if (size > kPeerServiceReserveBytes) {
+    throw InvalidInputError("transfer size={} exceeds the limit of {}", size, kPeerServiceReserveBytes);
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    if (requests_.size() >= kMaxWaitingRequestCount) {
+      throw UnavailableError("the worker has reached its limit of {} waiting transfers", kMaxWaitingRequestCount);
+    }
+    requests_.push_back({size, std::move(callback)});
+  }
+  grant_requests();
+}
+
+void TransferMemory::clear() {
+  std::deque<Request> requests;
+  const std::lock_guard lock(mutex_);
+  requests.swap(requests_);
+}
+
+void TransferMemory::grant_requests() {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(is_granting_, true)) return;
+  while (!requests_.empty()) {
+    const std::size_t size = requests_.front().size;
+    Buffer buffer = granted_bytes_ + size <= max_granted_bytes_ ? arena_->try_borrow(size) : Buffer();
+    if (!buffer) buffer = reserve_->try_acquire();
+    if (!buffer) break;
+    buffer.resize(size);
+    granted_bytes_ += size;
+    Callback callback = std::move(requests_.front().callback);
+    requests_.pop_front();
+    lock.unlock();
+    std::exchange(callback, nullptr)(observe_release(std::move(buffer), [self = shared_from_this(), size] {
+      {
+        const std::lock_guard release_lock(self->mutex_);
+        self->granted_bytes_ -= size;
+      }
+      self->grant_requests();
+    }));
+    lock.lock();
+  }
+  is_granting_ = false;
+}
+
+}  // namespace pipesort

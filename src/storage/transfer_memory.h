@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "util/buffer_pool.h"
+
+namespace pipesort {
+
+// Buffers for the requests of a PeerService, granted in order. They come from what the arena has to spare, and
+// otherwise from a reserve, so a request never depends on a task releasing memory. Thread-safe.
+class TransferMemory final : public std::enable_shared_from_this<TransferMemory> {
+ public:
+  // Runs on any thread, or inside request(), and must neither block nor throw.
+  using Callback = std::function<void(Buffer buffer)>;
+
+  // Use std::make_shared. Takes kPeerServiceReserveBytes from `arena` for its lifetime.
+  explicit TransferMemory(std::shared_ptr<MemoryArena> arena);
+
+  // Throws InvalidInputError if `size` exceeds kPeerServiceReserveBytes, and UnavailableError if too many requests
+  // wait.
+  void request(std::size_t size, Callback callback);
+
+  // Discards the waiting requests.
+  void clear();
+
+ private:
+  struct Request {
+    std::size_t size = 0;
+    Callback callback;
+  };
+
+  void grant_requests();
+
+  const std::shared_ptr<MemoryArena> arena_;
+  const std::shared_ptr<BufferPool> reserve_;
+  const std::size_t max_granted_bytes_;
+  std::mutex mutex_;
+  std::deque<Request> requests_;
+  std::size_t granted_bytes_ = 0;
+  // One call of grant_requests() does the work of all, which keeps the order and bounds the recursion.
+  bool is_granting_ = false;
+};
+
+}  // namespace pipesort

@@ -1,0 +1,41 @@
+#include "util/thread_pool.h"
+
+namespace pipesort {
+
+void ThreadPool::post(Function function) {
+  const std::lock_guard lock(mutex_);
+  if (stop_source_.stop_requested()) return;
+  queue_.push_back(std::move(function));
+  if (thread_count_ == max_thread_count_) return;
+  std::erase_if(threads_, [](const std::future<void>& thread) {
+    return thread.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+  });
+  threads_.push_back(std::async(std::launch::async, [this] { run_queue(); }));
+  ++thread_count_;
+}
+
+void ThreadPool::shut_down() {
+  stop_source_.request_stop();
+  // Destroyed, and so joined, after the lock is released.
+  std::vector<std::future<void>> threads;
+  const std::lock_guard lock(mutex_);
+  threads.swap(threads_);
+}
+
+void ThreadPool::run_queue() {
+  while (true) {
+    Function function;
+    {
+      const std::lock_guard lock(mutex_);
+      if (queue_.empty()) {
+        --thread_count_;
+        return;
+      }
+      function = std::move(queue_.front());
+      queue_.pop_front();
+    }
+    function(stop_source_.get_token());
+  }
+}
+
+}  // namespace pipesort

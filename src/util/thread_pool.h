@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <future>
+#include <mutex>
+#include <stop_token>
+#include <vector>
+
+namespace pipesort {
+
+// Runs blocking functions in the order of submission. Threads start on demand and exit when the queue is empty, so an
+// idle pool has none. Thread-safe.
+class ThreadPool {
+ public:
+  // Must not throw.
+  using Function = std::function<void(const std::stop_token& stop)>;
+
+  explicit ThreadPool(std::size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  ~ThreadPool() { shut_down(); }
+
+  // Does not block. After shut_down(), `function` is discarded.
+  void post(Function function);
+
+  // Requests a stop, and waits until the functions that were posted have run. Not for the pool's own threads.
+  void shut_down();
+
+ private:
+  void run_queue();
+
+  const std::size_t max_thread_count_;
+  std::stop_source stop_source_;
+  std::mutex mutex_;
+  std::deque<Function> queue_;
+  std::size_t thread_count_ = 0;
+  std::vector<std::future<void>> threads_;
+};
+
+}  // namespace pipesort
