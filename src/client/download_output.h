@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "util/buffer.h"
+#include "util/file_descriptor.h"
+
+namespace pipesort {
+
+// The destination of a download: a regular file, which appears atomically, or a stream such as "-", a FIFO or a device.
+class DownloadOutput {
+ public:
+  // Throws InvalidInputError if `path` cannot be written.
+  explicit DownloadOutput(const std::string& path);
+  // Deletes the temporary file unless commit() has succeeded.
+  ~DownloadOutput();
+
+  // If true, write() is thread-safe and takes offsets in any order. Otherwise the bytes must be written in order.
+  bool is_seekable() const { return !temporary_path_.empty(); }
+
+  // Throws IoError.
+  void write(std::uint64_t offset, Bytes bytes) const;
+
+  // Syncs a regular file and gives it its name. Throws IoError.
+  void commit();
+
+ private:
+  std::filesystem::path path_;
+  std::filesystem::path temporary_path_;
+  FileDescriptor descriptor_;
+};
+
+}  // namespace pipesort

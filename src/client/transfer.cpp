@@ -1,0 +1,68 @@
+#include "client/transfer.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "util/sleep.h"
+#include "util/thread_group.h"
+
+namespace pipesort {
+
+Transfer::Transfer(Transport& transport, std::size_t record_size, ProgressCallback on_progress)
+    : record_size_(record_size),
+      on_progress_(std::move(on_progress)),
+      peers_(transport),
+      context_{
+          .arena = std::make_shared<MemoryArena>(kTransferMemoryBytes), .transport = &transport, .peers = &peers_} {}
+
+void Transfer::set_total_bytes(std::uint64_t total_bytes) {
+  const std::lock_guard lock(mutex_);
+  total_bytes_ = total_bytes;
+}
+
+Tally Transfer::add_records(Bytes records) {
+  Tally tally;
+  tally.add_without_ordinals(records, record_size_);
+  const std::lock_guard lock(mutex_);
+  tally_ += tally;
+  if (on_progress_) on_progress_(tally_.record_count * record_size_, total_bytes_);
+  return tally;
+}
+
+Tally Transfer::get_tally() const {
+  const std::lock_guard lock(mutex_);
+  return tally_;
+}
+
+void run_with_keep_alive(const StoppableFunction& work, Seconds interval, const StoppableFunction& keep_alive,
+                         const std::stop_token& stop) {
+  std::stop_source work_finished;
+  ThreadGroup threads(stop);
+  const std::stop_callback on_stop(threads.get_stop_token(), [&] { work_finished.request_stop(); });
+  threads.spawn("keep-alive", [&](const std::stop_token& /*group_stop*/) {
+    try {
+      while (sleep_unless_stopped(interval, work_finished.get_token())) keep_alive(work_finished.get_token());
+    } catch (const Error&) {
+      if (!work_finished.stop_requested()) throw;
+    }
+  });
+  threads.spawn("transfer", [&](const std::stop_token& group_stop) {
+    work(group_stop);
+    work_finished.request_stop();
+  });
+  threads.join();
+}
+
+void run_streams(std::size_t count, const std::function<void(std::size_t index, const std::stop_token&)>& function,
+                 const std::stop_token& stop) {
+  std::atomic<std::size_t> next_index = 0;
+  ThreadGroup threads(stop);
+  for (std::size_t thread_index = 0; thread_index < std::min(count, kMaxStreamCount); ++thread_index) {
+    threads.spawn("stream", [&](const std::stop_token& group_stop) {
+      for (std::size_t index = next_index++; index < count; index = next_index++) function(index, group_stop);
+    });
+  }
+  threads.join();
+}
+
+}  // namespace pipesort

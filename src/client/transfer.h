@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <stop_token>
+
+#include "record/tally.h"
+#include "storage/peer_client.h"
+#include "storage/storage_context.h"
+
+namespace pipesort {
+
+// The most files or partitions that an upload or download moves at once.
+inline constexpr std::size_t kMaxStreamCount = 64;
+// The memory for their records. Pages that are never used are never touched.
+inline constexpr std::size_t kTransferMemoryBytes = 512 * kMiB;
+
+// What an upload and a download share: connections to workers, memory, the tally and progress. Thread-safe.
+class Transfer {
+ public:
+  using ProgressCallback = std::function<void(std::uint64_t done_bytes, std::uint64_t total_bytes)>;
+
+  Transfer(Transport& transport, std::size_t record_size, ProgressCallback on_progress);
+
+  const StorageContext& get_context() const { return context_; }
+
+  void set_total_bytes(std::uint64_t total_bytes);
+
+  // Adds whole records to the tally and the progress, and returns their own tally.
+  Tally add_records(Bytes records);
+  Tally get_tally() const;
+
+ private:
+  const std::size_t record_size_;
+  const ProgressCallback on_progress_;
+  PeerClient peers_;
+  const StorageContext context_;
+  mutable std::mutex mutex_;
+  std::uint64_t total_bytes_ = 0;
+  Tally tally_;
+};
+
+using StoppableFunction = std::function<void(const std::stop_token& stop)>;
+
+// Runs `work`, and `keep_alive` once per `interval` beside it. An exception from either stops both, and is rethrown.
+void run_with_keep_alive(const StoppableFunction& work, Seconds interval, const StoppableFunction& keep_alive,
+                         const std::stop_token& stop);
+
+// Calls `function` for each index below `count`, in ascending order of start, on up to kMaxStreamCount threads. The
+// first exception stops the others, and is rethrown.
+void run_streams(std::size_t count, const std::function<void(std::size_t index, const std::stop_token&)>& function,
+                 const std::stop_token& stop);
+
+}  // namespace pipesort

@@ -1,0 +1,198 @@
+#include "client/upload.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "client/api_client.h"
+#include "client/transfer.h"
+#include "client/upload_input.h"
+#include "record/sort_key.h"
+#include "storage/file_writer.h"
+#include "storage/peer_protocol.h"
+#include "util/buffer_pool.h"
+#include "util/logging.h"
+
+namespace pipesort {
+namespace {
+
+constexpr Seconds kKeepAliveInterval{0.5};
+constexpr std::uint64_t kMaxFilesPerAllocation = 4096;
+// One is filled while the other is on its way to the disks.
+constexpr std::size_t kBuffersPerStream = 2;
+static_assert(kMaxStreamCount * kBuffersPerStream * kMaxTransferSize <= kTransferMemoryBytes);
+
+// Returns nothing if any input is a stream.
+std::optional<std::uint64_t> get_total_size(const std::vector<UploadInput>& inputs) {
+  std::uint64_t total_size = 0;
+  for (const UploadInput& input : inputs) {
+    if (!input.size) return std::nullopt;
+    total_size += *input.size;
+  }
+  return total_size;
+}
+
+// Cuts the concatenated inputs into data files, and writes them to the workers that the put job allocates.
+class Uploader {
+ public:
+  Uploader(ApiClient& api, Transfer& transfer, std::string job_id, const std::vector<UploadInput>& inputs,
+           const InputLayout& layout)
+      : api_(api), transfer_(transfer), job_id_(std::move(job_id)), inputs_(inputs), layout_(layout) {}
+
+  // Returns the files in input order.
+  std::vector<pb::DataFile> upload(const std::stop_token& stop) {
+    allocate_files({}, stop);
+    const std::optional<std::uint64_t> total_size = get_total_size(inputs_);
+    total_size ? upload_in_parallel(*total_size / layout_.record_size, stop) : upload_sequentially(stop);
+    return std::move(files_);
+  }
+
+ private:
+  void upload_in_parallel(std::uint64_t record_count, const std::stop_token& stop) {
+    const std::uint64_t file_record_count = preferred_record_count_;
+    while (record_count > 0) {
+      pb::PutAllocationRequest request;
+      while (record_count > 0 && std::cmp_less(request.record_counts_size(), kMaxFilesPerAllocation)) {
+        request.add_record_counts(std::min(record_count, file_record_count));
+        record_count -= std::min(record_count, file_record_count);
+      }
+      allocate_files(request, stop);
+    }
+    std::vector<std::uint64_t> input_offsets{0};
+    for (const UploadInput& input : inputs_) input_offsets.push_back(input_offsets.back() + *input.size);
+    const auto upload_file = [&](std::size_t file_index, const std::stop_token& stream_stop) {
+      const std::uint64_t offset = file_index * file_record_count * layout_.record_size;
+      const std::size_t input_index = std::ranges::upper_bound(input_offsets, offset) - input_offsets.begin() - 1;
+      UploadReader reader(std::span<const UploadInput>(inputs_).subspan(input_index), layout_,
+                          offset - input_offsets[input_index]);
+      const std::shared_ptr<BufferPool> pool = create_pool(kBuffersPerStream, stream_stop);
+      const std::unique_ptr<FileWriter> writer = create_writer(files_[file_index]);
+      copy_records(reader, *pool, files_[file_index].record_count(), *writer, stream_stop);
+      files_[file_index] = writer->finish(stream_stop);
+    };
+    run_streams(files_.size(), upload_file, stop);
+  }
+
+  // A stream is read in order, but earlier files are still being written while later ones are read.
+  void upload_sequentially(const std::stop_token& stop) {
+    UploadReader reader(inputs_, layout_);
+    const std::shared_ptr<BufferPool> pool = create_pool(kMaxStreamCount * kBuffersPerStream, stop);
+    // Of the last entries of files_.
+    std::deque<std::unique_ptr<FileWriter>> writers;
+    const auto finish_oldest_file = [&] {
+      files_[files_.size() - writers.size()] = writers.front()->finish(stop);
+      writers.pop_front();
+    };
+    while (true) {
+      const std::uint64_t record_count = preferred_record_count_;
+      // A file is allocated only once it is known to have records.
+      Buffer first_block = read_block(reader, *pool, record_count, stop);
+      if (first_block.size() == 0) break;
+      pb::PutAllocationRequest request;
+      request.add_record_counts(record_count);
+      allocate_files(request, stop);
+      FileWriter& writer = *writers.emplace_back(create_writer(files_.back()));
+      const std::uint64_t remaining_count = record_count - first_block.size() / layout_.record_size;
+      writer.append(std::move(first_block));
+      copy_records(reader, *pool, remaining_count, writer, stop);
+      writer.start_finish();
+      if (writers.size() == kMaxStreamCount) finish_oldest_file();
+    }
+    while (!writers.empty()) finish_oldest_file();
+  }
+
+  // Stops early at the end of the input.
+  void copy_records(UploadReader& reader, BufferPool& pool, std::uint64_t record_count, FileWriter& writer,
+                    const std::stop_token& stop) {
+    while (record_count > 0) {
+      Buffer block = read_block(reader, pool, record_count, stop);
+      if (block.size() == 0) return;
+      record_count -= block.size() / layout_.record_size;
+      writer.append(std::move(block));
+    }
+  }
+
+  Buffer read_block(UploadReader& reader, BufferPool& pool, std::uint64_t max_record_count,
+                    const std::stop_token& stop) {
+    Buffer block = pool.acquire(stop);
+    block.resize(std::min(max_record_count, block_record_count_) * layout_.record_size);
+    block.resize(reader.read(block.get_bytes(), stop));
+    transfer_.add_records(block.get_bytes());
+    return block;
+  }
+
+  std::shared_ptr<BufferPool> create_pool(std::size_t buffer_count, const std::stop_token& stop) const {
+    return std::make_shared<BufferPool>(transfer_.get_context().arena, block_record_count_ * layout_.record_size,
+                                        buffer_count, stop);
+  }
+
+  std::unique_ptr<FileWriter> create_writer(const pb::DataFile& file) const {
+    return std::make_unique<FileWriter>(transfer_.get_context(),
+                                        DataFileInfo{dataset_id_, file.id(), layout_.record_size, file.record_count()},
+                                        get_replica_targets(file, addresses_));
+  }
+
+  void allocate_files(const pb::PutAllocationRequest& request, const std::stop_token& stop) {
+    const pb::PutAllocation allocation = api_.allocate_put_files(job_id_, request, stop);
+    dataset_id_ = allocation.dataset_id();
+    preferred_record_count_ = std::max<std::uint64_t>(allocation.preferred_record_count(), 1);
+    files_.insert(files_.end(), allocation.files().begin(), allocation.files().end());
+    for (const auto& [worker, address] : allocation.worker_addresses()) addresses_[worker] = address;
+  }
+
+  ApiClient& api_;
+  Transfer& transfer_;
+  const std::string job_id_;
+  const std::vector<UploadInput>& inputs_;
+  const InputLayout layout_;
+  const std::uint64_t block_record_count_ = choose_aligned_record_count(layout_.record_size, kMaxTransferSize);
+  std::uint64_t dataset_id_ = 0;
+  std::uint64_t preferred_record_count_ = 0;
+  WorkerAddresses addresses_;
+  // As allocated, and then as written.
+  std::vector<pb::DataFile> files_;
+};
+
+// The upload's own error matters more than a failure to cancel, after which the job ends by its timeout.
+void try_cancel_job(ApiClient& api, const std::string& job_id) {
+  try {
+    api.cancel_job(job_id);
+  } catch (const Error& error) {
+    spdlog::warn("put_not_cancelled job_id={} error={}", quote_log_value(job_id), quote_log_value(error.what()));
+  }
+}
+
+}  // namespace
+
+pb::JobStatus upload_dataset(ApiClient& api, Transport& transport, const UploadOptions& options,
+                             const std::stop_token& stop) {
+  pb::JobRequest request = options.request;
+  const InputLayout layout{request.put().record_size(), options.header_bytes, options.trailer_bytes};
+  validate_record_size(layout.record_size);
+  const std::vector<UploadInput> inputs = list_upload_inputs(options.paths, layout);
+  request.mutable_put()->set_expected_bytes(get_total_size(inputs).value_or(0));
+  request.mutable_put()->mutable_source_paths()->Assign(options.paths.begin(), options.paths.end());
+  pb::JobStatus status = api.submit_job(request, stop);
+  if (is_job_finished(status)) return status;
+
+  pb::PutCommitRequest commit;
+  try {
+    Transfer transfer(transport, layout.record_size, options.on_progress);
+    transfer.set_total_bytes(request.put().expected_bytes());
+    const auto upload = [&](const std::stop_token& upload_stop) {
+      for (pb::DataFile& file : Uploader(api, transfer, status.job_id(), inputs, layout).upload(upload_stop)) {
+        *commit.add_files() = std::move(file);
+      }
+    };
+    const auto keep_alive = [&](const std::stop_token& call_stop) {
+      api.allocate_put_files(status.job_id(), {}, call_stop);
+    };
+    run_with_keep_alive(upload, kKeepAliveInterval, keep_alive, stop);
+    *commit.mutable_tally() = transfer.get_tally().to_message();
+  } catch (const Error&) {
+    try_cancel_job(api, status.job_id());
+    throw;
+  }
+  return api.commit_put(status.job_id(), commit, stop);
+}
+
+}  // namespace pipesort
