@@ -62,7 +62,8 @@ class Task {
   // the task is released, which may be after run() has returned.
   virtual void run(const std::stop_token& stop) = 0;
 
-  // Runs on the control thread before, during or after run(), and must not block.
+  // Runs on the control thread before, during or after run(), and must not block. An exception fails and stops
+  // the task.
   virtual void update(const pb::TaskUpdate& /*update*/) {}
 
   // Sets the progress fields and, once available, the sample and the result. The caller sets task_id, state, failure

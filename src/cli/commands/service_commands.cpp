@@ -73,7 +73,8 @@ void add_catalog_command(Context& context, Command group, const std::string& nam
 void add_service_commands(Context& context, Command root) {
   add_process_command(root, "coordinator",
                       [&context](const std::string& path) { run_coordinator(path, context.get_stop_token()); });
-  add_process_command(root, "worker", run_worker);
+  add_process_command(root, "worker",
+                      [&context](const std::string& path) { run_worker(path, context.get_stop_token()); });
 
   const Command credentials = root.add_command("credentials", "Create or rotate a cluster's certificates and token",
                                                {"credentials create --directory credentials --host 10.0.0.5"});

@@ -1,0 +1,128 @@
+#include "worker/control_link.h"
+
+#include <algorithm>
+
+#include "net/message.h"
+#include "util/logging.h"
+#include "util/wait.h"
+
+namespace pipesort {
+namespace {
+
+// Fractions of the failure timeout. The leader sends something at least every 0.2. Giving up on it after 0.5 leaves
+// time to register with its successor before that declares this worker lost.
+constexpr double kHeartbeatFraction = 0.1;
+constexpr double kSilenceFraction = 0.5;
+constexpr double kMaxRetryDelayFraction = 0.05;
+
+constexpr std::chrono::milliseconds kMinRetryDelay{20};
+
+}  // namespace
+
+ControlLink::ControlLink(Transport& transport, std::vector<std::string> coordinators, ControlHandler& handler)
+    : transport_(transport), coordinators_(std::move(coordinators)), handler_(handler) {}
+
+void ControlLink::run(const std::stop_token& stop) {
+  std::vector<std::string> last_reasons(coordinators_.size());
+  std::size_t failed_attempt_count = 0;
+  Clock::duration retry_delay = kMinRetryDelay;
+  try {
+    for (std::size_t index = 0;; index = (index + 1) % coordinators_.size()) {
+      const std::string reason = run_connection(coordinators_[index], stop);
+      if (std::exchange(last_reasons[index], reason) != reason || is_registered_) {
+        spdlog::info("coordinator_disconnected address={} reason={}", coordinators_[index], quote_log_value(reason));
+      }
+      if (is_registered_) {
+        failed_attempt_count = 0;
+        retry_delay = kMinRetryDelay;
+      } else if (++failed_attempt_count % coordinators_.size() == 0) {
+        sleep_for(retry_delay, stop);
+        retry_delay = std::min(2 * retry_delay, get_timeout_fraction(kMaxRetryDelayFraction));
+      }
+    }
+  } catch (const CancelledError&) {
+    if (!stop.stop_requested()) throw;
+  }
+}
+
+void ControlLink::request_heartbeat() {
+  const std::lock_guard lock(mutex_);
+  events_.is_heartbeat_requested = true;
+  event_arrived_.notify_one();
+}
+
+std::string ControlLink::run_connection(const std::string& address, const std::stop_token& stop) {
+  is_registered_ = false;
+  const std::unique_ptr<Channel> channel = connect(address);
+  pb::WorkerMessage outgoing;
+  *outgoing.mutable_registration() = handler_.create_registration();
+  channel->send(outgoing);
+  Clock::time_point last_message_time = Clock::now();
+  Clock::time_point last_heartbeat_time = last_message_time;
+  while (true) {
+    const Events events = wait_for_events(last_heartbeat_time + get_timeout_fraction(kHeartbeatFraction), stop);
+    for (const pb::CoordinatorMessage& message : events.messages) {
+      if (!accept_leader(message)) {
+        return fmt::format("leader_revision={} is below {}", message.leader_revision(), leader_revision_);
+      }
+      if (!std::exchange(is_registered_, true)) {
+        spdlog::info("coordinator_connected address={} leader_revision={}", address, leader_revision_);
+      }
+      last_message_time = Clock::now();
+      handler_.handle_message(message);
+    }
+    if (events.close_reason) return *events.close_reason;
+    const Clock::time_point now = Clock::now();
+    if (events.messages.empty() && now - last_message_time > get_timeout_fraction(kSilenceFraction)) {
+      return fmt::format("no message for {} s", kSilenceFraction * failure_timeout_.count());
+    }
+    const bool is_periodic = now - last_heartbeat_time >= get_timeout_fraction(kHeartbeatFraction);
+    if (is_periodic) last_heartbeat_time = now;
+    if (is_periodic || events.is_heartbeat_requested) {
+      *outgoing.mutable_heartbeat() = handler_.create_heartbeat(is_periodic);
+      channel->send(outgoing);
+    }
+  }
+}
+
+std::unique_ptr<Channel> ControlLink::connect(const std::string& address) {
+  {
+    const std::lock_guard lock(mutex_);
+    events_ = {};
+  }
+  const auto on_message = [this](const std::string& bytes) {
+    auto message = parse_message<pb::CoordinatorMessage>(bytes);
+    const std::lock_guard lock(mutex_);
+    events_.messages.push_back(std::move(message));
+    event_arrived_.notify_one();
+  };
+  const auto on_close = [this](const std::string& reason) {
+    const std::lock_guard lock(mutex_);
+    events_.close_reason = reason;
+    event_arrived_.notify_one();
+  };
+  return connect_channel(transport_, address, {on_message, on_close});
+}
+
+ControlLink::Events ControlLink::wait_for_events(Clock::time_point deadline, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  event_arrived_.wait_until(lock, stop, deadline, [&] {
+    return !events_.messages.empty() || events_.close_reason || events_.is_heartbeat_requested;
+  });
+  throw_if_cancelled(stop);
+  return std::exchange(events_, {});
+}
+
+bool ControlLink::accept_leader(const pb::CoordinatorMessage& message) {
+  if (message.catalog_id() == catalog_id_ && message.leader_revision() < leader_revision_) return false;
+  catalog_id_ = message.catalog_id();
+  leader_revision_ = message.leader_revision();
+  if (message.failure_timeout_ms() > 0) failure_timeout_ = std::chrono::milliseconds(message.failure_timeout_ms());
+  return true;
+}
+
+Clock::duration ControlLink::get_timeout_fraction(double fraction) const {
+  return std::chrono::duration_cast<Clock::duration>(fraction * failure_timeout_);
+}
+
+}  // namespace pipesort

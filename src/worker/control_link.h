@@ -1,0 +1,69 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "net/channel.h"
+#include "proto/control.pb.h"
+#include "util/clock.h"
+
+namespace pipesort {
+
+// The worker's side of the control protocol. All methods run on the thread of ControlLink::run(), and must not block.
+class ControlHandler {
+ public:
+  virtual ~ControlHandler() = default;
+
+  virtual pb::Registration create_registration() = 0;
+  // A heartbeat that is not periodic needs to report only what has changed.
+  virtual pb::Heartbeat create_heartbeat(bool is_periodic) = 0;
+  // Receives the messages of the current leader.
+  virtual void handle_message(const pb::CoordinatorMessage& message) = 0;
+};
+
+// Keeps a worker connected to the leading coordinator: finds it, registers, sends heartbeats, rejects a deposed leader,
+// and moves on when the leader is gone or silent.
+class ControlLink {
+ public:
+  ControlLink(Transport& transport, std::vector<std::string> coordinators, ControlHandler& handler);
+
+  // Returns when `stop` is requested.
+  void run(const std::stop_token& stop);
+
+  // Sends a heartbeat as soon as possible. Thread-safe, and does not block.
+  void request_heartbeat();
+
+ private:
+  struct Events {
+    std::deque<pb::CoordinatorMessage> messages;
+    std::optional<std::string> close_reason;
+    bool is_heartbeat_requested = false;
+  };
+
+  // Returns the reason why the connection ended.
+  std::string run_connection(const std::string& address, const std::stop_token& stop);
+  std::unique_ptr<Channel> connect(const std::string& address);
+  Events wait_for_events(Clock::time_point deadline, const std::stop_token& stop);
+  // Returns false for a deposed leader.
+  bool accept_leader(const pb::CoordinatorMessage& message);
+  Clock::duration get_timeout_fraction(double fraction) const;
+
+  Transport& transport_;
+  const std::vector<std::string> coordinators_;
+  ControlHandler& handler_;
+  Seconds failure_timeout_{10};
+  std::uint64_t catalog_id_ = 0;
+  std::int64_t leader_revision_ = 0;
+  // The leader has answered on the current connection.
+  bool is_registered_ = false;
+  std::mutex mutex_;
+  std::condition_variable_any event_arrived_;
+  Events events_;
+};
+
+}  // namespace pipesort

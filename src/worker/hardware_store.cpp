@@ -1,0 +1,85 @@
+#include "worker/hardware_store.h"
+
+#include "io/calibration.h"
+#include "net/link_calibration.h"
+#include "proto/storage.pb.h"
+#include "util/json.h"
+#include "util/logging.h"
+#include "util/small_file.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::chrono::milliseconds kLinkMeasurementDuration{100};
+
+std::filesystem::path get_calibration_path(const Disk& disk) { return disk.get_directory() / "calibration.json"; }
+
+std::optional<pb::StoredCalibration> read_calibration(const Disk& disk) {
+  const std::filesystem::path path = get_calibration_path(disk);
+  if (std::error_code error; !std::filesystem::exists(path, error)) return std::nullopt;
+  try {
+    auto stored = parse_json<pb::StoredCalibration>(read_small_file(path));
+    if (stored.format_version() == kFormatVersion) return stored;
+    throw CorruptionError("format_version={}, expected {}", stored.format_version(), kFormatVersion);
+  } catch (const Error& error) {
+    spdlog::warn("calibration_ignored path={} error={}", quote_log_value(path.string()), quote_log_value(error.what()));
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+HardwareStore::HardwareStore(const WorkerConfig& config, DiskSet& disks, MemoryArena& arena, Transport& transport,
+                             const std::stop_token& stop)
+    : disks_(disks) {
+  hardware_.set_memory_bytes(config.memory_bytes);
+  hardware_.set_thread_count(config.thread_count);
+  if (!load_calibration()) {
+    const DiskCalibration calibration = calibrate_disks(disks, arena, CalibrationMode::kQuick, stop);
+    hardware_.mutable_disks()->Assign(calibration.together.begin(), calibration.together.end());
+  }
+  // A connection to itself passes through an emulated link, but says nothing about a real one.
+  if (hardware_.link_bytes_per_second() == 0 && config.link_bytes_per_second > 0) {
+    const std::string address = format_address(transport.get_listen_address());
+    hardware_.set_link_bytes_per_second(measure_link_rate(transport, address, kLinkMeasurementDuration, stop));
+  }
+}
+
+bool HardwareStore::load_calibration() {
+  for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
+    Disk& disk = disks_.get_disk(index);
+    pb::DiskRates& rates = *hardware_.add_disks();
+    if (!disk.is_usable()) continue;
+    const std::optional<pb::StoredCalibration> stored = read_calibration(disk);
+    if (!stored) return false;
+    rates = stored->disk();
+    disk.set_rates(rates);
+    hardware_.set_link_bytes_per_second(stored->link_bytes_per_second());
+  }
+  return true;
+}
+
+pb::NodeHardware HardwareStore::get_hardware() const {
+  const std::lock_guard lock(mutex_);
+  return hardware_;
+}
+
+void HardwareStore::store_hardware(const pb::NodeHardware& measured) {
+  {
+    const std::lock_guard lock(mutex_);
+    *hardware_.mutable_disks() = measured.disks();
+    hardware_.set_link_bytes_per_second(measured.link_bytes_per_second());
+  }
+  for (int index = 0; index < measured.disks_size(); ++index) {
+    const Disk& disk = disks_.get_disk(index);
+    if (!disk.is_usable() || measured.disks(index).read_bytes_per_second() == 0) continue;
+    pb::StoredCalibration stored;
+    stored.set_format_version(kFormatVersion);
+    *stored.mutable_disk() = measured.disks(index);
+    stored.set_link_bytes_per_second(measured.link_bytes_per_second());
+    write_file_atomically(get_calibration_path(disk), format_json(stored) + "\n");
+  }
+}
+
+}  // namespace pipesort

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <mutex>
+#include <stop_token>
+
+#include "io/disk_set.h"
+#include "net/transport.h"
+#include "util/memory_arena.h"
+#include "worker/worker_config.h"
+
+namespace pipesort {
+
+// The measured hardware of this worker. Each disk keeps its part in DISK/calibration.json. Thread-safe.
+class HardwareStore {
+ public:
+  // Loads the stored calibration. If a usable disk has none, it measures all disks quickly, and an emulated link. That
+  // measurement is not stored, because it is taken while the machine may be busy starting. Throws CancelledError.
+  HardwareStore(const WorkerConfig& config, DiskSet& disks, MemoryArena& arena, Transport& transport,
+                const std::stop_token& stop);
+
+  pb::NodeHardware get_hardware() const;
+
+  // Adopts and stores the disk and link rates of `measured`. Throws IoError.
+  void store_hardware(const pb::NodeHardware& measured);
+
+ private:
+  bool load_calibration();
+
+  DiskSet& disks_;
+  mutable std::mutex mutex_;
+  pb::NodeHardware hardware_;
+};
+
+}  // namespace pipesort

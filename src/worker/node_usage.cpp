@@ -1,0 +1,45 @@
+#include "worker/node_usage.h"
+
+#include <sys/resource.h>
+
+#include "util/numeric.h"
+
+namespace pipesort {
+namespace {
+
+double convert_to_seconds(const timeval& time) {
+  return Seconds(std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec)).count();
+}
+
+}  // namespace
+
+pb::NodeUsage measure_usage(const DiskSet& disks, const Transport& transport) {
+  pb::NodeUsage usage;
+  for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
+    *usage.add_disks() = disks.get_disk(index).get_usage();
+  }
+  const LinkUsage link = transport.get_link_usage();
+  usage.set_link_bytes_sent(link.bytes_sent);
+  usage.set_link_bytes_received(link.bytes_received);
+  rusage process{};
+  getrusage(RUSAGE_SELF, &process);
+  usage.set_cpu_seconds(convert_to_seconds(process.ru_utime) + convert_to_seconds(process.ru_stime));
+  usage.set_peak_rss_bytes(process.ru_maxrss * kKiB);
+  return usage;
+}
+
+pb::NodeUsage subtract_usage(pb::NodeUsage usage, const pb::NodeUsage& start) {
+  for (int index = 0; index < start.disks_size(); ++index) {
+    pb::DiskUsage& disk = *usage.mutable_disks(index);
+    disk.set_bytes_read(disk.bytes_read() - start.disks(index).bytes_read());
+    disk.set_bytes_written(disk.bytes_written() - start.disks(index).bytes_written());
+    disk.set_seek_count(disk.seek_count() - start.disks(index).seek_count());
+    disk.set_busy_seconds(disk.busy_seconds() - start.disks(index).busy_seconds());
+  }
+  usage.set_link_bytes_sent(usage.link_bytes_sent() - start.link_bytes_sent());
+  usage.set_link_bytes_received(usage.link_bytes_received() - start.link_bytes_received());
+  usage.set_cpu_seconds(usage.cpu_seconds() - start.cpu_seconds());
+  return usage;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "io/disk_set.h"
+#include "net/transport.h"
+
+namespace pipesort {
+
+// Returns the counters of this process since its start. Thread-safe.
+pb::NodeUsage measure_usage(const DiskSet& disks, const Transport& transport);
+
+// Returns the increase of the counters since `start`. The peak RSS is not a counter, and is kept.
+pb::NodeUsage subtract_usage(pb::NodeUsage usage, const pb::NodeUsage& start);
+
+}  // namespace pipesort

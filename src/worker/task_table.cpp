@@ -1,0 +1,168 @@
+#include "worker/task_table.h"
+
+#include <pthread.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "util/logging.h"
+#include "util/random_id.h"
+#include "worker/node_usage.h"
+
+namespace pipesort {
+namespace {
+
+pb::TaskFailure::Cause get_cause(const Error& error) {
+  if (const auto* task_error = dynamic_cast<const TaskError*>(&error)) return task_error->get_cause();
+  if (dynamic_cast<const BadReplicaError*>(&error) != nullptr) return pb::TaskFailure::bad_replica;
+  const bool is_transient = dynamic_cast<const IoError*>(&error) != nullptr ||
+                            dynamic_cast<const CorruptionError*>(&error) != nullptr ||
+                            error.get_code() == ErrorCode::kUnavailable || error.get_code() == ErrorCode::kCancelled;
+  return is_transient ? pb::TaskFailure::transient : pb::TaskFailure::permanent;
+}
+
+pb::TaskFailure describe_failure(const std::exception_ptr& exception) {
+  pb::TaskFailure failure;
+  ErrorCode code = ErrorCode::kFailed;
+  try {
+    std::rethrow_exception(exception);
+  } catch (const std::exception& error) {
+    failure.mutable_error()->set_message(error.what());
+    if (const auto* coded_error = dynamic_cast<const Error*>(&error)) {
+      failure.set_cause(get_cause(*coded_error));
+      code = coded_error->get_code();
+    }
+    if (const auto* replica_error = dynamic_cast<const BadReplicaError*>(&error)) {
+      failure.set_file_id(replica_error->get_file_id());
+    }
+  }
+  failure.mutable_error()->set_code(static_cast<std::uint32_t>(code));
+  return failure;
+}
+
+void wait_for_stop(const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait(lock, stop, [] { return false; });
+}
+
+}  // namespace
+
+struct TaskTable::Entry {
+  std::uint64_t task_id = 0;
+  pb::NodeUsage start_usage;
+  // Null if its constructor threw. The control thread uses it until the release; then `thread` destroys it.
+  std::unique_ptr<Task> task;
+  std::atomic<bool> has_changed = true;
+  std::atomic<bool> has_exited = false;
+  std::mutex mutex;
+  pb::TaskReport::State state = pb::TaskReport::running;
+  std::optional<pb::TaskFailure> failure;
+  // Stops run(). The stop token of `thread` signals the release.
+  std::stop_source stop_source;
+  std::jthread thread;
+};
+
+TaskTable::TaskTable(TaskFactory factory, std::function<pb::NodeUsage()> get_usage, std::function<void()> on_change)
+    : factory_(std::move(factory)), get_usage_(std::move(get_usage)), on_change_(std::move(on_change)) {}
+
+TaskTable::~TaskTable() {
+  while (!entries_.empty()) release_task(entries_.begin()->first);
+  released_entries_.clear();
+}
+
+void TaskTable::start_task(const pb::TaskSpec& spec, WorkerContext context) {
+  if (entries_.contains(spec.task_id())) return;
+  spdlog::info("task_started task_id={} job_id={}", format_id(spec.task_id()), quote_log_value(spec.job_id()));
+  Entry& entry = *entries_.emplace(spec.task_id(), std::make_unique<Entry>()).first->second;
+  entry.task_id = spec.task_id();
+  entry.start_usage = get_usage_();
+  context.notify = [this, &entry] { mark_changed(entry); };
+  context.report_success = [this, &entry] { set_outcome(entry, nullptr); };
+  try {
+    entry.task = factory_(context, spec);
+    entry.thread = std::jthread([this, &entry](const std::stop_token& release) { run_task(entry, release); });
+  } catch (const std::exception&) {
+    set_outcome(entry, std::current_exception());
+    entry.has_exited = true;
+  }
+}
+
+void TaskTable::update_task(const pb::TaskUpdate& update) {
+  const auto position = entries_.find(update.task_id());
+  if (position == entries_.end() || !position->second->task) return;
+  try {
+    position->second->task->update(update);
+  } catch (const std::exception&) {
+    set_outcome(*position->second, std::current_exception());
+    position->second->stop_source.request_stop();
+  }
+}
+
+void TaskTable::release_task(std::uint64_t task_id) {
+  auto node = entries_.extract(task_id);
+  if (!node) return;
+  node.mapped()->stop_source.request_stop();
+  node.mapped()->thread.request_stop();
+  released_entries_.push_back(std::move(node.mapped()));
+}
+
+void TaskTable::collect_reports(ReportScope scope, Reports& reports) {
+  std::erase_if(released_entries_, [](const auto& entry) { return entry->has_exited.load(); });
+  for (const auto& [task_id, entry] : entries_) {
+    // The flag is cleared before the state is read, and the state is read before the result, so that no change is lost
+    // and a succeeded task has its result.
+    const bool has_changed = entry->has_changed.exchange(false);
+    pb::TaskReport report;
+    {
+      const std::lock_guard lock(entry->mutex);
+      report.set_state(entry->state);
+      if (entry->failure) *report.mutable_failure() = *entry->failure;
+    }
+    const bool is_due = scope == ReportScope::kRunning && report.state() == pb::TaskReport::running;
+    if (!has_changed && !is_due && scope != ReportScope::kAll) continue;
+    report.set_task_id(task_id);
+    *report.mutable_usage() = subtract_usage(get_usage_(), entry->start_usage);
+    if (entry->task) entry->task->fill_report(report, /*is_first_report=*/scope == ReportScope::kAll);
+    *reports.Add() = std::move(report);
+  }
+}
+
+void TaskTable::run_task(Entry& entry, const std::stop_token& release) {
+  const std::stop_token stop = entry.stop_source.get_token();
+  pthread_setname_np(pthread_self(), "task");
+  try {
+    entry.task->run(stop);
+    set_outcome(entry, nullptr);
+  } catch (const std::exception&) {
+    if (!stop.stop_requested()) set_outcome(entry, std::current_exception());
+  }
+  wait_for_stop(release);
+  entry.task.reset();
+  entry.has_exited = true;
+}
+
+void TaskTable::set_outcome(Entry& entry, const std::exception_ptr& error) {
+  {
+    const std::lock_guard lock(entry.mutex);
+    if (entry.state == pb::TaskReport::failed) return;
+    entry.state = error ? pb::TaskReport::failed : pb::TaskReport::succeeded;
+    if (error) {
+      entry.failure = describe_failure(error);
+      spdlog::warn("task_failed task_id={} cause={} error={}", format_id(entry.task_id),
+                   pb::TaskFailure::Cause_Name(entry.failure->cause()),
+                   quote_log_value(entry.failure->error().message()));
+    }
+  }
+  mark_changed(entry);
+}
+
+void TaskTable::mark_changed(Entry& entry) {
+  entry.has_changed = true;
+  on_change_();
+}
+
+}  // namespace pipesort

@@ -1,0 +1,114 @@
+#include "worker/worker_config.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+
+#include "plan/pipeline_settings.h"
+#include "storage/file_store.h"
+#include "util/config.h"
+#include "util/cpu_count.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::size_t kMaxNameLength = 255;
+constexpr std::size_t kMaxDiskCount = 256;
+constexpr std::int64_t kMaxThreadCount = 4096;
+
+std::string get_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+std::string get_name(const ConfigTable& table, std::string_view key, const std::string& default_name) {
+  std::string name = table.get_string(key, default_name);
+  const auto is_control = [](unsigned char character) { return std::iscntrl(character) != 0; };
+  if (name.empty() || name.size() > kMaxNameLength || std::ranges::any_of(name, is_control)) {
+    table.reject_value(key, fmt::format("must have 1 to {} bytes and no control character", kMaxNameLength));
+  }
+  return name;
+}
+
+Address parse_address_value(const ConfigTable& table, std::string_view key, const std::string& text) {
+  try {
+    return parse_address(text);
+  } catch (const InvalidInputError& error) {
+    table.reject_value(key, error.what());
+  }
+}
+
+std::vector<std::filesystem::path> get_resolved_paths(const ConfigTable& table, std::string_view key) {
+  std::vector<std::filesystem::path> paths = table.get_paths(key);
+  for (std::filesystem::path& path : paths) {
+    // The directory of a failed disk cannot be resolved, and must not prevent the start.
+    std::error_code error;
+    if (std::filesystem::path resolved = std::filesystem::weakly_canonical(path, error); !error) path = resolved;
+  }
+  return paths;
+}
+
+void load_addresses(const ConfigTable& table, WorkerConfig& config) {
+  const std::string listen = table.get_string("listen", "127.0.0.1:7402");
+  config.listen_address = parse_address_value(table, "listen", listen);
+  config.advertised_address = parse_address_value(table, "advertise", table.get_string("advertise", listen));
+  if (config.advertised_address.host == "0.0.0.0" || config.advertised_address.host == "::") {
+    table.reject_value(table.contains("advertise") ? "advertise" : "listen",
+                       "other workers cannot connect to a wildcard; set advertise to this host's address");
+  }
+  config.coordinators = table.get_strings("coordinators");
+  if (config.coordinators.empty()) table.reject_value("coordinators", "must list at least one host:port");
+  for (const std::string& address : config.coordinators) parse_address_value(table, "coordinators", address);
+}
+
+std::vector<DiskOptions> load_disks(const ConfigTable& table) {
+  const std::vector<std::filesystem::path> directories = get_resolved_paths(table, "disks");
+  if (directories.empty() || directories.size() > kMaxDiskCount) {
+    table.reject_value("disks", fmt::format("must list 1 to {} directories", kMaxDiskCount));
+  }
+  const Seconds io_timeout = table.get_duration("io_timeout", DiskOptions().io_deadline);
+  if (io_timeout <= Seconds::zero()) table.reject_value("io_timeout", "must be positive");
+  std::vector<DiskOptions> disks;
+  for (const std::filesystem::path& directory : directories) {
+    const auto overlaps = [&](const DiskOptions& other) {
+      return is_within_directory(directory, other.directory) || is_within_directory(other.directory, directory);
+    };
+    if (std::ranges::any_of(disks, overlaps)) {
+      table.reject_value("disks", fmt::format("{} overlaps an earlier directory", directory.string()));
+    }
+    const std::filesystem::path emulation_file = directory / "emulation.toml";
+    std::error_code error;
+    disks.push_back({directory, std::filesystem::exists(emulation_file, error) ? emulation_file : "", io_timeout});
+  }
+  return disks;
+}
+
+}  // namespace
+
+WorkerConfig load_worker_config(const std::filesystem::path& path) {
+  const ConfigTable table = ConfigTable::load(path);
+  WorkerConfig config;
+  config.host_name = get_host_name();
+  config.name = get_name(table, "name", config.host_name);
+  config.failure_domain = get_name(table, "failure_domain", config.host_name);
+  load_addresses(table, config);
+  config.credentials_directory = table.get_path("credentials");
+  config.force_tls = table.get_bool("tls", false);
+  config.disks = load_disks(table);
+  config.import_roots = get_resolved_paths(table, "import_roots");
+  config.export_roots = get_resolved_paths(table, "export_roots");
+  config.memory_bytes = table.get_size("memory");
+  if (config.memory_bytes < kMinWorkerMemoryBytes) {
+    table.reject_value("memory", fmt::format("must be at least {}MiB", kMinWorkerMemoryBytes / kMiB));
+  }
+  config.thread_count = table.get_integer("threads", 1, kMaxThreadCount, get_cpu_count());
+  config.link_bytes_per_second = table.get_table("emulation").get_rate("link_bandwidth", 0);
+  config.log_level = table.get_string("log_level", "info");
+  table.reject_unknown_keys();
+  return config;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,126 @@
+#include "worker/worker_node.h"
+
+#include <unistd.h>
+
+#include "plan/pipeline_settings.h"
+#include "util/logging.h"
+#include "util/random_id.h"
+#include "worker/node_usage.h"
+
+namespace pipesort {
+
+WorkerNode::WorkerNode(WorkerConfig config, TaskFactory factory, const std::stop_token& stop)
+    : config_(std::move(config)),
+      incarnation_(generate_random_id()),
+      arena_(std::make_shared<MemoryArena>(get_arena_bytes(config_.memory_bytes))),
+      transport_({.credentials = load_credentials(config_.credentials_directory),
+                  .listen_address = config_.listen_address,
+                  .force_tls = config_.force_tls,
+                  .link_bytes_per_second = config_.link_bytes_per_second}),
+      disks_(config_.disks),
+      identities_(disks_),
+      store_(config_.name, disks_, config_.import_roots),
+      peer_service_(transport_, store_, arena_),
+      peer_client_(transport_),
+      steal_service_(transport_),
+      hardware_(config_, disks_, *arena_, transport_, stop),
+      link_(transport_, config_.coordinators, *this),
+      tasks_(
+          std::move(factory), [this] { return measure_usage(disks_, transport_); },
+          [this] { link_.request_heartbeat(); }) {
+  spdlog::info("worker_started incarnation={} address={}", format_id(incarnation_),
+               format_address(transport_.get_listen_address()));
+}
+
+pb::Registration WorkerNode::create_registration() {
+  Address address = config_.advertised_address;
+  if (address.port == 0) address.port = transport_.get_listen_address().port;
+  pb::Registration registration;
+  registration.set_worker(config_.name);
+  registration.set_incarnation(incarnation_);
+  registration.set_process_id(getpid());
+  registration.set_address(format_address(address));
+  registration.set_failure_domain(config_.failure_domain);
+  registration.set_host(config_.host_name);
+  *registration.mutable_hardware() = hardware_.get_hardware();
+  list_disk_statuses(*registration.mutable_disks());
+  for (pb::StoredDataset& dataset : store_.list_datasets()) *registration.add_datasets() = std::move(dataset);
+  tasks_.collect_reports(TaskTable::ReportScope::kAll, *registration.mutable_tasks());
+  return registration;
+}
+
+pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
+  pb::Heartbeat heartbeat;
+  // Tasks come first, so that a report arrives together with the calibration or disk failure that preceded it.
+  tasks_.collect_reports(is_periodic ? TaskTable::ReportScope::kRunning : TaskTable::ReportScope::kChanged,
+                         *heartbeat.mutable_tasks());
+  {
+    const std::lock_guard lock(mutex_);
+    for (const std::uint64_t id : std::exchange(settled_dataset_ids_, {})) heartbeat.add_settled_dataset_ids(id);
+    if (std::exchange(has_new_hardware_, false)) *heartbeat.mutable_hardware() = hardware_.get_hardware();
+  }
+  list_disk_statuses(*heartbeat.mutable_disks());
+  *heartbeat.mutable_usage() = measure_usage(disks_, transport_);
+  return heartbeat;
+}
+
+void WorkerNode::handle_message(const pb::CoordinatorMessage& message) {
+  const std::chrono::milliseconds failure_timeout(message.failure_timeout_ms());
+  for (const pb::TaskSpec& spec : message.start_tasks()) tasks_.start_task(spec, create_context(failure_timeout));
+  for (const pb::TaskUpdate& update : message.update_tasks()) tasks_.update_task(update);
+  for (const std::uint64_t task_id : message.release_task_ids()) tasks_.release_task(task_id);
+  for (const pb::DatasetCommand& command : message.dataset_commands()) {
+    command_thread_.post([this, command](const std::stop_token& stop) {
+      if (!stop.stop_requested()) apply_command(command);
+    });
+  }
+}
+
+WorkerContext WorkerNode::create_context(Seconds failure_timeout) {
+  WorkerContext context;
+  context.name = config_.name;
+  context.incarnation = incarnation_;
+  context.storage = {arena_, &transport_, &peer_client_, &store_, failure_timeout};
+  context.disks = &disks_;
+  context.stealing = &steal_service_;
+  context.hardware = hardware_.get_hardware();
+  context.import_roots = config_.import_roots;
+  context.export_roots = config_.export_roots;
+  context.store_hardware = [this](const pb::NodeHardware& hardware) {
+    hardware_.store_hardware(hardware);
+    const std::lock_guard lock(mutex_);
+    has_new_hardware_ = true;
+    link_.request_heartbeat();
+  };
+  return context;
+}
+
+// A command that fails is not settled, so the coordinator repeats it after the next registration.
+void WorkerNode::apply_command(const pb::DatasetCommand& command) {
+  const std::string action = pb::DatasetCommand::Action_Name(command.action());
+  try {
+    // Writes to a published dataset belong to a repair, which a repeated command must not disturb.
+    if (command.action() == pb::DatasetCommand::remove || !store_.is_published(command.dataset_id())) {
+      peer_service_.abort_writes(command.dataset_id());
+    }
+    store_.apply_command(command);
+  } catch (const Error& error) {
+    spdlog::error("dataset_command_failed action={} dataset_id={} error={}", action, format_id(command.dataset_id()),
+                  quote_log_value(error.what()));
+    return;
+  }
+  spdlog::info("dataset_command_applied action={} dataset_id={}", action, format_id(command.dataset_id()));
+  const std::lock_guard lock(mutex_);
+  settled_dataset_ids_.push_back(command.dataset_id());
+  link_.request_heartbeat();
+}
+
+void WorkerNode::list_disk_statuses(google::protobuf::RepeatedPtrField<pb::DiskStatus>& statuses) const {
+  for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
+    pb::DiskStatus& status = *statuses.Add();
+    status = disks_.get_disk(index).get_status();
+    status.set_disk_id(identities_.get_disk_id(index));
+  }
+}
+
+}  // namespace pipesort

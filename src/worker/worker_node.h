@@ -1,0 +1,57 @@
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "storage/peer_client.h"
+#include "storage/peer_service.h"
+#include "worker/control_link.h"
+#include "worker/disk_identity.h"
+#include "worker/hardware_store.h"
+#include "worker/round/steal_service.h"
+#include "worker/task_table.h"
+#include "worker/worker_config.h"
+
+namespace pipesort {
+
+// One worker: its disks, memory, services and tasks, and their connection to the coordinator.
+class WorkerNode final : private ControlHandler {
+ public:
+  // Opens the disks and the listener, and calibrates. Throws InvalidInputError, RefusedError, UnavailableError and
+  // CancelledError.
+  WorkerNode(WorkerConfig config, TaskFactory factory, const std::stop_token& stop);
+
+  // Serves until `stop` is requested.
+  void run(const std::stop_token& stop) { link_.run(stop); }
+
+ private:
+  pb::Registration create_registration() override;
+  pb::Heartbeat create_heartbeat(bool is_periodic) override;
+  void handle_message(const pb::CoordinatorMessage& message) override;
+
+  WorkerContext create_context(Seconds failure_timeout);
+  void apply_command(const pb::DatasetCommand& command);
+  void list_disk_statuses(google::protobuf::RepeatedPtrField<pb::DiskStatus>& statuses) const;
+
+  const WorkerConfig config_;
+  const std::uint64_t incarnation_;
+  const std::shared_ptr<MemoryArena> arena_;
+  Transport transport_;
+  DiskSet disks_;
+  const DiskIdentities identities_;
+  FileStore store_;
+  PeerService peer_service_;
+  PeerClient peer_client_;
+  StealService steal_service_;
+  HardwareStore hardware_;
+  ControlLink link_;
+  std::mutex mutex_;
+  // What the next heartbeat has to report.
+  std::vector<std::uint64_t> settled_dataset_ids_;
+  bool has_new_hardware_ = false;
+  // One thread, so that commands apply in order.
+  ThreadPool command_thread_{1};
+  TaskTable tasks_;
+};
+
+}  // namespace pipesort
