@@ -79,10 +79,10 @@ failure_timeout = "{}s"
       settings.tls, settings.failure_timeout.count());
 }
 
-std::string format_disk_paths(const ClusterLayout& layout, ProcessSlot slot, std::string_view suffix) {
+std::string format_disk_paths(const ClusterLayout& layout, ProcessSlot slot, std::string_view entry_name) {
   std::vector<std::string> paths;
   for (const std::filesystem::path& disk : layout.list_disks(slot)) {
-    paths.push_back(fmt::format("{}{}", disk.filename().string(), suffix));
+    paths.push_back((entry_name.empty() ? disk.filename() : disk.filename() / entry_name).string());
   }
   return format_toml_array(paths);
 }
@@ -104,16 +104,17 @@ threads = {5}
 disks = {6}
 import_roots = {7}
 export_roots = {8}
+
+[emulation]
+disk_files = {9}
+link_bandwidth = "{10}B/s"
 )";
-  std::string text = fmt::format(
+  return fmt::format(
       kTemplate, slot.get_name(), format_address(layout.get_service_address(slot)),
       format_addresses(layout, Role::kCoordinator, settings.coordinator_count, &ClusterLayout::get_internal_address),
       settings.tls, settings.memory_bytes, thread_count, format_disk_paths(layout, slot, ""),
-      format_disk_paths(layout, slot, "/import"), format_disk_paths(layout, slot, "/export"));
-  if (settings.link_bytes_per_second > 0) {
-    text += fmt::format("\n[emulation]\nlink_bandwidth = \"{}B/s\"\n", settings.link_bytes_per_second);
-  }
-  return text;
+      format_disk_paths(layout, slot, kImportRootName), format_disk_paths(layout, slot, kExportRootName),
+      format_disk_paths(layout, slot, kEmulationFileName), settings.link_bytes_per_second);
 }
 
 std::string format_process_config(const ClusterLayout& layout, ProcessSlot slot) {
@@ -138,11 +139,11 @@ void write_process_files(const ClusterLayout& layout, ProcessSlot slot, bool ove
     write_file_atomically(layout.get_config_path(slot), format_process_config(layout, slot));
   }
   for (const std::filesystem::path& disk : layout.list_disks(slot)) {
-    std::filesystem::create_directories(disk / "import");
-    std::filesystem::create_directories(disk / "export");
-    if (overwrite || !std::filesystem::exists(get_emulation_path(disk))) {
-      write_disk_emulation(get_emulation_path(disk), {.bytes_per_second = layout.settings.disk_bytes_per_second,
-                                                      .seek_seconds = layout.settings.seek_time.count()});
+    std::filesystem::create_directories(disk / kImportRootName);
+    std::filesystem::create_directories(disk / kExportRootName);
+    if (overwrite || !std::filesystem::exists(disk / kEmulationFileName)) {
+      write_disk_emulation(disk / kEmulationFileName, {.bytes_per_second = layout.settings.disk_bytes_per_second,
+                                                       .seek_seconds = layout.settings.seek_time.count()});
     }
   }
 }

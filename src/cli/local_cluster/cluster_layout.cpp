@@ -65,8 +65,4 @@ Address ClusterLayout::get_internal_address(ProcessSlot slot) const {
 
 std::uint32_t ClusterLayout::get_port_count() const { return kFirstWorkerPortOffset + settings.node_count; }
 
-std::filesystem::path get_emulation_path(const std::filesystem::path& disk_directory) {
-  return disk_directory / "emulation.toml";
-}
-
 }  // namespace pipesort

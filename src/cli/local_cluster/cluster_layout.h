@@ -9,6 +9,11 @@
 
 namespace pipesort {
 
+// Entries of each disk directory.
+inline constexpr const char* kImportRootName = "import";
+inline constexpr const char* kExportRootName = "export";
+inline constexpr const char* kEmulationFileName = "emulation.toml";
+
 // In start order.
 enum class Role : std::uint8_t { kEtcd, kCoordinator, kWorker };
 
@@ -49,7 +54,5 @@ struct ClusterLayout {
   // The number of ports from settings.first_port that the cluster may use.
   std::uint32_t get_port_count() const;
 };
-
-std::filesystem::path get_emulation_path(const std::filesystem::path& disk_directory);
 
 }  // namespace pipesort
