@@ -151,11 +151,14 @@ TEST_F(RunStoreTest, SortsNoRecords) {
 }
 
 TEST_F(RunStoreTest, SpillsOnlyWhatMemoryCannotRetain) {
-  EXPECT_EQ(sort_and_compare(generate_records({.record_count = 30'000}), kSmallSettings).spilled_bytes, 0);
-  const MergeResult result = sort_and_compare(generate_records({.record_count = 50'000}), kSmallSettings);
-  const std::size_t excess_bytes = 50'000 * format_.get_tagged_size() - kSmallSettings.memory_bytes;
+  RunStoreSettings settings = kSmallSettings;
+  settings.memory_bytes = 16 * kMiB;
+  settings.batch_bytes = 512 * kKiB;
+  EXPECT_EQ(sort_and_compare(generate_records({.record_count = 140'000}), settings).spilled_bytes, 0);
+  const MergeResult result = sort_and_compare(generate_records({.record_count = 220'000}), settings);
+  const std::size_t excess_bytes = 220'000 * format_.get_tagged_size() - settings.memory_bytes;
   EXPECT_GE(result.spilled_bytes, excess_bytes);
-  EXPECT_LE(result.spilled_bytes, excess_bytes + kSmallSettings.memory_bytes / 3);
+  EXPECT_LE(result.spilled_bytes, excess_bytes + settings.memory_bytes / 4);
   EXPECT_EQ(result.run_count, 1);
 }
 
