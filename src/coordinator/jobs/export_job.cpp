@@ -76,7 +76,7 @@ class ExportJob final : public Job {
     for (const auto& [worker, outcome] : outcomes) {
       for (const pb::SegmentResult& result : outcome.report.dataset_result().segments()) {
         tally += Tally::from_message(result.tally());
-        file_count += result.file_count();
+        ++file_count;
       }
     }
     const pb::DatasetHeader& header = dataset_->header();

@@ -1,0 +1,52 @@
+#include "worker/tasks/replica_write_queue.h"
+
+namespace pipesort {
+namespace {
+
+using FileList = std::vector<const pb::CopyTask::File*>;
+
+// Removes the sources of `file` from `addresses` if they time out, so that each further file does not wait for them.
+void copy_records(TaskRun& run, const PartitionReader::Options& options, const pb::DataFile& file,
+                  WorkerAddresses& addresses, FileWriter& writer, const std::stop_token& stop) {
+  const StorageContext& storage = run.get_context().storage;
+  PartitionReader reader(storage, options, make_single_file_partition(file), addresses, stop);
+  Stopwatch silence;
+  try {
+    while (Buffer buffer = reader.read_next(stop)) {
+      silence.restart();
+      run.add_processed_bytes(buffer.size());
+      writer.append(std::move(buffer));
+    }
+  } catch (const UnavailableError&) {
+    if (silence.get_seconds() > storage.failure_timeout.count() / 2) {
+      for (const pb::Replica& replica : file.replicas()) addresses.erase(replica.worker());
+    }
+    throw;
+  }
+}
+
+void copy_files(TaskRun& run, const PartitionReader::Options& options, const FileList& files,
+                const std::stop_token& stop) {
+  WorkerAddresses addresses = run.get_spec().worker_addresses();
+  ReplicaWriteQueue writes(run, stop);
+  for (const pb::CopyTask::File* file : files) {
+    const pb::DataFile& source = file->source();
+    writes.write_file(
+        run.get_file_info(source.id(), source.record_count()), file->disk_index(),
+        [&](FileWriter& writer, pb::FileResult&) { copy_records(run, options, source, addresses, writer, stop); });
+  }
+  writes.finish();
+}
+
+}  // namespace
+
+void run_copy_task(TaskRun& run, const std::stop_token& stop) {
+  DiskQueues<const pb::CopyTask::File*> queues;
+  for (const pb::CopyTask::File& file : run.get_spec().copy().files()) queues[file.disk_index()].push_back(&file);
+  process_disk_queues(queues, stop, [&](const FileList& files, const std::stop_token& queue_stop) {
+    // A file's last buffers are still being written when the next file's reader starts.
+    copy_files(run, run.get_reader_options(2 * queues.size()), files, queue_stop);
+  });
+}
+
+}  // namespace pipesort

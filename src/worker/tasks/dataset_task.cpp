@@ -1,0 +1,61 @@
+#include "worker/tasks/dataset_task.h"
+
+#include "worker/tasks/task_run.h"
+
+namespace pipesort {
+namespace {
+
+class DatasetTask final : public Task {
+ public:
+  DatasetTask(const WorkerContext& context, const pb::DatasetTaskSpec& spec) : run_(context, spec) {}
+
+  void run(const std::stop_token& stop) override {
+    try {
+      dispatch(stop);
+    } catch (...) {
+      has_ended_ = true;
+      throw;
+    }
+    has_ended_ = true;
+  }
+
+  void fill_report(pb::TaskReport& report, bool /*is_first_report*/) override {
+    report.set_processed_bytes(run_.get_processed_bytes());
+    // A failed task reports what it has finished, so that a retry need not repeat that.
+    if (has_ended_) *report.mutable_dataset_result() = run_.get_result();
+  }
+
+ private:
+  void dispatch(const std::stop_token& stop) {
+    switch (run_.get_spec().kind_case()) {
+      case pb::DatasetTaskSpec::kGenerate:
+        return run_generate_task(run_, stop);
+      case pb::DatasetTaskSpec::kCopy:
+        return run_copy_task(run_, stop);
+      case pb::DatasetTaskSpec::kConfirm:
+        return run_confirm_task(run_, stop);
+      case pb::DatasetTaskSpec::kList:
+        return run_list_task(run_, stop);
+      case pb::DatasetTaskSpec::kScan:
+        return run_scan_task(run_, stop);
+      case pb::DatasetTaskSpec::kExport:
+        return run_export_task(run_, stop);
+      case pb::DatasetTaskSpec::kCalibrate:
+        return run_calibrate_task(run_, stop);
+      case pb::DatasetTaskSpec::KIND_NOT_SET:
+        break;
+    }
+    throw Error(ErrorCode::kFailed, "dataset task has a kind that this version of the worker does not know");
+  }
+
+  TaskRun run_;
+  std::atomic<bool> has_ended_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Task> create_dataset_task(const WorkerContext& context, const pb::DatasetTaskSpec& spec) {
+  return std::make_unique<DatasetTask>(context, spec);
+}
+
+}  // namespace pipesort

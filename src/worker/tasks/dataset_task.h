@@ -1,0 +1,12 @@
+#pragma once
+
+#include <memory>
+
+#include "worker/task.h"
+
+namespace pipesort {
+
+// Creates the task for a step of any job other than sort.
+std::unique_ptr<Task> create_dataset_task(const WorkerContext& context, const pb::DatasetTaskSpec& spec);
+
+}  // namespace pipesort

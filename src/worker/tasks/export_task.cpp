@@ -1,0 +1,122 @@
+#include <algorithm>
+
+#include "io/disk_set.h"
+#include "record/tally.h"
+#include "storage/file_store.h"
+#include "storage/manifest_layout.h"
+#include "util/small_file.h"
+#include "worker/tasks/export_directory.h"
+#include "worker/tasks/plain_file_writer.h"
+#include "worker/tasks/task_run.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::size_t kWriteBufferCount = 16;
+// A striped segment is divided among the directories only into pieces of at least this size.
+constexpr std::uint64_t kMinPieceBytes = 4 * kMiB;
+
+struct Destination {
+  std::filesystem::path directory;
+  std::uint32_t disk_index = 0;
+};
+
+// The part of a segment that becomes one file.
+struct Piece {
+  const pb::Segment* segment = nullptr;
+  std::uint64_t first_record = 0;
+  std::uint64_t record_count = 0;
+  const Destination* destination = nullptr;
+};
+
+// Leaves out directories on failed disks.
+std::vector<Destination> list_destinations(const WorkerContext& context, const std::string& directory) {
+  std::vector<Destination> destinations;
+  for (const std::filesystem::path& path : resolve_export_directories(directory, context.export_roots)) {
+    const auto disk_index = static_cast<std::uint32_t>(context.storage.store->find_disk_index(path));
+    if (context.disks->get_disk(disk_index).is_usable()) destinations.push_back({path, disk_index});
+  }
+  return destinations;
+}
+
+// Gives each piece to the destination whose disk has the fewest bytes to read and write.
+DiskQueues<Piece> plan_pieces(const pb::DatasetTaskSpec& spec, const std::vector<Destination>& destinations) {
+  std::map<std::uint32_t, std::uint64_t> record_counts;
+  for (const pb::Segment& segment : spec.export_().segments()) {
+    if (destinations.empty()) throw IoError("every export directory lies on a failed disk");
+    for (const pb::DataFile& file : segment.content().files()) {
+      record_counts[file.replicas(0).disk_index()] += file.record_count();
+    }
+  }
+  DiskQueues<Piece> queues;
+  for (const pb::Segment& segment : spec.export_().segments()) {
+    const std::uint64_t record_count = count_records(segment.content());
+    const std::uint64_t max_piece_count = segment.content().files_size() > 1 ? destinations.size() : 1;
+    const std::uint64_t piece_record_count = divide_rounding_up(
+        record_count,
+        std::clamp<std::uint64_t>(record_count * spec.record_size() / kMinPieceBytes, 1, max_piece_count));
+    for (std::uint64_t first_record = 0; first_record < record_count; first_record += piece_record_count) {
+      const Destination& destination = *std::ranges::min_element(
+          destinations, {}, [&](const Destination& candidate) { return record_counts[candidate.disk_index]; });
+      const Piece piece{&segment, first_record, std::min(piece_record_count, record_count - first_record),
+                        &destination};
+      record_counts[destination.disk_index] += piece.record_count;
+      queues[destination.disk_index].push_back(piece);
+    }
+  }
+  return queues;
+}
+
+void write_piece(TaskRun& run, PartitionReader::Options options, const std::shared_ptr<BufferPool>& pool,
+                 const Piece& piece, const std::stop_token& stop) {
+  const WorkerContext& context = run.get_context();
+  const std::filesystem::path& directory = piece.destination->directory;
+  const std::string name =
+      make_export_file_name(piece.segment->partition_index(), piece.segment->first_record() + piece.first_record);
+  options.first_record = piece.first_record;
+  options.record_count = piece.record_count;
+  PartitionReader reader(context.storage, options, piece.segment->content(), run.get_spec().worker_addresses(), stop);
+  PlainFileWriter writer(context.disks->get_disk(piece.destination->disk_index), pool,
+                         directory / make_temporary_file_name(name), piece.record_count * options.record_size);
+  Tally tally;
+  while (const Buffer buffer = reader.read_next(stop)) {
+    tally.add_without_ordinals(buffer.get_bytes(), options.record_size);
+    writer.append(buffer.get_bytes(), stop);
+    run.add_processed_bytes(buffer.size());
+  }
+  writer.finish(directory / name, stop);
+
+  pb::DatasetTaskResult result;
+  pb::SegmentResult& entry = *result.add_segments();
+  entry.set_index(piece.segment->index());
+  *entry.mutable_tally() = tally.to_message();
+  run.add_result(result);
+}
+
+void write_pieces(TaskRun& run, const std::vector<Destination>& destinations, const std::stop_token& stop) {
+  const DiskQueues<Piece> queues = plan_pieces(run.get_spec(), destinations);
+  process_disk_queues(queues, stop, [&](const std::vector<Piece>& pieces, const std::stop_token& queue_stop) {
+    const PartitionReader::Options options = run.get_reader_options(2 * queues.size());
+    const auto pool = std::make_shared<BufferPool>(
+        run.get_context().storage.arena, options.memory_bytes / kWriteBufferCount, kWriteBufferCount, queue_stop);
+    for (const Piece& piece : pieces) write_piece(run, options, pool, piece, queue_stop);
+  });
+  for (const Destination& destination : destinations) sync_directory(destination.directory);
+}
+
+}  // namespace
+
+void run_export_task(TaskRun& run, const std::stop_token& stop) {
+  const pb::ExportTask& task = run.get_spec().export_();
+  const std::vector<Destination> destinations = list_destinations(run.get_context(), task.directory());
+  if (task.step() == pb::ExportTask::write) return write_pieces(run, destinations, stop);
+  for (const Destination& destination : destinations) {
+    if (task.step() == pb::ExportTask::prepare) {
+      prepare_export_directory(destination.directory, task.marker().job_id());
+    } else {
+      complete_export_directory(destination.directory, task.marker());
+    }
+  }
+}
+
+}  // namespace pipesort

@@ -1,0 +1,42 @@
+#include <sys/stat.h>
+
+#include "storage/file_store.h"
+#include "storage/input_validation.h"
+#include "util/wait.h"
+#include "worker/tasks/root_paths.h"
+#include "worker/tasks/task_run.h"
+
+namespace pipesort {
+namespace {
+
+pb::ListedFile describe_match(const FileStore& store, const GlobMatch& match, const InputLayout& layout) {
+  const pb::Replica replica = store.describe_imported_file(match.path, layout.header_bytes);
+  struct stat status {};
+  if (::stat(match.path.c_str(), &status) != 0) {
+    throw InvalidInputError("cannot read path {}: {}", match.path.string(), describe_errno());
+  }
+  pb::ListedFile listed;
+  *listed.mutable_file() = replica.imported();
+  listed.set_disk_index(replica.disk_index());
+  listed.set_matched_path(match.path.string());
+  listed.set_relative_path(match.relative_path.string());
+  listed.set_record_count(count_input_records(match.path, replica.imported().size(), layout));
+  listed.set_device_id(status.st_dev);
+  listed.set_ctime_ns(status.st_ctim.tv_sec * std::nano::den + status.st_ctim.tv_nsec);
+  return listed;
+}
+
+}  // namespace
+
+void run_list_task(TaskRun& run, const std::stop_token& stop) {
+  const pb::ListTask& task = run.get_spec().list();
+  const InputLayout layout{run.get_spec().record_size(), task.header_bytes(), task.trailer_bytes()};
+  pb::DatasetTaskResult result;
+  for (const GlobMatch& match : match_glob(task.glob(), run.get_context().import_roots, stop)) {
+    throw_if_cancelled(stop);
+    *result.add_listed_files() = describe_match(*run.get_context().storage.store, match, layout);
+  }
+  run.add_result(result);
+}
+
+}  // namespace pipesort

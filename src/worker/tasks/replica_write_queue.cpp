@@ -1,0 +1,47 @@
+#include "worker/tasks/replica_write_queue.h"
+
+#include "util/wait.h"
+
+namespace pipesort {
+namespace {
+
+// Each holds descriptors.
+constexpr std::size_t kMaxSyncingFileCount = 4;
+
+}  // namespace
+
+void ReplicaWriteQueue::write_file(const DataFileInfo& file, std::uint32_t disk_index, const Producer& produce) {
+  if (syncing_files_.size() == kMaxSyncingFileCount) finish_oldest_file();
+  const WorkerContext& context = run_.get_context();
+  try {
+    const std::vector<ReplicaTarget> targets = {{.worker = context.name, .disk_index = disk_index}};
+    SyncingFile entry{.writer = std::make_unique<FileWriter>(context.storage, file, targets)};
+    entry.result.set_file_id(file.file_id);
+    produce(*entry.writer, entry.result);
+    entry.writer->start_finish();
+    syncing_files_.push_back(std::move(entry));
+  } catch (const Error& error) {
+    throw_if_cancelled(stop_);
+    run_.add_file_failure(file.file_id, error.what());
+  }
+}
+
+void ReplicaWriteQueue::finish() {
+  while (!syncing_files_.empty()) finish_oldest_file();
+}
+
+void ReplicaWriteQueue::finish_oldest_file() {
+  const SyncingFile entry = std::move(syncing_files_.front());
+  syncing_files_.pop_front();
+  try {
+    entry.writer->finish(stop_);
+    pb::DatasetTaskResult result;
+    *result.add_files() = entry.result;
+    run_.add_result(result);
+  } catch (const Error& error) {
+    throw_if_cancelled(stop_);
+    run_.add_file_failure(entry.result.file_id(), error.what());
+  }
+}
+
+}  // namespace pipesort

@@ -1,0 +1,169 @@
+#include "worker/tasks/root_paths.h"
+
+#include <fnmatch.h>
+#include <google/protobuf/stubs/common.h>
+
+#include <algorithm>
+#include <span>
+
+#include "storage/file_store.h"
+#include "util/natural_order.h"
+#include "util/wait.h"
+
+namespace pipesort {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Also ends a cycle of symbolic links.
+constexpr std::size_t kMaxDirectoryDepth = 32;
+
+using Components = std::span<const std::string>;
+
+std::vector<std::string> split_path(const fs::path& path) {
+  std::vector<std::string> components;
+  for (const fs::path& component : path.relative_path()) {
+    if (!component.empty() && component != ".") components.push_back(component.string());
+  }
+  return components;
+}
+
+bool has_wildcard(const std::string& component) { return component.find_first_of("*?[\\") != std::string::npos; }
+
+bool is_match(const std::string& pattern, const std::string& name) {
+  return pattern == name || ::fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+}
+
+// Returns the components of an absolute pattern, with symbolic links resolved in those before the first wildcard.
+std::vector<std::string> resolve_literal_prefix(const std::vector<std::string>& components) {
+  const auto first_wildcard = std::ranges::find_if(components, has_wildcard);
+  fs::path prefix = "/";
+  std::for_each(components.begin(), first_wildcard, [&](const std::string& component) { prefix /= component; });
+  // A prefix that cannot be resolved gives an empty path, and so matches no root.
+  std::error_code error;
+  std::vector<std::string> resolved = split_path(fs::weakly_canonical(prefix, error));
+  resolved.insert(resolved.end(), first_wildcard, components.end());
+  return resolved;
+}
+
+bool starts_with_root(Components pattern, Components root) {
+  return pattern.size() >= root.size() && std::ranges::equal(pattern.first(root.size()), root, is_match);
+}
+
+class GlobWalker {
+ public:
+  GlobWalker(const PathList& roots, std::stop_token stop) : roots_(roots), stop_(std::move(stop)) {}
+
+  void walk_root(const fs::path& root, Components pattern) {
+    // A root that has disappeared may be an unmounted disk, whose files would be left out silently.
+    if (!fs::is_directory(root)) throw InvalidInputError("import root {} is not a directory", root.string());
+    root_ = root;
+    visit(root, pattern, 0);
+  }
+
+  std::vector<GlobMatch> take_matches() { return std::move(matches_); }
+
+ private:
+  // NOLINTNEXTLINE(misc-no-recursion): the depth is bounded by kMaxDirectoryDepth.
+  void visit(const fs::path& path, Components pattern, std::size_t depth) {
+    throw_if_cancelled(stop_);
+    const fs::file_status status = get_status(path);
+    if (status.type() == fs::file_type::not_found) return;
+    if (!fs::is_directory(status)) {
+      if (pattern.empty()) add_match(path, status);
+      return;
+    }
+    if (depth == kMaxDirectoryDepth) {
+      throw InvalidInputError("directory {:?} exceeds max_depth={}", path.string(), kMaxDirectoryDepth);
+    }
+    if (!pattern.empty() && !has_wildcard(pattern.front())) {
+      return visit(path / pattern.front(), pattern.subspan(1), depth + 1);
+    }
+    for (const std::string& name : list_visible_names(path)) {
+      if (pattern.empty() || is_match(pattern.front(), name)) {
+        visit(path / name, pattern.subspan(pattern.empty() ? 0 : 1), depth + 1);
+      }
+    }
+  }
+
+  // Follows a symbolic link if its target exists and is below a root.
+  fs::file_status get_status(const fs::path& path) const {
+    const fs::file_status link_status = fs::symlink_status(path);
+    if (!fs::is_symlink(link_status)) return link_status;
+    if (!is_below_roots(path, roots_) || !fs::exists(path)) {
+      throw InvalidInputError("path {:?} is a symbolic link whose target is missing or outside the import roots",
+                              path.string());
+    }
+    return fs::status(path);
+  }
+
+  // Returns a list instead of an iterator, so that the walk holds one descriptor at a time.
+  static std::vector<std::string> list_visible_names(const fs::path& directory) {
+    std::vector<std::string> names;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+      std::string name = entry.path().filename();
+      if (!name.starts_with('_') && !name.starts_with('.')) names.push_back(std::move(name));
+    }
+    return names;
+  }
+
+  void add_match(const fs::path& path, fs::file_status status) {
+    if (!fs::is_regular_file(status)) throw InvalidInputError("path {:?} is not a regular file", path.string());
+    for (const std::string& text : {path.string(), fs::canonical(path).string()}) {
+      if (!google::protobuf::internal::IsStructurallyValidUTF8(text)) {
+        throw InvalidInputError("path {:?} is not valid UTF-8; rename the file", text);
+      }
+    }
+    if (matches_.size() == kMaxMatchCount) {
+      throw InvalidInputError("the pattern matches more than max_file_count={} files on one worker", kMaxMatchCount);
+    }
+    matches_.push_back({path, path.lexically_relative(root_)});
+  }
+
+  const PathList& roots_;
+  const std::stop_token stop_;
+  fs::path root_;
+  std::vector<GlobMatch> matches_;
+};
+
+void walk_roots(GlobWalker& walker, const std::string& pattern, const PathList& roots) {
+  const std::vector<std::string> components = split_path(pattern);
+  if (!pattern.starts_with('/')) {
+    for (const fs::path& root : roots) walker.walk_root(root, components);
+    return;
+  }
+  const std::vector<std::string> resolved_components = resolve_literal_prefix(components);
+  for (const fs::path& root : roots) {
+    const std::vector<std::string> root_components = split_path(root);
+    for (const Components candidate : {Components(components), Components(resolved_components)}) {
+      if (!starts_with_root(candidate, root_components)) continue;
+      walker.walk_root(root, candidate.subspan(root_components.size()));
+      break;
+    }
+  }
+}
+
+}  // namespace
+
+bool is_below_roots(const fs::path& path, const PathList& roots) {
+  const fs::path resolved = fs::weakly_canonical(path);
+  return std::ranges::any_of(roots, [&](const fs::path& root) { return is_within_directory(resolved, root); });
+}
+
+std::vector<GlobMatch> match_glob(const std::string& pattern, const PathList& roots, const std::stop_token& stop) {
+  GlobWalker walker(roots, stop);
+  try {
+    walk_roots(walker, pattern, roots);
+  } catch (const fs::filesystem_error& error) {
+    throw InvalidInputError("cannot read path {:?}: {}", error.path1().string(), error.code().message());
+  }
+  std::vector<GlobMatch> matches = walker.take_matches();
+  std::ranges::sort(matches, NaturalLess(),
+                    [](const GlobMatch& match) -> const std::string& { return match.path.native(); });
+  // Nested roots give the same path twice.
+  const auto has_same_path = [](const GlobMatch& left, const GlobMatch& right) { return left.path == right.path; };
+  matches.erase(std::unique(matches.begin(), matches.end(), has_same_path), matches.end());
+  return matches;
+}
+
+}  // namespace pipesort

@@ -1,0 +1,36 @@
+#include "worker/tasks/task_run.h"
+
+#include <algorithm>
+
+namespace pipesort {
+
+std::size_t TaskRun::get_stream_memory_bytes(std::size_t stream_count) const {
+  // The rest of the arena serves peers and clients.
+  const std::size_t task_bytes = context_.storage.arena->get_capacity() / 2;
+  return std::min(task_bytes / stream_count, 32 * kMiB);
+}
+
+PartitionReader::Options TaskRun::get_reader_options(std::size_t stream_count) const {
+  return {.dataset_id = spec_.dataset_id(),
+          .record_size = spec_.record_size(),
+          .memory_bytes = get_stream_memory_bytes(stream_count)};
+}
+
+void TaskRun::add_result(const pb::DatasetTaskResult& result) {
+  const std::lock_guard lock(mutex_);
+  result_.MergeFrom(result);
+}
+
+void TaskRun::add_file_failure(std::uint64_t file_id, const std::string& message) {
+  const std::lock_guard lock(mutex_);
+  pb::FileResult& file = *result_.add_files();
+  file.set_file_id(file_id);
+  file.set_failure(message);
+}
+
+pb::DatasetTaskResult TaskRun::get_result() const {
+  const std::lock_guard lock(mutex_);
+  return result_;
+}
+
+}  // namespace pipesort

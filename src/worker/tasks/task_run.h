@@ -1,0 +1,72 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "storage/partition_reader.h"
+#include "util/thread_group.h"
+#include "worker/task.h"
+
+namespace pipesort {
+
+// The inputs, progress and result of one dataset task. Thread-safe.
+class TaskRun {
+ public:
+  TaskRun(WorkerContext context, pb::DatasetTaskSpec spec) : context_(std::move(context)), spec_(std::move(spec)) {}
+
+  const WorkerContext& get_context() const { return context_; }
+  const pb::DatasetTaskSpec& get_spec() const { return spec_; }
+
+  DataFileInfo get_file_info(std::uint64_t file_id, std::uint64_t record_count) const {
+    return {spec_.dataset_id(), file_id, spec_.record_size(), record_count};
+  }
+
+  // Returns the buffer memory for each of `stream_count` concurrent readers or writers.
+  std::size_t get_stream_memory_bytes(std::size_t stream_count) const;
+
+  // Returns options for one of `stream_count` concurrent readers of the task's dataset.
+  PartitionReader::Options get_reader_options(std::size_t stream_count) const;
+
+  void add_processed_bytes(std::uint64_t byte_count) { processed_bytes_ += byte_count; }
+  std::uint64_t get_processed_bytes() const { return processed_bytes_; }
+
+  // Appends to the repeated fields of the result.
+  void add_result(const pb::DatasetTaskResult& result);
+  void add_file_failure(std::uint64_t file_id, const std::string& message);
+  pb::DatasetTaskResult get_result() const;
+
+ private:
+  const WorkerContext context_;
+  const pb::DatasetTaskSpec spec_;
+  std::atomic<std::uint64_t> processed_bytes_ = 0;
+  mutable std::mutex mutex_;
+  pb::DatasetTaskResult result_;
+};
+
+// Work items by the index of the disk that limits them.
+template <typename Item>
+using DiskQueues = std::map<std::uint32_t, std::vector<Item>>;
+
+// Calls process(items, stop) for each queue on a thread of its own, so that every disk is busy with one sequential
+// stream. Rethrows the first exception.
+template <typename Item, typename Function>
+void process_disk_queues(const DiskQueues<Item>& queues, const std::stop_token& stop, Function process) {
+  ThreadGroup threads(stop);
+  for (const auto& entry : queues) {
+    threads.spawn("dataset_task", [&](const std::stop_token& thread_stop) { process(entry.second, thread_stop); });
+  }
+  threads.join();
+}
+
+// Each of these carries out the corresponding field of run.get_spec().
+void run_generate_task(TaskRun& run, const std::stop_token& stop);
+void run_copy_task(TaskRun& run, const std::stop_token& stop);
+void run_confirm_task(TaskRun& run, const std::stop_token& stop);
+void run_list_task(TaskRun& run, const std::stop_token& stop);
+void run_scan_task(TaskRun& run, const std::stop_token& stop);
+void run_export_task(TaskRun& run, const std::stop_token& stop);
+void run_calibrate_task(TaskRun& run, const std::stop_token& stop);
+
+}  // namespace pipesort
