@@ -1,0 +1,188 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "coordinator/core/job.h"
+#include "coordinator/jobs/create_job.h"
+#include "record/tally.h"
+
+namespace pipesort {
+
+// Matches a function that throws an Error with `code` and a message that contains `text`.
+inline auto throws_error(ErrorCode code, const std::string& text) {
+  return testing::Throws<Error>(testing::AllOf(testing::Property(&Error::get_code, code),
+                                               testing::Property(&Error::what, testing::HasSubstr(text))));
+}
+
+// A JobContext whose workers, named w0, w1 and so on, carry out generate, copy and confirm tasks on a set of file IDs,
+// and answer other tasks with `answer_task`.
+class FakeJobContext final : public JobContext {
+ public:
+  static constexpr std::size_t kDiskCount = 4;
+  using ReplicaId = std::pair<std::string, std::uint64_t>;
+
+  explicit FakeJobContext(std::size_t worker_count) {
+    for (std::size_t index = 0; index < worker_count; ++index) {
+      const std::string name = fmt::format("w{}", index);
+      workers[name] = {.name = name, .incarnation = 1, .address = name, .host = name, .failure_domain = name};
+      workers[name].disks.resize(kDiskCount);
+      workers[name].is_live = true;
+    }
+  }
+
+  // Ends the oldest task.
+  void run_next_task() {
+    const Task task = tasks_.begin()->second;
+    tasks_.erase(tasks_.begin());
+    pb::TaskReport report;
+    report.set_state(pb::TaskReport::succeeded);
+    if (workers.at(task.worker).is_live) {
+      execute(task.worker, task.spec, report);
+    } else {
+      report.set_state(pb::TaskReport::failed);
+      report.mutable_failure()->set_cause(pb::TaskFailure::transient);
+      report.mutable_failure()->mutable_error()->set_message("lost");
+    }
+    ++executed_task_counts[task.spec.kind_case()];
+    task.callback(report);
+  }
+
+  void run_all_tasks() {
+    while (!tasks_.empty()) run_next_task();
+  }
+
+  void run_job(const pb::JobRequest& request) {
+    const std::unique_ptr<Job> job = create_job(request, *this);
+    job->start();
+    run_all_tasks();
+  }
+
+  // Runs a generate job, and names its output "data".
+  const pb::Manifest& generate_dataset(std::uint64_t record_count, std::uint32_t replica_count) {
+    pb::JobRequest request;
+    request.mutable_generate()->set_record_count(record_count);
+    request.mutable_generate()->set_replica_count(replica_count);
+    run_job(request);
+    has_succeeded = false;
+    executed_task_counts.clear();
+    return dataset;
+  }
+
+  std::size_t get_pending_task_count() const { return tasks_.size(); }
+
+  const std::string& get_job_id() const override { return job_id_; }
+  const CoordinatorOptions& get_options() const override { return options_; }
+  double get_seconds() const override { return seconds; }
+  std::uint64_t generate_id() override { return ++last_id_; }
+  const WorkerMap& get_workers() const override { return workers; }
+  ManifestPointer get_input(const std::string& name) const override {
+    return std::make_shared<pb::Manifest>(name == "data" ? dataset : input);
+  }
+  std::vector<ManifestPointer> pin_all_datasets() override { return {get_input("data")}; }
+  std::uint64_t get_output_dataset_id() const override { return 1; }
+  void reserve_space(const SpaceRequirement& requirement) override { reservation = requirement; }
+  TaskId start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) override {
+    tasks_[++last_id_] = {worker, spec.dataset(), std::move(callback)};
+    return last_id_;
+  }
+  void release_task(TaskId task_id) override { tasks_.erase(task_id); }
+  void mark_replica_bad(const std::string& worker, std::uint64_t file_id) override {
+    workers.at(worker).bad_file_ids.insert(file_id);
+  }
+  void set_phase(const std::string& /*phase*/) override {}
+  void add_event(const std::string& kind, const std::string& /*message*/) override { ++event_counts[kind]; }
+  void record_progress() override {}
+  void update_placement(pb::Manifest manifest, const std::vector<ReplicaId>& rewritten_replicas) override {
+    dataset = std::move(manifest);
+    for (const auto& [worker, file_id] : rewritten_replicas) workers.at(worker).bad_file_ids.erase(file_id);
+  }
+  void publish(pb::Manifest manifest) override {
+    dataset = std::move(manifest);
+    dataset.mutable_header()->set_name("data");
+    has_succeeded = true;
+  }
+  void succeed() override { has_succeeded = true; }
+
+  WorkerMap workers;
+  std::set<ReplicaId> stored_replicas;
+  // Workers on which every write fails.
+  std::set<std::string> full_workers;
+  std::function<void(const std::string& worker, const pb::DatasetTaskSpec&, pb::TaskReport&)> answer_task;
+  double seconds = 0;
+  pb::Manifest dataset;
+  pb::Manifest input;
+  bool has_succeeded = false;
+  SpaceRequirement reservation;
+  std::map<std::string, int> event_counts;
+  std::map<pb::DatasetTaskSpec::KindCase, int> executed_task_counts;
+
+ private:
+  struct Task {
+    std::string worker;
+    pb::DatasetTaskSpec spec;
+    TaskCallback callback;
+  };
+
+  bool can_read(const pb::DataFile& file, const pb::Replica& replica) const {
+    return workers.at(replica.worker()).is_live &&
+           (replica.has_imported() || stored_replicas.contains({replica.worker(), file.id()}));
+  }
+
+  pb::FileResult& write_replica(const std::string& worker, std::uint64_t file_id, bool has_source,
+                                pb::TaskReport& report) {
+    pb::FileResult& result = *report.mutable_dataset_result()->add_files();
+    result.set_file_id(file_id);
+    if (has_source && !full_workers.contains(worker)) {
+      stored_replicas.emplace(worker, file_id);
+    } else {
+      result.set_failure(has_source ? "no space" : "no source");
+    }
+    return result;
+  }
+
+  void execute(const std::string& worker, const pb::DatasetTaskSpec& spec, pb::TaskReport& report) {
+    for (const pb::GenerateTask::File& file : spec.generate().files()) {
+      const Tally tally{file.record_count(), get_ordinal_coverage(file.first_ordinal(), file.record_count())};
+      *write_replica(worker, file.file_id(), /*has_source=*/true, report).mutable_tally() = tally.to_message();
+    }
+    for (const pb::CopyTask::File& file : spec.copy().files()) {
+      const auto is_readable = [&](const pb::Replica& replica) { return can_read(file.source(), replica); };
+      write_replica(worker, file.source().id(), std::ranges::any_of(file.source().replicas(), is_readable), report);
+    }
+    for (const pb::DataFile& file : spec.confirm().files()) {
+      if (can_read(file, file.replicas(0))) continue;
+      pb::FileResult& result = *report.mutable_dataset_result()->add_files();
+      result.set_file_id(file.id());
+      result.set_failure("missing");
+    }
+    if (!spec.has_generate() && !spec.has_copy() && !spec.has_confirm()) answer_task(worker, spec, report);
+  }
+
+  const std::string job_id_ = "job";
+  const CoordinatorOptions options_;
+  std::uint64_t last_id_ = 0;
+  std::map<TaskId, Task> tasks_;
+};
+
+// Expects that each file has exactly `replica_count` replicas, all readable and on distinct workers.
+inline void expect_replicated(const FakeJobContext& context, const pb::Manifest& manifest, int replica_count) {
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      std::set<std::string> holders;
+      for (const pb::Replica& replica : file.replicas()) {
+        const bool is_stored =
+            replica.has_imported() || context.stored_replicas.contains({replica.worker(), file.id()});
+        if (is_stored && is_replica_usable(context.workers, file.id(), replica)) holders.insert(replica.worker());
+      }
+      ASSERT_EQ(file.replicas_size(), replica_count) << file.DebugString();
+      ASSERT_EQ(std::ssize(holders), replica_count) << file.DebugString();
+    }
+  }
+}
+
+}  // namespace pipesort

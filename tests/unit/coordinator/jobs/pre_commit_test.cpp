@@ -1,0 +1,105 @@
+#include "coordinator/jobs/pre_commit.h"
+
+#include "coordinator/jobs/fake_job_context.h"
+
+namespace pipesort {
+namespace {
+
+class PreCommitTest : public testing::Test {
+ protected:
+  void start(std::uint32_t replica_count) {
+    pb::Manifest manifest = context_.dataset;
+    manifest.mutable_header()->set_replica_count(replica_count);
+    pre_commit_.start(manifest, [this](PreCommitResult result) {
+      result_ = std::move(result);
+      is_done_ = true;
+    });
+  }
+
+  void expect_success(int replica_count) {
+    context_.run_all_tasks();
+    ASSERT_TRUE(is_done_);
+    EXPECT_THAT(result_.lost_file_ids, testing::IsEmpty());
+    expect_replicated(context_, result_.manifest, replica_count);
+  }
+
+  static constexpr std::uint64_t kRecordCount = 1'000'000;
+  FakeJobContext context_{4};
+  PreCommit pre_commit_{context_};
+  PreCommitResult result_;
+  bool is_done_ = false;
+};
+
+TEST_F(PreCommitTest, CompleteDatasetTakesOneRoundTrip) {
+  context_.generate_dataset(kRecordCount, 2);
+  start(2);
+  expect_success(2);
+  EXPECT_THAT(context_.executed_task_counts, testing::ElementsAre(testing::Pair(pb::DatasetTaskSpec::kConfirm, 4)));
+}
+
+TEST_F(PreCommitTest, CopiesMissingReplicasAndReservesTheirSpace) {
+  context_.generate_dataset(kRecordCount, 1);
+  start(3);
+  expect_success(3);
+  std::uint64_t reserved_bytes = 0;
+  for (const auto& [worker, disks] : context_.reservation) {
+    for (const std::uint64_t bytes : disks) reserved_bytes += bytes;
+  }
+  EXPECT_EQ(reserved_bytes, 2 * kRecordCount * 100);
+}
+
+TEST_F(PreCommitTest, ReplacesHolderThatIsLostAfterItConfirmed) {
+  context_.generate_dataset(kRecordCount, 2);
+  start(2);
+  context_.run_next_task();
+  context_.workers["w0"].is_live = false;
+  expect_success(2);
+}
+
+TEST_F(PreCommitTest, ReconfirmsHolderThatRestartsWithEmptyDisksAfterItConfirmed) {
+  context_.generate_dataset(kRecordCount, 2);
+  start(2);
+  context_.run_next_task();
+  ++context_.workers["w0"].incarnation;
+  std::erase_if(context_.stored_replicas, [](const auto& replica) { return replica.first == "w0"; });
+  expect_success(2);
+}
+
+TEST_F(PreCommitTest, AvoidsWorkerWhoseCopiesFail) {
+  context_.generate_dataset(kRecordCount, 1);
+  context_.full_workers = {"w1"};
+  start(2);
+  expect_success(2);
+}
+
+TEST_F(PreCommitTest, FailsIfNoWorkerCanTakeTheCopies) {
+  context_.generate_dataset(kRecordCount, 1);
+  context_.full_workers = {"w0", "w1", "w2", "w3"};
+  start(2);
+  EXPECT_THAT([&] { context_.run_all_tasks(); }, throws_error(ErrorCode::kFailed, "no space"));
+}
+
+TEST_F(PreCommitTest, ReportsFilesWithoutReplica) {
+  const std::uint64_t file_id = context_.generate_dataset(kRecordCount, 1).partitions(2).files(1).id();
+  context_.stored_replicas.erase({"w2", file_id});
+  start(1);
+  context_.run_all_tasks();
+  EXPECT_THAT(result_.lost_file_ids, testing::ElementsAre(file_id));
+  EXPECT_THAT([&] { publish_or_fail(context_, result_); }, throws_error(ErrorCode::kFailed, "worker w2: missing"));
+}
+
+TEST_F(PreCommitTest, AcceptsFewerReplicasOnlyForLackOfFailureDomains) {
+  context_.generate_dataset(kRecordCount, 4);
+  context_.workers["w3"].is_live = false;
+  start(4);
+  expect_success(3);
+  EXPECT_EQ(context_.event_counts["dataset_degraded"], 1);
+}
+
+TEST_F(PreCommitTest, DestructionReleasesTasks) {
+  PreCommit(context_).start(context_.generate_dataset(kRecordCount, 2), [](const PreCommitResult&) { FAIL(); });
+  EXPECT_EQ(context_.get_pending_task_count(), 0);
+}
+
+}  // namespace
+}  // namespace pipesort

@@ -1,0 +1,86 @@
+#include "coordinator/jobs/fake_job_context.h"
+
+namespace pipesort {
+namespace {
+
+class PutJobTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kRecordCount = 9'600'000;
+
+  PutJobTest() {
+    pb::JobRequest request;
+    request.mutable_put()->set_expected_bytes(kRecordCount * 100);
+    job_ = create_job(request, context_);
+    job_->start();
+  }
+
+  // Does what a client does before it commits.
+  pb::PutCommitRequest upload_files() {
+    pb::PutAllocationRequest request;
+    const std::uint64_t file_record_count = job_->allocate_put_files(request).preferred_record_count();
+    for (std::uint64_t count = 0; count < kRecordCount; count += file_record_count) {
+      request.add_record_counts(std::min(file_record_count, kRecordCount - count));
+    }
+    pb::PutCommitRequest commit;
+    *commit.mutable_files() = job_->allocate_put_files(request).files();
+    commit.mutable_tally()->set_record_count(kRecordCount);
+    for (const pb::DataFile& file : commit.files()) {
+      for (const pb::Replica& replica : file.replicas()) context_.stored_replicas.emplace(replica.worker(), file.id());
+    }
+    return commit;
+  }
+
+  void expect_rejected(const pb::PutCommitRequest& commit, const std::string& text) {
+    EXPECT_THAT([&] { job_->commit_put(commit); }, throws_error(ErrorCode::kInvalidInput, text));
+  }
+
+  FakeJobContext context_{5};
+  std::unique_ptr<Job> job_;
+};
+
+TEST_F(PutJobTest, SpreadsRecordsEvenlyOverAllDisks) {
+  std::map<std::pair<std::string, std::uint32_t>, std::uint64_t> record_counts;
+  const pb::PutCommitRequest commit = upload_files();
+  for (const pb::DataFile& file : commit.files()) {
+    for (const pb::Replica& replica : file.replicas()) {
+      record_counts[{replica.worker(), replica.disk_index()}] += file.record_count();
+    }
+  }
+  EXPECT_THAT(record_counts, testing::Each(testing::Pair(testing::_, 2 * kRecordCount / 20)));
+}
+
+TEST_F(PutJobTest, RepeatedCommitRestoresReplicaThatTheClientDropped) {
+  pb::PutCommitRequest commit = upload_files();
+  commit.mutable_files(3)->mutable_replicas()->RemoveLast();
+  job_->commit_put(commit);
+  job_->commit_put(commit);
+  context_.run_all_tasks();
+  ASSERT_TRUE(context_.has_succeeded);
+  expect_replicated(context_, context_.dataset, 2);
+  EXPECT_EQ(context_.executed_task_counts[pb::DatasetTaskSpec::kCopy], 1);
+}
+
+TEST_F(PutJobTest, FailsOnlyWhenKeepAlivesStop) {
+  const double timeout_seconds = context_.get_options().lease_ttl_seconds;
+  context_.seconds = timeout_seconds - 1;
+  job_->allocate_put_files({});
+  context_.seconds = timeout_seconds + 1;
+  job_->handle_tick();
+  context_.seconds = 2 * timeout_seconds;
+  EXPECT_THAT([&] { job_->handle_tick(); }, throws_error(ErrorCode::kFailed, "sent no request"));
+}
+
+TEST_F(PutJobTest, RejectsInconsistentCommits) {
+  const pb::PutCommitRequest valid = upload_files();
+  pb::PutCommitRequest commit = valid;
+  commit.mutable_files()->RemoveLast();
+  expect_rejected(commit, "the tally has record_count=9600000");
+  *commit.add_files() = commit.files(0);
+  expect_rejected(commit, "twice");
+  commit = valid;
+  commit.mutable_files(0)->mutable_replicas(0)->mutable_imported()->set_path("/input");
+  expect_rejected(commit, "managed replicas");
+}
+
+}  // namespace
+}  // namespace pipesort

@@ -1,0 +1,99 @@
+#include "coordinator/core/utilization.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <array>
+
+namespace pipesort {
+namespace {
+
+using testing::ElementsAre;
+using testing::StartsWith;
+
+// The steady load of one worker with two disks and one thread.
+struct Load {
+  std::array<double, 2> disk_utilization = {0.9, 0.9};
+  std::array<double, 2> disk_bytes_per_second = {20e6, 20e6};
+  double link_capacity = 100e6;
+  double link_bytes_per_second = 25e6;
+  double cpu_utilization = 0.1;
+};
+
+class UtilizationTrackerTest : public testing::Test {
+ protected:
+  pb::JobStatus run_for(int seconds) {
+    for (const int end = now_ + seconds; now_ < end; ++now_) {
+      for (std::size_t index = 0; index < loads_.size(); ++index) send_heartbeat(index);
+    }
+    pb::JobStatus status;
+    tracker_.fill_job_status(status);
+    return status;
+  }
+
+  void send_heartbeat(std::size_t index) {
+    const Load& load = loads_[index];
+    pb::Heartbeat heartbeat;
+    pb::NodeUsage& usage = *heartbeat.mutable_usage();
+    for (std::size_t disk = 0; disk < 2; ++disk) {
+      usage.add_disks()->set_busy_seconds(now_ * load.disk_utilization[disk]);
+      heartbeat.add_disks()->set_current_bytes_per_second(load.disk_bytes_per_second[disk]);
+    }
+    usage.set_link_bytes_received(static_cast<std::uint64_t>(now_ * load.link_bytes_per_second));
+    usage.set_cpu_seconds(now_ * load.cpu_utilization);
+    pb::NodeHardware hardware;
+    hardware.set_thread_count(1);
+    hardware.set_link_bytes_per_second(load.link_capacity);
+    tracker_.add_heartbeat(fmt::format("w{}", index), now_, heartbeat, hardware);
+  }
+
+  UtilizationTracker tracker_;
+  std::vector<Load> loads_{8};
+  int now_ = 0;
+};
+
+TEST_F(UtilizationTrackerTest, ReportsUtilizationAndBottleneckOfUniformCluster) {
+  const pb::JobStatus status = run_for(10);
+  EXPECT_EQ(status.bottleneck(), "disk");
+  EXPECT_THAT(status.stragglers(), testing::IsEmpty());
+  EXPECT_NEAR(status.utilization().rbegin()->disk(), 0.9, 1e-6);
+  pb::NodeStatus node;
+  tracker_.fill_node_status("w3", node);
+  EXPECT_NEAR(node.link_utilization(), 0.25, 1e-6);
+  EXPECT_NEAR(node.cpu_utilization(), 0.1, 1e-6);
+}
+
+TEST_F(UtilizationTrackerTest, NamesStragglersSlowestFirst) {
+  loads_[1].disk_bytes_per_second[1] = 7e6;
+  loads_[2].disk_bytes_per_second = {10e6, 10e6};
+  loads_[3].link_capacity = 26e6;
+  loads_[4].cpu_utilization = 1;
+  EXPECT_THAT(run_for(10).stragglers(), ElementsAre(StartsWith("w4 cpu"), StartsWith("w3 link"),
+                                                    StartsWith("w1 disk 1: 7.0 MB/s"), StartsWith("w2 all disks")));
+}
+
+TEST_F(UtilizationTrackerTest, IgnoresStaleRateOfIdleDisk) {
+  loads_[1].disk_bytes_per_second[1] = 1e6;
+  loads_[1].disk_utilization[1] = 0;
+  EXPECT_THAT(run_for(10).stragglers(), testing::IsEmpty());
+}
+
+TEST_F(UtilizationTrackerTest, RemovedWorkerLeavesTheMean) {
+  loads_.back().disk_utilization = {0, 0};
+  run_for(5);
+  loads_.pop_back();
+  tracker_.remove_worker("w7");
+  EXPECT_NEAR(run_for(2).utilization().rbegin()->disk(), 0.9, 1e-6);
+}
+
+TEST_F(UtilizationTrackerTest, BoundedHistoryCoversTheWholeJob) {
+  run_for(100);
+  tracker_.start_job(/*submitted_time=*/100, /*now=*/100);
+  const pb::JobStatus status = run_for(3000);
+  EXPECT_LE(status.utilization_size(), UtilizationTracker::kMaxHistoryLength);
+  EXPECT_LT(status.utilization(0).elapsed_seconds(), 30);
+  EXPECT_NEAR(status.utilization().rbegin()->elapsed_seconds(), 3000, 30);
+}
+
+}  // namespace
+}  // namespace pipesort
