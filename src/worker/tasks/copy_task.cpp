@@ -1,3 +1,4 @@
+#include "storage/peer_client.h"
 #include "worker/tasks/replica_write_queue.h"
 
 namespace pipesort {
@@ -5,21 +6,19 @@ namespace {
 
 using FileList = std::vector<const pb::CopyTask::File*>;
 
-// Removes the sources of `file` from `addresses` if they time out, so that each further file does not wait for them.
+// Removes unreachable sources from `addresses`, so that each further file does not wait for them.
 void copy_records(TaskRun& run, const PartitionReader::Options& options, const pb::DataFile& file,
                   WorkerAddresses& addresses, FileWriter& writer, const std::stop_token& stop) {
   const StorageContext& storage = run.get_context().storage;
   PartitionReader reader(storage, options, make_single_file_partition(file), addresses, stop);
-  Stopwatch silence;
   try {
     while (Buffer buffer = reader.read_next(stop)) {
-      silence.restart();
       run.add_processed_bytes(buffer.size());
       writer.append(std::move(buffer));
     }
   } catch (const UnavailableError&) {
-    if (silence.get_seconds() > storage.failure_timeout.count() / 2) {
-      for (const pb::Replica& replica : file.replicas()) addresses.erase(replica.worker());
+    for (const auto& [worker, address] : run.get_spec().worker_addresses()) {
+      if (storage.peers->is_unreachable(address)) addresses.erase(worker);
     }
     throw;
   }

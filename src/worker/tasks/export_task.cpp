@@ -33,7 +33,7 @@ struct Piece {
 std::vector<Destination> list_destinations(const WorkerContext& context, const std::string& directory) {
   std::vector<Destination> destinations;
   for (const std::filesystem::path& path : resolve_export_directories(directory, context.export_roots)) {
-    const auto disk_index = static_cast<std::uint32_t>(context.storage.store->find_disk_index(path));
+    const std::uint32_t disk_index = context.storage.store->find_disk_index(path);
     if (context.disks->get_disk(disk_index).is_usable()) destinations.push_back({path, disk_index});
   }
   return destinations;
