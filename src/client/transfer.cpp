@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <atomic>
 
-#include "util/sleep.h"
 #include "util/thread_group.h"
+#include "util/wait.h"
 
 namespace pipesort {
 
