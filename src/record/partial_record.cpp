@@ -1,0 +1,64 @@
+#include "record/partial_record.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <optional>
+#include <vector>
+
+namespace pipesort {
+namespace {
+
+// Returns the size of the lines of `head`, line end included, if there are several and all have the same size.
+std::optional<std::size_t> find_line_size(std::string_view head) {
+  const std::size_t first_end = head.find('\n');
+  if (first_end == std::string_view::npos || first_end == 0 || 2 * (first_end + 1) > head.size()) return std::nullopt;
+  for (std::size_t end = first_end; end < head.size(); end += first_end + 1) {
+    if (head[end] != '\n') return std::nullopt;
+  }
+  return first_end + 1;
+}
+
+// Returns the record sizes closest to `record_size`, within a factor of 2, that divide `data_size`.
+std::vector<std::size_t> find_dividing_sizes(std::uint64_t data_size, std::size_t record_size) {
+  constexpr std::size_t kMaxSuggestionCount = 3;
+  std::vector<std::size_t> sizes;
+  for (std::size_t distance = 1; distance <= record_size && sizes.size() < kMaxSuggestionCount; ++distance) {
+    if (2 * distance <= record_size && data_size % (record_size - distance) == 0) {
+      sizes.push_back(record_size - distance);
+    }
+    if (data_size % (record_size + distance) == 0) sizes.push_back(record_size + distance);
+  }
+  return sizes;
+}
+
+std::string guess_cause(std::uint64_t data_size, std::size_t record_size, std::string_view head,
+                        std::string_view tail) {
+  const std::optional<std::size_t> line_size = find_line_size(head);
+  if (line_size && *line_size != record_size && data_size % *line_size == 0) {
+    const bool has_crlf = head[*line_size - 2] == '\r';
+    return fmt::format("lines of {} bytes with {} line ends; try --record-size {}", *line_size,
+                       has_crlf ? "CRLF" : "LF", *line_size);
+  }
+  const std::uint64_t extra_size = data_size % record_size;
+  if (extra_size == 1 && tail.ends_with('\n')) return "a trailing newline after the last record";
+  if (extra_size == 2 && tail.ends_with("\r\n")) return "a trailing CRLF after the last record";
+  if (line_size == record_size) return "a truncated last line, a missing final newline, or a trailer";
+  const std::vector<std::size_t> sizes = find_dividing_sizes(data_size, record_size);
+  if (sizes.empty()) return "a truncated file, or a header or trailer";
+  return fmt::format("a truncated file, a header or trailer, or another record size such as {}",
+                     fmt::join(sizes, " or "));
+}
+
+}  // namespace
+
+std::string describe_partial_record(std::uint64_t data_size, std::size_t record_size, std::string_view head,
+                                    std::string_view tail) {
+  return fmt::format(
+      "data_size={} is not a multiple of record_size={}: a partial record of {} bytes follows {} whole records "
+      "(likely cause: {})",
+      data_size, record_size, data_size % record_size, data_size / record_size,
+      guess_cause(data_size, record_size, head, tail));
+}
+
+}  // namespace pipesort
