@@ -45,7 +45,6 @@ bool is_marker_of_job(const fs::path& path, const std::string& job_id) {
 }  // namespace
 
 PathList resolve_export_directories(const fs::path& directory, const PathList& roots) {
-  if (roots.empty()) throw InvalidInputError("the worker's configuration has no export_roots");
   PathList directories;
   for (const fs::path& root : roots) {
     // An absolute `directory` replaces the root.

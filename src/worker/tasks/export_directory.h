@@ -10,8 +10,8 @@
 // Several workers may use the same directory at once. Failed system calls are thrown as IoError or filesystem_error.
 namespace pipesort {
 
-// Returns `directory` below each of `roots`, or itself if it is absolute. Throws InvalidInputError if there is no root,
-// or a result would lie outside the roots.
+// Returns `directory` below each of `roots`, or itself if it is absolute. Throws InvalidInputError if a result
+// would lie outside the roots.
 PathList resolve_export_directories(const std::filesystem::path& directory, const PathList& roots);
 
 // Returns the name of the file that starts at the given record. Names sort in record order.

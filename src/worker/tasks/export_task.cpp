@@ -30,13 +30,15 @@ struct Piece {
 };
 
 // Leaves out directories on failed disks.
-std::vector<Destination> list_destinations(const WorkerContext& context, const std::string& directory) {
-  std::vector<Destination> destinations;
-  for (const std::filesystem::path& path : resolve_export_directories(directory, context.export_roots)) {
-    const std::uint32_t disk_index = context.storage.store->find_disk_index(path);
-    if (context.disks->get_disk(disk_index).is_usable()) destinations.push_back({path, disk_index});
+PathList list_directories(const WorkerContext& context, const std::string& directory) {
+  PathList roots = context.export_roots;
+  if (roots.empty()) throw InvalidInputError("the worker's configuration has no export_roots");
+  for (std::size_t index = 0; index < context.disks->get_disk_count(); ++index) {
+    const Disk& disk = context.disks->get_disk(index);
+    if (disk.is_usable()) continue;
+    std::erase_if(roots, [&](const auto& root) { return is_within_directory(root, disk.get_directory()); });
   }
-  return destinations;
+  return resolve_export_directories(directory, roots);
 }
 
 // Gives each piece to the destination whose disk has the fewest bytes to read and write.
@@ -93,7 +95,11 @@ void write_piece(TaskRun& run, PartitionReader::Options options, const std::shar
   run.add_result(result);
 }
 
-void write_pieces(TaskRun& run, const std::vector<Destination>& destinations, const std::stop_token& stop) {
+void write_pieces(TaskRun& run, const PathList& directories, const std::stop_token& stop) {
+  std::vector<Destination> destinations;
+  for (const std::filesystem::path& directory : directories) {
+    destinations.push_back({directory, run.get_context().storage.store->find_disk_index(directory)});
+  }
   const DiskQueues<Piece> queues = plan_pieces(run.get_spec(), destinations);
   process_disk_queues(queues, stop, [&](const std::vector<Piece>& pieces, const std::stop_token& queue_stop) {
     const PartitionReader::Options options = run.get_reader_options(2 * queues.size());
@@ -108,13 +114,13 @@ void write_pieces(TaskRun& run, const std::vector<Destination>& destinations, co
 
 void run_export_task(TaskRun& run, const std::stop_token& stop) {
   const pb::ExportTask& task = run.get_spec().export_();
-  const std::vector<Destination> destinations = list_destinations(run.get_context(), task.directory());
-  if (task.step() == pb::ExportTask::write) return write_pieces(run, destinations, stop);
-  for (const Destination& destination : destinations) {
+  const PathList directories = list_directories(run.get_context(), task.directory());
+  if (task.step() == pb::ExportTask::write) return write_pieces(run, directories, stop);
+  for (const std::filesystem::path& directory : directories) {
     if (task.step() == pb::ExportTask::prepare) {
-      prepare_export_directory(destination.directory, task.marker().job_id());
+      prepare_export_directory(directory, task.marker().job_id());
     } else {
-      complete_export_directory(destination.directory, task.marker());
+      complete_export_directory(directory, task.marker());
     }
   }
 }
