@@ -7,6 +7,11 @@
 #include "coordinator/jobs/replica_tasks.h"
 
 namespace pipesort {
+namespace {
+
+constexpr int kMaxFailedCopyCount = 3;
+
+}  // namespace
 
 void PreCommit::start(pb::Manifest manifest, Callback on_done) {
   result_ = {.manifest = std::move(manifest)};
@@ -52,7 +57,8 @@ void PreCommit::confirm_replicas() {
 
 void PreCommit::handle_confirmations(const TaskOutcomes& outcomes) {
   std::string failure = describe_first_failure(outcomes);
-  if (failure.empty()) failure = copy_failure_;
+  // Workers that cannot reach each other make every copy fail. That must not lose a job whose files are all synced.
+  if (failure.empty() && !copy_failure_.empty() && ++failed_copy_count_ < kMaxFailedCopyCount) failure = copy_failure_;
 
   std::unordered_map<std::uint64_t, pb::DataFile*> files_by_id;
   for (pb::DataFile* file : list_files(result_.manifest)) files_by_id[file->id()] = file;
@@ -100,10 +106,10 @@ void PreCommit::finish() {
     return list_holder_domains(*file, context_.get_workers(), DrainPolicy::kKeep).size() < replica_count;
   });
   if (degraded_count > 0 && result_.lost_file_ids.empty()) {
-    context_.add_event("dataset_degraded",
-                       fmt::format("file_count={} files have fewer than replica_count={} replicas, because too few "
-                                   "failure domains accept data",
-                                   degraded_count, replica_count));
+    context_.add_event(
+        "dataset_degraded",
+        fmt::format("file_count={} files have fewer than replica_count={} replicas: {}", degraded_count, replica_count,
+                    copy_failure_.empty() ? "too few failure domains accept data" : copy_failure_));
   }
   const Callback on_done = std::exchange(on_done_, {});
   on_done(std::exchange(result_, {}));
