@@ -87,7 +87,7 @@ void GarbageCollector::send_command(const std::string& worker, const pb::Dataset
   if (!membership_.is_connected(worker)) return;
   pb::CoordinatorMessage message;
   *message.add_dataset_commands() = command;
-  membership_.send(worker, std::move(message));
+  membership_.send(worker, message);
   unsettled_dataset_ids_[worker] = command.dataset_id();
   last_command_seconds_ = term_.get_seconds();
 }

@@ -136,7 +136,7 @@ TaskId JobRunner::start_task(const std::string& worker, pb::TaskSpec spec, TaskC
   add_task({.task_id = task_id,
             .worker = worker,
             .incarnation = entry == get_workers().end() ? 0 : entry->second.incarnation,
-            .build_spec = [spec = std::move(spec)] { return spec; },
+            .build_spec = [spec = std::move(spec)]() mutable -> pb::TaskSpec& { return spec; },
             .callback = std::move(callback)});
   return task_id;
 }

@@ -84,7 +84,8 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
   update_disks(worker, registration.disks());
   if (make_record(worker, false).SerializeAsString() != previous_record) changed_names_.insert(name);
   ++version_;
-  send(name, {});
+  pb::CoordinatorMessage answer;
+  send(name, answer);
   return worker;
 }
 
@@ -173,7 +174,7 @@ void Membership::stage_changed_records() {
   }
 }
 
-void Membership::send(const std::string& name, pb::CoordinatorMessage message) {
+void Membership::send(const std::string& name, pb::CoordinatorMessage& message) {
   if (!is_connected(name)) return;
   message.set_leader_revision(term_.leader_revision);
   message.set_catalog_id(term_.catalog_id);

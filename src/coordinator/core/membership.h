@@ -42,8 +42,8 @@ class Membership {
   // Adds the changed worker records to the catalog's next commit.
   void stage_changed_records();
 
-  // Adds the leader's header. Does nothing if the worker is not connected.
-  void send(const std::string& name, pb::CoordinatorMessage message);
+  // Sets the leader's header in `message`. Does nothing if the worker is not connected.
+  void send(const std::string& name, pb::CoordinatorMessage& message);
 
   void set_replica_bad(const std::string& name, std::uint64_t file_id, bool is_bad);
   // These throw NotFoundError, and forget_worker() throws RefusedError unless the worker is down.

@@ -33,9 +33,11 @@ void TaskDispatcher::add_task(TaskDefinition definition) {
 
 void TaskDispatcher::send_start(const Task& task) {
   pb::CoordinatorMessage message;
-  pb::TaskSpec& spec = *message.add_start_tasks() = task.definition.build_spec();
-  spec.set_task_id(task.definition.task_id);
-  membership_.send(task.definition.worker, std::move(message));
+  pb::TaskSpec& spec = task.definition.build_spec();
+  message.add_start_tasks()->Swap(&spec);
+  message.mutable_start_tasks(0)->set_task_id(task.definition.task_id);
+  membership_.send(task.definition.worker, message);
+  spec.Swap(message.mutable_start_tasks(0));
 }
 
 void TaskDispatcher::send_update(TaskId task_id) {
@@ -44,8 +46,10 @@ void TaskDispatcher::send_update(TaskId task_id) {
   pb::CoordinatorMessage message;
   pb::TaskUpdate& update = *message.add_update_tasks();
   update.set_task_id(task_id);
-  *update.mutable_round() = task->definition.build_update();
-  membership_.send(task->definition.worker, std::move(message));
+  pb::RoundUpdate& round = task->definition.build_update();
+  update.mutable_round()->Swap(&round);
+  membership_.send(task->definition.worker, message);
+  round.Swap(update.mutable_round());
 }
 
 void TaskDispatcher::release_task(TaskId task_id) {
@@ -55,7 +59,7 @@ void TaskDispatcher::release_task(TaskId task_id) {
   task_ids_by_worker_.at(name).erase(task_id);
   pb::CoordinatorMessage message;
   message.add_release_task_ids(task_id);
-  membership_.send(name, std::move(message));
+  membership_.send(name, message);
 }
 
 void TaskDispatcher::reconcile_tasks(const WorkerInfo& worker, const pb::Registration& registration) {
@@ -66,7 +70,7 @@ void TaskDispatcher::reconcile_tasks(const WorkerInfo& worker, const pb::Registr
     reported_ids.insert(report.task_id());
     if (!expected_ids.contains(report.task_id())) releases.add_release_task_ids(report.task_id());
   }
-  if (!releases.release_task_ids().empty()) membership_.send(worker.name, std::move(releases));
+  if (!releases.release_task_ids().empty()) membership_.send(worker.name, releases);
 
   for (const TaskId task_id : expected_ids) {
     const Task& task = *tasks_.at(task_id);

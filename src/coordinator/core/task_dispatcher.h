@@ -13,15 +13,16 @@
 
 namespace pipesort {
 
-// A task on one incarnation of one worker. Messages are built on demand, because those of a round are large.
+// A task on one incarnation of one worker. The messages of a round are large and mostly the same for all members, so
+// the functions build them on demand in an object of the job, which the dispatcher uses at once and leaves unchanged.
 struct TaskDefinition {
   TaskId task_id = 0;
   std::string worker;
   std::uint64_t incarnation = 0;
   // Null for a task that an earlier leader has started.
-  std::function<pb::TaskSpec()> build_spec;
+  std::function<pb::TaskSpec&()> build_spec;
   // Set for the task of a round. Its callback gets reports after success too, since it may still fail or be lost.
-  std::function<pb::RoundUpdate()> build_update;
+  std::function<pb::RoundUpdate&()> build_update;
   TaskCallback callback;
 };
 

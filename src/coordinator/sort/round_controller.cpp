@@ -39,10 +39,20 @@ RoundController::RoundController(ResumableJobContext& context, const SortParamet
 void RoundController::start(std::vector<pb::KeyRange> unfinished_ranges, std::uint64_t max_output_record_count) {
   plan_.set_round_id(context_.generate_id());
   unfinished_ranges_ = std::move(unfinished_ranges);
-  max_output_record_count_ = max_output_record_count;
+  spec_.set_job_id(context_.get_job_id());
+  pb::RoundSpec& spec = *spec_.mutable_round();
+  spec.set_round_id(plan_.round_id());
+  spec.set_input_dataset_id(parameters_.input->header().dataset_id());
+  spec.set_output_dataset_id(context_.get_output_dataset_id());
+  spec.set_record_size(parameters_.shape.record_size);
+  *spec.mutable_key() = parameters_.key;
+  spec.set_input_record_count(parameters_.shape.record_count);
+  *spec.mutable_members() = plan_.members();
+  spec.mutable_unfinished_ranges()->Add(unfinished_ranges_.begin(), unfinished_ranges_.end());
+  spec.set_max_output_record_count(max_output_record_count);
   output_candidates_ = plan_output_candidates(plan_, context_.get_workers(), parameters_.shape.output_replica_count);
   for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
-    add_task(index, [this, index] { return build_spec(index); });
+    add_task(index, [this, index]() -> pb::TaskSpec& { return build_spec(index); });
   }
 }
 
@@ -54,12 +64,12 @@ void RoundController::resume() {
 
 TaskId RoundController::get_task_id(std::uint32_t index) const { return mix_bits(plan_.round_id() + index); }
 
-void RoundController::add_task(std::uint32_t index, std::function<pb::TaskSpec()> build_spec) {
+void RoundController::add_task(std::uint32_t index, std::function<pb::TaskSpec&()> build_spec) {
   context_.add_task({.task_id = get_task_id(index),
                      .worker = members_.get_name(index),
                      .incarnation = plan_.members(static_cast<int>(index)).incarnation(),
                      .build_spec = std::move(build_spec),
-                     .build_update = [this, index] { return build_update(index); },
+                     .build_update = [this, index]() -> pb::RoundUpdate& { return build_update(index); },
                      .callback =
                          [this, index, on_change = on_change_](const pb::TaskReport& report) {
                            handle_report(index, report);
@@ -73,44 +83,33 @@ std::vector<TaskId> RoundController::list_task_ids() const {
   return task_ids;
 }
 
-pb::TaskSpec RoundController::build_spec(std::uint32_t index) const {
-  pb::TaskSpec task;
-  task.set_job_id(context_.get_job_id());
-  pb::RoundSpec& spec = *task.mutable_round();
-  spec.set_round_id(plan_.round_id());
-  spec.set_input_dataset_id(parameters_.input->header().dataset_id());
-  spec.set_output_dataset_id(context_.get_output_dataset_id());
-  spec.set_record_size(parameters_.shape.record_size);
-  *spec.mutable_key() = parameters_.key;
-  spec.set_input_record_count(parameters_.shape.record_count);
-  *spec.mutable_members() = plan_.members();
+pb::TaskSpec& RoundController::build_spec(std::uint32_t index) {
+  pb::RoundSpec& spec = *spec_.mutable_round();
   spec.set_member_index(index);
+  spec.clear_input_files();
   for (const int file_index : members_.get_file_indexes(index)) {
     *spec.add_input_files() =
         make_input_file(parameters_.files[file_index], plan_.files(file_index), members_.get_name(index));
   }
-  spec.mutable_unfinished_ranges()->Add(unfinished_ranges_.begin(), unfinished_ranges_.end());
-  spec.set_max_output_record_count(max_output_record_count_);
-  spec.mutable_output_candidates()->Add(output_candidates_[index].begin(), output_candidates_[index].end());
-  return task;
+  spec.mutable_output_candidates()->Assign(output_candidates_[index].begin(), output_candidates_[index].end());
+  return spec_;
 }
 
-pb::RoundUpdate RoundController::build_update(std::uint32_t index) const {
-  pb::RoundUpdate update;
-  update.set_sample_stage(sample_stage_);
-  update.set_sample_block_count(sample_block_count_);
-  *update.mutable_ranges() = plan_.ranges();
-  *update.mutable_lost_member_indexes() = plan_.lost_member_indexes();
+pb::RoundUpdate& RoundController::build_update(std::uint32_t index) {
+  if (update_.ranges().empty()) *update_.mutable_ranges() = plan_.ranges();
+  *update_.mutable_lost_member_indexes() = plan_.lost_member_indexes();
+  update_.clear_adopted_file_ids();
+  update_.clear_offload_candidates();
   for (const int file_index : members_.get_file_indexes(index)) {
     const pb::FilePlan& file = plan_.files(file_index);
     if (file.owner_index() == index && file.initial_owner_index() != index) {
-      update.add_adopted_file_ids(parameters_.files[file_index].file->id());
+      update_.add_adopted_file_ids(parameters_.files[file_index].file->id());
     }
   }
   if (const auto offload = offloads_.find(index); offload != offloads_.end()) {
-    update.mutable_offload_candidates()->Add(offload->second.begin(), offload->second.end());
+    update_.mutable_offload_candidates()->Add(offload->second.begin(), offload->second.end());
   }
-  return update;
+  return update_;
 }
 
 void RoundController::send_updates() {
@@ -153,7 +152,7 @@ void RoundController::handle_failure(std::uint32_t index, const pb::TaskFailure&
 }
 
 void RoundController::handle_summary(std::uint32_t index, const pb::SampleSummary& summary) {
-  if (summary.stage() != sample_stage_) return;
+  if (summary.stage() != update_.sample_stage()) return;
   summaries_[index] = summary;
   if (summaries_.size() == members_.get_count() && departures_.empty()) issue_ranges();
 }
@@ -162,13 +161,13 @@ void RoundController::issue_ranges() {
   std::vector<pb::SampleSummary> summaries;
   for (auto& [index, summary] : std::exchange(summaries_, {})) summaries.push_back(std::move(summary));
   if (const std::uint32_t block_count = choose_sample_block_count(summaries, parameters_.shape.record_size)) {
-    ++sample_stage_;
-    sample_block_count_ = block_count;
+    update_.set_sample_stage(update_.sample_stage() + 1);
+    update_.set_sample_block_count(block_count);
     context_.add_event("sample_extended", fmt::format("each member samples block_count={}", block_count));
   } else {
     for (const std::uint32_t index : plan_.scan_only_member_indexes()) summaries[index].set_is_scan_only(true);
-    const std::vector<pb::KeyRange> ranges =
-        select_ranges(summaries, unfinished_ranges_, parameters_.shape.record_size, max_output_record_count_);
+    const std::vector<pb::KeyRange> ranges = select_ranges(summaries, unfinished_ranges_, parameters_.shape.record_size,
+                                                           spec_.round().max_output_record_count());
     plan_.mutable_ranges()->Add(ranges.begin(), ranges.end());
     progress_.set_round_count(progress_.round_count() + 1);
     context_.commit_progress(progress_);

@@ -36,9 +36,10 @@ class RoundController {
 
  private:
   TaskId get_task_id(std::uint32_t index) const;
-  void add_task(std::uint32_t index, std::function<pb::TaskSpec()> build_spec);
-  pb::TaskSpec build_spec(std::uint32_t index) const;
-  pb::RoundUpdate build_update(std::uint32_t index) const;
+  void add_task(std::uint32_t index, std::function<pb::TaskSpec&()> build_spec);
+  // These set the member's own fields in spec_ and update_.
+  pb::TaskSpec& build_spec(std::uint32_t index);
+  pb::RoundUpdate& build_update(std::uint32_t index);
   void send_updates();
 
   void handle_report(std::uint32_t index, const pb::TaskReport& report);
@@ -58,13 +59,13 @@ class RoundController {
   pb::RoundPlan& plan_;
   std::function<void()> on_change_;
   RoundMembers members_;
+  // Reused for all members, because copying the lists of members and ranges for each takes quadratic time.
+  pb::TaskSpec spec_;
+  pb::RoundUpdate update_;
 
   // Used only until the ranges are chosen.
   std::vector<pb::KeyRange> unfinished_ranges_;
-  std::uint64_t max_output_record_count_ = 0;
   std::map<std::uint32_t, pb::SampleSummary> summaries_;
-  std::uint32_t sample_stage_ = 0;
-  std::uint32_t sample_block_count_ = 0;
   bool is_aborted_ = false;
 
   // By member. Empty under a leader that has resumed the round.
