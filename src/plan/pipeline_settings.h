@@ -40,6 +40,9 @@ struct PipelineSettings {
   // Memory for sorted batches. What it holds at the barrier is never written to a run.
   std::size_t run_memory_bytes = 0;
 
+  // Heap and kernel memory for sorting and for the peers, by which the arena has to shrink.
+  std::size_t heap_bytes = 0;
+
   std::size_t stripe_buffer_count = 0;
   // Memory of the exchange stages that the merge may add to run_memory_bytes.
   std::size_t merge_extra_bytes = 0;

@@ -50,6 +50,12 @@ Buffer MemoryArena::try_borrow(std::size_t size) {
   return buffer;
 }
 
+Buffer MemoryArena::withhold(std::size_t size, const std::stop_token& stop) {
+  Buffer buffer = allocate(size, stop);
+  madvise(buffer.data(), buffer.capacity(), MADV_DONTNEED);
+  return buffer;
+}
+
 Buffer MemoryArena::try_allocate(std::size_t size) {
   const std::lock_guard lock(mutex_);
   return take_first_fit(size);

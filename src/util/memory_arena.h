@@ -21,6 +21,10 @@ class MemoryArena final : public BufferOwner, public std::enable_shared_from_thi
   // Throws RefusedError if `size` exceeds the arena's capacity, and CancelledError.
   Buffer allocate(std::size_t size, const std::stop_token& stop = {});
 
+  // Like allocate(), but returns the buffer's pages to the kernel. While the buffer exists and is not touched, the
+  // process may use that much more memory outside the arena.
+  Buffer withhold(std::size_t size, const std::stop_token& stop = {});
+
   // Returns an empty buffer if there is no room.
   Buffer try_allocate(std::size_t size);
 

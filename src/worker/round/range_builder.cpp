@@ -11,9 +11,11 @@ namespace {
 // Connects the merge to the files of the member's partition.
 class PartitionSink final : public OutputSink {
  public:
-  PartitionSink(const Round& round, std::atomic<std::uint64_t>& record_count, const std::stop_token& stop)
+  PartitionSink(const Round& round, std::uint64_t expected_record_count, std::atomic<std::uint64_t>& record_count,
+                const std::stop_token& stop)
       : round_(round),
         record_count_(record_count),
+        declared_writes_(round.context.disks->declare_writes(expected_record_count * round.spec.record_size())),
         stripe_record_count_(choose_aligned_record_count(round.spec.record_size(), round.settings.request_bytes)),
         writer_(round.context.storage,
                 {.dataset_id = round.spec.output_dataset_id(),
@@ -31,6 +33,7 @@ class PartitionSink final : public OutputSink {
 
   void submit(Buffer stripe, const std::stop_token& /*stop*/) override {
     record_count_ += stripe.size() / round_.spec.record_size();
+    declared_writes_.subtract(stripe.size());
     writer_.submit(std::move(stripe));
   }
 
@@ -55,6 +58,7 @@ class PartitionSink final : public OutputSink {
 
   const Round& round_;
   std::atomic<std::uint64_t>& record_count_;
+  DeclaredBytes declared_writes_;
   const std::size_t stripe_record_count_;
   StripedPartitionWriter writer_;
   ThreadGroup updater_;
@@ -107,9 +111,6 @@ void RangeBuilder::receive_batches(RunStore& store, const std::stop_token& stop)
     if (pages.empty()) return;
     std::vector<Bytes> contents;
     for (const Buffer& page : pages) {
-      if (page.size() % round_.format.get_tagged_size() != 0) {
-        throw CorruptionError("received page of size={} does not hold whole records", page.size());
-      }
       contents.emplace_back(page.get_bytes());
       received_record_count_ += page.size() / round_.format.get_tagged_size();
     }
@@ -123,7 +124,7 @@ void RangeBuilder::receive_batches(RunStore& store, const std::stop_token& stop)
 }
 
 pb::RoundResult RangeBuilder::merge_runs(RunStore& store, const std::stop_token& stop) {
-  PartitionSink sink(round_, output_record_count_, stop);
+  PartitionSink sink(round_, received_record_count_, output_record_count_, stop);
   const MergeResult merged = store.merge(sink, round_.settings.merge_extra_bytes, stop);
   enter_phase(pb::RoundProgress::sync);
 

@@ -14,7 +14,9 @@ namespace pipesort {
 struct RoundState {
   // The latest instruction.
   pb::RoundUpdate update;
-  std::optional<pb::SampleSummary> unreported_sample;
+  // Kept until the ranges arrive, because a report can be lost with its connection.
+  std::optional<pb::SampleSummary> sample;
+  bool is_sample_reported = false;
   pb::RoundProgress::Phase phase = pb::RoundProgress::sample;
   // Owners that did not answer a steal request.
   std::set<std::uint32_t> silent_member_indexes;

@@ -28,12 +28,14 @@ ExchangeOptions make_exchange_options(Round& round) {
 // The stages, which wait for memory when they are constructed.
 struct Pipeline {
   Pipeline(Round& round, const std::stop_token& stop)
-      : queue(round.input, *round.context.disks,
+      : heap_allowance(round.context.storage.arena->withhold(round.settings.heap_bytes, stop)),
+        queue(round.input, *round.context.disks,
               choose_aligned_record_count(round.spec.record_size(), round.settings.request_bytes)),
         exchange(*round.context.storage.transport, round.context.storage.arena, make_exchange_options(round), stop),
         scanner(round, queue, exchange, stop),
         builder(round, exchange) {}
 
+  Buffer heap_allowance;
   ChunkQueue queue;
   Exchange exchange;
   Scanner scanner;
@@ -68,7 +70,7 @@ class RoundTask final : public Task {
     round_.state.modify([&](RoundState& state) { state.update = update; });
   }
 
-  void fill_report(pb::TaskReport& report, bool /*is_first_report*/) override {
+  void fill_report(pb::TaskReport& report, bool is_first_report) override {
     if (!has_pipeline_) return;
     pb::RoundProgress& progress = *report.mutable_round_progress();
     progress.set_scanned_record_count(pipeline_->scanner.get_scanned_record_count());
@@ -82,7 +84,8 @@ class RoundTask final : public Task {
       for (const std::uint32_t index : member_indexes) {
         if (!state.is_lost(index)) progress.add_unreachable_member_indexes(index);
       }
-      if (state.unreported_sample) *report.mutable_sample() = *std::exchange(state.unreported_sample, std::nullopt);
+      if (state.sample && (is_first_report || !state.is_sample_reported)) *report.mutable_sample() = *state.sample;
+      state.is_sample_reported = true;
       if (state.result) *report.mutable_round_result() = *state.result;
     });
   }

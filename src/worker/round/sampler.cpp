@@ -163,13 +163,17 @@ void sample_until_ranges_arrive(Round& round, const std::stop_token& stop) {
   while (update.ranges().empty()) {
     pb::SampleSummary summary = sampler.sample(update.sample_block_count(), stop);
     summary.set_stage(update.sample_stage());
-    round.state.modify([&](RoundState& state) { state.unreported_sample = std::move(summary); });
+    round.state.modify([&](RoundState& state) {
+      state.sample = std::move(summary);
+      state.is_sample_reported = false;
+    });
     round.context.notify();
     round.state.wait(stop, [&](const RoundState& state) {
       return state.has_ranges() || state.update.sample_stage() != update.sample_stage();
     });
     update = round.state.read([](const RoundState& state) { return state.update; });
   }
+  round.state.modify([](RoundState& state) { state.sample.reset(); });
 }
 
 }  // namespace pipesort
