@@ -6,6 +6,7 @@
 #include <array>
 #include <climits>
 
+#include "net/address_config.h"
 #include "plan/pipeline_settings.h"
 #include "storage/file_store.h"
 #include "util/config.h"
@@ -33,14 +34,6 @@ std::string get_name(const ConfigTable& table, std::string_view key, const std::
   return name;
 }
 
-Address parse_address_value(const ConfigTable& table, std::string_view key, const std::string& text) {
-  try {
-    return parse_address(text);
-  } catch (const InvalidInputError& error) {
-    table.reject_value(key, error.what());
-  }
-}
-
 std::vector<std::filesystem::path> get_resolved_paths(const ConfigTable& table, std::string_view key) {
   std::vector<std::filesystem::path> paths = table.get_paths(key);
   for (std::filesystem::path& path : paths) {
@@ -52,22 +45,24 @@ std::vector<std::filesystem::path> get_resolved_paths(const ConfigTable& table, 
 }
 
 void load_addresses(const ConfigTable& table, WorkerConfig& config) {
-  const std::string listen = table.get_string("listen", "127.0.0.1:7402");
-  config.listen_address = parse_address_value(table, "listen", listen);
-  config.advertised_address = parse_address_value(table, "advertise", table.get_string("advertise", listen));
+  config.listen_address = get_address(table, "listen", "127.0.0.1:7402");
+  config.advertised_address = get_address(table, "advertise", format_address(config.listen_address));
   if (config.advertised_address.host == "0.0.0.0" || config.advertised_address.host == "::") {
     table.reject_value(table.contains("advertise") ? "advertise" : "listen",
                        "other workers cannot connect to a wildcard; set advertise to this host's address");
   }
-  config.coordinators = table.get_strings("coordinators");
-  if (config.coordinators.empty()) table.reject_value("coordinators", "must list at least one host:port");
-  for (const std::string& address : config.coordinators) parse_address_value(table, "coordinators", address);
+  for (const Address& address : get_addresses(table, "coordinators"))
+    config.coordinators.push_back(format_address(address));
 }
 
-std::vector<DiskOptions> load_disks(const ConfigTable& table) {
+std::vector<DiskOptions> load_disks(const ConfigTable& table, const ConfigTable& emulation) {
   const std::vector<std::filesystem::path> directories = get_resolved_paths(table, "disks");
   if (directories.empty() || directories.size() > kMaxDiskCount) {
     table.reject_value("disks", fmt::format("must list 1 to {} directories", kMaxDiskCount));
+  }
+  const std::vector<std::filesystem::path> emulation_files = emulation.get_paths("disk_files");
+  if (!emulation_files.empty() && emulation_files.size() != directories.size()) {
+    emulation.reject_value("disk_files", fmt::format("must list one file for each of {} disks", directories.size()));
   }
   const Seconds io_timeout = table.get_duration("io_timeout", DiskOptions().io_deadline);
   if (io_timeout <= Seconds::zero()) table.reject_value("io_timeout", "must be positive");
@@ -79,9 +74,7 @@ std::vector<DiskOptions> load_disks(const ConfigTable& table) {
     if (std::ranges::any_of(disks, overlaps)) {
       table.reject_value("disks", fmt::format("{} overlaps an earlier directory", directory.string()));
     }
-    const std::filesystem::path emulation_file = directory / "emulation.toml";
-    std::error_code error;
-    disks.push_back({directory, std::filesystem::exists(emulation_file, error) ? emulation_file : "", io_timeout});
+    disks.push_back({directory, emulation_files.empty() ? "" : emulation_files[disks.size()], io_timeout});
   }
   return disks;
 }
@@ -90,6 +83,7 @@ std::vector<DiskOptions> load_disks(const ConfigTable& table) {
 
 WorkerConfig load_worker_config(const std::filesystem::path& path) {
   const ConfigTable table = ConfigTable::load(path);
+  const ConfigTable emulation = table.get_table("emulation");
   WorkerConfig config;
   config.host_name = get_host_name();
   config.name = get_name(table, "name", config.host_name);
@@ -97,7 +91,7 @@ WorkerConfig load_worker_config(const std::filesystem::path& path) {
   load_addresses(table, config);
   config.credentials_directory = table.get_path("credentials");
   config.force_tls = table.get_bool("tls", false);
-  config.disks = load_disks(table);
+  config.disks = load_disks(table, emulation);
   config.import_roots = get_resolved_paths(table, "import_roots");
   config.export_roots = get_resolved_paths(table, "export_roots");
   config.memory_bytes = table.get_size("memory");
@@ -105,7 +99,7 @@ WorkerConfig load_worker_config(const std::filesystem::path& path) {
     table.reject_value("memory", fmt::format("must be at least {}MiB", kMinWorkerMemoryBytes / kMiB));
   }
   config.thread_count = table.get_integer("threads", 1, kMaxThreadCount, get_cpu_count());
-  config.link_bytes_per_second = table.get_table("emulation").get_rate("link_bandwidth", 0);
+  config.link_bytes_per_second = emulation.get_rate("link_bandwidth", 0);
   config.log_level = table.get_string("log_level", "info");
   table.reject_unknown_keys();
   return config;
