@@ -1,24 +1,13 @@
 #include "coordinator/server/coordinator_config.h"
 
-#include "util/config.h"
-#include "util/error.h"
+#include <fmt/format.h>
+
+#include "net/address_config.h"
 
 namespace pipesort {
 namespace {
 
 constexpr double kMaxDurationSeconds = 30 * 24 * 3600;
-
-Address parse_configured_address(const ConfigTable& table, std::string_view key, const std::string& text) {
-  try {
-    return parse_address(text);
-  } catch (const InvalidInputError& error) {
-    table.reject_value(key, error.what());
-  }
-}
-
-Address get_address(const ConfigTable& table, std::string_view key, const std::string& default_text) {
-  return parse_configured_address(table, key, table.get_string(key, default_text));
-}
 
 double get_seconds(const ConfigTable& table, std::string_view key, double minimum, double default_value) {
   const double seconds = table.get_duration(key, Seconds(default_value)).count();
@@ -29,11 +18,7 @@ double get_seconds(const ConfigTable& table, std::string_view key, double minimu
 }
 
 CatalogOptions read_catalog_options(const ConfigTable& table, const Credentials& credentials) {
-  CatalogOptions catalog{.etcd = {.credentials = credentials}};
-  for (const std::string& endpoint : table.get_strings("etcd_endpoints")) {
-    catalog.etcd.endpoints.push_back(parse_configured_address(table, "etcd_endpoints", endpoint));
-  }
-  if (catalog.etcd.endpoints.empty()) table.reject_value("etcd_endpoints", "needs at least one host:port");
+  CatalogOptions catalog{.etcd = {.endpoints = get_addresses(table, "etcd_endpoints"), .credentials = credentials}};
   catalog.prefix = table.get_string("catalog_prefix", catalog.prefix);
   if (!catalog.prefix.ends_with('/')) table.reject_value("catalog_prefix", "must end with a slash");
   catalog.election_timeout = std::chrono::ceil<std::chrono::seconds>(
