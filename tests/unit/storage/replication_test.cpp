@@ -1,0 +1,212 @@
+#include "storage/peer_protocol.h"
+#include "storage/storage_fixture.h"
+#include "storage/striped_partition_writer.h"
+
+namespace pipesort {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+std::vector<std::string> list_holders(const pb::DataFile& file) {
+  std::vector<std::string> workers;
+  for (const pb::Replica& replica : file.replicas()) workers.push_back(replica.worker());
+  return workers;
+}
+
+// Accepts storage calls and never answers them, like a paused process.
+class SilentPeer {
+ public:
+  explicit SilentPeer(Transport& transport) {
+    for (std::uint32_t method_id = kProbeMethodId; method_id <= kReadFileMethodId; ++method_id) {
+      methods_.emplace_back(transport, method_id, [this](const auto& call) { calls_.push_back(call); });
+    }
+  }
+
+ private:
+  std::vector<std::shared_ptr<RpcCall>> calls_;
+  std::deque<RpcMethod> methods_;
+};
+
+class ReplicationTest : public StorageTest {
+ protected:
+  pb::Partition write_stripes(StripedPartitionWriter& writer, std::string_view bytes) {
+    while (!bytes.empty()) {
+      Buffer stripe = writer.acquire({});
+      stripe.resize(std::min(stripe.size(), bytes.size()));
+      std::copy_n(bytes.begin(), stripe.size(), reinterpret_cast<char*>(stripe.data()));
+      bytes.remove_prefix(stripe.size());
+      writer.submit(std::move(stripe));
+    }
+    return writer.finish({});
+  }
+
+  StripedPartitionWriter create_striped_writer(const std::vector<StripeCandidate>& candidates) {
+    return {local->context, {kDatasetId, 100, 1001}, std::make_shared<BufferPool>(arena, 100'100, 6), candidates};
+  }
+
+  std::unique_ptr<StorageNode> first = start_node("first");
+  std::unique_ptr<StorageNode> second = start_node("second");
+  std::unique_ptr<StorageNode> local = start_node("local");
+  const std::string records = make_records(100, 100'003);
+};
+
+TEST_F(ReplicationTest, AppendsOfAnySizeGiveIdenticalReplicas) {
+  std::mt19937_64 random(3);
+  for (const std::size_t record_size : {1, 7, 100, 4096, 65'537}) {
+    const std::string expected = make_records(record_size, 1 + 700'000 / record_size, record_size);
+    FileWriter writer(local->context, {kDatasetId, record_size, record_size},
+                      {local->get_target(0), first->get_target(1)});
+    for (std::string_view rest = expected; !rest.empty();) {
+      const std::string_view piece = rest.substr(0, random() % (random() % 2 == 0 ? 5000 : 200'000));
+      writer.append(copy_to_buffer(piece));
+      rest.remove_prefix(piece.size());
+    }
+    const pb::DataFile file = writer.finish({});
+    EXPECT_THAT(list_holders(file), ElementsAre("local", "first"));
+    for (const StorageNode* reader : {local.get(), first.get(), second.get()}) {
+      EXPECT_TRUE(read_partition(*reader, make_single_file_partition(file), {.record_size = record_size}) == expected);
+    }
+  }
+}
+
+TEST_F(ReplicationTest, EmptyFileIsComplete) {
+  EXPECT_EQ(write_file(*local, 1, "", {first->get_target(0)}).record_count(), 0);
+  EXPECT_THAT(first->list_file_ids(), ElementsAre(1));
+}
+
+TEST_F(ReplicationTest, TransfersProceedWhileATaskHoldsThePeersArena) {
+  const Buffer task_memory = first->arena->allocate(first->arena->get_free_bytes());
+  const pb::DataFile file = write_file(*local, 1, records, {first->get_target(0)});
+  EXPECT_TRUE(read_file(*local, file) == records);
+}
+
+TEST_F(ReplicationTest, FailedReplicaIsDropped) {
+  first->disks.get_disk(0).mark_failed("injected");
+  const ReplicaTarget dead_target = second->get_target(0);
+  second.reset();
+  EXPECT_THAT(list_holders(write_file(*local, 1, records, {first->get_target(0), dead_target, local->get_target(0)})),
+              ElementsAre("local"));
+  EXPECT_THAT(
+      [&] {
+        write_file(*local, 2, records, {first->get_target(0), dead_target});
+      },
+      ThrowsMessage<IoError>(testing::AllOf(HasSubstr("injected"), HasSubstr("worker=second"))));
+}
+
+TEST_F(ReplicationTest, FileWithLostWritesIsNotCompleted) {
+  FileWriter writer(local->context, {kDatasetId, 1, 100}, {first->get_target(0)});
+  const auto pool = std::make_shared<BufferPool>(arena, 102'400, 1);
+  writer.append(pool->acquire());
+  // The buffer returns when it has been sent, and the peer then forgets the write as a restart would.
+  Buffer second_block = pool->acquire();
+  ASSERT_TRUE(poll_until([&] { return first->disks.get_disk(0).get_usage().bytes_written() > 0; }));
+  first->service->abort_writes(kDatasetId);
+  writer.append(std::move(second_block));
+  EXPECT_THROW(writer.finish({}), IoError);
+  EXPECT_THAT(first->list_file_ids(), IsEmpty());
+}
+
+TEST_F(ReplicationTest, SilentPeerFailsAfterTheFailureTimeout) {
+  const pb::DataFile file = write_file(*local, 1, records, {first->get_target(0), second->get_target(0)});
+  first->service.reset();
+  const SilentPeer silent_peer(first->transport);
+  local->context.failure_timeout = Seconds(0.5);
+  EXPECT_TRUE(read_file(*local, file) == records);
+  EXPECT_TRUE(local->peers.is_unreachable(addresses["first"]));
+  EXPECT_THAT(list_holders(write_file(*local, 2, records, {first->get_target(0), local->get_target(0)})),
+              ElementsAre("local"));
+}
+
+TEST_F(ReplicationTest, BackPressureIsNotAFailure) {
+  write_disk_emulation(first->root / "disk0/emulation.toml", {.bytes_per_second = 2e6});
+  local->context.failure_timeout = Seconds(0.5);
+  EXPECT_THAT(list_holders(write_file(*local, 1, records.substr(0, 3'000'000), {first->get_target(0)})),
+              ElementsAre("first"));
+}
+
+TEST_F(ReplicationTest, ReadFailsOverBetweenReplicasThatAreCorruptInDifferentBlocks) {
+  const pb::DataFile file = write_file(*local, 1, records, {local->get_target(0), first->get_target(0)});
+  flip_byte(local->get_data_path(1), 5);
+  flip_byte(first->get_data_path(1), 9'000'000);
+  EXPECT_TRUE(read_file(*local, file) == records);
+  EXPECT_TRUE(read_file(*second, file) == records);
+  flip_byte(first->get_data_path(1), 5);
+  EXPECT_THAT([&] { read_file(*second, file); }, ThrowsMessage<UnavailableError>(HasSubstr("checksum mismatch")));
+}
+
+TEST_F(ReplicationTest, FileWithoutALiveHolderIsUnavailable) {
+  const pb::DataFile file = write_file(*local, 1, records, {first->get_target(0)});
+  addresses.erase("first");
+  EXPECT_THAT([&] { read_file(*local, file); }, ThrowsMessage<UnavailableError>(HasSubstr("[first]")));
+}
+
+TEST_F(ReplicationTest, RemoteReadReportsAChangedImportedFile) {
+  const std::filesystem::path path = first->root / "import/input";
+  write_file_atomically(path, "head" + records);
+  pb::DataFile file;
+  file.set_record_count(records.size() / 100);
+  *file.add_replicas() = first->store.describe_imported_file(path, 4);
+  EXPECT_TRUE(read_file(*local, file) == records);
+  std::filesystem::resize_file(path, 4);
+  EXPECT_THROW(read_file(*local, file), InputChangedError);
+}
+
+TEST_F(ReplicationTest, StripedPartitionReadsBackInOrderAndByRange) {
+  StripedPartitionWriter writer = create_striped_writer({{local->get_target(0), first->get_target(0)},
+                                                         {local->get_target(1), first->get_target(1)},
+                                                         {local->get_target(1), second->get_target(0)}});
+  const pb::Partition partition = write_stripes(writer, records);
+  EXPECT_EQ(partition.stripe_file_indexes_size(), 100);
+  EXPECT_TRUE(read_partition(*local, partition) == records);
+  addresses.erase("local");
+  EXPECT_TRUE(read_partition(*second, partition, {.record_size = 100, .first_record = 999, .record_count = 50'000}) ==
+              records.substr(99'900, 5'000'000));
+  EXPECT_EQ(read_partition(*second, partition, {.record_size = 100, .first_record = 100'003}), "");
+}
+
+TEST_F(ReplicationTest, StripesAvoidASlowPeerDisk) {
+  write_disk_emulation(first->root / "disk0/emulation.toml", {.bytes_per_second = 1e6});
+  std::vector<StripeCandidate> candidates;
+  for (const StorageNode* peer : {first.get(), second.get()}) {
+    for (const std::uint32_t disk_index : {0, 1})
+      candidates.push_back({local->get_target(disk_index), peer->get_target(0)});
+  }
+  StripedPartitionWriter writer = create_striped_writer(candidates);
+  write_stripes(writer, records);
+  EXPECT_LT(first->disks.get_disk(0).get_usage().bytes_written(),
+            second->disks.get_disk(0).get_usage().bytes_written());
+}
+
+TEST_F(ReplicationTest, StripesAvoidALostWorker) {
+  StripedPartitionWriter writer = create_striped_writer({{local->get_target(0), first->get_target(0)}});
+  writer.drop_worker("first");
+  writer.add_candidates({{first->get_target(1)}, {second->get_target(1)}, {second->get_target(1)}});
+  const pb::Partition partition = write_stripes(writer, records);
+  ASSERT_EQ(partition.files_size(), 1);
+  EXPECT_THAT(list_holders(partition.files(0)), ElementsAre("second"));
+  EXPECT_TRUE(read_partition(*local, partition) == records);
+}
+
+TEST_F(ReplicationTest, EmptyPartitionHasNoFiles) {
+  EXPECT_THAT(create_striped_writer({{local->get_target(0)}}).finish({}).files(), IsEmpty());
+}
+
+TEST_F(ReplicationTest, CancelledWriteReturnsAllMemory) {
+  write_disk_emulation(first->root / "disk0/emulation.toml", {.bytes_per_second = 20e6});
+  const std::size_t peer_free_bytes = first->arena->get_free_bytes();
+  {
+    FileWriter writer(local->context, {kDatasetId, 1, 100}, {local->get_target(0), first->get_target(0)});
+    writer.append(copy_to_buffer(records));
+    ASSERT_TRUE(poll_until([&] { return first->disks.get_disk(0).get_usage().bytes_written() > 0; }));
+  }
+  EXPECT_TRUE(poll_until([&] {
+    return arena->get_free_bytes() == arena->get_capacity() && first->arena->get_free_bytes() == peer_free_bytes;
+  }));
+  EXPECT_THAT(first->list_file_ids(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace pipesort
