@@ -8,7 +8,7 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
   const ConfigTable table = ConfigTable::load(path);
   ClientConfig config;
   config.coordinators = get_addresses(table, "coordinators");
-  config.credentials_directory = table.get_path("credentials");
+  config.credentials_directory = table.get_path("credentials_directory");
   config.tls = table.get_bool("tls", config.tls);
   config.connect_timeout = table.get_duration("connect_timeout", config.connect_timeout);
   config.retry_timeout = table.get_duration("retry_timeout", config.retry_timeout);

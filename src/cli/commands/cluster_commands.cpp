@@ -2,6 +2,7 @@
 #include "cli/commands/commands.h"
 #include "cli/local_cluster/local_cluster.h"
 #include "cli/progress_line.h"
+#include "plan/pipeline_settings.h"
 #include "plan/profiles.h"
 #include "util/error.h"
 #include "util/units.h"
@@ -17,6 +18,14 @@ struct StartArguments {
   // One for each option given. They override the profile.
   std::vector<SettingsUpdate> updates;
 };
+
+std::uint64_t parse_worker_memory(const std::string& text) {
+  const std::uint64_t bytes = parse_size(text);
+  if (bytes < kMinWorkerMemoryBytes) {
+    throw InvalidInputError("'{}' is below a worker's minimum of {}MiB", text, kMinWorkerMemoryBytes / kMiB);
+  }
+  return bytes;
+}
 
 void apply_arguments(const StartArguments& arguments, ClusterSettings& settings) {
   if (const Profile* profile = arguments.profile) {
@@ -78,7 +87,7 @@ void add_start_command(Context& context, Command group) {
               make_range_parser(1, kMaxLocalEtcdMemberCount));
   command.add_option("--profile", "NAME", "Emulated hardware: " + list_profile_names(), arguments->profile,
                      [](const std::string& name) { return &find_profile(name); });
-  add_setting("--memory", "SIZE", "Per worker (default: 256MiB)", &ClusterSettings::memory_bytes, parse_size);
+  add_setting("--memory", "SIZE", "Per worker (default: 256MiB)", &ClusterSettings::memory_bytes, parse_worker_memory);
   add_setting("--disks", "D", "Per worker (default: 4)", &ClusterSettings::disk_count,
               make_range_parser(1, kMaxLocalDiskCount));
   add_setting("--threads", "T", "Per worker (default: its share of the CPUs, up to 4)", &ClusterSettings::thread_count,

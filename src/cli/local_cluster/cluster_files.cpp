@@ -95,9 +95,9 @@ std::string format_worker_config(const ClusterLayout& layout, ProcessSlot slot) 
           : std::clamp<std::size_t>(get_cpu_count() / settings.node_count, 1, kMaxDefaultThreadCount);
   constexpr const char* kTemplate = R"(name = "{0}"
 failure_domain = "{0}"
-listen = "{1}"
+listen_address = "{1}"
 coordinators = {2}
-credentials = "../credentials"
+credentials_directory = "../credentials"
 tls = {3}
 memory = {4}
 threads = {5}
@@ -127,7 +127,7 @@ std::string format_process_config(const ClusterLayout& layout, ProcessSlot slot)
 void write_client_config(const ClusterLayout& layout) {
   const ClusterSettings& settings = layout.settings;
   write_file_atomically(layout.get_client_config_path(),
-                        fmt::format("coordinators = {}\ncredentials = \"credentials\"\ntls = {}\n",
+                        fmt::format("coordinators = {}\ncredentials_directory = \"credentials\"\ntls = {}\n",
                                     format_addresses(layout, Role::kCoordinator, settings.coordinator_count,
                                                      &ClusterLayout::get_service_address),
                                     settings.tls));
