@@ -1,0 +1,116 @@
+"""The clusters that benchmarks run on."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+from profiles import SEEK_SECONDS, Profile
+
+Document = dict[str, Any]
+CGROUP_ROOT = Path("/sys/fs/cgroup")
+
+
+def write_disk_emulation(disk_directory: Path, rate: float) -> None:
+    temporary_path = disk_directory / "emulation.new"
+    temporary_path.write_text(f"bytes_per_second = {rate:.1f}\nseek_seconds = {SEEK_SECONDS if rate else 0.0}\n")
+    temporary_path.rename(disk_directory / "emulation.toml")
+
+
+class Client:
+    """Runs client commands against any cluster."""
+
+    def __init__(self, binary: Path, client_config: Path) -> None:
+        self.binary = binary
+        self.environment = {**os.environ, "PIPESORT_CLUSTER": str(client_config)}
+
+    def spawn(self, *arguments: object) -> "subprocess.Popen[str]":
+        command = [str(argument) for argument in (self.binary, *arguments)]
+        return subprocess.Popen(
+            command, env=self.environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+        )
+
+    @staticmethod
+    def wait_for_output(process: "subprocess.Popen[str]") -> str:
+        stdout, stderr = process.communicate()
+        if process.returncode != 0:
+            raise RuntimeError(f"{process.args!r} ended with exit_code={process.returncode}:\n{stderr[-4000:]}")
+        return stdout
+
+    def run(self, *arguments: object) -> str:
+        return self.wait_for_output(self.spawn(*arguments))
+
+    def run_json(self, *arguments: object) -> Document:
+        document: Document = json.loads(self.run(*arguments, "--json"))
+        return document
+
+
+class LocalCluster(Client):
+    """A new cluster of processes on this machine."""
+
+    def __init__(self, binary: Path, directory: Path) -> None:
+        super().__init__(binary, directory / "client.toml")
+        self.directory = directory
+        self.cgroups: list[Path] = []
+
+    def start(self, *options: object) -> None:
+        self.run("cluster", "start", "--directory", self.directory, *options)
+
+    def start_with_profile(self, profile: Profile, *options: object) -> None:
+        throttles = ["--disk-bandwidth", f"{profile.disk_rate:.0f}B/s", "--seek-time", f"{SEEK_SECONDS}s"]
+        throttles += ["--link-bandwidth", f"{profile.link_rate:.0f}B/s"]
+        sizes = ["--memory", profile.memory_bytes, "--disks", profile.disk_count]
+        self.start(*sizes, *(throttles if profile.disk_rate else []), *options)
+
+    def destroy(self) -> None:
+        self.run("cluster", "stop", "--directory", self.directory)
+        shutil.rmtree(self.directory)
+        for cgroup in self.cgroups:
+            cgroup.rmdir()
+
+    def list_processes(self, role: str) -> list[Document]:
+        processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
+        return [process for process in processes if process["role"] == role]
+
+    def list_disks(self) -> list[list[Path]]:
+        return [[Path(disk) for disk in worker["disks"]] for worker in self.list_processes("worker")]
+
+    def set_all_disk_rates(self, rate: float) -> None:
+        for disks in self.list_disks():
+            for disk in disks:
+                write_disk_emulation(disk, rate)
+
+    def send_signal(self, role: str, index: int, signal_number: int) -> None:
+        os.kill(self.list_processes(role)[index]["pid"], signal_number)
+
+    def kill(self, role: str, index: int) -> None:
+        """Returns when the process has released its memory and sockets."""
+        threads = Path(f"/proc/{self.list_processes(role)[index]['pid']}/task")
+        self.send_signal(role, index, signal.SIGKILL)
+        while any(threads.glob("*/fd/0")):
+            time.sleep(0.01)
+
+    def restart_workers(self, memory_limit_bytes: int | None) -> None:
+        """Gives cold processes. With a limit, each starts inside its own memory cgroup, which needs root."""
+        for index in range(len(self.list_processes("worker"))):
+            self.kill("worker", index)
+            if memory_limit_bytes is not None:
+                self.start_in_cgroup(f"pipesort-{os.getpid()}-{index}", memory_limit_bytes)
+        self.start()
+
+    def start_in_cgroup(self, name: str, memory_limit_bytes: int) -> None:
+        is_version_1 = (CGROUP_ROOT / "memory").is_dir()
+        cgroup = CGROUP_ROOT / "memory" / name if is_version_1 else CGROUP_ROOT / name
+        cgroup.mkdir()
+        self.cgroups.append(cgroup)
+        (cgroup / ("memory.limit_in_bytes" if is_version_1 else "memory.max")).write_text(str(memory_limit_bytes))
+        subprocess.run(
+            [self.binary, "cluster", "start", "--directory", self.directory],
+            preexec_fn=lambda: (cgroup / "cgroup.procs").write_text("0"),
+            check=True,
+            capture_output=True,
+        )

@@ -1,0 +1,163 @@
+#!/usr/bin/env python3
+"""Times the main job on a profile, from submit to published manifest, and verifies the output.
+
+Each run uses a new cluster and a new seed, and prints one line of JSON. Disks are throttled only during the sort.
+"""
+
+import argparse
+import json
+import secrets
+import signal
+import statistics
+import tempfile
+import time
+from dataclasses import replace
+from pathlib import Path
+
+from benchmark_cluster import Client, Document, LocalCluster, write_disk_emulation
+from profiles import MIB, PROFILES, RECORD_SIZE, Profile
+
+SLOW_FACTOR = 3
+COMPRESSION_RATIOS = {"payments": 2.0}
+FAULTS = {
+    "destroy": "one worker falls silent for good",
+    "failover": "the leading coordinator is killed",
+    "slow-disk": f"one disk becomes {SLOW_FACTOR} x slower",
+    "slow-node": f"all disks of one worker become {SLOW_FACTOR} x slower",
+    "slow-quarter": "all disks of a quarter of the workers become 2 x slower",
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("profile", choices=PROFILES)
+    parser.add_argument("--nodes", type=int, default=8)
+    parser.add_argument("--input-mb", type=float, help="input per node; default: the profile's")
+    parser.add_argument("--distribution", default="uniform")
+    parser.add_argument("--record-size", type=int, default=RECORD_SIZE)
+    parser.add_argument("--key", default="0:10")
+    parser.add_argument("--input-replicas", type=int, default=1)
+    parser.add_argument("--output-replicas", type=int, default=1)
+    parser.add_argument("--fault", choices=FAULTS, help="; ".join(f"{name}: {text}" for name, text in FAULTS.items()))
+    parser.add_argument("--fault-seconds", type=float, default=0, help="time of the fault after submission")
+    parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--threads", type=int, help="threads per worker")
+    parser.add_argument("--cgroup", action="store_true", help="limit each worker's memory by a cgroup; needs root")
+    parser.add_argument("--runs", type=int, default=1)
+    parser.add_argument("--binary", type=Path, action="append", help="repeat it to alternate between versions")
+    parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
+    parser.add_argument("--cluster", type=Path, help="client.toml of a running cluster to use instead; injects no fault")
+    parser.add_argument("--status-file", type=Path, help="receives the whole status of the last sort")
+    return parser.parse_args()
+
+
+def inject_fault(cluster: LocalCluster, profile: Profile, fault: str) -> None:
+    disks = cluster.list_disks()
+    if fault == "destroy":
+        # Unlike SIGKILL, this closes no connection, so detection takes the whole failure timeout.
+        cluster.send_signal("worker", 1, signal.SIGSTOP)
+    elif fault == "failover":
+        cluster.kill("coordinator", find_leader_index(cluster))
+    elif fault == "slow-quarter":
+        for disk in sum(disks[: len(disks) // 4], []):
+            write_disk_emulation(disk, profile.disk_rate / 2)
+    else:
+        for disk in disks[1][:1] if fault == "slow-disk" else disks[1]:
+            write_disk_emulation(disk, profile.disk_rate / SLOW_FACTOR)
+
+
+def find_leader_index(cluster: LocalCluster) -> int:
+    logs = [Path(process["log"]).read_text() for process in cluster.list_processes("coordinator")]
+    return next(index for index, log in enumerate(logs) if "leader_elected" in log)
+
+
+def generate_input(client: Client, profile: Profile, arguments: argparse.Namespace, seed: int) -> None:
+    record_count = int(profile.input_bytes * arguments.nodes) // arguments.record_size
+    shape = ["--records", record_count, "--record-size", arguments.record_size, "--replicas", arguments.input_replicas]
+    client.run("generate", "input", *shape, "--distribution", arguments.distribution, "--seed", seed)
+
+
+def get_sort_command(arguments: argparse.Namespace) -> list[object]:
+    return ["sort", "input", "output", "--key", arguments.key, "--replicas", arguments.output_replicas, "--json"]
+
+
+def run_on_existing_cluster(binary: Path, profile: Profile, arguments: argparse.Namespace, seed: int) -> Document:
+    client = Client(binary, arguments.cluster)
+    generate_input(client, profile, arguments, seed)
+    status: Document = json.loads(client.run(*get_sort_command(arguments)))
+    client.run("verify", "output", "--input", "input")
+    for name in ("input", "output"):
+        client.run("rm", name)
+    return status
+
+
+def run_on_new_cluster(binary: Path, profile: Profile, arguments: argparse.Namespace, seed: int) -> Document:
+    cluster = LocalCluster(binary, Path(tempfile.mkdtemp(prefix="pipesort-", dir=arguments.directory)))
+    options = ["--nodes", arguments.nodes, "--coordinators", 2 if arguments.fault == "failover" else 1]
+    options += ["--tls"] * arguments.tls + (["--threads", arguments.threads] if arguments.threads else [])
+    cluster.start_with_profile(profile, *options)
+    try:
+        cluster.set_all_disk_rates(0)
+        generate_input(cluster, profile, arguments, seed)
+        cluster.set_all_disk_rates(profile.disk_rate)
+        cluster.restart_workers(profile.memory_bytes if arguments.cgroup else None)
+        sort = cluster.spawn(*get_sort_command(arguments))
+        if arguments.fault:
+            time.sleep(arguments.fault_seconds)
+            inject_fault(cluster, profile, arguments.fault)
+        status: Document = json.loads(cluster.wait_for_output(sort))
+        cluster.set_all_disk_rates(0)
+        cluster.run("verify", "output", "--input", "input")
+        return status
+    finally:
+        cluster.destroy()
+
+
+def summarize(status: Document, profile: Profile, arguments: argparse.Namespace) -> Document:
+    seconds = status["elapsed_seconds"]
+    nodes = status["nodes"]
+    disks = [disk for node in nodes for disk in node["disks"]]
+    total_bytes = status["record_count"] * arguments.record_size
+    summary = {"seconds": seconds}
+    if profile.disk_rate:
+        compression_ratio = COMPRESSION_RATIOS.get(arguments.distribution, 1.0)
+        bound = profile.compute_bound_seconds(arguments.record_size, compression_ratio, arguments.output_replicas)
+        summary["ratio_to_t2"] = seconds / profile.compute_two_pass_seconds()
+        summary["ratio_to_bound"] = seconds / bound
+        summary["link_utilization"] = statistics.fmean(node["link_bytes_sent"] for node in nodes) / (
+            profile.link_rate * seconds
+        )
+    summary |= {
+        "disk_utilization": statistics.fmean(disk["busy_seconds"] for disk in disks) / seconds,
+        "disk_bytes_per_input_byte": sum(disk["bytes_read"] + disk["bytes_written"] for disk in disks) / total_bytes,
+        "seeks_per_disk": statistics.fmean(disk["seek_count"] for disk in disks),
+        "cpu_seconds_per_gb": sum(node["cpu_seconds"] for node in nodes) / (total_bytes / 1e9),
+        "peak_rss_mib": max(node["peak_rss_bytes"] for node in nodes) / MIB,
+        "largest_partition_to_mean": max(node["output_record_count"] for node in nodes)
+        / (status["record_count"] / len(nodes)),
+        "max_run_count": max(node["run_count"] for node in nodes),
+        "recovery_round_count": status["recovery_round_count"],
+    }
+    phases = {name: round(value, 2) for name, value in status["phases"].items() if value >= 0.005}
+    rounded = {name: round(value, 3) for name, value in summary.items()}
+    return {**rounded, "phases": phases, "counters": status["counters"]}
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    profile = PROFILES[arguments.profile]
+    if arguments.input_mb:
+        profile = replace(profile, input_bytes=arguments.input_mb * 1e6)
+    run = run_on_existing_cluster if arguments.cluster else run_on_new_cluster
+    for _ in range(arguments.runs):
+        for binary in arguments.binary or [Path(__file__).resolve().parents[1] / "build" / "pipesort"]:
+            seed = secrets.randbelow(1 << 31)
+            status = run(binary, profile, arguments, seed)
+            if arguments.status_file:
+                arguments.status_file.write_text(json.dumps(status))
+            label = {"binary": str(binary)} if len(arguments.binary or []) > 1 else {}
+            print(json.dumps({**label, **summarize(status, profile, arguments), "seed": seed}), flush=True)
+
+
+if __name__ == "__main__":
+    main()
