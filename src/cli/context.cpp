@@ -3,6 +3,7 @@
 #include <cstdlib>
 #include <iostream>
 
+#include "util/descriptor_limit.h"
 #include "util/error.h"
 #include "util/json.h"
 
@@ -43,6 +44,8 @@ ApiClient& Context::get_api() { return api_ ? *api_ : api_.emplace(get_config())
 
 Transport& Context::get_transport() {
   if (transport_) return *transport_;
+  // A transfer has a few connections to each worker.
+  raise_descriptor_limit();
   // The event loop thread must inherit the signal mask.
   get_stop_token();
   const ClientConfig& config = get_config();
