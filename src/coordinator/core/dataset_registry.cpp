@@ -100,20 +100,41 @@ void DatasetRegistry::stage_unpinned_deletions() {
   });
 }
 
-void DatasetRegistry::reconcile_inventory(const pb::Registration& registration) {
-  const std::string& worker = registration.worker();
-  std::set<std::pair<std::uint32_t, std::uint64_t>> stored_files;
-  for (const pb::StoredDataset& stored : registration.datasets()) {
-    for (const std::uint64_t file_id : stored.file_ids()) stored_files.emplace(stored.disk_index(), file_id);
-  }
-  std::size_t missing_count = 0;
-  for (const auto& [dataset_id, dataset] : datasets_) {
-    for (const Dataset::HeldReplica& held : dataset->get_replicas(worker)) {
-      if (held.replica->has_imported() || stored_files.contains({held.replica->disk_index(), held.file_id})) continue;
-      membership_.set_replica_bad(worker, held.file_id, true);
-      ++missing_count;
+void DatasetRegistry::stage_disk_indexes(Dataset& dataset, const Inventory& inventory) {
+  pb::Manifest manifest = *dataset.get_manifest();
+  for (pb::Partition& partition : *manifest.mutable_partitions()) {
+    for (pb::DataFile& file : *partition.mutable_files()) {
+      for (pb::Replica& replica : *file.mutable_replicas()) {
+        if (replica.worker() != inventory.get_worker()) continue;
+        replica.set_disk_index(inventory.find_disk_index(file.id(), replica).value_or(replica.disk_index()));
+      }
     }
   }
+  manifest.mutable_header()->set_placement_version(manifest.header().placement_version() + 1);
+  term_.catalog.put(make_catalog_key(kDatasetPrefix, dataset.get_id()), manifest);
+  term_.record_event("", "disks_renumbered",
+                     fmt::format("worker {} has files of dataset {} on other disk indexes", inventory.get_worker(),
+                                 dataset.get_header().name()));
+  dataset.set_manifest(std::move(manifest));
+}
+
+void DatasetRegistry::reconcile_inventory(const pb::Registration& registration) {
+  const std::string& worker = registration.worker();
+  const Inventory inventory(registration);
+  std::size_t missing_count = 0;
+  for (const auto& [dataset_id, dataset] : datasets_) {
+    bool has_moved_file = false;
+    for (const Dataset::HeldReplica& held : dataset->get_replicas(worker)) {
+      if (const std::optional<std::uint32_t> disk_index = inventory.find_disk_index(held.file_id, *held.replica)) {
+        has_moved_file |= *disk_index != held.replica->disk_index();
+      } else {
+        membership_.set_replica_bad(worker, held.file_id, true);
+        ++missing_count;
+      }
+    }
+    if (has_moved_file) stage_disk_indexes(*dataset, inventory);
+  }
+  term_.catalog.commit();
   if (missing_count > 0) {
     term_.record_event("", "replicas_missing", fmt::format("worker {} lacks file_count={}", worker, missing_count));
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coordinator/core/garbage_collector.h"
+#include "coordinator/core/inventory.h"
 
 namespace pipesort {
 
@@ -33,10 +34,12 @@ class DatasetRegistry {
   // Stages the deletion of the retired datasets that nothing pins.
   void stage_unpinned_deletions();
 
-  // Marks the managed replicas that the worker's inventory lacks as bad, and sends the commands that it has missed.
+  // Marks the managed replicas that the worker's inventory lacks as bad, commits the new disk indexes of
+  // those that an edited disk list has moved, and sends the commands that the worker has missed.
   void reconcile_inventory(const pb::Registration& registration);
 
  private:
+  void stage_disk_indexes(Dataset& dataset, const Inventory& inventory);
   void stage_manifest(const DatasetPin& dataset);
 
   TermState& term_;

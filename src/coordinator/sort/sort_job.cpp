@@ -19,6 +19,7 @@ constexpr double kFullyMeasuredProgress = 0.25;
 
 SortJob::SortJob(const pb::SortRequest& request, ResumableJobContext& context, pb::SortProgress progress)
     : context_(context),
+      request_(request),
       parameters_(resolve_sort_parameters(request, context.get_input(request.input()), context.get_workers())),
       progress_(std::move(progress)) {}
 
@@ -89,6 +90,10 @@ bool SortJob::is_output_complete() const {
 
 void SortJob::choose_next_step() {
   if (context_.get_membership().is_awaiting_workers()) return;
+  // A worker that restarts with another disk list changes the placement.
+  if (ManifestPointer input = context_.get_input(request_.input()); input != parameters_.input) {
+    parameters_ = resolve_sort_parameters(request_, std::move(input), context_.get_workers());
+  }
   if (is_output_complete()) {
     wait_start_seconds_.reset();
     start_commit();

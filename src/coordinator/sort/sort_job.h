@@ -35,7 +35,8 @@ class SortJob final : public Job {
   double estimate_remaining_seconds(double progress) const;
 
   ResumableJobContext& context_;
-  const SortParameters parameters_;
+  const pb::SortRequest request_;
+  SortParameters parameters_;
   pb::SortProgress progress_;
   // At most one of these two exists.
   std::unique_ptr<RoundController> round_;

@@ -52,6 +52,8 @@ void add_round_results(const RoundMembers& members, std::uint64_t record_count, 
     const std::optional<pb::RoundResult>& result = members.get_result(index);
     if (!result) continue;
     add_statistics(*result, (*progress.mutable_node_statistics())[members.get_name(index)]);
+    progress.set_stolen_chunk_count(progress.stolen_chunk_count() + result->stolen_chunk_count());
+    progress.set_duplicate_record_count(progress.duplicate_record_count() + result->duplicate_record_count());
     const pb::KeyRange& range = progress.round().ranges(static_cast<int>(index));
     if (is_empty_range(range)) continue;
     pb::FinishedRange& finished = *progress.add_finished_ranges();
@@ -110,6 +112,11 @@ void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* me
   status.set_progress(std::min(kMaxProgress, finished_fraction +
                                                  kScanWeight * get_fraction(scanned_count) * (1 - finished_fraction) +
                                                  (1 - kScanWeight) * get_fraction(merged_count)));
+
+  for (const auto& [kind, count] : {std::pair("chunks_stolen", progress.stolen_chunk_count()),
+                                    std::pair("duplicates_dropped", progress.duplicate_record_count())}) {
+    if (count > 0) (*status.mutable_counters())[kind] = count;
+  }
 
   // Workers that finished their part under an earlier leader have no element yet.
   std::map<std::string, pb::JobNodeStatus> nodes(progress.node_statistics().begin(), progress.node_statistics().end());

@@ -20,7 +20,8 @@ int remove_finished_ranges(pb::SortProgress& progress, const std::function<bool(
 
 std::vector<pb::KeyRange> list_unfinished_ranges(const pb::SortProgress& progress);
 
-// Sets progress, and the output counts and statistics of `status.nodes`. `members` is null between rounds.
+// Sets progress, the counters of stolen chunks and duplicates, and the output counts and statistics of `status.nodes`.
+// `members` is null between rounds.
 void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* members, std::uint64_t record_count,
                         pb::JobStatus& status);
 

@@ -98,6 +98,17 @@ TEST_F(DatasetLifecycleTest, EmptyDiskIsNoticedAndRepairedAutomatically) {
   EXPECT_EQ(cluster_.counters["repair_triggered"], 1);
 }
 
+TEST_F(DatasetLifecycleTest, FilesFollowTheirDiskToAnotherIndex) {
+  start_sort_until(pb::RoundProgress::sample);
+  for (const auto& worker : cluster_.world.workers) {
+    std::ranges::reverse(worker->disks);
+    cluster_.restart_worker(worker->index);
+  }
+  EXPECT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::succeeded);
+  EXPECT_EQ(get_health(), pb::DatasetStatus::healthy);
+  EXPECT_EQ(cluster_.counters["disks_renumbered"], kWorkerCount);
+}
+
 TEST_F(DatasetLifecycleTest, DatasetIsUnavailableWhileAllHoldersOfAFileAreDown) {
   for (const std::size_t index : {0, 1}) cluster_.stop_worker(index);
   cluster_.run_for(kFailureTimeoutSeconds + 1);
