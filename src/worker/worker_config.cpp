@@ -45,11 +45,11 @@ std::vector<std::filesystem::path> get_resolved_paths(const ConfigTable& table, 
 }
 
 void load_addresses(const ConfigTable& table, WorkerConfig& config) {
-  config.listen_address = get_address(table, "listen", "127.0.0.1:7402");
-  config.advertised_address = get_address(table, "advertise", format_address(config.listen_address));
+  config.listen_address = get_address(table, "listen_address", "127.0.0.1:7402");
+  config.advertised_address = get_address(table, "advertised_address", format_address(config.listen_address));
   if (config.advertised_address.host == "0.0.0.0" || config.advertised_address.host == "::") {
-    table.reject_value(table.contains("advertise") ? "advertise" : "listen",
-                       "other workers cannot connect to a wildcard; set advertise to this host's address");
+    table.reject_value(table.contains("advertised_address") ? "advertised_address" : "listen_address",
+                       "other workers cannot connect to a wildcard; set advertised_address to this host's address");
   }
   for (const Address& address : get_addresses(table, "coordinators"))
     config.coordinators.push_back(format_address(address));
@@ -89,7 +89,7 @@ WorkerConfig load_worker_config(const std::filesystem::path& path) {
   config.name = get_name(table, "name", config.host_name);
   config.failure_domain = get_name(table, "failure_domain", config.host_name);
   load_addresses(table, config);
-  config.credentials_directory = table.get_path("credentials");
+  config.credentials_directory = table.get_path("credentials_directory");
   config.force_tls = table.get_bool("tls", false);
   config.disks = load_disks(table, emulation);
   config.import_roots = get_resolved_paths(table, "import_roots");
