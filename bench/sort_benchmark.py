@@ -68,7 +68,7 @@ def inject_fault(cluster: LocalCluster, profile: Profile, fault: str) -> None:
 
 def find_leader_index(cluster: LocalCluster) -> int:
     logs = [Path(process["log"]).read_text() for process in cluster.list_processes("coordinator")]
-    return next(index for index, log in enumerate(logs) if "leader_elected" in log)
+    return next(index for index, log in enumerate(logs) if "term_started" in log)
 
 
 def generate_input(client: Client, profile: Profile, arguments: argparse.Namespace, seed: int) -> None:
