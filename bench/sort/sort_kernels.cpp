@@ -48,7 +48,10 @@ class RunFactory final : private BlockSink {
             workload.format, std::make_shared<MemoryArena>(kMemoryBytes), disks_,
             {.memory_bytes = kMemoryBytes, .batch_bytes = kBatchRecordCount * kTaggedSize, .compression = compression}),
         sorter_(workload.format),
-        builder_(context_) {}
+        builder_(context_) {
+    // The first touch of the pool's pages is not to be timed.
+    make_runs(1);
+  }
 
   std::vector<MemoryRun> make_runs(std::size_t run_count) {
     for (std::size_t index = 0; index < run_count; ++index) {

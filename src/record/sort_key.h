@@ -79,6 +79,10 @@ class SortKeyFormat {
     return assemble_window(record, ordinal, start);
   }
 
+  Uint128 load_tagged_window(const std::byte* tagged_record, std::size_t start = 0) const {
+    return load_window(tagged_record, load_ordinal(tagged_record + record_size_), start);
+  }
+
   // Compares the sort keys of two tagged records, like memcmp.
   int compare_tagged(const std::byte* left, const std::byte* right) const;
 

@@ -39,7 +39,7 @@ class LoserTree {
 
   Leaf make_leaf(const std::byte* record) const {
     if (record == nullptr) return {};
-    return {format_.load_window(record, load_ordinal(record + format_.get_record_size())), record};
+    return {format_.load_tagged_window(record), record};
   }
 
   bool is_less(std::uint32_t left_index, std::uint32_t right_index) const {

@@ -9,6 +9,7 @@ namespace pipesort {
 namespace {
 
 constexpr int kWindowBitCount = 128;
+constexpr int kMaxWordSkippedBitCount = 36;
 constexpr std::size_t kMaxComparisonSortCount = 4;
 constexpr std::size_t kPrefixSampleCount = 16;
 // In records. It covers the latency of a load from DRAM.
@@ -24,7 +25,11 @@ int count_leading_zeros(Uint128 value) {
 
 void RecordSorter::add(Bytes records) {
   const std::size_t tagged_size = format_.get_tagged_size();
-  for (std::size_t offset = 0; offset < records.size(); offset += tagged_size) records_.push_back(&records[offset]);
+  const std::size_t first_index = records_.size();
+  records_.resize(first_index + records.size() / tagged_size);
+  const std::byte* record = records.data();
+  for (const std::byte*& pointer : std::span(records_).subspan(first_index))
+    pointer = std::exchange(record, record + tagged_size);
 }
 
 RecordPointers RecordSorter::sort() {
@@ -55,8 +60,7 @@ void RecordSorter::drop_duplicate(const std::byte* original, const std::byte* du
 }
 
 inline Uint128 RecordSorter::load_window(std::uint64_t entry, std::size_t depth) const {
-  const std::byte* record = get_record(entry);
-  return format_.load_window(record, load_ordinal(record + format_.get_record_size()), depth);
+  return format_.load_tagged_window(get_record(entry), depth);
 }
 
 void RecordSorter::sort_group(const Group& group) {
@@ -108,23 +112,40 @@ int RecordSorter::estimate_common_bit_count(const Group& group) const {
 
 // Stores the window bits after `skipped_bit_count` in the entries. Returns the length of the windows' common prefix.
 int RecordSorter::encode_entries(const Group& group, int skipped_bit_count) {
-  const std::span<std::uint64_t> entries = group.entries;
+  const KeyField field = format_.get_fields().front();
   const std::size_t depth = group.depth;
-  const std::uint64_t index_mask = index_mask_;
-  const std::size_t key_offset = format_.get_fields().front().offset;
-  const std::size_t ordinal_offset = format_.get_record_size();
-  const Uint128 reference = load_window(entries.front(), depth);
-  Uint128 differing_bits = 0;
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    const std::byte* upcoming_record = get_record(entries[std::min(index + kPrefetchDistance, entries.size() - 1)]);
-    __builtin_prefetch(upcoming_record + key_offset);
-    __builtin_prefetch(upcoming_record + ordinal_offset);
-    const Uint128 window = load_window(entries[index], depth);
-    differing_bits |= window ^ reference;
-    const auto prefix = static_cast<std::uint64_t>(window << skipped_bit_count >> 64);
-    entries[index] = (prefix & ~index_mask) | (entries[index] & index_mask);
+  if (depth + sizeof(std::uint64_t) > field.length || skipped_bit_count > kMaxWordSkippedBitCount) {
+    return encode_windows(group.entries, skipped_bit_count,
+                          [this, depth](const std::byte* record) { return format_.load_tagged_window(record, depth); });
   }
-  return count_leading_zeros(differing_bits);
+  // The first 8 bytes of the window have enough distinguishing bits, and take a fraction of the instructions.
+  const std::uint64_t inversion = field.descending ? ~std::uint64_t{0} : 0;
+  return encode_windows(group.entries, skipped_bit_count, [=](const std::byte* record) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, record + field.offset + depth, sizeof word);
+    return __builtin_bswap64(word) ^ inversion;
+  });
+}
+
+template <typename LoadWindow>
+int RecordSorter::encode_windows(std::span<std::uint64_t> entries, int skipped_bit_count, LoadWindow load_window) {
+  // Local copies, which the stores to the entries cannot alias.
+  const RecordPointers records = records_;
+  const std::uint64_t index_mask = index_mask_;
+  const KeyPrefetcher prefetch_key(format_);
+  const auto reference = load_window(get_record(entries.front()));
+  constexpr int kLowBitCount = 8 * sizeof reference - 64;
+  decltype(reference ^ reference) differing_bits = 0;
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    if (index + kPrefetchDistance < entries.size())
+      prefetch_key(records[entries[index + kPrefetchDistance] & index_mask]);
+    const std::uint64_t record_index = entries[index] & index_mask;
+    const auto window = load_window(records[record_index]);
+    differing_bits |= window ^ reference;
+    entries[index] =
+        (static_cast<std::uint64_t>(window << skipped_bit_count >> kLowBitCount) & ~index_mask) | record_index;
+  }
+  return count_leading_zeros(Uint128{differing_bits} << (64 - kLowBitCount));
 }
 
 std::size_t RecordSorter::find_common_key_size(const Group& group) const {

@@ -49,6 +49,8 @@ class RecordSorter {
   void drop_duplicates(std::span<std::uint64_t> sorted_entries);
   int estimate_common_bit_count(const Group& group) const;
   int encode_entries(const Group& group, int skipped_bit_count);
+  template <typename LoadWindow>
+  int encode_windows(std::span<std::uint64_t> entries, int skipped_bit_count, LoadWindow load_window);
   std::size_t find_common_key_size(const Group& group) const;
   void queue_ties(const Group& group);
 
@@ -61,6 +63,22 @@ class RecordSorter {
   // Exceeds every index, and so also serves as the entry of a dropped record.
   std::uint64_t index_mask_ = 0;
   std::uint64_t duplicate_count_ = 0;
+};
+
+// Starts loading the first key field and the ordinal of a tagged record into the CPU cache.
+class KeyPrefetcher {
+ public:
+  explicit KeyPrefetcher(const SortKeyFormat& format)
+      : key_offset_(format.get_fields().front().offset), ordinal_offset_(format.get_record_size()) {}
+
+  [[gnu::always_inline]] void operator()(const std::byte* record) const {
+    __builtin_prefetch(record + key_offset_);
+    __builtin_prefetch(record + ordinal_offset_);
+  }
+
+ private:
+  std::size_t key_offset_;
+  std::size_t ordinal_offset_;
 };
 
 // Copies the first `size` bytes of each record to consecutive addresses at `destination`.

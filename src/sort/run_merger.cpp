@@ -9,6 +9,7 @@ RunMerger::RunMerger(const SortContext& context, std::vector<MemoryRun> memory_r
     : context_(context),
       prefetcher_(prefetcher),
       stop_(std::move(stop)),
+      prefetch_key_(context.format),
       codec_(context.layout.tagged_size),
       sorter_(context.format),
       cursors_(make_cursors(std::move(memory_runs), prefetcher)),
@@ -32,7 +33,7 @@ RecordPointers RunMerger::merge_slice() {
   } while (!is_finished() && sorter_.get_record_count() < context_.slice_record_count / 2 &&
            used_pages_.size() < context_.max_slice_page_count);
 
-  for (Cursor& cursor : cursors_) take_records_through(bound, cursor);
+  take_records_through(bound);
   last_bound_.assign(bound, bound + context_.layout.tagged_size);
   return sorter_.sort();
 }
@@ -81,6 +82,9 @@ const std::byte* RunMerger::advance_fence(Cursor& cursor) {
   if (blocks.front().compressed_size != 0) decompress_first_block(cursor.run);
   const Block& block = blocks.front();
   cursor.fence_index = std::min<std::size_t>(block.consumed_count + fence_stride_, block.record_count) - 1;
+  const std::size_t next_fence_index =
+      std::min<std::size_t>(cursor.fence_index + fence_stride_, block.record_count - 1);
+  prefetch_key_(get_record(block, next_fence_index));
   return get_record(block, cursor.fence_index);
 }
 
@@ -102,21 +106,33 @@ void RunMerger::take_records(Block& block, std::size_t end_index) {
   block.consumed_count = end_index;
 }
 
-// Takes the records that precede the run's fence and do not exceed `bound`.
-void RunMerger::take_records_through(const std::byte* bound, Cursor& cursor) {
-  if (cursor.run.blocks.empty()) return;
-  Block& block = cursor.run.blocks.front();
-  std::size_t low = block.consumed_count;
-  std::size_t high = cursor.fence_index;
-  while (low < high) {
-    const std::size_t middle = (low + high) / 2;
-    if (context_.format.compare_tagged(get_record(block, middle), bound) <= 0) {
-      low = middle + 1;
-    } else {
-      high = middle;
+// Takes the records that precede their run's fence and do not exceed `bound`. The binary searches of all runs advance
+// together, so that their cache misses overlap.
+void RunMerger::take_records_through(const std::byte* bound) {
+  const SortKeyFormat& format = context_.format;
+  const Uint128 bound_window = format.load_tagged_window(bound);
+  searches_.clear();
+  for (Cursor& cursor : cursors_) {
+    if (cursor.run.blocks.empty()) continue;
+    Block& block = cursor.run.blocks.front();
+    searches_.push_back({&block, block.consumed_count, cursor.fence_index - block.consumed_count});
+  }
+  for (std::size_t max_count = fence_stride_ - 1; max_count > 0; max_count /= 2) {
+    for (const Search& search : searches_) {
+      prefetch_key_(get_record(*search.block, search.first_index + search.count / 2));
+    }
+    for (Search& search : searches_) {
+      if (search.count == 0) continue;
+      const std::size_t half_count = search.count / 2;
+      const std::byte* record = get_record(*search.block, search.first_index + half_count);
+      const Uint128 window = format.load_tagged_window(record);
+      bool is_taken = window < bound_window;
+      if (window == bound_window) is_taken = format.compare_tagged(record, bound) <= 0;
+      search.first_index += static_cast<std::size_t>(is_taken) * (search.count - half_count);
+      search.count = half_count;
     }
   }
-  take_records(block, low);
+  for (const Search& search : searches_) take_records(*search.block, search.first_index);
 }
 
 // A fence equal to the bound of a slice is left for the next slice. Every record before that fence has been taken.

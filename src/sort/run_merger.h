@@ -45,22 +45,31 @@ class RunMerger {
     std::size_t fence_index = 0;
   };
 
+  // A binary search among `count` records of a block.
+  struct Search {
+    Block* block = nullptr;
+    std::size_t first_index = 0;
+    std::size_t count = 0;
+  };
+
   static std::vector<Cursor> make_cursors(std::vector<MemoryRun> memory_runs, const Prefetcher* prefetcher);
   std::vector<const std::byte*> load_first_fences();
   const std::byte* get_record(const Block& block, std::size_t index) const;
   const std::byte* advance_fence(Cursor& cursor);
   void decompress_first_block(MemoryRun& run);
   void take_records(Block& block, std::size_t end_index);
-  void take_records_through(const std::byte* bound, Cursor& cursor);
+  void take_records_through(const std::byte* bound);
   void drop_repeats_of_last_bound();
 
   const SortContext& context_;
   Prefetcher* const prefetcher_;
   const std::stop_token stop_;
+  const KeyPrefetcher prefetch_key_;
   BlockCodec codec_;
   RecordSorter sorter_;
   std::vector<Cursor> cursors_;
   const std::size_t fence_stride_;
+  std::vector<Search> searches_;
   std::vector<Buffer> used_pages_;
   // Copy of the last tagged record of the previous slice.
   std::vector<std::byte> last_bound_;
