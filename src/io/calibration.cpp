@@ -24,7 +24,7 @@ struct Effort {
 };
 
 constexpr Effort kQuickEffort{0.07, 16 * kMiB, 5};
-constexpr Effort kFullEffort{0.8, 256 * kMiB, 31};
+constexpr Effort kFullEffort{0.5, 256 * kMiB, 21};
 
 // Measures one disk with a scratch file.
 class DiskProbe {

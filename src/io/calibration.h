@@ -10,7 +10,7 @@ namespace pipesort {
 enum class CalibrationMode : std::uint8_t {
   // All disks at once, in about 0.3 s. For a worker that starts without a measurement.
   kQuick,
-  // Each disk alone and then all at once, in about 2 s per disk plus 2 s.
+  // Each disk alone and then all at once, in about 1.5 s per disk plus 1.5 s.
   kFull,
 };
 

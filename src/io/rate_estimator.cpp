@@ -11,7 +11,6 @@ constexpr double kDecayPerRequest = 0.75;
 constexpr std::size_t kMinRequestBytes = 128 * kKiB;
 // The weight of the calibrated rate, as bytes transferred.
 constexpr double kCalibrationBytes = kMiB;
-constexpr double kUnmeasuredBytesPerSecond = 200e6;
 
 }  // namespace
 

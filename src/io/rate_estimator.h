@@ -6,6 +6,9 @@
 
 namespace pipesort {
 
+// The rate assumed for a disk that has not been measured.
+inline constexpr double kUnmeasuredBytesPerSecond = 200e6;
+
 // Running estimate of a disk's transfer rate without seeks: recent bytes divided by recent busy time. Each large
 // request reduces the weight of all earlier ones by a quarter. Not thread-safe.
 class RateEstimator {

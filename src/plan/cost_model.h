@@ -23,10 +23,10 @@ struct SortScenario {
 };
 
 // Predicts the time of a sort whose input is spread evenly over `nodes` and their disks. The phases are sample,
-// exchange, merge and commit, with recovery before commit if a node is lost. Disks without rates are left out, and a
-// link without a rate is unlimited. Takes time linear in the number of disks.
-// Throws InvalidInputError if there are fewer nodes than replicas, a node has no disk with rates, or a parameter is out
-// of range, and RefusedError if a node has too little memory.
+// exchange, merge and commit, with recovery before commit if a node is lost. Disks without rates are left out, or count
+// as kUnmeasuredBytesPerSecond if a node has no others; a link without a rate is unlimited. Takes linear time.
+// Throws InvalidInputError if there are fewer nodes than replicas, a node has no disk, or a parameter is out of range,
+// and RefusedError if a node has too little memory.
 pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
                             const SortScenario& scenario = {});
 

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <limits>
 
+#include "io/rate_estimator.h"
 #include "record/sort_key.h"
 #include "util/error.h"
 
@@ -37,11 +38,24 @@ bool has_rates(const pb::DiskRates& disk) {
   return disk.read_bytes_per_second() > 0 && disk.write_bytes_per_second() > 0;
 }
 
+std::vector<pb::DiskRates> select_disks(const pb::NodeHardware& hardware) {
+  if (hardware.disks().empty()) throw InvalidInputError("a node has disk_count=0");
+  std::vector<pb::DiskRates> disks;
+  std::ranges::copy_if(hardware.disks(), std::back_inserter(disks), has_rates);
+  if (!disks.empty()) return disks;
+  pb::DiskRates assumed_rates;
+  assumed_rates.set_read_bytes_per_second(kUnmeasuredBytesPerSecond);
+  assumed_rates.set_write_bytes_per_second(kUnmeasuredBytesPerSecond);
+  disks.assign(hardware.disks_size(), assumed_rates);
+  return disks;
+}
+
 }  // namespace
 
 NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, const SortScenario& scenario,
                      std::size_t node_count, double slow_disk_factor)
     : shape_(shape),
+      disks_(select_disks(hardware)),
       settings_(choose_pipeline_settings(
           hardware, {.record_size = shape.record_size,
                      .member_count = node_count,
@@ -53,10 +67,6 @@ NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, c
       thread_count_(std::max(1U, hardware.thread_count())),
       remote_fraction_(1 - 1 / static_cast<double>(node_count)),
       uses_tls_(scenario.uses_tls) {
-  std::ranges::copy_if(hardware.disks(), std::back_inserter(disks_), has_rates);
-  if (disks_.empty()) {
-    throw InvalidInputError("none of a node's {} disks has positive read and write rates", hardware.disks_size());
-  }
   for (const pb::DiskRates& disk : disks_) {
     nominal_rate_ += (disk.read_bytes_per_second() + disk.write_bytes_per_second()) / 2;
     mean_seek_seconds_ += disk.seek_seconds() / static_cast<double>(disks_.size());

@@ -34,7 +34,7 @@ struct SpillEstimate {
 class NodeModel {
  public:
   // The first disk is `slow_disk_factor` times slower than `hardware` says. Throws as choose_pipeline_settings() does,
-  // and InvalidInputError if no disk has rates.
+  // and InvalidInputError if there is no disk.
   NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, const SortScenario& scenario,
             std::size_t node_count, double slow_disk_factor);
 

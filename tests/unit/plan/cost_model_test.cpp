@@ -95,6 +95,12 @@ TEST(CostModelTest, NamesTheBottleneck) {
   EXPECT_EQ(cluster.predict({.uses_tls = true}).bottleneck(), "cpu");
 }
 
+TEST(CostModelTest, AssumesARateForANodeWithoutMeasurements) {
+  Cluster cluster("ledger", 1);
+  for (pb::DiskRates& disk : *cluster.nodes[0].mutable_disks()) disk.Clear();
+  EXPECT_DOUBLE_EQ(cluster.predict().two_pass_seconds(), 500);
+}
+
 TEST(CostModelTest, RejectsInvalidParameters) {
   Cluster cluster("standin", 2);
   EXPECT_THROW(predict_sort({}, cluster.shape), InvalidInputError);
