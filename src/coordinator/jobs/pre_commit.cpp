@@ -9,7 +9,8 @@
 namespace pipesort {
 namespace {
 
-constexpr int kMaxFailedCopyCount = 3;
+// A target that cannot reach the holders is as good as lost, and must not fail a job whose files are all synced.
+constexpr int kMaxPartitionedAttemptCount = 3;
 
 }  // namespace
 
@@ -42,6 +43,7 @@ void PreCommit::handle_copies(const TaskOutcomes& outcomes) {
   const CopyResult copies = apply_copies(result_.manifest, outcomes);
   avoided_workers_ = copies.failed_workers;
   copy_failure_ = copies.failure;
+  partitioned_attempt_count_ = copies.failure.empty() || copies.has_target_failed ? 0 : partitioned_attempt_count_ + 1;
   context_.add_event("replicas_copied", fmt::format("replica_count={}", copies.new_replicas.size()));
   // The confirmation also finds the bad sources behind failed copies.
   confirm_replicas();
@@ -57,8 +59,7 @@ void PreCommit::confirm_replicas() {
 
 void PreCommit::handle_confirmations(const TaskOutcomes& outcomes) {
   std::string failure = describe_first_failure(outcomes);
-  // Workers that cannot reach each other make every copy fail. That must not lose a job whose files are all synced.
-  if (failure.empty() && !copy_failure_.empty() && ++failed_copy_count_ < kMaxFailedCopyCount) failure = copy_failure_;
+  if (failure.empty() && partitioned_attempt_count_ < kMaxPartitionedAttemptCount) failure = copy_failure_;
 
   std::unordered_map<std::uint64_t, pb::DataFile*> files_by_id;
   for (pb::DataFile* file : list_files(result_.manifest)) files_by_id[file->id()] = file;

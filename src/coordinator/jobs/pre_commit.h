@@ -22,8 +22,8 @@ struct PreCommitResult {
 
 // The step before every commit: copies the files that have too few usable replicas, and then has all holders confirm
 // their files. It takes one round trip if nothing is missing. It repeats the confirmation if a holder is lost or
-// restarts meanwhile. With fewer live failure domains than replicas, or copies that keep failing, it accepts fewer
-// replicas, and records the event dataset_degraded. Destruction releases its tasks.
+// restarts meanwhile. With fewer live failure domains than replicas, or targets that cannot reach the holders, it
+// accepts fewer replicas, and records the event dataset_degraded. Destruction releases its tasks.
 class PreCommit {
  public:
   using Callback = std::function<void(PreCommitResult)>;
@@ -57,7 +57,8 @@ class PreCommit {
   std::map<std::string, std::uint64_t> incarnations_;
   // Why the latest copies are incomplete, or empty.
   std::string copy_failure_;
-  int failed_copy_count_ = 0;
+  // Consecutive attempts whose copies failed only because their sources were unavailable.
+  int partitioned_attempt_count_ = 0;
   std::uint64_t copy_byte_count_ = 0;
   bool is_copying_ = false;
 };

@@ -105,6 +105,7 @@ CopyResult apply_copies(pb::Manifest& manifest, const TaskOutcomes& outcomes) {
   for (pb::DataFile* file : list_files(manifest)) files_by_id[file->id()] = file;
 
   CopyResult result{.failure = describe_first_failure(outcomes)};
+  result.has_target_failed = !result.failure.empty();
   for (const auto& entry : outcomes) {
     const std::string& worker = entry.first;
     const TaskOutcome& outcome = entry.second;
@@ -114,6 +115,7 @@ CopyResult apply_copies(pb::Manifest& manifest, const TaskOutcomes& outcomes) {
         copied_file_ids.insert(file_result.file_id());
       } else {
         result.failure = fmt::format("worker {}: {}", worker, file_result.failure());
+        result.has_target_failed |= !file_result.is_source_unavailable();
       }
     }
     for (const pb::CopyTask::File& copy : outcome.spec.copy().files()) {

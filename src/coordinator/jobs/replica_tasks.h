@@ -45,6 +45,8 @@ struct CopyResult {
   // Workers that failed to create a replica, and one of their errors.
   std::set<std::string> failed_workers;
   std::string failure;
+  // Some copy failed for another reason than an unavailable source.
+  bool has_target_failed = false;
 };
 
 // Adds the replicas that copy tasks created to `manifest`. Each replaces an earlier replica on the same worker.

@@ -15,9 +15,9 @@ bool check_file(TaskRun& run, const pb::DataFile& file, const std::stop_token& s
     check();
     return true;
   } catch (const BadReplicaError& error) {
-    run.add_file_failure(file.id(), error.what());
+    run.add_file_failure(file.id(), error);
   } catch (const InputChangedError& error) {
-    run.add_file_failure(file.id(), error.what());
+    run.add_file_failure(file.id(), error);
   }
   return false;
 }

@@ -22,7 +22,7 @@ void ReplicaWriteQueue::write_file(const DataFileInfo& file, std::uint32_t disk_
     syncing_files_.push_back(std::move(entry));
   } catch (const Error& error) {
     throw_if_cancelled(stop_);
-    run_.add_file_failure(file.file_id, error.what());
+    run_.add_file_failure(file.file_id, error);
   }
 }
 
@@ -40,7 +40,7 @@ void ReplicaWriteQueue::finish_oldest_file() {
     run_.add_result(result);
   } catch (const Error& error) {
     throw_if_cancelled(stop_);
-    run_.add_file_failure(entry.result.file_id(), error.what());
+    run_.add_file_failure(entry.result.file_id(), error);
   }
 }
 

@@ -21,11 +21,12 @@ void TaskRun::add_result(const pb::DatasetTaskResult& result) {
   result_.MergeFrom(result);
 }
 
-void TaskRun::add_file_failure(std::uint64_t file_id, const std::string& message) {
+void TaskRun::add_file_failure(std::uint64_t file_id, const Error& error) {
   const std::lock_guard lock(mutex_);
   pb::FileResult& file = *result_.add_files();
   file.set_file_id(file_id);
-  file.set_failure(message);
+  file.set_failure(error.what());
+  file.set_is_source_unavailable(error.get_code() == ErrorCode::kUnavailable);
 }
 
 pb::DatasetTaskResult TaskRun::get_result() const {

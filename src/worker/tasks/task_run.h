@@ -34,7 +34,7 @@ class TaskRun {
 
   // Appends to the repeated fields of the result.
   void add_result(const pb::DatasetTaskResult& result);
-  void add_file_failure(std::uint64_t file_id, const std::string& message);
+  void add_file_failure(std::uint64_t file_id, const Error& error);
   pb::DatasetTaskResult get_result() const;
 
  private:

@@ -68,6 +68,13 @@ TEST_F(SortRecoveryTest, PersistentPairPartitionEvictsOneMemberOnce) {
   EXPECT_EQ(status.recovery_round_count(), 1);
 }
 
+TEST_F(SortRecoveryTest, IsolatedWorkerCostsAReplicaButNotTheJob) {
+  generate_input(kWorkerCount);
+  cluster_.world.broken_links = {{0, 3}, {1, 3}, {2, 3}};
+  get_leader().submit_job(make_sort_request("sort", "input", "output"));
+  EXPECT_EQ(get_counter(expect_success(), "dataset_degraded"), 1);
+}
+
 TEST_F(SortRecoveryTest, OnlyHolderThatReturnsInTimeJoinsTheNextRound) {
   generate_input(1);
   start_sort_until(pb::RoundProgress::sample);

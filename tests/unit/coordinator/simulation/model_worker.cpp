@@ -198,20 +198,21 @@ void ModelWorker::run_dataset_task(const pb::DatasetTaskSpec& spec, pb::DatasetT
     world_.file_contents[file.file_id()] = std::move(records);
   }
   for (const pb::CopyTask::File& file : spec.copy().files()) {
-    add_result(file.source().id(), copy_file(spec.dataset_id(), file));
+    const std::uint64_t file_id = file.source().id();
+    const bool has_source = can_reach_source(spec.dataset_id(), file.source());
+    add_result(file_id, has_source && write_file(file.disk_index(), spec.dataset_id(), file_id))
+        .set_is_source_unavailable(!has_source);
   }
   for (const pb::DataFile& file : spec.confirm().files()) {
     if (!can_read(file.replicas(0).disk_index(), spec.dataset_id(), file.id())) add_result(file.id(), false);
   }
 }
 
-bool ModelWorker::copy_file(std::uint64_t dataset_id, const pb::CopyTask::File& file) {
-  const bool has_source = std::ranges::any_of(file.source().replicas(), [&](const pb::Replica& replica) {
+bool ModelWorker::can_reach_source(std::uint64_t dataset_id, const pb::DataFile& file) const {
+  return std::ranges::any_of(file.replicas(), [&](const pb::Replica& replica) {
     const ModelWorker& holder = world_.get_worker(replica.worker());
-    return world_.can_communicate(*this, holder) &&
-           holder.can_read(replica.disk_index(), dataset_id, file.source().id());
+    return world_.can_communicate(*this, holder) && holder.can_read(replica.disk_index(), dataset_id, file.id());
   });
-  return has_source && write_file(file.disk_index(), dataset_id, file.source().id());
 }
 
 bool ModelWorker::has_file(std::uint32_t disk_index, std::uint64_t dataset_id, std::uint64_t file_id) const {

@@ -76,7 +76,7 @@ class ModelWorker {
   void apply_command(const pb::DatasetCommand& command);
   void check_deletion(std::uint32_t disk_index, std::uint64_t dataset_id, std::uint64_t file_id) const;
   void run_dataset_task(const pb::DatasetTaskSpec& spec, pb::DatasetTaskResult& result);
-  bool copy_file(std::uint64_t dataset_id, const pb::CopyTask::File& file);
+  bool can_reach_source(std::uint64_t dataset_id, const pb::DataFile& file) const;
 
   World& world_;
   std::map<std::uint64_t, Task> tasks_;
