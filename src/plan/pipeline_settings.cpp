@@ -16,8 +16,8 @@ constexpr std::size_t kMemoryPerOverheadByte = 64;
 constexpr std::size_t kPeerOverheadBytes = 48 * kKiB;
 // Left in the arena for readers and uploads that run beside the sort.
 constexpr std::size_t kServiceReserveBytes = 4 * kMiB;
-// A read is extended to whole checksum blocks.
-constexpr std::size_t kReadSlackBytes = 128 * kKiB;
+// The size of a checksum block. A read buffer holds one more than a request, because reads cover whole blocks.
+constexpr std::size_t kRequestGranularity = 64 * kKiB;
 // Input bytes per second that one thread partitions or sorts, with slack for slow processors.
 constexpr double kPartitionRate = 800e6;
 constexpr double kSortRate = 400e6;
@@ -45,7 +45,8 @@ std::size_t choose_request_bytes(const DiskSummary& disks, std::size_t usable_by
   const auto balanced_bytes =
       static_cast<std::size_t>(std::sqrt(io_bytes * disks.seek_bytes / static_cast<double>(8 * disks.count)));
   const std::size_t max_bytes = std::min(32 * kMiB, usable_bytes / (11 * std::max<std::size_t>(disks.count, 4)));
-  return std::max(shape.record_size, std::min(std::max(balanced_bytes, kMiB), max_bytes));
+  const std::size_t bytes = std::min(std::max(balanced_bytes, kMiB), max_bytes);
+  return std::max(round_up(shape.record_size, kIoAlignment), round_down(bytes, kRequestGranularity));
 }
 
 // A partitioner keeps one open page per member, so pages shrink as the cluster grows.
@@ -92,9 +93,9 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
 
   settings.stripe_buffer_count = disks.count * settings.readers_per_disk + 2;
 
-  const std::size_t exchange_bytes =
-      disks.count * settings.chunk_buffers_per_disk * (settings.request_bytes + kReadSlackBytes) +
-      (settings.send_page_count + settings.receive_page_count) * settings.page_bytes;
+  const std::size_t exchange_bytes = disks.count * settings.chunk_buffers_per_disk *
+                                         round_up(settings.request_bytes + kRequestGranularity, kRequestGranularity) +
+                                     (settings.send_page_count + settings.receive_page_count) * settings.page_bytes;
   const std::size_t replica_bytes = (shape.output_replica_count - 1) * disks.count * settings.request_bytes;
   const std::size_t output_bytes =
       settings.stripe_buffer_count * settings.request_bytes + std::min(replica_bytes, arena_bytes / 8);
@@ -103,7 +104,9 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   settings.heap_bytes =
       (settings.sort_thread_count + 1) * get_sort_heap_bytes(format, settings.batch_page_count * settings.page_bytes) +
       shape.member_count * kPeerOverheadBytes;
-  const std::size_t reserved_bytes = stage_bytes + settings.heap_bytes + kServiceReserveBytes;
+  // Each pool can leave part of a free range of the arena unused.
+  const std::size_t fragmentation_bytes = arena_bytes / 512 + 256 * kKiB + 2 * shape.record_size;
+  const std::size_t reserved_bytes = stage_bytes + settings.heap_bytes + fragmentation_bytes + kServiceReserveBytes;
   const std::size_t min_run_memory_bytes = get_min_run_store_bytes(format);
   if (reserved_bytes + min_run_memory_bytes > arena_bytes) {
     throw RefusedError("memory={} bytes is too small for record_size={} on {} nodes; at least {} bytes are needed",

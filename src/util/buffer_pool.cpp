@@ -14,14 +14,13 @@ BufferPool::BufferPool(std::shared_ptr<MemoryArena> arena, std::size_t buffer_si
 }
 
 void BufferPool::grow(std::size_t buffer_count, const std::stop_token& stop) {
-  // Slabs are small enough to fit between other allocations.
-  const std::size_t buffers_per_slab = std::max<std::size_t>(1, kMiB / buffer_size_);
   std::vector<Buffer> slabs;
   std::vector<std::byte*> addresses;
   while (addresses.size() < buffer_count) {
-    const std::size_t count = std::min(buffers_per_slab, buffer_count - addresses.size());
-    const Buffer& slab = slabs.emplace_back(arena_->allocate(count * buffer_size_, stop));
-    for (std::size_t index = 0; index < count; ++index) addresses.push_back(slab.data() + index * buffer_size_);
+    const Buffer& slab =
+        slabs.emplace_back(arena_->allocate_multiple(buffer_size_, buffer_count - addresses.size(), stop));
+    for (std::size_t offset = 0; offset < slab.size(); offset += buffer_size_)
+      addresses.push_back(slab.data() + offset);
   }
   const std::lock_guard lock(mutex_);
   std::ranges::move(slabs, std::back_inserter(slabs_));

@@ -22,14 +22,14 @@ MemoryArena::MemoryArena(std::size_t capacity) {
 
 MemoryArena::~MemoryArena() { munmap(memory_.data(), memory_.size()); }
 
-Buffer MemoryArena::allocate(std::size_t size, const std::stop_token& stop) {
+Buffer MemoryArena::allocate_multiple(std::size_t size, std::size_t max_count, const std::stop_token& stop) {
   if (size > get_capacity()) throw RefusedError("buffer size={} exceeds the memory budget={}", size, get_capacity());
   // Declared before the lock: on cancellation, the buffer must be released after the mutex.
   Buffer buffer;
   std::unique_lock lock(mutex_);
   ++waiter_count_;
   released_.wait(lock, stop, [&] {
-    if (!buffer) buffer = take_first_fit(size);
+    if (!buffer) buffer = take_first_fit(size, max_count);
     return static_cast<bool>(buffer);
   });
   --waiter_count_;
@@ -58,7 +58,7 @@ Buffer MemoryArena::withhold(std::size_t size, const std::stop_token& stop) {
 
 Buffer MemoryArena::try_allocate(std::size_t size) {
   const std::lock_guard lock(mutex_);
-  return take_first_fit(size);
+  return take_first_fit(size, 1);
 }
 
 std::size_t MemoryArena::get_free_bytes() const {
@@ -68,15 +68,17 @@ std::size_t MemoryArena::get_free_bytes() const {
   return free_bytes;
 }
 
-Buffer MemoryArena::take_first_fit(std::size_t size) {
-  const std::size_t capacity = round_up(std::max<std::size_t>(size, 1), kIoAlignment);
-  const auto range = std::ranges::find_if(free_ranges_, [&](const auto& entry) { return entry.second >= capacity; });
+Buffer MemoryArena::take_first_fit(std::size_t size, std::size_t max_count) {
+  const std::size_t unit = round_up(std::max<std::size_t>(size, 1), kIoAlignment);
+  const auto range = std::ranges::find_if(free_ranges_, [&](const auto& entry) { return entry.second >= unit; });
   if (range == free_ranges_.end()) return {};
   const auto [address, range_size] = *range;
+  const std::size_t count = std::min(max_count, range_size / unit);
+  const std::size_t capacity = count * unit;
   free_ranges_.erase(range);
   if (range_size > capacity) free_ranges_.emplace(address + capacity, range_size - capacity);
   Buffer buffer(shared_from_this(), {address, capacity});
-  buffer.resize(size);
+  buffer.resize(count * size);
   return buffer;
 }
 

@@ -19,7 +19,11 @@ class MemoryArena final : public BufferOwner, public std::enable_shared_from_thi
 
   // Returns a buffer of `size` bytes whose capacity is rounded up to kIoAlignment, waiting until there is room.
   // Throws RefusedError if `size` exceeds the arena's capacity, and CancelledError.
-  Buffer allocate(std::size_t size, const std::stop_token& stop = {});
+  Buffer allocate(std::size_t size, const std::stop_token& stop = {}) { return allocate_multiple(size, 1, stop); }
+
+  // Like allocate(), but returns room for as many aligned units of `size` bytes, up to `max_count`, as the first
+  // sufficient free range has. Repeated calls waste less than one unit per free range.
+  Buffer allocate_multiple(std::size_t size, std::size_t max_count, const std::stop_token& stop = {});
 
   // Like allocate(), but returns the buffer's pages to the kernel. While the buffer exists and is not touched, the
   // process may use that much more memory outside the arena.
@@ -36,7 +40,7 @@ class MemoryArena final : public BufferOwner, public std::enable_shared_from_thi
   std::size_t get_free_bytes() const;
 
  private:
-  Buffer take_first_fit(std::size_t size);
+  Buffer take_first_fit(std::size_t size, std::size_t max_count);
   void release(MutableBytes memory) noexcept override;
 
   MutableBytes memory_;

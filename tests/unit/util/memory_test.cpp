@@ -32,6 +32,14 @@ TEST(BufferPoolTest, KeepsItsMemoryUntilTheLastBufferIsDestroyed) {
   EXPECT_EQ(arena->get_free_bytes(), kMiB);
 }
 
+TEST(BufferPoolTest, FillsEveryFreeRangeOfTheArena) {
+  const auto arena = std::make_shared<MemoryArena>(kMiB);
+  Buffer hole = arena->allocate(192 * kKiB);
+  const Buffer obstacle = arena->allocate(64 * kKiB);
+  hole = {};
+  EXPECT_EQ(std::make_shared<BufferPool>(arena, 64 * kKiB, 15)->get_free_count(), 15);
+}
+
 TEST(BufferPoolTest, ReleaseWakesAWaitingThread) {
   const auto pool = std::make_shared<BufferPool>(std::make_shared<MemoryArena>(kMiB), 1, 1);
   Buffer buffer = pool->acquire();
