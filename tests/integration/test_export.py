@@ -1,0 +1,82 @@
+"""`export` writes plain files on the nodes."""
+
+import json
+
+import pytest
+
+from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED
+from harness.records import assert_same_records, compute_checksum, make_records, sort_records
+
+
+def list_directories(cluster, node_pattern="*"):
+    return sorted(cluster.directory.glob(f"worker-{node_pattern}/disk-*/export/night"))
+
+
+def read_export(directories):
+    """Checks the markers, and returns the concatenation of the files in name order."""
+    paths = []
+    for directory in directories:
+        marker = json.loads((directory / "_SUCCESS").read_text())
+        assert sorted(path.name for path in directory.iterdir()) == ["_SUCCESS", *marker["file_names"]]
+        paths += [directory / name for name in marker["file_names"]]
+    data = b"".join(path.read_bytes() for path in sorted(paths, key=lambda path: path.name))
+    assert (len(paths), compute_checksum(data)) == (marker["file_count"], marker["checksum"])
+    return data
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("record_count", [0, 2, 400_001])
+def test_file_names_sort_in_key_order(cluster, record_count):
+    data = make_records(record_count)
+    cluster.put_bytes("input", data)
+    cluster.run("sort", "input", "output")
+    cluster.run("export", "output", "night")
+    assert_same_records(read_export(list_directories(cluster)), sort_records(data))
+
+
+def test_unsorted_dataset_keeps_its_order(cluster):
+    cluster.run("generate", "data", "--records", 200_000)
+    cluster.run("export", "data", "night")
+    assert_same_records(read_export(list_directories(cluster)), cluster.get_bytes("data"))
+
+
+def test_existing_files_are_never_overwritten(cluster):
+    cluster.run("generate", "data", "--records", 1000)
+    cluster.run("export", "data", "night")
+    assert "completed export" in cluster.run("export", "data", "night", expected_exit_code=EXIT_REFUSED).stderr
+    assert_same_records(read_export(list_directories(cluster)), cluster.get_bytes("data"))
+
+    foreign_path = cluster.list_disks(1)[0] / "export" / "day" / "part-1-2.dat"
+    foreign_path.parent.mkdir()
+    foreign_path.write_text("foreign")
+    assert "not empty" in cluster.run("export", "data", "day", expected_exit_code=EXIT_REFUSED).stderr
+    assert foreign_path.read_text() == "foreign"
+
+
+def test_directory_outside_the_export_roots_is_rejected(cluster, tmp_path):
+    cluster.run("generate", "data", "--records", 1000)
+    (cluster.list_disks(0)[0] / "export" / "link").symlink_to(tmp_path)
+    for directory in (tmp_path / "night", "../night", "link/night"):
+        cluster.run("export", "data", directory, expected_exit_code=EXIT_INVALID_INPUT)
+    assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("interruption", ["cancel", "worker_loss"])
+def test_interrupted_export_has_no_marker_and_is_completed_later(start_cluster, interruption):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
+    data = make_records(300_000)
+    cluster.put_bytes("data", data)
+    cluster.throttle(2, 0, "500kB/s")
+    cluster.run("export", "data", "night", "--job-id", "job", "--detach")
+    cluster.wait_for_status("job", lambda status: status["phase"] == "write" and status["progress"] > 0, "it writes")
+    assert not any((directory / "_SUCCESS").exists() for directory in list_directories(cluster))
+    if interruption == "cancel":
+        cluster.run("cancel", "job")
+        cluster.throttle(2, 0, "1GB/s")
+        cluster.run("export", "data", "night")
+        assert_same_records(read_export(list_directories(cluster)), data)
+    else:
+        cluster.kill("worker", 2)
+        cluster.run("wait", "job")
+        assert not (list_directories(cluster, "2")[0] / "_SUCCESS").exists()
+        assert_same_records(read_export(list_directories(cluster, "[01]")), data)

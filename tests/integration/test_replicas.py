@@ -1,0 +1,148 @@
+"""Replicas, `repair`, draining, and dataset jobs that lose a worker."""
+
+from collections import Counter
+
+import pytest
+
+from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT
+from harness.records import assert_same_records, compute_checksum, make_records
+from harness.waiting import wait_until
+
+RECORD_COUNT = 200_000
+
+
+def list_data_files(cluster, node_pattern="*"):
+    return sorted(cluster.directory.glob(f"worker-{node_pattern}/disk-*/data/*/*.dat"))
+
+
+def get_health(cluster, name):
+    return cluster.list_datasets()[name]["health"]
+
+
+def kill_worker(cluster, node_index):
+    cluster.kill("worker", node_index)
+    wait_until(lambda: cluster.list_nodes()[f"worker-{node_index}"]["state"] == "down", "the worker is down")
+
+
+def spawn_job_with_progress(cluster, *arguments):
+    cluster.run(*arguments, "--job-id", "job", "--detach")
+    cluster.wait_for_status("job", lambda status: status["progress"] > 0, "it makes progress")
+
+
+@pytest.mark.sanitizer
+def test_generate_spreads_identical_replicas_evenly_over_distinct_workers(cluster):
+    wait_until(lambda: not list_data_files(cluster), "the files of earlier tests are deleted")
+    status = cluster.run_json("generate", "data", "--records", 240_000)
+    assert status["checksum"] == compute_checksum(cluster.get_bytes("data"))
+    disk_bytes = Counter()
+    replicas = {}
+    for path in list_data_files(cluster):
+        disk_bytes[path.parents[2]] += path.stat().st_size
+        replicas.setdefault(path.name, {})[path.parents[3]] = path.read_bytes()
+    assert list(disk_bytes.values()) == [8_000_000] * 6
+    assert all(len(copies) == 2 and len(set(copies.values())) == 1 for copies in replicas.values())
+
+
+@pytest.mark.parametrize("arguments", [["--replicas", 4], ["--record-size", "2MiB"], ["--distribution", "unknown"]])
+def test_generate_rejects_invalid_arguments(cluster, arguments):
+    cluster.run("generate", "data", "--records", 10, *arguments, expected_exit_code=EXIT_INVALID_INPUT)
+    assert cluster.list_datasets() == {}
+
+
+def test_repair_restores_replicas_of_a_lost_worker(start_cluster):
+    cluster = start_cluster(nodes=4, disks=2, failure_timeout="2s")
+    data = make_records(RECORD_COUNT)
+    cluster.put_bytes("uploaded", data)
+    cluster.write_import_file(0, 0, "part", data)
+    cluster.run("import", "imported", "--glob", "part", "--replicas", 2)
+    cluster.run("sort", "uploaded", "sorted")
+
+    kill_worker(cluster, 0)
+    assert {dataset["health"] for dataset in cluster.list_datasets().values()} == {"degraded"}
+    cluster.run("repair")
+    assert {dataset["health"] for dataset in cluster.list_datasets().values()} == {"healthy"}
+
+    kill_worker(cluster, 1)
+    assert_same_records(cluster.get_bytes("uploaded"), data)
+    cluster.run("verify", "sorted", "--input", "imported")
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("damage", ["deleted", "corrupt"])
+def test_repair_rewrites_damaged_replicas(start_cluster, damage):
+    cluster = start_cluster(nodes=2, disks=2, failure_timeout="2s")
+    data = make_records(RECORD_COUNT)
+    cluster.put_bytes("data", data)
+    for path in list_data_files(cluster, "0"):
+        if damage == "deleted":
+            path.unlink()
+        else:
+            path.write_bytes(path.read_bytes()[::-1])
+    cluster.run("repair", *(["--scrub"] if damage == "corrupt" else []))
+    kill_worker(cluster, 1)
+    assert_same_records(cluster.get_bytes("data"), data)
+
+
+def test_verify_fails_over_from_a_corrupt_replica_and_reports_it(start_cluster):
+    cluster = start_cluster(nodes=2, disks=2)
+    cluster.run("generate", "data", "--records", RECORD_COUNT)
+    for path in list_data_files(cluster, "0"):
+        path.write_bytes(path.read_bytes()[::-1])
+    assert cluster.run_json("verify", "data")["counters"]["read_failed_over"] > 0
+    assert get_health(cluster, "data") == "degraded"
+
+
+def test_repair_moves_replicas_off_a_failed_disk(start_cluster):
+    cluster = start_cluster(nodes=3, disks=2, failure_timeout="2s")
+    cluster.run("generate", "data", "--records", RECORD_COUNT)
+    cluster.set_disk_fault(0, 1, "io_error")
+    cluster.run("repair", "--scrub")
+    assert get_health(cluster, "data") == "healthy"
+    kill_worker(cluster, 1)
+    cluster.run("verify", "data")
+
+
+def test_repair_reports_an_unavailable_dataset_and_keeps_it_for_the_returning_worker(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
+    cluster.run("generate", "data", "--records", 1000, "--replicas", 1)
+    kill_worker(cluster, 1)
+    assert get_health(cluster, "data") == "unavailable"
+    for command in (["repair"], ["verify", "data"]):
+        assert "worker-1" in cluster.run(*command, expected_exit_code=EXIT_FAILED).stderr
+    cluster.start()
+    cluster.run("verify", "data")
+
+
+def test_drained_worker_can_be_removed(start_cluster):
+    cluster = start_cluster(nodes=3, disks=2, failure_timeout="2s")
+    data = make_records(RECORD_COUNT)
+    cluster.put_bytes("uploaded", data, "--replicas", 1)
+    cluster.write_import_file(2, 0, "part", data)
+    cluster.run("import", "imported", "--glob", "part")
+    cluster.run("nodes", "drain", "worker-2")
+    cluster.run("repair")
+    assert cluster.list_nodes()["worker-2"]["state"] == "drained"
+    cluster.kill("worker", 2)
+    for name in ("uploaded", "imported"):
+        assert_same_records(cluster.get_bytes(name), data)
+
+
+@pytest.mark.parametrize("replica_count", [1, 2])
+def test_generate_survives_a_lost_worker(start_cluster, replica_count):
+    cluster = start_cluster(nodes=3, disks=1, disk_bandwidth="10MB/s", failure_timeout="2s")
+    arguments = ["--records", 900_000 // replica_count, "--seed", 5]
+    spawn_job_with_progress(cluster, "generate", "data", *arguments, "--replicas", replica_count)
+    cluster.kill("worker", 1)
+    checksum = cluster.run_json("wait", "job")["checksum"]
+    assert get_health(cluster, "data") == "healthy"
+    assert cluster.run_json("verify", "data")["checksum"] == checksum
+
+
+def test_verify_survives_a_lost_worker(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
+    checksum = cluster.run_json("generate", "data", "--records", 600_000)["checksum"]
+    cluster.throttle(1, 0, "1MB/s")
+    spawn_job_with_progress(cluster, "verify", "data")
+    cluster.kill("worker", 1)
+    status = cluster.run_json("wait", "job")
+    assert (status["checksum"], status["counters"]["task_retried"]) == (checksum, 1)
