@@ -11,6 +11,7 @@
 #include "storage/peer_protocol.h"
 #include "util/buffer_pool.h"
 #include "util/logging.h"
+#include "util/utf8.h"
 
 namespace pipesort {
 namespace {
@@ -126,9 +127,15 @@ class Uploader {
   }
 
   std::unique_ptr<FileWriter> create_writer(const pb::DataFile& file) const {
-    return std::make_unique<FileWriter>(transfer_.get_context(),
-                                        DataFileInfo{dataset_id_, file.id(), layout_.record_size, file.record_count()},
-                                        get_replica_targets(file, addresses_));
+    const StorageContext& context = transfer_.get_context();
+    std::vector<ReplicaTarget> targets = get_replica_targets(file, addresses_);
+    // Otherwise each file would wait for the failure timeout. The job adds the missing replicas before it commits.
+    const auto is_unreachable = [&](const ReplicaTarget& target) {
+      return context.peers->is_unreachable(target.address);
+    };
+    if (!std::ranges::all_of(targets, is_unreachable)) std::erase_if(targets, is_unreachable);
+    return std::make_unique<FileWriter>(
+        context, DataFileInfo{dataset_id_, file.id(), layout_.record_size, file.record_count()}, targets);
   }
 
   void allocate_files(const pb::PutAllocationRequest& request, const std::stop_token& stop) {
@@ -170,7 +177,7 @@ pb::JobStatus upload_dataset(ApiClient& api, Transport& transport, const UploadO
   validate_record_size(layout.record_size);
   const std::vector<UploadInput> inputs = list_upload_inputs(options.paths, layout);
   request.mutable_put()->set_expected_bytes(get_total_size(inputs).value_or(0));
-  request.mutable_put()->mutable_source_paths()->Assign(options.paths.begin(), options.paths.end());
+  for (const std::string& path : options.paths) request.mutable_put()->add_source_paths(replace_invalid_utf8(path));
   pb::JobStatus status = api.submit_job(request, stop);
   if (is_job_finished(status)) return status;
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "util/numeric.h"
+#include "util/utf8.h"
 
 namespace pipesort {
 
@@ -76,6 +77,9 @@ pb::Replica FileStore::describe_imported_file(const fs::path& path, std::uint64_
   } catch (const IoError& error) {
     throw InvalidInputError("{}", error.what());
   }
+  if (replace_invalid_utf8(resolved_path.native()) != resolved_path.native()) {
+    throw InvalidInputError("input file {}: the path is not valid UTF-8; rename the file", resolved_path.string());
+  }
   pb::Replica replica;
   replica.set_worker(worker_name_);
   replica.set_disk_index(find_disk_index(resolved_path));
@@ -88,7 +92,8 @@ pb::Replica FileStore::describe_imported_file(const fs::path& path, std::uint64_
   return replica;
 }
 
-void FileStore::apply_command(const pb::DatasetCommand& command) {
+void FileStore::apply_command(const pb::DatasetCommand& command, Clock::time_point arrival_time,
+                              const std::stop_token& stop) {
   const std::uint64_t dataset_id = command.dataset_id();
   const bool deletes = command.action() == pb::DatasetCommand::remove ||
                        (command.action() == pb::DatasetCommand::abandon && !is_published(dataset_id));
@@ -96,9 +101,9 @@ void FileStore::apply_command(const pb::DatasetCommand& command) {
   std::exception_ptr first_error;
   for (const auto& directory : directories_) {
     try {
-      if (deletes) directory->delete_dataset(dataset_id);
+      if (deletes) directory->delete_dataset(dataset_id, stop);
       if (command.action() == pb::DatasetCommand::publish && directory->get_disk().is_usable()) {
-        directory->publish_dataset(dataset_id, file_ids);
+        directory->publish_dataset(dataset_id, file_ids, arrival_time, stop);
       }
     } catch (const DiskFailedError& error) {
       directory->get_disk().mark_failed(error.what());

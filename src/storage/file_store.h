@@ -22,7 +22,7 @@ bool is_within_directory(const std::filesystem::path& path, const std::filesyste
 // Read with ReplicaReader or PartitionReader, and write with FileWriter or StripedPartitionWriter. Thread-safe.
 class FileStore {
  public:
-  // Scans the disks, and deletes the incomplete files of an earlier process. `disks` must outlive the store.
+  // Scans the disks, and deletes the temporary files of an earlier process. `disks` must outlive the store.
   FileStore(std::string worker_name, DiskSet& disks, const std::vector<std::filesystem::path>& import_roots);
 
   const std::string& get_worker_name() const { return worker_name_; }
@@ -48,8 +48,10 @@ class FileStore {
   // Throws IoError.
   std::uint32_t find_disk_index(const std::filesystem::path& path) const;
 
-  // Carries out `command` durably on the usable disks. Blocks.
-  void apply_command(const pb::DatasetCommand& command);
+  // Carries out `command` durably on the usable disks. A publish keeps the files that were completed after
+  // `arrival_time`, since a later job wrote them. Blocks. Throws IoError and CancelledError.
+  void apply_command(const pb::DatasetCommand& command, Clock::time_point arrival_time = Clock::now(),
+                     const std::stop_token& stop = {});
 
   // Opens an imported replica read-only. Throws InputChangedError, InvalidInputError if it is not below an import root,
   // and IoError.

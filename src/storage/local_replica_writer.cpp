@@ -32,7 +32,8 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
 
   void finish(std::shared_ptr<const Buffer> checksums, Callback callback) override {
     directory_.get_commit_threads().post([self = shared_from_this(), checksums = std::move(checksums),
-                                          callback = std::move(callback)](const std::stop_token& /*stop*/) {
+                                          callback = std::move(callback)](const std::stop_token& stop) {
+      const std::stop_callback on_shutdown(stop, [&] { self->cancel(); });
       std::exception_ptr error;
       try {
         self->commit(checksums);

@@ -1,6 +1,5 @@
 #include "storage/managed_directory.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -95,7 +94,7 @@ void ManagedDirectory::scan_dataset(std::uint64_t dataset_id) {
     const auto file_id = parse_id(path.stem());
     if (file_id && path == get_data_path(dataset_id, *file_id) &&
         paths.contains(get_checksum_path(dataset_id, *file_id))) {
-      dataset.file_ids.insert(*file_id);
+      dataset.commit_times[*file_id] = Clock::now();
     }
   }
   File::open_directory(get_directory(dataset_id))->sync();
@@ -108,7 +107,7 @@ std::vector<pb::StoredDataset> ManagedDirectory::list_datasets() const {
     pb::StoredDataset& stored = stored_datasets.emplace_back();
     stored.set_dataset_id(dataset_id);
     stored.set_published(dataset.is_published);
-    for (const std::uint64_t file_id : dataset.file_ids) {
+    for (const auto& [file_id, commit_time] : dataset.commit_times) {
       if (!corrupt_file_ids_.contains(file_id)) stored.add_file_ids(file_id);
     }
   }
@@ -130,7 +129,7 @@ std::shared_ptr<File> ManagedDirectory::open_data(std::uint64_t dataset_id, std:
   const fs::path path = get_data_path(dataset_id, file_id);
   {
     const std::lock_guard lock(mutex_);
-    if (!datasets_.contains(dataset_id) || !datasets_.at(dataset_id).file_ids.contains(file_id)) {
+    if (!datasets_.contains(dataset_id) || !datasets_.at(dataset_id).commit_times.contains(file_id)) {
       throw IoError("{} is missing or incomplete", path.string());
     }
   }
@@ -174,23 +173,24 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
   checksum_link.rename_to(get_checksum_path(dataset_id, file_id));
   const std::shared_ptr<File> directory_file = File::open_directory(directory);
   directory_lock.unlock();
-  disk_.sync(directory_file);
+  disk_.sync(directory_file, stop);
 
   directory_lock = lock_for_commit(dataset_id);
   const std::lock_guard lock(mutex_);
-  datasets_[dataset_id].file_ids.insert(file_id);
+  datasets_[dataset_id].commit_times[file_id] = Clock::now();
   corrupt_file_ids_.erase(file_id);
 }
 
-void ManagedDirectory::publish_dataset(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids) {
+void ManagedDirectory::publish_dataset(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids,
+                                       Clock::time_point decision_time, const std::stop_token& stop) {
   std::unique_lock directory_lock(directory_mutex_);
   if (!datasets_.contains(dataset_id) || datasets_.at(dataset_id).is_published) return;
   Dataset& dataset = datasets_.at(dataset_id);
-  for (const std::uint64_t file_id : std::set(dataset.file_ids)) {
-    if (file_ids.contains(file_id)) continue;
+  for (const auto& [file_id, commit_time] : std::map(dataset.commit_times)) {
+    if (file_ids.contains(file_id) || commit_time > decision_time) continue;
     {
       const std::lock_guard lock(mutex_);
-      dataset.file_ids.erase(file_id);
+      dataset.commit_times.erase(file_id);
     }
     remove_file(get_checksum_path(dataset_id, file_id));
     remove_file(get_data_path(dataset_id, file_id));
@@ -202,11 +202,11 @@ void ManagedDirectory::publish_dataset(std::uint64_t dataset_id, const std::set<
     dataset.is_published = true;
   }
   directory_lock.unlock();
-  disk_.sync(marker);
-  disk_.sync(directory_file);
+  disk_.sync(marker, stop);
+  disk_.sync(directory_file, stop);
 }
 
-void ManagedDirectory::delete_dataset(std::uint64_t dataset_id) {
+void ManagedDirectory::delete_dataset(std::uint64_t dataset_id, const std::stop_token& stop) {
   const fs::path directory = get_directory(dataset_id);
   std::unique_lock directory_lock(directory_mutex_);
   {
@@ -225,7 +225,7 @@ void ManagedDirectory::delete_dataset(std::uint64_t dataset_id) {
     throw_io_error(errno, "cannot delete " + directory.string());
   }
   directory_lock.unlock();
-  disk_.sync(File::open_directory(directory.parent_path()));
+  disk_.sync(File::open_directory(directory.parent_path()), stop);
 }
 
 std::unique_lock<std::mutex> ManagedDirectory::lock_for_commit(std::uint64_t dataset_id) {

@@ -16,7 +16,7 @@ namespace pipesort {
 // The managed files on one disk, below DISK/data. docs/storage-format.md describes the layout. Thread-safe.
 class ManagedDirectory {
  public:
-  // Scans the directory and deletes incomplete files. An error marks the disk failed.
+  // Scans the directory and deletes the temporary files of an earlier process. An error marks the disk failed.
   explicit ManagedDirectory(Disk& disk);
 
   Disk& get_disk() const { return disk_; }
@@ -42,15 +42,18 @@ class ManagedDirectory {
   void commit_file(std::uint64_t dataset_id, std::uint64_t file_id, const std::shared_ptr<File>& data,
                    const std::shared_ptr<File>& checksums, const std::stop_token& stop);
 
-  // Deletes the complete files that are not in `file_ids` and writes the published marker, unless that exists. Blocks.
-  void publish_dataset(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids);
+  // Unless the published marker exists, deletes the files that were complete at `decision_time` and are not in
+  // `file_ids`, and writes the marker. Blocks.
+  void publish_dataset(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids,
+                       Clock::time_point decision_time, const std::stop_token& stop);
 
   // Deletes the files that the service created for the dataset, and refuses later commits to it. Blocks.
-  void delete_dataset(std::uint64_t dataset_id);
+  void delete_dataset(std::uint64_t dataset_id, const std::stop_token& stop);
 
  private:
   struct Dataset {
-    std::set<std::uint64_t> file_ids;
+    // By file ID.
+    std::map<std::uint64_t, Clock::time_point> commit_times;
     bool is_published = false;
   };
 

@@ -1,84 +1,21 @@
 #include "storage/partition_reader.h"
 
 #include <algorithm>
-#include <cstring>
 #include <deque>
-#include <future>
 #include <optional>
 
 #include "storage/peer_client.h"
 #include "storage/peer_protocol.h"
-#include "storage/replica_reader.h"
+#include "storage/piece_read.h"
 #include "util/buffer_pool.h"
 #include "util/logging.h"
 #include "util/random_id.h"
-#include "util/wait.h"
 
 namespace pipesort {
 namespace {
 
 // Memory is divided into at least this many buffers, so that several disks work at once.
 constexpr std::size_t kTargetBufferCount = 8;
-
-// A read of one piece from a local or a remote replica. Destruction cancels it.
-class PieceRead {
- public:
-  explicit PieceRead(PendingRead local_read) : local_read_(std::move(local_read)) {}
-
-  PieceRead(const StorageContext& context, const std::string& address, const pb::ReadFileRequest& request,
-            Buffer buffer)
-      : address_(address), expected_size_(request.record_count() * request.record_size()) {
-    const auto promise = std::make_shared<std::promise<RpcResponse>>();
-    remote_response_ = promise->get_future();
-    context.peers->start_call({.address = address,
-                               .method_id = kReadFileMethodId,
-                               .body = request.SerializeAsString(),
-                               .response_buffer = std::move(buffer)},
-                              context.failure_timeout, stop_source_.get_token(),
-                              [promise](const std::exception_ptr& error, RpcResponse response) {
-                                error ? promise->set_exception(error) : promise->set_value(std::move(response));
-                              });
-  }
-
-  PieceRead(const PieceRead&) = delete;
-  PieceRead& operator=(const PieceRead&) = delete;
-  ~PieceRead() { stop_source_.request_stop(); }
-
-  Buffer wait(const std::stop_token& stop) { return remote_response_.valid() ? wait_remote(stop) : wait_local(stop); }
-
- private:
-  Buffer wait_local(const std::stop_token& stop) {
-    RecordBlock block = local_read_.wait(stop);
-    if (block.records.data() != block.buffer.data()) {
-      std::memmove(block.buffer.data(), block.records.data(), block.records.size());
-    }
-    block.buffer.resize(block.records.size());
-    return std::move(block.buffer);
-  }
-
-  Buffer wait_remote(const std::stop_token& stop) {
-    const std::stop_callback cancel(stop, [this] { stop_source_.request_stop(); });
-    RpcResponse response;
-    try {
-      response = remote_response_.get();
-    } catch (const Error& error) {
-      throw_if_cancelled(stop);
-      throw UnavailableError("{}", error.what());
-    }
-    const auto reply = parse_message<pb::ReadFileReply>(response.body);
-    if (!reply.input_change().empty()) throw InputChangedError("{}", reply.input_change());
-    if (response.payload.size() != expected_size_) {
-      throw UnavailableError("{} sent size={}, expected {}", address_, response.payload.size(), expected_size_);
-    }
-    return std::move(response.payload);
-  }
-
-  PendingRead local_read_;
-  std::string address_;
-  std::size_t expected_size_ = 0;
-  std::future<RpcResponse> remote_response_;
-  std::stop_source stop_source_;
-};
 
 // Cuts the part of `extents` that `options` selects at multiples of `block_record_count` in each file, so that
 // consecutive pieces share no checksum block and the disk reads them without a seek.

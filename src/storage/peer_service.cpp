@@ -1,6 +1,7 @@
 #include "storage/peer_service.h"
 
 #include <algorithm>
+#include <limits>
 #include <list>
 #include <map>
 
@@ -88,6 +89,10 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     if (request.record_count() > kMaxTransferSize / request.record_size()) {
       throw InvalidInputError("record_count={} of record_size={} exceeds the limit of {} bytes", request.record_count(),
                               request.record_size(), kMaxTransferSize);
+    }
+    if (request.file_record_count() > std::numeric_limits<std::int64_t>::max() / request.record_size()) {
+      throw InvalidInputError("file_record_count={} of record_size={} exceeds the largest file size",
+                              request.file_record_count(), request.record_size());
     }
     // Validates the index.
     store_.get_directory(request.replica().disk_index());

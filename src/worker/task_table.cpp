@@ -10,6 +10,7 @@
 
 #include "util/logging.h"
 #include "util/random_id.h"
+#include "util/utf8.h"
 #include "worker/node_usage.h"
 
 namespace pipesort {
@@ -30,7 +31,7 @@ pb::TaskFailure describe_failure(const std::exception_ptr& exception) {
   try {
     std::rethrow_exception(exception);
   } catch (const std::exception& error) {
-    failure.mutable_error()->set_message(error.what());
+    failure.mutable_error()->set_message(replace_invalid_utf8(error.what()));
     if (const auto* coded_error = dynamic_cast<const Error*>(&error)) {
       failure.set_cause(get_cause(*coded_error));
       code = coded_error->get_code();

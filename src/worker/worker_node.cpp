@@ -70,8 +70,8 @@ void WorkerNode::handle_message(const pb::CoordinatorMessage& message) {
   for (const pb::TaskUpdate& update : message.update_tasks()) tasks_.update_task(update);
   for (const std::uint64_t task_id : message.release_task_ids()) tasks_.release_task(task_id);
   for (const pb::DatasetCommand& command : message.dataset_commands()) {
-    command_thread_.post([this, command](const std::stop_token& stop) {
-      if (!stop.stop_requested()) apply_command(command);
+    command_thread_.post([this, command, arrival_time = Clock::now()](const std::stop_token& stop) {
+      if (!stop.stop_requested()) apply_command(command, arrival_time, stop);
     });
   }
 }
@@ -96,14 +96,15 @@ WorkerContext WorkerNode::create_context(Seconds failure_timeout) {
 }
 
 // A command that fails is not settled, so the coordinator repeats it after the next registration.
-void WorkerNode::apply_command(const pb::DatasetCommand& command) {
+void WorkerNode::apply_command(const pb::DatasetCommand& command, Clock::time_point arrival_time,
+                               const std::stop_token& stop) {
   const std::string action = pb::DatasetCommand::Action_Name(command.action());
   try {
     // Writes to a published dataset belong to a repair, which a repeated command must not disturb.
     if (command.action() == pb::DatasetCommand::remove || !store_.is_published(command.dataset_id())) {
       peer_service_.abort_writes(command.dataset_id());
     }
-    store_.apply_command(command);
+    store_.apply_command(command, arrival_time, stop);
   } catch (const Error& error) {
     spdlog::error("dataset_command_failed action={} dataset_id={} error={}", action, format_id(command.dataset_id()),
                   quote_log_value(error.what()));

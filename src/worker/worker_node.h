@@ -30,7 +30,7 @@ class WorkerNode final : private ControlHandler {
   void handle_message(const pb::CoordinatorMessage& message) override;
 
   WorkerContext create_context(Seconds failure_timeout);
-  void apply_command(const pb::DatasetCommand& command);
+  void apply_command(const pb::DatasetCommand& command, Clock::time_point arrival_time, const std::stop_token& stop);
   void list_disk_statuses(google::protobuf::RepeatedPtrField<pb::DiskStatus>& statuses) const;
 
   const WorkerConfig config_;

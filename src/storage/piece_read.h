@@ -1,0 +1,38 @@
+#pragma once
+
+#include <future>
+#include <string>
+
+#include "net/rpc_client.h"
+#include "proto/storage.pb.h"
+#include "storage/replica_reader.h"
+
+namespace pipesort {
+
+// A pending read of consecutive records from a local or a remote replica. Destruction cancels it. Not thread-safe.
+class PieceRead {
+ public:
+  explicit PieceRead(PendingRead local_read) : local_read_(std::move(local_read)) {}
+  // Sends `request` to the worker at `address`.
+  PieceRead(const StorageContext& context, const std::string& address, const pb::ReadFileRequest& request,
+            Buffer buffer);
+  PieceRead(const PieceRead&) = delete;
+  PieceRead& operator=(const PieceRead&) = delete;
+  ~PieceRead() { stop_source_.request_stop(); }
+
+  // Returns the buffer with the records at its start. Call it once. Throws BadReplicaError for a local replica,
+  // UnavailableError for a remote one, InputChangedError and CancelledError.
+  Buffer wait(const std::stop_token& stop) { return remote_response_.valid() ? wait_remote(stop) : wait_local(stop); }
+
+ private:
+  Buffer wait_local(const std::stop_token& stop);
+  Buffer wait_remote(const std::stop_token& stop);
+
+  PendingRead local_read_;
+  std::string address_;
+  std::size_t expected_size_ = 0;
+  std::future<RpcResponse> remote_response_;
+  std::stop_source stop_source_;
+};
+
+}  // namespace pipesort

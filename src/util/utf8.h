@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace pipesort {
+
+// Replaces each invalid UTF-8 sequence with U+FFFD. A protobuf whose string field is not UTF-8 cannot be parsed, so
+// text that may contain a file name must pass through here. Thread-safe.
+std::string replace_invalid_utf8(std::string_view text);
+
+}  // namespace pipesort
