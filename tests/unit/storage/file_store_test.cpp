@@ -75,6 +75,21 @@ TEST_F(FileStoreTest, PublishDeletesUnlistedFilesOnlyOnce) {
   EXPECT_THAT(node->list_file_ids(), ElementsAre(1, 3));
 }
 
+TEST_F(FileStoreTest, DelayedPublishKeepsAFileThatALaterRepairWrote) {
+  write_local_file(1);
+  const Clock::time_point arrival_time = Clock::now();
+  write_local_file(2);
+  node->store.apply_command(make_command(pb::DatasetCommand::publish), arrival_time);
+  EXPECT_THAT(node->list_file_ids(), ElementsAre(2));
+}
+
+TEST_F(FileStoreTest, PathThatIsNotUtf8IsNotImported) {
+  const fs::path path = node->root / "import/caf\xe9";
+  write_file_atomically(path, records);
+  EXPECT_THAT([&] { node->store.describe_imported_file(path, 0); },
+              ThrowsMessage<InvalidInputError>(HasSubstr("UTF-8")));
+}
+
 TEST_F(FileStoreTest, AbandonSparesAPublishedDatasetOnEveryDisk) {
   write_local_file(1, 0);
   node->store.apply_command(make_command(pb::DatasetCommand::publish, {1}));

@@ -51,6 +51,18 @@ TEST(BufferPoolTest, ReleaseWakesAWaitingThread) {
   threads.join();
 }
 
+TEST(MemoryArenaTest, BorrowedMemoryComesFromTheTopAndYieldsToWaitingAllocations) {
+  const auto arena = std::make_shared<MemoryArena>(4 * kIoAlignment);
+  Buffer borrowed = arena->try_borrow(kIoAlignment);
+  EXPECT_EQ(arena->allocate(3 * kIoAlignment).data() + 3 * kIoAlignment, borrowed.data());
+  ThreadGroup threads;
+  threads.spawn("allocate", [&](const std::stop_token& stop) { arena->allocate(4 * kIoAlignment, stop); });
+  while (arena->try_borrow(kIoAlignment)) std::this_thread::yield();
+  borrowed = {};
+  threads.join();
+  EXPECT_TRUE(arena->try_borrow(4 * kIoAlignment));
+}
+
 TEST(ThreadGroupTest, FirstExceptionCancelsTheOtherThreads) {
   BlockingQueue<int> queue;
   ThreadGroup threads;

@@ -1,0 +1,86 @@
+#include <gmock/gmock.h>
+
+#include "client/download_output.h"
+#include "client/key_range.h"
+#include "temporary_directory.h"
+#include "util/error.h"
+#include "util/small_file.h"
+
+namespace pipesort {
+namespace {
+
+// Records have 3 bytes. The key is byte 2, ascending, and then byte 0, descending.
+class KeyRangeTest : public testing::Test {
+ protected:
+  KeyRangeTest() {
+    for (const std::uint32_t offset : {2, 0}) {
+      pb::KeyField& field = *manifest.mutable_header()->add_key();
+      field.set_offset(offset);
+      field.set_length(1);
+      field.set_descending(offset == 0);
+    }
+    for (const char major : {'\x01', 'b', '\xfe'}) {
+      for (const char minor : {'\xfe', 'b', 'b', '\x01'}) records.push_back({minor, '-', major});
+    }
+    pb::Partition& partition = *manifest.add_partitions();
+    partition.add_files()->set_record_count(records.size());
+    partition.set_first_key("\x01\xfe");
+    partition.set_last_key("\xfe\x01");
+  }
+
+  RecordRange find_range(const std::string& start_key, const std::string& end_key) {
+    return find_key_range(manifest, 0, start_key, end_key, [&](const pb::Partition&, std::uint64_t index) {
+      ++fetch_count;
+      return records.at(index);
+    });
+  }
+
+  pb::Manifest manifest;
+  std::vector<std::string> records;
+  int fetch_count = 0;
+};
+
+TEST_F(KeyRangeTest, StartIsInclusiveAndEndIsExclusiveInTheDatasetsOrder) {
+  EXPECT_EQ(find_range("bb", "b\x01"), (RecordRange{0, 5, 2}));
+  EXPECT_EQ(find_range("b", "c"), (RecordRange{0, 4, 4}));
+  EXPECT_EQ(find_range("\xfe\x01", ""), (RecordRange{0, 11, 1}));
+  EXPECT_EQ(find_range("c", "a").record_count, 0);
+}
+
+TEST_F(KeyRangeTest, PartitionInsideOrOutsideTheRangeIsNotRead) {
+  EXPECT_EQ(find_range("", "\xff").record_count, 12);
+  EXPECT_EQ(find_range("\xff", "").record_count, 0);
+  EXPECT_EQ(fetch_count, 0);
+}
+
+TEST_F(KeyRangeTest, KeysMustFitASortedDataset) {
+  EXPECT_THROW(find_range("abc", ""), InvalidInputError);
+  manifest.mutable_header()->clear_key();
+  manifest.mutable_partitions(0)->clear_first_key();
+  EXPECT_THROW(find_range("", "a"), InvalidInputError);
+  EXPECT_EQ(find_range("", "").record_count, 12);
+}
+
+TEST(DownloadOutputTest, FileIsReplacedOnlyByACommit) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "output";
+  write_file_atomically(path, "old");
+  const Bytes bytes = std::as_bytes(std::span("abcd", 4));
+  DownloadOutput(path).write(0, bytes);
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory.get_path()), {}), 1);
+  DownloadOutput output(path);
+  output.write(2, bytes.subspan(2));
+  output.write(0, bytes.first(2));
+  EXPECT_EQ(read_small_file(path), "old");
+  output.commit();
+  EXPECT_EQ(read_small_file(path), "abcd");
+}
+
+TEST(DownloadOutputTest, DirectoryOrMissingParentIsInvalid) {
+  const TemporaryDirectory directory;
+  EXPECT_THROW(DownloadOutput{directory.get_path()}, InvalidInputError);
+  EXPECT_THROW(DownloadOutput{directory.get_path() / "missing/output"}, InvalidInputError);
+}
+
+}  // namespace
+}  // namespace pipesort

@@ -1,0 +1,110 @@
+#include "worker/control_link.h"
+
+#include <atomic>
+
+#include "net/message.h"
+#include "net/network_fixture.h"
+
+namespace pipesort {
+namespace {
+
+// Answers each registration, and each heartbeat unless it is silent.
+class FakeCoordinator {
+ public:
+  FakeCoordinator(std::unique_ptr<Transport> transport, std::int64_t revision, std::uint64_t catalog_id = 1)
+      : transport_(std::move(transport)) {
+    message_.set_leader_revision(revision);
+    message_.set_catalog_id(catalog_id);
+    message_.set_failure_timeout_ms(400);
+    listener_.emplace(*transport_, [this](std::unique_ptr<Channel> channel) {
+      return ChannelCallbacks{
+          std::bind_front(&FakeCoordinator::answer, this, channels_.emplace_back(std::move(channel)).get()),
+          [](const std::string&) {}};
+    });
+  }
+
+  std::string get_listen_address() const { return get_address(*transport_); }
+
+  std::atomic<int> registration_count = 0;
+  std::atomic<int> heartbeat_count = 0;
+  std::atomic<bool> is_silent = false;
+
+ private:
+  void answer(Channel* channel, const std::string& bytes) {
+    ++(parse_message<pb::WorkerMessage>(bytes).has_registration() ? registration_count : heartbeat_count);
+    if (!is_silent) channel->send(message_);
+  }
+
+  const std::unique_ptr<Transport> transport_;
+  pb::CoordinatorMessage message_;
+  std::vector<std::unique_ptr<Channel>> channels_;
+  std::optional<ChannelListener> listener_;
+};
+
+class RecordingHandler final : public ControlHandler {
+ public:
+  pb::Registration create_registration() override { return {}; }
+  pb::Heartbeat create_heartbeat(bool is_periodic) override {
+    if (!is_periodic) ++requested_heartbeat_count;
+    return {};
+  }
+  void handle_message(const pb::CoordinatorMessage& message) override { last_revision = message.leader_revision(); }
+
+  std::atomic<std::int64_t> last_revision = 0;
+  std::atomic<int> requested_heartbeat_count = 0;
+};
+
+class ControlLinkTest : public NetworkTest {
+ protected:
+  void start_link(const std::vector<std::string>& addresses) {
+    link.emplace(*transport, addresses, handler);
+    thread = std::jthread([this](const std::stop_token& stop) { link->run(stop); });
+  }
+
+  bool wait_for_revision(std::int64_t revision) const {
+    return poll_until([&] { return handler.last_revision == revision; });
+  }
+
+  const std::unique_ptr<Transport> transport = create_transport();
+  RecordingHandler handler;
+  std::optional<ControlLink> link;
+  std::jthread thread;
+};
+
+TEST_F(ControlLinkTest, FindsTheLeaderAndSendsHeartbeats) {
+  const std::unique_ptr<Transport> standby = create_transport();
+  const FakeCoordinator leader(create_transport(), 5);
+  start_link({get_address(*standby), leader.get_listen_address()});
+  ASSERT_TRUE(wait_for_revision(5));
+  EXPECT_TRUE(poll_until([&] { return leader.heartbeat_count >= 3; }));
+  EXPECT_TRUE(poll_until([&] {
+    link->request_heartbeat();
+    return handler.requested_heartbeat_count > 0;
+  }));
+}
+
+TEST_F(ControlLinkTest, LeavesASilentLeaderAndRejectsItAfterwards) {
+  FakeCoordinator old_leader(create_transport(), 5);
+  auto new_leader = std::make_unique<FakeCoordinator>(create_transport(), 9);
+  start_link({old_leader.get_listen_address(), new_leader->get_listen_address()});
+  ASSERT_TRUE(poll_until([&] { return handler.last_revision != 0; }));
+  old_leader.is_silent = true;
+  ASSERT_TRUE(wait_for_revision(9));
+  old_leader.is_silent = false;
+  const int previous_count = old_leader.registration_count;
+  new_leader->is_silent = true;
+  ASSERT_TRUE(poll_until([&] { return old_leader.registration_count >= previous_count + 2; }));
+  EXPECT_EQ(handler.last_revision, 9);
+}
+
+TEST_F(ControlLinkTest, AcceptsALowerRevisionFromARestoredCatalog) {
+  FakeCoordinator old_leader(create_transport(), 9);
+  const FakeCoordinator restored_leader(create_transport(), 2, /*catalog_id=*/2);
+  start_link({old_leader.get_listen_address(), restored_leader.get_listen_address()});
+  ASSERT_TRUE(poll_until([&] { return handler.last_revision != 0; }));
+  old_leader.is_silent = true;
+  EXPECT_TRUE(wait_for_revision(2));
+}
+
+}  // namespace
+}  // namespace pipesort

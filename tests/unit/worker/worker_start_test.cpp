@@ -1,0 +1,109 @@
+#include <gmock/gmock.h>
+
+#include "io/disk_marker.h"
+#include "temporary_directory.h"
+#include "util/numeric.h"
+#include "util/small_file.h"
+#include "worker/disk_identity.h"
+#include "worker/hardware_store.h"
+#include "worker/worker_config.h"
+
+namespace pipesort {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class WorkerStartTest : public testing::Test {
+ protected:
+  WorkerStartTest() {
+    for (const char* name : {"a", "b"}) fs::create_directory(root / name);
+  }
+
+  // `overrides` replace or extend a minimal configuration.
+  WorkerConfig load_config(std::map<std::string, std::string> overrides = {}) const {
+    overrides.insert({{"coordinators", R"(["127.0.0.1:7400"])"},
+                      {"credentials_directory", R"("credentials")"},
+                      {"disks", R"(["a", "b"])"},
+                      {"memory", R"("256MiB")"}});
+    std::string text;
+    for (const auto& [key, value] : overrides) text += fmt::format("{} = {}\n", key, value);
+    write_file_atomically(root / "worker.toml", text);
+    return load_worker_config(root / "worker.toml");
+  }
+
+  const TemporaryDirectory directory;
+  const fs::path root = fs::canonical(directory.get_path());
+};
+
+TEST_F(WorkerStartTest, DefaultsAreLoopbackWithoutImportRootsOrEmulation) {
+  const WorkerConfig config = load_config();
+  EXPECT_TRUE(is_loopback_host(config.listen_address.host));
+  EXPECT_EQ(config.advertised_address, config.listen_address);
+  EXPECT_EQ(config.failure_domain, config.host_name);
+  EXPECT_EQ(config.memory_bytes, 256 * kMiB);
+  EXPECT_EQ(config.disks.at(1).directory, root / "b");
+  EXPECT_TRUE(config.disks.at(1).emulation_file.empty());
+  EXPECT_TRUE(config.import_roots.empty());
+}
+
+TEST_F(WorkerStartTest, BadValuesNameTheirKey) {
+  fs::create_directory_symlink(root / "a", root / "alias");
+  const std::vector<std::pair<std::string, std::string>> cases = {{"memory", R"("1MiB")"},
+                                                                  {"disks", "[]"},
+                                                                  {"disks", R"(["a", "alias"])"},
+                                                                  {"disks", R"(["a", "a/b"])"},
+                                                                  {"name", R"("")"},
+                                                                  {"coordinators", "[]"},
+                                                                  {"listen_address", R"("0.0.0.0:7402")"},
+                                                                  {"threads", "0"},
+                                                                  {"memroy", "1"},
+                                                                  {"io_timeout", R"("0")"}};
+  for (const auto& test_case : cases) {
+    EXPECT_THAT([&] { load_config({test_case}); }, ThrowsMessage<InvalidInputError>(HasSubstr(test_case.first)));
+  }
+}
+
+TEST_F(WorkerStartTest, DiskWithoutAMarkerFailsUntilTheOperatorInitializesIt) {
+  const std::uint64_t first_id = create_disk_marker(root / "a");
+  {
+    DiskSet disks(load_config().disks);
+    EXPECT_EQ(DiskIdentities(disks).get_disk_id(0), first_id);
+    EXPECT_THAT(disks.get_disk(1).get_status().failure(), HasSubstr("may not be mounted"));
+    EXPECT_TRUE(fs::is_empty(root / "b"));
+  }
+  write_file_atomically(root / "b/initialize", "");
+  DiskSet disks(load_config().disks);
+  EXPECT_NE(DiskIdentities(disks).get_disk_id(1), 0);
+  EXPECT_FALSE(fs::exists(root / "b/initialize"));
+}
+
+TEST_F(WorkerStartTest, SecondWorkerOnADiskIsRefused) {
+  DiskSet disks(load_config().disks);
+  const DiskIdentities identities(disks);
+  EXPECT_NE(identities.get_disk_id(0), identities.get_disk_id(1));
+  EXPECT_THROW(DiskIdentities{disks}, RefusedError);
+}
+
+TEST_F(WorkerStartTest, WorkerWithoutAUsableDiskIsRefused) {
+  DiskSet disks(load_config({{"disks", R"(["missing"])"}}).disks);
+  EXPECT_THAT([&] { DiskIdentities{disks}; }, ThrowsMessage<InvalidInputError>(HasSubstr("missing")));
+}
+
+TEST_F(WorkerStartTest, StoredCalibrationReplacesTheQuickOne) {
+  const WorkerConfig config = load_config();
+  DiskSet disks(config.disks);
+  const auto arena = std::make_shared<MemoryArena>(32 * kMiB);
+  Transport transport({.credentials = create_credentials(config.credentials_directory)});
+  HardwareStore store(config, disks, *arena, transport, {});
+  pb::NodeHardware hardware = store.get_hardware();
+  EXPECT_GT(hardware.disks(1).read_bytes_per_second(), 0);
+  hardware.mutable_disks(1)->set_read_bytes_per_second(123);
+  store.store_hardware(hardware);
+  EXPECT_EQ(HardwareStore(config, disks, *arena, transport, {}).get_hardware().disks(1).read_bytes_per_second(), 123);
+  EXPECT_EQ(disks.get_disk(1).get_rates().read_bytes_per_second(), 123);
+}
+
+}  // namespace
+}  // namespace pipesort
