@@ -10,6 +10,8 @@ initial-cluster: sort1=https://sort1.example.com:2380,sort2=https://sort2.exampl
 # The coordinator uses the JSON gateway, which is off by default when etcd reads a configuration file.
 enable-grpc-gateway: true
 logger: zap
+# At level warn, etcd logs each request to its JSON gateway.
+log-level: error
 client-transport-security:
   cert-file: /etc/pipesort/credentials/certificate.pem
   key-file: /etc/pipesort/credentials/key.pem

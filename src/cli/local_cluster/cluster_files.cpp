@@ -52,7 +52,8 @@ initial-advertise-peer-urls: https://{2}
 initial-cluster: {3}
 enable-grpc-gateway: true
 logger: zap
-log-level: warn
+# At level warn, etcd logs each request to its JSON gateway.
+log-level: error
 client-transport-security:
 {4}
 peer-transport-security:
