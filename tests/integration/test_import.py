@@ -89,7 +89,7 @@ def test_removal_keeps_the_imported_file(cluster):
 def test_partial_record_error_names_node_path_values_and_cause(cluster, data, cause):
     cluster.write_import_file(0, 0, "good", make_records(10))
     path = cluster.write_import_file(2, 1, "bad", data)
-    assert_import_rejected(cluster, "*", ["worker-2", path, f"file_size={len(data)}", "record_size=100", cause])
+    assert_import_rejected(cluster, "*", ["worker worker-2", path, f"file_size={len(data)}", "record_size=100", cause])
 
 
 def test_pattern_without_match_and_wrong_counts_are_rejected(cluster):
@@ -110,18 +110,18 @@ def test_files_outside_the_import_roots_are_rejected(cluster, tmp_path):
     (root / "directory-link").symlink_to(tmp_path)
     assert_import_rejected(cluster, outside_path, ["matches no file"])
     assert_import_rejected(cluster, "../*", ["'..'"])
-    assert_import_rejected(cluster, "file-link", ["worker-0", "outside the import roots"])
+    assert_import_rejected(cluster, "file-link", ["worker worker-0", "outside the import roots"])
     assert_import_rejected(cluster, "directory-link/*", ["outside the import roots"])
 
 
 def test_name_that_is_not_utf8_is_rejected(cluster):
     cluster.write_import_file(1, 0, os.fsdecode(b"caf\xe9"), make_records(10))
-    assert_import_rejected(cluster, "*", ["worker-1", "caf\\xe9", "UTF-8"])
+    assert_import_rejected(cluster, "*", ["worker worker-1", "caf\\xe9", "UTF-8"])
 
 
 def test_file_that_two_workers_see_is_rejected(cluster):
     os.link(cluster.write_import_file(0, 0, "part", make_records(10)), cluster.list_disks(1)[0] / "import" / "part")
-    assert_import_rejected(cluster, "part", ["worker-0", "worker-1", "the same file"])
+    assert_import_rejected(cluster, "part", ["worker worker-0", "worker worker-1", "the same file"])
 
 
 def test_modified_file_fails_later_jobs(cluster):

@@ -100,7 +100,7 @@ class GenerateJob final : public Job {
     for (const auto& [worker, outcome] : outcomes) {
       for (const pb::FileResult& result : outcome.report.dataset_result().files()) {
         if (!result.failure().empty()) {
-          failure = fmt::format("worker {}: {}", worker, result.failure());
+          failure = attribute_error(worker, result.failure());
           continue;
         }
         created_replicas.emplace(worker, result.file_id());

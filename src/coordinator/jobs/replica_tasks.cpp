@@ -49,7 +49,7 @@ std::vector<ReplicaFailure> list_replica_failures(const TaskOutcomes& outcomes) 
   std::vector<ReplicaFailure> failures;
   for (const auto& [worker, outcome] : outcomes) {
     for (const pb::FileResult& result : outcome.report.dataset_result().files()) {
-      failures.push_back({worker, result.file_id(), fmt::format("worker {}: {}", worker, result.failure())});
+      failures.push_back({worker, result.file_id(), attribute_error(worker, result.failure())});
     }
   }
   return failures;
@@ -114,7 +114,7 @@ CopyResult apply_copies(pb::Manifest& manifest, const TaskOutcomes& outcomes) {
       if (file_result.failure().empty()) {
         copied_file_ids.insert(file_result.file_id());
       } else {
-        result.failure = fmt::format("worker {}: {}", worker, file_result.failure());
+        result.failure = attribute_error(worker, file_result.failure());
         result.has_target_failed |= !file_result.is_source_unavailable();
       }
     }

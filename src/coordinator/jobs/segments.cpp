@@ -97,8 +97,7 @@ bool record_read_failures(JobContext& context, RetryBudget& retries, const TaskO
   for (const auto& [worker, outcome] : outcomes) {
     if (outcome.has_succeeded() || outcome.report.failure().cause() != pb::TaskFailure::bad_replica) continue;
     has_bad_replica = true;
-    context.add_event("read_failed_over",
-                      fmt::format("worker {}: {}", worker, outcome.report.failure().error().message()));
+    context.add_event("read_failed_over", attribute_error(worker, outcome.report.failure().error().message()));
   }
   const std::string failure = describe_first_failure(outcomes);
   if (!failure.empty() && !has_bad_replica) retries.record_failure(failure);

@@ -6,7 +6,7 @@ namespace pipesort {
 namespace {
 
 std::string describe_failure(const std::string& worker, const pb::TaskReport& report) {
-  return fmt::format("worker {}: {}", worker, report.failure().error().message());
+  return attribute_error(worker, report.failure().error().message());
 }
 
 [[noreturn]] void throw_failure(const std::string& worker, const pb::TaskReport& report) {
@@ -22,6 +22,11 @@ pb::DatasetTaskSpec& get_or_add_spec(TaskSpecs& specs, const std::string& worker
   spec.set_dataset_id(header.dataset_id());
   spec.set_record_size(header.record_size());
   return spec;
+}
+
+std::string attribute_error(const std::string& worker, const std::string& message) {
+  const std::string name = "worker " + worker;
+  return message.starts_with(name + ":") || message.starts_with(name + " ") ? message : name + ": " + message;
 }
 
 std::string describe_first_failure(const TaskOutcomes& outcomes) {

@@ -24,6 +24,9 @@ struct TaskOutcome {
 
 using TaskOutcomes = std::map<std::string, TaskOutcome>;
 
+// Returns `message` prefixed with "worker NAME: ", unless it starts with that name already.
+std::string attribute_error(const std::string& worker, const std::string& message);
+
 // Returns the message of the first failed task, with the worker's name, or an empty string if all succeeded.
 std::string describe_first_failure(const TaskOutcomes& outcomes);
 
