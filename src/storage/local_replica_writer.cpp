@@ -18,7 +18,7 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
   void write(std::uint64_t offset, std::shared_ptr<const Buffer> bytes, Callback callback) override {
     DiskRequest request;
     try {
-      request = make_write_request(open_file(), offset, std::move(bytes));
+      request = make_write_request(open_file(), offset, bytes);
     } catch (const Error&) {
       callback(std::current_exception());
       return;
@@ -65,12 +65,12 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
   }
 
   DiskRequest make_write_request(std::shared_ptr<File> file, std::uint64_t offset,
-                                 std::shared_ptr<const Buffer> bytes) const {
+                                 const std::shared_ptr<const Buffer>& bytes) const {
     return {.direction = IoDirection::kWrite,
             .file = std::move(file),
             .offset = offset,
             .spans = {{bytes->data(), round_up(bytes->size(), kIoAlignment)}},
-            .memory_owner = std::move(bytes),
+            .memory_owner = bytes,
             .stop = stop_source_.get_token()};
   }
 

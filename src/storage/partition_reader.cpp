@@ -84,7 +84,7 @@ struct PartitionReader::State {
     const Extent& piece = pieces[next_piece_index + reads.size()];
     FileSources& file = files[piece.file_index];
     if (failure_count == 0) {
-      std::ranges::stable_partition(file.sources, [&](const Source& source) {
+      std::stable_partition(file.sources.begin(), file.sources.end(), [&](const Source& source) {
         return source.address.empty() || !context.peers->is_unreachable(source.address);
       });
     }
@@ -119,7 +119,7 @@ struct PartitionReader::State {
     FileSources& file = files[pieces[next_piece_index].file_index];
     if (++failure_count > file.sources.size() || file.sources.size() == 1) throw;
     spdlog::warn("replica_failover file_id={} error={}", format_id(file.info.file_id), quote_log_value(error.what()));
-    std::ranges::rotate(file.sources, file.sources.begin() + 1);
+    std::rotate(file.sources.begin(), file.sources.begin() + 1, file.sources.end());
   }
 
   StorageContext context;

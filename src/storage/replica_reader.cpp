@@ -14,12 +14,12 @@ namespace {
 constexpr std::size_t kMaxChecksumFileSize = 65 * kMiB;
 
 DiskRequest make_read_request(std::shared_ptr<File> file, std::uint64_t offset, std::size_t size,
-                              std::shared_ptr<Buffer> buffer) {
+                              const std::shared_ptr<Buffer>& buffer) {
   return {.direction = IoDirection::kRead,
           .file = std::move(file),
           .offset = offset,
           .spans = {{buffer->data(), round_up(size, kIoAlignment)}},
-          .memory_owner = std::move(buffer)};
+          .memory_owner = buffer};
 }
 
 }  // namespace
