@@ -11,9 +11,9 @@ staging_directory=$(mktemp --directory)
 trap 'rm -r "$staging_directory"' EXIT
 root=$staging_directory/$name
 
-# Prints the Debian package that owns the file $1.
+# Prints the Debian package that owns the library $1, which dpkg may know below /lib or below /usr/lib.
 find_package() {
-  dpkg-query --search "*/$(basename "$(realpath "$1")")" | head -n 1 | cut -d : -f 1
+  dpkg-query --search "*$(realpath "$1" | sed 's|^/usr||')" | cut -d : -f 1
 }
 
 install_license() {
