@@ -1,0 +1,101 @@
+"""Backup and restore of the catalog. No empty or outdated catalog causes a deletion."""
+
+import shutil
+import stat
+
+import pytest
+from harness.api import Api, configure_coordinator, get_coordinator_config
+from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED, run_pipesort
+from harness.records import assert_same_records, make_records, sort_records
+
+RECORDS = make_records(30_000)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1)
+    cluster.put_bytes("input", RECORDS)
+    return cluster
+
+
+def run_catalog_command(cluster, command, path, **wait_options):
+    return run_pipesort("catalog", command, "--config", get_coordinator_config(cluster), path, **wait_options)
+
+
+def restore_under_new_prefix(cluster, backup_path):
+    cluster.kill("coordinator", 0)
+    configure_coordinator(cluster, catalog_prefix="/restored/")
+    run_catalog_command(cluster, "restore", backup_path)
+    cluster.start()
+
+
+def list_data_files(cluster):
+    return {path for path in cluster.list_managed_files() if path.suffix == ".dat"}
+
+
+def run_job_on_every_worker(cluster):
+    """Workers handle commands in order, so any deletion that the leader had ordered before is done afterwards."""
+    cluster.run("generate", "later", "--records", 1000, "--replicas", 2)
+
+
+@pytest.mark.sanitizer
+def test_catalog_is_restored_after_the_loss_of_etcd(cluster, tmp_path):
+    cluster.run("sort", "input", "output", "--job-id", "nightly")
+    expected_datasets = cluster.list_datasets()
+    expected_files = list_data_files(cluster)
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    assert stat.S_IMODE((tmp_path / "backup").stat().st_mode) == 0o600
+
+    cluster.kill("coordinator", 0)
+    cluster.kill("etcd", 0)
+    shutil.rmtree(cluster.directory / "etcd-0" / "data")
+    cluster.start()
+    assert cluster.list_datasets() == {}
+    run_job_on_every_worker(cluster)
+    assert expected_files <= list_data_files(cluster)
+
+    restore_under_new_prefix(cluster, tmp_path / "backup")
+    assert cluster.list_datasets() == expected_datasets
+    assert cluster.run_json("status", "nightly")["state"] == "succeeded"
+    assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS))
+    cluster.run("sort", "input", "output", "--replace")
+
+
+@pytest.mark.parametrize("mechanism", ["backup", "etcd_directory_copy"])
+def test_outdated_catalog_keeps_the_files_of_a_job_that_succeeded_later(cluster, tmp_path, mechanism):
+    etcd_directory = cluster.directory / "etcd-0" / "data"
+    cluster.set_disk_fault(0, 0, "hang")
+    cluster.run("generate", "newer", "--records", 10_000, "--job-id", "unfinished", "--detach")
+    cluster.wait_for_status("unfinished", lambda status: status["state"] == "running", "state=running")
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    cluster.pause("etcd", 0)
+    shutil.copytree(etcd_directory, tmp_path / "etcd")
+    cluster.resume("etcd", 0)
+    cluster.set_disk_fault(0, 0, "none")
+    cluster.run("wait", "unfinished")
+    cluster.run("sort", "newer", "newest")
+    cluster.run("verify", "newest")
+    expected_files = list_data_files(cluster)
+
+    if mechanism == "backup":
+        restore_under_new_prefix(cluster, tmp_path / "backup")
+        assert cluster.run_json("status", "unfinished", expected_exit_code=None)["state"] == "failed"
+    else:
+        cluster.stop()
+        shutil.rmtree(etcd_directory)
+        shutil.move(tmp_path / "etcd", etcd_directory)
+        cluster.start()
+        Api(cluster).call("POST", "/v1/jobs/unfinished/cancel")
+    run_job_on_every_worker(cluster)
+    assert "newest" not in cluster.list_datasets()
+    assert expected_files <= list_data_files(cluster)
+    assert cluster.get_bytes("input") == RECORDS
+
+
+def test_restore_refuses_a_used_catalog_and_a_damaged_file(cluster, tmp_path):
+    path = tmp_path / "backup"
+    run_catalog_command(cluster, "backup", path)
+    assert "has a leader" in run_catalog_command(cluster, "restore", path, expected_exit_code=EXIT_REFUSED).stderr
+    path.write_bytes(path.read_bytes()[:-10])
+    assert "truncated" in run_catalog_command(cluster, "restore", path, expected_exit_code=EXIT_INVALID_INPUT).stderr
+    assert cluster.get_bytes("input") == RECORDS
