@@ -101,6 +101,7 @@ class GenerateJob final : public Job {
       for (const pb::FileResult& result : outcome.report.dataset_result().files()) {
         if (!result.failure().empty()) {
           failure = attribute_error(worker, result.failure());
+          failed_workers_.insert(worker);
           continue;
         }
         created_replicas.emplace(worker, result.file_id());
@@ -128,7 +129,8 @@ class GenerateJob final : public Job {
     if (lost_files.empty()) return commit();
     retries_.record_failure(failure.empty() ? "a worker was lost after it had generated its files" : failure);
 
-    const ReplicaPlacement placement = make_nonempty_placement(context_.get_workers());
+    ReplicaPlacement placement = make_placement(context_.get_workers(), failed_workers_);
+    if (placement.get_nodes().empty()) placement = make_nonempty_placement(context_.get_workers());
     const std::size_t node_count = placement.get_nodes().size();
     Targets targets;
     for (std::size_t index = 0; index < lost_files.size(); ++index) {
@@ -166,6 +168,8 @@ class GenerateJob final : public Job {
   // Set once all files have been generated.
   pb::DatasetHeader header_;
   std::unordered_map<std::uint64_t, Tally> tallies_;
+  // Workers on which a write has failed. They get further files only if no other worker can.
+  std::set<std::string> failed_workers_;
   std::uint64_t total_bytes_ = 0;
 };
 

@@ -40,8 +40,8 @@ ReplicaPlacement make_placement(const WorkerMap& workers, const std::set<std::st
   return ReplicaPlacement(std::move(nodes));
 }
 
-ReplicaPlacement make_nonempty_placement(const WorkerMap& workers, const std::set<std::string>& excluded_workers) {
-  ReplicaPlacement placement = make_placement(workers, excluded_workers);
+ReplicaPlacement make_nonempty_placement(const WorkerMap& workers) {
+  ReplicaPlacement placement = make_placement(workers);
   if (placement.get_nodes().empty()) {
     throw RefusedError("none of worker_count={} workers accepts data: each is down, draining or without a usable disk",
                        workers.size());

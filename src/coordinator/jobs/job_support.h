@@ -44,7 +44,7 @@ void validate_worker_path(std::string_view parameter, const std::string& path);
 ReplicaPlacement make_placement(const WorkerMap& workers, const std::set<std::string>& excluded_workers = {});
 
 // Like make_placement(), but throws RefusedError if no worker accepts data.
-ReplicaPlacement make_nonempty_placement(const WorkerMap& workers, const std::set<std::string>& excluded_workers = {});
+ReplicaPlacement make_nonempty_placement(const WorkerMap& workers);
 
 // Returns the names of the live workers in natural order. Throws RefusedError if there is none.
 std::vector<std::string> list_live_workers(const WorkerMap& workers);

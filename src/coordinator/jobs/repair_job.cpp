@@ -91,7 +91,11 @@ class RepairJob final : public Job {
     for (pb::DataFile* file : list_files(manifest_)) {
       if (is_degraded(*file)) continue;
       removed_count += remove_replicas(*file, [&](const pb::Replica& replica) {
-        return !is_replica_usable(workers, file->id(), replica) || workers.at(replica.worker()).is_draining;
+        const auto worker = workers.find(replica.worker());
+        if (worker == workers.end() || worker->second.is_draining) return true;
+        // A mirror or a shared file takes no managed space, and is of use again when its worker returns.
+        if (replica.has_imported() && !worker->second.is_live) return false;
+        return !is_replica_usable(workers, file->id(), replica);
       });
     }
     if (removed_count > 0) context_.update_placement(manifest_);

@@ -1,5 +1,6 @@
 #include <sys/stat.h>
 
+#include "net/channel.h"
 #include "storage/file_store.h"
 #include "storage/input_validation.h"
 #include "util/wait.h"
@@ -8,6 +9,9 @@
 
 namespace pipesort {
 namespace {
+
+// Leaves room for the rest of the heartbeat that carries the result.
+constexpr std::size_t kMaxListingBytes = kMaxChannelMessageSize / 2;
 
 pb::ListedFile describe_match(const FileStore& store, const GlobMatch& match, const InputLayout& layout) {
   const pb::Replica replica = store.describe_imported_file(match.path, layout.header_bytes);
@@ -34,7 +38,13 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   pb::DatasetTaskResult result;
   for (const GlobMatch& match : match_glob(task.glob(), run.get_context().import_roots, stop)) {
     throw_if_cancelled(stop);
-    *result.add_listed_files() = describe_match(*run.get_context().storage.store, match, layout);
+    const pb::ListedFile& listed = *result.add_listed_files() =
+        describe_match(*run.get_context().storage.store, match, layout);
+    run.add_processed_bytes(listed.ByteSizeLong());
+    if (run.get_processed_bytes() > kMaxListingBytes) {
+      throw InvalidInputError("the paths of the first file_count={} matches of glob={} exceed max_listing_bytes={}",
+                              result.listed_files_size(), task.glob(), kMaxListingBytes);
+    }
   }
   run.add_result(result);
 }

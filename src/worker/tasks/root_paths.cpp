@@ -1,13 +1,13 @@
 #include "worker/tasks/root_paths.h"
 
 #include <fnmatch.h>
-#include <google/protobuf/stubs/common.h>
 
 #include <algorithm>
 #include <span>
 
 #include "storage/file_store.h"
 #include "util/natural_order.h"
+#include "util/utf8.h"
 #include "util/wait.h"
 
 namespace pipesort {
@@ -110,7 +110,7 @@ class GlobWalker {
   void add_match(const fs::path& path, fs::file_status status) {
     if (!fs::is_regular_file(status)) throw InvalidInputError("path {:?} is not a regular file", path.string());
     for (const std::string& text : {path.string(), fs::canonical(path).string()}) {
-      if (!google::protobuf::internal::IsStructurallyValidUTF8(text)) {
+      if (replace_invalid_utf8(text) != text) {
         throw InvalidInputError("path {:?} is not valid UTF-8; rename the file", text);
       }
     }

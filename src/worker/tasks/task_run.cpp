@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "util/utf8.h"
+
 namespace pipesort {
 
 std::size_t TaskRun::get_stream_memory_bytes(std::size_t stream_count) const {
@@ -25,7 +27,7 @@ void TaskRun::add_file_failure(std::uint64_t file_id, const Error& error) {
   const std::lock_guard lock(mutex_);
   pb::FileResult& file = *result_.add_files();
   file.set_file_id(file_id);
-  file.set_failure(error.what());
+  file.set_failure(replace_invalid_utf8(error.what()));
   file.set_is_source_unavailable(error.get_code() == ErrorCode::kUnavailable);
 }
 

@@ -42,6 +42,13 @@ TEST(GenerateJobTest, SurvivesWorkerLossAtEveryStep) {
   }
 }
 
+TEST(GenerateJobTest, AvoidsWorkerWhoseWritesFail) {
+  FakeJobContext context(3);
+  context.full_workers = {"w0"};
+  context.run_job(make_request(1'000'000, 1));
+  expect_all_records(context, 1'000'000);
+}
+
 TEST(GenerateJobTest, GivesNothingToDrainingWorker) {
   FakeJobContext context(3);
   context.workers["w0"].is_draining = true;

@@ -120,6 +120,19 @@ TEST_F(ImportJobTest, DividesSharedFileEvenlyAmongWorkers) {
   EXPECT_THAT(record_counts, testing::Each(testing::Pair(testing::_, 4'000'000)));
 }
 
+TEST_F(ImportJobTest, RepairKeepsMirrorOfWorkerThatIsDown) {
+  add_file("w0", "a", 3, 1);
+  add_file("w1", "a", 3, 2);
+  request_.set_mode(pb::ImportRequest::mirrored);
+  run_import();
+  context_.workers["w0"].is_live = false;
+  pb::JobRequest repair;
+  repair.mutable_repair();
+  context_.run_job(repair);
+  context_.workers["w0"].is_live = true;
+  expect_replicated(context_, context_.dataset, 2);
+}
+
 TEST_F(ImportJobTest, RefusesSharedFileThatSomeWorkerDoesNotSee) {
   add_file("w0", "a", 3, 1);
   request_.set_mode(pb::ImportRequest::shared);
