@@ -39,7 +39,7 @@ def finish_sort(cluster, client):
 def assert_resumed_without_rework(status):
     assert status["counters"]["coordinator_failover"] >= 1
     assert status["recovery_round_count"] == 0
-    assert "worker_lost" not in status["counters"]
+    assert "member_lost" not in status["counters"]
 
 
 @pytest.mark.parametrize("phase", ["sample", "exchange", "sync"])

@@ -123,7 +123,7 @@ HttpServer::HttpServer(const Address& address, Credentials credentials, bool for
       .set_error_handler(httplib::Server::HandlerWithResponse(describe_protocol_error))
       .set_default_headers({{"Cache-Control", "no-store"},
                             {"X-Content-Type-Options", "nosniff"},
-                            {"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"}});
+                            {"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"}});
   require_token_before_routing();
   for (const Route& route : routes_) add_route(route);
   bind(address);
