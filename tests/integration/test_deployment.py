@@ -1,0 +1,112 @@
+"""The example configurations, the nightly script of docs/deployment.md and the rotation of credentials."""
+
+import datetime
+import os
+import random
+import re
+import shutil
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.program import BINARY, EXIT_UNAVAILABLE, REPOSITORY, assert_no_sanitizer_report, run_pipesort
+from harness.records import make_records, sort_records
+from harness.waiting import wait_until
+
+HOST_NAMES = ["sort1", "sort2", "sort3", "node17"]
+
+
+class ExampleDeployment:
+    """Runs the example configurations with each host replaced by a loopback address and a directory."""
+
+    def __init__(self, directory, teardown):
+        self.directory = directory
+        self.teardown = teardown
+        network = f"127.{random.SystemRandom().randint(1, 254)}.{random.SystemRandom().randint(1, 254)}"
+        self.addresses = {name: f"{network}.{index + 1}" for index, name in enumerate(HOST_NAMES)}
+
+    def write_config(self, host_name, file_name):
+        host_directory = self.directory / host_name
+        text = (REPOSITORY / "packaging" / "config" / file_name).read_text()
+        text = re.sub(r"(?m)^((?:name|\S*advertise\S*):.*)sort1", rf"\1{host_name}", text)
+        text = re.sub(r"(\w+)\.example\.com", lambda match: self.addresses[match.group(1)], text)
+        text = text.replace("0.0.0.0", self.addresses[host_name]).replace("56GB", "256MiB")
+        text = text.replace("/etc/pipesort", str(self.directory)).replace("/var/lib/pipesort", str(host_directory))
+        for disk_directory in re.findall(r'"/(disk\d/\w+)"', text):
+            (host_directory / disk_directory).mkdir(parents=True)
+        text = text.replace('"/disk', f'"{host_directory}/disk')
+        host_directory.mkdir(exist_ok=True)
+        # Off loopback TLS is the default.
+        (host_directory / file_name).write_text(text + ("tls = true\n" if file_name.endswith(".toml") else ""))
+        return host_directory / file_name
+
+    def start_service(self, host_name, role, file_name):
+        unit = (REPOSITORY / "packaging" / "systemd" / f"pipesort-{role}.service").read_text()
+        program, *arguments = re.search(r"ExecStart=/usr/bin/(.*) /etc/pipesort/" + file_name, unit).group(1).split()
+        command = [BINARY if program == "pipesort" else program, *arguments, self.write_config(host_name, file_name)]
+        log_path = self.directory / host_name / f"{role}.log"
+        self.teardown.callback(lambda: assert_no_sanitizer_report(log_path.read_text(), log_path))
+        with log_path.open("w") as log:
+            process = subprocess.Popen(command, stdout=log, stderr=log)
+        self.teardown.callback(process.wait)
+        self.teardown.callback(process.kill)
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    with ExitStack() as teardown:
+        yield ExampleDeployment(tmp_path, teardown)
+
+
+def test_example_configurations_form_a_cluster(deployment, tmp_path):
+    host_arguments = [argument for name in HOST_NAMES[:3] for argument in ("--host", deployment.addresses[name])]
+    run_pipesort("credentials", "create", "--directory", tmp_path / "credentials", *host_arguments)
+    for host_name in HOST_NAMES[:3]:
+        deployment.start_service(host_name, "etcd", "etcd.yaml")
+    for host_name in HOST_NAMES[:2]:
+        deployment.start_service(host_name, "coordinator", "coordinator.toml")
+    deployment.start_service("node17", "worker", "worker.toml")
+    cluster = Cluster(deployment.write_config("sort3", "client.toml").parent)
+    wait_until(cluster.list_nodes, "the worker has registered")
+    data = make_records(10_000)
+    cluster.put_bytes("input", data)
+    cluster.run("sort", "input", "output")
+    assert cluster.get_bytes("output") == sort_records(data)
+
+
+def test_nightly_script_can_be_repeated(cluster, tmp_path):
+    night = datetime.date.today().isoformat()
+    guide = (REPOSITORY / "docs" / "deployment.md").read_text()
+    script = re.search(r"## A nightly job.*?```sh\n(.*?)```", guide, re.DOTALL).group(1)
+    script = script.replace("$(date +%F)", night).replace("--expect-files 1600", "--expect-files 3")
+    parts = [make_records(1000, seed=seed) for seed in range(3)]
+    for node_index, data in enumerate(parts):
+        cluster.write_import_file(node_index, 0, f"{night}/part-{node_index}", data)
+    (tmp_path / "pipesort").symlink_to(BINARY)
+    environment = {**os.environ, "PIPESORT_CLUSTER": cluster.client_config, "PATH": tmp_path}
+    for _ in range(2):
+        subprocess.run(["/bin/sh", "-c", script], env=environment, check=True, timeout=120)
+    exported_paths = sorted(cluster.directory.glob(f"*/*/export/{night}/[!_.]*"), key=lambda path: path.name)
+    assert b"".join(path.read_bytes() for path in exported_paths) == sort_records(b"".join(parts))
+
+
+def test_credentials_rotate_with_rolling_restarts(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=1, tls=True)
+    data = make_records(1000)
+    cluster.put_bytes("input", data)
+    old_client = Cluster(tmp_path)
+    shutil.copytree(cluster.directory / "credentials", tmp_path / "credentials")
+    old_client.client_config.write_text(cluster.client_config.read_text() + 'connect_timeout = "0s"\n')
+    old_client.run("ls")
+    for stage in (1, 2, 3):
+        rotation = cluster.run_json("credentials", "rotate", "--directory", cluster.directory / "credentials")
+        assert rotation["stage"] == stage
+        cluster.restart("worker", 0)
+        cluster.run("sort", "input", "output", "--replace")
+        assert cluster.get_bytes("output") == sort_records(data)
+        for role, index in [("worker", 1), ("etcd", 0), ("coordinator", 0)]:
+            cluster.restart(role, index)
+    cluster.run("verify", "output", "--input", "input")
+    old_client.run("ls", expected_exit_code=EXIT_UNAVAILABLE)
