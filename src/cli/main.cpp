@@ -2,6 +2,7 @@
 
 #include "cli/commands/commands.h"
 #include "util/error.h"
+#include "util/logging.h"
 
 namespace pipesort {
 namespace {
@@ -24,6 +25,8 @@ void declare_commands(Context& context, Command root) {
 int main(int argument_count, char** arguments) {
   // A closed pipe or socket becomes EPIPE, which is reported like any other write error.
   std::signal(SIGPIPE, SIG_IGN);
+  // The default logger writes to standard output, which carries records and JSON documents.
+  pipesort::configure_logging("client", "warning");
   pipesort::Context context;
   try {
     pipesort::run_command_line(argument_count, arguments,

@@ -11,7 +11,7 @@ namespace pipesort {
 
 // Makes the default logger write one JSON object per line, with the members time, level, process, event and one per
 // name=value field. A message of another shape becomes the member "message". `level` is one of debug, info, warning
-// and error; anything else throws InvalidInputError. Call it once, before starting threads.
+// and error; anything else throws InvalidInputError. Call it before starting threads.
 void configure_logging(const std::string& process_name, const std::string& level = "info");
 
 // Returns `text` as a JSON string literal, for a field value that may contain spaces or control characters.

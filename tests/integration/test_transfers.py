@@ -1,0 +1,86 @@
+"""put and get while processes fail, and the start and stop of a worker."""
+
+import resource
+import subprocess
+
+import pytest
+
+from harness.program import EXIT_REFUSED, EXIT_UNAVAILABLE, Invocation
+from harness.records import assert_same_records, compute_checksum, make_records
+from harness.waiting import wait_until
+
+# Several files per worker, in a stream whose first files have 4 MiB.
+DATA = make_records(600_000)
+HALF_SIZE = len(DATA) // 2
+
+
+@pytest.mark.parametrize("record_size", [1, 4099, 1 << 20])
+@pytest.mark.parametrize("from_stream", [False, True])
+def test_round_trip_keeps_bytes_and_checksum(cluster, tmp_path, record_size, from_stream):
+    data = make_records(min(11_000_000 // record_size, 300_000), record_size)
+    if from_stream:
+        cluster.run("put", "input", "-", "--record-size", record_size, stdin_bytes=data)
+    else:
+        cluster.put_bytes("input", data, "--record-size", record_size)
+    cluster.run("get", "input", tmp_path / "output")
+    assert_same_records((tmp_path / "output").read_bytes(), data, record_size)
+    assert cluster.list_datasets()["input"]["checksum"] == compute_checksum(data, record_size)
+
+
+@pytest.mark.parametrize(
+    "fault, role", [("kill", "worker"), ("pause", "worker"), ("restart", "worker"), ("restart", "coordinator")]
+)
+def test_put_survives_a_fault_in_mid_stream(start_cluster, fault, role):
+    cluster = start_cluster(nodes=3, disks=2, failure_timeout="2s")
+    client = cluster.spawn("put", "input", "-")
+    client.process.stdin.write(DATA[:HALF_SIZE])
+    getattr(cluster, fault)(role, 0)
+    client.wait(stdin_bytes=DATA[HALF_SIZE:])
+    assert cluster.list_datasets()["input"]["health"] == "healthy"
+    assert_same_records(cluster.get_bytes("input"), DATA)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_get_fails_over_in_mid_stream(start_cluster, fault):
+    cluster = start_cluster(nodes=3, disks=2, failure_timeout="2s")
+    cluster.put_bytes("input", DATA)
+    client = cluster.spawn("get", "input", "-", bufsize=0)
+    first_byte = client.process.stdout.read(1)
+    getattr(cluster, fault)("worker", 0)
+    assert_same_records(first_byte + client.wait().stdout, DATA)
+    assert "replica_failover" in client.stderr
+
+
+def test_get_without_a_replica_keeps_the_previous_output(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=2)
+    cluster.put_bytes("input", DATA, "--replicas", 1)
+    cluster.kill("worker", 1)
+    output_path = tmp_path / "output"
+    output_path.write_bytes(b"previous")
+    cluster.run("get", "input", output_path, expected_exit_code=EXIT_UNAVAILABLE)
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == {output_path: b"previous"}
+
+
+def test_worker_stops_cleanly_while_a_disk_hangs(start_cluster):
+    cluster = start_cluster(nodes=1, disks=2)
+    cluster.kill("worker", 0)
+    config_path = cluster.get_process("worker", 0)["config"]
+    worker = Invocation(["worker", "--config", config_path], stdin=subprocess.DEVNULL)
+    try:
+        wait_until(lambda: cluster.list_nodes()["worker-0"]["process_id"] == worker.process.pid, "the worker is back")
+        cluster.set_disk_fault(0, 0, "hang")
+        client = cluster.spawn("generate", "input", "--records", 100_000, "--job-id", "blocked")
+        wait_until(cluster.list_managed_files, "the other disk has a file")
+    finally:
+        worker.process.terminate()
+    assert "worker_stopped" in worker.wait(timeout_seconds=30).stderr
+    cluster.run("cancel", "blocked", expected_exit_code=None)
+    client.wait(expected_exit_code=None)
+
+
+def test_low_descriptor_limit_is_refused_with_the_value_needed(cluster):
+    worker = Invocation(
+        ["worker", "--config", cluster.get_process("worker", 0)["config"]],
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64)),
+    )
+    assert "is 64, but 256 are needed" in worker.wait(expected_exit_code=EXIT_REFUSED).stderr
