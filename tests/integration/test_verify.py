@@ -28,7 +28,8 @@ def sort_imported_records(cluster):
     cluster.run("import", "input", "--glob", "part")
     cluster.run("sort", "input", "output")
     dataset_id = cluster.run_json("manifest", "output")["dataset_id"]
-    return sorted(cluster.directory.glob(f"worker-*/disk-*/data/{dataset_id}/*.dat"), key=lambda path: path.read_bytes())
+    paths = cluster.directory.glob(f"worker-*/disk-*/data/{dataset_id}/*.dat")
+    return sorted(paths, key=lambda path: path.read_bytes())
 
 
 def replace_with_valid_block_checksums(path, new_data):

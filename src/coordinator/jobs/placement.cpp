@@ -76,7 +76,7 @@ std::vector<DiskLocation> ReplicaPlacement::place_file(std::uint32_t node_index,
   if (location_count <= 1) return locations;
 
   std::vector<std::uint32_t> peers = find_peers(node_index);
-  std::ranges::rotate(peers, peers.begin() + static_cast<std::ptrdiff_t>((row + column) % peers.size()));
+  std::rotate(peers.begin(), peers.begin() + static_cast<std::ptrdiff_t>((row + column) % peers.size()), peers.end());
   while (locations.size() < location_count) {
     const auto peer = std::ranges::find_if(
         peers, [&](std::uint32_t index) { return !contains(used_domains, nodes_[index].failure_domain); });

@@ -22,6 +22,7 @@ struct DiskLocation {
   std::uint32_t node_index = 0;
   std::uint32_t disk_index = 0;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison with 0.
   auto operator<=>(const DiskLocation&) const = default;
 };
 
