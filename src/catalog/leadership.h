@@ -1,6 +1,6 @@
 #pragma once
 
-#include <atomic>
+#include <mutex>
 #include <stop_token>
 #include <thread>
 
@@ -27,9 +27,9 @@ class Leadership {
   // The leader key as it was created. Its creation revision grows with each term.
   const EtcdEntry& get_leader_entry() const { return leader_entry_; }
 
-  // Returns false once the leader key is gone or the lease may have expired. This bounds how long a deposed leader
-  // answers reads; writes are fenced by etcd.
-  bool is_valid() const { return Clock::now() < deadline_.load(); }
+  // Returns false, from then on, once the leader key is gone or the lease may have expired. This bounds how long a
+  // deposed leader answers reads; writes are fenced by etcd.
+  bool is_valid() const;
 
  private:
   void renew_until_expired(const std::stop_token& stop);
@@ -37,7 +37,8 @@ class Leadership {
   const EtcdEntry leader_entry_;
   const std::chrono::seconds ttl_;
   EtcdClient client_;
-  std::atomic<Clock::time_point> deadline_;
+  mutable std::mutex mutex_;
+  Clock::time_point deadline_;
   std::jthread renewal_thread_;
 };
 

@@ -94,6 +94,8 @@ void drive_state_machine(const CoordinatorConfig& config, const Leadership& lead
     }
     // A commit may block for several more timeouts, but the next leader is already waiting for the workers.
     connections.close_all();
+    throw UnavailableError("the lease was not renewed within election_timeout={}s",
+                           config.catalog.election_timeout.count());
   });
   if (config.compaction_interval.count() > 0) {
     threads.spawn("compaction", [&](const std::stop_token& stop) {
