@@ -10,7 +10,7 @@
 namespace pipesort {
 
 // Managed files have one checksum per block of this size.
-inline constexpr std::size_t kChecksumBlockSize = 64 * kKiB;
+inline constexpr std::size_t kChecksumBlockSize = 16 * kKiB;
 
 // Consecutive records of one file of a partition.
 struct Extent {

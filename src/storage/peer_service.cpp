@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <limits>
-#include <list>
 #include <map>
 
 #include "record/sort_key.h"
 #include "storage/buffers.h"
 #include "storage/peer_protocol.h"
+#include "storage/reader_cache.h"
 #include "storage/replica_writer.h"
 #include "storage/transfer_memory.h"
 
@@ -19,8 +19,8 @@ using Call = std::shared_ptr<RpcCall>;
 // Each unfinished file holds one descriptor.
 constexpr std::size_t kMaxUnfinishedFileCount = 4096;
 constexpr std::chrono::hours kIdleWriteTimeout{6};
-// Each cached reader holds its file's checksums.
-constexpr std::size_t kMaxCachedReaderCount = 128;
+// Cached checksums are on the heap, in the part of the memory limit that the arena leaves free.
+constexpr std::size_t kArenaBytesPerCachedByte = 128;
 constexpr std::size_t kThreadCountPerDisk = 2;
 
 }  // namespace
@@ -30,7 +30,9 @@ constexpr std::size_t kThreadCountPerDisk = 2;
 class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
  public:
   Handlers(FileStore& store, std::shared_ptr<MemoryArena> arena)
-      : store_(store), memory_(std::make_shared<TransferMemory>(std::move(arena))) {
+      : store_(store),
+        readers_(store, arena->get_capacity() / kArenaBytesPerCachedByte),
+        memory_(std::make_shared<TransferMemory>(std::move(arena))) {
     while (disk_threads_.size() < store.get_disks().get_disk_count()) disk_threads_.emplace_back(kThreadCountPerDisk);
   }
 
@@ -63,7 +65,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   void handle_finish(const Call& call) {
     const auto request = parse_message<pb::FinishFileRequest>(call->get_body());
     // The checksums of a file of 256 GiB.
-    constexpr std::size_t kMaxPayloadSize = 17 * kMiB;
+    constexpr std::size_t kMaxPayloadSize = 65 * kMiB;
     if (call->get_payload_size() > kMaxPayloadSize) {
       throw InvalidInputError("checksum file size={} exceeds the limit of {}", call->get_payload_size(),
                               kMaxPayloadSize);
@@ -137,8 +139,8 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
       self->post(request.replica().disk_index(), call,
                  [self, call, request, read](const std::stop_token& stop) { self->finish_read(call, read, stop); });
     };
-    find_or_create_reader(request).read(request.first_record(), request.record_count(), std::move(buffer),
-                                        ReadMode::kVerified, on_complete);
+    readers_.get_reader(request).read(request.first_record(), request.record_count(), std::move(buffer),
+                                      ReadMode::kVerified, on_complete);
   }
 
   void finish_read(const Call& call, PendingRead read, const std::stop_token& stop) {
@@ -151,27 +153,9 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
       call->reply(reply);
     } catch (const BadReplicaError&) {
       // A reader remembers a bad checksum file, which a repair may replace.
-      const std::lock_guard lock(mutex_);
       readers_.clear();
       throw;
     }
-  }
-
-  ReplicaReader find_or_create_reader(pb::ReadFileRequest request) {
-    request.clear_first_record();
-    request.clear_record_count();
-    const std::string key = request.SerializeAsString();
-    const std::lock_guard lock(mutex_);
-    const auto cached = std::ranges::find(readers_, key, &std::pair<std::string, ReplicaReader>::first);
-    if (cached != readers_.end()) {
-      readers_.splice(readers_.begin(), readers_, cached);
-    } else {
-      const DataFileInfo file{request.dataset_id(), request.file_id(), request.record_size(),
-                              request.file_record_count()};
-      readers_.emplace_front(key, ReplicaReader(store_, file, request.replica()));
-      if (readers_.size() > kMaxCachedReaderCount) readers_.pop_back();
-    }
-    return readers_.front().second;
   }
 
   std::shared_ptr<ReplicaWriter> find_or_create_writer(const pb::ReplicaWrite& write) {
@@ -203,13 +187,12 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   }
 
   FileStore& store_;
+  ReaderCache readers_;
   const std::shared_ptr<TransferMemory> memory_;
   std::deque<ThreadPool> disk_threads_;
   std::mutex mutex_;
   // By write ID.
   std::map<std::uint64_t, UnfinishedFile> unfinished_files_;
-  // Most recently used first.
-  std::list<std::pair<std::string, ReplicaReader>> readers_;
 };
 
 PeerService::PeerService(Transport& transport, FileStore& store, std::shared_ptr<MemoryArena> arena)

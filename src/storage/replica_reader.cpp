@@ -10,8 +10,8 @@
 namespace pipesort {
 namespace {
 
-// Enough for a data file of 1 TiB.
-constexpr std::size_t kMaxChecksumFileSize = 65 * kMiB;
+// Enough for a data file of almost 4 TiB.
+constexpr std::size_t kMaxChecksumFileSize = kGiB;
 
 DiskRequest make_read_request(std::shared_ptr<File> file, std::uint64_t offset, std::size_t size,
                               const std::shared_ptr<Buffer>& buffer) {

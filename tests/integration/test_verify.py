@@ -10,7 +10,7 @@ from harness.records import compute_checksum, make_records, sort_records
 
 pytestmark = pytest.mark.sanitizer
 
-CHECKSUM_BLOCK_SIZE = 65536
+CHECKSUM_BLOCK_SIZE = 16384
 RECORD_COUNT = 6000
 
 DEFECTS = {

@@ -48,8 +48,8 @@ TEST(ManifestLayoutTest, OrdinalsContinueAcrossPartitions) {
 }
 
 TEST(ManifestLayoutTest, RecordCountsAreAsAlignedAsTheLimitAllows) {
-  EXPECT_EQ(choose_aligned_record_count(100, 4 * kMiB), 32768);
-  EXPECT_EQ(choose_aligned_record_count(100, kMiB), 10240);
+  EXPECT_EQ(choose_aligned_record_count(100, 4 * kMiB), 40960);
+  EXPECT_EQ(choose_aligned_record_count(100, 400'000), 3072);
   EXPECT_EQ(choose_aligned_record_count(1001, kMiB), 1047);
   EXPECT_EQ(choose_aligned_record_count(kMiB, 0), 1);
 }

@@ -1,0 +1,39 @@
+#include "storage/reader_cache.h"
+
+#include <algorithm>
+
+namespace pipesort {
+namespace {
+
+// Entries are searched linearly.
+constexpr std::size_t kMaxEntryCount = 128;
+
+}  // namespace
+
+ReplicaReader ReaderCache::get_reader(pb::ReadFileRequest request) {
+  request.clear_first_record();
+  request.clear_record_count();
+  const std::string key = request.SerializeAsString();
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = std::ranges::find(entries_, key, &Entry::key); entry != entries_.end()) {
+    entries_.splice(entries_.begin(), entries_, entry);
+    return entry->reader;
+  }
+  while (entries_.size() >= kMaxEntryCount || total_size_ > max_bytes_) {
+    total_size_ -= entries_.back().size;
+    entries_.pop_back();
+  }
+  const DataFileInfo file{request.dataset_id(), request.file_id(), request.record_size(), request.file_record_count()};
+  const std::size_t size = file.record_count * file.record_size / kChecksumBlockSize * sizeof(std::uint32_t);
+  total_size_ += size;
+  entries_.push_front({key, ReplicaReader(store_, file, request.replica()), size});
+  return entries_.front().reader;
+}
+
+void ReaderCache::clear() {
+  const std::lock_guard lock(mutex_);
+  entries_.clear();
+  total_size_ = 0;
+}
+
+}  // namespace pipesort
