@@ -18,8 +18,7 @@ constexpr double kRenewalsPerTtl = 4;
 constexpr std::size_t kMaxReaderMemoryBytes = 64 * kMiB;
 // The rest of the arena absorbs fragmentation.
 constexpr std::size_t kTotalReaderMemoryBytes = kTransferMemoryBytes * 3 / 4;
-// A stream is consumed one partition at a time, so fewer partitions get more read-ahead each.
-constexpr std::size_t kMaxSequentialReaderCount = 12;
+constexpr std::size_t kMinSequentialReaderCount = kTotalReaderMemoryBytes / kMaxReaderMemoryBytes;
 
 // Pins one generation of a dataset while it exists.
 class Lease {
@@ -104,12 +103,16 @@ class Downloader {
     run_streams(ranges_.size(), download_range, stop);
   }
 
-  // The readers of the following ranges fill their buffers while the current range is written.
+  // The readers of the following ranges fill their buffers while the current range is written. There are as many as
+  // can each hold a range of the mean size, since a reader whose buffers are full leaves its disks idle.
   void download_sequentially(const std::stop_token& stop) {
+    if (ranges_.empty()) return;
+    const std::size_t reader_count = std::clamp(kTotalReaderMemoryBytes * ranges_.size() / output_offsets_.back(),
+                                                kMinSequentialReaderCount, kMaxStreamCount);
     std::deque<std::unique_ptr<PartitionReader>> readers;
     for (std::size_t index = 0; index < ranges_.size(); ++index) {
-      while (readers.size() < std::min(kMaxSequentialReaderCount, ranges_.size() - index)) {
-        readers.push_back(create_range_reader(index + readers.size(), kMaxSequentialReaderCount, stop));
+      while (readers.size() < std::min(reader_count, ranges_.size() - index)) {
+        readers.push_back(create_range_reader(index + readers.size(), reader_count, stop));
       }
       copy_range(index, *readers.front(), stop);
       readers.pop_front();
