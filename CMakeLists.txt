@@ -15,8 +15,8 @@ set(PIPESORT_SANITIZER "" CACHE STRING "Value for -fsanitize=, such as address,u
 if(PIPESORT_SANITIZER)
   add_compile_options(-fsanitize=${PIPESORT_SANITIZER} -fno-sanitize-recover=all -fno-omit-frame-pointer -O1)
   add_link_options(-fsanitize=${PIPESORT_SANITIZER})
-  # Instrumented code gives GCC 12 false positives in std::regex. The optimized build keeps the warning.
-  add_compile_options(-Wno-maybe-uninitialized)
+  # Instrumented code gives GCC 12 false positives in std::regex, and Asio has fences that ThreadSanitizer ignores.
+  add_compile_options(-Wno-maybe-uninitialized -Wno-tsan)
 endif()
 
 find_package(Threads REQUIRED)
