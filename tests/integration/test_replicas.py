@@ -146,3 +146,50 @@ def test_verify_survives_a_lost_worker(start_cluster):
     cluster.kill("worker", 1)
     status = cluster.run_json("wait", "job")
     assert (status["checksum"], status["counters"]["task_retried"]) == (checksum, 1)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_import_survives_the_loss_of_a_copy_target(start_cluster, fault):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
+    data = make_records(RECORD_COUNT)
+    cluster.write_import_file(0, 0, "part", data)
+    cluster.throttle(1, 0, "200kB/s")
+    spawn_job_with_progress(cluster, "import", "data", "--glob", "part", "--replicas", 2)
+    getattr(cluster, fault)("worker", 1)
+    cluster.run("wait", "job")
+    assert get_health(cluster, "data") == "healthy"
+    kill_worker(cluster, 0)
+    assert_same_records(cluster.get_bytes("data"), data)
+
+
+def test_import_that_loses_its_only_source_creates_nothing(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
+    path = cluster.write_import_file(0, 0, "part", make_records(RECORD_COUNT))
+    cluster.throttle(0, 0, "2MB/s")
+    spawn_job_with_progress(cluster, "import", "data", "--glob", "part", "--replicas", 2)
+    cluster.pause("worker", 0)
+    assert str(path) in cluster.run("wait", "job", expected_exit_code=EXIT_FAILED).stderr
+    assert cluster.list_datasets() == {}
+    wait_until(lambda: not cluster.list_managed_files(), "the partial copies are deleted")
+
+
+def test_generate_survives_a_coordinator_restart(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, disk_bandwidth="10MB/s")
+    spawn_job_with_progress(cluster, "generate", "data", "--records", 300_000)
+    cluster.restart("coordinator", 0)
+    assert cluster.run_json("wait", "job")["checksum"] == cluster.run_json("verify", "data")["checksum"]
+    wait_until(
+        lambda: len({path.parent.name for path in list_data_files(cluster)}) == 1, "the first attempt is deleted"
+    )
+
+
+@pytest.mark.parametrize("record_size, record_count", [(1, 9_000_001), (4099, 9001), (1 << 20, 61)])
+def test_all_jobs_handle_extreme_record_sizes_in_little_memory(start_cluster, record_size, record_count):
+    cluster = start_cluster(nodes=3, disks=8, memory="64MiB", failure_timeout="2s")
+    cluster.run("generate", "data", "--records", record_count, "--record-size", record_size)
+    kill_worker(cluster, 0)
+    cluster.run("repair", "--scrub")
+    cluster.run("verify", "data")
+    cluster.run("export", "data", "out")
+    paths = sorted(cluster.directory.glob("worker-*/disk-*/export/out/part-*"), key=lambda path: path.name)
+    assert_same_records(b"".join(path.read_bytes() for path in paths), cluster.get_bytes("data"), record_size)

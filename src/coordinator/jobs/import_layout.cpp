@@ -31,14 +31,13 @@ class HolderChooser {
   explicit HolderChooser(const pb::ImportRequest& request) : request_(request) {}
 
   std::vector<pb::Replica> choose_holders(const ImportSource& source, std::uint64_t record_count) {
-    const auto least_loaded = std::ranges::min_element(
-        source.holders, {}, [&](const pb::Replica& holder) { return record_counts_[holder.worker()]; });
-    record_counts_[least_loaded->worker()] += record_count;
-    const std::size_t first_index = least_loaded - source.holders.begin();
+    const std::size_t first_index = choose_reader_index(source);
+    const pb::Replica& reader = source.holders[first_index];
+    record_counts_[reader.worker()] += record_count;
     const std::size_t other_count = source.holders.size() - 1;
-    std::vector<pb::Replica> holders = {*least_loaded};
+    std::vector<pb::Replica> holders = {reader};
     // The alternates of a worker's pieces rotate over its peers.
-    const std::size_t rotation = piece_counts_[least_loaded->worker()]++ % ReplicaPlacement::kMaxPeerCount;
+    const std::size_t rotation = piece_counts_[reader.worker()]++ % ReplicaPlacement::kMaxPeerCount;
     for (std::size_t index = 0; index < std::min(other_count, get_max_holder_count() - 1); ++index) {
       holders.push_back(source.holders[(first_index + 1 + (rotation + index) % other_count) % source.holders.size()]);
     }
@@ -46,6 +45,20 @@ class HolderChooser {
   }
 
  private:
+  // Returns the least loaded holder in a window that advances with each call, so that the cost of a call does not grow
+  // with the cluster.
+  std::size_t choose_reader_index(const ImportSource& source) {
+    const std::size_t holder_count = source.holders.size();
+    const auto get_load = [&](std::size_t index) { return record_counts_[source.holders[index].worker()]; };
+    const std::size_t start_index = call_count_++ % holder_count;
+    std::size_t best_index = start_index;
+    for (std::size_t step = 1; step < std::min(holder_count, ReplicaPlacement::kMaxPeerCount); ++step) {
+      const std::size_t index = (start_index + step) % holder_count;
+      if (get_load(index) < get_load(best_index)) best_index = index;
+    }
+    return best_index;
+  }
+
   std::size_t get_max_holder_count() const {
     if (request_.mode() != pb::ImportRequest::shared) return ReplicaPlacement::kMaxPeerCount;
     // Readers of one shared file are not independent copies, so they must not satisfy a replica count above 1.
@@ -55,6 +68,7 @@ class HolderChooser {
   const pb::ImportRequest& request_;
   std::map<std::string, std::uint64_t> record_counts_;
   std::map<std::string, std::size_t> piece_counts_;
+  std::size_t call_count_ = 0;
 };
 
 void append_file(pb::Manifest& manifest, pb::DataFile file) {
