@@ -12,6 +12,7 @@ from typing import Any
 from profiles import SEEK_SECONDS, Profile
 
 Document = dict[str, Any]
+START_TIMEOUT_SECONDS = 180
 CGROUP_ROOT = Path("/sys/fs/cgroup")
 
 
@@ -19,6 +20,18 @@ def write_disk_emulation(disk_directory: Path, rate: float) -> None:
     temporary_path = disk_directory / "emulation.new"
     temporary_path.write_text(f"bytes_per_second = {rate:.1f}\nseek_seconds = {SEEK_SECONDS if rate else 0.0}\n")
     temporary_path.rename(disk_directory / "emulation.toml")
+
+
+def create_memory_cgroup(name: str, memory_limit_bytes: int) -> Path:
+    is_version_1 = (CGROUP_ROOT / "memory").is_dir()
+    cgroup = (CGROUP_ROOT / "memory" if is_version_1 else CGROUP_ROOT) / f"pipesort-{os.getpid()}-{name}"
+    cgroup.mkdir()
+    (cgroup / ("memory.limit_in_bytes" if is_version_1 else "memory.max")).write_text(str(memory_limit_bytes))
+    return cgroup
+
+
+def join_cgroup(cgroup: Path) -> None:
+    (cgroup / "cgroup.procs").write_text("0")
 
 
 class Client:
@@ -48,9 +61,16 @@ class Client:
         document: Document = json.loads(self.run(*arguments, "--json"))
         return document
 
+    def wait_for_workers(self, worker_count: int) -> None:
+        deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        while sum(node["state"] == "up" for node in self.run_json("nodes")["nodes"]) < worker_count:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"fewer than worker_count={worker_count} workers are up")
+            time.sleep(1)
+
 
 class LocalCluster(Client):
-    """A new cluster of processes on this machine."""
+    """The processes that DIRECTORY/cluster.json lists."""
 
     def __init__(self, binary: Path, directory: Path) -> None:
         super().__init__(binary, directory / "client.toml")
@@ -99,18 +119,15 @@ class LocalCluster(Client):
         for index in range(len(self.list_processes("worker"))):
             self.kill("worker", index)
             if memory_limit_bytes is not None:
-                self.start_in_cgroup(f"pipesort-{os.getpid()}-{index}", memory_limit_bytes)
+                self.start_in_cgroup(f"worker-{index}", memory_limit_bytes)
         self.start()
 
     def start_in_cgroup(self, name: str, memory_limit_bytes: int) -> None:
-        is_version_1 = (CGROUP_ROOT / "memory").is_dir()
-        cgroup = CGROUP_ROOT / "memory" / name if is_version_1 else CGROUP_ROOT / name
-        cgroup.mkdir()
+        cgroup = create_memory_cgroup(name, memory_limit_bytes)
         self.cgroups.append(cgroup)
-        (cgroup / ("memory.limit_in_bytes" if is_version_1 else "memory.max")).write_text(str(memory_limit_bytes))
         subprocess.run(
             [self.binary, "cluster", "start", "--directory", self.directory],
-            preexec_fn=lambda: (cgroup / "cgroup.procs").write_text("0"),
+            preexec_fn=lambda: join_cgroup(cgroup),
             check=True,
             capture_output=True,
         )

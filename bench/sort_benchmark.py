@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Times the main job on a profile, from submit to published manifest, and verifies the output.
 
-Each run uses a new cluster and a new seed, and prints one line of JSON. Disks are throttled only during the sort.
+Each run uses a new seed, and prints one line of JSON. Without --cluster, it also uses a new local cluster, whose disks
+are throttled only during the sort.
 """
 
 import argparse
@@ -46,12 +47,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--binary", type=Path, action="append", help="repeat it to alternate between versions")
     parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
-    parser.add_argument("--cluster", type=Path, help="client.toml of a running cluster to use instead; injects no fault")
+    parser.add_argument("--cluster", type=Path, help="use the running cluster that start_host.py made in this directory")
     parser.add_argument("--status-file", type=Path, help="receives the whole status of the last sort")
     return parser.parse_args()
 
 
-def inject_fault(cluster: LocalCluster, profile: Profile, fault: str) -> None:
+def inject_fault(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace) -> None:
+    fault = arguments.fault
     disks = cluster.list_disks()
     if fault == "destroy":
         # Unlike SIGKILL, this closes no connection, so detection takes the whole failure timeout.
@@ -59,7 +61,7 @@ def inject_fault(cluster: LocalCluster, profile: Profile, fault: str) -> None:
     elif fault == "failover":
         cluster.kill("coordinator", find_leader_index(cluster))
     elif fault == "slow-quarter":
-        for disk in sum(disks[: len(disks) // 4], []):
+        for disk in sum(disks[: arguments.nodes // 4], []):
             write_disk_emulation(disk, profile.disk_rate / 2)
     else:
         for disk in disks[1][:1] if fault == "slow-disk" else disks[1]:
@@ -77,17 +79,25 @@ def generate_input(client: Client, profile: Profile, arguments: argparse.Namespa
     client.run("generate", "input", *shape, "--distribution", arguments.distribution, "--seed", seed)
 
 
-def get_sort_command(arguments: argparse.Namespace) -> list[object]:
-    return ["sort", "input", "output", "--key", arguments.key, "--replicas", arguments.output_replicas, "--json"]
+def sort_input(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace) -> Document:
+    options = ["--key", arguments.key, "--replicas", arguments.output_replicas, "--json"]
+    sort = cluster.spawn("sort", "input", "output", *options)
+    if arguments.fault:
+        time.sleep(arguments.fault_seconds)
+        inject_fault(cluster, profile, arguments)
+    status: Document = json.loads(cluster.wait_for_output(sort))
+    return status
 
 
 def run_on_existing_cluster(binary: Path, profile: Profile, arguments: argparse.Namespace, seed: int) -> Document:
-    client = Client(binary, arguments.cluster)
-    generate_input(client, profile, arguments, seed)
-    status: Document = json.loads(client.run(*get_sort_command(arguments)))
-    client.run("verify", "output", "--input", "input")
+    cluster = LocalCluster(binary, arguments.cluster)
+    cluster.wait_for_workers(arguments.nodes)
+    generate_input(cluster, profile, arguments, seed)
+    status = sort_input(cluster, profile, arguments)
+    cluster.set_all_disk_rates(profile.disk_rate)
+    cluster.run("verify", "output", "--input", "input")
     for name in ("input", "output"):
-        client.run("rm", name)
+        cluster.run("rm", name)
     return status
 
 
@@ -101,11 +111,7 @@ def run_on_new_cluster(binary: Path, profile: Profile, arguments: argparse.Names
         generate_input(cluster, profile, arguments, seed)
         cluster.set_all_disk_rates(profile.disk_rate)
         cluster.restart_workers(profile.memory_bytes if arguments.cgroup else None)
-        sort = cluster.spawn(*get_sort_command(arguments))
-        if arguments.fault:
-            time.sleep(arguments.fault_seconds)
-            inject_fault(cluster, profile, arguments.fault)
-        status: Document = json.loads(cluster.wait_for_output(sort))
+        status = sort_input(cluster, profile, arguments)
         cluster.set_all_disk_rates(0)
         cluster.run("verify", "output", "--input", "input")
         return status
