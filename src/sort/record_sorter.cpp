@@ -135,7 +135,7 @@ int RecordSorter::encode_windows(std::span<std::uint64_t> entries, int skipped_b
   const KeyPrefetcher prefetch_key(format_);
   const auto reference = load_window(get_record(entries.front()));
   constexpr int kLowBitCount = 8 * sizeof reference - 64;
-  decltype(reference ^ reference) differing_bits = 0;
+  std::remove_const_t<decltype(reference)> differing_bits = 0;
   for (std::size_t index = 0; index < entries.size(); ++index) {
     if (index + kPrefetchDistance < entries.size())
       prefetch_key(records[entries[index + kPrefetchDistance] & index_mask]);

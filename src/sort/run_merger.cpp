@@ -48,9 +48,10 @@ std::vector<MemoryRun> RunMerger::take_remaining_runs() {
 
 std::vector<RunMerger::Cursor> RunMerger::make_cursors(std::vector<MemoryRun> memory_runs,
                                                        const Prefetcher* prefetcher) {
-  std::vector<Cursor> cursors;
-  for (MemoryRun& run : memory_runs) cursors.push_back({.run = std::move(run)});
   const std::size_t disk_run_count = prefetcher != nullptr ? prefetcher->get_run_count() : 0;
+  std::vector<Cursor> cursors;
+  cursors.reserve(memory_runs.size() + disk_run_count);
+  for (MemoryRun& run : memory_runs) cursors.push_back({.run = std::move(run)});
   for (std::size_t index = 0; index < disk_run_count; ++index) cursors.push_back({.disk_run_index = index});
   return cursors;
 }
