@@ -101,6 +101,12 @@ def test_stopping_a_copy_spares_the_original(start_cluster, tmp_path):
     assert all(is_alive(pid) for pid in list_pids(cluster).values())
 
 
+@pytest.mark.parametrize("arguments", [[], ["--nodes", 0], ["--nodes", 1, "--memory", "1MiB"]])
+def test_invalid_start_creates_nothing(tmp_path, arguments):
+    try_start(Cluster(tmp_path / "cluster"), *arguments, expected_exit_code=EXIT_INVALID_INPUT)
+    assert list(tmp_path.iterdir()) == []
+
+
 def test_stop_needs_a_cluster_directory(tmp_path):
     run_pipesort("cluster", "stop", "--directory", tmp_path, expected_exit_code=EXIT_INVALID_INPUT)
 

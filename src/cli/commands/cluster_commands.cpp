@@ -43,7 +43,10 @@ LocalCluster start_with_progress(Context& context, const StartArguments& argumen
   ProgressLine progress(context.is_quiet());
   return start_local_cluster(
       arguments.directory, [&](ClusterSettings& settings) { apply_arguments(arguments, settings); },
-      [&](const std::string& details) { progress.show("starting", details); }, context.get_stop_token());
+      [&](Role role, std::size_t unready_count) {
+        progress.show(fmt::format("starting {}", get_role_name(role)), fmt::format("waiting for {}", unready_count));
+      },
+      context.get_stop_token());
 }
 
 void run_start(Context& context, const StartArguments& arguments) {

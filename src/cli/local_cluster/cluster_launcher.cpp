@@ -45,8 +45,7 @@ ClientConfig load_single_attempt_config(const ClusterLayout& layout) {
 
 class Launcher {
  public:
-  Launcher(const ClusterLayout& layout, ProcessTable table, const std::function<void(const std::string&)>& on_wait,
-           const std::stop_token& stop)
+  Launcher(const ClusterLayout& layout, ProcessTable table, const WaitCallback& on_wait, const std::stop_token& stop)
       : layout_(layout),
         table_(std::move(table)),
         on_wait_(on_wait),
@@ -80,7 +79,7 @@ class Launcher {
                                format_duration(kProgressTimeout),
                                describe_log_tail(layout_.get_log_path(unready.front())));
       }
-      on_wait_(fmt::format("{} {} process(es) not ready", unready.size(), get_role_name(role)));
+      on_wait_(role, unready.size());
       // A poll of 1,000 workers is costly for the coordinator, so polls take at most a third of the time.
       sleep_for(kPollInterval + 2 * Seconds(poll_stopwatch.get_seconds()), stop_);
     }
@@ -144,15 +143,15 @@ class Launcher {
   const ClusterLayout& layout_;
   ProcessTable table_;
   ProcessTable started_;
-  const std::function<void(const std::string&)>& on_wait_;
+  const WaitCallback& on_wait_;
   const std::stop_token& stop_;
   ApiClient api_;
 };
 
 }  // namespace
 
-ProcessTable launch_processes(const ClusterLayout& layout, ProcessTable table,
-                              const std::function<void(const std::string&)>& on_wait, const std::stop_token& stop) {
+ProcessTable launch_processes(const ClusterLayout& layout, ProcessTable table, const WaitCallback& on_wait,
+                              const std::stop_token& stop) {
   return Launcher(layout, std::move(table), on_wait, stop).launch();
 }
 

@@ -7,11 +7,13 @@
 
 namespace pipesort {
 
+using WaitCallback = std::function<void(Role role, std::size_t unready_count)>;
+
 // Starts the processes of `layout` that are not alive in `table`, and returns the new table once a leader is elected
-// and every worker that is not paused has registered with it. The configuration files must exist. `on_wait` receives
-// what is being waited for. On any failure it ends the processes that it started, and throws Error with the end of the
+// and every worker that is not paused has registered with it. The configuration files must exist. `on_wait` is
+// called after each poll. On any failure it ends the processes that it started, and throws Error with the end of the
 // relevant log.
-ProcessTable launch_processes(const ClusterLayout& layout, ProcessTable table,
-                              const std::function<void(const std::string&)>& on_wait, const std::stop_token& stop);
+ProcessTable launch_processes(const ClusterLayout& layout, ProcessTable table, const WaitCallback& on_wait,
+                              const std::stop_token& stop);
 
 }  // namespace pipesort

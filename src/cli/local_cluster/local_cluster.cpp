@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "cli/local_cluster/cluster_files.h"
-#include "cli/local_cluster/cluster_launcher.h"
 #include "cli/local_cluster/loopback_ports.h"
 #include "io/disk_emulation.h"
 #include "net/credentials.h"
@@ -28,11 +27,15 @@ FileDescriptor lock_directory(const std::filesystem::path& directory) {
   return lock;
 }
 
+bool holds_cluster(const std::filesystem::path& directory) {
+  return std::filesystem::exists(ClusterLayout{.directory = directory}.get_settings_path());
+}
+
 ClusterLayout load_layout(const std::filesystem::path& directory) {
-  ClusterLayout layout{.directory = std::filesystem::weakly_canonical(std::filesystem::absolute(directory))};
-  if (!std::filesystem::exists(layout.get_settings_path())) {
+  if (!holds_cluster(directory)) {
     throw InvalidInputError("directory {} holds no cluster: cluster.toml is missing", directory.string());
   }
+  ClusterLayout layout{.directory = std::filesystem::canonical(directory)};
   layout.settings = load_cluster_settings(layout.get_settings_path());
   return layout;
 }
@@ -55,7 +58,6 @@ void write_all_process_files(const ClusterLayout& layout, bool overwrite) {
 }
 
 LocalCluster create_cluster(ClusterLayout layout) {
-  if (layout.settings.node_count == 0) throw InvalidInputError("--nodes is required for a new cluster");
   for (const std::filesystem::path& path : {layout.get_client_config_path(), layout.get_process_table_path()}) {
     if (std::filesystem::exists(path)) throw RefusedError("{} exists, and is not part of a cluster", path.string());
   }
@@ -69,7 +71,9 @@ LocalCluster create_cluster(ClusterLayout layout) {
   return {.layout = layout};
 }
 
-LocalCluster reopen_cluster(const ClusterLayout& stored, const ClusterLayout& requested) {
+LocalCluster reopen_cluster(const ClusterLayout& stored, const std::function<void(ClusterSettings&)>& update_settings) {
+  ClusterLayout requested = stored;
+  update_settings(requested.settings);
   ProcessTable processes = load_process_table(stored);
   const bool is_running = std::ranges::any_of(processes, is_alive);
   validate_settings_change(stored.settings, requested.settings, is_running);
@@ -85,18 +89,19 @@ LocalCluster reopen_cluster(const ClusterLayout& stored, const ClusterLayout& re
 
 LocalCluster start_local_cluster(const std::filesystem::path& directory,
                                  const std::function<void(ClusterSettings&)>& update_settings,
-                                 const std::function<void(const std::string&)>& on_wait, const std::stop_token& stop) {
+                                 const WaitCallback& on_wait, const std::stop_token& stop) {
+  ClusterSettings new_settings;
+  update_settings(new_settings);
+  if (new_settings.node_count == 0 && !holds_cluster(directory)) {
+    throw InvalidInputError("--nodes is required, because directory {} holds no cluster yet", directory.string());
+  }
   std::error_code error;
   std::filesystem::create_directories(directory, error);
   if (error) throw InvalidInputError("cannot create cluster directory {}: {}", directory.string(), error.message());
   const FileDescriptor lock = lock_directory(directory);
-
-  ClusterLayout stored{.directory = std::filesystem::canonical(directory)};
-  const bool is_new = !std::filesystem::exists(stored.get_settings_path());
-  if (!is_new) stored = load_layout(directory);
-  ClusterLayout requested = stored;
-  update_settings(requested.settings);
-  LocalCluster cluster = is_new ? create_cluster(requested) : reopen_cluster(stored, requested);
+  LocalCluster cluster = holds_cluster(directory)
+                             ? reopen_cluster(load_layout(directory), update_settings)
+                             : create_cluster({std::filesystem::canonical(directory), new_settings});
   cluster.processes = launch_processes(cluster.layout, cluster.processes, on_wait, stop);
   return cluster;
 }

@@ -4,7 +4,7 @@
 #include <optional>
 #include <stop_token>
 
-#include "cli/local_cluster/process_table.h"
+#include "cli/local_cluster/cluster_launcher.h"
 
 // A cluster of separate processes on this machine, which lives in one directory. Concurrent starts and stops of a
 // directory run one after the other.
@@ -19,7 +19,7 @@ struct LocalCluster {
 // that the directory has stored. Throws InvalidInputError for settings that do not suit it, and as launch_processes().
 LocalCluster start_local_cluster(const std::filesystem::path& directory,
                                  const std::function<void(ClusterSettings&)>& update_settings,
-                                 const std::function<void(const std::string&)>& on_wait, const std::stop_token& stop);
+                                 const WaitCallback& on_wait, const std::stop_token& stop);
 
 // Ends the processes, and keeps the data. Throws InvalidInputError if `directory` holds no cluster.
 void stop_local_cluster(const std::filesystem::path& directory);
