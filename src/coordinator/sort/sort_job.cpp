@@ -117,7 +117,7 @@ void SortJob::wait_for_workers(const Obstacle& obstacle) {
   context_.record_progress();
   const double timeout_seconds = context_.get_options().input_wait_seconds;
   if (context_.get_seconds() - *wait_start_seconds_ >= timeout_seconds) {
-    throw Error(ErrorCode::kFailed, "after input_wait={} s, {}", timeout_seconds, obstacle.description);
+    throw Error(ErrorCode::kFailed, "after input_wait_timeout={} s, {}", timeout_seconds, obstacle.description);
   }
 }
 

@@ -11,6 +11,7 @@
 namespace pipesort::simulation {
 namespace {
 
+constexpr std::uint64_t kDefaultSeedCount = 10000;
 constexpr std::size_t kMaxThreadCount = 8;
 constexpr std::size_t kMaxViolationsPerThread = 3;
 
@@ -40,7 +41,7 @@ Outcome run_histories(std::uint64_t first_seed, std::uint64_t end_seed, std::uin
 // To see one history, set PIPESORT_SIMULATION_FIRST_SEED, PIPESORT_SIMULATION_SEED_COUNT=1 and PIPESORT_SIMULATION_LOG.
 TEST(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
   const std::uint64_t first_seed = get_setting("PIPESORT_SIMULATION_FIRST_SEED", 0);
-  const std::uint64_t seed_count = get_setting("PIPESORT_SIMULATION_SEED_COUNT", 10000);
+  const std::uint64_t seed_count = get_setting("PIPESORT_SIMULATION_SEED_COUNT", kDefaultSeedCount);
   const std::size_t thread_count = std::clamp<std::size_t>(std::thread::hardware_concurrency(), 1, kMaxThreadCount);
   std::vector<std::future<Outcome>> outcomes;
   for (std::size_t index = 0; index < thread_count; ++index) {
@@ -56,6 +57,8 @@ TEST(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
   for (const auto& [kind, count] : counters) fmt::print("{}={} ", kind, count);
   fmt::print("\n");
 
+  // Fewer histories need not reach the rare paths.
+  if (seed_count < kDefaultSeedCount) return;
   for (const char* kind : {"bad_replica",
                            "commit_interrupted",
                            "coordinator_failover",
