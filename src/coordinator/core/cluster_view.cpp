@@ -21,11 +21,17 @@ bool is_replica_usable(const WorkerMap& workers, std::uint64_t file_id, const pb
   return worker.is_live && worker.is_disk_usable(replica.disk_index()) && !worker.bad_file_ids.contains(file_id);
 }
 
+std::vector<const WorkerInfo*> list_writable_workers(const WorkerMap& workers) {
+  std::vector<const WorkerInfo*> writable_workers;
+  for (const auto& [name, worker] : workers) {
+    if (worker.accepts_data()) writable_workers.push_back(&worker);
+  }
+  return writable_workers;
+}
+
 std::uint32_t count_writable_failure_domains(const WorkerMap& workers) {
   std::set<std::string_view> domains;
-  for (const auto& [name, worker] : workers) {
-    if (worker.accepts_data()) domains.insert(worker.failure_domain);
-  }
+  for (const WorkerInfo* worker : list_writable_workers(workers)) domains.insert(worker->failure_domain);
   return domains.size();
 }
 

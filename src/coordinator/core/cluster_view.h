@@ -45,6 +45,9 @@ using SpaceRequirement = std::map<std::string, std::vector<std::uint64_t>>;
 // Returns whether the replica of `file_id` is on a usable disk of a live worker, and not known to be bad.
 bool is_replica_usable(const WorkerMap& workers, std::uint64_t file_id, const pb::Replica& replica);
 
+// Returns the workers that accept data, in name order.
+std::vector<const WorkerInfo*> list_writable_workers(const WorkerMap& workers);
+
 // Returns the number of distinct failure domains among the workers that accept data.
 std::uint32_t count_writable_failure_domains(const WorkerMap& workers);
 

@@ -131,7 +131,7 @@ pb::JobStatus Coordinator::cancel_job(const std::string& job_id) {
 
 pb::JobStatus Coordinator::get_job_status(const std::string& job_id) const {
   const JobRunner* job = state_->queue.find_job(job_id);
-  return job != nullptr ? job->get_status() : state_->cluster.history.get_status(job_id);
+  return job != nullptr ? state_->queue.get_status(*job) : state_->cluster.history.get_status(job_id);
 }
 
 bool Coordinator::is_job_finished(const std::string& job_id) const { return state_->queue.find_job(job_id) == nullptr; }
@@ -143,7 +143,7 @@ pb::JobList Coordinator::list_jobs() const {
     statuses[record.sequence()] = record.status();
   }
   for (const auto& [job_id, job] : state_->queue.get_jobs()) {
-    if (!job->is_finished()) statuses[job->get_record().sequence()] = job->get_status();
+    if (!job->is_finished()) statuses[job->get_record().sequence()] = state_->queue.get_status(*job);
   }
   pb::JobList list;
   for (auto& [sequence, status] : statuses) {

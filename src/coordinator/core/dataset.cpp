@@ -8,11 +8,13 @@ namespace pipesort {
 namespace {
 
 void add_file_condition(const pb::DataFile& file, std::uint32_t replica_count, std::uint32_t domain_count,
-                        const WorkerMap& workers, DatasetCondition& condition) {
+                        const Membership& membership, DatasetCondition& condition) {
+  const WorkerMap& workers = membership.get_workers();
   std::uint32_t staying_count = 0;
   std::vector<std::string> draining_workers;
   for (const pb::Replica& replica : file.replicas()) {
-    if (!is_replica_usable(workers, file.id(), replica)) continue;
+    // A failover alone must not make datasets look unavailable.
+    if (!is_replica_usable(workers, file.id(), replica) && !membership.is_awaited(replica.worker())) continue;
     if (workers.at(replica.worker()).is_draining) {
       draining_workers.push_back(replica.worker());
     } else {
@@ -65,7 +67,7 @@ const DatasetCondition& Dataset::get_condition(const Membership& membership) con
   for (const pb::Partition& partition : manifest_->partitions()) {
     for (const pb::DataFile& file : partition.files()) {
       if (file.record_count() == 0) continue;
-      add_file_condition(file, replica_count, domain_count, membership.get_workers(), condition_);
+      add_file_condition(file, replica_count, domain_count, membership, condition_);
     }
   }
   return condition_;

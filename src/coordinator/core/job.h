@@ -93,6 +93,9 @@ class Job {
   // Called when the job leaves the queue, once the known workers have registered or timed out.
   virtual void start() = 0;
 
+  // Returns the expected running time, or 0 if it is unknown. Called before start().
+  virtual double predict_seconds() const { return 0; }
+
   // Called after start(), about every Coordinator::kTickSeconds.
   virtual void handle_tick() {}
 

@@ -115,6 +115,12 @@ JobRunner* JobQueue::find_job(const std::string& job_id) const {
   return entry == jobs_.end() || entry->second->is_finished() ? nullptr : entry->second.get();
 }
 
+pb::JobStatus JobQueue::get_status(const JobRunner& job) const {
+  if (job.is_running() || job.get_request().deadline_seconds() == 0) return job.get_status();
+  const JobRunner* data_job = choose_data_job();
+  return job.get_status(data_job != nullptr && data_job->is_running() ? data_job->get_status().remaining_seconds() : 0);
+}
+
 void JobQueue::handle_tick() {
   for (const auto& [job_id, job] : jobs_) job->handle_tick();
   needs_scheduling_ = true;

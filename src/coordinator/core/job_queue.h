@@ -26,6 +26,8 @@ class JobQueue {
   // Returns null unless the job is unfinished.
   JobRunner* find_job(const std::string& job_id) const;
   const std::map<std::string, std::unique_ptr<JobRunner>>& get_jobs() const { return jobs_; }
+  // The remaining time of a queued job with a deadline includes that of the running job.
+  pb::JobStatus get_status(const JobRunner& job) const;
 
   void handle_tick();
   // Destroys the finished jobs, and starts those whose turn it is. Returns whether a job was started or destroyed.

@@ -37,7 +37,11 @@ std::unique_ptr<Job> JobRunner::make_job(pb::SortProgress progress) {
   return create_job(get_request(), *this);
 }
 
-void JobRunner::validate_request() { make_job({}); }
+void JobRunner::validate_request() {
+  const std::unique_ptr<Job> job = make_job({});
+  // Only a deadline needs the estimate, which takes time linear in the number of workers.
+  if (get_request().deadline_seconds() > 0) record_.set_predicted_seconds(job->predict_seconds());
+}
 
 void JobRunner::stage_record() { term_.catalog.put(make_catalog_key(kJobPrefix, get_job_id()), record_); }
 
@@ -197,7 +201,7 @@ void JobRunner::add_event(const std::string& kind, const std::string& message) {
   term_.record_event(get_job_id(), kind, message);
 }
 
-pb::JobStatus JobRunner::get_status() const {
+pb::JobStatus JobRunner::get_status(double wait_seconds) const {
   pb::JobStatus status = record_.status();
   add_phase_time(status);
   if (job_) {
@@ -208,6 +212,8 @@ pb::JobStatus JobRunner::get_status() const {
   if (status.state() == pb::JobStatus::succeeded) status.set_progress(1);
   if (is_finished()) {
     status.clear_remaining_seconds();
+  } else if (!is_running()) {
+    status.set_remaining_seconds(wait_seconds + record_.predicted_seconds());
   } else if (status.remaining_seconds() == 0 && status.progress() >= kMinExtrapolatedProgress) {
     const double running_seconds = status.elapsed_seconds() - (*status.mutable_phases())["queued"];
     status.set_remaining_seconds(running_seconds * (1 - status.progress()) / status.progress());

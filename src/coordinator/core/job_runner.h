@@ -24,9 +24,10 @@ class JobRunner final : public ResumableJobContext {
   const pb::JobRequest& get_request() const { return record_.status().request(); }
   bool is_running() const { return record_.status().state() == pb::JobStatus::running; }
   bool is_finished() const { return is_terminal_state(record_.status().state()); }
-  pb::JobStatus get_status() const;
+  // `wait_seconds` is how much longer a queued job is expected to wait.
+  pb::JobStatus get_status(double wait_seconds = 0) const;
 
-  // Throws if the job's constructor does.
+  // Throws if the job's constructor does. Records the predicted time of a job with a deadline.
   void validate_request();
   void stage_record();
   // Stages the change from the previous leader's attempt, whose files are deleted, to a new output dataset ID.

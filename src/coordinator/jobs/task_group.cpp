@@ -9,13 +9,13 @@ std::string describe_failure(const std::string& worker, const pb::TaskReport& re
   return attribute_error(worker, report.failure().error().message());
 }
 
-[[noreturn]] void throw_failure(const std::string& worker, const pb::TaskReport& report) {
+}  // namespace
+
+void throw_task_failure(const std::string& worker, const pb::TaskReport& report) {
   const auto code = static_cast<ErrorCode>(report.failure().error().code());
   const bool is_request_error = code == ErrorCode::kInvalidInput || code == ErrorCode::kRefused;
   throw Error(is_request_error ? code : ErrorCode::kFailed, "{}", describe_failure(worker, report));
 }
-
-}  // namespace
 
 pb::DatasetTaskSpec& get_or_add_spec(TaskSpecs& specs, const std::string& worker, const pb::DatasetHeader& header) {
   pb::DatasetTaskSpec& spec = specs[worker];
@@ -60,7 +60,7 @@ void TaskGroup::handle_report(const std::string& worker, const pb::TaskReport& r
   latest_report = report;
   if (report.state() == pb::TaskReport::running) return;
   if (report.state() == pb::TaskReport::failed && report.failure().cause() == pb::TaskFailure::permanent) {
-    throw_failure(worker, report);
+    throw_task_failure(worker, report);
   }
   context_.release_task(running_tasks_.extract(worker).mapped());
   finish_if_done();

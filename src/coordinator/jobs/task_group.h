@@ -58,4 +58,7 @@ class TaskGroup {
   std::uint64_t processed_bytes_ = 0;
 };
 
+// Throws the Error that ends a job after the permanent failure in `report`.
+[[noreturn]] void throw_task_failure(const std::string& worker, const pb::TaskReport& report);
+
 }  // namespace pipesort

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/jobs/task_group.h"
 #include "coordinator/sort/offload.h"
 #include "plan/splitters.h"
 
@@ -118,14 +119,15 @@ void RoundController::send_updates() {
 
 void RoundController::handle_report(std::uint32_t index, const pb::TaskReport& report) {
   if (report.state() == pb::TaskReport::failed) {
-    handle_failure(index, report.failure());
+    handle_failure(index, report);
     return;
   }
   members_.apply_report(index, report);
   if (!has_ranges() && report.has_sample()) handle_summary(index, report.sample());
 }
 
-void RoundController::handle_failure(std::uint32_t index, const pb::TaskFailure& failure) {
+void RoundController::handle_failure(std::uint32_t index, const pb::TaskReport& report) {
+  const pb::TaskFailure& failure = report.failure();
   const std::string& name = members_.get_name(index);
   const std::string& reason = failure.error().message();
   if (failure.is_loss()) {
@@ -147,7 +149,7 @@ void RoundController::handle_failure(std::uint32_t index, const pb::TaskFailure&
       break;
     }
     default:
-      throw Error(static_cast<ErrorCode>(std::clamp(failure.error().code(), 1U, 3U)), "worker {}: {}", name, reason);
+      throw_task_failure(name, report);
   }
 }
 

@@ -43,7 +43,7 @@ class RoundController {
   void send_updates();
 
   void handle_report(std::uint32_t index, const pb::TaskReport& report);
-  void handle_failure(std::uint32_t index, const pb::TaskFailure& failure);
+  void handle_failure(std::uint32_t index, const pb::TaskReport& report);
   void handle_summary(std::uint32_t index, const pb::SampleSummary& summary);
   void issue_ranges();
 

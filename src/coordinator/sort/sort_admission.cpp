@@ -111,11 +111,7 @@ pb::Prediction check_and_predict_sort(const SortParameters& parameters, const Wo
   if (const std::optional<Obstacle> obstacle = find_obstacle(parameters, workers)) {
     throw Error(ErrorCode::kFailed, "{}", obstacle->description);
   }
-  std::vector<const WorkerInfo*> receivers;
-  for (const auto& [name, worker] : workers) {
-    if (worker.accepts_data()) receivers.push_back(&worker);
-  }
-  const SortAdmission admission = plan_admission(parameters.shape, receivers, ledger, "");
+  const SortAdmission admission = plan_admission(parameters.shape, list_writable_workers(workers), ledger, "");
   ledger.check_space("", admission.requirement);
   return admission.prediction;
 }

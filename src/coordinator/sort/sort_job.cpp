@@ -37,6 +37,13 @@ void SortJob::start() {
   }
 }
 
+double SortJob::predict_seconds() const {
+  const std::vector<const WorkerInfo*> receivers = list_writable_workers(context_.get_workers());
+  if (receivers.empty()) return 0;
+  return plan_admission(parameters_.shape, receivers, context_.get_space_ledger(), context_.get_job_id())
+      .prediction.seconds();
+}
+
 void SortJob::create_round() {
   round_start_seconds_ = context_.get_seconds();
   round_ = std::make_unique<RoundController>(context_, parameters_, progress_, [this] { handle_round_change(); });

@@ -15,6 +15,7 @@ class SortJob final : public Job {
   SortJob(const pb::SortRequest& request, ResumableJobContext& context, pb::SortProgress progress);
 
   void start() override;
+  double predict_seconds() const override;
   void handle_tick() override;
   void fill_status(pb::JobStatus& status) const override;
 

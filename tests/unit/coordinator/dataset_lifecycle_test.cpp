@@ -119,6 +119,15 @@ TEST_F(DatasetLifecycleTest, DatasetIsUnavailableWhileAllHoldersOfAFileAreDown) 
   EXPECT_EQ(get_health(), pb::DatasetStatus::healthy);
 }
 
+TEST_F(DatasetLifecycleTest, WorkerThatMissesAFailoverIsLostOnlyAfterItsTimeout) {
+  cluster_.set_control_partition(1, true);
+  cluster_.stop_leader(0);
+  cluster_.run_for(kFailureTimeoutSeconds / 2);
+  EXPECT_EQ(get_health(), pb::DatasetStatus::healthy);
+  cluster_.run_for(kFailureTimeoutSeconds);
+  EXPECT_EQ(get_health(), pb::DatasetStatus::degraded);
+}
+
 TEST_F(DatasetLifecycleTest, DrainedWorkerCanBeForgottenWithoutDegradingData) {
   get_leader().set_node_draining("w0", true);
   EXPECT_EQ(get_node_state(0), pb::NodeStatus::draining);

@@ -154,6 +154,15 @@ TEST_F(JobQueueTest, MissedDeadlineIsReportedAndDoesNotEndTheJob) {
   EXPECT_FALSE(get_leader().submit_job(request).deadline_at_risk());
 }
 
+TEST_F(JobQueueTest, DeadlineOfAQueuedJobCountsTheRunningJob) {
+  pb::JobRequest request = make_sort_request("queued", "input", "queued");
+  request.set_deadline_seconds(1.5 * get_leader().predict_sort(request.sort()).seconds());
+  get_leader().submit_job(make_sort_request("running", "input", "running"));
+  EXPECT_TRUE(get_leader().submit_job(request).deadline_at_risk());
+  get_leader().cancel_job("running");
+  EXPECT_FALSE(get_leader().get_job_status("queued").deadline_at_risk());
+}
+
 TEST_F(JobQueueTest, CatalogStopsGrowing) {
   const auto replace_output = [this] {
     pb::JobRequest request = make_sort_request("", "input", "output");
