@@ -12,6 +12,8 @@ namespace {
 constexpr double kRateTolerance = 0.12;
 // A short measurement cannot justify a larger difference from the median.
 constexpr double kMaxRateFactor = 8;
+// In a job whose passes are shorter than this, the rates are mostly noise, and ranges are equal.
+constexpr double kMinPassSeconds = 3;
 constexpr int kExchangeStepCount = 100;
 constexpr int kBisectionStepCount = 40;
 
@@ -58,7 +60,7 @@ class SizeSearch {
 
     double best_seconds = std::numeric_limits<double>::max();
     std::vector<double> best_sizes(members_.size(), 1);
-    for (int step = 0; step <= kExchangeStepCount; ++step) {
+    for (int step = 0; step <= kExchangeStepCount && equal_seconds >= kMinPassSeconds; ++step) {
       const double exchange_seconds = min_exchange_seconds + equal_seconds * step / kExchangeStepCount;
       if (!is_feasible(exchange_seconds, 2 * equal_seconds)) continue;
       const double merge_seconds = find_merge_seconds(exchange_seconds, 2 * equal_seconds);

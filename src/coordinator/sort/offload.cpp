@@ -8,6 +8,7 @@ namespace {
 // An offloaded partition depends on more machines, so a small gain is not worth it.
 constexpr double kLateFactor = 1.12;
 constexpr double kMinGainSeconds = 1;
+constexpr double kMinGainFraction = 0.05;
 constexpr std::size_t kMaxHelperCount = 8;
 
 double get_write_seconds(const MergeBacklog& backlog) { return backlog.output_bytes / backlog.disk_bytes_per_second; }
@@ -20,7 +21,9 @@ std::map<std::uint32_t, std::vector<pb::OutputCandidate>> plan_offloads(std::vec
   });
   if (backlogs.empty()) return {};
   std::ranges::sort(backlogs, {}, get_write_seconds);
-  const double late_seconds = kLateFactor * get_write_seconds(backlogs[(backlogs.size() - 1) / 2]) + kMinGainSeconds;
+  const MergeBacklog& median = backlogs[(backlogs.size() - 1) / 2];
+  const double late_seconds = kLateFactor * get_write_seconds(median) + kMinGainSeconds +
+                              kMinGainFraction * median.range_bytes / median.disk_bytes_per_second;
   const std::size_t helper_count =
       std::ranges::upper_bound(backlogs, late_seconds, {}, get_write_seconds) - backlogs.begin();
 

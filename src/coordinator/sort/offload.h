@@ -12,6 +12,7 @@ namespace pipesort {
 struct MergeBacklog {
   std::uint32_t member_index = 0;
   double output_bytes = 0;
+  double range_bytes = 0;
   double disk_bytes_per_second = 0;
   // The member's own candidates.
   std::span<const pb::OutputCandidate> candidates;

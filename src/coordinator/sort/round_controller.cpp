@@ -197,10 +197,11 @@ void RoundController::offer_offloads() {
     if (!members_.is_active(index) || worker == context_.get_workers().end()) continue;
     const pb::RoundProgress& progress = members_.get_progress(index);
     const std::uint64_t record_count = progress.received_record_count() - progress.output_record_count();
-    MergeBacklog& backlog = backlogs.emplace_back(
-        MergeBacklog{.member_index = index,
-                     .output_bytes = static_cast<double>(record_count * parameters_.shape.record_size),
-                     .candidates = output_candidates_[index]});
+    MergeBacklog& backlog = backlogs.emplace_back(MergeBacklog{
+        .member_index = index,
+        .output_bytes = static_cast<double>(record_count * parameters_.shape.record_size),
+        .range_bytes = static_cast<double>(progress.received_record_count() * parameters_.shape.record_size),
+        .candidates = output_candidates_[index]});
     for (const pb::DiskStatus& disk : worker->second.disks) {
       if (disk.failure().empty()) backlog.disk_bytes_per_second += disk.current_bytes_per_second();
     }

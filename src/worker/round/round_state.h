@@ -18,6 +18,8 @@ struct RoundState {
   std::optional<pb::SampleSummary> sample;
   bool is_sample_reported = false;
   pb::RoundProgress::Phase phase = pb::RoundProgress::sample;
+  // Disks that have read a chunk, so that their rate estimate is current, or that have none to read.
+  std::set<std::size_t> measured_disk_indexes;
   // Owners that did not answer a steal request.
   std::set<std::uint32_t> silent_member_indexes;
   // The epoch of the latest end marker that this member sent, and what it had scanned by then.

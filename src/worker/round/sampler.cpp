@@ -23,6 +23,8 @@ constexpr std::size_t kShortKeySize = 64;
 // Limits for the whole cluster, which bound the coordinator's memory and its messages.
 constexpr std::size_t kClusterQuantileBytes = 48 * kMiB;
 constexpr std::size_t kClusterSplitterBytes = 4 * kMiB;
+// The disk traffic that one processor can keep up with.
+constexpr double kDiskRatePerThread = 1e9;
 
 class Sampler {
  public:
@@ -43,6 +45,9 @@ class Sampler {
       }
       summary = summarize_blocks(std::min(block_count, record_count_), stop);
     }
+    round_.state.wait(stop, [&](const RoundState& state) {
+      return state.measured_disk_indexes.size() == round_.context.disks->get_disk_count();
+    });
     *summary.mutable_capacity() = measure_capacity();
     return summary;
   }
@@ -126,10 +131,23 @@ class Sampler {
     return pieces;
   }
 
+  // A rate that is too high by chance would enlarge this member's range and delay the job, while one that is too low
+  // costs the others little. So the lowest of three limits counts: the first reads, the calibration and the processors.
+  double estimate_sustained_rate() const {
+    double rate = 0;
+    for (std::size_t index = 0; index < round_.context.disks->get_disk_count(); ++index) {
+      const Disk& disk = round_.context.disks->get_disk(index);
+      const double calibrated_rate = disk.get_rates().read_bytes_per_second();
+      if (disk.is_usable())
+        rate += std::min(disk.get_bytes_per_second(), calibrated_rate > 0 ? calibrated_rate : HUGE_VAL);
+    }
+    return std::min(rate, kDiskRatePerThread * round_.context.hardware.thread_count());
+  }
+
   pb::MemberCapacity measure_capacity() const {
     const DiskSet& disks = *round_.context.disks;
     pb::MemberCapacity capacity;
-    capacity.set_disk_bytes_per_second(disks.get_bytes_per_second());
+    capacity.set_disk_bytes_per_second(estimate_sustained_rate());
     capacity.set_link_bytes_per_second(round_.context.hardware.link_bytes_per_second());
     capacity.set_retained_bytes(round_.settings.run_memory_bytes);
     capacity.set_scan_bytes(record_count_ * round_.spec.record_size());

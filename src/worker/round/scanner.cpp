@@ -89,11 +89,15 @@ void Scanner::scan_queue(const std::stop_token& stop) {
 
 void Scanner::read_disk(std::size_t disk_index, LoadedChunks& chunks, const std::stop_token& stop) {
   std::map<std::uint32_t, pb::StealRequest> steal_requests = make_steal_requests(round_, disk_index);
-  while (true) {
+  const auto mark_measured = [&] {
+    round_.state.modify([&](RoundState& state) { state.measured_disk_indexes.insert(disk_index); });
+  };
+  for (bool is_first_chunk = true;; is_first_chunk = false) {
     Stopwatch stopwatch;
     Buffer buffer = chunk_pools_[disk_index]->acquire(stop);
     const double memory_wait_seconds = stopwatch.restart();
     std::optional<Chunk> chunk = queue_.take(disk_index);
+    if (!chunk) mark_measured();
     while (!chunk && !steal_requests.empty()) {
       // Members start at different owners.
       auto owner = steal_requests.upper_bound(round_.spec.member_index());
@@ -104,6 +108,7 @@ void Scanner::read_disk(std::size_t disk_index, LoadedChunks& chunks, const std:
     if (!chunk) return;
     const std::uint64_t first_ordinal = round_.input.get_first_ordinal(*chunk);
     chunks.push({round_.input.read(*chunk, std::move(buffer), ReadMode::kVerified).wait(stop), first_ordinal});
+    if (is_first_chunk) mark_measured();
 
     const std::lock_guard lock(totals_mutex_);
     coverage_ += get_ordinal_coverage(first_ordinal, chunk->record_count);

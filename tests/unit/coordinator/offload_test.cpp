@@ -11,7 +11,7 @@ std::vector<std::uint32_t> list_helpers_of_first_member(const std::vector<double
   std::vector<MergeBacklog> backlogs;
   for (std::uint32_t index = 0; index < disk_rates.size(); ++index) {
     candidates[index].add_targets()->set_member_index(index);
-    backlogs.push_back({index, 2e9, disk_rates[index], {&candidates[index], 1}});
+    backlogs.push_back({index, 2e9, 2e9, disk_rates[index], {&candidates[index], 1}});
   }
   auto offloads = plan_offloads(backlogs);
   std::vector<std::uint32_t> helpers;
