@@ -104,6 +104,16 @@ class LocalCluster(Client):
             for disk in disks:
                 write_disk_emulation(disk, rate)
 
+    def find_leader_index(self) -> int:
+        """Returns the coordinator that has logged the latest term."""
+        terms = [
+            (int(json.loads(line)["leader_revision"]), index)
+            for index, process in enumerate(self.list_processes("coordinator"))
+            for line in Path(process["log"]).read_text().splitlines()
+            if '"event":"term_started"' in line
+        ]
+        return max(terms)[1]
+
     def send_signal(self, role: str, index: int, signal_number: int) -> None:
         os.kill(self.list_processes(role)[index]["pid"], signal_number)
 

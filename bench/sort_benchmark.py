@@ -59,18 +59,13 @@ def inject_fault(cluster: LocalCluster, profile: Profile, arguments: argparse.Na
         # Unlike SIGKILL, this closes no connection, so detection takes the whole failure timeout.
         cluster.send_signal("worker", 1, signal.SIGSTOP)
     elif fault == "failover":
-        cluster.kill("coordinator", find_leader_index(cluster))
+        cluster.kill("coordinator", cluster.find_leader_index())
     elif fault == "slow-quarter":
         for disk in sum(disks[: arguments.nodes // 4], []):
             write_disk_emulation(disk, profile.disk_rate / 2)
     else:
         for disk in disks[1][:1] if fault == "slow-disk" else disks[1]:
             write_disk_emulation(disk, profile.disk_rate / SLOW_FACTOR)
-
-
-def find_leader_index(cluster: LocalCluster) -> int:
-    logs = [Path(process["log"]).read_text() for process in cluster.list_processes("coordinator")]
-    return next(index for index, log in enumerate(logs) if "term_started" in log)
 
 
 def generate_input(client: Client, profile: Profile, arguments: argparse.Namespace, seed: int) -> None:

@@ -8,6 +8,10 @@ namespace pipesort {
 namespace {
 
 constexpr std::size_t kMaxKeysPerTransaction = EtcdClient::kMaxOperationCount / 2;
+// etcd silently drops a write that was forwarded to a failed etcd leader, so the first attempt gives up early. The
+// timeout then doubles, so that a slow etcd still gets to answer.
+constexpr Seconds kFirstRequestTimeout{1};
+constexpr Seconds kMaxRequestTimeout{8};
 constexpr Seconds kRetryTimeout{60};
 constexpr Seconds kRetryInterval{0.1};
 
@@ -16,7 +20,7 @@ constexpr Seconds kRetryInterval{0.1};
 EtcdCatalogStore::EtcdCatalogStore(const CatalogOptions& options, const Leadership& leadership)
     : prefix_(options.prefix),
       leadership_(leadership),
-      client_(options.etcd, options.election_timeout),
+      client_(options.etcd, kFirstRequestTimeout),
       guard_(leadership.get_leader_entry()) {}
 
 CatalogEntries EtcdCatalogStore::load() {
@@ -89,10 +93,11 @@ void EtcdCatalogStore::write_transaction(const std::vector<EtcdOperation>& opera
   ++guard_.version;
 }
 
-void EtcdCatalogStore::retry_request(const std::function<void()>& request) const {
+void EtcdCatalogStore::retry_request(const std::function<void()>& request) {
   const Stopwatch stopwatch;
-  while (true) {
+  for (Seconds timeout = kFirstRequestTimeout;; timeout = std::min(2 * timeout, kMaxRequestTimeout)) {
     try {
+      client_.set_timeout(timeout);
       return request();
     } catch (const UnavailableError& error) {
       if (!leadership_.is_valid() || stopwatch.get_seconds() > kRetryTimeout.count())

@@ -25,7 +25,7 @@ class EtcdCatalogStore final : public CatalogStore {
   // Uses as many transactions as etcd's limits require.
   void write_in_batches(std::vector<EtcdOperation> operations);
   void write_transaction(const std::vector<EtcdOperation>& operations);
-  void retry_request(const std::function<void()>& request) const;
+  void retry_request(const std::function<void()>& request);
 
   const std::string prefix_;
   const Leadership& leadership_;

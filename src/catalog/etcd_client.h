@@ -43,6 +43,8 @@ class EtcdClient {
 
   EtcdClient(const EtcdOptions& options, Seconds timeout) : gateway_(options, timeout) {}
 
+  void set_timeout(Seconds timeout) { gateway_.set_timeout(timeout); }
+
   std::optional<EtcdEntry> get(const std::string& key);
 
   // Calls `visit` for each key that starts with `prefix`, in ascending order and at one revision.

@@ -9,8 +9,7 @@
 namespace pipesort {
 namespace {
 
-std::unique_ptr<httplib::SSLClient> create_client(const Address& address, const Credentials& credentials,
-                                                  Seconds timeout) {
+std::unique_ptr<httplib::SSLClient> create_client(const Address& address, const Credentials& credentials) {
   auto client = std::make_unique<httplib::SSLClient>(address.host, address.port, credentials.certificate_path.string(),
                                                      credentials.key_path.string());
   if (!client->is_valid()) {
@@ -22,10 +21,6 @@ std::unique_ptr<httplib::SSLClient> create_client(const Address& address, const 
   client->enable_server_certificate_verification(true);
   client->set_keep_alive(true);
   client->set_tcp_nodelay(true);
-  const auto timeout_ms = std::chrono::duration_cast<std::chrono::milliseconds>(timeout);
-  client->set_connection_timeout(timeout_ms);
-  client->set_read_timeout(timeout_ms);
-  client->set_write_timeout(timeout_ms);
   // A member without a quorum then fails at once instead of after 7 s.
   client->set_default_headers({{"Grpc-Metadata-hasleader", "true"}});
   return client;
@@ -50,11 +45,21 @@ EtcdGateway::EtcdGateway(const EtcdOptions& options, Seconds timeout)
   // OpenSSL writes to the socket without MSG_NOSIGNAL.
   std::signal(SIGPIPE, SIG_IGN);
   for (const Address& address : options.endpoints) {
-    endpoints_.push_back({format_address(address), create_client(address, options.credentials, timeout)});
+    endpoints_.push_back({format_address(address), create_client(address, options.credentials)});
   }
+  set_timeout(timeout);
 }
 
 EtcdGateway::~EtcdGateway() = default;
+
+void EtcdGateway::set_timeout(Seconds timeout) {
+  const auto timeout_ms = std::chrono::duration_cast<std::chrono::milliseconds>(timeout);
+  for (const Endpoint& endpoint : endpoints_) {
+    endpoint.client->set_connection_timeout(timeout_ms);
+    endpoint.client->set_read_timeout(timeout_ms);
+    endpoint.client->set_write_timeout(timeout_ms);
+  }
+}
 
 Json EtcdGateway::post(const std::string& method, const Json& request) {
   const std::string body = request.dump();

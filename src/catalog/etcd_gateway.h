@@ -28,9 +28,11 @@ struct EtcdOptions {
 // Persistent TLS connections to the JSON gateways of one etcd cluster. Not thread-safe.
 class EtcdGateway {
  public:
-  // `timeout` applies to each endpoint that a request tries.
   EtcdGateway(const EtcdOptions& options, Seconds timeout);
   ~EtcdGateway();
+
+  // `timeout` applies to each endpoint that a request tries.
+  void set_timeout(Seconds timeout);
 
   // Posts `request` to /v3/`method` on the endpoint that answered last, and then once on each other endpoint, so the
   // request must be idempotent. Throws UnavailableError if none answered, in which case the request may still take

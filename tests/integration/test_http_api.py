@@ -116,11 +116,17 @@ def test_invalid_request_is_refused_with_its_cause(api, method, path, document, 
     assert expected_text in response.parse_json()["message"]
 
 
-def test_post_without_content_length_has_an_empty_body(api):
+def send_raw_request(api, request_text):
+    """Returns the first bytes of the response."""
     host, port = api.address.split(":")
     with socket.create_connection((host, int(port))) as connection:
-        connection.sendall(f"POST /v1/jobs/none/cancel HTTP/1.1\r\nAuthorization: Bearer {api.token}\r\n\r\n".encode())
-        assert connection.recv(100).startswith(b"HTTP/1.1 404")
+        connection.sendall(request_text.encode())
+        return connection.recv(100)
+
+
+def test_post_without_content_length_has_an_empty_body(api):
+    request_text = f"POST /v1/jobs/none/cancel HTTP/1.1\r\nAuthorization: Bearer {api.token}\r\n\r\n"
+    assert send_raw_request(api, request_text).startswith(b"HTTP/1.1 404")
 
 
 def test_more_waiting_clients_than_threads_do_not_block_a_cancellation(api):
@@ -168,3 +174,21 @@ def test_standby_answers_only_health_checks_and_its_own_metrics(start_cluster):
     metrics = standby.get_metrics()
     assert metrics["pipesort_leader"] == 0
     assert 'pipesort_workers{state="up"}' not in metrics
+
+
+@pytest.mark.parametrize(
+    "request_text",
+    [
+        "\0\r\n\r\n",
+        f"GET /{'a' * 9000} HTTP/1.1\r\n\r\n",
+        "GET / HTTP/1.1\r\nRange: bytes=999999-,-999999,5-1\r\n\r\n",
+        "GET / HTTP/1.1\r\nRange: bytes=999999-9999999\r\n\r\n",
+        f"GET / HTTP/1.1\r\nRange: bytes={'0-,' * 2700}0-\r\n\r\n",
+        f"GET / HTTP/1.1\r\nRange: bytes={'9' * 8000}-\r\n\r\n",
+        "POST /v1/jobs HTTP/1.1\r\nContent-Length: 99999999999999999999\r\n\r\n",
+    ],
+    ids=range(7),
+)
+def test_coordinator_survives_a_malformed_request(api, request_text):
+    assert send_raw_request(api, request_text).startswith(b"HTTP/1.1 ")
+    assert api.get_role() == "leader"
