@@ -30,7 +30,7 @@ struct HttpRequest {
 
 struct HttpResponse {
   std::string body;
-  // With the charset, cpp-httplib does not apply Brotli, which it runs at about 1 MB/s.
+  // With the charset, cpp-httplib does not apply Brotli, which it runs at its slowest setting.
   std::string content_type = "application/json; charset=utf-8";
   int status = 200;
 };
