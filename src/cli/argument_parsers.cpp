@@ -10,6 +10,7 @@
 #include "util/error.h"
 #include "util/hex.h"
 #include "util/units.h"
+#include "util/utf8.h"
 
 namespace pipesort {
 namespace {
@@ -29,6 +30,12 @@ std::optional<Number> convert_number(std::string_view text) {
 
 std::string parse_nonempty_string(const std::string& text) {
   if (text.empty()) throw InvalidInputError("the value is empty");
+  return text;
+}
+
+std::string parse_utf8_string(const std::string& text) {
+  const std::string valid_text = replace_invalid_utf8(parse_nonempty_string(text));
+  if (valid_text != text) throw InvalidInputError("'{}' is not valid UTF-8", valid_text);
   return text;
 }
 

@@ -12,6 +12,8 @@ namespace pipesort {
 inline constexpr std::uint32_t kDefaultRecordSize = 100;
 
 std::string parse_nonempty_string(const std::string& text);
+// Also refuses empty text.
+std::string parse_utf8_string(const std::string& text);
 
 // Returns a parser of whole numbers in [minimum, maximum].
 std::function<std::uint32_t(const std::string&)> make_range_parser(std::uint32_t minimum, std::uint32_t maximum);

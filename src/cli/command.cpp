@@ -53,6 +53,11 @@ Option Command::add_option(const std::string& name, const std::string& value_nam
 
 Option Command::add_string(const std::string& name, const std::string& value_name, const std::string& description,
                            std::string& target) const {
+  return add_option(name, value_name, description, target, parse_utf8_string);
+}
+
+Option Command::add_path(const std::string& name, const std::string& value_name, const std::string& description,
+                         std::string& target) const {
   return add_option(name, value_name, description, target, parse_nonempty_string);
 }
 

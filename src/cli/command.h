@@ -49,7 +49,11 @@ class Command {
                       [&target, parse](const std::string& value) { target = parse(value); });
   }
 
-  // Assigns the value, which must not be empty, to `target`.
+  // Assigns the value, which may be any bytes but not empty, to `target`.
+  Option add_path(const std::string& name, const std::string& value_name, const std::string& description,
+                  std::string& target) const;
+
+  // Assigns the value to `target`. It must be nonempty UTF-8, since JSON cannot carry other bytes to the API unchanged.
   Option add_string(const std::string& name, const std::string& value_name, const std::string& description,
                     std::string& target) const;
 

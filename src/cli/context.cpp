@@ -15,7 +15,7 @@ void Context::add_output_options(Command command) {
 }
 
 void Context::add_client_options(Command command) {
-  command.add_string("--cluster", "FILE", "The cluster's client.toml (default: $PIPESORT_CLUSTER)", cluster_path_);
+  command.add_path("--cluster", "FILE", "The cluster's client.toml (default: $PIPESORT_CLUSTER)", cluster_path_);
   add_output_options(command);
 }
 

@@ -46,6 +46,7 @@ def test_every_command_has_an_example_and_documentation():
         (["sort", "a", "b", "--key", "10"], "--key"),
         (["sort", "a", "b", "--deadline", "25"], "--deadline"),
         (["sort", "a", "b", "--job-id", ""], "--job-id"),
+        (["rm", "caf\udce9"], "UTF-8"),
         (["generate", "a", "--records", "-5"], "--records"),
         (["generate", "a", "--records", "1", "--record-size", "2MiB"], "--record-size"),
         (["generate", "a", "--records", "1", "--replicas", "0"], "--replicas"),

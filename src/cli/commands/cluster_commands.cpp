@@ -65,7 +65,7 @@ Command add_directory_command(Context& context, Command group, const std::string
                               const std::vector<std::string>& examples, std::string& directory) {
   const Command command = group.add_command(name, description, examples);
   context.add_output_options(command);
-  command.add_string("--directory", "DIR", "Holds the cluster's data, configuration and logs", directory).require();
+  command.add_path("--directory", "DIR", "Holds the cluster's data, configuration and logs", directory).require();
   return command;
 }
 

@@ -39,7 +39,7 @@ void add_get_command(Context& context, Command root) {
                                   "get output part.dat --from-key 40 --to-key 80"});
   const auto options = std::make_shared<DownloadOptions>();
   command.add_string("NAME", "", "Dataset to read", options->name).require();
-  command.add_string("FILE", "", "Appears atomically; - is stdout", options->output_path).require();
+  command.add_path("FILE", "", "Appears atomically; - is stdout", options->output_path).require();
   command.add_option("--partition", "K", "Only this partition, counted from 0", options->partition_index,
                      make_range_parser(0, kMaxUint32));
   command.add_option("--from-key", "HEX", "First key, or key prefix, to include", options->start_key, parse_hex_bytes);

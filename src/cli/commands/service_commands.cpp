@@ -12,7 +12,7 @@ void add_process_command(Command root, const std::string& role, const std::funct
   const Command command = root.add_command(role, fmt::format("Run one {} until SIGTERM", role),
                                            {fmt::format("{0} --config /etc/pipesort/{0}.toml", role)});
   const auto config_path = std::make_shared<std::string>();
-  command.add_string("--config", "FILE", "TOML configuration", *config_path).require();
+  command.add_path("--config", "FILE", "TOML configuration", *config_path).require();
   command.set_action([config_path, run] { run(*config_path); });
 }
 
@@ -44,7 +44,7 @@ void add_credentials_command(Context& context, Command group, const std::string&
       {"credentials " + name + " --directory credentials --host '*.sort.example.com' --host 10.0.0.5"});
   context.add_output_options(command);
   const auto arguments = std::make_shared<CredentialsArguments>();
-  command.add_string("--directory", "DIR", "The credentials directory", arguments->directory).require();
+  command.add_path("--directory", "DIR", "The credentials directory", arguments->directory).require();
   command.add_strings("--host", "HOST", "DNS name, wildcard or IP address of a coordinator or etcd member; repeatable",
                       arguments->hosts);
   command.set_action([&context, arguments, run] { run(context, *arguments); });
@@ -59,8 +59,8 @@ void add_catalog_command(Context& context, Command group, const std::string& nam
   context.add_output_options(command);
   const auto config_path = std::make_shared<std::string>();
   const auto backup_path = std::make_shared<std::string>();
-  command.add_string("--config", "FILE", "A coordinator's configuration, which names etcd", *config_path).require();
-  command.add_string("PATH", "", "The backup file", *backup_path).require();
+  command.add_path("--config", "FILE", "A coordinator's configuration, which names etcd", *config_path).require();
+  command.add_path("PATH", "", "The backup file", *backup_path).require();
   command.set_action([&context, name, config_path, backup_path, operation] {
     const std::size_t entry_count = operation(*config_path, *backup_path);
     context.print_result(format_json(Json{{"entry_count", entry_count}}),
