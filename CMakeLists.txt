@@ -70,6 +70,8 @@ add_layer(record pipesort_util PkgConfig::isal)
 add_layer(io pipesort_util)
 add_layer(sort pipesort_record pipesort_io PkgConfig::highway PkgConfig::lz4)
 add_layer(net pipesort_util PkgConfig::isal OpenSSL::SSL)
+# Asio 1.22 picks its allocator by a macro that depends on include order, so files could mix new with free.
+target_compile_definitions(pipesort_net PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 add_layer(storage pipesort_record pipesort_io pipesort_net)
 add_layer(plan pipesort_sort)
 add_layer(catalog pipesort_net PkgConfig::httplib)

@@ -37,7 +37,8 @@ a file reads up to 64 partitions at once, and `export` avoids the client altoget
 
 ## Other figures
 
-Same cluster and data, two runs each, the disk bound in parentheses: `put --replicas 1` 2.23 and 2.57 s (1.88); `get` of
+Same cluster and data, one run with 64 KiB checksum blocks and one with 16 KiB, the disk bound in parentheses:
+`put --replicas 1` 2.23 and 2.57 s (1.88); `get` of
 that dataset to a file 2.81 and 2.29 s (1.88); `put -` from a pipe with 2 replicas 6.34 s in one run (3.75). `get` of a
 sorted dataset to a file took 3.61 s with 2 replicas and 3.04 s with one, while a plain synced copy of the file on the
 client's own disk took 3.07 s, so these figures for files may be limited by that disk.
