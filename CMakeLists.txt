@@ -18,6 +18,10 @@ if(PIPESORT_SANITIZER)
   # Instrumented code gives GCC 12 false positives in std::regex, and Asio has fences that ThreadSanitizer ignores.
   add_compile_options(-Wno-maybe-uninitialized -Wno-tsan)
 endif()
+if(PIPESORT_SANITIZER STREQUAL thread)
+  # This macro changes the layout of protobuf's map fields, which would then differ from that in libprotobuf.
+  add_compile_options(-U__SANITIZE_THREAD__ -D_GLIBCXX_TSAN=1)
+endif()
 
 find_package(Threads REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
