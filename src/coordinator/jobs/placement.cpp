@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::uint32_t kDefaultReplicaCount = 2;
 constexpr std::size_t kReplicatedFileCount = 64;
+// Each file costs about four seeks, so beyond one file per peer disk, files are not made smaller than this.
+constexpr std::uint64_t kPreferredFileBytes = 30'000'000;
 constexpr std::uint64_t kMinFileBytes = 1'000'000;
 constexpr int kMaxBalancingPassCount = 16;
 
@@ -58,7 +60,8 @@ std::size_t ReplicaPlacement::choose_file_count(std::uint32_t node_index, std::u
   if (replica_count > 1 && domain_count_ > 1 && !nodes_[node_index].disk_indexes.empty()) {
     // place_file() visits each pair of peer and disk once per cycle.
     const std::size_t cycle_length = disk_count * find_peers(node_index).size();
-    file_count = cycle_length * std::max<std::size_t>(kReplicatedFileCount / cycle_length, 1);
+    const std::size_t preferred_count = std::min(kReplicatedFileCount, byte_count / kPreferredFileBytes);
+    file_count = cycle_length * std::max<std::size_t>(preferred_count / cycle_length, 1);
   }
   const std::size_t size_limit = std::max<std::size_t>(byte_count / kMinFileBytes, 1);
   if (file_count <= size_limit) return file_count;
@@ -89,26 +92,28 @@ std::vector<DiskLocation> ReplicaPlacement::place_file(std::uint32_t node_index,
   return locations;
 }
 
-std::optional<DiskLocation> ReplicaPlacement::place_additional_replica(const std::string& holder,
-                                                                       std::span<const std::string> used_domains,
-                                                                       std::uint64_t byte_count) {
+std::optional<DiskLocation> ReplicaPlacement::place_additional_replica(const CopySource& source,
+                                                                       std::span<const std::string> used_domains) {
   if (ring_.empty()) return std::nullopt;
-  const auto entry = ring_index_by_name_.find(holder);
+  const auto entry = ring_index_by_name_.find(source.worker);
   const std::size_t ring_index =
-      entry != ring_index_by_name_.end() ? entry->second : std::hash<std::string>()(holder) % ring_.size();
+      entry != ring_index_by_name_.end() ? entry->second : std::hash<std::string>()(source.worker) % ring_.size();
+  const std::vector<std::uint32_t> peers = find_successors(ring_index, used_domains, kMaxPeerCount);
   std::optional<DiskLocation> best;
-  // Ties go to the node with the fewest bytes, so that a few files do not share one link.
-  std::pair<std::uint64_t, std::uint64_t> best_load;
-  for (const std::uint32_t node_index : find_successors(ring_index, used_domains, kMaxPeerCount)) {
-    std::uint64_t node_bytes = 0;
-    for (const std::uint32_t disk : nodes_[node_index].disk_indexes) node_bytes += added_bytes_[{node_index, disk}];
-    for (const std::uint32_t disk : nodes_[node_index].disk_indexes) {
-      const DiskLocation location{node_index, disk};
-      const std::pair load(added_bytes_[location], node_bytes);
-      if (!best || load < best_load) std::tie(best, best_load) = std::pair(location, load);
+  std::uint64_t best_bytes = 0;
+  for (std::size_t peer_step = 0; peer_step < peers.size(); ++peer_step) {
+    const std::uint32_t node_index = peers[(source.rank + source.disk_index + peer_step) % peers.size()];
+    const std::vector<std::uint32_t>& disks = nodes_[node_index].disk_indexes;
+    for (std::size_t disk_step = 0; disk_step < disks.size(); ++disk_step) {
+      const DiskLocation location{node_index, disks[(source.disk_index + disk_step) % disks.size()]};
+      const std::uint64_t added_bytes = added_bytes_[location];
+      // Without the margin, rounding differences between file sizes would override the rotation.
+      if (best && added_bytes + source.byte_count / 2 >= best_bytes) continue;
+      best = location;
+      best_bytes = added_bytes;
     }
   }
-  if (best) added_bytes_[*best] += byte_count;
+  if (best) added_bytes_[*best] += source.byte_count;
   return best;
 }
 

@@ -26,6 +26,16 @@ struct DiskLocation {
   auto operator<=>(const DiskLocation&) const = default;
 };
 
+// The replica that a new one is copied from.
+struct CopySource {
+  // Need not be one of the placement's nodes.
+  std::string worker;
+  std::uint32_t disk_index = 0;
+  // The number of earlier files that are copied from the same disk.
+  std::size_t rank = 0;
+  std::uint64_t byte_count = 0;
+};
+
 // Chooses the disks of replicas. The replicas of a file lie in different failure domains. A node's files are spread
 // evenly over the disks of its peers, which are the next kMaxPeerCount nodes of other domains on a ring. The choices
 // are deterministic. Not thread-safe.
@@ -45,7 +55,8 @@ class ReplicaPlacement {
   std::uint32_t resolve_replica_count(std::uint32_t requested_count) const;
 
   // Returns the number of files to cut `byte_count` bytes of node `node_index` into: one per disk for a single replica,
-  // otherwise about 64. Files are not made smaller than 1 MB. The result is at least 1.
+  // otherwise a multiple of the number of peer disks, up to about 64. Files are not made smaller than 1 MB. The result
+  // is at least 1.
   std::size_t choose_file_count(std::uint32_t node_index, std::uint64_t byte_count, std::uint32_t replica_count) const;
 
   // Returns the disks of file `file_index` of node `node_index`, which must have a usable disk. The first is on that
@@ -53,12 +64,11 @@ class ReplicaPlacement {
   std::vector<DiskLocation> place_file(std::uint32_t node_index, std::size_t file_index,
                                        std::uint32_t replica_count) const;
 
-  // Returns the disk for one more replica of a file of `byte_count` bytes, or nothing if every domain is in
-  // `used_domains`. It is the disk, among the peers of worker `holder`, that earlier calls have given the fewest bytes.
-  // `holder` need not be one of the nodes.
-  std::optional<DiskLocation> place_additional_replica(const std::string& holder,
-                                                       std::span<const std::string> used_domains,
-                                                       std::uint64_t byte_count);
+  // Returns the disk for one more replica, or nothing if every domain is in `used_domains`. Among the peers of the
+  // source's worker, it prefers the disks that earlier calls have given the fewest bytes. Among those it rotates, so
+  // that a source disk's files reach all peers, and files of equal rank on different disks have different targets.
+  std::optional<DiskLocation> place_additional_replica(const CopySource& source,
+                                                       std::span<const std::string> used_domains);
 
  private:
   // Returns up to `limit` nodes outside `excluded_domains`, in ring order after `ring_index`.

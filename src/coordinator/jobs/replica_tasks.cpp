@@ -14,10 +14,9 @@ class TargetChooser {
   TargetChooser(const WorkerMap& workers, const std::set<std::string>& avoided_workers)
       : placements_{make_placement(workers, avoided_workers), make_placement(workers)} {}
 
-  std::optional<pb::Replica> choose_target(const std::string& holder, const std::vector<std::string>& used_domains,
-                                           std::uint64_t byte_count) {
+  std::optional<pb::Replica> choose_target(const CopySource& source, const std::vector<std::string>& used_domains) {
     for (ReplicaPlacement& placement : placements_) {
-      const auto location = placement.place_additional_replica(holder, used_domains, byte_count);
+      const auto location = placement.place_additional_replica(source, used_domains);
       if (location) return make_replica(placement, *location);
     }
     return std::nullopt;
@@ -27,6 +26,42 @@ class TargetChooser {
   // In order of preference.
   std::array<ReplicaPlacement, 2> placements_;
 };
+
+struct PendingCopy {
+  // With its usable replicas, the one to read first.
+  pb::DataFile file;
+  CopySource source;
+  // The fraction of its source disk's bytes that are copied before it.
+  double start_fraction = 0;
+};
+
+// Interleaves the files of all source disks. Targets copy in this order; in the manifest's order they would all read
+// the same disk at once.
+std::vector<PendingCopy> schedule_copies(const std::vector<const pb::DataFile*>& files, const WorkerMap& workers,
+                                         std::uint64_t record_size) {
+  struct DiskTotal {
+    std::size_t file_count = 0;
+    double byte_count = 0;
+  };
+  std::map<std::pair<std::string, std::uint32_t>, DiskTotal> totals;
+  const std::vector<std::vector<pb::Replica>> replica_lists = order_read_replicas(workers, files);
+  std::vector<PendingCopy> copies(files.size());
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    const pb::Replica& replica = replica_lists[index].front();
+    DiskTotal& total = totals[{replica.worker(), replica.disk_index()}];
+    PendingCopy& copy = copies[index];
+    copy.file = *files[index];
+    copy.file.mutable_replicas()->Assign(replica_lists[index].begin(), replica_lists[index].end());
+    copy.source = {replica.worker(), replica.disk_index(), total.file_count++, copy.file.record_count() * record_size};
+    copy.start_fraction = total.byte_count;
+    total.byte_count += static_cast<double>(copy.source.byte_count);
+  }
+  for (PendingCopy& copy : copies) {
+    copy.start_fraction /= std::max(totals.at({copy.source.worker, copy.source.disk_index}).byte_count, 1.0);
+  }
+  std::ranges::stable_sort(copies, {}, &PendingCopy::start_fraction);
+  return copies;
+}
 
 }  // namespace
 
@@ -78,23 +113,19 @@ CopyPlan plan_copies(const pb::Manifest& manifest, const WorkerMap& workers, Dra
   if (files.empty()) return plan;
 
   TargetChooser chooser(workers, avoided_workers);
-  const std::vector<std::vector<pb::Replica>> source_lists = order_read_replicas(workers, files);
-  for (std::size_t index = 0; index < files.size(); ++index) {
-    pb::DataFile source = *files[index];
-    source.mutable_replicas()->Assign(source_lists[index].begin(), source_lists[index].end());
-    const std::uint64_t byte_count = source.record_count() * header.record_size();
-    std::vector<std::string> domains = list_holder_domains(source, workers, policy);
+  for (const PendingCopy& pending : schedule_copies(files, workers, header.record_size())) {
+    std::vector<std::string> domains = list_holder_domains(pending.file, workers, policy);
     while (domains.size() < header.replica_count()) {
-      const std::optional<pb::Replica> target = chooser.choose_target(source.replicas(0).worker(), domains, byte_count);
+      const std::optional<pb::Replica> target = chooser.choose_target(pending.source, domains);
       if (!target) break;
       domains.push_back(workers.at(target->worker()).failure_domain);
       pb::DatasetTaskSpec& spec = get_or_add_spec(plan.specs, target->worker(), header);
       pb::CopyTask::File& copy = *spec.mutable_copy()->add_files();
-      *copy.mutable_source() = source;
+      *copy.mutable_source() = pending.file;
       copy.set_disk_index(target->disk_index());
-      add_holder_addresses(spec, workers, source);
-      add_required_space(plan.space, *target, byte_count);
-      plan.byte_count += byte_count;
+      add_holder_addresses(spec, workers, pending.file);
+      add_required_space(plan.space, *target, pending.source.byte_count);
+      plan.byte_count += pending.source.byte_count;
     }
   }
   return plan;

@@ -74,6 +74,7 @@ TEST(ReplicaPlacementTest, SmallDataGetsFewFiles) {
   const ReplicaPlacement placement(make_nodes(8));
   EXPECT_EQ(placement.choose_file_count(0, 100, 2), 1);
   EXPECT_EQ(placement.choose_file_count(0, 10'000'000, 2), 8);
+  EXPECT_EQ(placement.choose_file_count(0, 400'000'000, 2), 28);
   EXPECT_EQ(placement.choose_file_count(0, kNodeBytes, 1), 4);
 }
 
@@ -87,12 +88,30 @@ TEST(ReplicaPlacementTest, AdditionalReplicasFillDisksEvenly) {
   ReplicaPlacement placement(make_nodes(5));
   const std::vector<std::string> used_domains = {"host0"};
   std::map<DiskLocation, int> file_counts;
-  for (int index = 0; index < 64; ++index) {
-    ++file_counts[placement.place_additional_replica("w0", used_domains, 1000).value_or(DiskLocation{})];
+  for (std::size_t rank = 0; rank < 64; ++rank) {
+    ++file_counts[placement.place_additional_replica({"w0", 0, rank, 1000}, used_domains).value_or(DiskLocation{})];
   }
   EXPECT_EQ(file_counts.begin()->first.node_index, 1);
   EXPECT_EQ(get_distinct_counts(file_counts), std::set{4});
-  EXPECT_FALSE(ReplicaPlacement(make_nodes(1)).place_additional_replica("w0", used_domains, 1000));
+  EXPECT_FALSE(ReplicaPlacement(make_nodes(1)).place_additional_replica({"w0", 0, 0, 1000}, used_domains));
+}
+
+TEST(ReplicaPlacementTest, CopiesOfEqualRankHaveDistinctTargetsAndEachSourceDiskReachesAllPeers) {
+  ReplicaPlacement placement(make_nodes(8));
+  std::map<DiskLocation, std::set<std::uint32_t>> peers_by_source;
+  for (std::size_t rank = 0; rank < 7; ++rank) {
+    std::set<DiskLocation> targets;
+    for (std::uint32_t index = 0; index < 32; ++index) {
+      const PlacementNode& node = placement.get_nodes()[index / 4];
+      const CopySource source{node.name, index % 4, rank, 1000 + index % 3};
+      const DiskLocation target =
+          placement.place_additional_replica(source, std::span(&node.failure_domain, 1)).value_or(DiskLocation{});
+      targets.insert(target);
+      peers_by_source[{index / 4, index % 4}].insert(target.node_index);
+    }
+    EXPECT_EQ(targets.size(), 32);
+  }
+  for (const auto& [source, peers] : peers_by_source) EXPECT_EQ(peers.size(), 7);
 }
 
 std::vector<OwnableFile> make_ownable_files(std::uint32_t node_count, std::optional<std::uint32_t> lost_node_index) {

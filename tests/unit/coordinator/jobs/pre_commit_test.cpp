@@ -1,6 +1,7 @@
 #include "coordinator/jobs/pre_commit.h"
 
 #include "coordinator/jobs/fake_job_context.h"
+#include "coordinator/jobs/replica_tasks.h"
 
 namespace pipesort {
 namespace {
@@ -46,6 +47,27 @@ TEST_F(PreCommitTest, CopiesMissingReplicasAndReservesTheirSpace) {
     for (const std::uint64_t bytes : disks) reserved_bytes += bytes;
   }
   EXPECT_EQ(reserved_bytes, 2 * kRecordCount * 100);
+}
+
+TEST_F(PreCommitTest, FirstCopiesOfAllTargetDisksReadDistinctSourceDisks) {
+  pb::Manifest manifest = context_.generate_dataset(100 * kRecordCount, 2);
+  for (pb::Partition& partition : *manifest.mutable_partitions()) {
+    for (pb::DataFile& file : *partition.mutable_files()) file.mutable_replicas()->RemoveLast();
+    // As in an import, the files of one disk are consecutive.
+    std::stable_sort(partition.mutable_files()->begin(), partition.mutable_files()->end(),
+                     [](const pb::DataFile& left, const pb::DataFile& right) {
+                       return left.replicas(0).disk_index() < right.replicas(0).disk_index();
+                     });
+  }
+  std::set<std::pair<std::string, std::uint32_t>> source_disks;
+  for (const auto& [worker, spec] : plan_copies(manifest, context_.workers, DrainPolicy::kKeep, {}).specs) {
+    std::set<std::uint32_t> target_disks;
+    for (const pb::CopyTask::File& file : spec.copy().files()) {
+      const pb::Replica& source = file.source().replicas(0);
+      if (target_disks.insert(file.disk_index()).second) source_disks.emplace(source.worker(), source.disk_index());
+    }
+  }
+  EXPECT_EQ(source_disks.size(), 4 * FakeJobContext::kDiskCount);
 }
 
 TEST_F(PreCommitTest, ReplacesHolderThatIsLostAfterItConfirmed) {
