@@ -11,7 +11,7 @@ namespace {
 
 // Code, stacks and heap of a worker, and the kernel's page tables.
 constexpr std::size_t kProcessOverheadBytes = 20 * kMiB;
-constexpr std::size_t kMemoryPerOverheadByte = 64;
+constexpr std::size_t kMemoryPerOverheadByte = 32;
 // Two connections, with their kernel and TLS state, and the member's entry in the round's plan.
 constexpr std::size_t kPeerOverheadBytes = 48 * kKiB;
 // Left in the arena for readers and uploads that run beside the sort.
@@ -91,7 +91,11 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   settings.batch_page_count = count_pages(std::clamp(arena_bytes / 64, kMiB, 32 * kMiB));
   settings.receive_page_count = settings.batch_page_count * (settings.sort_thread_count + 1);
 
-  settings.stripe_buffer_count = disks.count * settings.readers_per_disk + 2;
+  settings.queued_write_count = disks.count * settings.readers_per_disk + 2;
+  // A replicated stripe is held until it has also crossed the link and passed the queue of a peer's disk.
+  settings.stripe_buffer_count =
+      std::max(settings.queued_write_count, std::min(settings.queued_write_count * (2 * shape.output_replica_count - 1),
+                                                     arena_bytes / 4 / settings.request_bytes));
 
   const std::size_t exchange_bytes = disks.count * settings.chunk_buffers_per_disk *
                                          round_up(settings.request_bytes + kRequestGranularity, kRequestGranularity) +

@@ -43,6 +43,8 @@ struct PipelineSettings {
   // Heap and kernel memory for sorting and for the peers, by which the arena has to shrink.
   std::size_t heap_bytes = 0;
 
+  // Writes that keep all disks busy.
+  std::size_t queued_write_count = 0;
   std::size_t stripe_buffer_count = 0;
   // Memory of the exchange stages that the merge may add to run_memory_bytes.
   std::size_t merge_extra_bytes = 0;

@@ -99,7 +99,7 @@ RunStoreSettings RangeBuilder::make_store_settings() const {
       .batch_bytes = settings.batch_page_count * settings.page_bytes,
       .thread_count = settings.sort_thread_count,
       .spill_request_bytes = settings.request_bytes,
-      .spill_queue_bytes = settings.stripe_buffer_count * settings.request_bytes,
+      .spill_queue_bytes = settings.queued_write_count * settings.request_bytes,
       .read_request_bytes = 2 * settings.request_bytes,
       .seek_bytes = static_cast<std::size_t>(disk_rate * round_.get_seek_seconds()),
       .expected_bytes = round_.get_bytes_per_member() / round_.spec.record_size() * round_.format.get_tagged_size()};
