@@ -6,7 +6,7 @@ namespace pipesort {
 namespace {
 
 // A factor of 2 would use all memory for blocks that have arrived, and leave none for reading ahead.
-constexpr double kStaggerFactor = 1.8;
+constexpr double kStaggerFactor = 1.9;
 // With few runs, memory must also hold enough requests to keep every disk busy.
 constexpr std::size_t kRequestsPerDisk = 4;
 
@@ -90,7 +90,7 @@ double Prefetcher::get_read_horizon() const {
   return kStaggerFactor * page_count * run_count / (run_count + request_count);
 }
 
-// Returns the size of a read that ends at about `end_rank`, or earlier to divide the rest of an extent evenly.
+// Returns the size of a read that ends at `end_rank`, or at the end of the extent.
 std::size_t Prefetcher::plan_read(std::size_t run_index, double end_rank) const {
   const Stream& stream = streams_[run_index];
   const std::size_t extent_page_count = stream.unread_extents.front().page_count;
@@ -101,7 +101,7 @@ std::size_t Prefetcher::plan_read(std::size_t run_index, double end_rank) const 
   while (page_count < limit && forecast_.get_rank(run_index, stream.next_block_index + page_count) < end_rank) {
     ++page_count;
   }
-  return divide_rounding_up(extent_page_count, divide_rounding_up(extent_page_count, page_count));
+  return page_count;
 }
 
 // Reads at least one page. The reserve covers that page until the merge releases the run's previous one.
