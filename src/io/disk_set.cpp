@@ -1,8 +1,7 @@
 #include "io/disk_set.h"
 
-#include <condition_variable>
-
 #include "io/disk_dispatcher.h"
+#include "util/wait.h"
 
 namespace pipesort {
 
@@ -20,10 +19,7 @@ DiskSet::DiskSet(const std::vector<DiskOptions>& disks, DiskPolicy policy) : pol
 }
 
 void DiskSet::run_watchdog(Seconds io_deadline, const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any stopped;
-  while (!stopped.wait_for(lock, stop, io_deadline / kChecksPerIoDeadline, [&] { return stop.stop_requested(); })) {
+  while (sleep_unless_stopped(io_deadline / kChecksPerIoDeadline, stop)) {
     for (const std::unique_ptr<Disk>& disk : disks_) disk->enforce_deadline();
   }
 }

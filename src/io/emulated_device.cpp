@@ -18,10 +18,7 @@ bool is_throttled(const DiskEmulation& emulation) {
 Clock::time_point TimeSource::get_time() { return Clock::now(); }
 
 void TimeSource::sleep_until(Clock::time_point time, const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_until(lock, stop, time, [] { return false; });
-  throw_if_cancelled(stop);
+  sleep_for(time - Clock::now(), stop);
 }
 
 EmulatedDevice::EmulatedDevice(std::filesystem::path emulation_file, std::shared_ptr<TimeSource> time_source)

@@ -8,10 +8,8 @@ namespace pipesort {
 enum class DiskPolicy : std::uint8_t {
   // Every disk reads and writes, in time slices.
   kTimeSliced,
-  // Writes go only to the half of the disks that has the least to read. It saves the seeks between reads and writes,
-  // but
-  // leaves disks idle unless input lies on exactly half of them and as much is written as read. Consider it for that
-  // layout with requests so small that seeks dominate; see journal/disk-policy.md.
+  // Writes go only to the half of the disks that has the least to read. At best it gains 0.2%, with input on exactly
+  // half of the disks, and it loses up to 21% otherwise. Use it only for comparison; see journal/disk-policy.md.
   kSeparateRoles,
 };
 

@@ -71,12 +71,6 @@ void OrderChecker::check(Bytes records, std::span<const std::uint64_t> ordinals)
          {extract_key(previous), ordinals.empty() ? 0 : ordinals[count - 1]}, count);
 }
 
-void OrderChecker::append(const OrderChecker& next) {
-  if (next.record_count_ == 0) return;
-  has_ordinals_ = next.has_ordinals_;
-  extend(next.first_, next.last_, next.record_count_);
-}
-
 void OrderChecker::extend(Boundary first, Boundary last, std::uint64_t record_count) {
   if (record_count_ == 0) {
     first_ = std::move(first);

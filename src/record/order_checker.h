@@ -23,9 +23,6 @@ class OrderChecker {
   // Record i has ordinals[i]. Throws ProofError unless (key, ordinal) ascends strictly.
   void check_with_ordinals(Bytes records, std::span<const std::uint64_t> ordinals);
 
-  // Continues this stream with the one that `next` has checked, as if this object had checked both.
-  void append(const OrderChecker& next);
-
   std::uint64_t get_record_count() const { return record_count_; }
 
   // The key fields of the first and last record, concatenated, as in pb::Partition. Empty if there are no records.

@@ -59,19 +59,5 @@ TEST(OrderCheckerTest, HonoursFieldOrderAndDescendingFields) {
   EXPECT_THROW(compare_concatenated_keys(fields, "1b", "1"), CorruptionError);
 }
 
-TEST(OrderCheckerTest, AppendChecksTheBoundary) {
-  OrderChecker first = make_checker();
-  first.check_with_ordinals(to_bytes("a.b."), Ordinals{9, 1});
-  OrderChecker second = make_checker();
-  second.check_with_ordinals(to_bytes("b."), Ordinals{2});
-  OrderChecker whole = make_checker();
-  whole.append(first);
-  whole.append(make_checker());
-  whole.append(second);
-  EXPECT_EQ(whole.get_record_count(), 3);
-  EXPECT_EQ(whole.get_last_sort_key(), second.get_last_sort_key());
-  EXPECT_THROW(whole.append(second), ProofError);
-}
-
 }  // namespace
 }  // namespace pipesort
