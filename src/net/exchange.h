@@ -31,7 +31,8 @@ struct ExchangeOptions {
   std::chrono::milliseconds failure_timeout{10'000};
   // Limits on what this receiver has granted and not yet received. At least one page is always allowed.
   std::size_t max_granted_bytes = 4 * kMiB;
-  std::size_t max_grantee_count = 16;
+  // Further senders are admitted only while less than 256 KiB is granted.
+  std::size_t max_grantee_count = 4;
   // Optional. Runs on the event loop thread when is_sealed(), is_delivered() or get_unreachable_members() changes.
   std::function<void()> on_change;
 };

@@ -9,6 +9,8 @@ namespace {
 
 // A sender gets at most this fraction of the window, so that a slow one cannot set the rate for all.
 constexpr std::size_t kWindowShareCount = 4;
+// This much in flight causes almost no drops at a switch port, however many senders it comes from.
+constexpr std::size_t kMinInFlightBytes = 256 * kKiB;
 
 GrantLimits choose_grant_limits(const ExchangeOptions& options) {
   const std::size_t window_page_count =
@@ -16,7 +18,8 @@ GrantLimits choose_grant_limits(const ExchangeOptions& options) {
   const std::size_t share_count = std::clamp<std::size_t>(options.members.size() - 1, 1, kWindowShareCount);
   return {.window_page_count = window_page_count,
           .sender_page_count = divide_rounding_up(window_page_count, share_count),
-          .max_grantee_count = options.max_grantee_count};
+          .max_grantee_count = options.max_grantee_count,
+          .min_in_flight_page_count = kMinInFlightBytes / options.page_size};
 }
 
 }  // namespace

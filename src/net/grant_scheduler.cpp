@@ -21,7 +21,9 @@ std::optional<std::uint32_t> GrantScheduler::issue_grant(std::size_t free_page_c
   if (queue_.empty()) return std::nullopt;
   const std::uint32_t sender_index = queue_.front();
   Sender& sender = senders_[sender_index];
-  if (sender.in_flight_count == 0 && grantee_count_ == limits_.max_grantee_count) return std::nullopt;
+  const bool admits_grantee =
+      grantee_count_ < limits_.max_grantee_count || in_flight_count_ < limits_.min_in_flight_page_count;
+  if (sender.in_flight_count == 0 && !admits_grantee) return std::nullopt;
   const auto page_count = std::min<std::size_t>(
       {sender.announced_count - sender.granted_count, limits_.sender_page_count - sender.in_flight_count,
        limits_.window_page_count - in_flight_count_, free_page_count - reserved_count_});

@@ -7,11 +7,12 @@
 
 namespace pipesort {
 
-// All limits are in pages, except max_grantee_count, and at least 1.
 struct GrantLimits {
   std::size_t window_page_count = 1;
   std::size_t sender_page_count = 1;
   std::size_t max_grantee_count = 1;
+  // max_grantee_count applies only while at least this many pages are in flight, so that small grants can overlap.
+  std::size_t min_in_flight_page_count = 0;
 };
 
 // Decides which senders may send how many pages to one receiver. It does no I/O.

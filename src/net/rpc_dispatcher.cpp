@@ -1,6 +1,7 @@
 #include "net/rpc_dispatcher.h"
 
 #include "proto/net.pb.h"
+#include "util/utf8.h"
 
 namespace pipesort {
 namespace {
@@ -14,7 +15,7 @@ pb::Error convert_exception(const std::exception_ptr& exception) {
   } catch (const std::exception& error) {
     const auto* const coded_error = dynamic_cast<const Error*>(&error);
     converted.set_code(static_cast<std::uint32_t>(coded_error ? coded_error->get_code() : ErrorCode::kFailed));
-    converted.set_message(error.what());
+    converted.set_message(replace_invalid_utf8(error.what()));
   }
   return converted;
 }

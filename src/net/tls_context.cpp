@@ -17,8 +17,10 @@ void check_file_loaded(int result, const std::filesystem::path& path) {
 TlsContext create_tls_context(const Credentials& credentials) {
   TlsContext owner(SSL_CTX_new(TLS_method()));
   SSL_CTX* const context = owner.get();
+  // A member makes one handshake per peer, and X25519 needs a quarter of the CPU time of P-384.
   check_openssl(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
-                    SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") && SSL_CTX_set_num_tickets(context, 0),
+                    SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
+                    SSL_CTX_set1_groups_list(context, "X25519") && SSL_CTX_set_num_tickets(context, 0),
                 "create a TLS context");
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
