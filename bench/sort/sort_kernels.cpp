@@ -14,8 +14,8 @@ namespace {
 constexpr std::size_t kRecordSize = 100;
 constexpr std::size_t kTaggedSize = kRecordSize + kOrdinalSize;
 // Much larger than the CPU caches, so that records come from DRAM as they do in a sort.
-constexpr std::size_t kRecordCount = 2'000'000;
-constexpr std::size_t kBatchRecordCount = 20'000;
+constexpr std::size_t kRecordCount = 1'920'000;
+constexpr std::size_t kBatchRecordCount = 32'000;
 
 // The key is the first 10 bytes of a generated record, preceded by `prefix_size` bytes that all records share.
 struct Workload {

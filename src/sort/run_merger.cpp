@@ -3,6 +3,17 @@
 #include "util/wait.h"
 
 namespace pipesort {
+namespace {
+
+// A slice should fit in the L2 cache, unless it then has too few records of each run to amortize the run's search.
+std::size_t choose_slice_record_count(const SortContext& context, std::size_t run_count) {
+  constexpr std::size_t kCachedSliceBytes = kMiB;
+  constexpr std::size_t kMinRecordsPerRun = 160;
+  return std::min(std::max(kCachedSliceBytes / context.layout.tagged_size, kMinRecordsPerRun * run_count),
+                  context.max_slice_record_count);
+}
+
+}  // namespace
 
 RunMerger::RunMerger(const SortContext& context, std::vector<MemoryRun> memory_runs, Prefetcher* prefetcher,
                      std::stop_token stop)
@@ -13,8 +24,9 @@ RunMerger::RunMerger(const SortContext& context, std::vector<MemoryRun> memory_r
       codec_(context.layout.tagged_size),
       sorter_(context.format),
       cursors_(make_cursors(std::move(memory_runs), prefetcher)),
-      // The records between the fences and the bound then add at most slice_record_count to a slice.
-      fence_stride_(std::max<std::size_t>(1, context.slice_record_count / (cursors_.size() + 1))),
+      slice_record_count_(choose_slice_record_count(context, cursors_.size())),
+      // The records between the last fences and the bound then make up the second half of an average slice.
+      fence_stride_(std::max<std::size_t>(1, slice_record_count_ / (cursors_.size() + 1))),
       tree_(context.format, load_first_fences()) {}
 
 RecordPointers RunMerger::merge_slice() {
@@ -30,7 +42,7 @@ RecordPointers RunMerger::merge_slice() {
     Cursor& cursor = cursors_[tree_.get_winner_index()];
     take_records(cursor.run.blocks.front(), cursor.fence_index + 1);
     tree_.replace_winner(advance_fence(cursor));
-  } while (!is_finished() && sorter_.get_record_count() < context_.slice_record_count / 2 &&
+  } while (!is_finished() && sorter_.get_record_count() < slice_record_count_ / 2 &&
            used_pages_.size() < context_.max_slice_page_count);
 
   take_records_through(bound);

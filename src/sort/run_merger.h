@@ -68,6 +68,7 @@ class RunMerger {
   BlockCodec codec_;
   RecordSorter sorter_;
   std::vector<Cursor> cursors_;
+  const std::size_t slice_record_count_;
   const std::size_t fence_stride_;
   std::vector<Search> searches_;
   std::vector<Buffer> used_pages_;

@@ -33,7 +33,7 @@ SortContext::SortContext(SortKeyFormat sort_key_format, std::shared_ptr<MemoryAr
   batch_page_count = convert_to_pages(settings.batch_bytes, page_count / 4);
   // A slice of half a batch keeps the sorter's heap within get_sort_heap_bytes().
   const std::size_t slice_page_count = convert_to_pages(settings.batch_bytes / 2, page_count / 16);
-  slice_record_count = slice_page_count * layout.records_per_page;
+  max_slice_record_count = slice_page_count * layout.records_per_page;
   max_slice_page_count = slice_page_count + slice_page_count / 2;
   extent_page_count = convert_to_pages(settings.spill_request_bytes, page_count / 8);
   spill_queue_page_count = convert_to_pages(settings.spill_queue_bytes, page_count / 4);

@@ -32,8 +32,8 @@ struct SortContext {
   std::shared_ptr<BufferPool> pool;
   CompressionMode compression;
   std::size_t batch_page_count;
-  // A merge ends a slice when it has this many records, or has used up this many pages.
-  std::size_t slice_record_count;
+  // Limits on the average records of a merge slice, and on the pages that one slice uses up.
+  std::size_t max_slice_record_count;
   std::size_t max_slice_page_count;
   std::size_t extent_page_count;
   std::size_t spill_queue_page_count;

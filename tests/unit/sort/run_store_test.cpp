@@ -1,6 +1,7 @@
 #include "sort/run_store.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <atomic>
 #include <fstream>
@@ -16,6 +17,12 @@ namespace pipesort {
 namespace {
 
 namespace fs = std::filesystem;
+
+std::uint64_t get_allocated_bytes(const fs::path& path) {
+  struct stat status {};
+  EXPECT_EQ(stat(path.c_str(), &status), 0);
+  return status.st_blocks * 512;
+}
 
 class RunStoreTest : public testing::Test {
  protected:
@@ -214,6 +221,33 @@ TEST_F(RunStoreTest, ReturnsMemoryAndLeavesNoFiles) {
   disks_.reset();
   EXPECT_TRUE(list_scratch_files().empty());
   EXPECT_EQ(arena_->get_free_bytes(), arena_->get_capacity());
+}
+
+TEST_F(RunStoreTest, ReleasesTheSpaceOfConsumedRuns) {
+  open_store(kSmallSettings, 1);
+  add_records(tag_records(generate_records({.record_count = 100'000}), 100));
+  const fs::path path = list_scratch_files().at(0);
+  EXPECT_GT(get_allocated_bytes(path), 5 * kMiB);
+  merge_and_discard();
+  const Stopwatch stopwatch;
+  while (get_allocated_bytes(path) > 64 * kKiB && stopwatch.get_seconds() < 30) std::this_thread::yield();
+  EXPECT_LE(get_allocated_bytes(path), 64 * kKiB);
+}
+
+TEST_F(RunStoreTest, StaggeredReadsExceedMemoryPerRun) {
+  RunStoreSettings settings = kSmallSettings;
+  settings.memory_bytes = 3 * kMiB / 2;
+  settings.batch_bytes = 64 * kKiB;
+  settings.spill_queue_bytes = 0;
+  settings.seek_bytes = 200 * kKiB;
+  open_store(settings, 1);
+  const ByteVector records = generate_records({.record_count = 250'000});
+  add_records(tag_records(records, 100));
+  const std::uint64_t initial_seek_count = disks_->get_disk(0).get_usage().seek_count();
+  const MergeResult result = merge_and_compare(records, kExtraMemoryBytes);
+  const pb::DiskUsage usage = disks_->get_disk(0).get_usage();
+  EXPECT_GE(result.run_count, 20);
+  EXPECT_GT(usage.bytes_read() / (usage.seek_count() - initial_seek_count), arena_->get_capacity() / result.run_count);
 }
 
 TEST_F(RunStoreTest, ReportsFailedSpill) {
