@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "util/logging.h"
+
 namespace pipesort {
 
 ExchangeSession::ExchangeSession(EventLoop& loop, ExchangeRouter& router, ExchangeOptions options,
@@ -238,12 +240,22 @@ void ExchangeSession::publish_status() {
       status.delivered_marker_number = status_.delivered_marker_number;
     if (receiver_.is_broken(index) || silence_detector_.is_unreachable(index)) {
       status.unreachable_member_indexes.push_back(index);
+      if (!std::ranges::binary_search(status_.unreachable_member_indexes, index)) log_unreachable_peer(index);
     }
   }
   if (status == status_) return;
   status_ = status;
   mailbox_.publish_status(std::move(status));
   if (options_.on_change) options_.on_change();
+}
+
+void ExchangeSession::log_unreachable_peer(std::uint32_t index) const {
+  const Peer& peer = peers_[index];
+  spdlog::warn(
+      "exchange_peer_unreachable address={} is_connected={} was_connected={} is_client={} lost_pages={} owes_answer={} "
+      "owes_pages={}",
+      format_address(peer.address), peer.connection != nullptr, peer.was_connected, peer.pair.is_local_client(),
+      receiver_.is_broken(index), peer.sender.is_waiting(), receiver_.has_open_grant(index));
 }
 
 void ExchangeSession::start_tick_timer() {

@@ -64,6 +64,7 @@ class ExchangeSession final : public RoundHandler, public std::enable_shared_fro
   void issue_grants();
   void publish_status();
 
+  void log_unreachable_peer(std::uint32_t index) const;
   void start_tick_timer();
   void check_peer(std::uint32_t index);
   bool is_answer_due(std::uint32_t index) const;
