@@ -1,6 +1,7 @@
 """Job IDs, cancellation, priorities, and races between clients."""
 
 import signal
+import time
 
 import pytest
 
@@ -67,12 +68,12 @@ def test_one_of_several_jobs_for_a_name_wins(cluster):
 @pytest.mark.sanitizer
 def test_cancel_racing_with_commit_has_one_outcome(cluster):
     cluster.put_bytes("input", DATA)
+    sort_seconds = cluster.run_json("sort", "input", "timed")["elapsed_seconds"]
     for attempt in range(12):
         job_id = f"race-{attempt}"
         start_sort(cluster, job_id)
-        # Each status request moves the cancellation a little later.
-        for _ in range(attempt):
-            cluster.run("status", job_id)
+        # The delays sweep the cancellation across the job. Every outcome is checked, whatever the timing.
+        time.sleep(sort_seconds * attempt / 10)
         was_cancelled = cluster.run("cancel", job_id, expected_exit_code=None).exit_code == 0
         cluster.run("wait", job_id, expected_exit_code=EXIT_CANCELLED if was_cancelled else 0)
         assert (job_id in cluster.list_datasets()) != was_cancelled
