@@ -32,6 +32,9 @@ only where the marker `_INCOMPLETE`, or `_SUCCESS` with the same job ID, proves 
 redoing only the lost worker's share. A worker that fails may have finished some files, and a full restart needs no record
 of which.
 
+The first version also restarted after a failure in the marker step. A review of it found that the lost worker may already
+have written `_SUCCESS`, so that its records would exist twice under valid markers. That step now fails the job instead.
+
 ## Verify
 
 The reader's failover would hide a corrupt replica from the one command that is meant to find it. A scan therefore gets only

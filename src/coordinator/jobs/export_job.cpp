@@ -8,7 +8,8 @@ namespace {
 constexpr std::uint32_t kMarkerFormatVersion = 1;
 
 // Writes each segment as plain files on the worker that holds it. All live workers take part in the first and last
-// step, so that every export directory is free of stale files and gets a marker. After a failure all steps start over.
+// step, so that every export directory is free of stale files and gets a marker. After a failure before the last step,
+// it starts over.
 class ExportJob final : public Job {
  public:
   ExportJob(const pb::ExportRequest& request, JobContext& context)
@@ -24,7 +25,6 @@ class ExportJob final : public Job {
   void start() override {
     assignment_ = assign_segments(dataset_->header(), list_segments(*dataset_), context_.get_workers());
     participants_ = list_live_workers(context_.get_workers());
-    is_written_ = false;
     run_step("prepare", make_specs(pb::ExportTask::prepare), [this](const TaskOutcomes&) { write_files(); });
   }
 
@@ -64,8 +64,22 @@ class ExportJob final : public Job {
     }
     run_step("write", std::move(specs), [this](const TaskOutcomes& outcomes) {
       fill_marker(outcomes);
-      is_written_ = true;
-      run_step("complete", make_specs(pb::ExportTask::complete), [this](const TaskOutcomes&) { context_.succeed(); });
+      write_markers(outcomes);
+    });
+  }
+
+  // Is never retried: a lost worker may have written its marker, and a new attempt would duplicate its files.
+  void write_markers(const TaskOutcomes& write_outcomes) {
+    is_written_ = true;
+    TaskSpecs specs = make_specs(pb::ExportTask::complete);
+    for (const auto& [worker, outcome] : write_outcomes) {
+      specs.at(worker).mutable_export_()->set_written_file_count(outcome.report.dataset_result().segments_size());
+    }
+    context_.set_phase("complete");
+    tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) {
+      const std::string failure = describe_first_failure(outcomes);
+      if (failure.empty()) return context_.succeed();
+      throw Error(ErrorCode::kFailed, "export to directory={} lacks a completion marker: {}", directory_, failure);
     });
   }
 

@@ -93,13 +93,24 @@ void prepare_export_directory(const fs::path& directory, const std::string& job_
   }
 }
 
-void complete_export_directory(const fs::path& directory, pb::ExportMarker marker) {
-  for (const std::string& name : list_names(directory)) {
-    if (has_pattern(name, kFilePattern)) marker.add_file_names(name);
+void complete_export_directories(const PathList& directories, const pb::ExportMarker& marker,
+                                 std::size_t min_file_count) {
+  std::vector<pb::ExportMarker> markers(directories.size(), marker);
+  std::size_t file_count = 0;
+  for (std::size_t index = 0; index < directories.size(); ++index) {
+    for (const std::string& name : list_names(directories[index])) {
+      if (has_pattern(name, kFilePattern)) markers[index].add_file_names(name);
+    }
+    file_count += markers[index].file_names_size();
   }
-  write_file_atomically(directory / kCompleteMarkerName, format_json(marker) + "\n");
-  fs::remove(directory / kIncompleteMarkerName);
-  sync_directory(directory);
+  if (file_count < min_file_count) {
+    throw IoError("only file_count={} of written_file_count={} exported files remain", file_count, min_file_count);
+  }
+  for (std::size_t index = 0; index < directories.size(); ++index) {
+    write_file_atomically(directories[index] / kCompleteMarkerName, format_json(markers[index]) + "\n");
+    fs::remove(directories[index] / kIncompleteMarkerName);
+    sync_directory(directories[index]);
+  }
 }
 
 }  // namespace pipesort

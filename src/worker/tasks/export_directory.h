@@ -24,7 +24,9 @@ std::string make_temporary_file_name(const std::string& file_name);
 // Throws RefusedError if it holds another job's completed export, or files that no export wrote.
 void prepare_export_directory(const std::filesystem::path& directory, const std::string& job_id);
 
-// Writes `marker`, with the directory's file names added, as _SUCCESS.
-void complete_export_directory(const std::filesystem::path& directory, pb::ExportMarker marker);
+// Writes `marker`, with the directory's file names added, as _SUCCESS in each of `directories`. Throws IoError, and
+// writes none, if together they hold fewer than `min_file_count` files.
+void complete_export_directories(const PathList& directories, const pb::ExportMarker& marker,
+                                 std::size_t min_file_count);
 
 }  // namespace pipesort

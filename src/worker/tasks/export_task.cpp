@@ -116,13 +116,11 @@ void run_export_task(TaskRun& run, const std::stop_token& stop) {
   const pb::ExportTask& task = run.get_spec().export_();
   const PathList directories = list_directories(run.get_context(), task.directory());
   if (task.step() == pb::ExportTask::write) return write_pieces(run, directories, stop);
-  for (const std::filesystem::path& directory : directories) {
-    if (task.step() == pb::ExportTask::prepare) {
-      prepare_export_directory(directory, task.marker().job_id());
-    } else {
-      complete_export_directory(directory, task.marker());
-    }
+  if (task.step() == pb::ExportTask::complete) {
+    return complete_export_directories(directories, task.marker(), task.written_file_count());
   }
+  for (const std::filesystem::path& directory : directories)
+    prepare_export_directory(directory, task.marker().job_id());
 }
 
 }  // namespace pipesort

@@ -20,7 +20,7 @@ class ExportDirectoryTest : public testing::Test {
     write_file_atomically(directory_ / file_name_, "records");
     pb::ExportMarker marker;
     marker.set_job_id(job_id);
-    if (is_complete) complete_export_directory(directory_, marker);
+    if (is_complete) complete_export_directories({directory_}, marker, /*min_file_count=*/1);
   }
 
   std::vector<std::string> list_names() const {
@@ -57,6 +57,12 @@ TEST_F(ExportDirectoryTest, LeftoversOfInterruptedExportAreRemoved) {
   write_file_atomically(directory_ / make_temporary_file_name(file_name_), "records");
   prepare_export_directory(directory_, "second");
   EXPECT_THAT(list_names(), testing::ElementsAre("_INCOMPLETE"));
+}
+
+TEST_F(ExportDirectoryTest, NoMarkerIsWrittenIfAFileHasDisappeared) {
+  write_export("first", /*is_complete=*/false);
+  EXPECT_THROW(complete_export_directories({directory_}, {}, /*min_file_count=*/2), IoError);
+  EXPECT_THAT(list_names(), testing::UnorderedElementsAre("_INCOMPLETE", file_name_));
 }
 
 TEST_F(ExportDirectoryTest, FilesWithoutMarkerAreNeverRemoved) {
