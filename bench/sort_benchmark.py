@@ -47,7 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--binary", type=Path, action="append", help="repeat it to alternate between versions")
     parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
-    parser.add_argument("--cluster", type=Path, help="use the running cluster that start_host.py made in this directory")
+    parser.add_argument("--cluster", type=Path, help="use the running cluster of start_host.py in this directory")
     parser.add_argument("--status-file", type=Path, help="receives the whole status of the last sort")
     return parser.parse_args()
 
