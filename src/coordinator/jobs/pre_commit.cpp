@@ -9,7 +9,7 @@
 namespace pipesort {
 namespace {
 
-// A target that cannot reach the holders is as good as lost, and must not fail a job whose files are all synced.
+// A target that keeps restarting or cannot reach the holders must not fail a job whose files are all synced.
 constexpr int kMaxPartitionedAttemptCount = 3;
 
 }  // namespace

@@ -57,7 +57,7 @@ class PreCommit {
   std::map<std::string, std::uint64_t> incarnations_;
   // Why the latest copies are incomplete, or empty.
   std::string copy_failure_;
-  // Consecutive attempts whose copies failed only because their sources were unavailable.
+  // Consecutive attempts whose copies failed only because of unavailable sources or lost targets.
   int partitioned_attempt_count_ = 0;
   std::uint64_t copy_byte_count_ = 0;
   bool is_copying_ = false;

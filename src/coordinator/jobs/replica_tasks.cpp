@@ -136,10 +136,10 @@ CopyResult apply_copies(pb::Manifest& manifest, const TaskOutcomes& outcomes) {
   for (pb::DataFile* file : list_files(manifest)) files_by_id[file->id()] = file;
 
   CopyResult result{.failure = describe_first_failure(outcomes)};
-  result.has_target_failed = !result.failure.empty();
   for (const auto& entry : outcomes) {
     const std::string& worker = entry.first;
     const TaskOutcome& outcome = entry.second;
+    result.has_target_failed |= !outcome.has_succeeded() && !outcome.report.failure().is_loss();
     std::set<std::uint64_t> copied_file_ids;
     for (const pb::FileResult& file_result : outcome.report.dataset_result().files()) {
       if (file_result.failure().empty()) {

@@ -45,7 +45,7 @@ struct CopyResult {
   // Workers that failed to create a replica, and one of their errors.
   std::set<std::string> failed_workers;
   std::string failure;
-  // Some copy failed for another reason than an unavailable source.
+  // Some copy failed for another reason than an unavailable source or the loss of the target.
   bool has_target_failed = false;
 };
 
