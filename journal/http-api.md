@@ -34,6 +34,24 @@ Only the chosen options were built, so there are no comparative figures.
 The library does not limit the number or total size of request headers. That remains open, and the API's documentation
 says so.
 
+## At 1,000 workers
+
+One machine with a load average near 100, 4 disks per worker, 2 coordinators, one run before and one after the change.
+
+| | One malloc arena per thread | Two arenas |
+| --- | --- | --- |
+| Leader's resident memory, idle | 35 MiB | 34 MiB |
+| Peak after 48 requests for `/v1/nodes` (2.2 MB each), 16 at a time | 161 MiB | 66 MiB |
+| Peak after the same again for `/metrics` (1.7 MB each) | 223 MiB | 119 MiB |
+| CPU for those 96 requests, background heartbeats included | 5.2 s | 6.4 s |
+| One request for `/v1/nodes`, `/metrics` | 0.16 s, 0.09 s | 0.13 s, 0.08 s |
+| From killing the leader until the next job is published | 6.7 s | 6.9 s |
+
+Threads on demand had a cost that was not foreseen: glibc gives each an arena, which keeps the memory of the largest
+response that the thread has built. The coordinator now limits itself to two arenas. The number of large responses in
+progress is still limited only by the number of connections. The idle leader uses 0.11 to 0.17 cores for 1,000
+heartbeats per second.
+
 ## The heat map
 
 A labelled tile per node is readable up to about 50 nodes. Beyond that the tiles lose their labels and shrink to 25 x 13

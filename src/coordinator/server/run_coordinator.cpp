@@ -1,11 +1,13 @@
 #include "coordinator/server/run_coordinator.h"
 
+#include <malloc.h>
 #include <sys/utsname.h>
 
 #include "catalog/catalog_backup.h"
 #include "coordinator/core/catalog_restore.h"
 #include "coordinator/server/api_routes.h"
 #include "coordinator/server/term_driver.h"
+#include "util/descriptor_limit.h"
 #include "util/logging.h"
 #include "util/random_id.h"
 #include "util/wait.h"
@@ -14,6 +16,8 @@ namespace pipesort {
 namespace {
 
 constexpr Seconds kCampaignInterval{0.2};
+// Enough for all HTTP connections and a few hundred workers, each of which takes one.
+constexpr std::uint64_t kMinDescriptorCount = 2 * kMaxHttpConnectionCount;
 
 // No other live process has this identity, because this one has bound the address.
 std::string get_process_identity(const Address& api_address) {
@@ -43,7 +47,10 @@ std::unique_ptr<Leadership> wait_for_leadership(LeaderElection& election, const 
 
 void run_coordinator(const std::filesystem::path& config_path, const std::stop_token& stop) {
   const CoordinatorConfig config = load_coordinator_config(config_path);
+  // With an arena per thread, each HTTP thread would keep the memory of the largest response that it has built.
+  ::mallopt(M_ARENA_MAX, 2);
   configure_logging(config.name, config.log_level);
+  raise_descriptor_limit(kMinDescriptorCount);
   Transport transport(
       {.credentials = config.credentials, .listen_address = config.listen_address, .force_tls = config.force_tls});
   LeaderState state;
