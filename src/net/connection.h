@@ -41,7 +41,7 @@ class ConnectionHandler {
   virtual void on_header(std::string header, std::size_t payload_size) = 0;
 
   // Returns the buffers that were passed to receive_payload(), filled and verified.
-  virtual void on_payload(std::vector<Buffer> /*buffers*/) {}
+  virtual void on_payload(std::vector<Buffer>&& /*buffers*/) {}
 
   // The last event, unless close() is called first. `is_corrupt` means that the peer sent an invalid frame.
   virtual void on_close(const std::string& reason, bool is_corrupt) = 0;

@@ -32,7 +32,7 @@ class ExchangeRouter::Route final : public ConnectionHandler {
     if (!is_accepted && payload_size != 0) connection->receive_payload({});
   }
 
-  void on_payload(std::vector<Buffer> buffers) override {
+  void on_payload(std::vector<Buffer>&& buffers) override {
     RoundHandler* const round = router_.find_round(round_id_, pair.local);
     if (round != nullptr && !buffers.empty()) round->on_payload(pair.remote, std::move(buffers));
   }

@@ -94,7 +94,7 @@ void RpcClientSession::on_header(std::string header, std::size_t payload_size) {
   if (error || payload_size == 0) finish_call(response.call_id(), error);
 }
 
-void RpcClientSession::on_payload(std::vector<Buffer> buffers) {
+void RpcClientSession::on_payload(std::vector<Buffer>&& buffers) {
   const auto call = calls_.find(receiving_call_id_);
   if (call == calls_.end()) return;
   call->second->response.payload = std::move(buffers.front());

@@ -39,7 +39,7 @@ class RpcClientSession final : public ConnectionHandler, public std::enable_shar
   struct PendingCall;
 
   void on_header(std::string header, std::size_t payload_size) override;
-  void on_payload(std::vector<Buffer> buffers) override;
+  void on_payload(std::vector<Buffer>&& buffers) override;
   void on_close(const std::string& reason, bool is_corrupt) override;
 
   void abort_call(std::uint64_t call_id, const std::exception_ptr& error);

@@ -28,7 +28,7 @@ class ServerSession final : public ConnectionHandler, public std::enable_shared_
 
   void on_header(std::string header, std::size_t payload_size) override;
 
-  void on_payload(std::vector<Buffer> buffers) override {
+  void on_payload(std::vector<Buffer>&& buffers) override {
     const PayloadCallback on_received = std::exchange(on_received_, nullptr);
     if (on_received) on_received(buffers.empty() ? Buffer() : std::move(buffers.front()));
   }

@@ -9,6 +9,7 @@
 #include "net/transport.h"
 #include "temporary_directory.h"
 #include "util/clock.h"
+#include "util/logging.h"
 #include "util/memory_arena.h"
 #include "util/numeric.h"
 
@@ -31,6 +32,9 @@ inline std::string get_address(const Transport& transport) { return format_addre
 
 class NetworkTest : public testing::Test {
  protected:
+  // Creates the logger before any thread does: ThreadSanitizer cannot see the initialization guard in libspdlog.
+  NetworkTest() { spdlog::set_level(spdlog::level::err); }
+
   // Listens on a free loopback port, and has the fixture's credentials unless `options` has others.
   std::unique_ptr<Transport> create_transport(TransportOptions options = {}) const {
     if (options.credentials.token.empty()) options.credentials = credentials;

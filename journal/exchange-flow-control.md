@@ -1,0 +1,44 @@
+# Exchange flow control
+
+## Problem
+
+Any of 1,000 senders may have pages for one receiver. The receiver has a few MiB for them, and its switch port has a
+buffer of about 100 KiB. Flow control must bound both, must not deadlock on ordered input, and must not mistake
+back-pressure for failure.
+
+## Design
+
+- One connection per pair, not per direction: it halves sockets and TLS state. Control frames overtake queued data, and a
+  granted frame always has buffers, so the receiver keeps reading.
+- Every header carries the whole cumulative state. That made reordering harmless and resumption nearly free: a new
+  connection continues if both ends agree on the page count. Lost pages are not resent by the exchange, because that would
+  hold each page until it is acknowledged, and a round already recovers from the loss of a member.
+- A grant cannot be revoked without a round trip to a peer that is stalled. So expiry only releases the reservation, and a
+  late frame pauses its own connection until buffers are free.
+- Pages for the member itself are copied. Passing them on would let the receive queue hold the whole send pool while a
+  consumer waits for a larger batch. The copy costs 1/N of the data.
+
+## How many grantees
+
+`bench/net/incast.py`: 400 sender processes, TLS, 32 KiB pages, 1.5 MB each, through `tc tbf` at 1 Gb/s with a 128 KiB
+buffer; BBR. One run each, on a 32-core machine that other work kept at a load of 10 to 25. Goodput is the payload's fraction of the
+link, of which TCP can reach 0.956, and includes the start and end of the round.
+
+| Grantees | Window | Goodput | Drops | Retransmits | Timeouts |
+| --- | --- | --- | --- | --- | --- |
+| 16 | 4 MiB | 0.767 | 22,381 | 82,749 | 211 |
+| 16 | 1 MiB | 0.811 | 13,078 | 37,830 | 86 |
+| 16 | 256 KiB | 0.854 | 47 | 15,478 | 0 |
+| 4 | 4 MiB | 0.831 | 631 | 24,491 | 1 |
+| 4 | 1 MiB | 0.856 | 763 | 21,080 | 0 |
+| 4 | 128 KiB | 0.871 | 0 | 10,732 | 0 |
+
+The first guess, 16 grantees and 4 MiB, was wrong: at 3 MB per sender and a load of about 40 its goodput (0.741) was no
+better than without limits (0.739), though it dropped 57,198 packets instead of 204,524.
+
+Either a small window or few flows avoids drops. A small window would cap a 10 Gb/s link, and few grantees would leave a
+1,000-node cluster, whose grants are single 16 KiB pages, waiting for round trips. The default combines the two good
+cases: four grantees, or any number below 256 KiB in flight.
+
+There were 10,732 retransmits with no drop at all. Reordering between cores on the veth devices is the likely cause, but
+that was not checked.
