@@ -77,7 +77,7 @@ RunSet Spiller::finish(const std::stop_token& stop) {
   threads_.join();
   if (merger_) end_run();
   declared_writes_ = {};
-  wait_for_writes(stop);
+  wait_for_writes(/*max_page_count=*/0, stop);
 
   const std::size_t max_fan_in = get_max_fan_in(context_);
   while (disk_runs_.size() > max_fan_in) {
@@ -189,9 +189,11 @@ Extent Spiller::write_extent(std::vector<Block> blocks) {
   return scratch_.write(std::move(blocks));
 }
 
-void Spiller::wait_for_writes(const std::stop_token& stop) {
+// Waits until the pending writes hold at most `max_page_count` pages.
+void Spiller::wait_for_writes(std::size_t max_page_count, const std::stop_token& stop) {
   std::unique_lock lock(monitor_->mutex);
-  wait_until(monitor_->changed, lock, stop, [&] { return monitor_->error || monitor_->writing_page_count == 0; });
+  wait_until(monitor_->changed, lock, stop,
+             [&] { return monitor_->error || monitor_->writing_page_count <= max_page_count; });
   monitor_->rethrow_error();
 }
 
@@ -206,9 +208,13 @@ void Spiller::merge_disk_runs(std::size_t run_count, const std::stop_token& stop
   Prefetcher prefetcher(context_, scratch_, std::move(inputs), reserved_page_count, stop);
   merger_.emplace(context_, std::vector<MemoryRun>(), &prefetcher, stop);
   begin_run(stop);
-  while (!merger_->is_finished()) writer_->append(merger_->merge_slice());
+  while (!merger_->is_finished()) {
+    writer_->append(merger_->merge_slice());
+    // A longer queue would take the pages of the prefetcher, and make its reads small.
+    wait_for_writes(context_.spill_queue_page_count, stop);
+  }
   end_run();
-  wait_for_writes(stop);
+  wait_for_writes(/*max_page_count=*/0, stop);
   statistics_.busy_seconds += stopwatch.get_seconds() - prefetcher.get_wait_seconds();
 }
 

@@ -38,7 +38,7 @@ class Spiller {
   void add_run(MemoryRun run);
 
   // Spills and merges until the pool has room to merge all runs at once, and returns them. Call it once, after the last
-  // add_run(). The other methods may be called only afterwards.
+  // add_run() and before the two accessors below.
   RunSet finish(const std::stop_token& stop);
 
   ScratchSpace& get_scratch_space() { return scratch_; }
@@ -70,7 +70,7 @@ class Spiller {
   void begin_run(const std::stop_token& stop);
   void end_run();
   Extent write_extent(std::vector<Block> blocks);
-  void wait_for_writes(const std::stop_token& stop);
+  void wait_for_writes(std::size_t max_page_count, const std::stop_token& stop);
   void merge_disk_runs(std::size_t run_count, const std::stop_token& stop);
 
   const SortContext& context_;

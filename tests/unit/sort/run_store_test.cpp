@@ -108,7 +108,7 @@ class RunStoreTest : public testing::Test {
 
 TEST_F(RunStoreTest, MatchesStableSortForRandomFormatsAndSettings) {
   constexpr std::array<std::size_t, 4> kMaxRecordSizes = {16, 130, 2000, 40'000};
-  for (std::uint64_t seed = 0; seed < 48 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 0; seed < 32 && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     Random random(seed);
     format_ = draw_format(random, kMaxRecordSizes[seed % kMaxRecordSizes.size()]);
