@@ -9,6 +9,7 @@ import argparse
 import json
 import subprocess
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from benchmark_cluster import Document, create_memory_cgroup, join_cgroup, write_disk_emulation
@@ -56,7 +57,7 @@ class Host:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                preexec_fn=None if cgroup is None else lambda: join_cgroup(cgroup),
+                preexec_fn=None if cgroup is None else partial(join_cgroup, cgroup),
             )
         self.processes.append({"role": role, "pid": process.pid, "log": log_path})
         return self.processes[-1]

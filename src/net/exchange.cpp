@@ -52,9 +52,9 @@ class Exchange::State : public std::enable_shared_from_this<State> {
     mailbox.drop_pages();
   }
 
-  void send(std::uint32_t member_index, Buffer page) {
+  void send(std::uint32_t member_index, std::span<Buffer> pages) {
     const std::lock_guard lock(mutex_);
-    pages_.emplace_back(member_index, std::move(page));
+    for (Buffer& page : pages) pages_.emplace_back(member_index, std::move(page));
     post_update();
   }
 
@@ -118,12 +118,14 @@ Exchange::Exchange(Transport& transport, const std::shared_ptr<MemoryArena>& are
 
 Exchange::~Exchange() { state_->close(); }
 
-void Exchange::send(std::uint32_t member_index, Buffer page) {
+void Exchange::send(std::uint32_t member_index, std::span<Buffer> pages) {
   state_->check_member_index(member_index);
-  if (page.size() == 0 || page.size() > state_->page_size) {
-    throw InvalidInputError("exchange: page with size={}, expected 1 to {}", page.size(), state_->page_size);
+  for (const Buffer& page : pages) {
+    if (page.size() == 0 || page.size() > state_->page_size) {
+      throw InvalidInputError("exchange: page with size={}, expected 1 to {}", page.size(), state_->page_size);
+    }
   }
-  state_->send(member_index, std::move(page));
+  state_->send(member_index, pages);
 }
 
 void Exchange::finish_sending(std::uint32_t epoch) {

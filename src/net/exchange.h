@@ -55,7 +55,10 @@ class Exchange {
   // Queues the first size() bytes of `page`, and releases it once they are written to the socket. Does not block.
   // A page for this member is copied into a receive page in turn with the other senders, so the receiver never holds
   // the caller's pages. A page for a lost member is dropped. Throws InvalidInputError unless 0 < size() <= page_size.
-  void send(std::uint32_t member_index, Buffer page);
+  void send(std::uint32_t member_index, Buffer page) { send(member_index, std::span(&page, 1)); }
+
+  // Takes several pages, which are announced together.
+  void send(std::uint32_t member_index, std::span<Buffer> pages);
 
   // Sends each member an end marker that counts all pages passed to send() so far. `epoch` must not decrease.
   void finish_sending(std::uint32_t epoch);

@@ -24,8 +24,9 @@ std::optional<std::uint32_t> GrantScheduler::issue_grant(std::size_t free_page_c
   const bool admits_grantee =
       grantee_count_ < limits_.max_grantee_count || in_flight_count_ < limits_.min_in_flight_page_count;
   if (sender.in_flight_count == 0 && !admits_grantee) return std::nullopt;
+  const std::size_t sender_limit = get_sender_limit();
   const auto page_count = std::min<std::size_t>(
-      {sender.announced_count - sender.granted_count, limits_.sender_page_count - sender.in_flight_count,
+      {sender.announced_count - sender.granted_count, sender_limit - std::min(sender_limit, sender.in_flight_count),
        limits_.window_page_count - in_flight_count_, free_page_count - reserved_count_});
   if (page_count == 0) return std::nullopt;
 
@@ -67,7 +68,14 @@ void GrantScheduler::reset_sender(std::uint32_t sender_index) {
 bool GrantScheduler::is_eligible(const Sender& sender) const {
   const bool has_expired_grant = sender.granted_count - sender.received_count != sender.in_flight_count;
   return sender.announced_count > sender.granted_count && !has_expired_grant &&
-         sender.in_flight_count <= limits_.sender_page_count / 2;
+         sender.in_flight_count <= get_sender_limit() / 2;
+}
+
+// Ordered input leaves one sender per receiver, whose rate is its limit divided by the round-trip time.
+std::size_t GrantScheduler::get_sender_limit() const {
+  const bool is_contended = grantee_count_ > 1 || queue_.size() > 1;
+  return is_contended ? limits_.sender_page_count
+                      : std::max(limits_.sender_page_count, limits_.window_page_count * 3 / 4);
 }
 
 void GrantScheduler::enqueue_if_eligible(std::uint32_t sender_index) {

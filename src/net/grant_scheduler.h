@@ -59,6 +59,7 @@ class GrantScheduler {
   };
 
   bool is_eligible(const Sender& sender) const;
+  std::size_t get_sender_limit() const;
   void enqueue_if_eligible(std::uint32_t sender_index);
   void update_counts(Sender& sender, std::size_t in_flight_count, std::size_t reserved_count);
 

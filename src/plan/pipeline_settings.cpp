@@ -18,6 +18,8 @@ constexpr std::size_t kPeerOverheadBytes = 48 * kKiB;
 constexpr std::size_t kServiceReserveBytes = 4 * kMiB;
 // The size of a checksum block. A read buffer holds one more than a request, because reads cover whole blocks.
 constexpr std::size_t kRequestGranularity = 64 * kKiB;
+// A frame of this size amortizes its announcement and grant.
+constexpr std::size_t kBatchBytes = 256 * kKiB;
 // Input bytes per second that one thread partitions or sorts, with slack for slow processors.
 constexpr double kPartitionRate = 800e6;
 constexpr double kSortRate = 400e6;
@@ -53,7 +55,7 @@ std::size_t choose_request_bytes(const DiskSummary& disks, std::size_t usable_by
 std::size_t choose_page_bytes(const RoundShape& shape) {
   const std::size_t tagged_size = shape.record_size + kOrdinalSize;
   const std::size_t target_bytes =
-      std::clamp(round_down(2 * kMiB / shape.member_count, kIoAlignment), 16 * kKiB, 256 * kKiB);
+      std::clamp(round_down(2 * kMiB / shape.member_count, kIoAlignment), 8 * kKiB, kBatchBytes);
   return round_up(std::max(tagged_size, round_down(target_bytes, tagged_size)), kIoAlignment);
 }
 
@@ -87,7 +89,12 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   settings.sort_thread_count = choose_thread_count(disks.total_rate, kSortRate, max_thread_count);
   const bool has_open_pages = settings.page_bytes >= 2 * (shape.record_size + kOrdinalSize);
   const std::size_t open_page_count = has_open_pages ? shape.member_count * settings.partition_thread_count : 0;
-  settings.send_page_count = open_page_count * 3 / 2 + count_pages(2 * settings.request_bytes);
+  const std::size_t missing_batch_bytes = kBatchBytes - std::min(kBatchBytes, 2 * settings.page_bytes);
+  settings.held_page_count =
+      std::min(shape.member_count * missing_batch_bytes / 2, arena_bytes / 8) / settings.page_bytes;
+  // With uniform keys the open pages fill at about the same time.
+  settings.send_page_count = open_page_count + std::max(open_page_count / 2, settings.held_page_count) +
+                             count_pages(2 * settings.request_bytes);
   settings.batch_page_count = count_pages(std::clamp(arena_bytes / 64, kMiB, 32 * kMiB));
   settings.receive_page_count = settings.batch_page_count * (settings.sort_thread_count + 1);
 

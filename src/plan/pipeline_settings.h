@@ -32,7 +32,9 @@ struct PipelineSettings {
   // The same on all members.
   std::size_t page_bytes = 0;
   std::size_t partition_thread_count = 0;
+  // Includes the partitioners' open pages, and the pages that wait to be sent in batches.
   std::size_t send_page_count = 0;
+  std::size_t held_page_count = 0;
   std::size_t receive_page_count = 0;
 
   std::size_t sort_thread_count = 0;

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <vector>
+
+#include "util/buffer.h"
+
+namespace pipesort {
+
+// Holds full pages back, so that each receiver gets several at once. An announcement, a grant and a frame cost about
+// the same for one page as for many. Sending the longest queue whenever the budget is exceeded staggers the queues, so
+// a batch is about twice the budget's share per member. Thread-safe.
+class PageBatcher {
+ public:
+  using SendPages = std::function<void(std::uint32_t member_index, std::vector<Buffer> pages)>;
+
+  // `send_pages` must not block.
+  PageBatcher(std::size_t member_count, std::size_t max_held_page_count, SendPages send_pages);
+
+  void add(std::uint32_t member_index, Buffer page);
+
+  // Sends all held pages.
+  void flush();
+
+ private:
+  void send_queue(std::uint32_t member_index);
+
+  const std::size_t max_held_page_count_;
+  // Limits the batch of a member that gets more than its share of the records.
+  const std::size_t max_batch_page_count_;
+  const SendPages send_pages_;
+  std::mutex mutex_;
+  std::vector<std::vector<Buffer>> queues_;
+  std::size_t held_page_count_ = 0;
+};
+
+}  // namespace pipesort
