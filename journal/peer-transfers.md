@@ -8,7 +8,8 @@ a short-lived buffer could split the space that a starting sort needs in one pie
 
 The service owns one 4 MiB buffer for its lifetime, and no request is larger, so it always makes progress. Beyond that
 it borrows free memory from the top of the arena, and only while no stage is waiting for an allocation. Only this design
-was built; a test runs transfers with the rest of the arena taken. Larger stripes are cut into equal requests, which the
+was built; a test runs transfers with the rest of the arena taken. A paused peer or a hung disk can hold that
+buffer, so probes also retry the waiting requests. Larger stripes are cut into equal requests, which the
 disk scheduler joins again if they are queued together.
 
 ## Telling a slow peer from a dead one

@@ -36,6 +36,12 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     while (disk_threads_.size() < store.get_disks().get_disk_count()) disk_threads_.emplace_back(kThreadCountPerDisk);
   }
 
+  // The caller's requests are overdue. A paused peer may be holding the reserve while the arena has room again.
+  void handle_probe(const Call& call) {
+    memory_->grant_requests();
+    call->reply(pb::EmptyReply());
+  }
+
   void handle_write(const Call& call) {
     const auto request = parse_message<pb::WriteFileRequest>(call->get_body());
     const std::size_t size = call->get_payload_size();
@@ -197,7 +203,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
 
 PeerService::PeerService(Transport& transport, FileStore& store, std::shared_ptr<MemoryArena> arena)
     : handlers_(std::make_shared<Handlers>(store, std::move(arena))) {
-  methods_.emplace_back(transport, kProbeMethodId, [](const Call& call) { call->reply(pb::EmptyReply()); });
+  methods_.emplace_back(transport, kProbeMethodId, std::bind_front(&Handlers::handle_probe, handlers_));
   methods_.emplace_back(transport, kWriteFileMethodId, std::bind_front(&Handlers::handle_write, handlers_));
   methods_.emplace_back(transport, kFinishFileMethodId, std::bind_front(&Handlers::handle_finish, handlers_));
   methods_.emplace_back(transport, kAbortFileMethodId, std::bind_front(&Handlers::handle_abort, handlers_));

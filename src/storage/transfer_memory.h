@@ -23,6 +23,10 @@ class TransferMemory final : public std::enable_shared_from_this<TransferMemory>
   // wait.
   void request(std::size_t size, Callback callback);
 
+  // Grants what memory allows. Requests and releases of its own buffers call this, but other changes of the arena do
+  // not.
+  void grant_requests();
+
   // Discards the waiting requests.
   void clear();
 
@@ -31,8 +35,6 @@ class TransferMemory final : public std::enable_shared_from_this<TransferMemory>
     std::size_t size = 0;
     Callback callback;
   };
-
-  void grant_requests();
 
   const std::shared_ptr<MemoryArena> arena_;
   const std::shared_ptr<BufferPool> reserve_;

@@ -83,6 +83,22 @@ TEST_F(ReplicationTest, TransfersProceedWhileATaskHoldsThePeersArena) {
   EXPECT_TRUE(read_file(*local, file) == records);
 }
 
+TEST_F(ReplicationTest, WaitingTransferUsesFreedArenaMemoryWhileTheReserveIsStuck) {
+  Buffer task_memory = first->arena->allocate(first->arena->get_free_bytes());
+  write_disk_emulation(first->root / "disk0/emulation.toml", {.fault = DiskFault::kHang});
+  local->context.failure_timeout = Seconds(2);
+  FileWriter stuck_writer(local->context, {kDatasetId, 1, 100}, {first->get_target(0)});
+  stuck_writer.append(copy_to_buffer(records.substr(0, 102'400)));
+  ASSERT_TRUE(poll_until([&] { return first->disks.get_disk(0).get_queued_bytes() > 0; }));
+  const std::uint64_t received_bytes = first->transport.get_link_usage().bytes_received;
+  FileWriter writer(local->context, {kDatasetId, 2, 100}, {first->get_target(1)});
+  writer.append(copy_to_buffer(records.substr(0, 102'400)));
+  ASSERT_TRUE(poll_until([&] { return first->transport.get_link_usage().bytes_received > received_bytes; }));
+  task_memory = {};
+  EXPECT_THAT(list_holders(writer.finish({})), ElementsAre("first"));
+  EXPECT_TRUE(first->disks.get_disk(0).is_usable());
+}
+
 TEST_F(ReplicationTest, FailedReplicaIsDropped) {
   first->disks.get_disk(0).mark_failed("injected");
   const ReplicaTarget dead_target = second->get_target(0);
