@@ -91,7 +91,7 @@ class Host:
         for disk in disks:
             (disk / "import").mkdir(parents=True, exist_ok=True)
             write_disk_emulation(disk, profile.disk_rate)
-        config = {
+        config: Document = {
             "listen_address": f"0.0.0.0:{FIRST_WORKER_PORT + local_index}",
             "advertised_address": f"{arguments.host}:{FIRST_WORKER_PORT + local_index}",
             "coordinators": [f"{arguments.first_host}:{port}" for port in COORDINATOR_PORTS],
