@@ -177,7 +177,9 @@ void Connection::wait_for_socket(asio::socket_base::wait_type type, Step step) {
 }
 
 void Connection::wait_for_link(Link& link, bool has_priority, Step step) {
-  link.wait_for_turn(has_priority, [self = shared_from_this(), step] { self->run_step(step, /*has_turn=*/true); });
+  link.wait_for_turn(has_priority, [self = shared_from_this(), step, has_priority] {
+    self->run_step(step, /*has_turn=*/!has_priority);
+  });
 }
 
 // The write is deferred, so that the frames queued by one handler leave in one system call.
@@ -193,7 +195,11 @@ void Connection::write_frames(bool has_turn) {
       return;
     }
     const bool is_control = send_offset_ == 0 && !send_queue_.front().has_payload();
-    const std::size_t allowance = context_.send_link.get_allowance(has_turn || is_control);
+    std::size_t allowance = context_.send_link.get_allowance(has_turn);
+    // A control frame overtakes the waiting connections, but the data behind it does not.
+    if (allowance == 0 && is_control) {
+      allowance = std::min(context_.send_link.get_allowance(/*has_priority=*/true), send_queue_.front().get_size());
+    }
     if (allowance == 0) return wait_for_link(context_.send_link, is_control, &Connection::write_frames);
     const std::size_t size = write_once(allowance);
     if (size == 0) return wait_for_socket(tcp::socket::wait_write, &Connection::write_frames);

@@ -27,7 +27,7 @@ class Link {
 
   void charge(std::size_t size);
 
-  // Runs `callback` when the link has room. The callback's first transfer has priority.
+  // Runs `callback` when the link has room. It may then ask for one allowance with priority.
   void wait_for_turn(bool has_priority, std::function<void()> callback);
 
   std::uint64_t get_byte_count() const { return byte_count_.load(std::memory_order_relaxed); }
