@@ -75,7 +75,7 @@ class Host:
         command += ["--trusted-ca-file", self.credentials / "ca.pem", "--logger", "zap", "--log-level", "error"]
         self.spawn("etcd", "etcd", command)
         for port in COORDINATOR_PORTS:
-            addresses = {"listen_address": f"0.0.0.0:{port}", "api_address": f"0.0.0.0:{port + 1}"}
+            addresses: Document = {"listen_address": f"0.0.0.0:{port}", "api_address": f"0.0.0.0:{port + 1}"}
             config:  = {**addresses, "etcd_endpoints": [f"127.0.0.1:{ETCD_PORT}"]}
             self.spawn_service("coordinator", f"coordinator-{port}", config)
         api_addresses = [f"{self.arguments.first_host}:{port + 1}" for port in COORDINATOR_PORTS]
