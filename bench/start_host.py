@@ -76,7 +76,7 @@ class Host:
         self.spawn("etcd", "etcd", command)
         for port in COORDINATOR_PORTS:
             addresses: Document = {"listen_address": f"0.0.0.0:{port}", "api_address": f"0.0.0.0:{port + 1}"}
-            config:  = {**addresses, "etcd_endpoints": [f"127.0.0.1:{ETCD_PORT}"]}
+            config: dict[str, object] = {**addresses, "etcd_endpoints": [f"127.0.0.1:{ETCD_PORT}"]}
             self.spawn_service("coordinator", f"coordinator-{port}", config)
         api_addresses = [f"{self.arguments.first_host}:{port + 1}" for port in COORDINATOR_PORTS]
         client_config = {"coordinators": api_addresses, "credentials_directory": self.credentials, "tls": True}
