@@ -42,3 +42,21 @@ cases: four grantees, or any number below 256 KiB in flight.
 
 There were 10,732 retransmits with no drop at all. Reordering between cores on the veth devices is the likely cause, but
 that was not checked.
+
+## With and without limits
+
+The same benchmark with 3 MB per sender and the default limits. "Unlimited" grants each announced page at once.
+
+| Mode | Machine load | Goodput | Drops | Retransmits | Timeouts | Receiver's peak RSS |
+| --- | --- | --- | --- | --- | --- | --- |
+| Default | 25 | 0.862 | 1,784 | 36,678 | 1 | 23 MB |
+| Unlimited, three runs side by side | 21 | 0.774, 0.663, 0.196 | 216,134 to 222,216 | about 300,000 | 4,698 to 5,159 | 118 to 121 MB |
+| Default | 95 | 0.428 | 32 | 13,815 | 0 | 25 MB |
+| Unlimited | 95 | 0.534 | 165,400 | 243,608 | 2,909 | 119 MB |
+| Default, 250 Mb/s, 1.2 MB per sender | 50 to 70 | 0.707 | 13,246 | 17,822 | 4 | 25 MB |
+
+No completed run reported a false failure. The target of 0.90 was not reached, and no run had an idle machine. When the
+processes wait for a core, four grantees leave the link idle, and the unlimited mode is faster despite its drops.
+
+The unlimited mode has a long tail. In the 0.196 run one connection still had unsent bytes after 35 s, and two further
+runs were stopped after more than 30 s. A collapsed BBR pacing rate is the likely cause, but that was not checked.
