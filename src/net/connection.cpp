@@ -187,6 +187,10 @@ void Connection::start_writing() {
   if (!std::exchange(is_writing_, true)) post_step(&Connection::write_frames);
 }
 
+bool Connection::is_busy() const {
+  return std::ranges::any_of(send_queue_, &OutgoingFrame::has_payload) || (reader_ && !reader_->is_between_frames());
+}
+
 void Connection::write_frames(bool has_turn) {
   for (std::size_t step_size = 0; step_size < kMaxStepSize; has_turn = false) {
     if (!stream_->flush()) return wait_for_socket(tcp::socket::wait_write, &Connection::write_frames);

@@ -73,8 +73,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   const ServiceRequest& get_request() const { return request_; }
   std::uint64_t get_received_byte_count() const { return received_byte_count_; }
-  // Returns whether a frame is queued or partly read.
-  bool is_busy() const { return !send_queue_.empty() || (reader_ && !reader_->is_between_frames()); }
+  // Returns whether a frame is partly read, or one with a payload is queued.
+  bool is_busy() const;
 
  private:
   struct Setup;

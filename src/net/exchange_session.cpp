@@ -27,7 +27,7 @@ ExchangeSession::ExchangeSession(EventLoop& loop, ExchangeRouter& router, Exchan
   router_.add_round(options_.round_id, local, *this);
 }
 
-// A connection with pending frames or answers is closed, because it may hold pages for as long as its peer is silent.
+// A connection with pending pages or answers is closed, because it may hold pages for as long as its peer is silent.
 ExchangeSession::~ExchangeSession() {
   router_.remove_round(options_.round_id, peers_.front().pair.local);
   for (const Peer& peer : peers_) {
