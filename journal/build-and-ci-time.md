@@ -1,0 +1,36 @@
+# Build and CI time
+
+## Problem
+
+CI compiles about 370 files three times (optimized, AddressSanitizer with UBSan, ThreadSanitizer) and parses them again
+with clang-tidy. It must finish within 90 minutes, and its machine may have only two CPUs.
+
+All figures are single runs on a 32-core virtual machine that was busy with other work, which inflates CPU times.
+
+| Step | CPU time |
+| --- | --- |
+| `make demo` on a minimal Debian 12 root, package installation included | 19 min |
+| `make test` on the same, with 267 integration tests | 41 min |
+| ThreadSanitizer build | 25 min |
+| clang-tidy on all files, with the build of the program that precedes it | 51 min |
+
+## Options
+
+| Option | Result | Decision |
+| --- | --- | --- |
+| CLI11 in one translation unit, behind `cli/command.h` | Not measured separately | Kept |
+| A precompiled header of the standard library, protobuf and spdlog | 14 coordinator files: 52 s to 43 s of CPU | Not kept: 18% does not pay for a second configuration, since clang-tidy and ccache cannot use it |
+| Unity builds | Not tried: names in anonymous namespaces would have to be unique across files | |
+| Dropping slow clang-tidy checks that rarely apply | They were about 3 s of 8.6 s of matching in a typical file | Kept |
+| Skipping clang-tidy and ThreadSanitizer below four CPUs | Removes more than 75 CPU minutes | Kept; CI prints that it skipped them |
+
+The wrong guess was that parsing headers dominates compilation. The precompiled header showed that it does not.
+
+## Sanitizers with Debian's libraries
+
+The libraries are not instrumented, which caused each of these.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A crash in JSON output of map fields under ThreadSanitizer | `__SANITIZE_THREAD__` adds a member to protobuf's `MapFieldBase`, so the layout differed from libprotobuf's | Undefine the macro, and define `_GLIBCXX_TSAN` directly |
+| Races on exceptions passed between threads, and on spdlog's registry | The reference count and the static guard are inside the libraries | `tests/thread_sanitizer.supp` |
