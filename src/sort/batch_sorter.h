@@ -17,7 +17,7 @@ class BatchSorter final : private BlockSink {
  public:
   // `context` and `spiller` must outlive the sorter.
   BatchSorter(const SortContext& context, Spiller& spiller)
-      : context_(context), spiller_(spiller), sorter_(context.format), builder_(context) {}
+      : context_(context), spiller_(spiller), sorter_(context.format), builder_(context, context.thread_count) {}
 
   // Implements RunStore::add_batch(). The sorter must not be used again after an exception.
   BatchReport sort_batch(std::span<const Bytes> pages, const std::stop_token& stop);

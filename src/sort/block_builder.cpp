@@ -8,8 +8,12 @@ constexpr double kTargetPageFill = 0.985;
 
 }  // namespace
 
-BlockBuilder::BlockBuilder(const SortContext& context)
-    : context_(context), layout_(context.layout), policy_(context.compression), codec_(context.layout.tagged_size) {}
+BlockBuilder::BlockBuilder(const SortContext& context, std::size_t builder_count)
+    : context_(context),
+      layout_(context.layout),
+      builder_count_(builder_count),
+      policy_(context.compression),
+      codec_(context.layout.tagged_size) {}
 
 void BlockBuilder::append(RecordPointers records, BlockSink& sink) {
   while (!records.empty()) {
@@ -69,7 +73,7 @@ Block BlockBuilder::encode_staged_records(Buffer page) {
     const Stopwatch stopwatch;
     const Bytes compressed = codec_.compress(records);
     policy_.record_block(records.size(), compressed.size(), stopwatch.get_seconds(),
-                         context_.disks.get_bytes_per_second());
+                         context_.disks.get_bytes_per_second() / static_cast<double>(builder_count_));
     // Records that fit in a raw block were only a probe.
     if (count == layout_.records_per_page) break;
     if (compressed.size() <= payload_capacity) {

@@ -22,8 +22,8 @@ class BlockSink {
 // pages have one size, and n records never take more pages than they would raw. Not thread-safe.
 class BlockBuilder {
  public:
-  // `context` must outlive the builder.
-  explicit BlockBuilder(const SortContext& context);
+  // `context` must outlive the builder. It is one of `builder_count` that work in parallel on one stream of records.
+  explicit BlockBuilder(const SortContext& context, std::size_t builder_count = 1);
 
   // Copies `records`. All calls up to the next flush() must pass the same `sink`.
   void append(RecordPointers records, BlockSink& sink);
@@ -39,6 +39,7 @@ class BlockBuilder {
 
   const SortContext& context_;
   const PageLayout& layout_;
+  const std::size_t builder_count_;
   CompressionPolicy policy_;
   BlockCodec codec_;
   // Pending records are in raw_page_ if there is one, and otherwise in staging_, where they wait for compression.

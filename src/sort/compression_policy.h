@@ -20,6 +20,7 @@ class CompressionPolicy {
   double get_expected_ratio() const;
 
   // `seconds` is wall time, so that competition for the CPU counts against compression.
+  // `disk_bytes_per_second` is the calling thread's share of the disks' rate.
   void record_block(std::size_t raw_size, std::size_t compressed_size, double seconds, double disk_bytes_per_second);
 
  private:

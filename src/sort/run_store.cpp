@@ -31,9 +31,7 @@ class RunStore::Implementation {
  public:
   Implementation(const SortKeyFormat& format, std::shared_ptr<MemoryArena> arena, DiskSet& disks,
                  const RunStoreSettings& settings, const std::stop_token& stop)
-      : context_(format, std::move(arena), disks, settings, stop),
-        thread_count_(settings.thread_count),
-        spiller_(context_) {}
+      : context_(format, std::move(arena), disks, settings, stop), spiller_(context_) {}
 
   void add_batch(std::span<const Bytes> pages, const std::stop_token& stop) {
     const Stopwatch stopwatch;
@@ -57,7 +55,7 @@ class RunStore::Implementation {
     Prefetcher prefetcher(context_, spiller_.get_scratch_space(), std::move(runs.disk_runs), reserved_page_count, stop);
     RunMerger merger(context_, std::move(runs.memory_runs), &prefetcher, stop);
     const OutputReport output = write_output(
-        context_.format, [&] { return merger.merge_slice(); }, sink, thread_count_ > 1, stop);
+        context_.format, [&] { return merger.merge_slice(); }, sink, context_.thread_count > 1, stop);
 
     const SpillStatistics& spill = spiller_.get_statistics();
     return {.output = output.summary,
@@ -90,7 +88,6 @@ class RunStore::Implementation {
   }
 
   const SortContext context_;
-  const std::size_t thread_count_;
   Spiller spiller_;
   std::mutex mutex_;
   // Sorters keep their heap memory and compression statistics from batch to batch.

@@ -28,7 +28,7 @@ struct RunStoreSettings {
   std::size_t memory_bytes = 0;
   // Upper bound on the bytes of one add_batch() call. About memory_bytes / 100 (and at most 16 MiB) is best.
   std::size_t batch_bytes = 2 * kMiB;
-  // With 2 or more, merge() runs the proof on a second thread.
+  // Threads that call add_batch(); at least 1. With 2 or more, merge() runs the proof on a second thread.
   std::size_t thread_count = 1;
   // Size of a spill write, and so the largest contiguous part of a run on one disk when there are several disks.
   std::size_t spill_request_bytes = 4 * kMiB;

@@ -18,7 +18,8 @@ SortContext::SortContext(SortKeyFormat sort_key_format, std::shared_ptr<MemoryAr
     : format(std::move(sort_key_format)),
       disks(disk_set),
       layout(choose_page_layout(format.get_tagged_size(), settings.memory_bytes)),
-      compression(choose_compression(settings, layout)) {
+      compression(choose_compression(settings, layout)),
+      thread_count(settings.thread_count) {
   const std::size_t page_count = settings.memory_bytes / layout.page_size;
   if (page_count < kMinPageCount) {
     throw RefusedError("sort memory_bytes={} is below the minimum of {} for record_size={}", settings.memory_bytes,

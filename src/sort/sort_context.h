@@ -31,6 +31,7 @@ struct SortContext {
   PageLayout layout;
   std::shared_ptr<BufferPool> pool;
   CompressionMode compression;
+  std::size_t thread_count;
   std::size_t batch_page_count;
   // Limits on the average records of a merge slice, and on the pages that one slice uses up.
   std::size_t max_slice_record_count;
