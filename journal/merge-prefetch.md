@@ -31,3 +31,15 @@ Dividing the rest of an extent into equal reads was meant to avoid a short last 
 seek, and it moves each run's phase. It was removed, and the factor set to 1.9. With the first version, 501 runs of 6 MB
 in 256 MiB read at 59.0 MB/s, and the case above at 60.0 to 63.1 MB/s in six runs.
 
+## Results
+
+Emulated disk, one run each, output proven and discarded. The full case needs 8 GB of scratch space and was not run; these
+keep its memory per run. `--memory` includes 20 MiB that the benchmark leaves for the process.
+
+| Stands for | Arguments of `seek_collapse DIR` | MB per seek | MB/s | Target |
+| --- | --- | --- | --- | --- |
+| Small reads | `--runs 100 --run-size 4MB --memory 67MiB --read-size 120KiB` | 0.14 | 16.3 | under 20 |
+| 256 MiB | `--runs 160 --memory 95MiB` | 0.83 | 67.9 | 60 |
+| 2 GiB | `--runs 125 --memory 527MiB` | 5.13 | 152.1 | 150 |
+
+The last margin is thin. Reads may be 8 MB there, but staggering cuts a 16 MB run into three reads rather than two.
