@@ -22,7 +22,7 @@ Disk::Disk(const DiskOptions& options) : Disk(options, create_device(options)) {
 
 Disk::Disk(const DiskOptions& options, std::unique_ptr<Device> device)
     : directory_(options.directory),
-      dispatcher_(std::make_shared<DiskDispatcher>(options.directory, options.io_deadline, std::move(device))) {}
+      dispatcher_(std::make_shared<DiskDispatcher>(options.directory, options.io_timeout, std::move(device))) {}
 
 Disk::~Disk() { dispatcher_->shut_down(); }
 

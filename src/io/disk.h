@@ -19,7 +19,7 @@ struct DiskOptions {
   // Empty for a real disk. Otherwise the file that configures the emulation; see io/disk_emulation.h.
   std::filesystem::path emulation_file;
   // A request that the device has not finished this long after its start marks the disk failed.
-  Seconds io_deadline{60};
+  Seconds io_timeout{60};
 };
 
 // One disk directory with its request queue. Requests complete in any order: the scheduler prefers the request that
@@ -82,7 +82,7 @@ class Disk {
   // Only the first `reason` is kept.
   void mark_failed(const std::string& reason);
   // Marks the disk failed if a running request has missed the deadline. DiskSet calls this
-  // kChecksPerIoDeadline times per deadline.
+  // kChecksPerIoTimeout times per deadline.
   void enforce_deadline();
 
  private:

@@ -27,8 +27,8 @@ void complete_operation(DiskOperation operation, const DiskResult& result) {
 
 }  // namespace
 
-DiskDispatcher::DiskDispatcher(std::filesystem::path directory, Seconds io_deadline, std::unique_ptr<Device> device)
-    : directory_(std::move(directory)), io_deadline_(io_deadline), device_(std::move(device)) {
+DiskDispatcher::DiskDispatcher(std::filesystem::path directory, Seconds io_timeout, std::unique_ptr<Device> device)
+    : directory_(std::move(directory)), io_timeout_(io_timeout), device_(std::move(device)) {
   set_rates({});
   try {
     file_system_id_ = File::open_directory(directory_)->get_file_system_id();
@@ -143,7 +143,7 @@ void DiskDispatcher::shut_down() {
   std::unique_lock lock(mutex_);
   fail_operations(lock, make_failure_error(), /*includes_running=*/false);
   const bool is_idle =
-      operation_finished_.wait_for(lock, io_deadline_, [&] { return running_.empty() || !failure_.empty(); });
+      operation_finished_.wait_for(lock, io_timeout_, [&] { return running_.empty() || !failure_.empty(); });
   if (!is_idle) fail_operations(lock, make_failure_error(), /*includes_running=*/true);
   operation_finished_.wait(lock, [&] { return active_callback_count_ == 0; });
 }
@@ -159,11 +159,11 @@ void DiskDispatcher::mark_failed(const std::string& reason) {
 void DiskDispatcher::enforce_deadline() {
   std::unique_lock lock(mutex_);
   for (RunningOperation& running : running_) ++running.deadline_check_count;
-  if (running_.empty() || running_.front().deadline_check_count <= kChecksPerIoDeadline) return;
+  if (running_.empty() || running_.front().deadline_check_count <= kChecksPerIoTimeout) return;
   const DiskOperation& operation = running_.front().operation;
-  const std::string reason = fmt::format("request for {} with offset={} and size={} missed io_deadline={} s",
+  const std::string reason = fmt::format("request for {} with offset={} and size={} exceeded io_timeout={} s",
                                          operation.request.file->get_path().string(), operation.request.offset,
-                                         operation.size, io_deadline_.count());
+                                         operation.size, io_timeout_.count());
   lock.unlock();
   mark_failed(reason);
 }

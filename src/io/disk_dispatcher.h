@@ -10,7 +10,7 @@
 namespace pipesort {
 
 // The deadline is counted in calls of enforce_deadline(), so the time for which a process is paused does not count.
-inline constexpr int kChecksPerIoDeadline = 8;
+inline constexpr int kChecksPerIoTimeout = 8;
 
 // The part of Disk that its threads share. Threads start on demand, up to the device's queue depth, and exit when idle.
 // Each holds a reference to the dispatcher, so one that hangs in the kernel can outlive the Disk. Thread-safe.
@@ -24,7 +24,7 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
     std::array<std::uint64_t, 2> queued_bytes{};
   };
 
-  DiskDispatcher(std::filesystem::path directory, Seconds io_deadline, std::unique_ptr<Device> device);
+  DiskDispatcher(std::filesystem::path directory, Seconds io_timeout, std::unique_ptr<Device> device);
 
   void submit(DiskOperation operation);
   // Cancels queued operations, and waits for the running ones and their callbacks, at most until the I/O deadline.
@@ -62,7 +62,7 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   std::uint64_t& get_queued_bytes(const DiskOperation& operation);
 
   const std::filesystem::path directory_;
-  const Seconds io_deadline_;
+  const Seconds io_timeout_;
   const std::unique_ptr<Device> device_;
   std::uint64_t file_system_id_ = 0;
   // Requested on failure and shutdown.

@@ -7,19 +7,19 @@ namespace pipesort {
 
 DiskSet::DiskSet(const std::vector<DiskOptions>& disks, DiskPolicy policy) : policy_(policy) {
   if (disks.empty()) throw InvalidInputError("at least one disk directory is required");
-  const Seconds io_deadline = disks.front().io_deadline;
+  const Seconds io_timeout = disks.front().io_timeout;
   for (const DiskOptions& options : disks) {
-    if (options.io_deadline != io_deadline || io_deadline <= Seconds(0)) {
-      throw InvalidInputError("disk {}: io_deadline={} s must be positive and the same for all disks",
-                              options.directory.string(), options.io_deadline.count());
+    if (options.io_timeout != io_timeout || io_timeout <= Seconds(0)) {
+      throw InvalidInputError("disk {}: io_timeout={} s must be positive and the same for all disks",
+                              options.directory.string(), options.io_timeout.count());
     }
     disks_.push_back(std::make_unique<Disk>(options));
   }
-  watchdog_ = std::jthread([this, io_deadline](const std::stop_token& stop) { run_watchdog(io_deadline, stop); });
+  watchdog_ = std::jthread([this, io_timeout](const std::stop_token& stop) { run_watchdog(io_timeout, stop); });
 }
 
-void DiskSet::run_watchdog(Seconds io_deadline, const std::stop_token& stop) {
-  while (sleep_unless_stopped(io_deadline / kChecksPerIoDeadline, stop)) {
+void DiskSet::run_watchdog(Seconds io_timeout, const std::stop_token& stop) {
+  while (sleep_unless_stopped(io_timeout / kChecksPerIoTimeout, stop)) {
     for (const std::unique_ptr<Disk>& disk : disks_) disk->enforce_deadline();
   }
 }

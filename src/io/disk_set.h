@@ -12,7 +12,7 @@ namespace pipesort {
 // The disks of one node, and the thread that enforces their I/O deadlines. Thread-safe.
 class DiskSet {
  public:
-  // Throws InvalidInputError if `disks` is empty, or unless all have the same positive io_deadline.
+  // Throws InvalidInputError if `disks` is empty, or unless all have the same positive io_timeout.
   explicit DiskSet(const std::vector<DiskOptions>& disks, DiskPolicy policy = DiskPolicy::kTimeSliced);
 
   // Includes failed disks, so indexes are stable.
@@ -33,7 +33,7 @@ class DiskSet {
   double get_bytes_per_second() const;
 
  private:
-  void run_watchdog(Seconds io_deadline, const std::stop_token& stop);
+  void run_watchdog(Seconds io_timeout, const std::stop_token& stop);
 
   const DiskPolicy policy_;
   std::vector<std::unique_ptr<Disk>> disks_;

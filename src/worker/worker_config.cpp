@@ -64,7 +64,7 @@ std::vector<DiskOptions> load_disks(const ConfigTable& table, const ConfigTable&
   if (!emulation_files.empty() && emulation_files.size() != directories.size()) {
     emulation.reject_value("disk_files", fmt::format("must list one file for each of {} disks", directories.size()));
   }
-  const Seconds io_timeout = table.get_duration("io_timeout", DiskOptions().io_deadline);
+  const Seconds io_timeout = table.get_duration("io_timeout", DiskOptions().io_timeout);
   if (io_timeout <= Seconds::zero()) table.reject_value("io_timeout", "must be positive");
   std::vector<DiskOptions> disks;
   for (const std::filesystem::path& directory : directories) {

@@ -41,7 +41,7 @@ TEST_F(DiskSetTest, WritesAvoidADiskWithDeclaredReadsUntilTheyAreWithdrawn) {
 
 TEST_F(DiskSetTest, WatchdogFailsAHungDisk) {
   DiskOptions options = emulate_disk({.fault = DiskFault::kHang});
-  options.io_deadline = Seconds(0.05);
+  options.io_timeout = Seconds(0.05);
   const DiskSet disks({options});
   Disk& disk = disks.get_disk(0);
   EXPECT_THROW(disk.write(disk.create_scratch_file(), 0, make_buffer(1)), DiskFailedError);
@@ -49,7 +49,7 @@ TEST_F(DiskSetTest, WatchdogFailsAHungDisk) {
 
 TEST_F(DiskSetTest, RejectsInvalidArguments) {
   EXPECT_THROW(DiskSet(std::vector<DiskOptions>()), InvalidInputError);
-  EXPECT_THROW(DiskSet({DiskOptions{.directory = directory, .io_deadline = Seconds(0)}}), InvalidInputError);
+  EXPECT_THROW(DiskSet({DiskOptions{.directory = directory, .io_timeout = Seconds(0)}}), InvalidInputError);
   EXPECT_THROW(DiskSet({DiskOptions{directory}}).get_disk(1), InvalidInputError);
 }
 

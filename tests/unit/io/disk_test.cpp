@@ -118,11 +118,11 @@ TEST_F(DiskTest, HungRequestFailsAllWaitersButKeepsItsBuffer) {
   const DiskFuture running = submit_write(*disk);
   gate->started.acquire();
   const DiskFuture queued = submit_write(*disk);
-  for (int index = 0; index < kChecksPerIoDeadline; ++index) disk->enforce_deadline();
+  for (int index = 0; index < kChecksPerIoTimeout; ++index) disk->enforce_deadline();
   EXPECT_FALSE(running.is_ready());
   disk->enforce_deadline();
 
-  EXPECT_THAT([&] { running.wait(); }, testing::ThrowsMessage<DiskFailedError>(testing::HasSubstr("io_deadline")));
+  EXPECT_THAT([&] { running.wait(); }, testing::ThrowsMessage<DiskFailedError>(testing::HasSubstr("io_timeout")));
   EXPECT_THROW(queued.wait(), DiskFailedError);
   EXPECT_THROW(submit_write(*disk).wait(), DiskFailedError);
   disk.reset();
