@@ -59,7 +59,9 @@ std::optional<Block> Prefetcher::take_block(std::size_t run_index) {
   Stream& stream = streams_[run_index];
   if (stream.reads.empty()) {
     if (stream.unread_extents.empty()) return std::nullopt;
-    submit_read(run_index, std::min(plan_read(run_index, stream.next_rank + get_read_horizon()), count_spare_pages()));
+    const std::size_t page_count = plan_read(run_index, stream.next_rank + get_read_horizon());
+    // The merge stops until this read ends, so it must not wait behind reads for later keys.
+    submit_read(run_index, std::min(page_count, count_spare_pages()), /*is_urgent=*/true);
   }
   const PendingRead& read = stream.reads.front();
   if (stream.taken_count == 0) {
@@ -105,7 +107,7 @@ std::size_t Prefetcher::plan_read(std::size_t run_index, double end_rank) const 
 }
 
 // Reads at least one page. The reserve covers that page until the merge releases the run's previous one.
-void Prefetcher::submit_read(std::size_t run_index, std::size_t page_count) {
+void Prefetcher::submit_read(std::size_t run_index, std::size_t page_count, bool is_urgent) {
   page_count = std::max<std::size_t>(page_count, 1);
   std::vector<Buffer> pages(page_count);
   for (Buffer& page : pages) page = context_.pool->acquire(stop_);
@@ -114,7 +116,8 @@ void Prefetcher::submit_read(std::size_t run_index, std::size_t page_count) {
   Stream& stream = streams_[run_index];
   Extent& unread = stream.unread_extents.front();
   declared_reads_[unread.disk_index].subtract(page_count * context_.layout.page_size);
-  stream.reads.push_back(scratch_.read({unread.disk_index, unread.first_page_index, page_count}, std::move(pages)));
+  stream.reads.push_back(
+      scratch_.read({unread.disk_index, unread.first_page_index, page_count}, std::move(pages), is_urgent));
   unread.first_page_index += page_count;
   unread.page_count -= page_count;
   if (unread.page_count == 0) stream.unread_extents.pop_front();

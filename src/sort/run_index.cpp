@@ -1,7 +1,5 @@
 #include "sort/run_index.h"
 
-#include <cmath>
-
 namespace pipesort {
 namespace {
 
@@ -66,7 +64,10 @@ double BlockForecast::get_rank(std::size_t run_index, std::size_t block_index) c
   const RunRanks& run = runs_[run_index];
   const std::size_t entry_index = block_index / run.stride;
   const double fraction = static_cast<double>(block_index % run.stride) / static_cast<double>(run.stride);
-  return std::lerp(double{run.ranks[entry_index]}, double{run.ranks[entry_index + 1]}, fraction);
+  // A sudden large step is a gap in the run's keys, at an unknown block. The blocks before it are needed early.
+  const double rank = run.ranks[entry_index];
+  const double previous_step = entry_index > 0 ? rank - run.ranks[entry_index - 1] : static_cast<double>(run.stride);
+  return rank + fraction * std::min(run.ranks[entry_index + 1] - rank, previous_step);
 }
 
 }  // namespace pipesort

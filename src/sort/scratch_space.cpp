@@ -33,10 +33,11 @@ Extent ScratchSpace::write(std::vector<Block> blocks) {
   return extent;
 }
 
-PendingRead ScratchSpace::read(const Extent& extent, std::vector<Buffer> pages) {
+PendingRead ScratchSpace::read(const Extent& extent, std::vector<Buffer> pages, bool is_urgent) {
   const auto shared_pages = std::make_shared<std::vector<Buffer>>(std::move(pages));
-  Disk& disk = disks_.get_disk(extent.disk_index);
-  return {extent, shared_pages, disk.submit(make_request(IoDirection::kRead, extent, shared_pages))};
+  DiskRequest request = make_request(IoDirection::kRead, extent, shared_pages);
+  request.is_urgent = is_urgent;
+  return {extent, shared_pages, disks_.get_disk(extent.disk_index).submit(std::move(request))};
 }
 
 Block ScratchSpace::take_block(const PendingRead& read, std::size_t index) const {

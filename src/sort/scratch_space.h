@@ -37,7 +37,7 @@ class ScratchSpace {
   Extent write(std::vector<Block> blocks);
 
   // Submits a read of `extent`, whose write must have ended, into one page for each of its blocks.
-  PendingRead read(const Extent& extent, std::vector<Buffer> pages);
+  PendingRead read(const Extent& extent, std::vector<Buffer> pages, bool is_urgent);
 
   // Returns the block at `index` of `read`, which must have succeeded. Throws CorruptionError.
   Block take_block(const PendingRead& read, std::size_t index) const;

@@ -100,5 +100,19 @@ TEST(BlockForecastTest, RanksBlocksOfLongRunsByKey) {
   EXPECT_NEAR(forecast.get_rank(1, 999), 10'999, 32);
 }
 
+TEST(BlockForecastTest, BlocksBeforeAGapInTheKeysAreNotRankedLate) {
+  const SortKeyFormat format(1, {{.offset = 0, .length = 1}});
+  // Two runs take turns holding 250 consecutive blocks, as when sorted input is read in scattered chunks.
+  constexpr std::size_t kChunkBlockCount = 250;
+  std::array<RunIndex, 2> indexes;
+  std::array<std::byte, 1 + kOrdinalSize> record{};
+  for (std::uint64_t ordinal = 0; ordinal < 4 * kChunkBlockCount; ++ordinal) {
+    store_ordinal(&record[1], ordinal);
+    indexes[ordinal / kChunkBlockCount % 2].add_block(format, record.data());
+  }
+  const BlockForecast forecast(std::array<const RunIndex*, 2>{&indexes.front(), &indexes.back()});
+  EXPECT_NEAR(forecast.get_rank(0, kChunkBlockCount - 1), kChunkBlockCount - 1, 4);
+}
+
 }  // namespace
 }  // namespace pipesort
