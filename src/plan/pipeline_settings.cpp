@@ -16,8 +16,6 @@ constexpr std::size_t kMemoryPerOverheadByte = 32;
 constexpr std::size_t kPeerOverheadBytes = 48 * kKiB;
 // Left in the arena for readers and uploads that run beside the sort.
 constexpr std::size_t kServiceReserveBytes = 4 * kMiB;
-// The pools of the exchange leave up to this many separate free ranges between the allocations that outlast them.
-constexpr std::size_t kFreeRangeCount = 4;
 // The size of a checksum block. A read buffer holds one more than a request, because reads cover whole blocks.
 constexpr std::size_t kRequestGranularity = 64 * kKiB;
 // A frame of this size amortizes its announcement and grant.
@@ -116,12 +114,11 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   const std::size_t stripe_range_bytes = (settings.stripe_buffer_count + kFreeRangeCount) * settings.request_bytes;
   const std::size_t stage_bytes = std::max({exchange_bytes, output_bytes, stripe_range_bytes});
   const SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
-  settings.heap_bytes =
+  settings.heap_bytes = round_up(
       (settings.sort_thread_count + 1) * get_sort_heap_bytes(format, settings.batch_page_count * settings.page_bytes) +
-      shape.member_count * kPeerOverheadBytes;
-  // Each pool can leave part of a free range of the arena unused.
-  const std::size_t fragmentation_bytes = arena_bytes / 512 + 256 * kKiB + kFreeRangeCount * shape.record_size;
-  const std::size_t reserved_bytes = stage_bytes + settings.heap_bytes + fragmentation_bytes + kServiceReserveBytes;
+          shape.member_count * kPeerOverheadBytes,
+      kIoAlignment);
+  const std::size_t reserved_bytes = stage_bytes + settings.heap_bytes + kServiceReserveBytes;
   const std::size_t min_run_memory_bytes = get_min_run_store_bytes(format);
   if (reserved_bytes + min_run_memory_bytes > arena_bytes) {
     throw RefusedError("memory={} bytes is too small for record_size={} on {} nodes; at least {} bytes are needed",

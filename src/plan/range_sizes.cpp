@@ -12,8 +12,9 @@ namespace {
 constexpr double kRateTolerance = 0.12;
 // A short measurement cannot justify a larger difference from the median.
 constexpr double kMaxRateFactor = 8;
-// In a job whose passes are shorter than this, the rates are mostly noise, and ranges are equal.
-constexpr double kMinPassSeconds = 3;
+// If the cluster's disks need less time than this per pass, their measured rates are mostly noise, and ranges are
+// equal.
+constexpr double kMinPassSeconds = 5;
 constexpr int kExchangeStepCount = 100;
 constexpr int kBisectionStepCount = 40;
 
@@ -60,7 +61,7 @@ class SizeSearch {
 
     double best_seconds = std::numeric_limits<double>::max();
     std::vector<double> best_sizes(members_.size(), 1);
-    for (int step = 0; step <= kExchangeStepCount && equal_seconds >= kMinPassSeconds; ++step) {
+    for (int step = 0; step <= kExchangeStepCount; ++step) {
       const double exchange_seconds = min_exchange_seconds + equal_seconds * step / kExchangeStepCount;
       if (!is_feasible(exchange_seconds, 2 * equal_seconds)) continue;
       const double merge_seconds = find_merge_seconds(exchange_seconds, 2 * equal_seconds);
@@ -117,6 +118,10 @@ std::vector<double> choose_range_sizes(std::span<const pb::MemberCapacity> capac
   remove_noise(members, &Member::link_rate);
   double total_disk_rate = 0;
   for (const Member& member : members) total_disk_rate += member.disk_rate;
+  if (2 * total_bytes / total_disk_rate < kMinPassSeconds) {
+    std::vector<double> equal_sizes(members.size(), total_bytes / static_cast<double>(members.size()));
+    return equal_sizes;
+  }
 
   double min_exchange_seconds = total_scan_bytes / total_disk_rate;
   for (std::size_t index = 0; index < members.size(); ++index) {

@@ -3,21 +3,37 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <vector>
 
 #include "util/numeric.h"
 #include "util/wait.h"
 
 namespace pipesort {
 
-MemoryArena::MemoryArena(std::size_t capacity) {
-  capacity = round_up(capacity, kIoAlignment);
-  void* address = mmap(nullptr, capacity, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (address == MAP_FAILED) throw RefusedError("cannot map memory of capacity={}: {}", capacity, describe_errno());
-  madvise(address, capacity, MADV_HUGEPAGE);
+namespace {
+
+MutableBytes map_memory(std::size_t size) {
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (address == MAP_FAILED) throw RefusedError("cannot map memory of size={}: {}", size, describe_errno());
+  madvise(address, size, MADV_HUGEPAGE);
   // Records are payment data, and do not belong in core dumps.
-  madvise(address, capacity, MADV_DONTDUMP);
-  memory_ = {static_cast<std::byte*>(address), capacity};
-  free_ranges_.emplace(memory_.data(), capacity);
+  madvise(address, size, MADV_DONTDUMP);
+  return {static_cast<std::byte*>(address), size};
+}
+
+void discard_pages(const Buffer& buffer) { madvise(buffer.data(), buffer.capacity(), MADV_DONTNEED); }
+
+// Owns a mapping outside the arena, and the unused parts of the arena that pay for it.
+struct SeparateMapping final : BufferOwner {
+  void release(MutableBytes memory) noexcept override { munmap(memory.data(), memory.size()); }
+
+  std::vector<Buffer> fragments;
+};
+
+}  // namespace
+
+MemoryArena::MemoryArena(std::size_t capacity) : memory_(map_memory(round_up(capacity, kIoAlignment))) {
+  free_ranges_.emplace(memory_.data(), memory_.size());
 }
 
 MemoryArena::~MemoryArena() { munmap(memory_.data(), memory_.size()); }
@@ -30,6 +46,7 @@ Buffer MemoryArena::allocate_multiple(std::size_t size, std::size_t max_count, c
   ++waiter_count_;
   released_.wait(lock, stop, [&] {
     if (!buffer) buffer = take_first_fit(size, max_count);
+    if (!buffer) buffer = replace_fragments(size);
     return static_cast<bool>(buffer);
   });
   --waiter_count_;
@@ -52,7 +69,7 @@ Buffer MemoryArena::try_borrow(std::size_t size) {
 
 Buffer MemoryArena::withhold(std::size_t size, const std::stop_token& stop) {
   Buffer buffer = allocate(size, stop);
-  madvise(buffer.data(), buffer.capacity(), MADV_DONTNEED);
+  discard_pages(buffer);
   return buffer;
 }
 
@@ -63,6 +80,10 @@ Buffer MemoryArena::try_allocate(std::size_t size) {
 
 std::size_t MemoryArena::get_free_bytes() const {
   const std::lock_guard lock(mutex_);
+  return sum_free_ranges();
+}
+
+std::size_t MemoryArena::sum_free_ranges() const {
   std::size_t free_bytes = 0;
   for (const auto& [address, size] : free_ranges_) free_bytes += size;
   return free_bytes;
@@ -79,6 +100,20 @@ Buffer MemoryArena::take_first_fit(std::size_t size, std::size_t max_count) {
   if (range_size > capacity) free_ranges_.emplace(address + capacity, range_size - capacity);
   Buffer buffer(shared_from_this(), {address, capacity});
   buffer.resize(count * size);
+  return buffer;
+}
+
+// Free ranges that are large enough only together are traded for one new mapping. Without this, a caller that has
+// budgeted exactly could wait forever.
+Buffer MemoryArena::replace_fragments(std::size_t size) {
+  const std::size_t capacity = round_up(std::max<std::size_t>(size, 1), kIoAlignment);
+  if (sum_free_ranges() < capacity) return {};
+  const auto mapping = std::make_shared<SeparateMapping>();
+  Buffer buffer(mapping, map_memory(capacity));
+  for (std::size_t missing_bytes = capacity; missing_bytes > 0; missing_bytes -= mapping->fragments.back().size()) {
+    discard_pages(mapping->fragments.emplace_back(take_first_fit(kIoAlignment, missing_bytes / kIoAlignment)));
+  }
+  buffer.resize(size);
   return buffer;
 }
 

@@ -17,12 +17,13 @@ class MemoryArena final : public BufferOwner, public std::enable_shared_from_thi
   explicit MemoryArena(std::size_t capacity);
   ~MemoryArena() override;
 
-  // Returns a buffer of `size` bytes whose capacity is rounded up to kIoAlignment, waiting until there is room.
+  // Returns a buffer of `size` bytes whose capacity is rounded up to kIoAlignment, waiting until that many bytes are
+  // free, adjacent or not.
   // Throws RefusedError if `size` exceeds the arena's capacity, and CancelledError.
   Buffer allocate(std::size_t size, const std::stop_token& stop = {}) { return allocate_multiple(size, 1, stop); }
 
   // Like allocate(), but returns room for as many aligned units of `size` bytes, up to `max_count`, as the first
-  // sufficient free range has. Repeated calls waste less than one unit per free range.
+  // sufficient free range has.
   Buffer allocate_multiple(std::size_t size, std::size_t max_count, const std::stop_token& stop = {});
 
   // Like allocate(), but returns the buffer's pages to the kernel. While the buffer exists and is not touched, the
@@ -41,6 +42,8 @@ class MemoryArena final : public BufferOwner, public std::enable_shared_from_thi
 
  private:
   Buffer take_first_fit(std::size_t size, std::size_t max_count);
+  Buffer replace_fragments(std::size_t size);
+  std::size_t sum_free_ranges() const;
   void release(MutableBytes memory) noexcept override;
 
   MutableBytes memory_;

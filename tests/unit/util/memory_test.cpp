@@ -20,6 +20,21 @@ TEST(MemoryArenaTest, CoalescesReleasedBuffers) {
   EXPECT_TRUE(arena->try_allocate(3 * kMiB));
 }
 
+TEST(MemoryArenaTest, AllocatesFromScatteredFreeRangesWithinItsBudget) {
+  const auto arena = std::make_shared<MemoryArena>(3 * kMiB);
+  std::vector<Buffer> buffers(3);
+  for (Buffer& buffer : buffers) buffer = arena->allocate(kMiB);
+  std::ranges::fill(buffers[1].get_bytes(), std::byte{1});
+  buffers[0] = {};
+  buffers[2] = {};
+  buffers[0] = arena->allocate(2 * kMiB - kIoAlignment);
+  std::ranges::fill(buffers[0].get_bytes(), std::byte{2});
+  EXPECT_EQ(std::ranges::count(buffers[1].get_bytes(), std::byte{1}), kMiB);
+  EXPECT_EQ(arena->get_free_bytes(), kIoAlignment);
+  buffers.clear();
+  EXPECT_TRUE(arena->try_allocate(3 * kMiB));
+}
+
 TEST(MemoryArenaTest, RefusesMoreThanItsCapacity) {
   EXPECT_THROW(std::make_shared<MemoryArena>(kMiB)->allocate(kMiB + 1), RefusedError);
 }
