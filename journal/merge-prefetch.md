@@ -31,6 +31,17 @@ Dividing the rest of an extent into equal reads was meant to avoid a short last 
 seek, and it moves each run's phase. It was removed, and the factor set to 1.9. With the first version, 501 runs of 6 MB
 in 256 MiB read at 59.0 MB/s, and the case above at 60.0 to 63.1 MB/s in six runs.
 
+## Ordered input
+
+Sorted input that is read in scattered chunks gives runs of key-disjoint pieces. On 8 separate `standin` nodes the merge
+then took 60 s instead of 52.5 s. One cause was found by reasoning: ranks were interpolated across the gap between two
+pieces, so the last blocks of each piece were ranked late, and their demand read queued behind reads for later keys. Now
+the slope is limited to that of the previous index entry, and demand reads go first.
+
+The slowdown did not reproduce on one node, so it is not known whether this cures it. With 1 GB of `sorted` in 128 MiB (19
+runs, one run each), the two changes together cut the merge's wait for input from 5.1 to 2.4 s, and the sort from 54.9 to
+54.4 s. The results below predate them; afterwards `--runs 80 --memory 57MiB` read at 65.1 MB/s.
+
 ## Results
 
 Emulated disk, one run each, output proven and discarded. The full case needs 8 GB of scratch space and was not run; these
