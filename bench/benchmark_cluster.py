@@ -132,6 +132,17 @@ class LocalCluster(Client):
                 self.start_in_cgroup(f"worker-{index}", memory_limit_bytes)
         self.start()
 
+    def pin_workers(self, core_count: int) -> None:
+        """Restricts all threads of each worker to core_count cores that no other worker uses."""
+        cores = sorted(os.sched_getaffinity(0))
+        workers = self.list_processes("worker")
+        if len(workers) * core_count > len(cores):
+            raise ValueError(f"{len(workers)} workers with core_count={core_count} need more than {len(cores)} cores")
+        for index, worker in enumerate(workers):
+            core_list = ",".join(map(str, cores[index * core_count:][:core_count]))
+            command = ["taskset", "--all-tasks", "--cpu-list", "--pid", core_list, str(worker["pid"])]
+            subprocess.run(command, check=True, capture_output=True)
+
     def start_in_cgroup(self, name: str, memory_limit_bytes: int) -> None:
         cgroup = create_memory_cgroup(name, memory_limit_bytes)
         self.cgroups.append(cgroup)

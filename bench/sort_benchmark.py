@@ -42,7 +42,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--fault", choices=FAULTS, help="; ".join(f"{name}: {text}" for name, text in FAULTS.items()))
     parser.add_argument("--fault-seconds", type=float, default=0, help="time of the fault after submission")
     parser.add_argument("--tls", action="store_true")
-    parser.add_argument("--threads", type=int, help="threads per worker")
+    parser.add_argument("--threads", type=int, help="threads per worker; default: --cores")
+    parser.add_argument("--cores", type=int, help="pin each worker to this many cores of its own")
+    parser.add_argument("--warm", action="store_true", help="first touch the workers' memory with an untimed sort")
     parser.add_argument("--cgroup", action="store_true", help="limit each worker's memory by a cgroup; needs root")
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--binary", type=Path, action="append", help="repeat it to alternate between versions")
@@ -99,13 +101,19 @@ def run_on_existing_cluster(binary: Path, profile: Profile, arguments: argparse.
 def run_on_new_cluster(binary: Path, profile: Profile, arguments: argparse.Namespace, seed: int) -> Document:
     cluster = LocalCluster(binary, Path(tempfile.mkdtemp(prefix="pipesort-", dir=arguments.directory)))
     options = ["--nodes", arguments.nodes, "--coordinators", 2 if arguments.fault == "failover" else 1]
-    options += ["--tls"] * arguments.tls + (["--threads", arguments.threads] if arguments.threads else [])
+    thread_count = arguments.threads or arguments.cores
+    options += ["--tls"] * arguments.tls + (["--threads", thread_count] if thread_count else [])
     cluster.start_with_profile(profile, *options)
     try:
         cluster.set_all_disk_rates(0)
         generate_input(cluster, profile, arguments, seed)
         cluster.set_all_disk_rates(profile.disk_rate)
         cluster.restart_workers(profile.memory_bytes if arguments.cgroup else None)
+        if arguments.cores:
+            cluster.pin_workers(arguments.cores)
+        if arguments.warm:
+            cluster.run("sort", "input", "warm-up", "--key", arguments.key, "--replicas", 1)
+            cluster.run("rm", "warm-up")
         status = sort_input(cluster, profile, arguments)
         cluster.set_all_disk_rates(0)
         cluster.run("verify", "output", "--input", "input")
