@@ -1,5 +1,7 @@
 #include "record/order_checker.h"
 
+#include <endian.h>
+
 #include <cstring>
 
 #include "util/error.h"
@@ -9,6 +11,16 @@ namespace {
 
 int compare_field(const KeyField& field, const void* left, const void* right) {
   return field.descending ? std::memcmp(right, left, field.length) : std::memcmp(left, right, field.length);
+}
+
+// The first 8 bytes decide for most adjacent records, at a fraction of the cost of a call to memcmp.
+bool has_smaller_prefix(const KeyField& field, const std::byte* left, const std::byte* right) {
+  std::uint64_t left_word = 0;
+  std::uint64_t right_word = 0;
+  if (field.length < sizeof left_word) return false;
+  std::memcpy(&left_word, left + field.offset, sizeof left_word);
+  std::memcpy(&right_word, right + field.offset, sizeof right_word);
+  return field.descending ? be64toh(right_word) < be64toh(left_word) : be64toh(left_word) < be64toh(right_word);
 }
 
 int compare_record_keys(std::span<const KeyField> fields, const std::byte* left, const std::byte* right) {
@@ -62,6 +74,7 @@ void OrderChecker::check(Bytes records, std::span<const std::uint64_t> ordinals)
   if (count == 0) return;
   const std::byte* previous = records.data();
   for (std::size_t index = 1; index < count; ++index, previous += record_size_) {
+    if (has_smaller_prefix(fields_.front(), previous, previous + record_size_)) continue;
     const int order = compare_record_keys(fields_, previous, previous + record_size_);
     if (order > 0 || (order == 0 && !ordinals.empty() && ordinals[index - 1] >= ordinals[index])) {
       throw_order_error(record_count_ + index, order);

@@ -9,7 +9,7 @@
 
 namespace pipesort {
 
-// Checks that a stream of raw records is sorted. It compares each key field with memcmp, and shares no code with
+// Checks that a stream of raw records is sorted. It compares the raw bytes of each key field, and shares no code with
 // SortKeyFormat's encoding, so that a defect there cannot hide itself. Use only one of the two check methods on an
 // object. Not thread-safe.
 class OrderChecker {
