@@ -6,6 +6,8 @@
 
 #include <array>
 
+#include "util/numeric.h"
+
 #if defined(__x86_64__)
 // GCC 12 reports the deliberately undefined operands inside its own AVX-512 intrinsics.
 #pragma GCC diagnostic push
@@ -30,6 +32,8 @@ std::uint32_t compute_crc(const std::byte* data, std::size_t size) {
 constexpr std::size_t kVectorSize = 64;
 constexpr std::size_t kLaneCount = 4;
 constexpr std::size_t kMaxVectorizedRecordSize = 1024;
+// The CPU's own prefetcher stops at each 4 KiB page.
+constexpr std::size_t kReadLookaheadBytes = 4 * kKiB;
 
 // All polynomials are bit-reflected, with 33 bits: the CRC polynomial P, and the quotient x^64 / P.
 constexpr std::int64_t kPolynomial = 0x1db710641;
@@ -93,6 +97,9 @@ PIPESORT_TARGET_CLMUL std::size_t compute_crcs_avx512(const std::byte* record, s
   const __m128i zero_crcs = _mm_set1_epi32(static_cast<int>(compute_crc(kZeros.data(), record_size)));
   std::size_t index = 0;
   for (; index + kLaneCount <= crcs.size(); index += kLaneCount, record += kLaneCount * record_size) {
+    for (std::size_t offset = 0; offset < kLaneCount * record_size; offset += kCacheLineSize) {
+      __builtin_prefetch(record + offset + kReadLookaheadBytes);
+    }
     const __m512i first_pair =
         add_lane_pairs(fold_record(record, record_size), fold_record(record + record_size, record_size));
     const __m512i second_pair = add_lane_pairs(fold_record(record + 2 * record_size, record_size),

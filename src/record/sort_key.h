@@ -40,6 +40,13 @@ struct KeyField {
   std::uint32_t offset = 0;
   std::uint32_t length = 0;
   bool descending = false;
+
+  // Returns bytes [start, start + 8) of the field, which must have them, as they compare in the sort key.
+  std::uint64_t load_word(const std::byte* record, std::size_t start) const {
+    std::uint64_t word = 0;
+    std::memcpy(&word, record + offset + start, sizeof word);
+    return __builtin_bswap64(word) ^ -static_cast<std::uint64_t>(descending);
+  }
 };
 
 using KeyFieldMessages = google::protobuf::RepeatedPtrField<pb::KeyField>;

@@ -13,11 +13,26 @@ constexpr std::size_t kLaneCount = 8;
 // Records are tallied, classified and copied in groups that stay in the L1 or L2 cache.
 constexpr std::size_t kMaxGroupRecordCount = 256;
 constexpr std::size_t kGroupBytes = 32 * kKiB;
+constexpr std::size_t kPageLookaheadBytes = 256;
 
 Uint128 load_bound_window(const std::string& bound, std::size_t start) {
   std::array<char, sizeof(Uint128)> window{};
   bound.copy(window.data(), window.size(), start);
   return SortKeyFormat::load_big_endian(reinterpret_cast<const std::byte*>(window.data()));
+}
+
+// Returns, for each key, the number of `bounds` that do not exceed it. bounds.size() is a power of two minus one.
+template <typename Key>
+[[gnu::always_inline]] inline std::array<std::size_t, kLaneCount> find_buckets(
+    const std::vector<Key>& bounds, const std::array<Key, kLaneCount>& keys) {
+  std::array<std::size_t, kLaneCount> buckets{};
+  for (std::size_t step = (bounds.size() + 1) / 2; step > 0; step /= 2) {
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
+      buckets[lane] += step & -static_cast<std::size_t>(keys[lane] >= bounds[buckets[lane] + step - 1]);
+    }
+  }
+  return buckets;
 }
 
 }  // namespace
@@ -46,13 +61,20 @@ RangeTable::RangeTable(SortKeyFormat format, const KeyRangeMessages& ranges)
     windows_.push_back(load_bound_window(bound, shared_prefix_.size()));
     max_bound_size_ = std::max(max_bound_size_, bound.size());
   }
-  windows_.resize(std::bit_ceil(bounds_.size() + 1) - 1, ~Uint128{0});
+  if (is_window_exact() && format_.get_fields().front().length >= sizeof(std::uint64_t)) {
+    for (const Uint128 window : windows_) words_.push_back(static_cast<std::uint64_t>(window >> 64));
+    if (std::ranges::adjacent_find(words_) != words_.end()) words_.clear();
+  }
+  const std::size_t padded_count = std::bit_ceil(bounds_.size() + 1) - 1;
+  windows_.resize(padded_count, ~Uint128{0});
+  if (!words_.empty()) words_.resize(padded_count, ~std::uint64_t{0});
 }
 
 void RangeTable::find_ranges(const std::byte* records, std::uint64_t first_ordinal,
                              std::span<std::uint32_t> range_indexes) const {
+  if (!words_.empty()) return find_ranges_by_word(records, first_ordinal, range_indexes);
   const std::size_t record_size = format_.get_record_size();
-  const bool is_window_exact = shared_prefix_.empty() && max_bound_size_ <= sizeof(Uint128);
+  const bool is_exact = is_window_exact();
   std::string scratch;
   for (std::size_t first = 0; first < range_indexes.size(); first += kLaneCount) {
     const std::size_t count = std::min(kLaneCount, range_indexes.size() - first);
@@ -61,18 +83,40 @@ void RangeTable::find_ranges(const std::byte* records, std::uint64_t first_ordin
       keys[lane] = format_.load_window(records + (first + lane) * record_size, first_ordinal + first + lane,
                                        shared_prefix_.size());
     }
-    std::array<std::size_t, kLaneCount> buckets{};
-    for (std::size_t step = (windows_.size() + 1) / 2; step > 0; step /= 2) {
-#pragma GCC unroll 8
-      for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
-        buckets[lane] += step & -static_cast<std::size_t>(keys[lane] >= windows_[buckets[lane] + step - 1]);
-      }
-    }
+    const std::array buckets = find_buckets(windows_, keys);
     for (std::size_t lane = 0; lane < count; ++lane) {
       std::size_t bucket = std::min(buckets[lane], bounds_.size());
-      if (!is_window_exact) {
+      if (!is_exact) {
         bucket = find_long_key_bucket(records + (first + lane) * record_size, first_ordinal + first + lane, bucket,
                                       keys[lane], scratch);
+      }
+      range_indexes[first + lane] = bucket_range_indexes_[bucket];
+    }
+  }
+}
+
+bool RangeTable::is_window_exact() const { return shared_prefix_.empty() && max_bound_size_ <= sizeof(Uint128); }
+
+void RangeTable::find_ranges_by_word(const std::byte* records, std::uint64_t first_ordinal,
+                                     std::span<std::uint32_t> range_indexes) const {
+  const std::size_t record_size = format_.get_record_size();
+  const KeyField field = format_.get_fields().front();
+  const std::size_t bound_count = bounds_.size();
+  for (std::size_t first = 0; first < range_indexes.size(); first += kLaneCount) {
+    const std::size_t count = std::min(kLaneCount, range_indexes.size() - first);
+    std::array<std::uint64_t, kLaneCount> keys;
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
+      keys[lane] = field.load_word(records + (first + std::min(lane, count - 1)) * record_size, 0);
+    }
+    const std::array buckets = find_buckets(words_, keys);
+    for (std::size_t lane = 0; lane < count; ++lane) {
+      std::size_t bucket = std::min(buckets[lane], bound_count);
+      // In bucket 0, the key is less than words_[0].
+      const std::size_t bound_index = std::max<std::size_t>(bucket, 1) - 1;
+      if (keys[lane] == words_[bound_index]) [[unlikely]] {
+        const std::size_t index = first + lane;
+        bucket -= format_.load_window(records + index * record_size, first_ordinal + index) < windows_[bound_index];
       }
       range_indexes[first + lane] = bucket_range_indexes_[bucket];
     }
@@ -133,6 +177,9 @@ void Partitioner::scatter(const std::byte* record, Size record_size, std::uint64
       Cursor& cursor = cursors_[range_index];
       if (cursor.next == nullptr) open_page(range_index);
       std::byte* const destination = cursor.next;
+      // The page was last read by another thread, and the CPU does not prefetch for this many streams.
+      __builtin_prefetch(destination + kPageLookaheadBytes, /*rw=*/1);
+      __builtin_prefetch(destination + kPageLookaheadBytes + kCacheLineSize, /*rw=*/1);
       std::memcpy(destination, record, record_size);
       store_ordinal(destination + record_size, ordinal);
       cursor.next = destination + record_size + kOrdinalSize;

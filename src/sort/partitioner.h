@@ -27,6 +27,10 @@ class RangeTable {
   std::size_t get_range_count() const { return range_count_; }
 
  private:
+  // Returns whether windows_ holds the whole of each bound.
+  bool is_window_exact() const;
+  void find_ranges_by_word(const std::byte* records, std::uint64_t first_ordinal,
+                           std::span<std::uint32_t> range_indexes) const;
   std::size_t find_long_key_bucket(const std::byte* record, std::uint64_t ordinal, std::size_t window_bucket,
                                    Uint128 window, std::string& scratch) const;
 
@@ -40,6 +44,8 @@ class RangeTable {
   std::size_t max_bound_size_ = 0;
   // The 16 bytes of each bound after the shared prefix, padded with maximal values to a power of two minus one.
   std::vector<Uint128> windows_;
+  // The first 8 bytes of each window, if they lie in the first key field and tell all bounds apart. Otherwise empty.
+  std::vector<std::uint64_t> words_;
 };
 
 // Tallies records, tags them with their ordinals and packs them into one open page per range. Not thread-safe.

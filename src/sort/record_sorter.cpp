@@ -14,7 +14,7 @@ constexpr std::size_t kMaxComparisonSortCount = 4;
 constexpr std::size_t kPrefixSampleCount = 16;
 // In records. It covers the latency of a load from DRAM.
 constexpr std::size_t kPrefetchDistance = 24;
-constexpr std::size_t kCacheLineSize = 64;
+constexpr std::size_t kWriteLookaheadBytes = 1024;
 
 int count_leading_zeros(Uint128 value) {
   const auto high = static_cast<std::uint64_t>(value >> 64);
@@ -119,12 +119,8 @@ int RecordSorter::encode_entries(const Group& group, int skipped_bit_count) {
                           [this, depth](const std::byte* record) { return format_.load_tagged_window(record, depth); });
   }
   // The first 8 bytes of the window have enough distinguishing bits, and take a fraction of the instructions.
-  const std::uint64_t inversion = field.descending ? ~std::uint64_t{0} : 0;
-  return encode_windows(group.entries, skipped_bit_count, [=](const std::byte* record) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, record + field.offset + depth, sizeof word);
-    return __builtin_bswap64(word) ^ inversion;
-  });
+  return encode_windows(group.entries, skipped_bit_count,
+                        [=](const std::byte* record) { return field.load_word(record, depth); });
 }
 
 template <typename LoadWindow>
@@ -173,6 +169,9 @@ void gather_records(RecordPointers records, std::size_t size, std::byte* destina
     __builtin_prefetch(upcoming_record);
     __builtin_prefetch(upcoming_record + std::min(size - 1, kCacheLineSize));
     __builtin_prefetch(upcoming_record + size - 1);
+    // A store that misses the cache would block the stores behind it.
+    __builtin_prefetch(destination + index * size + kWriteLookaheadBytes, /*rw=*/1);
+    __builtin_prefetch(destination + index * size + kWriteLookaheadBytes + kCacheLineSize, /*rw=*/1);
     std::memcpy(destination + index * size, records[index], size);
   }
 }

@@ -13,6 +13,7 @@ inline constexpr std::size_t kGiB = 1024 * kMiB;
 
 // Alignment of addresses, offsets and sizes for O_DIRECT.
 inline constexpr std::size_t kIoAlignment = 4 * kKiB;
+inline constexpr std::size_t kCacheLineSize = 64;
 
 constexpr std::uint64_t divide_rounding_up(std::uint64_t value, std::uint64_t divisor) {
   return (value + divisor - 1) / divisor;

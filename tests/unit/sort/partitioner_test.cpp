@@ -35,6 +35,43 @@ std::vector<pb::KeyRange> generate_ranges(const std::vector<std::string>& sort_k
   return ranges;
 }
 
+// Partitions `records` into random ranges, and compares the result with a linear search over the encoded sort keys.
+void check_partitioning(const SortKeyFormat& format, const std::vector<std::byte>& records, std::mt19937_64& random) {
+  const std::size_t record_size = format.get_record_size();
+  const std::size_t record_count = records.size() / record_size;
+  const std::uint64_t first_ordinal = random() % (kMaxRecordCount / 2);
+  std::vector<std::string> sort_keys;
+  for (std::size_t index = 0; index < record_count; ++index) {
+    sort_keys.push_back(format.encode(&records[index * record_size], first_ordinal + index));
+  }
+  const std::vector<pb::KeyRange> ranges = generate_ranges(sort_keys, random);
+  RangeIndexByOrdinal expected;
+  for (std::size_t index = 0; index < sort_keys.size(); ++index) {
+    const auto range = std::ranges::find_if(ranges, [&](const pb::KeyRange& candidate) {
+      return candidate.lower() <= sort_keys[index] &&
+             (candidate.upper().empty() || sort_keys[index] < candidate.upper());
+    });
+    if (range != ranges.end()) expected[first_ordinal + index] = range - ranges.begin();
+  }
+
+  const auto pool = std::make_shared<BufferPool>(std::make_shared<MemoryArena>(kMiB), kIoAlignment, 64);
+  const RangeTable table = make_table(format, ranges);
+  RangeIndexByOrdinal actual;
+  const auto receive_page = [&](std::uint32_t range_index, const Buffer& page) {
+    for (std::size_t start = 0; start < page.size(); start += format.get_tagged_size()) {
+      const std::uint64_t ordinal = load_ordinal(page.data() + start + record_size);
+      EXPECT_TRUE(actual.emplace(ordinal, range_index).second);
+      EXPECT_EQ(std::memcmp(page.data() + start, &records.at((ordinal - first_ordinal) * record_size), record_size), 0);
+    }
+  };
+  Partitioner partitioner(
+      table, [&] { return pool->acquire(); }, receive_page);
+  partitioner.add_records(records, first_ordinal);
+  partitioner.flush();
+  ASSERT_EQ(actual, expected);
+  EXPECT_EQ(partitioner.get_tally().record_count, record_count);
+}
+
 TEST(PartitionerTest, SendsEachRecordToTheRangeThatContainsItsSortKey) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     SCOPED_TRACE(seed);
@@ -43,43 +80,28 @@ TEST(PartitionerTest, SendsEachRecordToTheRangeThatContainsItsSortKey) {
     const std::uint32_t offset = random() % record_size;
     const std::uint32_t length = 1 + random() % (record_size - offset);
     const SortKeyFormat format(record_size, {{offset, length, random() % 2 == 0}});
-    const std::uint64_t first_ordinal = random() % (kMaxRecordCount / 2);
     // Most bytes are equal, so that keys share long prefixes.
     std::vector<std::byte> records(std::size_t{500} * record_size, seed % 2 == 0 ? std::byte{0} : std::byte{0xff});
     const std::uint64_t variation_period = 1 + random() % 300;
     for (std::byte& value : records) value = random() % variation_period == 0 ? std::byte(random()) : value;
 
-    std::vector<std::string> sort_keys;
-    for (std::size_t index = 0; index < 500; ++index) {
-      sort_keys.push_back(format.encode(&records[index * record_size], first_ordinal + index));
-    }
-    const std::vector<pb::KeyRange> ranges = generate_ranges(sort_keys, random);
-    RangeIndexByOrdinal expected;
-    for (std::size_t index = 0; index < sort_keys.size(); ++index) {
-      const auto range = std::ranges::find_if(ranges, [&](const pb::KeyRange& candidate) {
-        return candidate.lower() <= sort_keys[index] &&
-               (candidate.upper().empty() || sort_keys[index] < candidate.upper());
-      });
-      if (range != ranges.end()) expected[first_ordinal + index] = range - ranges.begin();
-    }
+    check_partitioning(format, records, random);
+  }
+}
 
-    const auto pool = std::make_shared<BufferPool>(std::make_shared<MemoryArena>(kMiB), kIoAlignment, 64);
-    const RangeTable table = make_table(format, ranges);
-    RangeIndexByOrdinal actual;
-    const auto receive_page = [&](std::uint32_t range_index, const Buffer& page) {
-      for (std::size_t start = 0; start < page.size(); start += format.get_tagged_size()) {
-        const std::uint64_t ordinal = load_ordinal(page.data() + start + record_size);
-        EXPECT_TRUE(actual.emplace(ordinal, range_index).second);
-        EXPECT_EQ(std::memcmp(page.data() + start, &records.at((ordinal - first_ordinal) * record_size), record_size),
-                  0);
-      }
-    };
-    Partitioner partitioner(
-        table, [&] { return pool->acquire(); }, receive_page);
-    partitioner.add_records(records, first_ordinal);
-    partitioner.flush();
-    ASSERT_EQ(actual, expected);
-    EXPECT_EQ(partitioner.get_tally().record_count, 500);
+TEST(PartitionerTest, SeparatesKeysThatShareTheirFirstEightBytesWithABound) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    constexpr std::size_t kRecordSize = 20;
+    const SortKeyFormat format(kRecordSize, {{1, static_cast<std::uint32_t>(8 + seed % 3), seed % 2 == 0}});
+    std::vector<std::byte> records(2001 * kRecordSize);
+    for (std::byte& value : records) value = std::byte(random());
+    // Pairs of records share 8 key bytes, so that most bounds have a neighbour, but seldom tie with another bound.
+    for (std::size_t start = kRecordSize; start < records.size(); start += 2 * kRecordSize) {
+      std::memcpy(&records[start + 1], &records[start - kRecordSize + 1], 8);
+    }
+    check_partitioning(format, records, random);
   }
 }
 

@@ -1,0 +1,56 @@
+// Microbenchmark of the partitioner. The counter `record` is the time to tally, classify and copy one record.
+
+#include <benchmark/benchmark.h>
+
+#include <deque>
+
+#include "record/generator.h"
+#include "sort/partitioner.h"
+#include "util/buffer_pool.h"
+
+namespace pipesort {
+namespace {
+
+constexpr std::size_t kInputBytes = 100'000'000;
+constexpr std::size_t kPageBytes = 32 * kKiB;
+// Sent pages are reused in order, so that they have left the CPU cache as they have in a sort.
+constexpr std::size_t kPageCount = 2048;
+
+KeyRangeMessages make_equal_ranges(std::size_t range_count) {
+  KeyRangeMessages ranges;
+  std::string lower;
+  for (std::size_t index = 1; index <= range_count; ++index) {
+    const std::size_t bound = index * 0x10000 / range_count;
+    pb::KeyRange& range = *ranges.Add();
+    range.set_lower(lower);
+    lower = {static_cast<char>(bound >> 8), static_cast<char>(bound)};
+    if (index < range_count) range.set_upper(lower);
+  }
+  return ranges;
+}
+
+void partition_records(benchmark::State& state) {
+  const auto record_size = static_cast<std::uint32_t>(state.range(0));
+  const std::size_t record_count = kInputBytes / record_size;
+  const std::vector<std::byte> records = generate_records({"uniform", record_size, record_count, 1});
+  const RangeTable table(SortKeyFormat(record_size, {{.offset = 0, .length = 10}}), make_equal_ranges(state.range(1)));
+  const auto pool =
+      std::make_shared<BufferPool>(std::make_shared<MemoryArena>(kPageCount * kPageBytes), kPageBytes, kPageCount);
+  std::deque<Buffer> sent_pages;
+  const auto acquire_page = [&] {
+    if (pool->get_free_count() == 0) sent_pages.pop_front();
+    return pool->acquire();
+  };
+  Partitioner partitioner(table, acquire_page,
+                          [&](std::uint32_t /*range_index*/, Buffer page) { sent_pages.push_back(std::move(page)); });
+  for ([[maybe_unused]] auto iteration : state) partitioner.add_records(records, 0);
+  state.counters["record"] = {static_cast<double>(record_count),
+                              benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
+}
+
+BENCHMARK(partition_records)->ArgNames({"record_size", "range_count"})->ArgsProduct({{16, 100}, {8, 400}});
+
+}  // namespace
+}  // namespace pipesort
+
+BENCHMARK_MAIN();
