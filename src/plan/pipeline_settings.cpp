@@ -111,7 +111,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   const std::size_t output_bytes =
       settings.stripe_buffer_count * settings.request_bytes + std::min(replica_bytes, arena_bytes / 8);
   // Stripe buffers cannot use the end of a free range, though the merge's smaller pages can.
-  const std::size_t stripe_range_bytes = (settings.stripe_buffer_count + kFreeRangeCount) * settings.request_bytes;
+  const std::size_t stripe_range_bytes = settings.stripe_buffer_count * settings.request_bytes;
   const std::size_t stage_bytes = std::max({exchange_bytes, output_bytes, stripe_range_bytes});
   const SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
   settings.heap_bytes = round_up(

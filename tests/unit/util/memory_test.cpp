@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "util/blocking_queue.h"
 #include "util/buffer_pool.h"
 #include "util/numeric.h"
