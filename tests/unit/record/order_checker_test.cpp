@@ -32,6 +32,23 @@ TEST(OrderCheckerTest, NamesTheMisorderedRecordInsideAndAcrossCalls) {
   EXPECT_THAT([&] { checker.check_without_ordinals(to_bytes("b.")); }, throws_for_index_2);
 }
 
+TEST(OrderCheckerTest, DetectsDisorderAtEveryByteOfALongKey) {
+  constexpr std::uint32_t kKeySize = 10;
+  for (std::size_t index = 0; index < kKeySize; ++index) {
+    SCOPED_TRACE(index);
+    // All bytes after the deciding one point the other way.
+    const std::string small = std::string(index, 'a') + 'b' + std::string(kKeySize - index - 1, '\xff');
+    const std::string large = std::string(index, 'a') + '\xff' + std::string(kKeySize - index - 1, 'b');
+    const auto check_order = [](const std::string& records, bool descending) {
+      OrderChecker(kKeySize, {{0, kKeySize, descending}}).check_without_ordinals(to_bytes(records));
+    };
+    EXPECT_NO_THROW(check_order(small + large, false));
+    EXPECT_NO_THROW(check_order(large + small, true));
+    EXPECT_THROW(check_order(large + small, false), ProofError);
+    EXPECT_THROW(check_order(small + large, true), ProofError);
+  }
+}
+
 TEST(OrderCheckerTest, EqualKeysNeedStrictlyAscendingOrdinals) {
   EXPECT_NO_THROW(make_checker().check_with_ordinals(to_bytes("a.a.b."), Ordinals{4, 5, 0}));
   EXPECT_THROW(make_checker().check_with_ordinals(to_bytes("a.a."), Ordinals{5, 4}), ProofError);
