@@ -20,9 +20,10 @@ constexpr std::size_t kServiceReserveBytes = 4 * kMiB;
 constexpr std::size_t kRequestGranularity = 64 * kKiB;
 // A frame of this size amortizes its announcement and grant.
 constexpr std::size_t kBatchBytes = 256 * kKiB;
-// Input bytes per second that one thread partitions or sorts, with slack for slow processors.
+// Input bytes per second that one thread partitions or sorts, with slack for slow processors. A sort thread also
+// compresses, and takes the page faults of a worker's first sort.
 constexpr double kPartitionRate = 800e6;
-constexpr double kSortRate = 400e6;
+constexpr double kSortRate = 200e6;
 
 struct DiskSummary {
   std::size_t count;
