@@ -1,7 +1,6 @@
 #include "coordinator/server/http_server.h"
 
-#include <httplib.h>
-
+#include "coordinator/server/bounded_http_server.h"
 #include "coordinator/server/connection_threads.h"
 #include "util/error.h"
 #include "util/json.h"
@@ -62,7 +61,9 @@ HandlerResponse describe_protocol_error(const httplib::Request& request, httplib
   if (response.status == 404) {
     write_error(404, ErrorCode::kNotFound, fmt::format("no route for {} {}", request.method, request.path), response);
   } else {
-    write_error(response.status, ErrorCode::kInvalidInput, "malformed HTTP request", response);
+    write_error(response.status, ErrorCode::kInvalidInput,
+                fmt::format("the HTTP request is malformed, or its headers exceed max_size={}", kMaxHttpHeadSize),
+                response);
   }
   return HandlerResponse::Handled;
 }
@@ -95,24 +96,12 @@ void dispatch(const Route& route, const httplib::Request& request, std::string b
                  response);
 }
 
-std::unique_ptr<httplib::Server> create_server(const Credentials& credentials, bool uses_tls) {
-  if (!uses_tls) return std::make_unique<httplib::Server>();
-  auto server =
-      std::make_unique<httplib::SSLServer>(credentials.certificate_path.c_str(), credentials.key_path.c_str());
-  if (!server->is_valid()) {
-    throw InvalidInputError("cannot load certificate={} with key={}", credentials.certificate_path.string(),
-                            credentials.key_path.string());
-  }
-  SSL_CTX_set_min_proto_version(server->ssl_context(), TLS1_3_VERSION);
-  return server;
-}
-
 }  // namespace
 
 HttpServer::HttpServer(const Address& address, Credentials credentials, bool force_tls, std::vector<Route> routes)
     : credentials_(std::move(credentials)),
       routes_(std::move(routes)),
-      server_(create_server(credentials_, is_tls_required(address.host, force_tls))) {
+      server_(std::make_unique<BoundedHttpServer>(credentials_, is_tls_required(address.host, force_tls))) {
   server_->new_task_queue = [] { return new ConnectionThreads(kMaxHttpConnectionCount); };
   server_->set_tcp_nodelay(true)
       .set_keep_alive_timeout(kKeepAliveSeconds)

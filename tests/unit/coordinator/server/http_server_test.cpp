@@ -5,6 +5,7 @@
 
 #include <latch>
 
+#include "coordinator/server/bounded_http_server.h"
 #include "proto/common.pb.h"
 #include "temporary_directory.h"
 #include "util/error.h"
@@ -79,6 +80,31 @@ TEST_F(HttpServerTest, OversizedBodyIsRefused) {
       connect(credentials.token).Post("/echo/a", std::string(kMaxHttpBodySize + 1, ' '), "application/json");
   EXPECT_EQ(result->status, 400);
   EXPECT_THAT(result->body, HasSubstr("exceeds max_size"));
+}
+
+TEST_F(HttpServerTest, HeadSizeIsLimitedForEachRequestWithAndWithoutTls) {
+  const auto make_headers = [](std::size_t total_size) {
+    httplib::Headers headers;
+    while (headers.size() < total_size / kKiB) headers.emplace("X-Padding", std::string(kKiB, 'x'));
+    return headers;
+  };
+  const HttpServer tls_server({"127.0.0.1", 0}, credentials, /*force_tls=*/true, create_routes());
+  for (const std::string& url : {fmt::format("http://127.0.0.1:{}", server.get_port()),
+                                 fmt::format("https://127.0.0.1:{}", tls_server.get_port())}) {
+    httplib::Client client(url);
+    client.set_ca_cert_path(credentials.ca_path);
+    client.set_keep_alive(true);
+    for (int index = 0; index < 3; ++index) {
+      EXPECT_EQ(client.Get("/public", make_headers(kMaxHttpHeadSize / 2))->status, 200) << url;
+    }
+    // Closing a connection with unread bytes resets it, which may discard the response.
+    const httplib::Result result = client.Get("/public", make_headers(kMaxHttpHeadSize));
+    EXPECT_TRUE(!result || result->status == 400) << url;
+  }
+}
+
+TEST_F(HttpServerTest, RangeHeaderIsIgnored) {
+  EXPECT_EQ(connect("").Get("/public", {{"Range", "bytes=0-1,0-1"}})->body, "{}");
 }
 
 TEST_F(HttpServerTest, BlockedHandlersDoNotExhaustThreads) {

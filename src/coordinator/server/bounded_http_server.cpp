@@ -1,0 +1,116 @@
+#include "coordinator/server/bounded_http_server.h"
+
+#include <poll.h>
+
+#include <array>
+#include <optional>
+#include <span>
+
+#include "util/clock.h"
+#include "util/error.h"
+#include "util/file_descriptor.h"
+
+namespace pipesort {
+namespace {
+
+// A blocking connection, whose send and receive timeouts cpp-httplib has set on the socket.
+class ConnectionStream final : public httplib::Stream {
+ public:
+  // `tls_context` may be null. The handshake is part of the first read.
+  ConnectionStream(int descriptor, SSL_CTX* tls_context)
+      : descriptor_(descriptor), bio_(BIO_new_socket(descriptor, BIO_NOCLOSE), BIO_free_all) {
+    if (tls_context == nullptr) return;
+    BIO* const tls_bio = BIO_new_ssl(tls_context, /*client=*/0);
+    if (tls_bio == nullptr || !bio_) throw std::bad_alloc();
+    bio_.reset(BIO_push(tls_bio, bio_.release()));
+  }
+
+  // Returns false if no byte of another request arrives within `idle_timeout`.
+  bool begin_head(std::chrono::milliseconds idle_timeout, Clock::duration head_timeout) {
+    pollfd request{.fd = descriptor_.get(), .events = POLLIN, .revents = 0};
+    if (!is_readable() && ::poll(&request, 1, static_cast<int>(idle_timeout.count())) <= 0) return false;
+    head_limit_ = {kMaxHttpHeadSize, Clock::now() + head_timeout};
+    return true;
+  }
+  void end_head() { head_limit_.reset(); }
+  bool is_in_head() const { return head_limit_.has_value(); }
+
+  ssize_t read(char* data, std::size_t size) override {
+    if (head_limit_ && head_limit_->remaining_bytes < size) return -1;
+    if (unread_.empty()) {
+      if (head_limit_ && Clock::now() > head_limit_->deadline) return -1;
+      const int received_size = BIO_read(bio_.get(), buffer_.data(), static_cast<int>(buffer_.size()));
+      if (received_size <= 0) return received_size;
+      unread_ = std::span(buffer_).first(received_size);
+    }
+    size = std::min(size, unread_.size());
+    std::copy_n(unread_.begin(), size, data);
+    unread_ = unread_.subspan(size);
+    if (head_limit_) head_limit_->remaining_bytes -= size;
+    return static_cast<ssize_t>(size);
+  }
+
+  ssize_t write(const char* data, std::size_t size) override {
+    // cpp-httplib does not repeat a short write of the status line and the headers.
+    for (std::size_t offset = 0, written_size = 0; offset < size; offset += written_size) {
+      if (BIO_write_ex(bio_.get(), data + offset, size - offset, &written_size) != 1) return -1;
+    }
+    return static_cast<ssize_t>(size);
+  }
+
+  bool is_readable() const override { return !unread_.empty() || BIO_pending(bio_.get()) > 0; }
+  bool is_writable() const override { return true; }
+  socket_t socket() const override { return descriptor_.get(); }
+  // No route uses the addresses.
+  void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+  void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+
+ private:
+  struct HeadLimit {
+    std::size_t remaining_bytes = 0;
+    Clock::time_point deadline;
+  };
+
+  const FileDescriptor descriptor_;
+  std::unique_ptr<BIO, decltype(&BIO_free_all)> bio_;
+  std::array<char, 4 * kKiB> buffer_{};
+  std::span<const char> unread_;
+  std::optional<HeadLimit> head_limit_;
+};
+
+}  // namespace
+
+BoundedHttpServer::BoundedHttpServer(const Credentials& credentials, bool uses_tls) {
+  if (!uses_tls) return;
+  tls_context_.reset(SSL_CTX_new(TLS_server_method()));
+  SSL_CTX* const context = tls_context_.get();
+  if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_use_certificate_chain_file(context, credentials.certificate_path.c_str()) != 1 ||
+      SSL_CTX_use_PrivateKey_file(context, credentials.key_path.c_str(), SSL_FILETYPE_PEM) != 1) {
+    throw InvalidInputError("cannot load certificate={} with key={}", credentials.certificate_path.string(),
+                            credentials.key_path.string());
+  }
+}
+
+bool BoundedHttpServer::process_and_close_socket(socket_t descriptor) {
+  // OpenSSL interprets a result together with the thread's error queue, which an earlier connection may have filled.
+  ERR_clear_error();
+  ConnectionStream stream(descriptor, tls_context_.get());
+  const auto end_head = [&stream](httplib::Request& request) {
+    stream.end_head();
+    // Overlapping ranges would multiply the size of a response.
+    request.ranges.clear();
+  };
+  bool is_closed = false;
+  for (std::size_t remaining_count = keep_alive_max_count_; remaining_count > 0 && !is_closed; --remaining_count) {
+    if (svr_sock_ == INVALID_SOCKET ||
+        !stream.begin_head(std::chrono::seconds(keep_alive_timeout_sec_), std::chrono::seconds(read_timeout_sec_))) {
+      break;
+    }
+    const bool is_last_request = remaining_count == 1;
+    if (!process_request(stream, is_last_request, is_closed, end_head) || stream.is_in_head()) return false;
+  }
+  return true;
+}
+
+}  // namespace pipesort

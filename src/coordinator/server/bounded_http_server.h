@@ -1,0 +1,29 @@
+#pragma once
+
+#include <httplib.h>
+
+#include <memory>
+
+#include "net/credentials.h"
+#include "util/numeric.h"
+
+namespace pipesort {
+
+// The request line and all headers of one request.
+inline constexpr std::size_t kMaxHttpHeadSize = 32 * kKiB;
+
+// A cpp-httplib server that closes a connection when the head of a request exceeds kMaxHttpHeadSize or takes longer
+// than the read timeout. cpp-httplib 0.11 itself buffers a head of any size before a handler can check the token.
+class BoundedHttpServer final : public httplib::Server {
+ public:
+  // With `uses_tls`, requires TLS 1.3, and throws InvalidInputError if the certificate or the key cannot be loaded.
+  BoundedHttpServer(const Credentials& credentials, bool uses_tls);
+
+ private:
+  bool process_and_close_socket(socket_t descriptor) override;
+
+  // Null without TLS.
+  std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> tls_context_{nullptr, SSL_CTX_free};
+};
+
+}  // namespace pipesort
