@@ -43,7 +43,10 @@ void JobRunner::validate_request() {
   if (get_request().deadline_seconds() > 0) record_.set_predicted_seconds(job->predict_seconds());
 }
 
-void JobRunner::stage_record() { term_.catalog.put(make_catalog_key(kJobPrefix, get_job_id()), record_); }
+void JobRunner::stage_record() {
+  term_.catalog.put(make_catalog_key(kJobPrefix, get_job_id()), record_);
+  staged_phase_ = record_.status().phase();
+}
 
 void JobRunner::stage_new_output_dataset() {
   cluster_.collector.stage_tombstone(record_.output_dataset_id(), pb::DatasetCommand::abandon);
@@ -92,6 +95,9 @@ void JobRunner::handle_tick() {
     }
     job_->handle_tick();
   });
+  // A new leader adds the time since the stored phase began to that phase. Storing it here, and not in set_phase(),
+  // spares a short job most of these commits.
+  if (is_running() && record_.status().phase() != staged_phase_) stage_record();
 }
 
 void JobRunner::run_put_request(const std::function<void()>& action) {

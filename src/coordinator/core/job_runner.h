@@ -82,6 +82,7 @@ class JobRunner final : public ResumableJobContext {
   TermState& term_;
   // Has the phases that have ended, and no nodes.
   pb::JobRecord record_;
+  std::string staged_phase_;
   std::vector<DatasetPin> pins_;
   JobUsage usage_;
   double progress_seconds_ = 0;
