@@ -102,9 +102,11 @@ void FileStore::apply_command(const pb::DatasetCommand& command, Clock::time_poi
   for (const auto& directory : directories_) {
     try {
       if (deletes) directory->delete_dataset(dataset_id, stop);
-      if (command.action() == pb::DatasetCommand::publish && directory->get_disk().is_usable()) {
+      if (!directory->get_disk().is_usable()) continue;
+      if (command.action() == pb::DatasetCommand::publish) {
         directory->publish_dataset(dataset_id, file_ids, arrival_time, stop);
       }
+      if (command.action() == pb::DatasetCommand::discard) directory->discard_files(dataset_id, file_ids, arrival_time);
     } catch (const DiskFailedError& error) {
       directory->get_disk().mark_failed(error.what());
     } catch (const IoError&) {

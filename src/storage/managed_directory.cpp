@@ -171,6 +171,11 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
   directory_lock = lock_for_commit(dataset_id);
   data_link.rename_to(get_data_path(dataset_id, file_id));
   checksum_link.rename_to(get_checksum_path(dataset_id, file_id));
+  if (datasets_.contains(dataset_id) && datasets_.at(dataset_id).commit_times.contains(file_id)) {
+    // A decision about the replaced copy must not delete this one while the directory is synced.
+    const std::lock_guard lock(mutex_);
+    datasets_.at(dataset_id).commit_times[file_id] = Clock::now();
+  }
   const std::shared_ptr<File> directory_file = File::open_directory(directory);
   directory_lock.unlock();
   disk_.sync(directory_file, stop);
@@ -185,9 +190,31 @@ void ManagedDirectory::publish_dataset(std::uint64_t dataset_id, const std::set<
                                        Clock::time_point decision_time, const std::stop_token& stop) {
   std::unique_lock directory_lock(directory_mutex_);
   if (!datasets_.contains(dataset_id) || datasets_.at(dataset_id).is_published) return;
+  delete_files(dataset_id, decision_time, [&](std::uint64_t file_id) { return !file_ids.contains(file_id); });
+  const std::shared_ptr<File> marker = File::create(get_directory(dataset_id) / kPublishedMarker);
+  const std::shared_ptr<File> directory_file = File::open_directory(get_directory(dataset_id));
+  {
+    const std::lock_guard lock(mutex_);
+    datasets_.at(dataset_id).is_published = true;
+  }
+  directory_lock.unlock();
+  disk_.sync(marker, stop);
+  disk_.sync(directory_file, stop);
+}
+
+void ManagedDirectory::discard_files(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids,
+                                     Clock::time_point decision_time) {
+  const std::lock_guard directory_lock(directory_mutex_);
+  if (!datasets_.contains(dataset_id)) return;
+  // No sync is needed: a file that a power loss brings back is in the next inventory, and is discarded again.
+  delete_files(dataset_id, decision_time, [&](std::uint64_t file_id) { return file_ids.contains(file_id); });
+}
+
+void ManagedDirectory::delete_files(std::uint64_t dataset_id, Clock::time_point decision_time,
+                                    const std::function<bool(std::uint64_t)>& is_selected) {
   Dataset& dataset = datasets_.at(dataset_id);
   for (const auto& [file_id, commit_time] : std::map(dataset.commit_times)) {
-    if (file_ids.contains(file_id) || commit_time > decision_time) continue;
+    if (!is_selected(file_id) || commit_time > decision_time) continue;
     {
       const std::lock_guard lock(mutex_);
       dataset.commit_times.erase(file_id);
@@ -195,15 +222,6 @@ void ManagedDirectory::publish_dataset(std::uint64_t dataset_id, const std::set<
     remove_file(get_checksum_path(dataset_id, file_id));
     remove_file(get_data_path(dataset_id, file_id));
   }
-  const std::shared_ptr<File> marker = File::create(get_directory(dataset_id) / kPublishedMarker);
-  const std::shared_ptr<File> directory_file = File::open_directory(get_directory(dataset_id));
-  {
-    const std::lock_guard lock(mutex_);
-    dataset.is_published = true;
-  }
-  directory_lock.unlock();
-  disk_.sync(marker, stop);
-  disk_.sync(directory_file, stop);
 }
 
 void ManagedDirectory::delete_dataset(std::uint64_t dataset_id, const std::stop_token& stop) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -47,6 +48,10 @@ class ManagedDirectory {
   void publish_dataset(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids,
                        Clock::time_point decision_time, const std::stop_token& stop);
 
+  // Deletes those of `file_ids` that have not been written since `decision_time`. Blocks.
+  void discard_files(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids,
+                     Clock::time_point decision_time);
+
   // Deletes the files that the service created for the dataset, and refuses later commits to it. Blocks.
   void delete_dataset(std::uint64_t dataset_id, const std::stop_token& stop);
 
@@ -58,6 +63,9 @@ class ManagedDirectory {
   };
 
   void scan_dataset(std::uint64_t dataset_id);
+  // Deletes the selected files that were complete at `decision_time`. Requires directory_mutex_ and a known dataset.
+  void delete_files(std::uint64_t dataset_id, Clock::time_point decision_time,
+                    const std::function<bool(std::uint64_t)>& is_selected);
   // Returns a lock on directory_mutex_. Throws RefusedError if the dataset has been deleted.
   std::unique_lock<std::mutex> lock_for_commit(std::uint64_t dataset_id);
   std::filesystem::path get_directory(std::uint64_t dataset_id) const;

@@ -101,7 +101,9 @@ void WorkerNode::apply_command(const pb::DatasetCommand& command, Clock::time_po
   const std::string action = pb::DatasetCommand::Action_Name(command.action());
   try {
     // Writes to a published dataset belong to a repair, which a repeated command must not disturb.
-    if (command.action() == pb::DatasetCommand::remove || !store_.is_published(command.dataset_id())) {
+    const bool is_published =
+        command.action() == pb::DatasetCommand::discard || store_.is_published(command.dataset_id());
+    if (command.action() == pb::DatasetCommand::remove || !is_published) {
       peer_service_.abort_writes(command.dataset_id());
     }
     store_.apply_command(command, arrival_time, stop);

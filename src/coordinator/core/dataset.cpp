@@ -36,21 +36,24 @@ void add_file_condition(const pb::DataFile& file, std::uint32_t replica_count, s
 
 void Dataset::set_manifest(pb::Manifest manifest) {
   manifest_ = std::make_shared<const pb::Manifest>(std::move(manifest));
-  file_ids_.clear();
+  files_.clear();
   replicas_by_worker_.clear();
   condition_version_ = 0;
   for (const pb::Partition& partition : manifest_->partitions()) {
     for (const pb::DataFile& file : partition.files()) {
-      file_ids_.push_back(file.id());
+      files_.push_back(&file);
       for (const pb::Replica& replica : file.replicas()) {
         replicas_by_worker_[replica.worker()].push_back({file.id(), &replica});
       }
     }
   }
-  std::ranges::sort(file_ids_);
+  std::ranges::sort(files_, {}, &pb::DataFile::id);
 }
 
-bool Dataset::has_file(std::uint64_t file_id) const { return std::ranges::binary_search(file_ids_, file_id); }
+const pb::DataFile* Dataset::find_file(std::uint64_t file_id) const {
+  const auto entry = std::ranges::lower_bound(files_, file_id, {}, &pb::DataFile::id);
+  return entry != files_.end() && (*entry)->id() == file_id ? *entry : nullptr;
+}
 
 std::span<const Dataset::HeldReplica> Dataset::get_replicas(const std::string& worker) const {
   const auto entry = replicas_by_worker_.find(worker);

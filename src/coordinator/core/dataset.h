@@ -33,7 +33,8 @@ class Dataset {
   const pb::DatasetHeader& get_header() const { return manifest_->header(); }
   std::uint64_t get_id() const { return get_header().dataset_id(); }
 
-  bool has_file(std::uint64_t file_id) const;
+  // Returns null if the manifest has no such file.
+  const pb::DataFile* find_file(std::uint64_t file_id) const;
   std::span<const HeldReplica> get_replicas(const std::string& worker) const;
 
   // Takes time linear in the number of files, once per version of `membership`.
@@ -42,8 +43,8 @@ class Dataset {
 
  private:
   ManifestPointer manifest_;
-  // Ascending.
-  std::vector<std::uint64_t> file_ids_;
+  // By ascending ID.
+  std::vector<const pb::DataFile*> files_;
   std::map<std::string, std::vector<HeldReplica>> replicas_by_worker_;
   mutable DatasetCondition condition_;
   mutable std::uint64_t condition_version_ = 0;

@@ -57,6 +57,13 @@ void DatasetRegistry::stage_placement(pb::Manifest manifest) {
   *manifest.mutable_header() = previous.get_header();
   manifest.mutable_header()->set_placement_version(previous.get_header().placement_version() + 1);
   dataset->set_manifest(std::move(manifest));
+  for (const auto& entry : membership_.get_workers()) {
+    std::vector<std::uint64_t> file_ids;
+    for (const Dataset::HeldReplica& held : previous.get_replicas(entry.first)) {
+      if (!held.replica->has_imported()) file_ids.push_back(held.file_id);
+    }
+    surplus_replicas_[dataset->get_id()].add_files(*dataset, entry.first, file_ids);
+  }
 
   // A mark applies only to a replica that both placements list.
   for (const auto& [name, worker] : membership_.get_workers()) {
@@ -96,8 +103,24 @@ void DatasetRegistry::stage_unpinned_deletions() {
     term_.catalog.erase(make_catalog_key(kRetiredPrefix, dataset_id));
     collector_.stage_tombstone(dataset_id, pb::DatasetCommand::remove);
     datasets_.erase(dataset_id);
+    surplus_replicas_.erase(dataset_id);
     return true;
   });
+  stage_surplus_deletions();
+}
+
+void DatasetRegistry::stage_surplus_deletions() {
+  for (auto& [dataset_id, surplus] : surplus_replicas_) {
+    const std::shared_ptr<Dataset>& dataset = datasets_.at(dataset_id);
+    // A reader may use an earlier placement, and a repair may be about to list a surplus replica again.
+    if (dataset.use_count() > 1) continue;
+    for (const auto& [worker, file_ids] : surplus.take_deletable_files(*dataset, membership_)) {
+      term_.record_event("", "replicas_discarded",
+                         fmt::format("worker {} deletes file_count={} replaced replicas of dataset {}", worker,
+                                     file_ids.size(), dataset->get_header().name()));
+      collector_.stage_discard(worker, dataset_id, file_ids);
+    }
+  }
 }
 
 void DatasetRegistry::stage_disk_indexes(Dataset& dataset, const Inventory& inventory) {
@@ -133,6 +156,12 @@ void DatasetRegistry::reconcile_inventory(const pb::Registration& registration) 
       }
     }
     if (has_moved_file) stage_disk_indexes(*dataset, inventory);
+  }
+  for (const pb::StoredDataset& stored : registration.datasets()) {
+    if (const DatasetPin dataset = find_by_id(stored.dataset_id())) {
+      surplus_replicas_[stored.dataset_id()].add_files(*dataset, worker,
+                                                       {stored.file_ids().begin(), stored.file_ids().end()});
+    }
   }
   term_.catalog.commit();
   if (missing_count > 0) {

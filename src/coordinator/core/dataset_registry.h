@@ -8,6 +8,7 @@
 
 #include "coordinator/core/garbage_collector.h"
 #include "coordinator/core/inventory.h"
+#include "coordinator/core/surplus_replicas.h"
 
 namespace pipesort {
 
@@ -31,7 +32,7 @@ class DatasetRegistry {
   void stage_placement(pb::Manifest manifest);
   // Throws NotFoundError.
   void stage_retirement(const std::string& name);
-  // Stages the deletion of the retired datasets that nothing pins.
+  // Stages the deletion of the retired datasets and the surplus replicas of the datasets that nothing pins.
   void stage_unpinned_deletions();
 
   // Marks the managed replicas that the worker's inventory lacks as bad, commits the new disk indexes of
@@ -41,6 +42,7 @@ class DatasetRegistry {
  private:
   void stage_disk_indexes(Dataset& dataset, const Inventory& inventory);
   void stage_manifest(const DatasetPin& dataset);
+  void stage_surplus_deletions();
 
   TermState& term_;
   Membership& membership_;
@@ -48,6 +50,8 @@ class DatasetRegistry {
   std::map<std::uint64_t, std::shared_ptr<Dataset>> datasets_;
   std::map<std::string, std::uint64_t> ids_by_name_;
   std::set<std::uint64_t> retired_ids_;
+  // By dataset ID. A new leader learns them from the inventories.
+  std::map<std::uint64_t, SurplusReplicas> surplus_replicas_;
 };
 
 }  // namespace pipesort

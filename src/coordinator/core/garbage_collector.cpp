@@ -55,6 +55,13 @@ void GarbageCollector::stage_publication(const DatasetPin& dataset) {
   });
 }
 
+void GarbageCollector::stage_discard(const std::string& worker, std::uint64_t dataset_id,
+                                     const std::set<std::uint64_t>& file_ids) {
+  pb::DatasetCommand command = make_command(dataset_id, pb::DatasetCommand::discard);
+  command.mutable_file_ids()->Add(file_ids.begin(), file_ids.end());
+  term_.catalog.run_after_commit([this, worker, command] { send_command(worker, command); });
+}
+
 void GarbageCollector::reconcile_inventory(const pb::Registration& registration,
                                            const std::function<DatasetPin(std::uint64_t)>& find_dataset) {
   unsettled_dataset_ids_.erase(registration.worker());
@@ -77,7 +84,7 @@ void GarbageCollector::reconcile_inventory(const pb::Registration& registration,
     const auto entry = commands.find(stored.dataset_id());
     if (!dataset || entry == commands.end()) continue;
     for (const std::uint64_t file_id : stored.file_ids()) {
-      if (dataset->has_file(file_id)) entry->second.add_file_ids(file_id);
+      if (dataset->find_file(file_id) != nullptr) entry->second.add_file_ids(file_id);
     }
   }
   for (const auto& entry : commands) send_command(registration.worker(), entry.second);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,9 @@ class GarbageCollector {
   void stage_tombstone(std::uint64_t dataset_id, pb::DatasetCommand::Action action);
   // After the commit, tells each worker which of its files the manifest lists.
   void stage_publication(const DatasetPin& dataset);
+
+  // After the commit, tells `worker` to delete its replicas of `file_ids`.
+  void stage_discard(const std::string& worker, std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids);
 
   // Sends the commands that a registering worker has missed. `find_dataset` returns null for an unknown ID.
   void reconcile_inventory(const pb::Registration& registration,

@@ -142,6 +142,47 @@ TEST_F(DatasetLifecycleTest, DrainedWorkerCanBeForgottenWithoutDegradingData) {
   EXPECT_EQ(get_health(), pb::DatasetStatus::healthy);
 }
 
+TEST_F(DatasetLifecycleTest, ReturningWorkerDeletesTheReplicasThatRepairHasReplaced) {
+  const std::size_t file_count = count_files();
+  cluster_.stop_worker(1);
+  cluster_.run_until("the repair ends", [&] { return cluster_.counters["job_succeeded"] == 2; });
+  cluster_.stop_leader(0);
+  cluster_.run_for(5);
+  EXPECT_GT(count_files(), file_count);
+  cluster_.restart_worker(1);
+  cluster_.run_for(2);
+  EXPECT_EQ(count_files(), file_count);
+  EXPECT_EQ(get_health(), pb::DatasetStatus::healthy);
+}
+
+TEST_F(DatasetLifecycleTest, DrainedWorkerKeepsItsFilesUntilTheLastReaderEnds) {
+  const std::size_t file_count = cluster_.get_worker(0).count_files();
+  const pb::ReadLease lease = get_leader().acquire_lease("input");
+  get_leader().set_node_draining("w0", true);
+  cluster_.run_until("the repair ends", [&] {
+    get_leader().renew_lease(lease.lease_id());
+    return cluster_.counters["job_succeeded"] == 2;
+  });
+  cluster_.run_for(1);
+  EXPECT_EQ(cluster_.get_worker(0).count_files(), file_count);
+  get_leader().release_lease(lease.lease_id());
+  cluster_.run_for(1);
+  EXPECT_EQ(cluster_.get_worker(0).count_files(), 0);
+}
+
+TEST_F(DatasetLifecycleTest, OldCatalogKeepsUnlistedReplicasWhileTheListedOnesAreMissing) {
+  const CatalogEntries backup = cluster_.store.entries;
+  const std::size_t file_count = count_files();
+  for (const char* worker : {"w0", "w1"}) get_leader().set_node_draining(worker, true);
+  cluster_.run_until("the drained workers are empty",
+                     [&] { return cluster_.get_worker(0).count_files() + cluster_.get_worker(1).count_files() == 0; });
+  cluster_.stop_leader(0);
+  cluster_.store.entries = prepare_restored_catalog(backup, /*new_catalog_id=*/7);
+  cluster_.run_for(kFailureTimeoutSeconds);
+  EXPECT_EQ(get_health(), pb::DatasetStatus::unavailable);
+  EXPECT_EQ(count_files(), file_count);
+}
+
 TEST_F(DatasetLifecycleTest, ExpiryKeepsNewestAndYoungDatasets) {
   for (const char* name : {"day-1", "day-2", "day-3"}) {
     cluster_.run_job(make_generate_request(name, 4, 1));

@@ -83,6 +83,15 @@ TEST_F(FileStoreTest, DelayedPublishKeepsAFileThatALaterRepairWrote) {
   EXPECT_THAT(node->list_file_ids(), ElementsAre(2));
 }
 
+TEST_F(FileStoreTest, DiscardDeletesOnlyNamedFilesThatWereNotWrittenAgain) {
+  for (const std::uint64_t file_id : {1, 2, 3}) write_local_file(file_id);
+  const Clock::time_point arrival_time = Clock::now();
+  write_local_file(2);
+  node->store.apply_command(make_command(pb::DatasetCommand::discard, {1, 2}), arrival_time);
+  EXPECT_FALSE(fs::exists(node->get_data_path(1)));
+  EXPECT_THAT(node->list_file_ids(), ElementsAre(2, 3));
+}
+
 TEST_F(FileStoreTest, PathThatIsNotUtf8IsNotImported) {
   const fs::path path = node->root / "import/caf\xe9";
   write_file_atomically(path, records);

@@ -123,7 +123,20 @@ void ModelWorker::check_deletion(std::uint32_t disk_index, std::uint64_t dataset
   }
 }
 
+void ModelWorker::discard_files(const pb::DatasetCommand& command) {
+  settled_dataset_ids_.push_back(command.dataset_id());
+  for (std::uint32_t disk_index = 0; disk_index < disks.size(); ++disk_index) {
+    const auto entry = disks[disk_index].datasets.find(command.dataset_id());
+    if (entry == disks[disk_index].datasets.end() || disks[disk_index].has_failed) continue;
+    for (const std::uint64_t file_id : command.file_ids()) {
+      check_deletion(disk_index, command.dataset_id(), file_id);
+      entry->second.file_ids.erase(file_id);
+    }
+  }
+}
+
 void ModelWorker::apply_command(const pb::DatasetCommand& command) {
+  if (command.action() == pb::DatasetCommand::discard) return discard_files(command);
   const std::uint64_t dataset_id = command.dataset_id();
   const bool is_publish = command.action() == pb::DatasetCommand::publish;
   if (!is_publish && world_.manifests.contains(dataset_id)) {

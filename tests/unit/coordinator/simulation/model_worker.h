@@ -74,6 +74,7 @@ class ModelWorker {
   void fill_report(Task& task, bool is_first_report, pb::TaskReport& report);
   void fill_disks(google::protobuf::RepeatedPtrField<pb::DiskStatus>& statuses) const;
   void apply_command(const pb::DatasetCommand& command);
+  void discard_files(const pb::DatasetCommand& command);
   void check_deletion(std::uint32_t disk_index, std::uint64_t dataset_id, std::uint64_t file_id) const;
   void run_dataset_task(const pb::DatasetTaskSpec& spec, pb::DatasetTaskResult& result);
   bool can_reach_source(std::uint64_t dataset_id, const pb::DataFile& file) const;
