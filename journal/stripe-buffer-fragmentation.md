@@ -17,3 +17,11 @@ costs memory only where it exceeds the reserves for the exchange and for replica
 30 s.
 
 An allocation that can never succeed still waits until the job's no-progress timeout.
+
+## Slack was not the cure
+
+The same hang had appeared an hour earlier with 100-byte records (a pool waited for a 1 MiB slab), and came back under
+concurrent uploads, whose borrowed buffers leave holes anywhere. Each allowance fixed one layout. The arena now trades
+free ranges that are large enough only together for one fresh mapping, and returns their pages to the kernel. An
+allocation therefore succeeds whenever the bytes are free. Both allowances are gone, which gives 1 MiB back to retained
+runs.

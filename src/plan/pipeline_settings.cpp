@@ -12,8 +12,8 @@ namespace {
 // Code, stacks and heap of a worker, and the kernel's page tables.
 constexpr std::size_t kProcessOverheadBytes = 20 * kMiB;
 constexpr std::size_t kMemoryPerOverheadByte = 32;
-// Two connections, with their kernel and TLS state, and the member's entry in the round's plan.
-constexpr std::size_t kPeerOverheadBytes = 48 * kKiB;
+// One connection, with its kernel and TLS state, and the member's entry in the round's plan.
+constexpr std::size_t kPeerOverheadBytes = 32 * kKiB;
 // Left in the arena for readers and uploads that run beside the sort.
 constexpr std::size_t kServiceReserveBytes = 4 * kMiB;
 // The size of a checksum block. A read buffer holds one more than a request, because reads cover whole blocks.
@@ -111,9 +111,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   const std::size_t replica_bytes = (shape.output_replica_count - 1) * disks.count * settings.request_bytes;
   const std::size_t output_bytes =
       settings.stripe_buffer_count * settings.request_bytes + std::min(replica_bytes, arena_bytes / 8);
-  // Stripe buffers cannot use the end of a free range, though the merge's smaller pages can.
-  const std::size_t stripe_range_bytes = settings.stripe_buffer_count * settings.request_bytes;
-  const std::size_t stage_bytes = std::max({exchange_bytes, output_bytes, stripe_range_bytes});
+  const std::size_t stage_bytes = std::max(exchange_bytes, output_bytes);
   const SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
   settings.heap_bytes = round_up(
       (settings.sort_thread_count + 1) * get_sort_heap_bytes(format, settings.batch_page_count * settings.page_bytes) +

@@ -8,13 +8,13 @@
 namespace pipesort {
 namespace {
 
-// Rates differ this much through measurement noise alone.
-constexpr double kRateTolerance = 0.12;
+// Rates differ this much through measurement noise alone. Output offload covers smaller differences that are real.
+constexpr double kRateTolerance = 0.15;
 // A short measurement cannot justify a larger difference from the median.
 constexpr double kMaxRateFactor = 8;
 // If the cluster's disks need less time than this per pass, their measured rates are mostly noise, and ranges are
 // equal.
-constexpr double kMinPassSeconds = 5;
+constexpr double kMinPassSeconds = 15;
 constexpr int kExchangeStepCount = 100;
 constexpr int kBisectionStepCount = 40;
 
