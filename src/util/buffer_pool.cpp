@@ -14,11 +14,9 @@ BufferPool::BufferPool(std::shared_ptr<MemoryArena> arena, std::size_t buffer_si
 }
 
 void BufferPool::grow(std::size_t buffer_count, const std::stop_token& stop) {
-  std::vector<Buffer> slabs;
+  std::vector<Buffer> slabs = arena_->allocate_multiple(buffer_size_, buffer_count, stop);
   std::vector<std::byte*> addresses;
-  while (addresses.size() < buffer_count) {
-    const Buffer& slab =
-        slabs.emplace_back(arena_->allocate_multiple(buffer_size_, buffer_count - addresses.size(), stop));
+  for (const Buffer& slab : slabs) {
     for (std::size_t offset = 0; offset < slab.size(); offset += buffer_size_)
       addresses.push_back(slab.data() + offset);
   }

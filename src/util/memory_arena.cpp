@@ -3,7 +3,6 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <vector>
 
 #include "util/numeric.h"
 #include "util/wait.h"
@@ -20,6 +19,8 @@ MutableBytes map_memory(std::size_t size) {
   madvise(address, size, MADV_DONTDUMP);
   return {static_cast<std::byte*>(address), size};
 }
+
+std::size_t get_aligned_capacity(std::size_t size) { return round_up(std::max<std::size_t>(size, 1), kIoAlignment); }
 
 void discard_pages(const Buffer& buffer) { madvise(buffer.data(), buffer.capacity(), MADV_DONTNEED); }
 
@@ -38,24 +39,28 @@ MemoryArena::MemoryArena(std::size_t capacity) : memory_(map_memory(round_up(cap
 
 MemoryArena::~MemoryArena() { munmap(memory_.data(), memory_.size()); }
 
-Buffer MemoryArena::allocate_multiple(std::size_t size, std::size_t max_count, const std::stop_token& stop) {
-  if (size > get_capacity()) throw RefusedError("buffer size={} exceeds the memory budget={}", size, get_capacity());
-  // Declared before the lock: on cancellation, the buffer must be released after the mutex.
-  Buffer buffer;
+std::vector<Buffer> MemoryArena::allocate_multiple(std::size_t size, std::size_t count, const std::stop_token& stop) {
+  const std::size_t unit = get_aligned_capacity(size);
+  if (count > get_capacity() / unit) {
+    throw RefusedError("count={} buffers of size={} exceed the memory budget={}", count, size, get_capacity());
+  }
+  // Declared before the lock: after an exception, the slabs must be released after the mutex.
+  std::vector<Buffer> slabs;
   std::unique_lock lock(mutex_);
   ++waiter_count_;
-  released_.wait(lock, stop, [&] {
-    if (!buffer) buffer = take_first_fit(size, max_count);
-    if (!buffer) buffer = replace_fragments(size);
-    return static_cast<bool>(buffer);
-  });
+  released_.wait(lock, stop, [&] { return sum_free_ranges() >= count * unit; });
   --waiter_count_;
   throw_if_cancelled(stop);
-  return buffer;
+  for (; count > 0; count -= slabs.back().capacity() / unit) {
+    Buffer& slab = slabs.emplace_back();
+    slab = take_first_fit(size, count);
+    if (!slab) slab = replace_fragments(size);
+  }
+  return slabs;
 }
 
 Buffer MemoryArena::try_borrow(std::size_t size) {
-  const std::size_t capacity = round_up(std::max<std::size_t>(size, 1), kIoAlignment);
+  const std::size_t capacity = get_aligned_capacity(size);
   const std::lock_guard lock(mutex_);
   const auto range = std::find_if(free_ranges_.rbegin(), free_ranges_.rend(),
                                   [&](const auto& entry) { return entry.second >= capacity; });
@@ -90,7 +95,7 @@ std::size_t MemoryArena::sum_free_ranges() const {
 }
 
 Buffer MemoryArena::take_first_fit(std::size_t size, std::size_t max_count) {
-  const std::size_t unit = round_up(std::max<std::size_t>(size, 1), kIoAlignment);
+  const std::size_t unit = get_aligned_capacity(size);
   const auto range = std::ranges::find_if(free_ranges_, [&](const auto& entry) { return entry.second >= unit; });
   if (range == free_ranges_.end()) return {};
   const auto [address, range_size] = *range;
@@ -106,8 +111,7 @@ Buffer MemoryArena::take_first_fit(std::size_t size, std::size_t max_count) {
 // Free ranges that are large enough only together are traded for one new mapping. Without this, a caller that has
 // budgeted exactly could wait forever.
 Buffer MemoryArena::replace_fragments(std::size_t size) {
-  const std::size_t capacity = round_up(std::max<std::size_t>(size, 1), kIoAlignment);
-  if (sum_free_ranges() < capacity) return {};
+  const std::size_t capacity = get_aligned_capacity(size);
   const auto mapping = std::make_shared<SeparateMapping>();
   Buffer buffer(mapping, map_memory(capacity));
   for (std::size_t missing_bytes = capacity; missing_bytes > 0; missing_bytes -= mapping->fragments.back().size()) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 #include <stop_token>
+#include <vector>
 
 #include "util/buffer.h"
 
@@ -20,11 +21,13 @@ class MemoryArena final : public BufferOwner, public std::enable_shared_from_thi
   // Returns a buffer of `size` bytes whose capacity is rounded up to kIoAlignment, waiting until that many bytes are
   // free, adjacent or not.
   // Throws RefusedError if `size` exceeds the arena's capacity, and CancelledError.
-  Buffer allocate(std::size_t size, const std::stop_token& stop = {}) { return allocate_multiple(size, 1, stop); }
+  Buffer allocate(std::size_t size, const std::stop_token& stop = {}) {
+    return std::move(allocate_multiple(size, 1, stop).front());
+  }
 
-  // Like allocate(), but returns room for as many aligned units of `size` bytes, up to `max_count`, as the first
-  // sufficient free range has.
-  Buffer allocate_multiple(std::size_t size, std::size_t max_count, const std::stop_token& stop = {});
+  // Like allocate(), but returns slabs that together have room for `count` aligned units of `size` bytes. It takes
+  // nothing until it can take all, so callers that wait cannot block each other.
+  std::vector<Buffer> allocate_multiple(std::size_t size, std::size_t count, const std::stop_token& stop = {});
 
   // Like allocate(), but returns the buffer's pages to the kernel. While the buffer exists and is not touched, the
   // process may use that much more memory outside the arena.

@@ -57,6 +57,17 @@ TEST(BufferPoolTest, FillsEveryFreeRangeOfTheArena) {
   EXPECT_EQ(std::make_shared<BufferPool>(arena, 64 * kKiB, 15)->get_free_count(), 15);
 }
 
+TEST(BufferPoolTest, HoldsNoMemoryWhileItWaitsForMore) {
+  const auto arena = std::make_shared<MemoryArena>(4 * kIoAlignment);
+  Buffer obstacle = arena->allocate(kIoAlignment);
+  ThreadGroup threads;
+  threads.spawn("pool", [&](const std::stop_token& stop) { std::make_shared<BufferPool>(arena, 1, 4, stop); });
+  while (arena->try_borrow(kIoAlignment)) std::this_thread::yield();
+  EXPECT_EQ(arena->get_free_bytes(), 3 * kIoAlignment);
+  obstacle = {};
+  threads.join();
+}
+
 TEST(BufferPoolTest, ReleaseWakesAWaitingThread) {
   const auto pool = std::make_shared<BufferPool>(std::make_shared<MemoryArena>(kMiB), 1, 1);
   Buffer buffer = pool->acquire();
