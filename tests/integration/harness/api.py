@@ -2,7 +2,6 @@
 
 import http.client
 import json
-import re
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -77,8 +76,4 @@ def get_coordinator_config(cluster, index=0):
 
 def configure_coordinator(cluster, index=0, **values):
     """Sets keys in the configuration file, for the coordinator's next start."""
-    path = get_coordinator_config(cluster, index)
-    text = path.read_text()
-    for key, value in values.items():
-        text = re.sub(rf"(?m)^{key} = .*\n", "", text) + f"{key} = {json.dumps(value)}\n"
-    path.write_text(text)
+    cluster.configure("coordinator", index, **values)

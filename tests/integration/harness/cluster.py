@@ -6,13 +6,17 @@ import re
 import select
 import shutil
 import signal
+import subprocess
+import threading
+from contextlib import suppress
 from pathlib import Path
 
-from harness.program import Invocation, assert_no_sanitizer_report, run_pipesort
+from harness.program import BINARY, Invocation, assert_no_sanitizer_report, run_pipesort
 from harness.waiting import wait_until
 
 LOG_TAIL_LINE_COUNT = 25
 EXIT_TIMEOUT_SECONDS = 60
+START_TICKS_FIELD_INDEX = 19
 
 
 def format_options(options):
@@ -25,12 +29,18 @@ def format_options(options):
     return arguments
 
 
+def read_process_fields(pid):
+    """Returns the fields of /proc/PID/stat from the third one, the state."""
+    return Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+
+
 class Cluster:
     """`role` is "worker", "coordinator" or "etcd". Worker I is named "worker-I"."""
 
     def __init__(self, directory):
         self.directory = Path(directory)
         self.client_config = self.directory / "client.toml"
+        self.process_table_lock = threading.Lock()
 
     def start(self, **options):
         """Takes the options of `cluster start`. On an existing cluster it restarts the processes that have exited."""
@@ -143,6 +153,48 @@ class Cluster:
         """Kills the process, and then starts it along with any other that has exited."""
         self.kill(role, index)
         self.start()
+
+    def start_process(self, role, index):
+        """Starts one process that has exited, and no other, without waiting until it is ready. Thread-safe."""
+        entry = self.get_process(role, index)
+        command = ["etcd", "--config-file"] if role == "etcd" else [BINARY, role, "--config"]
+        with open(entry["log"], "ab") as log:
+            directory = Path(entry["config"]).parent
+            pid = subprocess.Popen([*command, entry["config"]], cwd=directory, stdout=log, stderr=log).pid
+        with self.process_table_lock:
+            path = self.directory / "cluster.json"
+            table = json.loads(path.read_text())
+            start_ticks = int(read_process_fields(pid)[START_TICKS_FIELD_INDEX])
+            table["processes"][table["processes"].index(entry)].update(pid=pid, start_ticks=start_ticks)
+            path.with_suffix(".new").write_text(json.dumps(table))
+            path.with_suffix(".new").rename(path)
+
+    def is_running(self, role, index):
+        try:
+            return read_process_fields(self.get_process(role, index)["pid"])[0] != "Z"
+        except FileNotFoundError:
+            return False
+
+    def configure(self, role, index, **values):
+        """Sets top-level keys in the configuration file of a worker or coordinator, for its next start."""
+        path = Path(self.get_process(role, index)["config"])
+        text = path.read_text()
+        for key, value in values.items():
+            text = f"{key} = {json.dumps(value)}\n" + re.sub(rf"(?m)^{key} = .*\n", "", text)
+        path.write_text(text)
+
+    def list_descriptors(self, role, index):
+        """Returns the target of each open descriptor of a process, by its path in /proc."""
+        targets = {}
+        for path in Path(f"/proc/{self.get_process(role, index)['pid']}/fd").iterdir():
+            with suppress(FileNotFoundError):
+                targets[path] = os.readlink(path)
+        return targets
+
+    def list_scratch_files(self, node_index):
+        """Returns paths in /proc for the files that hold a worker's runs, which have no name."""
+        pattern = re.compile(r"/disk-\d+/#\d+ \(deleted\)$")
+        return [path for path, target in self.list_descriptors("worker", node_index).items() if pattern.search(target)]
 
     def throttle(self, node_index, disk_index, disk_bandwidth):
         options = {"directory": self.directory, "node": node_index, "disk": disk_index}

@@ -1,0 +1,161 @@
+"""Tests a History against the guarantees in docs/guarantees.md. Each check yields one message per violation."""
+
+import math
+from collections import defaultdict
+
+from chaos.linearizability import ABSENT, ANY, PRESENT, Transition, find_impossible_transition
+from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_NOT_FOUND, EXIT_REFUSED, EXIT_UNAVAILABLE
+
+WRITE_COMMANDS = ("sort", "put", "import")
+TERMINAL_STATES = ("succeeded", "failed", "cancelled")
+JOB_EXIT_CODES = (0, EXIT_FAILED, EXIT_REFUSED, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, EXIT_CANCELLED)
+CLIENT_KILL_EXIT_CODE = -9
+
+
+def select_operations(history, *commands):
+    return [operation for operation in history.operations if operation.command in commands]
+
+
+def group_attempts(history):
+    """Returns the commands that submitted each job, in order, by job ID."""
+    attempts = defaultdict(list)
+    for operation in select_operations(history, *WRITE_COMMANDS):
+        attempts[operation.job_id].append(operation)
+    return attempts
+
+
+def get_final_state(history, job_id):
+    return history.final_jobs.get(job_id, {}).get("state")
+
+
+def list_published_jobs(history):
+    """Returns the first attempt of each job that succeeded, and the time by which a client knew that."""
+    return [
+        (attempts[0], min((attempt.end for attempt in attempts if attempt.exit_code == 0), default=math.inf))
+        for job_id, attempts in group_attempts(history).items()
+        if get_final_state(history, job_id) == "succeeded"
+    ]
+
+
+def check_reported_tallies(history):
+    for operation in select_operations(history, "sort", "put"):
+        for key in ("record_count", "checksum") if operation.exit_code == 0 else ():
+            if operation.response[key] != operation.request[key]:
+                yield f"{key} differs from the input's: {operation}"
+
+
+def check_job_outcomes(history):
+    """A job has one outcome, which every client and the catalog report."""
+    for operation in select_operations(history, *WRITE_COMMANDS, "cancel"):
+        state, final_state = operation.response.get("state"), get_final_state(history, operation.job_id)
+        if state in TERMINAL_STATES and state != final_state:
+            yield f"final_state={final_state} contradicts {operation}"
+        if operation.command != "cancel" and operation.exit_code == 0 and state != "succeeded":
+            yield f"exit_code=0 without success: {operation}"
+    for job_id, attempts in group_attempts(history).items():
+        is_denied = all(attempt.exit_code not in (0, EXIT_UNAVAILABLE, CLIENT_KILL_EXIT_CODE) for attempt in attempts)
+        if is_denied and get_final_state(history, job_id) == "succeeded":
+            yield f"the job succeeded although its client reported an error: {attempts[-1]}"
+
+
+def list_transitions(history):
+    """Returns the transitions of each dataset name."""
+    transitions = defaultdict(list)
+    for job, end in list_published_jobs(history):
+        required_state = ANY if job.request["replace"] else ABSENT
+        transitions[job.name].append(Transition(job.start, end, required_state, job.request["digest"]))
+    for operation in select_operations(history, "get", "rm"):
+        start, end = operation.start, operation.end
+        if operation.exit_code == EXIT_NOT_FOUND:
+            transitions[operation.name].append(Transition(start, end, ABSENT))
+        elif operation.exit_code == 0 and operation.command == "get":
+            transitions[operation.name].append(Transition(start, end, operation.response["digest"]))
+        elif operation.exit_code == 0:
+            transitions[operation.name].append(Transition(start, end, PRESENT, ABSENT))
+        elif operation.command == "rm":
+            transitions[operation.name].append(Transition(start, math.inf, PRESENT, ABSENT, is_optional=True))
+    return transitions
+
+
+def check_atomic_publication(history):
+    """Each read returns exactly the expected bytes of the job that last succeeded for that name, or no dataset."""
+    for name, transitions in list_transitions(history).items():
+        if transition := find_impossible_transition(transitions):
+            yield f"no order of the operations on name={name} explains {transition}"
+    for operation in select_operations(history, "get"):
+        if operation.exit_code != 0 and "digest" in operation.response:
+            yield f"a failed read left a file: {operation}"
+
+
+def may_lack_replicas(history, read):
+    """Whether the read's dataset may have had a single replica."""
+    return any(
+        job.request["replica_count"] == 1 or "dataset_degraded" in history.final_jobs[job.job_id]["counters"]
+        for job, _ in list_published_jobs(history)
+        if job.name == read.name
+    )
+
+
+def check_durability(history):
+    """Only one worker loses replicas, so all replicated data is readable once the faults have ended."""
+    has_lost_replicas = any(fault.destroys_replicas for fault in history.faults)
+    for read in select_operations(history, "get"):
+        is_unreadable = read.start > history.healed_time and read.exit_code not in (0, EXIT_NOT_FOUND)
+        if is_unreadable and not (has_lost_replicas and may_lack_replicas(history, read)):
+            yield f"published data is lost: {read}"
+
+
+def check_availability(history):
+    """With one faulty worker, nothing fails that has two replicas of its input."""
+    if not history.has_one_faulty_worker:
+        return
+    for operation in select_operations(history, "sort", "put", "get"):
+        if operation.exit_code not in (EXIT_FAILED, EXIT_UNAVAILABLE):
+            continue
+        if operation.command == "get":
+            is_replicated = not may_lack_replicas(history, operation)
+        else:
+            key = "input_replica_count" if operation.command == "sort" else "replica_count"
+            is_replicated = operation.request[key] > 1
+        if is_replicated:
+            yield f"one faulty worker caused a failure: {operation}"
+
+
+def check_termination(history):
+    for operation in history.operations:
+        if operation.exit_code is None:
+            yield f"the client hung: {operation}"
+        elif operation.exit_code not in (*JOB_EXIT_CODES, CLIENT_KILL_EXIT_CODE):
+            yield f"unexpected exit_code: {operation}"
+    for job_id in group_attempts(history):
+        if get_final_state(history, job_id) not in (*TERMINAL_STATES, None):
+            yield f"job_id={job_id} did not end"
+    for name in history.crashed_processes:
+        yield f"process {name} exited by itself"
+
+
+def check_imported_files(history):
+    for path, digest in history.initial_file_digests.items():
+        if history.final_file_digests.get(path) != digest:
+            yield f"input file {path} was modified or deleted"
+
+
+def check_cleanup(history):
+    for path in history.leftover_files:
+        yield f"file {path} was not deleted"
+
+
+CHECKS = (
+    check_reported_tallies,
+    check_job_outcomes,
+    check_atomic_publication,
+    check_durability,
+    check_availability,
+    check_termination,
+    check_imported_files,
+    check_cleanup,
+)
+
+
+def list_violations(history):
+    return [f"seed={history.seed} {check.__name__}: {message}" for check in CHECKS for message in check(history)]

@@ -1,0 +1,61 @@
+"""The record of one chaos run. It is all that the checker sees."""
+
+import json
+import time
+from dataclasses import asdict, dataclass, field
+
+
+@dataclass
+class Operation:
+    """One client command. Times are seconds on a monotonic clock."""
+
+    command: str
+    start: float
+    end: float
+    # Negative if the client was killed, and None if it hung.
+    exit_code: int | None
+    # The dataset that the command writes, reads or removes.
+    name: str = ""
+    job_id: str = ""
+    # For a job: replace, replica_count, input, input_replica_count, and the expected digest, checksum and record_count.
+    request: dict = field(default_factory=dict)
+    # For a job: state, checksum and record_count. For `get`: the digest of the output file, if one exists.
+    response: dict = field(default_factory=dict)
+    error: str = ""
+
+
+@dataclass
+class Fault:
+    kind: str
+    target: str
+    start: float
+    end: float
+    destroys_replicas: bool = False
+
+
+@dataclass
+class History:
+    seed: int
+    # Whether all faults of workers, disks and links involve the same worker.
+    has_one_faulty_worker: bool
+    operations: list = field(default_factory=list)
+    faults: list = field(default_factory=list)
+    # Operations that start after this time meet no fault.
+    healed_time: float = 0
+    # The state and counters of each job in the catalog at the end, by job ID.
+    final_jobs: dict = field(default_factory=dict)
+    # The digests of the imported files by path.
+    initial_file_digests: dict = field(default_factory=dict)
+    final_file_digests: dict = field(default_factory=dict)
+    # What remained on the workers' disks after all datasets were removed.
+    leftover_files: list = field(default_factory=list)
+    crashed_processes: list = field(default_factory=list)
+    # The number of events in the coordinators' logs, by kind.
+    event_counts: dict = field(default_factory=dict)
+
+    def save(self, path):
+        path.write_text(json.dumps(asdict(self), indent=1))
+
+
+def get_time():
+    return round(time.monotonic(), 6)

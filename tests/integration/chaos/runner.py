@@ -1,0 +1,143 @@
+"""One chaos run: a cluster, concurrent clients and faults, and the final observations."""
+
+import json
+import threading
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from random import Random
+
+from chaos.faults import FaultInjector
+from chaos.history import History, get_time
+from chaos.workload import INPUTS, OUTPUT_NAMES, Workload, compute_digest
+from harness.cluster import Cluster
+from harness.network import Network
+from harness.waiting import wait_until
+
+NODE_COUNT = 5
+DISK_BANDWIDTH = "40MB/s"
+SORT_CLIENT_COUNT = 3
+READER_COUNT = 2
+CLEANUP_TIMEOUT_SECONDS = 90
+STALL_SECONDS = 10
+COORDINATOR_OPTIONS = {
+    "election_timeout": "2s",
+    "input_wait_timeout": "3s",
+    "repair_delay": "3s",
+    "read_lease_ttl": "20s",
+}
+
+
+def start_cluster(cluster):
+    """Returns the Network that carries the cluster's connections."""
+    options = {"disks": 2, "memory": "48MiB", "threads": 2, "disk_bandwidth": DISK_BANDWIDTH, "failure_timeout": "2s"}
+    cluster.start(nodes=NODE_COUNT, coordinators=2, etcd_members=3, **options)
+    for index in range(2):
+        cluster.configure("coordinator", index, **COORDINATOR_OPTIONS)
+    for index in range(NODE_COUNT):
+        cluster.configure("worker", index, io_timeout="3s")
+    network = Network(cluster)
+    for process in cluster.list_processes("coordinator") + cluster.list_processes("worker"):
+        cluster.kill(process["role"], process["index"])
+    cluster.start()
+    return network
+
+
+def run_actors(workload, injector, job_count):
+    """Runs clients and faults until `job_count` sorts have ended."""
+    history, stop = workload.history, injector.stop
+
+    def repeat_action(action, random, max_gap_seconds):
+        while not stop.wait(random.uniform(0, max_gap_seconds)):
+            action(random)
+            if workload.sort_count >= job_count or workload.has_hung:
+                stop.set()
+
+    def make_fault_action(inject_faults):
+        def generate_faults(random):
+            while True:
+                yield from inject_faults(random)
+
+        faults = generate_faults(Random(seeds.random()))
+        # A fault could end a hang by restarting the process that hangs, so none is injected while no sort ends.
+        return lambda _: get_time() - workload.last_sort_time < STALL_SECONDS and next(faults)
+
+    seeds = Random(history.seed)
+    fault_thread_count = 1 if history.has_one_faulty_worker else 2
+    actors = [(workload.sort_input, 0.1)] * SORT_CLIENT_COUNT + [(workload.read_output, 1.5)] * READER_COUNT
+    actors.append((workload.change_dataset, 5))
+    for _ in range(fault_thread_count):
+        actors.append((make_fault_action(injector.inject_worker_faults), 2 * fault_thread_count))
+        actors.append((make_fault_action(injector.inject_control_faults), 10 * fault_thread_count))
+    with ThreadPoolExecutor(len(actors)) as executor:
+        futures = [executor.submit(repeat_action, action, Random(seeds.random()), gap) for action, gap in actors]
+        for future in futures:
+            future.add_done_callback(lambda _: stop.set())
+    for future in futures:
+        future.result()
+
+
+def compute_file_digests(cluster):
+    return {str(path): compute_digest(path.read_bytes()) for path in cluster.directory.glob("*/disk-*/import/*/*")}
+
+
+def list_leftover_files(cluster):
+    open_files = [
+        target
+        for index in range(NODE_COUNT)
+        for target in cluster.list_descriptors("worker", index).values()
+        if target.endswith("(deleted)")
+    ]
+    return [str(path) for path in cluster.list_managed_files()] + open_files
+
+
+def count_events(cluster):
+    logs = cluster.directory.glob("coordinator-*/*.log")
+    return Counter(json.loads(line)["event"] for log in logs for line in log.read_text().splitlines())
+
+
+def observe_final_state(workload):
+    """Reads and removes every dataset after the faults. The checker reports what a timeout here leaves behind."""
+    cluster, history = workload.cluster, workload.history
+    for process in cluster.list_processes():
+        if not cluster.is_running(process["role"], process["index"]):
+            history.crashed_processes.append(process["name"])
+    cluster.start()
+    history.healed_time = get_time()
+
+    def have_jobs_ended():
+        jobs = [job for job in cluster.run_json("jobs")["jobs"] if job["kind"] != "repair"]
+        history.final_jobs = {job["job_id"]: {key: job[key] for key in ("state", "counters")} for job in jobs}
+        return all(job["state"] not in ("queued", "running") for job in jobs)
+
+    with suppress(AssertionError):
+        wait_until(have_jobs_ended, "all jobs have ended", CLEANUP_TIMEOUT_SECONDS)
+    for name in [source.name for source in INPUTS] + list(OUTPUT_NAMES):
+        workload.read_dataset(name)
+        workload.remove_dataset(name)
+    with suppress(AssertionError):
+        wait_until(lambda: not list_leftover_files(cluster), "all files are deleted", CLEANUP_TIMEOUT_SECONDS)
+    history.leftover_files = list_leftover_files(cluster)
+    history.final_file_digests = compute_file_digests(cluster)
+    history.event_counts = dict(count_events(cluster))
+
+
+def record_history(directory, seed, job_count):
+    """Returns the History of one run, and saves it in `directory`. An even `seed` has one faulty worker."""
+    cluster = Cluster(directory)
+    history = History(seed, has_one_faulty_worker=seed % 2 == 0)
+    with ExitStack() as teardown:
+        teardown.callback(cluster.destroy)
+        network = start_cluster(cluster)
+        teardown.callback(network.close)
+        teardown.callback(history.save, directory / "history.json")
+        workload = Workload(cluster, history)
+        history.initial_file_digests = compute_file_digests(cluster)
+        for source in INPUTS:
+            teardown.callback(workload.get_upload_path(source).unlink, missing_ok=True)
+            assert workload.load_input(source).exit_code == 0
+        injector = FaultInjector(cluster, network, history, seed % NODE_COUNT, threading.Event(), DISK_BANDWIDTH)
+        workload.last_sort_time = get_time()
+        run_actors(workload, injector, job_count)
+        observe_final_state(workload)
+    return history

@@ -1,0 +1,157 @@
+"""The data and the clients of a chaos run."""
+
+import hashlib
+import itertools
+import json
+import subprocess
+from contextlib import suppress
+from dataclasses import dataclass
+
+from chaos.history import Operation, get_time
+from harness.program import EXIT_NOT_FOUND, EXIT_UNAVAILABLE, assert_no_sanitizer_report
+from harness.records import compute_checksum, make_key_arguments, make_records_with_ties, sort_records
+
+RECORD_SIZE = 100
+HANG_TIMEOUT_SECONDS = 120
+RESPONSE_KEYS = ("state", "checksum", "record_count")
+KEYS = (("0:10",), ("0:10:desc",), ("0:1",), ("5:5", "50:1:desc"))
+# The last digit of a name is the replica count of all jobs that write it.
+OUTPUT_NAMES = ("output-a1", "output-b1", "output-a2", "output-b2", "output-c2")
+
+
+@dataclass(frozen=True)
+class Input:
+    name: str
+    command: str
+    record_count: int
+    replica_count: int
+
+
+# Sorts of more than about 600,000 records spill.
+INPUTS = (
+    Input("put-large", "put", 900_000, 2),
+    Input("put-small", "put", 30_000, 2),
+    Input("put-single", "put", 200_000, 1),
+    Input("import-large", "import", 700_000, 2),
+    Input("import-single", "import", 300_000, 1),
+)
+
+
+def compute_digest(data):
+    return hashlib.sha256(data).hexdigest()[:16]
+
+
+class Workload:
+    """Runs client commands, and records them in `history`. Its methods are thread-safe."""
+
+    def __init__(self, cluster, history):
+        self.cluster = cluster
+        self.history = history
+        self.sequence = itertools.count()
+        self.sort_count = 0
+        self.last_sort_time = get_time()
+        self.has_hung = False
+        self.checksums = {}
+        # By input name and key. The key None stands for the input order.
+        self.digests = {}
+        for index, source in enumerate(INPUTS):
+            data = make_records_with_ties(source.record_count, seed=[history.seed, index], key_count=1000)
+            self.write_input_files(source, data)
+            self.checksums[source.name] = compute_checksum(data)
+            self.digests[source.name, None] = compute_digest(data)
+            self.digests.update({(source.name, key): compute_digest(sort_records(data, key=key)) for key in KEYS})
+
+    def get_upload_path(self, source):
+        return self.cluster.directory / f"{source.name}.dat"
+
+    def write_input_files(self, source, data):
+        if source.command == "put":
+            self.get_upload_path(source).write_bytes(data)
+            return
+        disks = [disk for worker in self.cluster.list_processes("worker") for disk in enumerate(worker["disks"])]
+        bounds = [source.record_count * index // len(disks) * RECORD_SIZE for index in range(len(disks) + 1)]
+        disk_count = len(self.cluster.list_disks(0))
+        for index, (start, end) in enumerate(itertools.pairwise(bounds)):
+            self.cluster.write_import_file(*divmod(index, disk_count), f"{source.name}/part", data[start:end])
+
+    def run_command(self, command, *arguments, kill_delay_seconds=None, **fields):
+        """Records and returns the Operation. `fields` are those of Operation."""
+        operation = Operation(command, get_time(), 0, None, **fields)
+        process = self.cluster.spawn(command, *arguments, "--json", "--quiet").process
+        with suppress(subprocess.TimeoutExpired):
+            process.communicate(timeout=kill_delay_seconds or HANG_TIMEOUT_SECONDS)
+        has_hung = process.poll() is None and not kill_delay_seconds
+        self.has_hung |= has_hung
+        process.kill()
+        stdout, stderr = process.communicate()
+        assert_no_sanitizer_report(stderr.decode(errors="replace"), operation)
+        operation.end, operation.exit_code = get_time(), None if has_hung else process.returncode
+        if stdout and process.returncode >= 0:
+            document = json.loads(stdout)
+            operation.response = {key: document[key] for key in RESPONSE_KEYS if key in document}
+            operation.response["has_spilled"] = any(node["spilled_bytes"] for node in document.get("nodes", []))
+            operation.error = document.get("error", {}).get("message", "")
+        self.history.operations.append(operation)
+        return operation
+
+    def make_job(self, source, name, replica_count, key=None, replace=True):
+        """Returns the common arguments of a job that writes `source` to `name`, and the fields of its Operation."""
+        job_id = f"job-{next(self.sequence)}"
+        request = {
+            "replace": replace,
+            "replica_count": replica_count,
+            "input": source.name,
+            "input_replica_count": source.replica_count,
+            "digest": self.digests[source.name, key],
+            "checksum": self.checksums[source.name],
+            "record_count": source.record_count,
+        }
+        arguments = ["--job-id", job_id, "--replicas", replica_count, *(["--replace"] if replace else [])]
+        return arguments, {"name": name, "job_id": job_id, "request": request}
+
+    def load_input(self, source, name=None, kill_delay_seconds=None):
+        replica_count = int(name[-1]) if name else source.replica_count
+        arguments, fields = self.make_job(source, name or source.name, replica_count)
+        arguments += [self.get_upload_path(source)] if source.command == "put" else ["--glob", source.name]
+        arguments.insert(0, fields["name"])
+        return self.run_command(source.command, *arguments, kill_delay_seconds=kill_delay_seconds, **fields)
+
+    def sort_input(self, random):
+        """Repeats one sort until it has an outcome. Its first client may be killed, and the job then cancelled."""
+        source, name, key = random.choice(INPUTS), random.choice(OUTPUT_NAMES), random.choice(KEYS)
+        options, fields = self.make_job(source, name, int(name[-1]), key, replace=random.random() < 0.85)
+        arguments = [source.name, name, *make_key_arguments(key), *options]
+        kill_delay_seconds, is_cancelled = random.choice([None, None, random.uniform(0.01, 3)]), random.random() < 0.4
+        operation = self.run_command("sort", *arguments, kill_delay_seconds=kill_delay_seconds, **fields)
+        if kill_delay_seconds and is_cancelled:
+            self.run_command("cancel", fields["job_id"], job_id=fields["job_id"])
+        while operation.exit_code == EXIT_UNAVAILABLE or (operation.exit_code or 0) < 0:
+            operation = self.run_command("sort", *arguments, **fields)
+        if "state" in operation.response:
+            self.sort_count += 1
+            self.last_sort_time = get_time()
+        if operation.exit_code == EXIT_NOT_FOUND or operation.response.get("state") == "failed":
+            self.load_input(source)
+
+    def change_dataset(self, random):
+        """Removes an output or an input, or replaces an output with an upload whose client may be killed."""
+        source, name = random.choice(INPUTS), random.choice(OUTPUT_NAMES)
+        action = random.choice(["remove_output", "remove_input", "upload", "upload"])
+        if action == "upload":
+            source = random.choice([candidate for candidate in INPUTS if candidate.command == "put"])
+            self.load_input(source, name, random.choice([None, random.uniform(0.01, 0.5)]))
+        else:
+            self.remove_dataset(name if action == "remove_output" else source.name)
+
+    def remove_dataset(self, name):
+        self.run_command("rm", name, name=name)
+
+    def read_dataset(self, name):
+        path = self.cluster.directory / f"download-{next(self.sequence)}.dat"
+        operation = self.run_command("get", name, path, name=name)
+        if path.exists():
+            operation.response["digest"] = compute_digest(path.read_bytes())
+            path.unlink()
+
+    def read_output(self, random):
+        self.read_dataset(random.choice(OUTPUT_NAMES))

@@ -1,0 +1,62 @@
+"""The guarantees hold for concurrent clients under random faults. docs/guarantees.md describes the variables."""
+
+import os
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+
+from chaos.checker import list_violations
+from chaos.runner import record_history
+
+FIRST_SEED = int(os.environ.get("PIPESORT_CHAOS_FIRST_SEED", 0))
+CLUSTER_COUNT = int(os.environ.get("PIPESORT_CHAOS_CLUSTER_COUNT", 2))
+JOB_COUNT = int(os.environ.get("PIPESORT_CHAOS_JOB_COUNT", 24))
+PARALLEL_CLUSTER_COUNT = max(1, len(os.sched_getaffinity(0)) // 2)
+
+LONG_RUN_JOB_COUNT = 200
+SHORT_RUN_EVENTS = {"recovery_round"}
+LONG_RUN_EVENTS = SHORT_RUN_EVENTS | {
+    "bad_replica",
+    "coordinator_failover",
+    "disk_failed",
+    "files_adopted",
+    "finished_ranges_lost",
+    "input_wait",
+    "job_cancelled",
+    "member_evicted",
+    "member_lost",
+    "repair_triggered",
+    "replicas_copied",
+    "replicas_missing",
+    "replicas_restored",
+    "round_restarted",
+    "round_resumed",
+    "task_failed",
+    "unsealed_members_removed",
+    "worker_lost",
+    "worker_restarted",
+}
+
+
+def print_counts(title, counts):
+    print(f"{title}: " + ", ".join(f"{name}={count}" for name, count in sorted(counts.items())))
+
+
+def test_guarantees_hold_under_random_faults(tmp_path):
+    seeds = range(FIRST_SEED, FIRST_SEED + CLUSTER_COUNT)
+    directories = [tmp_path / f"seed-{seed}" for seed in seeds]
+    job_counts = [-(-JOB_COUNT // CLUSTER_COUNT)] * CLUSTER_COUNT
+    with ProcessPoolExecutor(min(CLUSTER_COUNT, PARALLEL_CLUSTER_COUNT)) as executor:
+        histories = list(executor.map(record_history, directories, seeds, job_counts))
+
+    operations = [operation for history in histories for operation in history.operations]
+    event_counts = sum((Counter(history.event_counts) for history in histories), Counter())
+    spilled_sort_count = sum(operation.response.get("has_spilled", False) for operation in operations)
+    print(f"{seeds} in {tmp_path}: spilled_sort_count={spilled_sort_count}")
+    print_counts("exit codes", Counter(f"{operation.command}:{operation.exit_code}" for operation in operations))
+    print_counts("faults", Counter(fault.kind for history in histories for fault in history.faults))
+    print_counts("events", event_counts)
+
+    violations = [violation for history in histories for violation in list_violations(history)]
+    assert not violations, "\n".join(violations)
+    assert spilled_sort_count > 0
+    assert (LONG_RUN_EVENTS if JOB_COUNT >= LONG_RUN_JOB_COUNT else SHORT_RUN_EVENTS) <= set(event_counts)

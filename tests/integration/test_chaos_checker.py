@@ -1,0 +1,104 @@
+"""The checker of the chaos test accepts a correct history, and rejects one that breaks any guarantee."""
+
+import pytest
+from chaos.checker import list_violations
+from chaos.history import Fault, History, Operation
+
+TALLY = {"checksum": "c0ffee", "record_count": 7}
+
+
+def make_sort(job_id, start, end, digest, replace=True):
+    request = {"replace": replace, "replica_count": 2, "input_replica_count": 2, "digest": digest, **TALLY}
+    return Operation("sort", start, end, 0, "output", job_id, request, {"state": "succeeded", **TALLY})
+
+
+def make_read(start, end, digest):
+    return Operation("get", start, end, 0, "output", response={"digest": digest})
+
+
+@pytest.fixture
+def operations():
+    return {
+        "early_read": Operation("get", 0, 2, 4, "output"),
+        "first_sort": make_sort("first", 1, 3, "old", replace=False),
+        "second_sort": make_sort("second", 4, 9, "new"),
+        "slow_read": make_read(5, 10, "old"),
+        "fast_read": make_read(5, 6, "new"),
+        "next_read": make_read(7, 8, "new"),
+        "late_cancel": Operation("cancel", 10, 11, 3, job_id="second", response={"state": "succeeded"}),
+        "final_read": make_read(21, 22, "new"),
+        "removal": Operation("rm", 23, 24, 0, "output"),
+    }
+
+
+@pytest.fixture
+def history(operations):
+    return History(
+        seed=0,
+        has_one_faulty_worker=True,
+        operations=list(operations.values()),
+        faults=[Fault("empty_disks", "worker-0", 12, 13, destroys_replicas=True)],
+        healed_time=20,
+        final_jobs={job_id: {"state": "succeeded", "counters": {}} for job_id in ("first", "second")},
+        initial_file_digests={"part": "input"},
+        final_file_digests={"part": "input"},
+    )
+
+
+def assert_violation(history, check_name):
+    assert any(check_name in violation for violation in list_violations(history))
+
+
+def test_correct_history_is_accepted(history):
+    assert list_violations(history) == []
+
+
+@pytest.mark.parametrize(
+    "name, changes, check_name",
+    [
+        pytest.param("fast_read", {"response": {"digest": "mix"}}, "atomic_publication", id="wrong bytes"),
+        pytest.param("next_read", {"response": {"digest": "old"}}, "atomic_publication", id="old after new"),
+        pytest.param("final_read", {"response": {"digest": "old"}}, "atomic_publication", id="lost replacement"),
+        pytest.param("fast_read", {"exit_code": 4, "response": {}}, "atomic_publication", id="gap in replacement"),
+        pytest.param("final_read", {"start": 25, "end": 26}, "atomic_publication", id="read after removal"),
+        pytest.param("slow_read", {"exit_code": 1}, "atomic_publication", id="partial file"),
+        pytest.param("final_read", {"exit_code": 5, "response": {}}, "durability", id="lost data"),
+        pytest.param("next_read", {"exit_code": 5, "response": {}}, "availability", id="failed read"),
+        pytest.param("second_sort", {"exit_code": 1, "response": {}}, "availability", id="failed sort"),
+        pytest.param("second_sort", {"exit_code": 3, "response": {}}, "job_outcomes", id="refused job ran"),
+        pytest.param("late_cancel", {"response": {"state": "cancelled"}}, "job_outcomes", id="two outcomes"),
+        pytest.param("first_sort", {"response": {**TALLY, "record_count": 6}}, "reported_tallies", id="wrong count"),
+        pytest.param("next_read", {"exit_code": None}, "termination", id="hung client"),
+        pytest.param("next_read", {"exit_code": -11}, "termination", id="crashed client"),
+    ],
+)
+def test_wrong_response_is_rejected(history, operations, name, changes, check_name):
+    vars(operations[name]).update(changes)
+    assert_violation(history, check_name)
+
+
+def test_overwrite_without_replace_is_rejected(history, operations):
+    operations["second_sort"].request["replace"] = False
+    assert_violation(history, "atomic_publication")
+
+
+def test_output_of_a_failed_job_is_rejected(history, operations):
+    vars(operations["second_sort"]).update(exit_code=1, response={"state": "failed"})
+    history.final_jobs["second"]["state"] = "failed"
+    assert_violation(history, "atomic_publication")
+
+
+@pytest.mark.parametrize(
+    "changes, check_name",
+    [
+        ({"final_jobs": {}}, "job_outcomes"),
+        ({"final_jobs": {"first": {"state": "running"}}}, "termination"),
+        ({"crashed_processes": ["worker-1"]}, "termination"),
+        ({"final_file_digests": {"part": "changed"}}, "imported_files"),
+        ({"final_file_digests": {}}, "imported_files"),
+        ({"leftover_files": ["1.dat"]}, "cleanup"),
+    ],
+)
+def test_wrong_final_state_is_rejected(history, changes, check_name):
+    vars(history).update(changes)
+    assert_violation(history, check_name)

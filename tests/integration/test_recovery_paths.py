@@ -1,0 +1,201 @@
+"""Partitions, hung disks, corruption, a wrong sample, and the loss of a worker that helps or is helped by another."""
+
+import os
+import subprocess
+from contextlib import ExitStack, closing
+
+import numpy
+import pytest
+from harness.corruption import corrupt_runs
+from harness.network import COORDINATORS, Network
+from harness.records import assert_same_records, make_records, make_records_with_ties, sort_records, split_records
+from harness.waiting import wait_until
+
+# Large enough to spill.
+RECORDS = make_records_with_ties(800_000)
+JOB_ID = "nightly"
+NODE_COUNT = 4
+DISK_COUNT = 2
+VICTIM = 1
+PEER = 2
+# Each worker needs about 2 s to read its input.
+DISK_BANDWIDTH = "5MB/s"
+WAIT_TIMEOUT_SECONDS = 90
+
+
+def start_small_cluster(start_cluster):
+    return start_cluster(nodes=NODE_COUNT, disks=DISK_COUNT, memory="48MiB", failure_timeout="3s")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_small_cluster(start_cluster)
+
+
+def restart_workers(cluster):
+    for index in range(NODE_COUNT):
+        cluster.kill("worker", index)
+    cluster.start()
+
+
+@pytest.fixture
+def network(cluster):
+    with closing(Network(cluster)) as network:
+        restart_workers(cluster)
+        yield network
+
+
+def throttle_workers(cluster, bandwidth, node_indexes=range(NODE_COUNT)):
+    for node_index in node_indexes:
+        for disk_index in range(DISK_COUNT):
+            cluster.throttle(node_index, disk_index, bandwidth)
+
+
+def load_input(cluster):
+    cluster.put_bytes("input", RECORDS, "--replicas", 2)
+    throttle_workers(cluster, DISK_BANDWIDTH)
+
+
+def submit_sort(cluster, output_replica_count=1):
+    cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--replicas", output_replica_count, "--detach")
+
+
+def wait_for_phase(cluster, phase):
+    cluster.wait_for_status(JOB_ID, lambda status: status["phase"] == phase, f"phase={phase}")
+
+
+def finish_sort(cluster, records=RECORDS):
+    """Checks the output, and returns the job's counters."""
+    status = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)
+    throttle_workers(cluster, "1GB/s")
+    assert_same_records(cluster.get_bytes("output"), sort_records(records))
+    return status["counters"]
+
+
+@pytest.mark.parametrize("links", [[(VICTIM, PEER)], [(PEER, VICTIM)], [(VICTIM, PEER), (PEER, VICTIM)]], ids=str)
+@pytest.mark.parametrize("phase", ["queued", "exchange", "merge"])
+def test_lasting_partition_between_two_workers_evicts_one(cluster, network, phase, links):
+    load_input(cluster)
+    if phase != "queued":
+        submit_sort(cluster, output_replica_count=2)
+        wait_for_phase(cluster, phase)
+    with network.block(*links):
+        submit_sort(cluster, output_replica_count=2)
+        counters = finish_sort(cluster)
+    # In the merge, only replicas of the output cross the link, and they can go to other workers.
+    assert counters.get("member_evicted") == 1 or (phase == "merge" and counters["replicas_copied"] > 0)
+    assert "member_lost" not in counters
+    assert cluster.list_datasets()["output"]["health"] == "healthy"
+
+
+@pytest.mark.parametrize("link", [(VICTIM, COORDINATORS), (COORDINATORS, VICTIM)], ids=str)
+@pytest.mark.parametrize("phase", ["exchange", "merge"])
+def test_lasting_one_way_partition_from_the_coordinator_loses_the_worker(cluster, network, phase, link):
+    load_input(cluster)
+    submit_sort(cluster)
+    wait_for_phase(cluster, phase)
+    with network.block(link):
+        assert finish_sort(cluster)["recovery_round"] >= 1
+
+
+def test_corrupt_frame_is_never_sorted(cluster, network):
+    load_input(cluster)
+    submit_sort(cluster)
+    network.corrupt((VICTIM, PEER))
+    assert finish_sort(cluster)["recovery_round"] >= 1
+
+
+@pytest.mark.parametrize("phase", ["exchange", "merge"])
+def test_disk_that_hangs_forever_is_given_up(cluster, phase):
+    cluster.configure("worker", VICTIM, io_timeout="3s")
+    restart_workers(cluster)
+    load_input(cluster)
+    submit_sort(cluster, output_replica_count=2)
+    wait_for_phase(cluster, phase)
+    cluster.set_disk_fault(VICTIM, 0, "hang")
+    finish_sort(cluster)
+    assert "io_timeout" in cluster.list_nodes()[f"worker-{VICTIM}"]["disks"][0]["failure"]
+
+
+def test_corrupt_run_is_detected_and_its_range_redone(cluster):
+    load_input(cluster)
+    submit_sort(cluster)
+    wait_until(lambda: corrupt_runs(cluster, VICTIM), "the worker has written a run")
+    assert finish_sort(cluster)["task_failed"] == 1
+    assert "scratch file" in str(cluster.run_json("status", JOB_ID)["events"])
+
+
+@pytest.mark.parametrize("lost_index", [VICTIM, PEER], ids=["owner", "thief"])
+def test_worker_is_lost_while_chunks_are_stolen(cluster, lost_index):
+    load_input(cluster)
+    throttle_workers(cluster, "200kB/s", [VICTIM])
+    submit_sort(cluster)
+    # The scan is half of the progress, and the three fast workers own three quarters of the input.
+    cluster.wait_for_status(JOB_ID, lambda status: status["progress"] > 0.5 * 0.78, "chunks are stolen")
+    cluster.kill("worker", lost_index)
+    throttle_workers(cluster, DISK_BANDWIDTH)
+    counters = finish_sort(cluster)
+    assert counters["chunks_stolen"] > 0 and counters["files_adopted"] == 1 and counters["duplicates_dropped"] > 0
+
+
+@pytest.mark.parametrize("output_replica_count", [1, 2])
+def test_target_of_offloaded_output_is_lost(cluster, output_replica_count):
+    load_input(cluster)
+    submit_sort(cluster, output_replica_count)
+    wait_for_phase(cluster, "merge")
+    throttle_workers(cluster, "500kB/s", [VICTIM])
+    cluster.wait_for_status(JOB_ID, lambda status: "output_offloaded" in status["counters"], "output is offloaded")
+    offload_progress = cluster.run_json("status", JOB_ID)["progress"]
+    cluster.wait_for_status(JOB_ID, lambda status: status["progress"] > offload_progress + 0.1, "more is merged")
+    cluster.kill("worker", PEER)
+    throttle_workers(cluster, DISK_BANDWIDTH)
+    assert finish_sort(cluster)["member_lost"] == 1
+
+
+@pytest.fixture
+def mount_small_disk():
+    """A function that puts a file system of a given size at a directory. Request it before start_cluster."""
+    with ExitStack() as teardown:
+
+        def mount(directory, size_bytes):
+            directory.mkdir(parents=True)
+            if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_bytes}", "tmpfs", directory]).returncode != 0:
+                pytest.skip("mounting a tmpfs needs privileges")
+            teardown.callback(subprocess.run, ["umount", directory], check=True)
+
+        yield mount
+
+
+def replace_contents_unnoticed(path, data):
+    status = path.stat()
+    with open(path, "r+b") as file:
+        file.write(data)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_small_disk, cluster, tmp_path):
+    """The sample sees only low keys. The files then get high keys, so one worker receives nearly all records."""
+    disk_bytes = 26_000_000
+    for index in range(NODE_COUNT):
+        disks = [tmp_path / f"worker-{index}" / f"disk-{disk_index}" for disk_index in range(DISK_COUNT)]
+        for disk in disks:
+            mount_small_disk(disk, disk_bytes)
+        cluster.configure("worker", index, disks=list(map(str, disks)))
+    restart_workers(cluster)
+    records = make_records(len(RECORDS) // 100)
+    sampled_records = split_records(records).copy()
+    sampled_records[:, :3] = 0
+    paths = [
+        cluster.write_import_file(index, 0, "part", part.tobytes())
+        for index, part in enumerate(numpy.split(sampled_records, NODE_COUNT))
+    ]
+    cluster.run("import", "input", "--glob", "part")
+    throttle_workers(cluster, DISK_BANDWIDTH)
+    submit_sort(cluster)
+    wait_for_phase(cluster, "exchange")
+    for index, part in enumerate(numpy.split(split_records(records), NODE_COUNT)):
+        cluster.pause("worker", index)
+        replace_contents_unnoticed(paths[index], part.tobytes())
+        cluster.resume("worker", index)
+    counters = finish_sort(cluster, records)
+    assert counters["range_overflow"] == 1 and "task_failed" not in counters
