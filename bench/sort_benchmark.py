@@ -19,6 +19,7 @@ from benchmark_cluster import Client, Document, LocalCluster, write_disk_emulati
 from profiles import MIB, PROFILES, RECORD_SIZE, Profile
 
 SLOW_FACTOR = 3
+EMULATION_RELOAD_SECONDS = 1
 COMPRESSION_RATIOS = {"payments": 2.0}
 FAULTS = {
     "destroy": "one worker falls silent for good",
@@ -40,7 +41,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--input-replicas", type=int, default=1)
     parser.add_argument("--output-replicas", type=int, default=1)
     parser.add_argument("--fault", choices=FAULTS, help="; ".join(f"{name}: {text}" for name, text in FAULTS.items()))
-    parser.add_argument("--fault-seconds", type=float, default=0, help="time of the fault after submission")
+    parser.add_argument("--fault-seconds", type=float, default=0, help="time after submission; default: before")
+    parser.add_argument("--calibrate", action="store_true", help="tell the planner about a fault before submission")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--threads", type=int, help="threads per worker; default: --cores")
     parser.add_argument("--cores", type=int, help="pin each worker to this many cores of its own")
@@ -78,8 +80,13 @@ def generate_input(client: Client, profile: Profile, arguments: argparse.Namespa
 
 def sort_input(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace) -> Document:
     options = ["--key", arguments.key, "--replicas", arguments.output_replicas, "--json"]
+    if arguments.fault and not arguments.fault_seconds:
+        inject_fault(cluster, profile, arguments)
+        time.sleep(EMULATION_RELOAD_SECONDS)
+    if arguments.calibrate:
+        cluster.run("calibrate")
     sort = cluster.spawn("sort", "input", "output", *options)
-    if arguments.fault:
+    if arguments.fault and arguments.fault_seconds:
         time.sleep(arguments.fault_seconds)
         inject_fault(cluster, profile, arguments)
     status: Document = json.loads(cluster.wait_for_output(sort))

@@ -1,5 +1,7 @@
 #include "worker/worker.h"
 
+#include <unistd.h>
+
 #include <malloc.h>
 
 #include "io/memory_limit.h"
@@ -26,7 +28,8 @@ std::unique_ptr<Task> create_task(const WorkerContext& context, const pb::TaskSp
 
 void check_memory_limit(const WorkerConfig& config) {
   const std::uint64_t usable_bytes = get_usable_memory_bytes();
-  if (usable_bytes >= config.memory_bytes) return;
+  // The kernel rounds a cgroup's limit down to whole pages.
+  if (usable_bytes >= round_down(config.memory_bytes, sysconf(_SC_PAGESIZE))) return;
   throw RefusedError("the worker needs memory={} bytes, but its cgroup or machine allows only {} bytes",
                      config.memory_bytes, usable_bytes);
 }
