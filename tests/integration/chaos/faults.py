@@ -9,6 +9,7 @@ from chaos.history import Fault, get_time
 from harness.api import Api
 from harness.corruption import corrupt_file, corrupt_runs
 from harness.network import CLIENTS, COORDINATORS
+from harness.waiting import wait_until
 
 # On both sides of the failure and election timeouts.
 DURATIONS_SECONDS = (0.05, 0.5, 1.5, 3, 4)
@@ -89,11 +90,13 @@ class FaultInjector:
 
     @contextmanager
     def empty_disks(self, index, random):
+        disks = self.cluster.list_disks(index)
         with self.crash_process("worker", index):
-            for disk in self.cluster.list_disks(index):
+            for disk in disks:
                 shutil.rmtree(disk / "data")
                 (disk / "pipesort-disk").unlink()
             yield
+        wait_until(lambda: all((disk / "data").exists() for disk in disks), "the worker has initialized its disks")
 
     @contextmanager
     def restore_old_disks(self, index, random):
