@@ -104,6 +104,11 @@ paths:
     delete:
       operationId: remove_dataset
       summary: Frees the name. The files are deleted when no job or lease pins them.
+      parameters:
+        - name: dataset_id
+          in: query
+          description: If the name refers to another dataset, nothing is removed. This makes a retry safe.
+          schema: {$ref: "#/components/schemas/Id"}
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
@@ -558,6 +563,7 @@ components:
         replica_count: {type: integer, minimum: 0}
         partition_count: {type: integer, minimum: 0}
         created_unix_ms: {type: integer, format: int64}
+        dataset_id: {$ref: "#/components/schemas/Id"}
     DatasetHeader:
       type: object
       additionalProperties: false

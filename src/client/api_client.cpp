@@ -82,8 +82,8 @@ pb::DatasetLayout ApiClient::get_layout(const std::string& name, const std::stop
   return fetch_message<pb::DatasetLayout>(*connection_, {"GET", get_dataset_path(name) + "/layout"}, stop);
 }
 
-void ApiClient::remove_dataset(const std::string& name, const std::stop_token& stop) {
-  connection_->send({"DELETE", get_dataset_path(name)}, stop);
+void ApiClient::remove_dataset(const std::string& name, std::uint64_t dataset_id, const std::stop_token& stop) {
+  connection_->send({"DELETE", fmt::format("{}?dataset_id={}", get_dataset_path(name), format_id(dataset_id))}, stop);
 }
 
 pb::ExpireResult ApiClient::expire_datasets(const pb::ExpireRequest& request, const std::stop_token& stop) {

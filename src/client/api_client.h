@@ -42,7 +42,8 @@ class ApiClient {
 
   pb::DatasetList list_datasets(const std::stop_token& stop = {});
   pb::DatasetLayout get_layout(const std::string& name, const std::stop_token& stop = {});
-  void remove_dataset(const std::string& name, const std::stop_token& stop = {});
+  // A retry cannot remove a dataset that took the name after the one with `dataset_id`.
+  void remove_dataset(const std::string& name, std::uint64_t dataset_id, const std::stop_token& stop = {});
   pb::ExpireResult expire_datasets(const pb::ExpireRequest& request, const std::stop_token& stop = {});
 
   pb::ReadLease acquire_lease(const std::string& name, const std::stop_token& stop = {});

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness.api import Api
 from harness.program import EXIT_CANCELLED, EXIT_INVALID_INPUT, EXIT_REFUSED, EXIT_UNAVAILABLE
 from harness.records import assert_same_records, make_records, sort_records
 from harness.waiting import wait_until
@@ -134,6 +135,15 @@ def test_removing_the_input_does_not_disturb_its_sort(blocked_cluster):
     unblock_disks(blocked_cluster)
     blocked_cluster.run("wait", "output")
     assert_same_records(blocked_cluster.get_bytes("output"), sort_records(DATA))
+
+
+def test_repeated_removal_spares_a_later_dataset_of_that_name(cluster):
+    cluster.put_bytes("name", DATA)
+    path = f"/v1/datasets/name?dataset_id={cluster.list_datasets()['name']['dataset_id']}"
+    Api(cluster).call("DELETE", path)
+    cluster.put_bytes("name", DATA)
+    Api(cluster).call("DELETE", path)
+    assert cluster.get_bytes("name") == DATA
 
 
 def test_reader_keeps_its_generation_through_replace_and_remove(cluster):

@@ -84,7 +84,10 @@ void add_rm_command(Context& context, Command root) {
   const auto name = std::make_shared<std::string>();
   command.add_string("NAME", "", "Dataset to remove", *name).require();
   command.set_action([&context, name] {
-    context.get_api().remove_dataset(*name);
+    const pb::DatasetList list = context.get_api().list_datasets();
+    const auto dataset = std::ranges::find(list.datasets(), *name, &pb::DatasetStatus::name);
+    if (dataset == list.datasets().end()) throw NotFoundError("dataset {:?} does not exist", *name);
+    context.get_api().remove_dataset(*name, dataset->dataset_id());
     context.print_result(format_json(Json{{"removed", Json::array({*name})}}), "");
   });
 }

@@ -192,8 +192,9 @@ pb::Manifest Coordinator::get_manifest(const std::string& name) const {
   return *state_->cluster.datasets.get_by_name(name)->get_manifest();
 }
 
-void Coordinator::remove_dataset(const std::string& name) {
+void Coordinator::remove_dataset(const std::string& name, std::optional<std::uint64_t> dataset_id) {
   state_->begin_input();
+  if (dataset_id && state_->cluster.datasets.get_by_name(name)->get_id() != *dataset_id) return;
   state_->cluster.datasets.stage_retirement(name);
   state_->commit_with_deletions();
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -48,8 +49,9 @@ class Coordinator {
 
   pb::DatasetList list_datasets() const;
   pb::Manifest get_manifest(const std::string& name) const;
-  // Frees the name at once. The files are deleted when no job or lease pins them.
-  void remove_dataset(const std::string& name);
+  // Frees the name at once. The files are deleted when no job or lease pins them. Does nothing if `dataset_id` is
+  // given and the name refers to another dataset.
+  void remove_dataset(const std::string& name, std::optional<std::uint64_t> dataset_id = std::nullopt);
   // Removes the datasets whose name starts with `prefix` and that are older than `min_age_seconds`, except for the
   // newest `keep_count` with that prefix. Returns them, and removes nothing if `dry_run`.
   pb::DatasetList expire_datasets(const std::string& prefix, double min_age_seconds, std::uint32_t keep_count,

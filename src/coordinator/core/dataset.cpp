@@ -80,6 +80,7 @@ pb::DatasetStatus Dataset::get_status(const Membership& membership) const {
   const pb::DatasetHeader& header = get_header();
   pb::DatasetStatus status;
   status.set_name(header.name());
+  status.set_dataset_id(header.dataset_id());
   status.set_health(get_condition(membership).health);
   status.set_record_count(header.tally().record_count());
   status.set_record_size(header.record_size());

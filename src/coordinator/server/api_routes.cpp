@@ -26,11 +26,13 @@ HttpResponse respond(LeaderState& state, Method method, const Arguments&... argu
   }
 }
 
-std::uint64_t parse_lease_id(const HttpRequest& request) {
-  const std::optional<std::uint64_t> lease_id = parse_hex_number(request.path_parameter);
-  if (!lease_id) throw InvalidInputError("lease_id={} is not a hex number", request.path_parameter);
-  return *lease_id;
+std::uint64_t parse_id(std::string_view parameter, const std::string& text) {
+  const std::optional<std::uint64_t> id = parse_hex_number(text);
+  if (!id) throw InvalidInputError("{}={} is not a hex number", parameter, text);
+  return *id;
 }
+
+std::uint64_t parse_lease_id(const HttpRequest& request) { return parse_id("lease_id", request.path_parameter); }
 
 // The query parameters of the routes that can wait for a job.
 struct JobQuery {
@@ -145,10 +147,14 @@ std::vector<Route> create_dataset_routes(LeaderState& state) {
          const pb::Manifest manifest = state.call(&Coordinator::get_manifest, request.path_parameter);
          return HttpResponse{format_json(describe_layout(manifest, state.call(&Coordinator::list_nodes)))};
        }},
-      {"DELETE", "/v1/datasets/{name}",
+      {"DELETE",
+       "/v1/datasets/{name}",
        [&](const HttpRequest& request) {
-         return respond(state, &Coordinator::remove_dataset, request.path_parameter);
-       }},
+         std::optional<std::uint64_t> dataset_id;
+         if (request.query.contains("dataset_id")) dataset_id = parse_id("dataset_id", request.query.at("dataset_id"));
+         return respond(state, &Coordinator::remove_dataset, request.path_parameter, dataset_id);
+       },
+       {"dataset_id"}},
       {"POST", "/v1/expire",
        [&](const HttpRequest& request) { return expire_datasets(state, parse_json<pb::ExpireRequest>(request.body)); }},
       {"POST", "/v1/datasets/{name}/leases",

@@ -101,8 +101,8 @@ TEST_F(ApiClientTest, WaitContinuesThroughAFailover) {
 TEST_F(ApiClientTest, MissingDatasetIsAnErrorOnlyOnTheFirstAttemptOfARemoval) {
   ScriptedCoordinator coordinator({kNotLeader, {404, R"({"code": 4, "message": "no dataset"})"}});
   ApiClient api(make_config({coordinator.get_address()}));
-  EXPECT_NO_THROW(api.remove_dataset("name"));
-  EXPECT_THROW(api.remove_dataset("name"), NotFoundError);
+  EXPECT_NO_THROW(api.remove_dataset("name", 1));
+  EXPECT_THROW(api.remove_dataset("name", 1), NotFoundError);
 }
 
 TEST_F(ApiClientTest, NamesAreOnePathSegment) {
