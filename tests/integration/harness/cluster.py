@@ -192,7 +192,7 @@ class Cluster:
         return targets
 
     def list_scratch_files(self, node_index):
-        """Returns paths in /proc for the files that hold a worker's runs, which have no name."""
+        """Returns paths in /proc for a worker's files that have no name: runs, and replicas that are being written."""
         pattern = re.compile(r"/disk-\d+/#\d+ \(deleted\)$")
         return [path for path, target in self.list_descriptors("worker", node_index).items() if pattern.search(target)]
 
