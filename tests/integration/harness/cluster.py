@@ -34,6 +34,14 @@ def read_process_fields(pid):
     return Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
 
 
+def is_stopped(pid):
+    try:
+        return all("State:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
+    except (FileNotFoundError, ProcessLookupError):
+        # A thread has exited meanwhile.
+        return False
+
+
 class Cluster:
     """`role` is "worker", "coordinator" or "etcd". Worker I is named "worker-I"."""
 
@@ -144,7 +152,10 @@ class Cluster:
         assert has_exited
 
     def pause(self, role, index):
-        os.kill(self.get_process(role, index)["pid"], signal.SIGSTOP)
+        """Sends SIGSTOP, and waits until it has taken effect. Until then, threads may still serve requests."""
+        pid = self.get_process(role, index)["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda: is_stopped(pid), f"process {pid} has stopped")
 
     def resume(self, role, index):
         os.kill(self.get_process(role, index)["pid"], signal.SIGCONT)
