@@ -7,7 +7,7 @@ declare -A packages_by_group=(
     libasio-dev libisal-dev libhwy-dev liblz4-dev libcpp-httplib-dev libtomlplusplus-dev libcli11-dev
     nlohmann-json3-dev prometheus-cpp-dev libgtest-dev libgmock-dev libbenchmark-dev etcd-server"
   [test]="python3 python3-pytest python3-pytest-xdist python3-numpy python3-yaml python3-jsonschema
-    python3-selenium chromium chromium-driver"
+    python3-selenium chromium chromium-driver bindfs"
   [lint]="git clang-format clang-tidy flake8 mypy shellcheck"
   [package]="dpkg-dev patchelf"
 )

@@ -77,6 +77,15 @@ std::shared_ptr<File> File::create_anonymous(const std::filesystem::path& direct
   return open_file(directory, O_RDWR | O_TMPFILE, "create an anonymous file in");
 }
 
+void File::require_anonymous_files(const std::filesystem::path& directory) {
+  const FileDescriptor probe(::open(directory.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, kPrivateFileMode));
+  // Other errors, such as a full disk, may pass, and are reported by the operation that meets them.
+  if (probe || errno != EOPNOTSUPP) return;
+  throw InvalidInputError(
+      "directory {} is on a file system without O_TMPFILE; use one such as ext4, XFS, Btrfs or tmpfs",
+      directory.string());
+}
+
 std::shared_ptr<File> File::open_directory(const std::filesystem::path& path) {
   return open_file(path, O_RDONLY | O_DIRECTORY, "open directory");
 }

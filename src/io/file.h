@@ -32,6 +32,8 @@ class File {
   static std::shared_ptr<File> create(const std::filesystem::path& path);
   // Creates a file without a name in `directory`. The kernel reclaims it on close or crash, unless link() is called.
   static std::shared_ptr<File> create_anonymous(const std::filesystem::path& directory);
+  // Throws InvalidInputError if the file system of `directory` does not support create_anonymous().
+  static void require_anonymous_files(const std::filesystem::path& directory);
   // Opens a directory, for sync() only.
   static std::shared_ptr<File> open_directory(const std::filesystem::path& path);
 

@@ -47,6 +47,7 @@ void require_usable_disk(const DiskSet& disks) {
 
 DiskIdentities::DiskIdentities(DiskSet& disks) : disk_ids_(disks.get_disk_count()) {
   visit_usable_disks(disks, [&](std::size_t index, const std::filesystem::path& directory) {
+    File::require_anonymous_files(directory);
     locks_.push_back(lock_directory(directory));
     disk_ids_[index] = read_disk_marker(directory).value_or(0);
   });
