@@ -16,6 +16,8 @@ namespace {
 
 // Memory is divided into at least this many buffers, so that several disks work at once.
 constexpr std::size_t kTargetBufferCount = 8;
+// Each pending read of a small file holds a descriptor on its worker.
+constexpr std::size_t kMaxBufferCount = 64;
 
 // Cuts the part of `extents` that `options` selects at multiples of `block_record_count` in each file, so that
 // consecutive pieces share no checksum block and the disk reads them without a seek.
@@ -153,7 +155,7 @@ PartitionReader::PartitionReader(const StorageContext& context, const Options& o
   const Extent& largest_piece = *std::ranges::max_element(state_->pieces, {}, &Extent::record_count);
   const std::size_t buffer_size = get_read_capacity(largest_piece.record_count * options.record_size);
   const std::size_t buffer_count =
-      std::max<std::size_t>(std::min(options.memory_bytes / buffer_size, state_->pieces.size()), 2);
+      std::clamp<std::size_t>(std::min(options.memory_bytes / buffer_size, state_->pieces.size()), 2, kMaxBufferCount);
   state_->pool = std::make_shared<BufferPool>(context.arena, buffer_size, buffer_count, stop);
   state_->read_ahead();
 }

@@ -18,6 +18,8 @@ namespace {
 constexpr std::uint64_t kBaseDescriptorCount = 256;
 // Descriptors for the exchange with one other member.
 constexpr std::uint64_t kDescriptorsPerMember = 2;
+// A worker does not know the cluster's size at its start. One that cannot join even a small sort would fail them all.
+constexpr std::uint64_t kMinMemberCount = 128;
 
 std::unique_ptr<Task> create_task(const WorkerContext& context, const pb::TaskSpec& spec) {
   if (spec.has_dataset()) return create_dataset_task(context, spec.dataset());
@@ -39,7 +41,7 @@ void check_memory_limit(const WorkerConfig& config) {
 void run_worker(const std::filesystem::path& config_path, const std::stop_token& stop) {
   const WorkerConfig config = load_worker_config(config_path);
   configure_logging(config.name, config.log_level);
-  raise_descriptor_limit(kBaseDescriptorCount);
+  raise_descriptor_limit(kBaseDescriptorCount + kDescriptorsPerMember * kMinMemberCount);
   check_memory_limit(config);
   // Each further malloc arena keeps freed memory of its own, outside the budget.
   mallopt(M_ARENA_MAX, 2);

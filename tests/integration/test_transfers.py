@@ -83,4 +83,4 @@ def test_low_descriptor_limit_is_refused_with_the_value_needed(cluster):
         ["worker", "--config", cluster.get_process("worker", 0)["config"]],
         preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64)),
     )
-    assert "is 64, but 256 are needed" in worker.wait(expected_exit_code=EXIT_REFUSED).stderr
+    assert "is 64, but 512 are needed" in worker.wait(expected_exit_code=EXIT_REFUSED).stderr
