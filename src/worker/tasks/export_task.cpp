@@ -1,9 +1,12 @@
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "io/disk_set.h"
 #include "record/tally.h"
 #include "storage/file_store.h"
 #include "storage/manifest_layout.h"
+#include "util/logging.h"
 #include "util/small_file.h"
 #include "worker/tasks/export_directory.h"
 #include "worker/tasks/plain_file_writer.h"
@@ -29,15 +32,31 @@ struct Piece {
   const Destination* destination = nullptr;
 };
 
-// Leaves out directories on failed disks.
+// A missing root outside the disk directories may be on an unmounted disk. Creating it would fill the file system of
+// the mount point.
+bool is_root_usable(const DiskSet& disks, const std::filesystem::path& root) {
+  struct stat status {};
+  const bool exists = ::stat(root.c_str(), &status) == 0;
+  bool has_failed_disk = false;
+  bool has_usable_disk = false;
+  for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
+    const Disk& disk = disks.get_disk(index);
+    if (is_within_directory(root, disk.get_directory())) return disk.is_usable();
+    if (disk.get_status().file_system_id() != status.st_dev) continue;
+    (disk.is_usable() ? has_usable_disk : has_failed_disk) = true;
+  }
+  return exists && (has_usable_disk || !has_failed_disk);
+}
+
+// Leaves out directories on failed and unmounted disks.
 PathList list_directories(const WorkerContext& context, const std::string& directory) {
   PathList roots = context.export_roots;
   if (roots.empty()) throw InvalidInputError("the worker's configuration has no export_roots");
-  for (std::size_t index = 0; index < context.disks->get_disk_count(); ++index) {
-    const Disk& disk = context.disks->get_disk(index);
-    if (disk.is_usable()) continue;
-    std::erase_if(roots, [&](const auto& root) { return is_within_directory(root, disk.get_directory()); });
-  }
+  std::erase_if(roots, [&](const auto& root) {
+    if (is_root_usable(*context.disks, root)) return false;
+    spdlog::warn("export_root_skipped root={}", quote_log_value(root.string()));
+    return true;
+  });
   return resolve_export_directories(directory, roots);
 }
 
@@ -45,7 +64,7 @@ PathList list_directories(const WorkerContext& context, const std::string& direc
 DiskQueues<Piece> plan_pieces(const pb::DatasetTaskSpec& spec, const std::vector<Destination>& destinations) {
   std::map<std::uint32_t, std::uint64_t> record_counts;
   for (const pb::Segment& segment : spec.export_().segments()) {
-    if (destinations.empty()) throw IoError("every export directory lies on a failed disk");
+    if (destinations.empty()) throw IoError("each of the export_roots is missing, or lies on a failed disk");
     for (const pb::DataFile& file : segment.content().files()) {
       record_counts[file.replicas(0).disk_index()] += file.record_count();
     }
