@@ -302,7 +302,7 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/JobNodeStatus"}}
         events: {type: array, items: {$ref: "#/components/schemas/JobEvent"}}
         counters: {type: object, additionalProperties: {type: integer, format: int64, minimum: 0}}
-        bottleneck: {type: string, description: "disk, link or cpu."}
+        bottleneck: {type: string, description: "disk, link or cpu. Empty while all are nearly idle."}
         stragglers:
           type: array
           items: {type: string}

@@ -14,6 +14,7 @@ constexpr double kMinSnapshotIntervalSeconds = 0.25;
 constexpr double kStragglerRatio = 0.6;
 // Only a resource that is busy for this fraction of the time can delay the job.
 constexpr double kBusyUtilization = 0.7;
+constexpr double kMinBottleneckUtilization = 0.15;
 constexpr std::size_t kMaxStragglerCount = 16;
 
 double get_fraction(double used, double capacity) { return capacity > 0 ? std::clamp(used / capacity, 0.0, 1.0) : 0; }
@@ -141,6 +142,8 @@ void UtilizationTracker::fill_job_status(pb::JobStatus& status) const {
   status.mutable_stragglers()->Assign(stragglers.begin(), stragglers.end());
   if (history_.empty()) return;
   const pb::UtilizationSample& sample = history_.back();
+  // The job waits for something else, such as a lost worker or one slow disk.
+  if (std::max({sample.disk(), sample.link(), sample.cpu()}) < kMinBottleneckUtilization) return;
   if (sample.disk() >= std::max(sample.link(), sample.cpu())) {
     status.set_bottleneck("disk");
   } else {

@@ -52,6 +52,11 @@ class UtilizationTrackerTest : public testing::Test {
   int now_ = 0;
 };
 
+TEST_F(UtilizationTrackerTest, IdleClusterHasNoBottleneck) {
+  loads_.assign(loads_.size(), {.disk_utilization = {0, 0}, .link_bytes_per_second = 0, .cpu_utilization = 0.01});
+  EXPECT_EQ(run_for(10).bottleneck(), "");
+}
+
 TEST_F(UtilizationTrackerTest, ReportsUtilizationAndBottleneckOfUniformCluster) {
   const pb::JobStatus status = run_for(10);
   EXPECT_EQ(status.bottleneck(), "disk");
