@@ -16,6 +16,10 @@ ErrorCode get_failure_code(const pb::Error& error) {
   return is_specific ? code : ErrorCode::kFailed;
 }
 
+bool may_succeed(const pb::JobStatus& status) {
+  return !is_job_finished(status) || status.state() == pb::JobStatus::succeeded;
+}
+
 // Returns call(), whose failure to get an answer says nothing about the job.
 template <typename Call>
 pb::JobStatus call_with_job_hint(const std::string& job_id, const Call& call) {
@@ -27,6 +31,19 @@ pb::JobStatus call_with_job_hint(const std::string& job_id, const Call& call) {
     throw UnavailableError("{}; {}", error.what(), hint);
   } catch (const CancelledError&) {
     throw UnavailableError("interrupted; {}", hint);
+  }
+}
+
+// Returns the first of `job_id`, `job_id`.2, `job_id`.3 and so on that has neither failed nor been cancelled.
+std::string choose_attempt_id(Context& context, const std::string& job_id) {
+  if (job_id.empty()) throw InvalidInputError("--retry-failed requires --job-id");
+  for (int attempt_number = 1;; ++attempt_number) {
+    std::string attempt_id = attempt_number == 1 ? job_id : fmt::format("{}.{}", job_id, attempt_number);
+    try {
+      if (may_succeed(context.get_api().get_job(attempt_id, context.get_stop_token()))) return attempt_id;
+    } catch (const NotFoundError&) {
+      return attempt_id;
+    }
   }
 }
 
@@ -46,17 +63,23 @@ std::shared_ptr<JobArguments> declare_job(Context& context, Command command) {
   auto arguments = std::make_shared<JobArguments>();
   add_job_options(command, arguments->request);
   command.add_flag("--detach", "Print the job ID and return without waiting", arguments->detach);
+  command.add_flag("--retry-failed", "If job ID has failed or was cancelled, use ID.2, then ID.3 and so on",
+                   arguments->retries_failed_job);
   command.set_action([&context, arguments] { run_job(context, *arguments); });
   return arguments;
 }
 
 void run_job(Context& context, const JobArguments& arguments) {
   pb::JobRequest request = arguments.request;
+  if (arguments.retries_failed_job) request.set_job_id(choose_attempt_id(context, request.job_id()));
   if (request.job_id().empty()) request.set_job_id(generate_job_id(request));
   const pb::JobStatus status = call_with_job_hint(
       request.job_id(), [&] { return context.get_api().submit_job(request, context.get_stop_token()); });
-  const bool may_succeed = !is_job_finished(status) || status.state() == pb::JobStatus::succeeded;
-  if (arguments.detach && may_succeed) {
+  if (is_job_finished(status) && !arguments.request.job_id().empty()) {
+    // It may have ended at once, or be the stored result of an earlier submission.
+    ProgressLine(context.is_quiet()).print_notice(format_finished_job_notice(status));
+  }
+  if (arguments.detach && may_succeed(status)) {
     context.print_result(status, status.job_id() + "\n");
   } else {
     report_job(context, follow_job(context, status));
@@ -64,7 +87,6 @@ void run_job(Context& context, const JobArguments& arguments) {
 }
 
 pb::JobStatus follow_job(Context& context, const pb::JobStatus& initial_status) {
-  if (is_job_finished(initial_status)) return initial_status;
   ProgressLine progress(context.is_quiet());
   int printed_event_count = 0;
   const auto show_status = [&](const pb::JobStatus& status) {
@@ -72,13 +94,17 @@ pb::JobStatus follow_job(Context& context, const pb::JobStatus& initial_status) 
       const pb::JobEvent& event = status.events(printed_event_count);
       progress.print_notice(fmt::format("{} {}: {}", status.job_id(), event.kind(), event.message()));
     }
+    if (is_job_finished(status)) return;
     const std::string& phase = status.phase().empty() ? pb::JobStatus::State_Name(status.state()) : status.phase();
     progress.show(status.job_id() + " " + phase, format_job_progress(status));
   };
   show_status(initial_status);
-  return call_with_job_hint(initial_status.job_id(), [&] {
+  if (is_job_finished(initial_status)) return initial_status;
+  pb::JobStatus final_status = call_with_job_hint(initial_status.job_id(), [&] {
     return context.get_api().wait_for_job(initial_status.job_id(), show_status, context.get_stop_token());
   });
+  show_status(final_status);
+  return final_status;
 }
 
 void report_job(Context& context, const pb::JobStatus& status) {

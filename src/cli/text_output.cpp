@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cctype>
 #include <map>
+#include <set>
 
 #include "client/api_client.h"
 #include "util/units.h"
@@ -98,8 +99,17 @@ std::string format_job_result(const pb::JobStatus& status) {
     if (status.record_count() > 0) text += fmt::format(", {} records", status.record_count());
     if (!status.checksum().empty()) text += ", checksum " + status.checksum();
     if (status.recovery_round_count() > 0) text += fmt::format(", recovery rounds: {}", status.recovery_round_count());
+    if (status.deadline_at_risk()) {
+      text += ", DEADLINE MISSED by " + format_seconds(status.elapsed_seconds() - status.request().deadline_seconds());
+    }
   }
   return text + "\n";
+}
+
+std::string format_finished_job_notice(const pb::JobStatus& status) {
+  return fmt::format("job {} of {} has ended, and this ID only returns its result; a new run needs another ID{}",
+                     status.job_id(), format_time(status.submitted_unix_ms()),
+                     status.state() == pb::JobStatus::succeeded ? "" : " or --retry-failed");
 }
 
 std::string format_job_details(const pb::JobStatus& status) {
@@ -115,9 +125,9 @@ std::string format_job_details(const pb::JobStatus& status) {
   if (!is_job_finished(status)) rows.push_back({"progress", status.phase() + ", " + format_job_progress(status)});
   if (status.has_error()) rows.push_back({"error", status.error().message()});
   if (!status.checksum().empty()) rows.push_back({"checksum", status.checksum()});
-  for (const auto& [name, seconds] : std::map<std::string, double>(status.phases().begin(), status.phases().end())) {
-    rows.push_back({"phase " + name, format_seconds(seconds)});
-  }
+  std::set<std::pair<double, std::string>, std::greater<>> longest_phases;
+  for (const auto& [name, seconds] : status.phases()) longest_phases.emplace(seconds, name);
+  for (const auto& [seconds, name] : longest_phases) rows.push_back({"phase " + name, format_seconds(seconds)});
   for (const std::string& straggler : status.stragglers()) rows.push_back({"straggler", straggler});
   for (const pb::JobEvent& event : status.events()) {
     rows.push_back({"at " + format_seconds(event.elapsed_seconds()), event.kind() + ": " + event.message()});

@@ -17,6 +17,8 @@ std::string format_table(const std::vector<TableRow>& rows);
 std::string format_job_progress(const pb::JobStatus& status);
 // One line.
 std::string format_job_result(const pb::JobStatus& status);
+// Tells the user that submitting the ID of this finished job runs nothing.
+std::string format_finished_job_notice(const pb::JobStatus& status);
 std::string format_job_details(const pb::JobStatus& status);
 std::string format_job_list(const pb::JobList& list);
 std::string format_dataset_list(const pb::DatasetList& list);
