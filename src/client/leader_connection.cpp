@@ -29,6 +29,21 @@ pb::Error parse_error_body(int status, const std::string& body) {
   }
 }
 
+std::string describe_transport_error(httplib::Error error) {
+  switch (error) {
+    case httplib::Error::Connection:
+      return "cannot connect";
+    case httplib::Error::Read:
+      return "no response: the coordinator is stalled, or this is not its api_address, or it expects tls = true";
+    case httplib::Error::SSLConnection:
+      return "the TLS handshake failed: the coordinator is stalled, or this is not its api_address, or it uses no TLS";
+    case httplib::Error::SSLServerVerification:
+      return "its certificate is not from the CA in credentials_directory, or does not name this host";
+    default:
+      return fmt::format("no response ({} error)", httplib::to_string(error));
+  }
+}
+
 [[noreturn]] void throw_api_error(const pb::Error& error) {
   switch (static_cast<ErrorCode>(error.code())) {
     case ErrorCode::kInvalidInput:
@@ -80,7 +95,7 @@ LeaderConnection::Response LeaderConnection::send_once(const Address& address, c
   http_request.body = request.json_body;
   http_request.set_header("Content-Type", "application/json");
   httplib::Result result = client->send(http_request);
-  if (!result) return {.failure = fmt::format("no response ({} error)", httplib::to_string(result.error()))};
+  if (!result) return {.failure = describe_transport_error(result.error())};
   has_reached_coordinator_ = true;
   if (result->status == kHttpUnavailable) {
     const std::string message = parse_error_body(result->status, result->body).message();

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "proto/api.pb.h"
-#include "storage/input_validation.h"
+#include "record/input_validation.h"
 
 namespace pipesort {
 

@@ -74,6 +74,8 @@ std::vector<UploadInput> list_upload_inputs(const std::vector<std::string>& path
       throw InvalidInputError("directory {} has no input file; names that begin with _ or . are skipped", path);
     }
   }
+  // A stream has no size, and can be read only once.
+  if (!inputs.empty() && inputs.front().size) warn_about_line_size(inputs.front().path, layout);
   return inputs;
 }
 

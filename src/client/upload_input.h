@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/input_validation.h"
+#include "record/input_validation.h"
 #include "util/buffer.h"
 #include "util/file_descriptor.h"
 

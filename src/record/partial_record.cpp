@@ -3,21 +3,10 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <optional>
 #include <vector>
 
 namespace pipesort {
 namespace {
-
-// Returns the size of the lines of `head`, line end included, if there are several and all have the same size.
-std::optional<std::size_t> find_line_size(std::string_view head) {
-  const std::size_t first_end = head.find('\n');
-  if (first_end == std::string_view::npos || first_end == 0 || 2 * (first_end + 1) > head.size()) return std::nullopt;
-  for (std::size_t end = first_end; end < head.size(); end += first_end + 1) {
-    if (head[end] != '\n') return std::nullopt;
-  }
-  return first_end + 1;
-}
 
 // Returns the record sizes closest to `record_size`, within a factor of 2, that divide `data_size`.
 std::vector<std::size_t> find_dividing_sizes(std::uint64_t data_size, std::size_t record_size) {
@@ -51,6 +40,15 @@ std::string guess_cause(std::uint64_t data_size, std::size_t record_size, std::s
 }
 
 }  // namespace
+
+std::optional<std::size_t> find_line_size(std::string_view head) {
+  const std::size_t first_end = head.find('\n');
+  if (first_end == std::string_view::npos || first_end == 0 || 2 * (first_end + 1) > head.size()) return std::nullopt;
+  for (std::size_t end = first_end; end < head.size(); end += first_end + 1) {
+    if (head[end] != '\n') return std::nullopt;
+  }
+  return first_end + 1;
+}
 
 std::string describe_partial_record(std::uint64_t data_size, std::size_t record_size, std::string_view head,
                                     std::string_view tail) {

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "io/disk_set.h"
+#include "record/input_validation.h"
 #include "sort/file_scanner.h"
 #include "sort/output_file.h"
 #include "sort/run_store.h"
@@ -62,6 +63,7 @@ void validate_directory(const fs::path& directory, std::string_view role) {
   std::error_code error;
   if (!fs::is_directory(directory, error))
     throw InvalidInputError("{} {} is not a directory", role, directory.string());
+  File::require_anonymous_files(directory);
 }
 
 fs::path get_output_directory(const FileSortOptions& options) {
@@ -88,11 +90,10 @@ void validate_options(const FileSortOptions& options) {
 }
 
 std::uint64_t count_records(const FileSortOptions& options, std::uint64_t file_size) {
-  if (file_size % options.record_size != 0) {
-    throw InvalidInputError("input file {}: file_size={} is not a multiple of record_size={}",
-                            options.input_path.string(), file_size, options.record_size);
-  }
-  return file_size / options.record_size;
+  const InputLayout layout{.record_size = options.record_size};
+  const std::uint64_t record_count = count_input_records(options.input_path, file_size, layout);
+  warn_about_line_size(options.input_path, layout);
+  return record_count;
 }
 
 std::vector<DiskOptions> list_run_disks(const FileSortOptions& options) {

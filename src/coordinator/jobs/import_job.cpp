@@ -60,7 +60,9 @@ class ImportJob final : public Job {
     for (const std::string& name : names) {
       if (!workers.contains(name)) throw InvalidInputError("import addresses unknown worker {}", name);
       if (!workers.at(name).is_live) {
-        throw Error(ErrorCode::kFailed, "import needs an answer from every addressed worker, but worker {} is down",
+        throw Error(ErrorCode::kFailed,
+                    "import needs an answer from every addressed worker, but worker {0} is down; start it, or run "
+                    "'pipesort nodes drain {0}' to import without its files",
                     name);
       }
     }
@@ -72,10 +74,15 @@ class ImportJob final : public Job {
       throw Error(ErrorCode::kFailed, "import needs an answer from every addressed worker: {}", failure);
     }
     ImportListings listings;
+    std::string line_size_mismatch;
     for (const auto& [worker, outcome] : outcomes) {
       const auto& files = outcome.report.dataset_result().listed_files();
       listings[worker].assign(files.begin(), files.end());
+      if (const std::string& mismatch = outcome.report.dataset_result().line_size_mismatch(); !mismatch.empty()) {
+        line_size_mismatch = fmt::format("worker {}: {}", worker, mismatch);
+      }
     }
+    if (!line_size_mismatch.empty()) context_.add_event("line_size_mismatch", line_size_mismatch);
     const std::vector<ImportSource> sources = resolve_import_sources(request_.mode(), listings, context_.get_workers());
     validate_sources(sources, listings.size());
     pb::Manifest manifest = lay_out_import(request_, sources, listings.size(), context_.get_workers(),

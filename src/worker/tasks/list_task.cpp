@@ -1,8 +1,8 @@
 #include <sys/stat.h>
 
 #include "net/channel.h"
+#include "record/input_validation.h"
 #include "storage/file_store.h"
-#include "storage/input_validation.h"
 #include "util/wait.h"
 #include "worker/tasks/root_paths.h"
 #include "worker/tasks/task_run.h"
@@ -45,6 +45,9 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
       throw InvalidInputError("the paths of the first file_count={} matches of glob={} exceed max_listing_bytes={}",
                               result.listed_files_size(), task.glob(), kMaxListingBytes);
     }
+  }
+  if (!result.listed_files().empty()) {
+    result.set_line_size_mismatch(find_line_size_mismatch(result.listed_files(0).file().path(), layout).value_or(""));
   }
   run.add_result(result);
 }

@@ -56,7 +56,12 @@ class GlobWalker {
 
   void walk_root(const fs::path& root, Components pattern) {
     // A root that has disappeared may be an unmounted disk, whose files would be left out silently.
-    if (!fs::is_directory(root)) throw InvalidInputError("import root {} is not a directory", root.string());
+    if (!fs::is_directory(root)) {
+      throw InvalidInputError(
+          "import root {} is not a directory; mount its disk, or remove it from import_roots to import without its "
+          "files",
+          root.string());
+    }
     root_ = root;
     visit(root, pattern, 0);
   }

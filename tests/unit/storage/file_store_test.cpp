@@ -1,4 +1,4 @@
-#include "storage/input_validation.h"
+#include "record/input_validation.h"
 #include "storage/storage_fixture.h"
 
 namespace pipesort {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 
 namespace pipesort {
@@ -19,5 +20,12 @@ struct InputLayout {
 // whole number. Reads the file only in that case.
 std::uint64_t count_input_records(const std::filesystem::path& path, std::uint64_t file_size,
                                   const InputLayout& layout);
+
+// Returns a warning if the file starts with lines of one size that the records would cut at varying offsets. A round
+// number of such lines passes count_input_records(). Reads at most kPartialRecordContextSize bytes.
+std::optional<std::string> find_line_size_mismatch(const std::filesystem::path& path, const InputLayout& layout);
+
+// Logs the result of find_line_size_mismatch(), if there is one.
+void warn_about_line_size(const std::filesystem::path& path, const InputLayout& layout);
 
 }  // namespace pipesort
