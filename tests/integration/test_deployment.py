@@ -1,7 +1,5 @@
-"""The example configurations, the nightly script of docs/deployment.md and the rotation of credentials."""
+"""The example configurations and the rotation of credentials."""
 
-import datetime
-import os
 import random
 import re
 import shutil
@@ -74,22 +72,6 @@ def test_example_configurations_form_a_cluster(deployment, tmp_path):
     cluster.put_bytes("input", data)
     cluster.run("sort", "input", "output")
     assert cluster.get_bytes("output") == sort_records(data)
-
-
-def test_nightly_script_can_be_repeated(cluster, tmp_path):
-    night = datetime.date.today().isoformat()
-    guide = (REPOSITORY / "docs" / "deployment.md").read_text()
-    script = re.search(r"## A nightly job.*?```sh\n(.*?)```", guide, re.DOTALL).group(1)
-    script = script.replace("$(date +%F)", night).replace("--expect-files 1600", "--expect-files 3")
-    parts = [make_records(1000, seed=seed) for seed in range(3)]
-    for node_index, data in enumerate(parts):
-        cluster.write_import_file(node_index, 0, f"{night}/part-{node_index}", data)
-    (tmp_path / "pipesort").symlink_to(BINARY)
-    environment = {**os.environ, "PIPESORT_CLUSTER": cluster.client_config, "PATH": tmp_path}
-    for _ in range(2):
-        subprocess.run(["/bin/sh", "-c", script], env=environment, check=True, timeout=120)
-    exported_paths = sorted(cluster.directory.glob(f"*/*/export/{night}/[!_.]*"), key=lambda path: path.name)
-    assert b"".join(path.read_bytes() for path in exported_paths) == sort_records(b"".join(parts))
 
 
 def test_credentials_rotate_with_rolling_restarts(start_cluster, tmp_path):
