@@ -17,7 +17,8 @@ from harness.waiting import wait_until
 def configure_worker(cluster, index, key, paths):
     """Sets a list of directories, and returns the path of the configuration."""
     path = Path(cluster.get_process("worker", index)["config"])
-    text, match_count = re.subn(rf"(?ms)^{key} = \[.*?\]", f"{key} = {json.dumps(paths, default=str)}", path.read_text())
+    line = f"{key} = {json.dumps(paths, default=str)}"
+    text, match_count = re.subn(rf"(?ms)^{key} = \[.*?\]", line, path.read_text())
     assert match_count == 1
     path.write_text(text)
     return path
