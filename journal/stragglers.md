@@ -38,3 +38,10 @@ trip that is 28 MB/s. A sender without competitors now gets three quarters: exch
 Two output replicas on `ratio`, 16 nodes, took 1.20 and 1.23 x T2, with disks 87% busy. A stripe buffer is held until
 the peer's disk has also written it, so six buffers could not feed eight streams. With 18 buffers: 1.118 x T2, disks 97%
 busy. They displace 7 MB of retained runs, about 0.7 s.
+
+## Offload on machines with burstable disks
+
+On eight machines whose disks were capped from outside at 100 MiB/s, seven of eight workers were told to offload within
+four seconds of the barrier. The cap lets an idle disk burst, so live estimates had a median of 285 MB/s, and whichever
+worker had used up its burst looked slow. Each then sent up to 3.8 GB through a network that costs a whole core. The
+estimate is now limited by the calibrated rate, and at most half of the members may offload.

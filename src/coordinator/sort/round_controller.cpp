@@ -26,6 +26,19 @@ pb::InputFile make_input_file(const FileOrdinals& ordinals, const pb::FilePlan& 
   return file;
 }
 
+// A disk that has been idle can run above its sustained rate for a while, which would make its peers look slow.
+double estimate_disk_rate(const WorkerInfo& worker) {
+  double total_rate = 0;
+  for (int index = 0; index < std::ssize(worker.disks); ++index) {
+    if (!worker.is_disk_usable(index)) continue;
+    const double rate = worker.disks[index].current_bytes_per_second();
+    const double calibrated_rate =
+        index < worker.hardware.disks_size() ? worker.hardware.disks(index).write_bytes_per_second() : 0;
+    total_rate += calibrated_rate > 0 ? std::min(rate, calibrated_rate) : rate;
+  }
+  return total_rate;
+}
+
 }  // namespace
 
 RoundController::RoundController(ResumableJobContext& context, const SortParameters& parameters,
@@ -197,16 +210,16 @@ void RoundController::offer_offloads() {
     if (!members_.is_active(index) || worker == context_.get_workers().end()) continue;
     const pb::RoundProgress& progress = members_.get_progress(index);
     const std::uint64_t record_count = progress.received_record_count() - progress.output_record_count();
-    MergeBacklog& backlog = backlogs.emplace_back(MergeBacklog{
-        .member_index = index,
-        .output_bytes = static_cast<double>(record_count * parameters_.shape.record_size),
-        .range_bytes = static_cast<double>(progress.received_record_count() * parameters_.shape.record_size),
-        .candidates = output_candidates_[index]});
-    for (const pb::DiskStatus& disk : worker->second.disks) {
-      if (disk.failure().empty()) backlog.disk_bytes_per_second += disk.current_bytes_per_second();
-    }
+    backlogs.push_back(
+        {.member_index = index,
+         .output_bytes = static_cast<double>(record_count * parameters_.shape.record_size),
+         .range_bytes = static_cast<double>(progress.received_record_count() * parameters_.shape.record_size),
+         .disk_bytes_per_second = estimate_disk_rate(worker->second),
+         .candidates = output_candidates_[index]});
   }
   for (auto& [index, candidates] : plan_offloads(std::move(backlogs))) {
+    // If half of the members seem late in turn, the rates are noise.
+    if (2 * (offloads_.size() + 1) > members_.get_count()) return;
     if (!offloads_.try_emplace(index, std::move(candidates)).second) continue;
     context_.add_event("output_offloaded",
                        fmt::format("worker {} lags, and may write to its peers' disks", members_.get_name(index)));
