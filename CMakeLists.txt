@@ -46,6 +46,10 @@ target_link_libraries(pipesort_proto PUBLIC protobuf::libprotobuf)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror)
 include_directories(src)
 set_source_files_properties(src/cli/command.cpp PROPERTIES COMPILE_DEFINITIONS PIPESORT_VERSION="${PROJECT_VERSION}")
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  # Without this flag a prefetch for writing is compiled as one for reading. Older CPUs execute it as a no-op.
+  set_source_files_properties(src/sort/partitioner.cpp src/sort/record_sorter.cpp PROPERTIES COMPILE_OPTIONS -mprfchw)
+endif()
 enable_testing()
 
 # Defines library pipesort_<layer> from src/<layer>, and test program <layer>_test from tests/unit/<layer>.

@@ -97,8 +97,9 @@ class OutputWriter {
 
   void check_segment(Segment& segment) {
     const Stopwatch stopwatch;
-    order_checker_.check_with_ordinals(segment.records, segment.ordinals);
+    // The tally comes first, because it prefetches the records, which may be in another core's cache.
     report_.summary.tally.add_with_ordinals(segment.records, record_size_, segment.ordinals);
+    order_checker_.check_with_ordinals(segment.records, segment.ordinals);
     segment.ordinals.clear();
     report_.check_seconds += stopwatch.get_seconds();
     if (segment.completed_stripe) sink_.submit(std::move(segment.completed_stripe), threads_.get_stop_token());
