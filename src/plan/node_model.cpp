@@ -11,17 +11,18 @@ namespace pipesort {
 namespace {
 
 // CPU costs in nanoseconds on one core; docs/planning.md says how they were obtained.
-constexpr double kScanPerRecord = 30;
-constexpr double kScanPerByte = 0.25;
+constexpr double kScanPerRecord = 25;
+constexpr double kScanPerByte = 0.35;
 constexpr double kSortPerRecord = 45;
-constexpr double kSortPerByte = 0.3;
-constexpr double kMergePerRecord = 45;
+constexpr double kSortPerByte = 0.4;
+constexpr double kMergePerRecord = 30;
 constexpr double kMergePerByte = 0.3;
-constexpr double kNetworkPerByte = 0.5;
-constexpr double kTlsPerByte = 0.95;
-constexpr double kCompressPerByte = 1.6;
-constexpr double kDecompressPerByte = 0.5;
-// The sort engine compresses only if that takes at most this share of the time that the disks need for the same bytes.
+constexpr double kDiskPerByte = 0.1;
+constexpr double kNetworkPerByte = 0.9;
+constexpr double kTlsPerByte = 0.9;
+constexpr double kCompressPerByte = 0.5;
+constexpr double kDecompressPerByte = 0.25;
+// A thread compresses only if that takes at most this share of the time that the disks need for its share of the bytes.
 constexpr double kMaxCompressionCost = 0.25;
 
 constexpr double kSampleBlockCount = 64;
@@ -73,7 +74,12 @@ NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, c
   }
   disks_.front().set_read_bytes_per_second(disks_.front().read_bytes_per_second() / slow_disk_factor);
   disks_.front().set_write_bytes_per_second(disks_.front().write_bytes_per_second() / slow_disk_factor);
-  if (kCompressPerByte * 1e-9 * nominal_rate_ <= kMaxCompressionCost) compression_ratio_ = scenario.compression_ratio;
+  const auto get_compression_ratio = [&](std::size_t compressing_thread_count) {
+    const double cost = kCompressPerByte * 1e-9 * nominal_rate_ / static_cast<double>(compressing_thread_count);
+    return cost <= kMaxCompressionCost ? scenario.compression_ratio : 1;
+  };
+  compression_ratio_ = get_compression_ratio(settings_.sort_thread_count);
+  spill_compression_ratio_ = get_compression_ratio(1);
 }
 
 pb::MemberCapacity NodeModel::get_capacity(double scan_bytes) const {
@@ -92,7 +98,7 @@ pb::MemberCapacity NodeModel::get_capacity(double scan_bytes) const {
 SpillEstimate NodeModel::estimate_spill(double range_bytes) const {
   const auto memory_bytes = static_cast<double>(settings_.run_memory_bytes);
   const auto extra_bytes = static_cast<double>(settings_.merge_extra_bytes);
-  const double overflow_bytes = range_bytes * get_run_bytes_per_byte() - memory_bytes;
+  const double overflow_bytes = range_bytes * get_run_bytes_per_byte(compression_ratio_) - memory_bytes;
   if (overflow_bytes <= 0) return {};
   const double seek_bytes = mean_seek_seconds_ * nominal_rate_ / static_cast<double>(disks_.size());
   const double max_fan_in = std::max(2.0, memory_bytes / std::max(kMinMergeBytesPerRun, seek_bytes / 4));
@@ -101,7 +107,9 @@ SpillEstimate NodeModel::estimate_spill(double range_bytes) const {
   const double prefetch_bytes = std::min(
       memory_bytes + extra_bytes,
       std::max({extra_bytes, fan_in * kMinMergeBytesPerRun, std::sqrt(overflow_bytes * fan_in * seek_bytes / 4)}));
-  const double spilled_bytes = overflow_bytes + prefetch_bytes - extra_bytes;
+  const double spilled_bytes = (overflow_bytes + prefetch_bytes - extra_bytes) *
+                               get_run_bytes_per_byte(spill_compression_ratio_) /
+                               get_run_bytes_per_byte(compression_ratio_);
   return {.spilled_bytes = spilled_bytes,
           .run_count = run_count,
           .merge_read_bytes = std::min(2 * prefetch_bytes / fan_in, static_cast<double>(settings_.request_bytes)),
@@ -119,14 +127,15 @@ ResourceSeconds NodeModel::predict_exchange(double scan_bytes, double sent_fract
   const double min_scan_seconds = shape_.input_replica_count > 1 ? 0 : get_slowest_scan_seconds(scan_bytes);
   const double tagged_factor = 1 + static_cast<double>(kOrdinalSize) / shape_.record_size;
   const double link_bytes = std::max(scan_bytes * sent_fraction, range_bytes) * tagged_factor * remote_fraction_;
-  const double spilled_raw_bytes = spilled_bytes / get_run_bytes_per_byte();
+  const double spilled_raw_bytes = spilled_bytes / get_run_bytes_per_byte(spill_compression_ratio_);
   const double compression_seconds = get_cpu_seconds(range_bytes, kCompressPerByte, 0) +
                                      get_cpu_seconds(spilled_raw_bytes, kDecompressPerByte + kCompressPerByte, 0);
   const double sort_seconds = get_cpu_seconds(range_bytes, kSortPerByte, kSortPerRecord);
   const double spill_seconds = get_cpu_seconds(spilled_raw_bytes, kMergePerByte, kMergePerRecord);
   const double scan_seconds = get_cpu_seconds(scan_bytes, kScanPerByte, kScanPerRecord);
   const double network_seconds = get_cpu_seconds(link_bytes, get_network_nanoseconds_per_byte(), 0);
-  const double cpu_seconds = scan_seconds + network_seconds + sort_seconds + spill_seconds +
+  const double io_cpu_seconds = get_cpu_seconds(scan_bytes + spilled_bytes, kDiskPerByte, 0);
+  const double cpu_seconds = io_cpu_seconds + scan_seconds + network_seconds + sort_seconds + spill_seconds +
                              (compression_ratio_ > 1 && spilled_bytes > 0 ? compression_seconds : 0);
   return {.disk = std::max(min_scan_seconds, scan_bytes / get_scan_rate() + spilled_bytes / get_write_rate()),
           .link = link_bytes / link_rate_,
@@ -143,10 +152,12 @@ ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_byte
                       kMergePerByte + (compression_ratio_ > 1 ? kDecompressPerByte : 0), kMergePerRecord);
   const double proof_seconds = get_cpu_seconds(range_bytes, kScanPerByte, 0);
   const double network_seconds = get_cpu_seconds(link_bytes, get_network_nanoseconds_per_byte(), 0);
-  return {.disk = read_seconds + (spill.remerged_bytes + range_bytes + replica_bytes) / get_write_rate(),
+  const double write_bytes = spill.remerged_bytes + range_bytes + replica_bytes;
+  const double io_cpu_seconds = get_cpu_seconds(read_bytes + write_bytes, kDiskPerByte, 0);
+  return {.disk = read_seconds + write_bytes / get_write_rate(),
           .link = link_bytes / link_rate_,
-          .cpu = std::max(
-              {(merge_seconds + proof_seconds + network_seconds) / thread_count_, merge_seconds, network_seconds})};
+          .cpu = std::max({(io_cpu_seconds + merge_seconds + proof_seconds + network_seconds) / thread_count_,
+                           merge_seconds, network_seconds})};
 }
 
 ResourceSeconds NodeModel::predict_commit() const {
@@ -177,8 +188,8 @@ double NodeModel::get_slowest_scan_seconds(double scan_bytes) const {
                             static_cast<double>(settings_.request_bytes));
 }
 
-double NodeModel::get_run_bytes_per_byte() const {
-  return 1 / compression_ratio_ + static_cast<double>(kOrdinalSize) / shape_.record_size;
+double NodeModel::get_run_bytes_per_byte(double compression_ratio) const {
+  return 1 / compression_ratio + static_cast<double>(kOrdinalSize) / shape_.record_size;
 }
 
 double NodeModel::get_cpu_seconds(double bytes, double nanoseconds_per_byte, double nanoseconds_per_record) const {

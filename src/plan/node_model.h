@@ -59,7 +59,7 @@ class NodeModel {
   double get_read_rate(double request_bytes) const;
   double get_write_rate() const;
   double get_slowest_scan_seconds(double scan_bytes) const;
-  double get_run_bytes_per_byte() const;
+  double get_run_bytes_per_byte(double compression_ratio) const;
   // `nanoseconds_per_byte` applies to `bytes`, and `nanoseconds_per_record` to the records in them.
   double get_cpu_seconds(double bytes, double nanoseconds_per_byte, double nanoseconds_per_record) const;
   double get_network_nanoseconds_per_byte() const;
@@ -73,8 +73,9 @@ class NodeModel {
   double thread_count_;
   // The share of a node's traffic that crosses the network.
   double remote_fraction_;
-  // 1 if the node would not compress.
+  // Of runs in memory, which all sort threads compress, and of runs on disk, which one thread compresses. 1 if off.
   double compression_ratio_ = 1;
+  double spill_compression_ratio_ = 1;
   bool uses_tls_;
 };
 

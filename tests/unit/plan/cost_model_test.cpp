@@ -70,6 +70,13 @@ TEST(CostModelTest, CompressionSavesTimeAndReplicasCostOneMoreWrite) {
   EXPECT_NEAR(cluster.predict_t2_ratio() - ratio, 0.27, 0.04);
 }
 
+TEST(CostModelTest, CompressionAtHighDiskRatesNeedsSeveralThreads) {
+  Cluster cluster("ledger", 400);
+  EXPECT_LT(cluster.predict_t2_ratio({.compression_ratio = 2}), cluster.predict_t2_ratio() - 0.15);
+  for (pb::NodeHardware& node : cluster.nodes) node.set_thread_count(1);
+  EXPECT_EQ(cluster.predict({.compression_ratio = 2}).seconds(), cluster.predict().seconds());
+}
+
 TEST(CostModelTest, InputReplicasHideASlowDisk) {
   Cluster cluster("standin", 8);
   const double seconds = cluster.predict().seconds();
