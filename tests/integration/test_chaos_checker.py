@@ -82,6 +82,11 @@ def test_overwrite_without_replace_is_rejected(history, operations):
     assert_violation(history, "atomic_publication")
 
 
+def test_refusal_after_the_start_is_rejected(history, operations):
+    vars(operations["second_sort"]).update(exit_code=3, response={"has_started": True}, error="not enough disk space")
+    assert_violation(history, "refusals")
+
+
 def test_output_of_a_failed_job_is_rejected(history, operations):
     vars(operations["second_sort"]).update(exit_code=1, response={"state": "failed"})
     history.final_jobs["second"]["state"] = "failed"

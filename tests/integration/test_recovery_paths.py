@@ -117,6 +117,16 @@ def test_disk_that_hangs_forever_is_given_up(cluster, phase):
     assert "io_timeout" in cluster.list_nodes()[f"worker-{VICTIM}"]["disks"][0]["failure"]
 
 
+def test_lost_replicas_are_not_copied_to_a_full_disk(cluster):
+    load_input(cluster)
+    submit_sort(cluster, output_replica_count=2)
+    wait_for_phase(cluster, "exchange")
+    for disk_index in range(DISK_COUNT):
+        cluster.set_disk_fault(VICTIM, disk_index, "no_space")
+    assert finish_sort(cluster)["replicas_copied"] >= 1
+    assert cluster.list_datasets()["output"]["health"] == "healthy"
+
+
 def test_corrupt_run_is_detected_and_its_range_redone(cluster):
     load_input(cluster)
     submit_sort(cluster)

@@ -92,8 +92,9 @@ std::vector<DiskLocation> ReplicaPlacement::place_file(std::uint32_t node_index,
   return locations;
 }
 
-std::optional<DiskLocation> ReplicaPlacement::place_additional_replica(const CopySource& source,
-                                                                       std::span<const std::string> used_domains) {
+std::optional<DiskLocation> ReplicaPlacement::place_additional_replica(
+    const CopySource& source, std::span<const std::string> used_domains,
+    const std::function<bool(DiskLocation)>& is_eligible) {
   if (ring_.empty()) return std::nullopt;
   const auto entry = ring_index_by_name_.find(source.worker);
   const std::size_t ring_index =
@@ -106,6 +107,7 @@ std::optional<DiskLocation> ReplicaPlacement::place_additional_replica(const Cop
     const std::vector<std::uint32_t>& disks = nodes_[node_index].disk_indexes;
     for (std::size_t disk_step = 0; disk_step < disks.size(); ++disk_step) {
       const DiskLocation location{node_index, disks[(source.disk_index + disk_step) % disks.size()]};
+      if (is_eligible && !is_eligible(location)) continue;
       const std::uint64_t added_bytes = added_bytes_[location];
       // Without the margin, rounding differences between file sizes would override the rotation.
       if (best && added_bytes + source.byte_count / 2 >= best_bytes) continue;

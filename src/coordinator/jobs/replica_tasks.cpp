@@ -12,17 +12,32 @@ namespace {
 class TargetChooser {
  public:
   TargetChooser(const WorkerMap& workers, const std::set<std::string>& avoided_workers)
-      : placements_{make_placement(workers, avoided_workers), make_placement(workers)} {}
+      : workers_(workers), placements_{make_placement(workers, avoided_workers), make_placement(workers)} {}
 
+  // A disk without room is the last resort. The reservation then fails, and names it.
   std::optional<pb::Replica> choose_target(const CopySource& source, const std::vector<std::string>& used_domains) {
-    for (ReplicaPlacement& placement : placements_) {
-      const auto location = placement.place_additional_replica(source, used_domains);
-      if (location) return make_replica(placement, *location);
+    for (const bool needs_room : {true, false}) {
+      for (ReplicaPlacement& placement : placements_) {
+        const auto location = placement.place_additional_replica(source, used_domains, [&](DiskLocation candidate) {
+          return !needs_room ||
+                 has_room(placement.get_nodes()[candidate.node_index].name, candidate.disk_index, source.byte_count);
+        });
+        if (!location) continue;
+        pb::Replica target = make_replica(placement, *location);
+        planned_bytes_[{target.worker(), target.disk_index()}] += source.byte_count;
+        return target;
+      }
     }
     return std::nullopt;
   }
 
  private:
+  bool has_room(const std::string& worker, std::uint32_t disk_index, std::uint64_t byte_count) {
+    return planned_bytes_[{worker, disk_index}] + byte_count <= workers_.at(worker).disks[disk_index].available_bytes();
+  }
+
+  const WorkerMap& workers_;
+  std::map<std::pair<std::string, std::uint32_t>, std::uint64_t> planned_bytes_;
   // In order of preference.
   std::array<ReplicaPlacement, 2> placements_;
 };

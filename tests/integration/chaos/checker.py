@@ -121,6 +121,13 @@ def check_availability(history):
             yield f"one faulty worker caused a failure: {operation}"
 
 
+def check_refusals(history):
+    """Most disks always have room, so a sort that was admitted does not run out of space."""
+    for operation in select_operations(history, "sort"):
+        if operation.response.get("has_started") and "not enough disk space" in operation.error:
+            yield f"the sort was refused after it had started: {operation}"
+
+
 def check_termination(history):
     for operation in history.operations:
         if operation.exit_code is None:
@@ -151,6 +158,7 @@ CHECKS = (
     check_atomic_publication,
     check_durability,
     check_availability,
+    check_refusals,
     check_termination,
     check_imported_files,
     check_cleanup,

@@ -19,7 +19,8 @@ class Operation:
     job_id: str = ""
     # For a job: replace, replica_count, input, input_replica_count, and the expected digest, checksum and record_count.
     request: dict = field(default_factory=dict)
-    # For a job: state, checksum and record_count. For `get`: the digest of the output file, if one exists.
+    # For a job: state, checksum, record_count, has_started and has_spilled.
+    # For `get`: the digest of the output file, if one exists.
     response: dict = field(default_factory=dict)
     error: str = ""
 

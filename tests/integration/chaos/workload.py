@@ -90,6 +90,7 @@ class Workload:
             document = json.loads(stdout)
             operation.response = {key: document[key] for key in RESPONSE_KEYS if key in document}
             operation.response["has_spilled"] = any(node["spilled_bytes"] for node in document.get("nodes", []))
+            operation.response["has_started"] = "exchange" in document.get("phases", {})
             operation.error = document.get("error", {}).get("message", "")
         self.history.operations.append(operation)
         return operation
