@@ -11,11 +11,11 @@
 #include "storage/file_store.h"
 #include "util/config.h"
 #include "util/cpu_count.h"
+#include "util/name.h"
 
 namespace pipesort {
 namespace {
 
-constexpr std::size_t kMaxNameLength = 255;
 constexpr std::size_t kMaxDiskCount = 256;
 constexpr std::int64_t kMaxThreadCount = 4096;
 
@@ -25,13 +25,23 @@ std::string get_host_name() {
   return name.data();
 }
 
-std::string get_name(const ConfigTable& table, std::string_view key, const std::string& default_name) {
-  std::string name = table.get_string(key, default_name);
-  const auto is_control = [](unsigned char character) { return std::iscntrl(character) != 0; };
-  if (name.empty() || name.size() > kMaxNameLength || std::ranges::any_of(name, is_control)) {
-    table.reject_value(key, fmt::format("must have 1 to {} bytes and no control character", kMaxNameLength));
+std::string get_worker_name(const ConfigTable& table, const std::string& host_name) {
+  std::string name = table.get_string("name", host_name);
+  try {
+    validate_name("worker name", name);
+  } catch (const InvalidInputError& error) {
+    table.reject_value("name", error.what());
   }
   return name;
+}
+
+std::string get_failure_domain(const ConfigTable& table, const std::string& host_name) {
+  std::string domain = table.get_string("failure_domain", host_name);
+  const auto is_control = [](unsigned char character) { return std::iscntrl(character) != 0; };
+  if (domain.empty() || domain.size() > kMaxNameSize || std::ranges::any_of(domain, is_control)) {
+    table.reject_value("failure_domain", fmt::format("must have 1 to {} bytes and no control character", kMaxNameSize));
+  }
+  return domain;
 }
 
 std::vector<std::filesystem::path> get_resolved_paths(const ConfigTable& table, std::string_view key) {
@@ -86,8 +96,8 @@ WorkerConfig load_worker_config(const std::filesystem::path& path) {
   const ConfigTable emulation = table.get_table("emulation");
   WorkerConfig config;
   config.host_name = get_host_name();
-  config.name = get_name(table, "name", config.host_name);
-  config.failure_domain = get_name(table, "failure_domain", config.host_name);
+  config.name = get_worker_name(table, config.host_name);
+  config.failure_domain = get_failure_domain(table, config.host_name);
   load_addresses(table, config);
   config.credentials_directory = table.get_path("credentials_directory");
   config.force_tls = table.get_bool("tls", false);

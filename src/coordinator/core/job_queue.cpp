@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "util/name.h"
 #include "util/random_id.h"
 
 namespace pipesort {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/core/names.h"
+#include "util/name.h"
 #include "util/random_id.h"
 
 namespace pipesort {

@@ -1,5 +1,6 @@
 #include "coordinator/core/names.h"
 #include "coordinator/simulation/cluster_test.h"
+#include "util/name.h"
 
 namespace pipesort::simulation {
 namespace {

@@ -55,6 +55,7 @@ TEST_F(WorkerStartTest, BadValuesNameTheirKey) {
                                                                   {"disks", R"(["a", "alias"])"},
                                                                   {"disks", R"(["a", "a/b"])"},
                                                                   {"name", R"("")"},
+                                                                  {"name", R"("node 17")"},
                                                                   {"coordinators", "[]"},
                                                                   {"listen_address", R"("0.0.0.0:7402")"},
                                                                   {"threads", "0"},
