@@ -45,3 +45,9 @@ On eight machines whose disks were capped from outside at 100 MiB/s, seven of ei
 four seconds of the barrier. The cap lets an idle disk burst, so live estimates had a median of 285 MB/s, and whichever
 worker had used up its burst looked slow. Each then sent up to 3.8 GB through a network that costs a whole core. The
 estimate is now limited by the calibrated rate, and at most half of the members may offload.
+
+## A slow node's range was too large
+
+With a whole node 3x slower from the start, the exchange took 92 s where its scan needs 75 s. The planner had been given
+12.6 MB/s for its 6.7 MB/s disks: after one slow chunk, the estimate was still dominated by the fast requests of the
+previous job. History now also decays with the duration of each request, so one long request is enough.

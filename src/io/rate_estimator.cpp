@@ -1,6 +1,7 @@
 #include "io/rate_estimator.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "util/numeric.h"
 
@@ -8,6 +9,8 @@ namespace pipesort {
 namespace {
 
 constexpr double kDecayPerRequest = 0.75;
+// A long request is good evidence by itself, so older ones also lose weight with its duration.
+constexpr double kDecaySeconds = 0.2;
 constexpr std::size_t kMinRequestBytes = 128 * kKiB;
 // The weight of the calibrated rate, as bytes transferred.
 constexpr double kCalibrationBytes = kMiB;
@@ -25,8 +28,9 @@ void RateEstimator::add_request(std::size_t bytes, double seconds, bool needed_s
   if (bytes < kMinRequestBytes) return;
   // A seek can be shorter than the calibrated mean, so it never accounts for all of the time.
   const double seek_seconds = needed_seek ? std::min(seek_seconds_, 0.9 * seconds) : 0;
-  weighted_bytes_ = weighted_bytes_ * kDecayPerRequest + static_cast<double>(bytes);
-  weighted_seconds_ = weighted_seconds_ * kDecayPerRequest + seconds - seek_seconds;
+  const double decay = kDecayPerRequest * std::exp(-seconds / kDecaySeconds);
+  weighted_bytes_ = weighted_bytes_ * decay + static_cast<double>(bytes);
+  weighted_seconds_ = weighted_seconds_ * decay + seconds - seek_seconds;
 }
 
 double RateEstimator::get_bytes_per_second() const {
