@@ -113,11 +113,12 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
       settings.stripe_buffer_count * settings.request_bytes + std::min(replica_bytes, arena_bytes / 8);
   const std::size_t stage_bytes = std::max(exchange_bytes, output_bytes);
   const SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
-  settings.heap_bytes = round_up(
-      (settings.sort_thread_count + 1) * get_sort_heap_bytes(format, settings.batch_page_count * settings.page_bytes) +
-          shape.member_count * kPeerOverheadBytes,
+  settings.peer_heap_bytes = shape.member_count * kPeerOverheadBytes;
+  settings.sort_heap_bytes = round_up(
+      (settings.sort_thread_count + 1) * get_sort_heap_bytes(format, settings.batch_page_count * settings.page_bytes),
       kIoAlignment);
-  const std::size_t reserved_bytes = stage_bytes + settings.heap_bytes + kServiceReserveBytes;
+  const std::size_t reserved_bytes =
+      stage_bytes + settings.peer_heap_bytes + settings.sort_heap_bytes + kServiceReserveBytes;
   const std::size_t min_run_memory_bytes = get_min_run_store_bytes(format);
   if (reserved_bytes + min_run_memory_bytes > arena_bytes) {
     throw RefusedError("memory={} bytes is too small for record_size={} on {} nodes; at least {} bytes are needed",

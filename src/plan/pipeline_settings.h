@@ -43,7 +43,8 @@ struct PipelineSettings {
   std::size_t run_memory_bytes = 0;
 
   // Heap and kernel memory for sorting and for the peers, by which the arena has to shrink.
-  std::size_t heap_bytes = 0;
+  std::size_t sort_heap_bytes = 0;
+  std::size_t peer_heap_bytes = 0;
 
   // Writes that keep all disks busy.
   std::size_t queued_write_count = 0;

@@ -13,6 +13,7 @@
 namespace pipesort {
 
 class DiskSet;
+class PeerMemory;
 class StealService;
 
 // The resources of a worker process, as one task sees them. The referents outlive all tasks. Cheap to copy.
@@ -23,6 +24,7 @@ struct WorkerContext {
   StorageContext storage;
   DiskSet* disks = nullptr;
   StealService* stealing = nullptr;
+  PeerMemory* peer_memory = nullptr;
   // As measured when the task was started.
   pb::NodeHardware hardware;
   // Absolute, with symbolic links resolved.

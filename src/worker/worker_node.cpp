@@ -82,6 +82,7 @@ WorkerContext WorkerNode::create_context(Seconds failure_timeout) {
   context.incarnation = incarnation_;
   context.storage = {arena_, &transport_, &peer_client_, &store_, failure_timeout};
   context.disks = &disks_;
+  context.peer_memory = &peer_memory_;
   context.stealing = &steal_service_;
   context.hardware = hardware_.get_hardware();
   context.import_roots = config_.import_roots;

@@ -8,6 +8,7 @@
 #include "worker/control_link.h"
 #include "worker/disk_identity.h"
 #include "worker/hardware_store.h"
+#include "worker/round/peer_memory.h"
 #include "worker/round/steal_service.h"
 #include "worker/task_table.h"
 #include "worker/worker_config.h"
@@ -36,6 +37,7 @@ class WorkerNode final : private ControlHandler {
   const WorkerConfig config_;
   const std::uint64_t incarnation_;
   const std::shared_ptr<MemoryArena> arena_;
+  PeerMemory peer_memory_{arena_};
   Transport transport_;
   DiskSet disks_;
   const DiskIdentities identities_;

@@ -2,6 +2,7 @@
 
 #include "storage/manifest_layout.h"
 #include "util/thread_group.h"
+#include "worker/round/peer_memory.h"
 #include "worker/round/range_builder.h"
 #include "worker/round/sampler.h"
 #include "worker/round/scanner.h"
@@ -28,7 +29,7 @@ ExchangeOptions make_exchange_options(Round& round) {
 // The stages, which wait for memory when they are constructed.
 struct Pipeline {
   Pipeline(Round& round, const std::stop_token& stop)
-      : heap_allowance(round.context.storage.arena->withhold(round.settings.heap_bytes, stop)),
+      : heap_allowance(round.context.storage.arena->withhold(round.settings.sort_heap_bytes, stop)),
         queue(round.input, *round.context.disks,
               choose_aligned_record_count(round.spec.record_size(), round.settings.request_bytes)),
         exchange(*round.context.storage.transport, round.context.storage.arena, make_exchange_options(round), stop),
@@ -47,6 +48,7 @@ class RoundTask final : public Task {
   RoundTask(const WorkerContext& context, const pb::RoundSpec& spec) : round_(context, spec) {}
 
   void run(const std::stop_token& stop) override {
+    round_.context.peer_memory->resize(round_.settings.peer_heap_bytes, stop);
     pipeline_.emplace(round_, stop);
     has_pipeline_ = true;
     ThreadGroup threads(stop);
