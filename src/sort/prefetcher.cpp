@@ -30,7 +30,7 @@ Prefetcher::Prefetcher(const SortContext& context, ScratchSpace& scratch, std::v
     declared_reads_.push_back(context.disks.get_disk(index).declare_reads(0));
   }
   for (DiskRun& run : runs) {
-    for (const Extent& extent : run.extents) {
+    for (const ScratchExtent& extent : run.extents) {
       declared_reads_[extent.disk_index].add(extent.page_count * context.layout.page_size);
     }
     streams_.push_back({.unread_extents = std::move(run.extents)});
@@ -63,7 +63,7 @@ std::optional<Block> Prefetcher::take_block(std::size_t run_index) {
     // The merge stops until this read ends, so it must not wait behind reads for later keys.
     submit_read(run_index, std::min(page_count, count_spare_pages()), /*is_urgent=*/true);
   }
-  const PendingRead& read = stream.reads.front();
+  const PendingScratchRead& read = stream.reads.front();
   if (stream.taken_count == 0) {
     const Stopwatch stopwatch;
     read.completion.wait(stop_);
@@ -114,7 +114,7 @@ void Prefetcher::submit_read(std::size_t run_index, std::size_t page_count, bool
   held_page_count_ += page_count;
 
   Stream& stream = streams_[run_index];
-  Extent& unread = stream.unread_extents.front();
+  ScratchExtent& unread = stream.unread_extents.front();
   declared_reads_[unread.disk_index].subtract(page_count * context_.layout.page_size);
   stream.reads.push_back(
       scratch_.read({unread.disk_index, unread.first_page_index, page_count}, std::move(pages), is_urgent));

@@ -31,11 +31,11 @@ class Prefetcher {
 
  private:
   struct Stream {
-    std::deque<Extent> unread_extents;
+    std::deque<ScratchExtent> unread_extents;
     std::size_t next_block_index = 0;
     // Rank of the next block to read. Infinite if there is none.
     double next_rank = 0;
-    std::deque<PendingRead> reads;
+    std::deque<PendingScratchRead> reads;
     // Blocks taken from the first of `reads`.
     std::size_t taken_count = 0;
   };

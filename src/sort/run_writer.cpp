@@ -37,10 +37,10 @@ void RunWriter::add_block(Block block, const std::byte* first_record) {
 }
 
 void RunWriter::write_pending_blocks() {
-  const Extent extent = write_extent_(std::exchange(pending_blocks_, {}));
+  const ScratchExtent extent = write_extent_(std::exchange(pending_blocks_, {}));
   extent_page_count_ = context_.extent_page_count;
   if (!run_.extents.empty()) {
-    Extent& last = run_.extents.back();
+    ScratchExtent& last = run_.extents.back();
     if (last.disk_index == extent.disk_index && last.first_page_index + last.page_count == extent.first_page_index) {
       last.page_count += extent.page_count;
       return;

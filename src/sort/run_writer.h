@@ -13,7 +13,7 @@ namespace pipesort {
 // Blocks in scratch space whose sort keys ascend strictly.
 struct DiskRun {
   // Adjacent extents are coalesced.
-  std::deque<Extent> extents;
+  std::deque<ScratchExtent> extents;
   RunIndex index;
   std::size_t decode_page_count = 0;
 };
@@ -22,7 +22,7 @@ struct DiskRun {
 class RunWriter final : private BlockSink {
  public:
   // Submits the write of `blocks` and returns their location, as ScratchSpace::write() does.
-  using WriteExtent = std::function<Extent(std::vector<Block> blocks)>;
+  using WriteExtent = std::function<ScratchExtent(std::vector<Block> blocks)>;
 
   // `run_number` varies the size of the first extent, so that the runs of a merge do not all need their next extent at
   // the same time. The writer throws CancelledError if `stop` is requested while it waits for a page.

@@ -7,7 +7,7 @@ namespace pipesort {
 ScratchSpace::ScratchSpace(DiskSet& disks, std::size_t page_size, WriteCallback on_write_end)
     : disks_(disks), page_size_(page_size), on_write_end_(std::move(on_write_end)), files_(disks.get_disk_count()) {}
 
-Extent ScratchSpace::write(std::vector<Block> blocks) {
+ScratchExtent ScratchSpace::write(std::vector<Block> blocks) {
   const std::size_t disk_index = disks_.choose_write_disk(blocks.size() * page_size_);
   Disk& disk = disks_.get_disk(disk_index);
   ScratchFile& scratch = files_[disk_index];
@@ -15,7 +15,7 @@ Extent ScratchSpace::write(std::vector<Block> blocks) {
   if (written_page_count_ == 0) {
     hole_puncher_.spawn("punch-holes", [this](const std::stop_token& stop) { punch_holes(stop); });
   }
-  const Extent extent{disk_index, scratch.page_count, blocks.size()};
+  const ScratchExtent extent{disk_index, scratch.page_count, blocks.size()};
   scratch.page_count += extent.page_count;
   written_page_count_ += extent.page_count;
 
@@ -33,14 +33,14 @@ Extent ScratchSpace::write(std::vector<Block> blocks) {
   return extent;
 }
 
-PendingRead ScratchSpace::read(const Extent& extent, std::vector<Buffer> pages, bool is_urgent) {
+PendingScratchRead ScratchSpace::read(const ScratchExtent& extent, std::vector<Buffer> pages, bool is_urgent) {
   const auto shared_pages = std::make_shared<std::vector<Buffer>>(std::move(pages));
   DiskRequest request = make_request(IoDirection::kRead, extent, shared_pages);
   request.is_urgent = is_urgent;
   return {extent, shared_pages, disks_.get_disk(extent.disk_index).submit(std::move(request))};
 }
 
-Block ScratchSpace::take_block(const PendingRead& read, std::size_t index) const {
+Block ScratchSpace::take_block(const PendingScratchRead& read, std::size_t index) const {
   try {
     // After a short read the page has stale contents, which fail the checksum.
     return parse_block(std::move((*read.pages)[index]), get_block_id(read.extent, index));
@@ -51,13 +51,13 @@ Block ScratchSpace::take_block(const PendingRead& read, std::size_t index) const
   }
 }
 
-void ScratchSpace::release(const Extent& extent) {
+void ScratchSpace::release(const ScratchExtent& extent) {
   // Only an error of the thread stops its group.
   if (hole_puncher_.get_stop_token().stop_requested()) hole_puncher_.join();
   holes_.push({files_[extent.disk_index].file, extent});
 }
 
-DiskRequest ScratchSpace::make_request(IoDirection direction, const Extent& extent,
+DiskRequest ScratchSpace::make_request(IoDirection direction, const ScratchExtent& extent,
                                        const std::shared_ptr<std::vector<Buffer>>& pages) const {
   DiskRequest request{.direction = direction,
                       .file = files_[extent.disk_index].file,
@@ -68,7 +68,7 @@ DiskRequest ScratchSpace::make_request(IoDirection direction, const Extent& exte
   return request;
 }
 
-std::uint64_t ScratchSpace::get_block_id(const Extent& extent, std::size_t index) const {
+std::uint64_t ScratchSpace::get_block_id(const ScratchExtent& extent, std::size_t index) const {
   return mix_bits(files_[extent.disk_index].file->get_id()) + extent.first_page_index + index;
 }
 

@@ -12,15 +12,15 @@
 namespace pipesort {
 
 // Consecutive pages of a scratch file.
-struct Extent {
+struct ScratchExtent {
   std::size_t disk_index = 0;
   std::uint64_t first_page_index = 0;
   std::size_t page_count = 0;
 };
 
 // Pages that a disk is filling. They stay allocated until the read has ended, even if this object is destroyed.
-struct PendingRead {
-  Extent extent;
+struct PendingScratchRead {
+  ScratchExtent extent;
   std::shared_ptr<std::vector<Buffer>> pages;
   DiskFuture completion;
 };
@@ -34,16 +34,16 @@ class ScratchSpace {
   ScratchSpace(DiskSet& disks, std::size_t page_size, WriteCallback on_write_end);
 
   // Seals `blocks` and submits one write to the disk that the disk set chooses. Throws IoError.
-  Extent write(std::vector<Block> blocks);
+  ScratchExtent write(std::vector<Block> blocks);
 
   // Submits a read of `extent`, whose write must have ended, into one page for each of its blocks.
-  PendingRead read(const Extent& extent, std::vector<Buffer> pages, bool is_urgent);
+  PendingScratchRead read(const ScratchExtent& extent, std::vector<Buffer> pages, bool is_urgent);
 
   // Returns the block at `index` of `read`, which must have succeeded. Throws CorruptionError.
-  Block take_block(const PendingRead& read, std::size_t index) const;
+  Block take_block(const PendingScratchRead& read, std::size_t index) const;
 
   // Returns the space of `extent` to the file system in the background.
-  void release(const Extent& extent);
+  void release(const ScratchExtent& extent);
 
   std::uint64_t get_written_page_count() const { return written_page_count_; }
 
@@ -54,12 +54,12 @@ class ScratchSpace {
   };
   struct Hole {
     std::shared_ptr<File> file;
-    Extent extent;
+    ScratchExtent extent;
   };
 
-  DiskRequest make_request(IoDirection direction, const Extent& extent,
+  DiskRequest make_request(IoDirection direction, const ScratchExtent& extent,
                            const std::shared_ptr<std::vector<Buffer>>& pages) const;
-  std::uint64_t get_block_id(const Extent& extent, std::size_t index) const;
+  std::uint64_t get_block_id(const ScratchExtent& extent, std::size_t index) const;
   void punch_holes(const std::stop_token& stop);
 
   DiskSet& disks_;

@@ -180,7 +180,7 @@ void Spiller::end_run() {
   std::ranges::move(remaining_runs, std::back_inserter(memory_runs_));
 }
 
-Extent Spiller::write_extent(std::vector<Block> blocks) {
+ScratchExtent Spiller::write_extent(std::vector<Block> blocks) {
   std::unique_lock lock(monitor_->mutex);
   monitor_->rethrow_error();
   monitor_->writing_page_count += blocks.size();

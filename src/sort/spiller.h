@@ -69,7 +69,7 @@ class Spiller {
   void spill_slice(const std::stop_token& stop);
   void begin_run(const std::stop_token& stop);
   void end_run();
-  Extent write_extent(std::vector<Block> blocks);
+  ScratchExtent write_extent(std::vector<Block> blocks);
   void wait_for_writes(std::size_t max_page_count, const std::stop_token& stop);
   void merge_disk_runs(std::size_t run_count, const std::stop_token& stop);
 

@@ -43,7 +43,7 @@ LocalCluster start_with_progress(Context& context, const StartArguments& argumen
   ProgressLine progress(context.is_quiet());
   return start_local_cluster(
       arguments.directory, [&](ClusterSettings& settings) { apply_arguments(arguments, settings); },
-      [&](Role role, std::size_t unready_count) {
+      [&](ProcessRole role, std::size_t unready_count) {
         progress.show(fmt::format("starting {}", get_role_name(role)), fmt::format("waiting for {}", unready_count));
       },
       context.get_stop_token());
@@ -57,7 +57,7 @@ void run_start(Context& context, const StartArguments& arguments) {
       fmt::format("cluster is ready with {} worker(s)\nclient configuration: {}\nstatus page: {}://{}/ (token in {})\n",
                   layout.settings.node_count, layout.get_client_config_path().string(),
                   layout.settings.tls ? "https" : "http",
-                  format_address(layout.get_service_address({Role::kCoordinator, 0})),
+                  format_address(layout.get_service_address({ProcessRole::kCoordinator, 0})),
                   layout.get_credentials_directory().string()));
 }
 

@@ -20,7 +20,8 @@ std::string format_toml_array(std::vector<std::string> values) {
   return fmt::format("[{}]", fmt::join(values, ", "));
 }
 
-std::string format_addresses(const ClusterLayout& layout, Role role, std::uint32_t count, AddressGetter get_address) {
+std::string format_addresses(const ClusterLayout& layout, ProcessRole role, std::uint32_t count,
+                             AddressGetter get_address) {
   std::vector<std::string> addresses;
   for (std::uint32_t index = 0; index < count; ++index) {
     addresses.push_back(format_address((layout.*get_address)({role, index})));
@@ -39,7 +40,7 @@ std::string format_etcd_config(const ClusterLayout& layout, ProcessSlot slot) {
       format_path(credentials.certificate_path), format_path(credentials.key_path), format_path(credentials.ca_path));
   std::vector<std::string> members;
   for (std::uint32_t index = 0; index < layout.settings.etcd_member_count; ++index) {
-    const ProcessSlot member{Role::kEtcd, index};
+    const ProcessSlot member{ProcessRole::kEtcd, index};
     members.push_back(
         fmt::format("{}=https://{}", member.get_name(), format_address(layout.get_internal_address(member))));
   }
@@ -76,7 +77,7 @@ failure_timeout = "{}s"
   return fmt::format(
       kTemplate, slot.get_name(), format_address(layout.get_service_address(slot)),
       format_address(layout.get_internal_address(slot)),
-      format_addresses(layout, Role::kEtcd, settings.etcd_member_count, &ClusterLayout::get_service_address),
+      format_addresses(layout, ProcessRole::kEtcd, settings.etcd_member_count, &ClusterLayout::get_service_address),
       settings.tls, settings.failure_timeout.count());
 }
 
@@ -110,17 +111,18 @@ export_roots = {8}
 disk_files = {9}
 link_bandwidth = "{10}B/s"
 )";
-  return fmt::format(
-      kTemplate, slot.get_name(), format_address(layout.get_service_address(slot)),
-      format_addresses(layout, Role::kCoordinator, settings.coordinator_count, &ClusterLayout::get_internal_address),
-      settings.tls, settings.memory_bytes, thread_count, format_disk_paths(layout, slot, ""),
-      format_disk_paths(layout, slot, kImportRootName), format_disk_paths(layout, slot, kExportRootName),
-      format_disk_paths(layout, slot, kEmulationFileName), settings.link_bytes_per_second);
+  return fmt::format(kTemplate, slot.get_name(), format_address(layout.get_service_address(slot)),
+                     format_addresses(layout, ProcessRole::kCoordinator, settings.coordinator_count,
+                                      &ClusterLayout::get_internal_address),
+                     settings.tls, settings.memory_bytes, thread_count, format_disk_paths(layout, slot, ""),
+                     format_disk_paths(layout, slot, kImportRootName), format_disk_paths(layout, slot, kExportRootName),
+                     format_disk_paths(layout, slot, kEmulationFileName), settings.link_bytes_per_second);
 }
 
 std::string format_process_config(const ClusterLayout& layout, ProcessSlot slot) {
-  if (slot.role == Role::kEtcd) return format_etcd_config(layout, slot);
-  return slot.role == Role::kCoordinator ? format_coordinator_config(layout, slot) : format_worker_config(layout, slot);
+  if (slot.role == ProcessRole::kEtcd) return format_etcd_config(layout, slot);
+  return slot.role == ProcessRole::kCoordinator ? format_coordinator_config(layout, slot)
+                                                : format_worker_config(layout, slot);
 }
 
 }  // namespace
@@ -129,7 +131,7 @@ void write_client_config(const ClusterLayout& layout) {
   const ClusterSettings& settings = layout.settings;
   write_file_atomically(layout.get_client_config_path(),
                         fmt::format("coordinators = {}\ncredentials_directory = \"credentials\"\ntls = {}\n",
-                                    format_addresses(layout, Role::kCoordinator, settings.coordinator_count,
+                                    format_addresses(layout, ProcessRole::kCoordinator, settings.coordinator_count,
                                                      &ClusterLayout::get_service_address),
                                     settings.tls));
 }

@@ -21,7 +21,7 @@ constexpr std::size_t kLogTailLineCount = 5;
 std::vector<std::string> get_command(const ClusterLayout& layout, ProcessSlot slot) {
   const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");
   const std::string config_path = layout.get_config_path(slot).string();
-  if (slot.role != Role::kEtcd) return {program.string(), get_role_name(slot.role), "--config", config_path};
+  if (slot.role != ProcessRole::kEtcd) return {program.string(), get_role_name(slot.role), "--config", config_path};
   // The self-contained tarball has etcd beside pipesort.
   const std::filesystem::path bundled_etcd = program.parent_path() / "etcd";
   return {std::filesystem::exists(bundled_etcd) ? bundled_etcd.string() : "etcd", "--config-file", config_path};
@@ -54,7 +54,8 @@ class Launcher {
 
   ProcessTable launch() {
     try {
-      for (const Role role : {Role::kEtcd, Role::kCoordinator, Role::kWorker}) start_role(role);
+      for (const ProcessRole role : {ProcessRole::kEtcd, ProcessRole::kCoordinator, ProcessRole::kWorker})
+        start_role(role);
     } catch (...) {
       terminate_in_order(started_);
       throw;
@@ -63,7 +64,7 @@ class Launcher {
   }
 
  private:
-  void start_role(Role role) {
+  void start_role(ProcessRole role) {
     Stopwatch since_progress;
     std::size_t fewest_unready_count = SIZE_MAX;
     while (true) {
@@ -85,7 +86,7 @@ class Launcher {
     }
   }
 
-  void spawn_missing(Role role) {
+  void spawn_missing(ProcessRole role) {
     const std::size_t previous_count = started_.size();
     for (const ProcessSlot slot : layout_.list_slots()) {
       if (slot.role != role || started_.contains(slot)) continue;
@@ -102,7 +103,7 @@ class Launcher {
       if (get_process_state(process) != ProcessState::kExited) continue;
       const auto code = static_cast<ErrorCode>(reap_exit_code(process));
       const bool is_specific =
-          slot.role != Role::kEtcd && (code == ErrorCode::kInvalidInput || code == ErrorCode::kRefused);
+          slot.role != ProcessRole::kEtcd && (code == ErrorCode::kInvalidInput || code == ErrorCode::kRefused);
       throw Error(is_specific ? code : ErrorCode::kFailed, "{} exited during startup; {}", slot.get_name(),
                   describe_log_tail(layout_.get_log_path(slot)));
     }
@@ -122,13 +123,13 @@ class Launcher {
     }
   }
 
-  std::vector<ProcessSlot> list_unready(Role role) {
-    auto worker_pids = role == Role::kEtcd ? std::nullopt : fetch_worker_pids();
+  std::vector<ProcessSlot> list_unready(ProcessRole role) {
+    auto worker_pids = role == ProcessRole::kEtcd ? std::nullopt : fetch_worker_pids();
     const auto is_serving = [&](ProcessSlot slot, ProcessId process) {
-      if (role == Role::kEtcd) return is_listening(layout_.get_service_address(slot));
+      if (role == ProcessRole::kEtcd) return is_listening(layout_.get_service_address(slot));
       if (!worker_pids) return false;
-      return role == Role::kWorker ? (*worker_pids)[slot.get_name()] == process.pid
-                                   : is_listening(layout_.get_service_address(slot));
+      return role == ProcessRole::kWorker ? (*worker_pids)[slot.get_name()] == process.pid
+                                          : is_listening(layout_.get_service_address(slot));
     };
     std::vector<ProcessSlot> unready;
     for (const auto& [slot, process] : table_) {

@@ -7,7 +7,7 @@
 
 namespace pipesort {
 
-using WaitCallback = std::function<void(Role role, std::size_t unready_count)>;
+using WaitCallback = std::function<void(ProcessRole role, std::size_t unready_count)>;
 
 // Starts the processes of `layout` that are not alive in `table`, and returns the new table once a leader is elected
 // and every worker that is not paused has registered with it. The configuration files must exist. `on_wait` is

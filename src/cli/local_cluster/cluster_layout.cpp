@@ -12,13 +12,13 @@ constexpr std::uint32_t kFirstEtcdPortOffset = 2 * kMaxLocalCoordinatorCount;
 constexpr std::uint32_t kFirstWorkerPortOffset = kFirstEtcdPortOffset + 2 * kMaxLocalEtcdMemberCount;
 
 std::uint32_t get_port_offset(ProcessSlot slot) {
-  if (slot.role == Role::kWorker) return kFirstWorkerPortOffset + slot.index;
-  return (slot.role == Role::kEtcd ? kFirstEtcdPortOffset : 0) + 2 * slot.index;
+  if (slot.role == ProcessRole::kWorker) return kFirstWorkerPortOffset + slot.index;
+  return (slot.role == ProcessRole::kEtcd ? kFirstEtcdPortOffset : 0) + 2 * slot.index;
 }
 
 }  // namespace
 
-const char* get_role_name(Role role) {
+const char* get_role_name(ProcessRole role) {
   constexpr std::array kNames = {"etcd", "coordinator", "worker"};
   return kNames.at(static_cast<std::size_t>(role));
 }
@@ -27,18 +27,18 @@ std::string ProcessSlot::get_name() const { return fmt::format("{}-{}", get_role
 
 std::vector<ProcessSlot> ClusterLayout::list_slots() const {
   std::vector<ProcessSlot> slots;
-  const auto add_slots = [&](Role role, std::uint32_t count) {
+  const auto add_slots = [&](ProcessRole role, std::uint32_t count) {
     for (std::uint32_t index = 0; index < count; ++index) slots.push_back({role, index});
   };
-  add_slots(Role::kEtcd, settings.etcd_member_count);
-  add_slots(Role::kCoordinator, settings.coordinator_count);
-  add_slots(Role::kWorker, settings.node_count);
+  add_slots(ProcessRole::kEtcd, settings.etcd_member_count);
+  add_slots(ProcessRole::kCoordinator, settings.coordinator_count);
+  add_slots(ProcessRole::kWorker, settings.node_count);
   return slots;
 }
 
 std::filesystem::path ClusterLayout::get_config_path(ProcessSlot slot) const {
   return get_process_directory(slot) /
-         fmt::format("{}.{}", get_role_name(slot.role), slot.role == Role::kEtcd ? "yaml" : "toml");
+         fmt::format("{}.{}", get_role_name(slot.role), slot.role == ProcessRole::kEtcd ? "yaml" : "toml");
 }
 
 std::filesystem::path ClusterLayout::get_log_path(ProcessSlot slot) const {
@@ -47,7 +47,7 @@ std::filesystem::path ClusterLayout::get_log_path(ProcessSlot slot) const {
 
 std::vector<std::filesystem::path> ClusterLayout::list_disks(ProcessSlot slot) const {
   std::vector<std::filesystem::path> disks;
-  for (std::uint32_t index = 0; slot.role == Role::kWorker && index < settings.disk_count; ++index) {
+  for (std::uint32_t index = 0; slot.role == ProcessRole::kWorker && index < settings.disk_count; ++index) {
     disks.push_back(get_process_directory(slot) / fmt::format("disk-{}", index));
   }
   return disks;

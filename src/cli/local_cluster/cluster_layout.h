@@ -15,12 +15,12 @@ inline constexpr const char* kExportRootName = "export";
 inline constexpr const char* kEmulationFileName = "emulation.toml";
 
 // In start order.
-enum class Role : std::uint8_t { kEtcd, kCoordinator, kWorker };
+enum class ProcessRole : std::uint8_t { kEtcd, kCoordinator, kWorker };
 
-const char* get_role_name(Role role);
+const char* get_role_name(ProcessRole role);
 
 struct ProcessSlot {
-  Role role = Role::kWorker;
+  ProcessRole role = ProcessRole::kWorker;
   std::uint32_t index = 0;
 
   // Such as "worker-3". It names the process's directory, and a worker in the cluster.

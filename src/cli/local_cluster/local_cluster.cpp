@@ -119,7 +119,7 @@ void throttle_local_disk(const std::filesystem::path& directory, const DiskThrot
                             layout.settings.disk_count);
   }
   const std::filesystem::path path =
-      layout.list_disks({Role::kWorker, throttle.node_index}).at(throttle.disk_index) / kEmulationFileName;
+      layout.list_disks({ProcessRole::kWorker, throttle.node_index}).at(throttle.disk_index) / kEmulationFileName;
   DiskEmulation emulation = read_disk_emulation(path);
   emulation.bytes_per_second = throttle.bytes_per_second;
   if (throttle.seek_time) emulation.seek_seconds = throttle.seek_time->count();

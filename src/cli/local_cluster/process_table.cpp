@@ -36,7 +36,7 @@ Json describe_process(const ClusterLayout& layout, ProcessSlot slot, ProcessId p
           {"start_ticks", process.start_ticks}};
 }
 
-void terminate_role(const ProcessTable& table, Role role, Seconds grace_period) {
+void terminate_role(const ProcessTable& table, ProcessRole role, Seconds grace_period) {
   std::vector<ProcessId> processes;
   for (const auto& [slot, process] : table) {
     if (slot.role == role) processes.push_back(process);
@@ -85,9 +85,9 @@ void save_process_table(const ClusterLayout& layout, const ProcessTable& table) 
 }
 
 void terminate_in_order(const ProcessTable& table) {
-  terminate_role(table, Role::kCoordinator, kGracePeriod);
-  terminate_role(table, Role::kWorker, kGracePeriod);
-  terminate_role(table, Role::kEtcd, kEtcdGracePeriod);
+  terminate_role(table, ProcessRole::kCoordinator, kGracePeriod);
+  terminate_role(table, ProcessRole::kWorker, kGracePeriod);
+  terminate_role(table, ProcessRole::kEtcd, kEtcdGracePeriod);
 }
 
 }  // namespace pipesort
