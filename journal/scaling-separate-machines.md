@@ -1,0 +1,41 @@
+# Scaling on separate machines: bottlenecks in the order they appeared
+
+Virtual machines whose network is tunnelled through their own cores, TLS on, emulated disks and links, each worker in a
+256 MiB cgroup.
+
+## 1. False evictions from slow handshakes
+
+400 workers, `ratio`, four on each of 100 one-core machines. Every round lost 3 to 109 members as unreachable, about 12 s
+after its start, until the round limit. No message said why, so the first change was a log line with the state of each
+unreachable peer. It never fired again: the same build had also pinned the key exchange to X25519, which cut a handshake
+from 9 to 2.5 ms. 1,600 handshakes per core had taken about as long as the failure timeout. That cause is inferred, not
+proven. The job then succeeded in 201 s (2.4 x T2).
+
+## 2. Three messages per 16 KiB
+
+A machine moved 13 MB/s each way with its core 80% busy, half of it in the tunnel: about 50 microseconds per packet, and
+each page needed an announcement, a grant, a frame and their acknowledgements.
+
+| Option | Memory at 400 members | Verdict |
+| --- | --- | --- |
+| Pages of 128 KiB | 51 MB open, as much again because they fill together | Too much of 256 MiB |
+| Two-hop routing | Small | Doubles link bytes, and bytes already cost half of the core |
+| One connection per pair of hosts | Small | Helps only where workers share hosts, which production does not |
+| Pages of 8 KiB, held back until the longest queue must go | 3 MB open + 28 MB held, for frames of about 140 KB | Chosen |
+
+Batching alone: 201 -> 149 s on the same machines. The held pages displace retained runs, which costs about 3 s of 70 on
+`ratio`; on a 64 GB node the same 50 MB is nothing. Only the last option was built.
+
+## 3. The test bed's cores
+
+At 149 s the one-core machines were saturated by four workers and the tunnel. With three cores for the same four workers:
+80.0, 82.9 and 80.3 s (0.95 to 0.99 x T2), and 78.0 s for a second job on open connections and touched memory.
+`heavy-keys`: 78.8 and 77.4 s. Against 70 s on 16 nodes, the rest is less retention (batches and 13 MB of connection
+state), a longer sample phase (1.4 s) and a largest range of 1.015 x the mean.
+
+## 4. Connections outlive their budget
+
+1,000 workers, 2 TB, five on each of 200 three-core machines. The sort succeeded in 459 s, and then the cgroups killed
+every worker during `verify`. The round had withheld 32 MB of the arena for its connections and returned it at its end,
+but the connections stay open, and `verify` touched those pages again. At 400 workers the same fault had shown only as a
+peak of 258 MiB in the next job. The allowance now belongs to the worker instead of the round.
