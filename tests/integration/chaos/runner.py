@@ -44,13 +44,14 @@ def start_cluster(cluster):
 
 
 def run_actors(workload, injector, job_count):
-    """Runs clients and faults until `job_count` sorts have ended."""
+    """Runs clients and faults until `job_count` sorts have ended and each kind of worker fault has occurred."""
     history, stop = workload.history, injector.stop
 
     def repeat_action(action, random, max_gap_seconds):
         while not stop.wait(random.uniform(0, max_gap_seconds)):
             action(random)
-            if workload.sort_count >= job_count or workload.has_hung:
+            has_all_faults = set(injector.worker_faults) <= {fault.kind for fault in history.faults}
+            if (workload.sort_count >= job_count and has_all_faults) or workload.has_hung:
                 stop.set()
 
     def make_fault_action(inject_faults):

@@ -1,0 +1,76 @@
+# Chaos testing
+
+## The problem
+
+The coordinator's simulation had passed 10,000 fault histories, and directed tests had killed real workers in each
+phase. Both ran one job at a time with nothing beside it. Nobody had run real workers with readers, uploads and faults at
+once, or had run partitions, a hung disk, a corrupt run or a range overflow at all. This check was written from the
+promises and the documentation, by someone who had not written the product. [docs/guarantees.md](../docs/guarantees.md)
+has the list and describes the test.
+
+## Design choices
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Partitions | nftables in namespaces; proxies | Proxies. They need no privileges, so CI runs them, and they can corrupt frames. They find the sender of a connection through `sock_diag`. They stall bytes while the kernel keeps acknowledging; real packet loss is covered only by [separate machines](separate-machine-faults.md) |
+| "All or nothing" | Each read equals some valid output; linearizability per name | Linearizability. The weaker check accepts a stale read after `--replace`, and the output of a failed job |
+| When a failure is a violation | Never; always | Half of the seeds confine faults to one worker. There, every sort, `put` and `get` with two replicas must succeed |
+| A wrong sample | A hook in the sampler; changing the input | The test replaces the imported keys after sampling and restores the modification time. The disks are 26 MB tmpfs mounts, so an overflow would be a real `ENOSPC` |
+
+## Findings
+
+No run returned a wrong byte, lost replicated data within the fault model, changed an input or left a file.
+
+**1. The merge hung forever.** In 10 of 12 clusters a sort stalled for over 30 s within the first 90 s. The stacks showed two causes.
+
+- *Fragmentation* (6 clusters). Buffers that `get` and `put` had borrowed when a round allocated its pools left holes of
+  8 to 16 KiB between the slabs. The merge had budgeted bytes, and waited for ranges. The first guess was a leak from
+  killed clients; the free list of a worker that had become idle showed none. `MemoryArena` now trades scattered ranges
+  for a new mapping.
+- *Hold and wait* (4 clusters, possibly with fragmentation too). A `put` that had lost a replica copied it beside the
+  sort. `BufferPool` took slabs one at a time, so the copy and the merge each held a part and waited for the rest. A pool
+  now takes all or nothing.
+
+The two fixes were measured only together: no stall in 10 clusters with the same seeds.
+
+**The first version of the test passed despite this hang.** Sooner or later a random fault restarted the stuck worker, and
+the job then succeeded. The only trace was one sort that took 93 s instead of 1 s. Faults now stop while no sort ends.
+
+**2. One full disk failed a finished sort.** The replicas that the disk had refused were copied before the commit, and
+placement chose the same disk again. The reservation then failed the job with exit code 3, after all its work. At least 3
+of some 720 sorts ended so. The checker had accepted every refusal; it was found by reading the error messages. Copies now
+prefer disks with room, `check_refusals` rejects a refusal after the start, and a directed test fails without the fix.
+
+**3. A repeated `rm` could remove a newer dataset.** Found while modelling `rm` for the checker, and never seen in a run:
+the client repeats a `DELETE` whose response was lost, and a job may publish the name in between. The request now carries
+the dataset's ID.
+
+**4. A hung disk's error named `io_deadline`.** The configuration key is `io_timeout`.
+
+The 22 directed tests for partitions, hung disks, corruption, overflow, stealing and offload found only the last.
+
+## Errors of the test
+
+- Seed 109 reported lost data. `corrupt_runs` writes to all unnamed files of a worker, and replicas are unnamed until they
+  are synced. It had damaged one copy while another fault rolled back the other. The fault is now confined to the one
+  worker that may lose replicas. The checker was not changed.
+- Copying a worker's disks raced with their initialization after the previous fault had emptied them.
+
+## Seen, and left as it is
+
+- One full disk refuses all new sorts, although the others have room. P5 allows that.
+- A `put` that needs to copy a replica while a sort holds the worker's memory waits for the round to end.
+- A worker that is killed between initializing its first and its second disk would treat the second as unmounted (from
+  reading the code).
+- A `get` of a single replica does not retry after a broken connection.
+
+## Runs
+
+Measured on one shared 32-core machine, with emulated disks on tmpfs. A sort counts once it has a terminal state.
+
+| Code | Seeds | Sorts | Faults | Seconds | Result |
+| --- | --- | --- | --- | --- | --- |
+| Before the fixes | 0 to 3 | 60 or more | 92 | 152 | Passed, hiding the hang |
+| Before the fixes | 10 to 21 | | | | 10 clusters stalled; interrupted |
+| Fixes 1 and 4 | 100 to 111 | 720 or more | 650 | 163 | One violation, the test's error; finding 2 |
+| Fixes 1, 3 and 4 | 200 to 213 | 1,400 or more | 1,492 | 266 | Passed, at load averages up to 124 |
