@@ -31,7 +31,6 @@ class BufferPool final : public BufferOwner, public std::enable_shared_from_this
   // It must be set before the first buffer is acquired, and may run as long as any buffer exists.
   void set_release_callback(std::function<void()> callback) { release_callback_ = std::move(callback); }
 
-  std::size_t get_buffer_size() const { return buffer_size_; }
   std::size_t get_buffer_count() const;
   std::size_t get_free_count() const;
 

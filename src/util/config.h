@@ -17,7 +17,7 @@ namespace pipesort {
 //
 //   const ConfigTable table = ConfigTable::load(path);
 //   config.memory_bytes = table.get_size("memory");
-//   for (const ConfigTable& disk : table.get_tables("disks")) directories.push_back(disk.get_path("directory"));
+//   config.disk_directories = table.get_paths("disks");
 //   table.reject_unknown_keys();
 class ConfigTable {
  public:

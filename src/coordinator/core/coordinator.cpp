@@ -267,6 +267,4 @@ void Coordinator::forget_node(const std::string& worker) {
   state_->term.catalog.commit();
 }
 
-const std::map<std::string, std::uint64_t>& Coordinator::get_counters() const { return state_->term.counters; }
-
 }  // namespace pipesort

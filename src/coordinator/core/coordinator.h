@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -69,9 +68,6 @@ class Coordinator {
   void set_node_draining(const std::string& worker, bool is_draining);
   // Forgets a worker that is down. Throws RefusedError if it is up.
   void forget_node(const std::string& worker);
-
-  // Event counts by kind, since this coordinator's election.
-  const std::map<std::string, std::uint64_t>& get_counters() const;
 
  private:
   struct State;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <map>
 #include <string>
 
 #include "coordinator/core/catalog.h"
@@ -38,12 +37,10 @@ struct TermState {
   CatalogWriter catalog;
   TimeoutClock clock;
   std::uint64_t catalog_id = 0;
-  std::map<std::string, std::uint64_t> counters;
 
   double get_seconds() const { return clock.get_seconds(); }
 
   void record_event(const std::string& job_id, const std::string& kind, const std::string& message) {
-    ++counters[kind];
     environment.log_event(job_id, kind, message);
   }
 };

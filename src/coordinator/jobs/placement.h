@@ -48,11 +48,8 @@ class ReplicaPlacement {
 
   const std::vector<PlacementNode>& get_nodes() const { return nodes_; }
 
-  // Returns the number of failure domains with a usable disk, which is the largest possible replica count.
-  std::uint32_t get_domain_count() const { return domain_count_; }
-
   // Returns `requested_count`, or if that is zero the default: 2, or 1 in a single failure domain.
-  // Throws InvalidInputError if `requested_count` exceeds get_domain_count().
+  // Throws InvalidInputError if `requested_count` exceeds the number of failure domains with a usable disk.
   std::uint32_t resolve_replica_count(std::uint32_t requested_count) const;
 
   // Returns the number of files to cut `byte_count` bytes of node `node_index` into: one per disk for a single replica,
@@ -61,7 +58,7 @@ class ReplicaPlacement {
   std::size_t choose_file_count(std::uint32_t node_index, std::uint64_t byte_count, std::uint32_t replica_count) const;
 
   // Returns the disks of file `file_index` of node `node_index`, which must have a usable disk. The first is on that
-  // node. There are min(replica_count, get_domain_count()) of them.
+  // node. There are `replica_count` of them, but at most one per failure domain.
   std::vector<DiskLocation> place_file(std::uint32_t node_index, std::size_t file_index,
                                        std::uint32_t replica_count) const;
 
