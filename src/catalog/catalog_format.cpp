@@ -1,9 +1,8 @@
 #include "catalog/catalog_format.h"
 
-#include <isa-l/crc.h>
-
 #include "net/message.h"
 #include "proto/catalog_store.pb.h"
+#include "util/crc32.h"
 #include "util/numeric.h"
 
 namespace pipesort {
@@ -42,9 +41,7 @@ std::string decode_value(const std::string& prefix, const std::string& key, cons
 
 }  // namespace
 
-std::uint32_t compute_crc32(std::string_view bytes) {
-  return crc32_gzip_refl(0, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
-}
+std::uint32_t compute_crc32(std::string_view bytes) { return compute_crc32(std::as_bytes(std::span(bytes))); }
 
 EncodedCommit encode_commit(const std::string& prefix, const std::string& generation, const CatalogEntries& puts,
                             const std::vector<std::string>& deletes) {

@@ -9,8 +9,6 @@
 // Parsers for option values, beside those of util/units.h. Each throws InvalidInputError.
 namespace pipesort {
 
-inline constexpr std::uint32_t kDefaultRecordSize = 100;
-
 std::string parse_nonempty_string(const std::string& text);
 // Also refuses empty text.
 std::string parse_utf8_string(const std::string& text);

@@ -2,10 +2,9 @@
 // both among four records; see journal/record-crc.md.
 #include "record/record_crc.h"
 
-#include <isa-l/crc.h>
-
 #include <array>
 
+#include "util/crc32.h"
 #include "util/numeric.h"
 
 #if defined(__x86_64__)
@@ -21,10 +20,6 @@
 
 namespace pipesort {
 namespace {
-
-std::uint32_t compute_crc(const std::byte* data, std::size_t size) {
-  return crc32_gzip_refl(0, reinterpret_cast<const unsigned char*>(data), size);
-}
 
 #if defined(__x86_64__)
 #define PIPESORT_TARGET_CLMUL __attribute__((target("avx512f,avx512bw,vpclmulqdq")))
@@ -94,7 +89,7 @@ PIPESORT_TARGET_CLMUL std::size_t compute_crcs_avx512(const std::byte* record, s
                                                       std::span<std::uint32_t> crcs) {
   // CRC-32 is affine: its initial and final inversions add the CRC of a record of zeros.
   static constexpr std::array<std::byte, kMaxVectorizedRecordSize> kZeros{};
-  const __m128i zero_crcs = _mm_set1_epi32(static_cast<int>(compute_crc(kZeros.data(), record_size)));
+  const __m128i zero_crcs = _mm_set1_epi32(static_cast<int>(compute_crc32({kZeros.data(), record_size})));
   std::size_t index = 0;
   for (; index + kLaneCount <= crcs.size(); index += kLaneCount, record += kLaneCount * record_size) {
     for (std::size_t offset = 0; offset < kLaneCount * record_size; offset += kCacheLineSize) {
@@ -121,7 +116,7 @@ void compute_record_crcs(Bytes records, std::size_t record_size, std::span<std::
     index = compute_crcs_avx512(records.data(), record_size, crcs);
   }
 #endif
-  for (; index < crcs.size(); ++index) crcs[index] = compute_crc(records.data() + index * record_size, record_size);
+  for (; index < crcs.size(); ++index) crcs[index] = compute_crc32(records.subspan(index * record_size, record_size));
 }
 
 }  // namespace pipesort

@@ -14,6 +14,8 @@
 
 namespace pipesort {
 
+// Also stands for a record_size of zero in a request.
+inline constexpr std::uint32_t kDefaultRecordSize = 100;
 inline constexpr std::size_t kMaxRecordSize = kMiB;
 inline constexpr std::size_t kMaxKeyFieldCount = 64;
 

@@ -1,10 +1,9 @@
 #include "sort/block.h"
 
-#include <isa-l/crc.h>
-
 #include <algorithm>
 #include <cstring>
 
+#include "util/crc32.h"
 #include "util/error.h"
 #include "util/numeric.h"
 
@@ -28,8 +27,7 @@ static_assert(sizeof(BlockHeader) == kBlockHeaderSize);
 
 std::uint32_t compute_checksum(const Buffer& page, std::uint64_t block_id) {
   const Bytes covered = page.get_bytes().subspan(sizeof(BlockHeader::checksum));
-  return crc32_gzip_refl(static_cast<std::uint32_t>(mix_bits(block_id)),
-                         reinterpret_cast<const unsigned char*>(covered.data()), covered.size());
+  return compute_crc32(covered, static_cast<std::uint32_t>(mix_bits(block_id)));
 }
 
 double get_waste_fraction(const PageLayout& layout) {

@@ -1,10 +1,9 @@
 #include "storage/block_checksums.h"
 
-#include <isa-l/crc.h>
-
 #include <algorithm>
 
 #include "storage/manifest_layout.h"
+#include "util/crc32.h"
 #include "util/error.h"
 #include "util/random_id.h"
 
@@ -12,10 +11,6 @@ namespace pipesort {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
-
-std::uint32_t extend_crc(std::uint32_t crc, Bytes bytes) {
-  return crc32_gzip_refl(crc, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
-}
 
 }  // namespace
 
@@ -32,7 +27,7 @@ void extend_checksums(pb::ChecksumFile& checksums, Bytes bytes) {
     if (block_offset == 0) checksums.add_block_crcs(0);
     const std::size_t size = std::min(bytes.size(), kChecksumBlockSize - block_offset);
     const int last_index = checksums.block_crcs_size() - 1;
-    checksums.set_block_crcs(last_index, extend_crc(checksums.block_crcs(last_index), bytes.first(size)));
+    checksums.set_block_crcs(last_index, compute_crc32(bytes.first(size), checksums.block_crcs(last_index)));
     checksums.set_size(checksums.size() + size);
     bytes = bytes.subspan(size);
   }
@@ -58,7 +53,7 @@ pb::ChecksumFile parse_checksums(Bytes serialized, std::uint64_t file_id) {
 void verify_blocks(const pb::ChecksumFile& checksums, std::uint64_t offset, Bytes bytes) {
   for (std::size_t start = 0; start < bytes.size(); start += kChecksumBlockSize) {
     const Bytes block = bytes.subspan(start, std::min(kChecksumBlockSize, bytes.size() - start));
-    if (extend_crc(0, block) != checksums.block_crcs(static_cast<int>((offset + start) / kChecksumBlockSize))) {
+    if (compute_crc32(block) != checksums.block_crcs(static_cast<int>((offset + start) / kChecksumBlockSize))) {
       throw CorruptionError("checksum mismatch in the block at offset={}", offset + start);
     }
   }

@@ -3,10 +3,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <charconv>
 #include <optional>
 
 #include "storage/manifest_layout.h"
+#include "util/hex.h"
 #include "util/random_id.h"
 
 namespace pipesort {
@@ -18,9 +18,8 @@ constexpr std::string_view kPublishedMarker = "published";
 
 // The inverse of format_id().
 std::optional<std::uint64_t> parse_id(const std::string& name) {
-  std::uint64_t id = 0;
-  std::from_chars(name.data(), name.data() + name.size(), id, /*base=*/16);
-  return format_id(id) == name ? std::optional(id) : std::nullopt;
+  const std::optional<std::uint64_t> id = parse_hex_number(name);
+  return id && format_id(*id) == name ? id : std::nullopt;
 }
 
 // Returns the entries of `directory`, or none if it does not exist.

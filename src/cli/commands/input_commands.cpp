@@ -3,6 +3,7 @@
 #include "cli/progress_line.h"
 #include "client/upload.h"
 #include "record/generator.h"
+#include "record/sort_key.h"
 #include "util/error.h"
 #include "util/units.h"
 

@@ -6,12 +6,10 @@
 
 #include "coordinator/core/job.h"
 #include "coordinator/jobs/placement.h"
+#include "record/sort_key.h"
 
 // Small pieces that several jobs share.
 namespace pipesort {
-
-// For requests whose record_size is zero.
-inline constexpr std::uint32_t kDefaultRecordSize = 100;
 
 // Bounds the size of a manifest, and the coordinator's memory.
 inline constexpr std::size_t kMaxDatasetFileCount = 2'000'000;
