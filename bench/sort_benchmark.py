@@ -22,7 +22,7 @@ SLOW_FACTOR = 3
 EMULATION_RELOAD_SECONDS = 1
 COMPRESSION_RATIOS = {"payments": 2.0}
 FAULTS = {
-    "destroy": "one worker falls silent for good",
+    "destroy": "one worker stops responding permanently",
     "failover": "the leading coordinator is killed",
     "slow-disk": f"one disk becomes {SLOW_FACTOR} x slower",
     "slow-node": f"all disks of one worker become {SLOW_FACTOR} x slower",

@@ -95,7 +95,7 @@ class IncomingCall final : public RpcCall, public std::enable_shared_from_this<I
     pb::RpcResponseHeader header;
     header.set_body(response.SerializeAsString());
     try {
-      answer(std::move(header), payload ? std::make_shared<const Buffer>(std::move(payload)) : nullptr);
+      send_response(std::move(header), payload ? std::make_shared<const Buffer>(std::move(payload)) : nullptr);
     } catch (const InvalidInputError&) {
       fail(std::current_exception());
     }
@@ -104,7 +104,7 @@ class IncomingCall final : public RpcCall, public std::enable_shared_from_this<I
   void fail(std::exception_ptr error) final {
     pb::RpcResponseHeader header;
     *header.mutable_error() = convert_exception(error);
-    answer(std::move(header), nullptr);
+    send_response(std::move(header), nullptr);
   }
 
  private:
@@ -115,7 +115,7 @@ class IncomingCall final : public RpcCall, public std::enable_shared_from_this<I
     });
   }
 
-  void answer(pb::RpcResponseHeader header, std::shared_ptr<const Buffer> payload) {
+  void send_response(pb::RpcResponseHeader header, std::shared_ptr<const Buffer> payload) {
     header.set_call_id(header_.call_id());
     OutgoingFrame frame = make_rpc_frame(header, std::move(payload));
     if (is_answered_.exchange(true)) return;

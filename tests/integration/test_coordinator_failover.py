@@ -18,8 +18,7 @@ SLOW_BANDWIDTH = "500kB/s"
 def start_slow_sort(cluster, phase="exchange"):
     """Returns the waiting client once the job has reached `phase`."""
     cluster.put_bytes("input", RECORDS, "--replicas", 1)
-    for node_index in range(NODE_COUNT):
-        cluster.throttle(node_index, 0, SLOW_BANDWIDTH)
+    cluster.throttle_workers(SLOW_BANDWIDTH)
     cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--detach")
     client = cluster.spawn("sort", "input", "output", "--job-id", JOB_ID, "--json")
     cluster.wait_for_status(JOB_ID, lambda status: status["phase"] == phase, f"phase={phase}")
@@ -30,8 +29,7 @@ def finish_sort(cluster, client):
     """Checks the result, and returns the job's final status."""
     status = client.wait().parse_json()
     assert status["state"] == "succeeded"
-    for node_index in range(NODE_COUNT):
-        cluster.throttle(node_index, 0, "1GB/s")
+    cluster.throttle_workers("1GB/s")
     assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS))
     return status
 

@@ -10,14 +10,14 @@ from harness.program import EXIT_CANCELLED, EXIT_INVALID_INPUT, EXIT_REFUSED, EX
 from harness.records import assert_same_records, make_records, sort_records
 from harness.waiting import wait_until
 
-DATA = make_records(50_000)
+RECORDS = make_records(50_000)
 
 
 @pytest.fixture
 def blocked_cluster(start_cluster):
     """Has the dataset "input", whose sort takes minutes until unblock_disks() is called."""
     cluster = start_cluster(nodes=2, disks=1)
-    cluster.put_bytes("input", DATA)
+    cluster.put_bytes("input", RECORDS)
     for node_index in range(2):
         cluster.set_disk_fault(node_index, 0, "hang")
     return cluster
@@ -41,7 +41,7 @@ def list_job_states(cluster):
 
 
 def test_same_job_id_returns_the_earlier_result(cluster):
-    cluster.put_bytes("input", DATA)
+    cluster.put_bytes("input", RECORDS)
     first = cluster.run_json("sort", "input", "output", "--job-id", "repeated")
     manifest = cluster.run_json("manifest", "output")
     assert cluster.run_json("sort", "input", "output", "--job-id", "repeated") == first
@@ -68,7 +68,7 @@ def test_one_of_several_jobs_for_a_name_wins(cluster):
 
 @pytest.mark.sanitizer
 def test_cancel_racing_with_commit_has_one_outcome(cluster):
-    cluster.put_bytes("input", DATA)
+    cluster.put_bytes("input", RECORDS)
     sort_seconds = cluster.run_json("sort", "input", "timed")["elapsed_seconds"]
     for attempt in range(12):
         job_id = f"race-{attempt}"
@@ -79,7 +79,7 @@ def test_cancel_racing_with_commit_has_one_outcome(cluster):
         cluster.run("wait", job_id, expected_exit_code=EXIT_CANCELLED if was_cancelled else 0)
         assert (job_id in cluster.list_datasets()) != was_cancelled
         if not was_cancelled:
-            assert_same_records(cluster.get_bytes(job_id), sort_records(DATA))
+            assert_same_records(cluster.get_bytes(job_id), sort_records(RECORDS))
 
 
 @pytest.mark.parametrize("signal_number, exit_code", [(signal.SIGINT, EXIT_UNAVAILABLE), (signal.SIGKILL, -9)])
@@ -91,7 +91,7 @@ def test_job_outlives_its_client(blocked_cluster, signal_number, exit_code):
     client.wait(expected_exit_code=exit_code)
     unblock_disks(blocked_cluster)
     blocked_cluster.run(*arguments)
-    assert_same_records(blocked_cluster.get_bytes("output"), sort_records(DATA))
+    assert_same_records(blocked_cluster.get_bytes("output"), sort_records(RECORDS))
 
 
 @pytest.mark.sanitizer
@@ -134,16 +134,16 @@ def test_removing_the_input_does_not_disturb_its_sort(blocked_cluster):
     assert blocked_cluster.run("rm", "input", expected_exit_code=None).exit_code in (0, EXIT_REFUSED)
     unblock_disks(blocked_cluster)
     blocked_cluster.run("wait", "output")
-    assert_same_records(blocked_cluster.get_bytes("output"), sort_records(DATA))
+    assert_same_records(blocked_cluster.get_bytes("output"), sort_records(RECORDS))
 
 
 def test_repeated_removal_spares_a_later_dataset_of_that_name(cluster):
-    cluster.put_bytes("name", DATA)
+    cluster.put_bytes("name", RECORDS)
     path = f"/v1/datasets/name?dataset_id={cluster.list_datasets()['name']['dataset_id']}"
     Api(cluster).call("DELETE", path)
-    cluster.put_bytes("name", DATA)
+    cluster.put_bytes("name", RECORDS)
     Api(cluster).call("DELETE", path)
-    assert cluster.get_bytes("name") == DATA
+    assert cluster.get_bytes("name") == RECORDS
 
 
 def test_reader_keeps_its_generation_through_replace_and_remove(cluster):
@@ -151,7 +151,7 @@ def test_reader_keeps_its_generation_through_replace_and_remove(cluster):
     cluster.put_bytes("data", data)
     reader = cluster.spawn("get", "data", "-", bufsize=0)
     first_bytes = reader.process.stdout.read(100)
-    cluster.put_bytes("data", DATA, "--replace")
+    cluster.put_bytes("data", RECORDS, "--replace")
     cluster.run("rm", "data")
     assert_same_records(first_bytes + reader.wait().stdout, data)
     wait_until(lambda: not cluster.list_managed_files(), "both generations are deleted")
@@ -159,7 +159,7 @@ def test_reader_keeps_its_generation_through_replace_and_remove(cluster):
 
 def test_interrupted_put_creates_nothing(cluster):
     client = cluster.spawn("put", "input", "-", "--job-id", "interrupted")
-    client.process.stdin.write(DATA)
+    client.process.stdin.write(RECORDS)
     wait_until_running(cluster, "interrupted")
     client.process.send_signal(signal.SIGINT)
     wait_until(lambda: list_job_states(cluster)["interrupted"] == "cancelled", "the job is cancelled")

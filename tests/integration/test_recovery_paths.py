@@ -16,8 +16,10 @@ RECORDS = make_records_with_ties(800_000)
 JOB_ID = "nightly"
 NODE_COUNT = 4
 DISK_COUNT = 2
-VICTIM = 1
-PEER = 2
+FAULTY_INDEX = 1
+PEER_INDEX = 2
+LINK_TO_PEER = (FAULTY_INDEX, PEER_INDEX)
+LINK_FROM_PEER = (PEER_INDEX, FAULTY_INDEX)
 # Each worker needs about 2 s to read its input.
 DISK_BANDWIDTH = "5MB/s"
 WAIT_TIMEOUT_SECONDS = 90
@@ -45,15 +47,9 @@ def network(cluster):
         yield network
 
 
-def throttle_workers(cluster, bandwidth, node_indexes=range(NODE_COUNT)):
-    for node_index in node_indexes:
-        for disk_index in range(DISK_COUNT):
-            cluster.throttle(node_index, disk_index, bandwidth)
-
-
 def load_input(cluster):
     cluster.put_bytes("input", RECORDS, "--replicas", 2)
-    throttle_workers(cluster, DISK_BANDWIDTH)
+    cluster.throttle_workers(DISK_BANDWIDTH)
 
 
 def submit_sort(cluster, output_replica_count=1):
@@ -67,12 +63,12 @@ def wait_for_phase(cluster, phase):
 def finish_sort(cluster, records=RECORDS):
     """Checks the output, and returns the job's counters."""
     status = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)
-    throttle_workers(cluster, "1GB/s")
+    cluster.throttle_workers("1GB/s")
     assert_same_records(cluster.get_bytes("output"), sort_records(records))
     return status["counters"]
 
 
-@pytest.mark.parametrize("links", [[(VICTIM, PEER)], [(PEER, VICTIM)], [(VICTIM, PEER), (PEER, VICTIM)]], ids=str)
+@pytest.mark.parametrize("links", [[LINK_TO_PEER], [LINK_FROM_PEER], [LINK_TO_PEER, LINK_FROM_PEER]], ids=str)
 @pytest.mark.parametrize("phase", ["queued", "exchange", "merge"])
 def test_lasting_partition_between_two_workers_evicts_one(cluster, network, phase, links):
     load_input(cluster)
@@ -88,7 +84,7 @@ def test_lasting_partition_between_two_workers_evicts_one(cluster, network, phas
     assert cluster.list_datasets()["output"]["health"] == "healthy"
 
 
-@pytest.mark.parametrize("link", [(VICTIM, COORDINATORS), (COORDINATORS, VICTIM)], ids=str)
+@pytest.mark.parametrize("link", [(FAULTY_INDEX, COORDINATORS), (COORDINATORS, FAULTY_INDEX)], ids=str)
 @pytest.mark.parametrize("phase", ["exchange", "merge"])
 def test_lasting_one_way_partition_from_the_coordinator_loses_the_worker(cluster, network, phase, link):
     load_input(cluster)
@@ -101,20 +97,20 @@ def test_lasting_one_way_partition_from_the_coordinator_loses_the_worker(cluster
 def test_corrupt_frame_is_never_sorted(cluster, network):
     load_input(cluster)
     submit_sort(cluster)
-    network.corrupt((VICTIM, PEER))
+    network.corrupt((FAULTY_INDEX, PEER_INDEX))
     assert finish_sort(cluster)["recovery_round"] >= 1
 
 
 @pytest.mark.parametrize("phase", ["exchange", "merge"])
 def test_disk_that_hangs_forever_is_given_up(cluster, phase):
-    cluster.configure("worker", VICTIM, io_timeout="3s")
+    cluster.configure("worker", FAULTY_INDEX, io_timeout="3s")
     restart_workers(cluster)
     load_input(cluster)
     submit_sort(cluster, output_replica_count=2)
     wait_for_phase(cluster, phase)
-    cluster.set_disk_fault(VICTIM, 0, "hang")
+    cluster.set_disk_fault(FAULTY_INDEX, 0, "hang")
     finish_sort(cluster)
-    assert "io_timeout" in cluster.list_nodes()[f"worker-{VICTIM}"]["disks"][0]["failure"]
+    assert "io_timeout" in cluster.list_nodes()[f"worker-{FAULTY_INDEX}"]["disks"][0]["failure"]
 
 
 def test_lost_replicas_are_not_copied_to_a_full_disk(cluster):
@@ -122,7 +118,7 @@ def test_lost_replicas_are_not_copied_to_a_full_disk(cluster):
     submit_sort(cluster, output_replica_count=2)
     wait_for_phase(cluster, "exchange")
     for disk_index in range(DISK_COUNT):
-        cluster.set_disk_fault(VICTIM, disk_index, "no_space")
+        cluster.set_disk_fault(FAULTY_INDEX, disk_index, "no_space")
     assert finish_sort(cluster)["replicas_copied"] >= 1
     assert cluster.list_datasets()["output"]["health"] == "healthy"
 
@@ -130,20 +126,20 @@ def test_lost_replicas_are_not_copied_to_a_full_disk(cluster):
 def test_corrupt_run_is_detected_and_its_range_redone(cluster):
     load_input(cluster)
     submit_sort(cluster)
-    wait_until(lambda: corrupt_runs(cluster, VICTIM), "the worker has written a run")
+    wait_until(lambda: corrupt_runs(cluster, FAULTY_INDEX), "the worker has written a run")
     assert finish_sort(cluster)["task_failed"] == 1
     assert "scratch file" in str(cluster.run_json("status", JOB_ID)["events"])
 
 
-@pytest.mark.parametrize("lost_index", [VICTIM, PEER], ids=["owner", "thief"])
+@pytest.mark.parametrize("lost_index", [FAULTY_INDEX, PEER_INDEX], ids=["owner", "thief"])
 def test_worker_is_lost_while_chunks_are_stolen(cluster, lost_index):
     load_input(cluster)
-    throttle_workers(cluster, "200kB/s", [VICTIM])
+    cluster.throttle_workers("200kB/s", [FAULTY_INDEX])
     submit_sort(cluster)
     # The scan is half of the progress, and the three fast workers own three quarters of the input.
     cluster.wait_for_status(JOB_ID, lambda status: status["progress"] > 0.5 * 0.78, "chunks are stolen")
     cluster.kill("worker", lost_index)
-    throttle_workers(cluster, DISK_BANDWIDTH)
+    cluster.throttle_workers(DISK_BANDWIDTH)
     counters = finish_sort(cluster)
     assert counters["chunks_stolen"] > 0 and counters["files_adopted"] == 1 and counters["duplicates_dropped"] > 0
 
@@ -153,12 +149,12 @@ def test_target_of_offloaded_output_is_lost(cluster, output_replica_count):
     load_input(cluster)
     submit_sort(cluster, output_replica_count)
     wait_for_phase(cluster, "merge")
-    throttle_workers(cluster, "500kB/s", [VICTIM])
+    cluster.throttle_workers("500kB/s", [FAULTY_INDEX])
     cluster.wait_for_status(JOB_ID, lambda status: "output_offloaded" in status["counters"], "output is offloaded")
     offload_progress = cluster.run_json("status", JOB_ID)["progress"]
     cluster.wait_for_status(JOB_ID, lambda status: status["progress"] > offload_progress + 0.1, "more is merged")
-    cluster.kill("worker", PEER)
-    throttle_workers(cluster, DISK_BANDWIDTH)
+    cluster.kill("worker", PEER_INDEX)
+    cluster.throttle_workers(DISK_BANDWIDTH)
     assert finish_sort(cluster)["member_lost"] == 1
 
 
@@ -200,7 +196,7 @@ def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_smal
         for index, part in enumerate(numpy.split(sampled_records, NODE_COUNT))
     ]
     cluster.run("import", "input", "--glob", "part")
-    throttle_workers(cluster, DISK_BANDWIDTH)
+    cluster.throttle_workers(DISK_BANDWIDTH)
     submit_sort(cluster)
     wait_for_phase(cluster, "exchange")
     for index, part in enumerate(numpy.split(split_records(records), NODE_COUNT)):

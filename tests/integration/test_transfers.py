@@ -10,8 +10,8 @@ from harness.records import assert_same_records, compute_checksum, make_records
 from harness.waiting import wait_until
 
 # Several files per worker, in a stream whose first files have 4 MiB.
-DATA = make_records(600_000)
-HALF_SIZE = len(DATA) // 2
+RECORDS = make_records(600_000)
+HALF_SIZE = len(RECORDS) // 2
 
 
 @pytest.mark.parametrize("record_size", [1, 4099, 1 << 20])
@@ -33,27 +33,27 @@ def test_round_trip_keeps_bytes_and_checksum(cluster, tmp_path, record_size, fro
 def test_put_survives_a_fault_in_mid_stream(start_cluster, fault, role):
     cluster = start_cluster(nodes=3, disks=2, failure_timeout="2s")
     client = cluster.spawn("put", "input", "-")
-    client.process.stdin.write(DATA[:HALF_SIZE])
+    client.process.stdin.write(RECORDS[:HALF_SIZE])
     getattr(cluster, fault)(role, 0)
-    client.wait(stdin_bytes=DATA[HALF_SIZE:])
+    client.wait(stdin_bytes=RECORDS[HALF_SIZE:])
     assert cluster.list_datasets()["input"]["health"] == "healthy"
-    assert_same_records(cluster.get_bytes("input"), DATA)
+    assert_same_records(cluster.get_bytes("input"), RECORDS)
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_get_fails_over_in_mid_stream(start_cluster, fault):
     cluster = start_cluster(nodes=3, disks=2, failure_timeout="2s")
-    cluster.put_bytes("input", DATA)
+    cluster.put_bytes("input", RECORDS)
     client = cluster.spawn("get", "input", "-", bufsize=0)
     first_byte = client.process.stdout.read(1)
     getattr(cluster, fault)("worker", 0)
-    assert_same_records(first_byte + client.wait().stdout, DATA)
+    assert_same_records(first_byte + client.wait().stdout, RECORDS)
     assert "replica_failover" in client.stderr
 
 
 def test_get_without_a_replica_keeps_the_previous_output(start_cluster, tmp_path):
     cluster = start_cluster(nodes=2, disks=2)
-    cluster.put_bytes("input", DATA, "--replicas", 1)
+    cluster.put_bytes("input", RECORDS, "--replicas", 1)
     cluster.kill("worker", 1)
     output_path = tmp_path / "output"
     output_path.write_bytes(b"previous")

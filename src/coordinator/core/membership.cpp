@@ -84,8 +84,8 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
   update_disks(worker, registration.disks());
   if (make_record(worker, false).SerializeAsString() != previous_record) changed_names_.insert(name);
   ++version_;
-  pb::CoordinatorMessage answer;
-  send(name, answer);
+  pb::CoordinatorMessage response;
+  send(name, response);
   return worker;
 }
 

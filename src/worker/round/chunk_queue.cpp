@@ -31,7 +31,7 @@ std::optional<Chunk> ChunkQueue::take(std::size_t disk_index) {
   return remove_chunk(queue, queue.chunks.begin());
 }
 
-pb::StealResponse ChunkQueue::give(const pb::StealRequest& request) {
+pb::StealResponse ChunkQueue::take_for_steal(const pb::StealRequest& request) {
   const std::set<std::uint64_t> file_ids(request.file_ids().begin(), request.file_ids().end());
   const auto get_file_id = [&](const Chunk& chunk) { return input_.get_file(chunk.file_index).file_id(); };
   const std::lock_guard lock(mutex_);

@@ -24,9 +24,9 @@ class ChunkQueue {
   std::optional<Chunk> take(std::size_t disk_index);
 
   // Serves a thief, from the disk that has the most work left.
-  pb::StealResponse give(const pb::StealRequest& request);
+  pb::StealResponse take_for_steal(const pb::StealRequest& request);
 
-  // Queues what another member's give() returned. Throws CorruptionError if the records do not exist.
+  // Queues what another member's take_for_steal() returned. Throws CorruptionError if the records do not exist.
   void add_stolen(const pb::StealResponse& response);
 
   // Moves to the update's epoch, and queues the work of the members that have left.

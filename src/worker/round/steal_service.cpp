@@ -35,7 +35,7 @@ pb::StealResponse StealService::steal(const std::string& address, const pb::Stea
 pb::StealResponse StealService::serve(const pb::StealRequest& request) {
   const std::lock_guard lock(mutex_);
   const auto entry = queues_by_round_.find(request.round_id());
-  return entry == queues_by_round_.end() ? pb::StealResponse() : entry->second->give(request);
+  return entry == queues_by_round_.end() ? pb::StealResponse() : entry->second->take_for_steal(request);
 }
 
 }  // namespace pipesort

@@ -20,13 +20,13 @@ DESTRUCTIVE_KINDS = ("empty_disks", "old_disks", "corrupt_replicas", "corrupt_ru
 
 
 class FaultInjector:
-    """Only the worker `victim_index` loses replicas. Faults of one process do not overlap. Thread-safe."""
+    """Only the worker `faulty_index` loses replicas. Faults of one process do not overlap. Thread-safe."""
 
-    def __init__(self, cluster, network, history, victim_index, stop, disk_bandwidth):
+    def __init__(self, cluster, network, history, faulty_index, stop, disk_bandwidth):
         self.cluster = cluster
         self.network = network
         self.history = history
-        self.victim_index = victim_index
+        self.faulty_index = faulty_index
         self.stop = stop
         self.disk_bandwidth = disk_bandwidth
         self.locks = {process["name"]: threading.Lock() for process in cluster.list_processes()}
@@ -50,8 +50,8 @@ class FaultInjector:
     def inject_worker_faults(self, random):
         """Injects each kind once, in random order."""
         for kind in random.sample(sorted(self.worker_faults), len(self.worker_faults)):
-            is_victim = self.history.has_one_faulty_worker or kind in DESTRUCTIVE_KINDS
-            index = self.victim_index if is_victim else random.randrange(self.network.node_count)
+            uses_faulty_index = self.history.has_one_faulty_worker or kind in DESTRUCTIVE_KINDS
+            index = self.faulty_index if uses_faulty_index else random.randrange(self.network.node_count)
             self.inject(kind, f"worker-{index}", self.worker_faults[kind](index, random), random)
             yield
 

@@ -211,6 +211,12 @@ class Cluster:
         options = {"directory": self.directory, "node": node_index, "disk": disk_index}
         run_pipesort("cluster", "throttle", *format_options(options), "--disk-bandwidth", disk_bandwidth)
 
+    def throttle_workers(self, disk_bandwidth, node_indexes=None):
+        """Throttles every disk of the given workers, by default of all."""
+        for node_index in range(len(self.list_processes("worker"))) if node_indexes is None else node_indexes:
+            for disk_index in range(len(self.list_disks(node_index))):
+                self.throttle(node_index, disk_index, disk_bandwidth)
+
     def set_disk_fault(self, node_index, disk_index, fault):
         """`fault` is "none", "io_error", "no_space" or "hang"."""
         path = self.list_disks(node_index)[disk_index] / "emulation.toml"

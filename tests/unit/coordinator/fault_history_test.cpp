@@ -75,7 +75,7 @@ TEST(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
                            "member_evicted",
                            "member_lost",
                            "no_progress_timeout",
-                           "one_victim_main_succeeded",
+                           "one_faulty_worker_main_succeeded",
                            "proof_failed",
                            "range_overflow",
                            "recovery_round",

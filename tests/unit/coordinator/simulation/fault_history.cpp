@@ -18,8 +18,9 @@ class FaultHistory {
       : cluster_(seed, 1 + mix_bits(seed) % 6),
         world_(cluster_.world),
         replica_count_(std::min(world_.workers.size(), 1 + world_.choose(3))),
-        has_one_victim_(replica_count_ > 1 && world_.choose_percent(40)),
-        injector_(cluster_, has_one_victim_ ? std::optional(world_.choose(world_.workers.size())) : std::nullopt) {}
+        has_one_faulty_worker_(replica_count_ > 1 && world_.choose_percent(40)),
+        injector_(cluster_,
+                  has_one_faulty_worker_ ? std::optional(world_.choose(world_.workers.size())) : std::nullopt) {}
 
   Counters run() {
     const std::uint64_t record_count = world_.choose(world_.choose_percent(10) ? 4 : 100);
@@ -89,7 +90,7 @@ class FaultHistory {
         cluster_.store.leased_dataset_ids = {lease_->manifest().header().dataset_id()};
         break;
       case 6:
-        if (has_one_victim_) break;
+        if (has_one_faulty_worker_) break;
         return leader.set_node_draining(cluster_.get_worker(world_.choose(world_.workers.size())).name,
                                         world_.choose_percent(70));
       case 7:
@@ -153,12 +154,13 @@ class FaultHistory {
       const bool is_unexplained =
           (has_failed_proof && !injector_.has_injected("dropped_record")) ||
           (status.counters().contains("no_progress_timeout") && !injector_.has_injected("hang")) ||
-          (has_one_victim_ && status.job_id() == kMainJobId && status.state() == pb::JobStatus::failed &&
+          (has_one_faulty_worker_ && status.job_id() == kMainJobId && status.state() == pb::JobStatus::failed &&
            status.error().code() != static_cast<std::uint32_t>(ErrorCode::kRefused));
       if (is_unexplained) throw InvariantViolation(fmt::format("job {} failed: {}", status.job_id(), message));
     }
     const pb::JobStatus::State state = cluster_.get_leader().get_job_status(kMainJobId).state();
-    ++cluster_.counters[(has_one_victim_ ? "one_victim_main_" : "main_") + pb::JobStatus::State_Name(state)];
+    ++cluster_
+          .counters[(has_one_faulty_worker_ ? "one_faulty_worker_main_" : "main_") + pb::JobStatus::State_Name(state)];
   }
 
   void check_cleanup() {
@@ -174,7 +176,7 @@ class FaultHistory {
   World& world_;
   const std::uint32_t replica_count_;
   // Faults hit only the coordinator and one worker, whose files all have another replica, so the sort must succeed.
-  const bool has_one_victim_;
+  const bool has_one_faulty_worker_;
   FaultInjector injector_;
   bool is_submitted_ = false;
   std::optional<pb::ReadLease> lease_;

@@ -29,7 +29,7 @@ void FaultInjector::record_fault(const std::string& kind, std::function<void()> 
 }
 
 void FaultInjector::inject_fault() {
-  const std::size_t index = only_victim_.value_or(world_.choose(world_.workers.size()));
+  const std::size_t index = only_faulty_index_.value_or(world_.choose(world_.workers.size()));
   ModelWorker& worker = cluster_.get_worker(index);
   switch (world_.choose(13)) {
     case 0:
@@ -60,7 +60,7 @@ void FaultInjector::inject_fault() {
       cluster_.store.commits_until_failure = world_.choose(3);
       return record_fault("lost_commit");
     default:
-      if (!only_victim_ && world_.choose_percent(25)) inject_fatal_fault(index);
+      if (!only_faulty_index_ && world_.choose_percent(25)) inject_fatal_fault(index);
   }
 }
 

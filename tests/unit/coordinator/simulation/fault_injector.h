@@ -11,9 +11,12 @@ namespace pipesort::simulation {
 // Injects random faults into a cluster, and undoes each after a random time.
 class FaultInjector {
  public:
-  // If `only_victim` is set, no other worker gets a fault, and none makes a job fail by design.
-  FaultInjector(SimulatedCluster& cluster, std::optional<std::size_t> only_victim)
-      : cluster_(cluster), world_(cluster.world), only_victim_(only_victim), old_disks_(world_.workers.size()) {}
+  // If `only_faulty_index` is set, no other worker gets a fault, and none makes a job fail by design.
+  FaultInjector(SimulatedCluster& cluster, std::optional<std::size_t> only_faulty_index)
+      : cluster_(cluster),
+        world_(cluster.world),
+        only_faulty_index_(only_faulty_index),
+        old_disks_(world_.workers.size()) {}
 
   // Call once per step. Injects a fault with a probability of `fault_percent`.
   void step(std::size_t fault_percent);
@@ -32,7 +35,7 @@ class FaultInjector {
 
   SimulatedCluster& cluster_;
   World& world_;
-  const std::optional<std::size_t> only_victim_;
+  const std::optional<std::size_t> only_faulty_index_;
   // A copy of each worker's disks from some earlier time.
   std::vector<std::vector<ModelDisk>> old_disks_;
   std::multimap<double, std::function<void()>> undo_actions_;
