@@ -98,7 +98,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
       throw InvalidInputError("record_count={} of record_size={} exceeds the limit of {} bytes", request.record_count(),
                               request.record_size(), kMaxTransferSize);
     }
-    if (request.file_record_count() > std::numeric_limits<std::int64_t>::max() / request.record_size()) {
+    if (request.file_record_count() > std::uint64_t{std::numeric_limits<std::int64_t>::max()} / request.record_size()) {
       throw InvalidInputError("file_record_count={} of record_size={} exceeds the largest file size",
                               request.file_record_count(), request.record_size());
     }
