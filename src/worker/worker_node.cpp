@@ -104,10 +104,13 @@ void WorkerNode::apply_command(const pb::DatasetCommand& command, Clock::time_po
     // Writes to a published dataset belong to a repair, which a repeated command must not disturb.
     const bool is_published =
         command.action() == pb::DatasetCommand::discard || store_.is_published(command.dataset_id());
-    if (command.action() == pb::DatasetCommand::remove || !is_published) {
+    const bool ends_writes = command.action() == pb::DatasetCommand::remove || !is_published;
+    if (ends_writes) peer_service_.abort_writes(command.dataset_id());
+    store_.apply_command(command, arrival_time, stop);
+    // A write that arrived before its disk refused the dataset has opened a file again.
+    if (ends_writes && command.action() != pb::DatasetCommand::publish) {
       peer_service_.abort_writes(command.dataset_id());
     }
-    store_.apply_command(command, arrival_time, stop);
   } catch (const Error& error) {
     spdlog::error("dataset_command_failed action={} dataset_id={} error={}", action, format_id(command.dataset_id()),
                   quote_log_value(error.what()));
