@@ -5,12 +5,6 @@
 #include "util/logging.h"
 
 namespace pipesort {
-namespace {
-
-// Keeps the accept queues of the peers short, and the handshakes of a large cluster within their timeout.
-constexpr std::size_t kMaxRunningAttemptCount = 16;
-
-}  // namespace
 
 class ExchangeRouter::Route final : public ConnectionHandler {
  public:
@@ -20,6 +14,8 @@ class ExchangeRouter::Route final : public ConnectionHandler {
 
   void on_open(Connection& /*connection*/) override {
     --router_.running_attempt_count_;
+    router_.handshake_window_.record_success(Seconds(attempt_stopwatch.get_seconds()),
+                                             router_.context_.options.handshake_timeout);
     router_.open_route(*this);
     router_.start_queued_attempts();
   }
@@ -46,6 +42,7 @@ class ExchangeRouter::Route final : public ConnectionHandler {
   const MemberPair pair;
   State state = State::kQueued;
   std::shared_ptr<Connection> connection;
+  Stopwatch attempt_stopwatch;
 
  private:
   ExchangeRouter& router_;
@@ -105,11 +102,13 @@ void ExchangeRouter::disconnect(const MemberPair& pair, bool is_corrupt) {
 }
 
 void ExchangeRouter::start_queued_attempts() {
-  for (; !queued_attempts_.empty() && running_attempt_count_ < kMaxRunningAttemptCount; queued_attempts_.pop_front()) {
+  for (; !queued_attempts_.empty() && running_attempt_count_ < handshake_window_.get_size();
+       queued_attempts_.pop_front()) {
     const std::shared_ptr<Route> route = queued_attempts_.front().first.lock();
     if (!route) continue;
     ++running_attempt_count_;
     route->state = Route::State::kConnecting;
+    route->attempt_stopwatch.restart();
     route->connection = std::make_shared<Connection>(context_, route, kExchangeLimits);
     route->connection->connect(queued_attempts_.front().second, {.service = Service::kExchange,
                                                                  .client_incarnation = route->pair.local,

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "net/connection.h"
+#include "net/handshake_window.h"
 #include "util/numeric.h"
 
 namespace pipesort {
@@ -74,6 +75,7 @@ class ExchangeRouter {
   std::map<MemberPair, std::shared_ptr<Route>> routes_;
   std::deque<std::pair<std::weak_ptr<Route>, Address>> queued_attempts_;
   std::size_t running_attempt_count_ = 0;
+  HandshakeWindow handshake_window_;
 };
 
 }  // namespace pipesort

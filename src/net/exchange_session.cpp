@@ -285,7 +285,8 @@ void ExchangeSession::check_peer(std::uint32_t index) {
   const bool is_idle = std::exchange(peer.tick_byte_count, byte_count) == byte_count;
   if (is_idle && peer.had_grant_at_tick) receiver_.expire_grant(index);
   peer.had_grant_at_tick = receiver_.has_open_grant(index);
-  silence_detector_.record_tick(index, is_idle && is_answer_due(index));
+  // Time in the queue of connection attempts is not silence, but it must not erase that of an earlier attempt.
+  if (!router_.is_connect_queued(peer.pair)) silence_detector_.record_tick(index, is_idle && is_answer_due(index));
   if (!peer.is_lost) connect_if_client(peer);
 }
 
@@ -293,7 +294,7 @@ void ExchangeSession::check_peer(std::uint32_t index) {
 bool ExchangeSession::is_answer_due(std::uint32_t index) const {
   const Peer& peer = peers_[index];
   if (peer.is_lost || std::ranges::count(late_frame_indexes_, index) != 0) return false;
-  if (!peer.was_connected) return peer.pair.is_local_client() && !router_.is_connect_queued(peer.pair);
+  if (!peer.was_connected) return peer.pair.is_local_client();
   return peer.sender.is_waiting() || receiver_.has_open_grant(index);
 }
 

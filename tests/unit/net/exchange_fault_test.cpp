@@ -111,6 +111,21 @@ TEST_F(ExchangeFaultTest, MemberThatNeverAnswersIsReported) {
   EXPECT_TRUE(wait_until_unreachable(1, 0));
 }
 
+// Each attempt reaches handshake_timeout before failure_timeout, and its retry queues behind the other attempts.
+TEST_F(ExchangeFaultTest, SilentMembersAreReportedIfTheyExceedTheHandshakeWindow) {
+  proxy->is_paused = true;
+  options.members.clear();
+  transports.push_back(create_transport({.handshake_timeout = 100ms}));
+  options.members.push_back({.address = get_address(*transports.back()), .incarnation = 1});
+  constexpr std::size_t kSilentMemberCount = 2 * HandshakeWindow::kInitialSize;
+  for (std::uint64_t incarnation = 2; options.members.size() <= kSilentMemberCount; ++incarnation) {
+    if (!MemberPair{1, incarnation}.is_local_client()) continue;
+    options.members.push_back({.address = proxy->get_address(), .incarnation = incarnation});
+  }
+  const Exchange exchange(*transports.back(), arena, options);
+  EXPECT_TRUE(poll_until([&] { return exchange.get_unreachable_members().size() == kSilentMemberCount; }));
+}
+
 // The partition of members 0 and 1 shows when the failure timeout has passed.
 TEST_F(ExchangeFaultTest, BackPressureIsNotReported) {
   start_round();
