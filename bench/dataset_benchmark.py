@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times generate, verify, export, import with two replicas and repair against their disk and link bounds.
+"""Times put, get, generate, verify, export, import with two replicas and repair against their disk and link bounds.
 
 Each run uses a new cluster and a new seed, and prints one line of JSON per job.
 """
@@ -24,30 +24,61 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--record-size", type=int, default=RECORD_SIZE)
     parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build" / "pipesort")
     parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
+    parser.add_argument(
+        "--client-directory", type=Path, default=Path("/dev/shm"), help="holds one copy of the data for put and get"
+    )
     return parser.parse_args()
+
+
+def compute_bound_seconds(profile: Profile, disk_passes: float, link_passes: float) -> float:
+    """The passes are the bytes that each node must move, as multiples of its data."""
+    return profile.input_bytes * max(
+        disk_passes / (profile.disk_count * profile.disk_rate), link_passes / profile.link_rate
+    )
+
+
+def print_result(label: str, seconds: float, bound_seconds: float, **details: float) -> None:
+    times = {"seconds": round(seconds, 2), "bound_seconds": round(bound_seconds, 2)}
+    print(json.dumps({"job": label, **times, "ratio": round(seconds / bound_seconds, 3), **details}), flush=True)
 
 
 def time_job(
     cluster: LocalCluster, profile: Profile, label: str, disk_passes: float, link_passes: float, *arguments: object
 ) -> None:
-    """The passes are the bytes that each node must move, as multiples of its data."""
-    bound_seconds = profile.input_bytes * max(
-        disk_passes / (profile.disk_count * profile.disk_rate), link_passes / profile.link_rate
-    )
     status = cluster.run_json(*arguments)
     disks = [disk for node in status["nodes"] for disk in node["disks"]]
-    result = {
-        "job": label,
-        "seconds": round(status["elapsed_seconds"], 2),
-        "bound_seconds": round(bound_seconds, 2),
-        "ratio": round(status["elapsed_seconds"] / bound_seconds, 3),
-        "seeks_per_disk": round(sum(disk["seek_count"] for disk in disks) / len(disks)),
-        "max_busy_seconds": round(max(disk["busy_seconds"] for disk in disks), 2),
-    }
-    print(json.dumps(result), flush=True)
+    print_result(
+        label,
+        status["elapsed_seconds"],
+        compute_bound_seconds(profile, disk_passes, link_passes),
+        seeks_per_disk=round(sum(disk["seek_count"] for disk in disks) / len(disks)),
+        max_busy_seconds=round(max(disk["busy_seconds"] for disk in disks), 2),
+    )
 
 
-def run_jobs(cluster: LocalCluster, profile: Profile, node_count: int, record_size: int) -> None:
+def time_transfer(cluster: LocalCluster, profile: Profile, label: str, passes: float, *arguments: object) -> None:
+    """Times the whole client process. The client's own link is not throttled."""
+    start_time = time.monotonic()
+    cluster.run(*arguments)
+    print_result(label, time.monotonic() - start_time, compute_bound_seconds(profile, passes, passes))
+
+
+def run_transfers(cluster: LocalCluster, profile: Profile, path: Path, record_size: int) -> None:
+    """Needs the datasets `input` and `sorted`."""
+    time_transfer(cluster, profile, "get, sorted", 1, "get", "sorted", path)
+    path.unlink()
+    time_transfer(cluster, profile, "get, generated", 1, "get", "input", path)
+    for replica_count in (1, 2):
+        options = ["--record-size", record_size, "--replicas", replica_count]
+        time_transfer(cluster, profile, f"put --replicas {replica_count}", replica_count, "put", "copy", path, *options)
+        path.unlink()
+        time_transfer(cluster, profile, f"get, after put --replicas {replica_count}", 1, "get", "copy", path)
+        cluster.run("verify", "copy", "--input", "input")
+        cluster.run("rm", "copy")
+
+
+def run_jobs(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace) -> None:
+    node_count, record_size = arguments.nodes, arguments.record_size
     size_option = ["--record-size", record_size]
     options = [*size_option, "--records", int(profile.input_bytes * node_count) // record_size]
     options += ["--seed", secrets.randbits(32)]
@@ -57,6 +88,8 @@ def run_jobs(cluster: LocalCluster, profile: Profile, node_count: int, record_si
     time_job(cluster, profile, "generate", 1, 0, "generate", "input", *options, "--replicas", 1)
 
     cluster.run("sort", "input", "sorted")
+    with tempfile.TemporaryDirectory(prefix="pipesort-", dir=arguments.client_directory) as client_directory:
+        run_transfers(cluster, profile, Path(client_directory) / "records", record_size)
     cluster.run("rm", "input")
     time_job(cluster, profile, "verify, sorted", 1, 0, "verify", "sorted")
     time_job(cluster, profile, "export, sorted", 2, 0, "export", "sorted", "files")
@@ -85,7 +118,7 @@ def main() -> None:
     cluster = LocalCluster(arguments.binary, Path(tempfile.mkdtemp(prefix="pipesort-", dir=arguments.directory)))
     try:
         cluster.start_with_profile(profile, "--nodes", arguments.nodes, "--failure-timeout", "3s")
-        run_jobs(cluster, profile, arguments.nodes, arguments.record_size)
+        run_jobs(cluster, profile, arguments)
     finally:
         cluster.destroy()
 

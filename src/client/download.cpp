@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <mutex>
 
 #include "client/api_client.h"
 #include "client/download_output.h"
@@ -78,6 +79,15 @@ class Downloader {
   }
 
  private:
+  // The part of a range that one stream copies.
+  struct Segment {
+    std::size_t range_index = 0;
+    // The index among the segments of its range.
+    std::size_t rank = 0;
+    RecordRange records;
+    std::uint64_t output_offset = 0;
+  };
+
   void select_ranges(const DownloadOptions& options, const std::stop_token& stop) {
     if (options.partition_index && std::cmp_greater_equal(*options.partition_index, manifest_.partitions_size())) {
       throw InvalidInputError("partition={} does not exist: dataset {} has partition_count={}",
@@ -97,51 +107,87 @@ class Downloader {
   }
 
   void download_in_parallel(const std::stop_token& stop) {
-    const auto download_range = [&](std::size_t index, const std::stop_token& stream_stop) {
-      copy_range(index, *create_range_reader(index, kMaxStreamCount, stream_stop), stream_stop);
+    const std::vector<Segment> segments = list_segments();
+    std::vector<Tally> range_tallies(ranges_.size());
+    std::mutex tally_mutex;
+    const auto download_segment = [&](std::size_t index, const std::stop_token& stream_stop) {
+      const Segment& segment = segments[index];
+      const auto reader = create_range_reader(segment.records, std::min(segments.size(), kMaxStreamCount), stream_stop);
+      const Tally tally = copy_records(*reader, segment.output_offset, stream_stop);
+      const std::lock_guard lock(tally_mutex);
+      range_tallies[segment.range_index] += tally;
     };
-    run_streams(ranges_.size(), download_range, stop);
+    run_streams(segments.size(), download_segment, stop);
+    for (std::size_t index = 0; index < ranges_.size(); ++index) verify_range(ranges_[index], range_tallies[index]);
+  }
+
+  // Cuts the ranges of concatenated partitions at file boundaries, because one reader would use one disk at a time.
+  // The result has the first segment of every range, then the second, and so on, which spreads streams over workers.
+  std::vector<Segment> list_segments() const {
+    std::vector<Segment> segments;
+    for (std::size_t index = 0; index < ranges_.size(); ++index) {
+      const RecordRange& range = ranges_[index];
+      const pb::Partition& partition = manifest_.partitions(range.partition_index);
+      if (!partition.stripe_file_indexes().empty()) {
+        segments.push_back({index, 0, range, output_offsets_[index]});
+        continue;
+      }
+      std::size_t rank = 0;
+      std::uint64_t file_end = 0;
+      for (const pb::DataFile& file : partition.files()) {
+        const std::uint64_t begin = std::max(file_end, range.first_record);
+        file_end += file.record_count();
+        const std::uint64_t end = std::min(file_end, range.first_record + range.record_count);
+        if (begin >= end) continue;
+        const std::uint64_t skipped_bytes = (begin - range.first_record) * manifest_.header().record_size();
+        segments.push_back(
+            {index, rank++, {range.partition_index, begin, end - begin}, output_offsets_[index] + skipped_bytes});
+      }
+    }
+    std::ranges::stable_sort(segments, {}, &Segment::rank);
+    return segments;
   }
 
   // The readers of the following ranges fill their buffers while the current range is written. There are as many as
   // can each hold a range of the mean size, since a reader whose buffers are full leaves its disks idle.
   void download_sequentially(const std::stop_token& stop) {
     if (ranges_.empty()) return;
-    const std::size_t reader_count = std::clamp(kTotalReaderMemoryBytes * ranges_.size() / output_offsets_.back(),
-                                                kMinSequentialReaderCount, kMaxStreamCount);
+    const std::size_t reader_count =
+        std::min(ranges_.size(), std::clamp(kTotalReaderMemoryBytes * ranges_.size() / output_offsets_.back(),
+                                            kMinSequentialReaderCount, kMaxStreamCount));
     std::deque<std::unique_ptr<PartitionReader>> readers;
     for (std::size_t index = 0; index < ranges_.size(); ++index) {
       while (readers.size() < std::min(reader_count, ranges_.size() - index)) {
-        readers.push_back(create_range_reader(index + readers.size(), reader_count, stop));
+        readers.push_back(create_range_reader(ranges_[index + readers.size()], reader_count, stop));
       }
-      copy_range(index, *readers.front(), stop);
+      verify_range(ranges_[index], copy_records(*readers.front(), output_offsets_[index], stop));
       readers.pop_front();
     }
   }
 
-  void copy_range(std::size_t index, PartitionReader& reader, const std::stop_token& stop) {
-    std::uint64_t offset = output_offsets_[index];
+  Tally copy_records(PartitionReader& reader, std::uint64_t offset, const std::stop_token& stop) {
     Tally tally;
     while (const Buffer records = reader.read_next(stop)) {
       tally += transfer_.add_records(records.get_bytes());
       output_.write(offset, records.get_bytes());
       offset += records.size();
     }
-    const pb::Partition& partition = manifest_.partitions(ranges_[index].partition_index);
+    return tally;
+  }
+
+  void verify_range(const RecordRange& range, const Tally& tally) const {
+    const pb::Partition& partition = manifest_.partitions(range.partition_index);
     // Only some jobs record a checksum for each partition.
     const bool has_checksum = Tally::from_message(partition.tally()).checksum != 0;
-    if (has_checksum && ranges_[index].record_count == count_records(partition)) {
-      verify_checksum(
-          fmt::format("partition {} of dataset {}", ranges_[index].partition_index, manifest_.header().name()), tally,
-          partition.tally());
+    if (has_checksum && range.record_count == count_records(partition)) {
+      verify_checksum(fmt::format("partition {} of dataset {}", range.partition_index, manifest_.header().name()),
+                      tally, partition.tally());
     }
   }
 
-  std::unique_ptr<PartitionReader> create_range_reader(std::size_t index, std::size_t max_reader_count,
+  std::unique_ptr<PartitionReader> create_range_reader(const RecordRange& range, std::size_t reader_count,
                                                        const std::stop_token& stop) const {
-    const RecordRange& range = ranges_[index];
-    const std::size_t memory_bytes =
-        std::min(kTotalReaderMemoryBytes / std::min(ranges_.size(), max_reader_count), kMaxReaderMemoryBytes);
+    const std::size_t memory_bytes = std::min(kTotalReaderMemoryBytes / reader_count, kMaxReaderMemoryBytes);
     return create_reader(manifest_.partitions(range.partition_index), range.first_record, range.record_count,
                          memory_bytes, stop);
   }

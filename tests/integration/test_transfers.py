@@ -84,3 +84,12 @@ def test_low_descriptor_limit_is_refused_with_the_value_needed(cluster):
         preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64)),
     )
     assert "is 64, but 512 are needed" in worker.wait(expected_exit_code=EXIT_REFUSED).stderr
+
+
+def test_get_to_a_file_joins_the_files_of_each_partition(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, disks=3)
+    cluster.run("generate", "input", "--records", 100_001, "--replicas", 1)
+    assert all(len(partition["files"]) == 3 for partition in cluster.run_json("manifest", "input")["partitions"])
+    for options in ([], ["--partition", 1]):
+        cluster.run("get", "input", tmp_path / "records", *options)
+        assert_same_records((tmp_path / "records").read_bytes(), cluster.get_bytes("input", *options))
