@@ -62,6 +62,7 @@ def read_network_counters(namespaces: Namespaces) -> dict[str, int]:
         "packets": queue["packets"],
         "drops": queue["drops"],
         "retransmits": tcp["TcpRetransSegs"],
+        "loss_probes": tcp["TcpExtTCPLossProbes"],
         "timeouts": tcp["TcpExtTCPTimeouts"],
     }
 
@@ -90,6 +91,7 @@ def main() -> None:
     parser.add_argument("--page-size", type=int, default=32 * 1024, help="bytes per page")
     parser.add_argument("--send-pages", type=int, default=16, help="pages that each sender can queue")
     parser.add_argument("--grant-options", default="", help="benchmark options that override the default limits")
+    parser.add_argument("--mode", choices=["grants", "unlimited"], help="run only this mode")
     arguments = parser.parse_args()
 
     # With limits above all that the senders can queue, each announced page is granted at once.
@@ -100,7 +102,8 @@ def main() -> None:
         f"--max-granted-bytes {2 * queued_page_count * arguments.page_size}",
     }
     for mode, grant_options in modes.items():
-        print(json.dumps({"mode": mode} | measure_incast(arguments, grant_options)), flush=True)
+        if arguments.mode in (None, mode):
+            print(json.dumps({"mode": mode} | measure_incast(arguments, grant_options)), flush=True)
 
 
 if __name__ == "__main__":

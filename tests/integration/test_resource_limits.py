@@ -1,0 +1,30 @@
+"""A limit that is too low for the cluster's size is refused with the value that is needed."""
+
+import re
+import resource
+
+from harness.program import EXIT_REFUSED
+from harness.records import assert_same_records, make_records, sort_records
+
+
+def test_sort_names_the_descriptor_count_that_its_members_need(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1)
+    cluster.put_bytes("input", make_records(1000), "--replicas", 1)
+    resource.prlimit(cluster.get_process("worker", 0)["pid"], resource.RLIMIT_NOFILE, (260, 260))
+    stderr = cluster.run("sort", "input", "output", expected_exit_code=EXIT_REFUSED).stderr
+    assert "worker-0" in stderr
+    assert "the limit on open files is 260, but 262 are needed" in stderr
+
+
+def test_sort_succeeds_with_the_memory_that_its_refusal_names(start_cluster):
+    record_size = 1 << 20
+    data = make_records(20, record_size=record_size)
+    small_cluster = start_cluster(nodes=8, disks=1, memory="48MiB")
+    small_cluster.put_bytes("input", data, "--record-size", record_size)
+    stderr = small_cluster.run("sort", "input", "output", expected_exit_code=EXIT_REFUSED).stderr
+    required_bytes = re.search(r"at least (\d+) bytes are needed", stderr)[1]
+
+    cluster = start_cluster(nodes=8, disks=1, memory=required_bytes)
+    cluster.put_bytes("input", data, "--record-size", record_size)
+    cluster.run("sort", "input", "output")
+    assert_same_records(cluster.get_bytes("output"), sort_records(data, record_size=record_size), record_size)
