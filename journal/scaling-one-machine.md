@@ -1,0 +1,39 @@
+# 1,000 workers on one machine
+
+## Problem
+
+No sort had run on 1,000 real workers, and 400 workers with TLS on one-core machines had been evicted without a fault.
+
+## First runs
+
+`bench/scale_benchmark.py`; the figures are in docs/scaling.md. The expectation was that 499,500 connections would fail
+first. They did not: with and without TLS, 1,000 workers sorted correctly with no eviction, on 32 busy cores. All-to-all
+connections cost 21 MiB per worker with TLS, and about one core-second per worker, once. Two-hop routing was therefore
+not built.
+
+The nearest limit was `kernel.pid_max` = 32,768. In a 10-node cluster a sorting worker with four disks had up to 32
+threads, so the benchmark uses one disk. 1,000 workers with four disks were not tried.
+
+## False failure detection under CPU overload
+
+It appeared with 200 members on one core:
+
+```sh
+taskset -c 0 build/exchange_benchmark --members 200 --tls --bytes-per-sender 200000 --page-size 16384
+```
+
+Each member ran 16 handshakes at a time. 3,200 handshakes shared one core, and all advanced together, so many reached the
+10 s handshake timeout, discarded their work, and left the peer counted as silent.
+
+| Concurrent handshakes per member | Members that reported a live peer | Seconds to connect |
+| --- | --- | --- |
+| 16 | 102 of 200 | 74 |
+| 2 to 16, starting at 4; +1 after a handshake under 1 s, halved after a slower one | 0 | 53 |
+
+One run each, with other work on the same core, so the times are rough. A longer timeout was not tried, because it would
+also delay the detection of a real partition. The minimum of 2 moves the limit by up to a factor of 8, and does not remove
+it. Whether this was the cause on the one-core machines is not established.
+
+Reading the code for this change showed a second defect. A failed attempt is repeated from the end of the queue, and time
+in the queue reset the peer's silence. With more silent peers than concurrent attempts, as in a partition before the
+first round, none might ever be reported. The count is now kept while the attempt is queued.
