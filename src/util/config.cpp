@@ -25,11 +25,7 @@ std::string format_value(const toml::node& node) {
 }
 
 void reject_unread_keys(const Document& document, const toml::node& node, const std::string& key_path) {
-  if (const toml::array* array = node.as_array()) {
-    for (std::size_t index = 0; index < array->size(); ++index) {
-      reject_unread_keys(document, (*array)[index], fmt::format("{}[{}]", key_path, index));
-    }
-  } else if (const toml::table* table = node.as_table()) {
+  if (const toml::table* table = node.as_table()) {
     for (const auto& [key, child] : *table) {
       const std::string child_path = fmt::format("{}{}{}", key_path, key_path.empty() ? "" : ".", key.str());
       if (!document.read_nodes.contains(&child)) {
@@ -46,7 +42,7 @@ struct ConfigTable::State {
   std::shared_ptr<Document> document;
   // Null for a table that the file omits.
   const toml::table* table;
-  // Such as "disks[2]". Empty for the root.
+  // Such as "emulation". Empty for the root.
   std::string key_path;
 
   std::string qualify_key(std::string_view key) const {
@@ -91,19 +87,6 @@ struct ConfigTable::State {
     } catch (const InvalidInputError& error) {
       reject_value(key, error.what());
     }
-  }
-
-  std::vector<const toml::node*> get_elements(std::string_view key, toml::node_type type,
-                                              std::string_view type_name) const {
-    const toml::node* node = read_node(key);
-    if (node == nullptr) return {};
-    const toml::array* array = node->as_array();
-    if (array == nullptr || (!array->empty() && !array->is_homogeneous(type))) {
-      reject_value(key, fmt::format("expected an array of {}", type_name));
-    }
-    std::vector<const toml::node*> elements;
-    for (const toml::node& element : *array) elements.push_back(&element);
-    return elements;
   }
 
   std::filesystem::path resolve_path(std::string_view key, const std::string& value) const {
@@ -161,10 +144,14 @@ std::filesystem::path ConfigTable::get_path(std::string_view key) const {
 }
 
 std::vector<std::string> ConfigTable::get_strings(std::string_view key) const {
-  std::vector<std::string> values;
-  for (const toml::node* element : state_->get_elements(key, toml::node_type::string, "strings")) {
-    values.push_back(element->as_string()->get());
+  const toml::node* node = state_->read_node(key);
+  if (node == nullptr) return {};
+  const toml::array* array = node->as_array();
+  if (array == nullptr || (!array->empty() && !array->is_homogeneous(toml::node_type::string))) {
+    reject_value(key, "expected an array of strings");
   }
+  std::vector<std::string> values;
+  for (const toml::node& element : *array) values.push_back(element.as_string()->get());
   return values;
 }
 
@@ -172,15 +159,6 @@ std::vector<std::filesystem::path> ConfigTable::get_paths(std::string_view key) 
   std::vector<std::filesystem::path> paths;
   for (const std::string& value : get_strings(key)) paths.push_back(state_->resolve_path(key, value));
   return paths;
-}
-
-std::vector<ConfigTable> ConfigTable::get_tables(std::string_view key) const {
-  std::vector<ConfigTable> tables;
-  for (const toml::node* element : state_->get_elements(key, toml::node_type::table, "tables")) {
-    const std::string key_path = fmt::format("{}[{}]", state_->qualify_key(key), tables.size());
-    tables.push_back(ConfigTable(std::make_shared<State>(State{state_->document, element->as_table(), key_path})));
-  }
-  return tables;
 }
 
 ConfigTable ConfigTable::get_table(std::string_view key) const {

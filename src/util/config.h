@@ -43,7 +43,6 @@ class ConfigTable {
   // A missing key gives an empty vector or table.
   std::vector<std::string> get_strings(std::string_view key) const;
   std::vector<std::filesystem::path> get_paths(std::string_view key) const;
-  std::vector<ConfigTable> get_tables(std::string_view key) const;
   ConfigTable get_table(std::string_view key) const;
 
   // Throws "<file>: <key>=<value>: <reason>", for a check that the caller makes.

@@ -44,20 +44,20 @@ TEST_F(ConfigTest, RelativePathsResolveAgainstTheFile) {
 }
 
 TEST_F(ConfigTest, ErrorsNameFileLineKeyAndValue) {
-  const ConfigTable table = load_text("threads = 0\n[[disks]]\nsize = \"big\"\nnames = [1]\n");
-  const ConfigTable disk = table.get_tables("disks").at(0);
+  const ConfigTable table = load_text("threads = 0\n[disk]\nsize = \"big\"\nnames = [1]\n");
+  const ConfigTable disk = table.get_table("disk");
   EXPECT_THAT([&] { table.get_integer("threads", 1, 8); },
               throws_with("test.toml:1: threads=0: expected a value in [1, 8]"));
   EXPECT_THAT([&] { table.get_string("threads"); }, throws_with("threads=0: expected a string"));
-  EXPECT_THAT([&] { disk.get_size("size"); }, throws_with("test.toml:3: disks[0].size=\"big\""));
+  EXPECT_THAT([&] { disk.get_size("size"); }, throws_with("test.toml:3: disk.size=\"big\""));
   EXPECT_THAT([&] { disk.get_strings("names"); }, throws_with("expected an array of strings"));
   EXPECT_THAT([&] { table.get_path("root"); }, throws_with("test.toml: root: required key is missing"));
 }
 
 TEST_F(ConfigTest, UnknownNestedKeyIsRefused) {
-  const ConfigTable table = load_text("[[disks]]\nsize = 1\nszie = 2\n");
-  table.get_tables("disks").at(0).get_size("size");
-  EXPECT_THAT([&] { table.reject_unknown_keys(); }, throws_with("test.toml:3: unknown key disks[0].szie"));
+  const ConfigTable table = load_text("[disk]\nsize = 1\nszie = 2\n");
+  table.get_table("disk").get_size("size");
+  EXPECT_THAT([&] { table.reject_unknown_keys(); }, throws_with("test.toml:3: unknown key disk.szie"));
 }
 
 TEST_F(ConfigTest, MalformedAndMissingFilesAreInvalidInput) {
