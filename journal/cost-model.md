@@ -20,9 +20,10 @@ it unfitted. What the runs show that it misses:
 
 Spilled bytes per node were predicted as 562, 100 and 32 MB and measured as 567, 107 and 36 MB.
 
-**Finding.** The `ratio` profile scales the disks down but not the CPU, so it flatters compression. `payments` takes
-0.57 x T2 there, but at the firm's 800 MB/s per node the engine's rule turns compression off, and the projection stays
-at 0.77 x T2. Compressing on several cores, the spill included, would be needed to carry the gain over.
+**Finding.** The `ratio` profile scales the disks down but not the CPU, so it flatters compression. `payments` took
+0.57 x T2 there, but at the firm's 800 MB/s per node the engine's first rule turned compression off. Since the sort
+threads share that work, the projection is 0.53 x T2, or 0.65 with TLS. [cpu-cost.md](cpu-cost.md) has the measurements
+from which the CPU constants were then corrected.
 
 **Mistake.** The model first rejected a node whose disks had no measured rates. Admission calls it, so a disk that was
 full during calibration would have failed every later sort as invalid input. It now assumes a rate.
