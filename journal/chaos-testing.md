@@ -19,7 +19,7 @@ has the list and describes the test.
 
 ## Findings
 
-No run returned a wrong byte, lost replicated data within the fault model, changed an input or left a file.
+No run returned a wrong byte, lost replicated data within the fault model, or changed an input.
 
 **1. The merge hung forever.** In 10 of 12 clusters a sort stalled for over 30 s within the first 90 s. The stacks showed two causes.
 
@@ -47,7 +47,12 @@ the dataset's ID.
 
 **4. A hung disk's error named `io_deadline`.** The configuration key is `io_timeout`.
 
-The 22 directed tests for partitions, hung disks, corruption, overflow, stealing and offload found only the last.
+The 22 directed tests for partitions, hung disks, corruption, overflow, stealing and offload found only this one.
+
+**5. A worker kept one unnamed file after all datasets were removed.** Seen once, on an overloaded machine. The likely
+cause, from reading the code: a worker aborted a dataset's incoming writes and then deleted it, and a write that arrived
+in between opened a file that stayed for six hours. It now aborts again after the deletion. The case was not reproduced,
+so the cause is unconfirmed, and no directed test covers it.
 
 ## Errors of the test
 
@@ -62,6 +67,7 @@ The 22 directed tests for partitions, hung disks, corruption, overflow, stealing
 - A `put` that needs to copy a replica while a sort holds the worker's memory waits for the round to end.
 - A worker that is killed between initializing its first and its second disk would treat the second as unmounted (from
   reading the code).
+- While too few workers are up for its replica count, a `put` or `import` exits with code 2, as for a wrong argument.
 - A `get` of a single replica does not retry after a broken connection.
 
 ## Runs
@@ -70,7 +76,18 @@ Measured on one shared 32-core machine, with emulated disks on tmpfs. A sort cou
 
 | Code | Seeds | Sorts | Faults | Seconds | Result |
 | --- | --- | --- | --- | --- | --- |
-| Before the fixes | 0 to 3 | 60 or more | 92 | 152 | Passed, hiding the hang |
+| Before the fixes | 0 to 3 | 60 or more | 93 | 152 | Passed, hiding the hang |
 | Before the fixes | 10 to 21 | | | | 10 clusters stalled; interrupted |
 | Fixes 1 and 4 | 100 to 111 | 720 or more | 650 | 163 | One violation, the test's error; finding 2 |
 | Fixes 1, 3 and 4 | 200 to 213 | 1,400 or more | 1,492 | 266 | Passed, at load averages up to 124 |
+| The same and fix 2, ThreadSanitizer | 300 to 302 | 60 or more | | 126 | Passed, no report |
+| The same, Address- and UndefinedBehaviorSanitizer | 310 to 312 | 60 or more | | 109 | Passed, no report |
+| All fixes | 0 to 9 | 500 or more | 495 | 149 | Passed: 422 sorts succeeded, 182 with spills; 731 complete reads; 122 recovery rounds |
+
+`finished_ranges_lost` is the rarest required event, with 5 in the last run, so a run of just 200 sorts may miss it.
+
+The tests use failure timeouts of 2 and 3 s, and their proxies need CPU time too. Twice, other work raised the machine's
+load average to between 260 and 490, and most or all workers of a cluster timed out together. The first time, a chaos run
+failed `check_availability`, and gave finding 5. The second time, seven partition tests failed their assertions on which
+workers were lost, with correct output: all seven clusters lost their workers within the same 11 s. No limit was changed,
+and the partition tests passed at a load average of about 100.
