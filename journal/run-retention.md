@@ -42,3 +42,9 @@ On `standin` each disk made about 470 seeks (3.8 s) and was busy for 102 to 104 
   half a page at its start. That is about 1% with real sizes, but over 10% with the test's batches of seven pages.
 - `sort-file` gave its last writes the merge's stop token, which is requested when the merge ends. A correct sort then
   failed as cancelled. The sink's contract now says so.
+
+## The block index was not budgeted
+
+20 GB on one 256 MiB worker (ten times `standin`, 183 runs, unthrottled) finished in 59.6 s inside its cgroup, but with a
+peak RSS of 256.8 MiB against 245 MiB at 2 GB. The difference is the runs' block index, about one byte per 1,600 bytes of
+data. The plan now takes it out of the arena, up to a third of it.

@@ -51,3 +51,6 @@ estimate is now limited by the calibrated rate, and at most half of the members 
 With a whole node 3x slower from the start, the exchange took 92 s where its scan needs 75 s. The planner had been given
 12.6 MB/s for its 6.7 MB/s disks: after one slow chunk, the estimate was still dominated by the fast requests of the
 previous job. History now also decays with the duration of each request, so one long request is enough.
+
+Four of eight still offloaded, and the merge took 76 s instead of 93 s. A member must now also have fallen 4% of its range
+behind the median, which a noisy estimate cannot fake.

@@ -14,6 +14,8 @@ constexpr std::size_t kProcessOverheadBytes = 20 * kMiB;
 constexpr std::size_t kMemoryPerOverheadByte = 32;
 // One connection, with its kernel and TLS state, and the member's entry in the round's plan.
 constexpr std::size_t kPeerOverheadBytes = 32 * kKiB;
+// The block index of the runs is on the heap, and grows with the data.
+constexpr std::size_t kDataBytesPerIndexByte = 1500;
 // Left in the arena for readers and uploads that run beside the sort.
 constexpr std::size_t kServiceReserveBytes = 4 * kMiB;
 // The size of a checksum block. A read buffer holds one more than a request, because reads cover whole blocks.
@@ -114,9 +116,11 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   const std::size_t stage_bytes = std::max(exchange_bytes, output_bytes);
   const SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
   settings.peer_heap_bytes = shape.member_count * kPeerOverheadBytes;
-  settings.sort_heap_bytes = round_up(
-      (settings.sort_thread_count + 1) * get_sort_heap_bytes(format, settings.batch_page_count * settings.page_bytes),
-      kIoAlignment);
+  const std::size_t index_bytes = std::min(shape.bytes_per_member / kDataBytesPerIndexByte, arena_bytes / 3);
+  settings.sort_heap_bytes =
+      round_up(index_bytes + (settings.sort_thread_count + 1) *
+                                 get_sort_heap_bytes(format, settings.batch_page_count * settings.page_bytes),
+               kIoAlignment);
   const std::size_t reserved_bytes =
       stage_bytes + settings.peer_heap_bytes + settings.sort_heap_bytes + kServiceReserveBytes;
   const std::size_t min_run_memory_bytes = get_min_run_store_bytes(format);

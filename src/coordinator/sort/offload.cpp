@@ -9,9 +9,15 @@ namespace {
 constexpr double kLateFactor = 1.12;
 constexpr double kMinGainSeconds = 1;
 constexpr double kMinGainFraction = 0.05;
+// Rate estimates alone are too noisy. The member must also have written less of its range than the median member.
+constexpr double kMinProgressLag = 0.04;
 constexpr std::size_t kMaxHelperCount = 8;
 
 double get_write_seconds(const MergeBacklog& backlog) { return backlog.output_bytes / backlog.disk_bytes_per_second; }
+
+double get_unwritten_fraction(const MergeBacklog& backlog) {
+  return backlog.output_bytes / std::max(1.0, backlog.range_bytes);
+}
 
 }  // namespace
 
@@ -30,6 +36,7 @@ std::map<std::uint32_t, std::vector<pb::OutputCandidate>> plan_offloads(std::vec
   std::map<std::uint32_t, std::vector<pb::OutputCandidate>> offloads;
   std::size_t turn = 0;
   for (const MergeBacklog& late : std::span(backlogs).subspan(helper_count)) {
+    if (get_unwritten_fraction(late) < get_unwritten_fraction(median) + kMinProgressLag) continue;
     for (std::size_t count = 0; count < std::min(helper_count, kMaxHelperCount); ++count, ++turn) {
       const std::span<const pb::OutputCandidate> candidates = backlogs[turn % helper_count].candidates;
       offloads[late.member_index].push_back(candidates[turn / helper_count % candidates.size()]);

@@ -18,8 +18,9 @@ struct MergeBacklog {
   std::span<const pb::OutputCandidate> candidates;
 };
 
-// Returns, for each member whose disks would finish much later than the median member's, candidates of members that
-// are not late. The late member's writer uses them whenever its own disks have the longer backlog.
+// Returns, for each member that has fallen behind and whose disks would finish much later than the median member's,
+// candidates of members that are not late. The late member's writer uses them whenever its own disks have the longer
+// backlog.
 std::map<std::uint32_t, std::vector<pb::OutputCandidate>> plan_offloads(std::vector<MergeBacklog> backlogs);
 
 }  // namespace pipesort
