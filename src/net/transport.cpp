@@ -28,6 +28,10 @@ Address Transport::get_listen_address() const {
   return {.host = core_->context.options.listen_address.value().host, .port = core_->listen_port};
 }
 
+void Transport::wait_for_event_loop() const {
+  core_->loop.run_and_wait([] {});
+}
+
 LinkUsage Transport::get_link_usage() const {
   return {.bytes_sent = core_->context.send_link.get_byte_count(),
           .bytes_received = core_->context.receive_link.get_byte_count()};

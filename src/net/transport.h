@@ -46,6 +46,9 @@ class Transport {
 
   LinkUsage get_link_usage() const;
 
+  // Returns when the event loop has run everything that was queued before the call.
+  void wait_for_event_loop() const;
+
   // For src/net only.
   TransportCore& get_core() const { return *core_; }
 

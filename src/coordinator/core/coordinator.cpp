@@ -102,6 +102,11 @@ void Coordinator::handle_connection_closed(ConnectionId connection) {
   state_->cluster.membership.remove_connection(connection);
 }
 
+void Coordinator::handle_input_delay(double seconds) {
+  state_->begin_input();
+  state_->cluster.membership.discount_silence(seconds);
+}
+
 void Coordinator::handle_tick() {
   state_->begin_input();
   apply_failure_timeouts(state_->cluster);

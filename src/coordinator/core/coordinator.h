@@ -29,6 +29,8 @@ class Coordinator {
   void handle_worker_message(ConnectionId connection, const pb::WorkerMessage& message);
   void handle_connection_closed(ConnectionId connection);
   void handle_tick();
+  // The workers' messages were `seconds` late because this process is overloaded, so that time is not their silence.
+  void handle_input_delay(double seconds);
 
   // Queues a job, or returns the earlier job with the same ID and request.
   pb::JobStatus submit_job(const pb::JobRequest& request);

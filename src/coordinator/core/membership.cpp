@@ -142,6 +142,12 @@ void Membership::close_connection(Session& session) {
   remove_connection(session.connection);
 }
 
+void Membership::discount_silence(double seconds) {
+  for (auto& [name, session] : sessions_) {
+    session.received_seconds = std::min(session.received_seconds + seconds, term_.get_seconds());
+  }
+}
+
 std::vector<std::string> Membership::detect_failures() {
   const double now = term_.get_seconds();
   const double timeout_seconds = term_.options.failure_timeout_seconds;

@@ -37,6 +37,8 @@ class Membership {
   // The worker stays live until its failure timeout.
   void remove_connection(ConnectionId connection);
 
+  // Shortens the silence of every worker by up to `seconds`.
+  void discount_silence(double seconds);
   // Returns the workers that have just been lost.
   std::vector<std::string> detect_failures();
   // Adds the changed worker records to the catalog's next commit.

@@ -72,7 +72,6 @@ class TimedCatalogStore final : public CatalogStore {
       metrics.count_worker_message();
       state.call(&Coordinator::handle_worker_message, event.connection, *event.message);
     } else {
-      connections.close(event.connection);
       state.call(&Coordinator::handle_connection_closed, event.connection);
     }
   }
@@ -85,7 +84,12 @@ void drive_state_machine(const CoordinatorConfig& config, const Leadership& lead
   threads.spawn("worker-events",
                 [&](const std::stop_token& stop) { deliver_worker_events(connections, state, metrics, stop); });
   threads.spawn("ticks", [&](const std::stop_token& stop) {
-    while (sleep_unless_stopped(kTickInterval, stop)) state.call(&Coordinator::handle_tick);
+    while (sleep_unless_stopped(kTickInterval, stop)) {
+      const Stopwatch stopwatch;
+      connections.wait_for_backlog(stop);
+      state.call(&Coordinator::handle_input_delay, stopwatch.get_seconds());
+      state.call(&Coordinator::handle_tick);
+    }
   });
   threads.spawn("heartbeats", [&](const std::stop_token& stop) {
     const Seconds idle_time(config.options.failure_timeout_seconds / kHeartbeatsPerFailureTimeout);

@@ -5,7 +5,7 @@
 
 namespace pipesort {
 
-WorkerConnections::WorkerConnections(Transport& transport) {
+WorkerConnections::WorkerConnections(Transport& transport) : transport_(transport) {
   listener_.emplace(transport, [this](std::unique_ptr<Channel> channel) { return accept(std::move(channel)); });
 }
 
@@ -15,13 +15,28 @@ ChannelCallbacks WorkerConnections::accept(std::unique_ptr<Channel> channel) {
   connections_[connection].channel = std::move(channel);
   return {.on_message =
               [this, connection](const std::string& bytes) {
-                events_.push({connection, parse_message<pb::WorkerMessage>(bytes)});
+                events_.push(WorkerEvent{connection, parse_message<pb::WorkerMessage>(bytes)});
               },
           .on_close =
               [this, connection](const std::string& reason) {
                 spdlog::debug("worker_connection_closed connection={} reason={}", connection, quote_log_value(reason));
-                events_.push({connection, std::nullopt});
+                events_.push(WorkerEvent{connection, std::nullopt});
+                // On any other thread, each close would wait for the event loop.
+                close(connection);
               }};
+}
+
+WorkerEvent WorkerConnections::wait_for_event(const std::stop_token& stop) {
+  while (true) {
+    if (std::optional<WorkerEvent> event = *events_.pop(stop)) return std::move(*event);
+    reached_markers_.push({});
+  }
+}
+
+void WorkerConnections::wait_for_backlog(const std::stop_token& stop) {
+  transport_.wait_for_event_loop();
+  events_.push(std::nullopt);
+  reached_markers_.pop(stop);
 }
 
 void WorkerConnections::send(ConnectionId connection, const pb::CoordinatorMessage& message) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <variant>
 
 #include "coordinator/core/environment.h"
 #include "net/channel.h"
@@ -24,7 +25,11 @@ class WorkerConnections {
   ~WorkerConnections() { close_all(); }
 
   // Returns the next event in arrival order. Throws CancelledError.
-  WorkerEvent wait_for_event(const std::stop_token& stop) { return *events_.pop(stop); }
+  WorkerEvent wait_for_event(const std::stop_token& stop);
+
+  // Returns when the messages that the event loop was ready to read have been handled, that is, when wait_for_event()
+  // is called again after the last of them. Calls must not be concurrent. Throws CancelledError.
+  void wait_for_backlog(const std::stop_token& stop);
 
   // Both ignore a closed connection.
   void send(ConnectionId connection, const pb::CoordinatorMessage& message);
@@ -46,7 +51,10 @@ class WorkerConnections {
 
   ChannelCallbacks accept(std::unique_ptr<Channel> channel);
 
-  BlockingQueue<WorkerEvent> events_;
+  Transport& transport_;
+  // An empty entry is a marker of wait_for_backlog().
+  BlockingQueue<std::optional<WorkerEvent>> events_;
+  BlockingQueue<std::monostate> reached_markers_;
   std::mutex mutex_;
   ConnectionId last_connection_id_ = 0;
   std::map<ConnectionId, Connection> connections_;

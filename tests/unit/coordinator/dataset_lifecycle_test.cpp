@@ -201,6 +201,20 @@ TEST_F(DatasetLifecycleTest, TimeInWhichTheLeaderWasBlockedLosesNoWorker) {
   EXPECT_EQ(cluster_.counters["worker_lost"], 0);
 }
 
+TEST_F(DatasetLifecycleTest, OnlySilenceBeyondTheInputDelayLosesWorkers) {
+  const auto tick_without_messages = [&](double delay_seconds) {
+    for (int tick = 0; tick < 2 * kFailureTimeoutSeconds; ++tick) {
+      cluster_.world.seconds += 1;
+      get_leader().handle_input_delay(delay_seconds);
+      get_leader().handle_tick();
+    }
+  };
+  tick_without_messages(/*delay_seconds=*/0.75);
+  EXPECT_EQ(cluster_.counters["worker_lost"], 0);
+  tick_without_messages(/*delay_seconds=*/0);
+  EXPECT_GT(cluster_.counters["worker_lost"], 0);
+}
+
 TEST_F(DatasetLifecycleTest, SupersededProcessCannotDisplaceItsSuccessor) {
   const pb::WorkerMessage stale_registration = cluster_.get_worker(0).make_registration();
   cluster_.restart_worker(0);
