@@ -22,6 +22,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=4, help="at least 3")
     parser.add_argument("--input-mb", type=float, help="data per node; default: the profile's")
     parser.add_argument("--record-size", type=int, default=RECORD_SIZE)
+    parser.add_argument("--repair-only", action="store_true", help="time only the repair of a generated dataset")
     parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build" / "pipesort")
     parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
     parser.add_argument(
@@ -100,14 +101,24 @@ def run_jobs(cluster: LocalCluster, profile: Profile, arguments: argparse.Namesp
             (disk / "export" / "files").rename(disk / "import" / "files")
     import_arguments = ["import", "imported", "--glob", "files", *size_option, "--replicas", 2]
     time_job(cluster, profile, "import, 2 replicas", 2, 1, *import_arguments)
+    time_repair(cluster, profile, node_count, "imported")
 
+
+def run_repair_only(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace) -> None:
+    record_count = int(profile.input_bytes * arguments.nodes) // arguments.record_size
+    options = ["--record-size", arguments.record_size, "--records", record_count, "--seed", secrets.randbits(32)]
+    cluster.run("generate", "replicated", *options, "--replicas", 2)
+    time_repair(cluster, profile, arguments.nodes, "replicated")
+
+
+def time_repair(cluster: LocalCluster, profile: Profile, node_count: int, dataset_name: str) -> None:
     cluster.kill("worker", 0)
     while all(node["state"] == "up" for node in cluster.run_json("nodes")["nodes"]):
         time.sleep(0.1)
     lost_passes = 2 / (node_count - 1)
     time_job(cluster, profile, "repair, 1 node lost", 2 * lost_passes, lost_passes, "repair")
     cluster.set_all_disk_rates(0)
-    cluster.run("verify", "imported")
+    cluster.run("verify", dataset_name)
 
 
 def main() -> None:
@@ -118,7 +129,7 @@ def main() -> None:
     cluster = LocalCluster(arguments.binary, Path(tempfile.mkdtemp(prefix="pipesort-", dir=arguments.directory)))
     try:
         cluster.start_with_profile(profile, "--nodes", arguments.nodes, "--failure-timeout", "3s")
-        run_jobs(cluster, profile, arguments)
+        (run_repair_only if arguments.repair_only else run_jobs)(cluster, profile, arguments)
     finally:
         cluster.destroy()
 
