@@ -48,3 +48,6 @@ proposal; it would break the even spread on `ratio`, where 16 nodes need 60 file
 | `fullspeed --nodes 3 --input-mb 500` | 1.30 to 2.16, for jobs of 0.8 to 2.2 s | Seeks explain 0.06 to 0.4 s per job. The rest is probably the one real disk under 12 emulated ones, at a load average of 60; not confirmed |
 
 Neither was repeated at the profile's full size.
+
+A later run of `ratio --nodes 16 --input-mb 320 --repair-only`, on a generated dataset and with no change to the code,
+gave 1.07 for `repair` (4.56 s). That supports the explanation by small files.

@@ -60,3 +60,30 @@ processes wait for a core, four grantees leave the link idle, and the unlimited 
 
 The unlimited mode has a long tail. In the 0.196 run one connection still had unsent bytes after 35 s, and two further
 runs were stopped after more than 30 s. A collapsed BBR pacing rate is the likely cause, but that was not checked.
+
+## Where the rest of the link goes
+
+The target of 0.90 is still not reached, and the grant limits are unchanged. One run each, 3 MB per sender, with 20 to 110
+runnable threads of other work on the 32 cores, and the benchmark at a raised scheduling priority. Rows that share a group
+ran side by side. From group 2 on, netfilter was off on the bridge. "Steering" is receive packet steering on both veth
+hops, which keeps each flow on one core. These were temporary changes to the benchmark.
+
+| Group | Congestion control | Steering | Grantees, window | Goodput | Drops | Retransmits |
+| --- | --- | --- | --- | --- | --- | --- |
+| Alone | BBR | No | Default | 0.837 | 482 | 34,407 |
+| Alone | BBR | No | 8, 1 MiB | 0.848 | 11,311 | 61,163 |
+| 2 | BBR | No | Default | 0.786 | 72 | 27,552 |
+| 2 | BBR | Yes | Default | 0.782 | 175 | 329 |
+| 2 | CUBIC | No | Default | 0.814 | 138 | 41,160 |
+| 2 | CUBIC | Yes | Default | 0.881 | 3,076 | 3,214 |
+| 3 | CUBIC | Yes | Default | 0.814 | 3,561 | 3,651 |
+| 3 | CUBIC | Yes | 6, 4 MiB | 0.854 | 5,615 | 5,720 |
+| 3 | CUBIC | Yes | 8, 1 MiB | 0.822 | 5,709 | 5,841 |
+| 3 | BBR | Yes | 8, 4 MiB | 0.822 | 13,059 | 13,283 |
+
+- The retransmits without drops, 3% to 5% of all packets, come from reordering in the test network: with steering,
+  retransmits nearly equal drops. Steering at the receiver alone did not remove them, and they are not loss probes (130).
+- The test network is short of CPU. Without segmentation offload the processes use 13 to 30 core-seconds per GB, and a
+  single sender, with no incast at all, reached only 0.26 and 0.46.
+- Two runs of one configuration differ by 0.07, more than any grant setting does. A decision needs an idle machine or a
+  real switch.

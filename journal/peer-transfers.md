@@ -49,3 +49,19 @@ client's own disk took 3.07 s, so these figures for files may be limited by that
 The first failover test of `get NAME -` returned 140 bytes too many, with exit code 0. The client had not configured its
 logger, whose default is standard output, so the failover warning landed among the records, after their checksums had
 been verified. Every process now sends its log to standard error before it does anything else.
+
+## `put` and `get` with the client's file in memory
+
+`bench/dataset_benchmark.py standin --nodes 4 --input-mb 240`, as multiples of the disk bound. One run per version on a
+busy machine. With the client's disk out of the measurement, only one case missed 1.25: a generated partition is a
+concatenation of one file per disk, and its single reader used one disk at a time. `get` to a file now reads each file of
+such a partition as its own stream. The other differences are noise.
+
+| Transfer | One stream per partition | One stream per file |
+| --- | --- | --- |
+| `get`, generated | 2.42 | 1.06 |
+| `get`, sorted | 1.24 | 1.10 |
+| `get`, uploaded with 1 and 2 replicas | 1.06, 1.06 | 1.07, 1.09 |
+| `put`, 1 and 2 replicas | 1.20, 1.15 | 1.16, 1.13 |
+
+`put -` and `get NAME -` were not changed or measured again.

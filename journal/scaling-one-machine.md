@@ -37,3 +37,19 @@ it. Whether this was the cause on the one-core machines is not established.
 Reading the code for this change showed a second defect. A failed attempt is repeated from the end of the queue, and time
 in the queue reset the peer's silence. With more silent peers than concurrent attempts, as in a partition before the
 first round, none might ever be reported. The count is now kept while the attempt is queued.
+
+## The coordinator's backlog
+
+The first runs were not enough evidence. The second run of 1,000 workers with TLS, beside another benchmark, lost 230 live
+workers during the first sort; a recovery round still gave a verified output. The kernel gives each of 1,000 busy processes
+the same share, so the coordinator had about 3% of a core. The log showed about ten `worker_lost` lines per second, in name
+order, for 17 s: one pass of the failure detector, in which each close waited 100 ms for the event loop. The thread that
+handles heartbeats waited in the same way for each connection that a worker had closed. The timeout clock ignored long gaps
+between inputs, but not a steady backlog.
+
+- Before each tick, a marker passes through the event loop and the event queue. Its delay is subtracted from every worker's
+  silence. The cost is that an overloaded coordinator notices a real loss later.
+- A connection that the worker closed is released on the event loop itself.
+
+The two changes were measured only together. The failure had appeared in one of two runs, so the following is weak evidence:
+the next run lost no worker, and its output was identical to NumPy's stable sort.
