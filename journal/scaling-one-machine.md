@@ -53,3 +53,9 @@ between inputs, but not a steady backlog.
 
 The two changes were measured only together. The failure had appeared in one of two runs, so the following is weak evidence:
 the next run lost no worker, and its output was identical to NumPy's stable sort.
+
+The cure is incomplete. A harder run, with the whole cluster on 16 cores (`taskset -c 0-15`), still lost 34 live workers,
+76 s into the first sort; the output verified after a recovery round. The coordinator had logged handshakes that workers
+abandoned for 35 s before that. The likely cause is that a worker gives up on a silent leader after 5 s, and allows its
+new handshake only the same 5 s, so it never gets back in. A longer limit for that handshake would slow the failover from a
+paused leader, and was not tried.
