@@ -91,3 +91,5 @@ load average to between 260 and 490, and most or all workers of a cluster timed 
 failed `check_availability`, and gave finding 5. The second time, seven partition tests failed their assertions on which
 workers were lost, with correct output: all seven clusters lost their workers within the same 11 s. No limit was changed,
 and the partition tests passed at a load average of about 100.
+
+The final checker was also run against a build from before the fixes: `check_refusals` reported finding 2, and `check_termination` reported the hang.
