@@ -1,8 +1,10 @@
-// Runs the disk traffic of one node's two-pass sort on emulated disks under each DiskPolicy, and reports the time
-// relative to T2. Files go below the system's temporary directory (TMPDIR). Every output block is verified.
+// Runs the disk traffic of one node's two-pass sort on emulated disks under each DiskPolicy, and with one slow disk
+// under fixed striping and adaptive placement. Reports the time relative to T2.
+// Files go below the system's temporary directory (TMPDIR). Every output block is verified.
 #include <benchmark/benchmark.h>
 
 #include <cstring>
+#include <optional>
 
 #include "io/disk_emulation.h"
 #include "io/disk_set.h"
@@ -32,15 +34,19 @@ class SortTraffic {
       : block_bytes_(block_bytes), arena_(std::make_shared<MemoryArena>(disk_count * kBuffersPerDisk * block_bytes)) {
     std::filesystem::create_directory(directory_);
     set_emulation({});
-    disks_ = std::make_unique<DiskSet>(
-        std::vector<DiskOptions>(disk_count, {directory_, directory_ / "emulation.toml"}), policy);
+    std::vector<DiskOptions> options(disk_count, {directory_, directory_ / "emulation.toml"});
+    options.front().emulation_file = directory_ / "first.toml";
+    disks_ = std::make_unique<DiskSet>(options, policy);
   }
   SortTraffic(const SortTraffic&) = delete;
   SortTraffic& operator=(const SortTraffic&) = delete;
   ~SortTraffic() { std::filesystem::remove_all(directory_); }
 
-  void set_emulation(const DiskEmulation& emulation) {
+  // The scheduler is not told about `first_disk_slowdown`.
+  void set_emulation(const DiskEmulation& emulation, double first_disk_slowdown = 1) {
     write_disk_emulation(directory_ / "emulation.toml", emulation);
+    write_disk_emulation(directory_ / "first.toml",
+                         {emulation.bytes_per_second / first_disk_slowdown, emulation.seek_seconds});
     pb::DiskRates rates;
     rates.set_read_bytes_per_second(emulation.bytes_per_second);
     rates.set_write_bytes_per_second(emulation.bytes_per_second);
@@ -48,6 +54,9 @@ class SortTraffic {
     for (std::size_t index = 0; disks_ && index < disks_->get_disk_count(); ++index)
       disks_->get_disk(index).set_rates(rates);
   }
+
+  // Writes to the disks in turn, whatever their speed.
+  void use_fixed_striping() { next_stripe_index_ = 0; }
 
   std::vector<Block> write_input(std::size_t input_disk_count) {
     std::vector<Block> ends = create_files();
@@ -109,7 +118,8 @@ class SortTraffic {
   Block write_block(Buffer buffer, std::vector<Block>& ends, const std::stop_token& stop) {
     const auto owner = std::make_shared<Buffer>(std::move(buffer));
     std::unique_lock lock(placement_mutex_);
-    Block block = append_block(ends[disks_->choose_write_disk(block_bytes_)]);
+    Block block = append_block(
+        ends[next_stripe_index_ ? (*next_stripe_index_)++ % ends.size() : disks_->choose_write_disk(block_bytes_)]);
     const DiskFuture future = disks_->get_disk(block.disk_index)
                                   .submit({IoDirection::kWrite, block.file, block.offset, {owner->get_bytes()}, owner});
     lock.unlock();
@@ -123,14 +133,13 @@ class SortTraffic {
   const std::shared_ptr<MemoryArena> arena_;
   std::unique_ptr<DiskSet> disks_;
   std::mutex placement_mutex_;
+  std::optional<std::size_t> next_stripe_index_;
 };
 
-void benchmark_policy(benchmark::State& state) {
-  const auto policy = state.range(0) != 0 ? DiskPolicy::kSeparateRoles : DiskPolicy::kTimeSliced;
-  const std::size_t disk_count = state.range(3);
-  SortTraffic traffic(disk_count, state.range(2) * kKiB, policy);
-  const std::vector<Block> input = traffic.write_input(disk_count * state.range(1) / 100);
-  traffic.set_emulation(kEmulation);
+void time_two_passes(benchmark::State& state, SortTraffic& traffic, std::size_t input_disk_count,
+                     double first_disk_slowdown) {
+  const std::vector<Block> input = traffic.write_input(input_disk_count);
+  traffic.set_emulation(kEmulation, first_disk_slowdown);
   std::vector<Block> output;
   const Stopwatch stopwatch;
   while (state.KeepRunning()) output = traffic.copy_blocks(traffic.copy_blocks(input));
@@ -138,6 +147,22 @@ void benchmark_policy(benchmark::State& state) {
   traffic.set_emulation({});
   for (std::size_t index = 0; index < output.size(); ++index) traffic.read_block(output[index], index);
 }
+
+void benchmark_policy(benchmark::State& state) {
+  const auto policy = state.range(0) != 0 ? DiskPolicy::kSeparateRoles : DiskPolicy::kTimeSliced;
+  const std::size_t disk_count = state.range(3);
+  SortTraffic traffic(disk_count, state.range(2) * kKiB, policy);
+  time_two_passes(state, traffic, disk_count * state.range(1) / 100, /*first_disk_slowdown=*/1);
+}
+
+void benchmark_slow_disk(benchmark::State& state) {
+  constexpr std::size_t kDiskCount = 4;
+  SortTraffic traffic(kDiskCount, 1200 * kKiB, DiskPolicy::kTimeSliced);
+  if (state.range(0) != 0) traffic.use_fixed_striping();
+  time_two_passes(state, traffic, kDiskCount, /*first_disk_slowdown=*/3);
+}
+
+BENCHMARK(benchmark_slow_disk)->ArgName("fixed_striping")->Arg(1)->Arg(0)->Iterations(1)->Unit(benchmark::kSecond);
 
 BENCHMARK(benchmark_policy)
     ->ArgNames({"separate_roles", "input_disk_percent", "request_kib", "disks"})
