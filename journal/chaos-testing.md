@@ -93,3 +93,26 @@ workers were lost, with correct output: all seven clusters lost their workers wi
 and the partition tests passed at a load average of about 100.
 
 The final checker was also run against a build from before the fixes: `check_refusals` reported finding 2, and `check_termination` reported the hang.
+
+## Independent review of changed tests
+
+A reviewer who wrote none of these changes read the code and the history of `tests/` from a0d7c75 to 1cbcea7. No test was
+run.
+
+- **`corrupt_runs` (317ecd1): the test was wrong, but the replacement covers less.** Replicas are anonymous files until
+  their commit, so the fault overwrote them too. In seed 109 only worker 4 could lose replicas, and the checksum mismatch
+  was on worker 3. Damage to both copies is outside the guarantees, and the read failed without returning wrong bytes. The
+  run's history was not kept, so the order of the faults is unconfirmed. The checker and the even seeds' targets are
+  unchanged. Odd seeds no longer corrupt runs on two workers, or on one worker while another loses its replicas, although
+  P4 covers both. Corrupting only run files on the other workers would restore that.
+- **`Cluster.pause` (6e16381): the test was wrong, and is as strict.** `kill` returns before all threads have stopped, and
+  a leader that still holds its lease may serve a `DELETE`. The requests are still pending while the leader is deposed,
+  and each must still get status 503.
+- **`OffloadTest` (ae6ea41): less strict.** The assertions are unchanged, and a new case covers `kMinProgressLag`. But
+  `SmallDifferencesCauseNoOffload` now has a lag of 0.015, which that limit of 0.04 rejects by itself. By calculation, all
+  three cases pass with `kLateFactor = 1` and both minimum gains 0, which this case used to detect. With
+  `merge_seconds = 30` the lag is 0.045, and it would detect that again.
+- **The other changes loosen no limit, timing, workload, seed or assertion.** The wait after `empty_disks` (1e02fce)
+  removes a race in the harness; that worker's next fault can no longer interrupt its disk initialization. The expected
+  descriptor limit of 512 follows the product, `test_nightly.py` includes the removed test of the nightly script, and
+  short chaos runs now inject every kind of worker fault.
