@@ -116,3 +116,6 @@ run.
   removes a race in the harness; that worker's next fault can no longer interrupt its disk initialization. The expected
   descriptor limit of 512 follows the product, `test_nightly.py` includes the removed test of the nightly script, and
   short chaos runs now inject every kind of worker fault.
+
+Both gaps were then closed as proposed. `corrupt_runs` recognizes run files by their page header, and may again hit any
+worker; the offload case uses 30 s.

@@ -39,3 +39,18 @@ state), a longer sample phase (1.4 s) and a largest range of 1.015 x the mean.
 every worker during `verify`. The round had withheld 32 MB of the arena for its connections and returned it at its end,
 but the connections stay open, and `verify` touched those pages again. At 400 workers the same fault had shown only as a
 peak of 258 MiB in the next job. The allowance now belongs to the worker instead of the round.
+
+## 5. The connection storm at 1,000 workers
+
+| Run | Seconds | Exchange, s | Note |
+| --- | --- | --- | --- |
+| 1 | 459 | 237 | Passed the online proof; `verify` was lost to the memory fault above |
+| 2 | 499 | 25 + 246 | Seven evictions in two rounds; verified |
+| 3 | 469 | 256 | With the adaptive handshake window; no eviction; verified |
+
+In run 2 the workers of one machine left probes unanswered on open connections, 28 s into the job. With one input replica
+an eviction restarts the round, which closed the busy connections, and their reconnection was then reported too. Whether
+the handshake window cured this, or the machine was merely less busy, one run cannot tell.
+
+Eight workers need 200 s for the exchange. What remains is the message rate: frames of about 60 KB instead of 256 KiB. The
+next step would be two-hop routing for small nodes, where 32 peers instead of 1,000 would pay for the doubled bytes.

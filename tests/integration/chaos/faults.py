@@ -15,8 +15,7 @@ from harness.waiting import wait_until
 DURATIONS_SECONDS = (0.05, 0.5, 1.5, 3, 4)
 RUN_POLL_INTERVAL_SECONDS = 0.05
 RUN_POLL_COUNT = 100
-# Replicas have no name until they are complete, so corrupt_runs damages those too.
-DESTRUCTIVE_KINDS = ("empty_disks", "old_disks", "corrupt_replicas", "corrupt_runs")
+DESTRUCTIVE_KINDS = ("empty_disks", "old_disks", "corrupt_replicas")
 
 
 class FaultInjector:

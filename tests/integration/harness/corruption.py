@@ -1,10 +1,14 @@
 """Silent corruption of the files of a running worker."""
 
 import os
+import struct
 from contextlib import suppress
 
 # Less than the size of any checksummed block.
 STRIDE_BYTES = 4093
+# CRC, format version, record count and compressed size; see docs/run-format.md.
+RUN_PAGE_HEADER = struct.Struct("<4I")
+MAX_HEADER_VALUE = 1 << 20
 
 
 def corrupt_file(path, offset=0):
@@ -17,6 +21,14 @@ def corrupt_file(path, offset=0):
     return False
 
 
+def is_run_file(path):
+    """Tells runs from replicas that are being written, which have no name either."""
+    with suppress(FileNotFoundError, struct.error), open(path, "rb", buffering=0) as file:
+        crc, version, record_count, compressed_size = RUN_PAGE_HEADER.unpack(file.read(RUN_PAGE_HEADER.size))
+        return crc != 0 and version == 1 and 0 < record_count < MAX_HEADER_VALUE and compressed_size < MAX_HEADER_VALUE
+    return False
+
+
 def corrupt_runs(cluster, node_index):
     """Returns whether the worker had a run on disk."""
-    return any([corrupt_file(path) for path in cluster.list_scratch_files(node_index)])
+    return any([corrupt_file(path) for path in cluster.list_scratch_files(node_index) if is_run_file(path)])

@@ -31,7 +31,7 @@ TEST(OffloadTest, LowRateEstimateAloneCausesNoOffload) {
 }
 
 TEST(OffloadTest, SmallDifferencesCauseNoOffload) {
-  EXPECT_THAT(list_targets_of_first_member({74e6, 80e6, 80e6}), testing::IsEmpty());
+  EXPECT_THAT(list_targets_of_first_member({74e6, 80e6, 80e6}, /*merge_seconds=*/30), testing::IsEmpty());
 }
 
 }  // namespace
