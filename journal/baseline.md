@@ -11,7 +11,8 @@ nodes on one four-core machine, cgroups on, alternating runs (`bench/sort_benchm
 | `baseline` | 70.6, 70.7, 70.7 | 249 |
 | d35e2bb | 70.2, 70.4, 69.9 | 243 |
 
-Smaller checksum blocks gained about 1 s, and a wider memory margin gave half of that back. The later work went into the
+Smaller checksum blocks gained about 1 s, and a wider memory margin gave half of that back (both estimated
+from runs on other machines). The later work went into the
 cases that the baseline handled badly: replicated output, ordered input, stragglers (stragglers.md), hundreds of nodes
 (scaling-separate-machines.md) and faults (chaos-testing.md).
 

@@ -119,3 +119,9 @@ run.
 
 Both gaps were then closed as proposed. `corrupt_runs` recognizes run files by their page header, and may again hit any
 worker; the offload case uses 30 s.
+
+## The long run on the final code
+
+500 sorts on 10 clusters passed in 157 s, with 440 faults of 18 kinds, 97 recovery rounds and every required counter.
+`finished_ranges_lost` occurred only once, so a rerun with other timing may fail that counter check without any fault of
+the product.
