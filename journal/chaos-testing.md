@@ -122,6 +122,6 @@ worker; the offload case uses 30 s.
 
 ## The long run on the final code
 
-500 sorts on 10 clusters passed in 157 s, with 440 faults of 18 kinds, 97 recovery rounds and every required counter.
+The 500-job run on 10 clusters passed in 157 s, with 420 faults of 18 kinds, 97 recovery rounds and every required counter.
 `finished_ranges_lost` occurred only once, so a rerun with other timing may fail that counter check without any fault of
 the product.
