@@ -48,10 +48,10 @@ include_directories(src)
 set_source_files_properties(src/cli/command.cpp PROPERTIES COMPILE_DEFINITIONS PIPESORT_VERSION="${PROJECT_VERSION}")
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   # Without this flag a prefetch for writing is compiled as one for reading. Older CPUs execute it as a no-op.
-  set_source_files_properties(src/sort/partitioner.cpp src/sort/record_sorter.cpp PROPERTIES COMPILE_OPTIONS -mprfchw)
+  set_source_files_properties(src/sort/partition/partitioner.cpp src/sort/runs/record_sorter.cpp PROPERTIES COMPILE_OPTIONS -mprfchw)
 endif()
 # At -O2, GCC 12 otherwise vectorizes only loops whose iteration count it knows.
-set_property(SOURCE src/record/tally.cpp src/sort/record_sorter.cpp APPEND PROPERTY COMPILE_OPTIONS -ftree-vectorize)
+set_property(SOURCE src/record/tally.cpp src/sort/runs/record_sorter.cpp APPEND PROPERTY COMPILE_OPTIONS -ftree-vectorize)
 enable_testing()
 
 # Defines library pipesort_<layer> from src/<layer>, and test program <layer>_test from tests/unit/<layer>.
@@ -68,6 +68,11 @@ function(add_layer layer)
   add_test(NAME ${layer}_test COMMAND ${layer}_test)
 endfunction()
 
+file(GLOB_RECURSE source_files CONFIGURE_DEPENDS src/*.h src/*.cpp)
+add_custom_command(OUTPUT layers.stamp DEPENDS ${source_files} scripts/check-layers.cmake COMMENT "Checking layers"
+  COMMAND ${CMAKE_COMMAND} -P ${CMAKE_SOURCE_DIR}/scripts/check-layers.cmake COMMAND ${CMAKE_COMMAND} -E touch layers.stamp)
+add_custom_target(check_layers DEPENDS layers.stamp)
+
 add_layer(util pipesort_proto spdlog::spdlog Threads::Threads PkgConfig::toml PkgConfig::isal)
 add_layer(record pipesort_util)
 add_layer(io pipesort_util)
@@ -79,16 +84,18 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   find_library(ipsec_mb_library IPSec_MB REQUIRED)
   target_link_libraries(pipesort_net PRIVATE ${ipsec_mb_library})
 endif()
+add_layer(exchange pipesort_net)
 add_layer(storage pipesort_record pipesort_io pipesort_net)
-add_layer(plan pipesort_sort pipesort_net)
+add_layer(plan pipesort_sort pipesort_exchange)
 add_layer(catalog pipesort_net PkgConfig::httplib)
 add_layer(worker pipesort_storage pipesort_plan)
 add_layer(coordinator pipesort_catalog pipesort_plan pipesort_storage prometheus-cpp::core)
 add_layer(client pipesort_storage PkgConfig::httplib)
 add_layer(cli pipesort_client pipesort_coordinator pipesort_worker)
 
-add_executable(pipesort src/cli/main.cpp)
+add_executable(pipesort src/cli/commands/main.cpp)
 target_link_libraries(pipesort PRIVATE pipesort_cli)
+add_dependencies(pipesort check_layers)
 
 # Wraps each file of the status page in a string literal, which status_page.cpp includes.
 file(GLOB status_page_files CONFIGURE_DEPENDS src/coordinator/server/status_page/*)

@@ -5,7 +5,7 @@
 #include "catalog/etcd_process.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 namespace {
 
 // Range 0 is the number of keys, and range 1 the size of each value.
@@ -42,6 +42,6 @@ BENCHMARK_CAPTURE(measure_store, commit, /*measures_load=*/false)->Apply(add_sha
 BENCHMARK_CAPTURE(measure_store, load, /*measures_load=*/true)->Apply(add_shapes);
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::catalog
 
 BENCHMARK_MAIN();

@@ -13,7 +13,7 @@
 #include "util/random_id.h"
 #include "util/thread_group.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 // A request of 200 KiB then pays as much for its seek as 4 MB do at 200 MB/s and 8 ms.
@@ -171,6 +171,6 @@ BENCHMARK(benchmark_policy)
     ->Unit(benchmark::kSecond);
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::io
 
 BENCHMARK_MAIN();

@@ -7,7 +7,7 @@
 #include "util/memory_arena.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 constexpr std::size_t kFileBytes = 512 * kMiB;
@@ -49,6 +49,6 @@ BENCHMARK(benchmark_disk)
     ->Unit(benchmark::kMillisecond);
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::io
 
 BENCHMARK_MAIN();

@@ -5,12 +5,12 @@
 
 #include "plan/splitters.h"
 #include "record/generator.h"
-#include "sort/partitioner.h"
-#include "sort/sample.h"
+#include "sort/partition/partitioner.h"
+#include "sort/partition/sample.h"
 #include "util/memory_arena.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 constexpr std::size_t kRecordSize = 100;
@@ -19,7 +19,7 @@ constexpr std::size_t kBlockCount = 64;
 constexpr std::size_t kRecordsPerBlock = 750;
 constexpr std::size_t kQuantileCount = 2560;
 
-std::vector<pb::KeyRange> choose_ranges(const RecordGenerator& generator, const SortKeyFormat& format,
+std::vector<pb::KeyRange> choose_ranges(const record::RecordGenerator& generator, const record::SortKeyFormat& format,
                                         std::size_t member_count, std::size_t key_size) {
   constexpr std::size_t kStratumSize = kRecordsPerMember / kBlockCount;
   const std::vector<pb::KeyRange> all_keys(1);
@@ -28,7 +28,7 @@ std::vector<pb::KeyRange> choose_ranges(const RecordGenerator& generator, const 
   std::vector<std::byte> block(kRecordsPerBlock * kRecordSize);
   std::vector<pb::SampleSummary> summaries;
   for (std::size_t member = 0; member < member_count; ++member) {
-    Sample sample(format, key_size, kBlockCount, kRecordsPerBlock, arena->allocate(kMiB));
+    sort::Sample sample(format, key_size, kBlockCount, kRecordsPerBlock, arena->allocate(kMiB));
     for (std::size_t index = 0; index < kBlockCount; ++index) {
       const std::uint64_t ordinal =
           member * kRecordsPerMember + index * kStratumSize + random() % (kStratumSize - kRecordsPerBlock);
@@ -39,18 +39,19 @@ std::vector<pb::KeyRange> choose_ranges(const RecordGenerator& generator, const 
     summaries.push_back(
         sample.summarize({all_keys.begin(), all_keys.end()}, kRecordsPerMember, member_count, kQuantileCount, random));
   }
-  return select_ranges(summaries, all_keys, kRecordSize, kMaxRecordCount);
+  return select_ranges(summaries, all_keys, kRecordSize, record::kMaxRecordCount);
 }
 
 void measure_balance(benchmark::State& state, const std::string& distribution) {
   const std::size_t member_count = state.range(1);
-  const SortKeyFormat format(kRecordSize, {{.offset = 0, .length = 10}});
-  const RecordGenerator generator({distribution, kRecordSize, member_count * kRecordsPerMember, generate_random_id()});
+  const record::SortKeyFormat format(kRecordSize, {{.offset = 0, .length = 10}});
+  const record::RecordGenerator generator(
+      {distribution, kRecordSize, member_count * kRecordsPerMember, generate_random_id()});
   std::vector<std::uint64_t> record_counts(member_count);
   while (state.KeepRunning()) {
     const std::vector<pb::KeyRange> ranges = choose_ranges(
         generator, format, member_count, state.range(0) != 0 ? format.get_sort_key_size() : format.get_key_size());
-    const RangeTable table(format, {ranges.begin(), ranges.end()});
+    const sort::RangeTable table(format, {ranges.begin(), ranges.end()});
     std::vector<std::byte> records(kRecordsPerMember * kRecordSize);
     std::vector<std::uint32_t> range_indexes(kRecordsPerMember);
     for (std::size_t member = 0; member < member_count; ++member) {
@@ -74,6 +75,6 @@ BENCHMARK_CAPTURE(measure_balance, reversed, "reversed")->Apply(add_cases);
 BENCHMARK_CAPTURE(measure_balance, shared_prefix, "shared-prefix")->Apply(add_cases);
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::plan
 
 BENCHMARK_MAIN();

@@ -9,7 +9,7 @@
 #include "record/tally.h"
 #include "util/crc32.h"
 
-namespace pipesort {
+namespace pipesort::record {
 namespace {
 
 // The size of an input chunk.
@@ -81,11 +81,11 @@ BENCHMARK(benchmark_library_crc)->Arg(16)->Arg(100)->Arg(1000)->Arg(65536);
 BENCHMARK(benchmark_order_checker);
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::record
 
 int main(int argument_count, char** arguments) {
-  for (const std::string& name : pipesort::get_distribution_names()) {
-    benchmark::RegisterBenchmark(("benchmark_generator/" + name).c_str(), pipesort::benchmark_generator, name);
+  for (const std::string& name : pipesort::record::get_distribution_names()) {
+    benchmark::RegisterBenchmark(("benchmark_generator/" + name).c_str(), pipesort::record::benchmark_generator, name);
   }
   benchmark::Initialize(&argument_count, arguments);
   benchmark::RunSpecifiedBenchmarks();

@@ -6,11 +6,11 @@
 
 #include "generated_input.h"
 #include "io/disk_set.h"
-#include "sort/run_store.h"
+#include "sort/merge/run_store.h"
 #include "util/buffer_pool.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::sort {
 namespace {
 
 constexpr std::size_t kRecordSize = 100;
@@ -53,8 +53,8 @@ class RotatingSink final : public OutputSink {
 };
 
 void run_benchmark(const Options& options) {
-  DiskSet disks(std::vector<DiskOptions>(4, {options.directory}));
-  const SortKeyFormat format(kRecordSize, {{.offset = 0, .length = 10}});
+  io::DiskSet disks(std::vector<io::DiskOptions>(4, {options.directory}));
+  const record::SortKeyFormat format(kRecordSize, {{.offset = 0, .length = 10}});
   const std::size_t batch_record_count = std::min(options.memory_bytes / 48, 32 * kMiB) / format.get_tagged_size();
   const std::uint64_t record_count = round_up(options.input_bytes / kRecordSize, batch_record_count);
   RunStore store(format, std::make_shared<MemoryArena>(options.memory_bytes), disks,
@@ -63,7 +63,7 @@ void run_benchmark(const Options& options) {
                   .merge_thread_count = options.thread_count,
                   .compression = options.should_compress ? CompressionMode::kAlways : CompressionMode::kOff,
                   .expected_bytes = record_count * format.get_tagged_size()});
-  const Tally input_tally = add_generated_records(
+  const record::Tally input_tally = add_generated_records(
       store, {options.distribution, kRecordSize, record_count, generate_random_id()}, batch_record_count);
 
   RotatingSink sink;
@@ -81,10 +81,10 @@ void run_benchmark(const Options& options) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::sort
 
 int main(int argument_count, char** arguments) try {
-  pipesort::Options options;
+  pipesort::sort::Options options;
   const CLI::AsSizeValue size(/*kb_is_1000=*/true);
   CLI::App app("Measures the rate and the CPU cost of the merge.");
   app.add_option("directory", options.directory, "Holds the runs")->required()->check(CLI::ExistingDirectory);
@@ -94,7 +94,7 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--threads", options.thread_count, "Merge threads")->check(CLI::PositiveNumber);
   app.add_flag("--compress", options.should_compress, "Compress the runs");
   CLI11_PARSE(app, argument_count, arguments);
-  pipesort::run_benchmark(options);
+  pipesort::sort::run_benchmark(options);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
   return 1;

@@ -5,10 +5,10 @@
 #include <deque>
 
 #include "record/generator.h"
-#include "sort/partitioner.h"
+#include "sort/partition/partitioner.h"
 #include "util/buffer_pool.h"
 
-namespace pipesort {
+namespace pipesort::sort {
 namespace {
 
 constexpr std::size_t kInputBytes = 100'000'000;
@@ -32,8 +32,9 @@ KeyRangeMessages make_equal_ranges(std::size_t range_count) {
 void partition_records(benchmark::State& state) {
   const auto record_size = static_cast<std::uint32_t>(state.range(0));
   const std::size_t record_count = kInputBytes / record_size;
-  const std::vector<std::byte> records = generate_records({"uniform", record_size, record_count, 1});
-  const RangeTable table(SortKeyFormat(record_size, {{.offset = 0, .length = 10}}), make_equal_ranges(state.range(1)));
+  const std::vector<std::byte> records = record::generate_records({"uniform", record_size, record_count, 1});
+  const RangeTable table(record::SortKeyFormat(record_size, {{.offset = 0, .length = 10}}),
+                         make_equal_ranges(state.range(1)));
   const auto pool =
       std::make_shared<BufferPool>(std::make_shared<MemoryArena>(kPageCount * kPageBytes), kPageBytes, kPageCount);
   std::deque<Buffer> sent_pages;
@@ -51,6 +52,6 @@ void partition_records(benchmark::State& state) {
 BENCHMARK(partition_records)->ArgNames({"record_size", "range_count"})->ArgsProduct({{16, 100}, {8, 400}});
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::sort
 
 BENCHMARK_MAIN();

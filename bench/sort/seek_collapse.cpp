@@ -6,16 +6,16 @@
 #include "generated_input.h"
 #include "io/disk_emulation.h"
 #include "io/disk_set.h"
-#include "sort/run_store.h"
+#include "sort/merge/run_store.h"
 #include "util/buffer_pool.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::sort {
 namespace {
 
 constexpr std::size_t kRecordSize = 100;
 constexpr std::size_t kBatchRecordCount = 5'000;
-constexpr DiskEmulation kDisk{.bytes_per_second = 200e6, .seek_seconds = 0.008};
+constexpr io::DiskEmulation kDisk{.bytes_per_second = 200e6, .seek_seconds = 0.008};
 // The part of the memory limit that is left for code and heap.
 constexpr std::size_t kProcessOverheadBytes = 20 * kMiB;
 
@@ -39,9 +39,9 @@ class DiscardingSink final : public OutputSink {
 
 void run_benchmark(const Options& options) {
   const std::filesystem::path emulation_file = options.directory / "seek-collapse.toml";
-  write_disk_emulation(emulation_file, {});
-  DiskSet disks({{options.directory, emulation_file}});
-  const SortKeyFormat format(kRecordSize, {{.offset = 0, .length = 10}});
+  io::write_disk_emulation(emulation_file, {});
+  io::DiskSet disks({{options.directory, emulation_file}});
+  const record::SortKeyFormat format(kRecordSize, {{.offset = 0, .length = 10}});
   const auto arena = std::make_shared<MemoryArena>(options.memory_bytes - kProcessOverheadBytes);
   // The first pass is unthrottled, and gets only the memory for one run and its spill buffers.
   const RunStoreSettings settings{.memory_bytes = options.run_bytes + 5 * kMiB / 2,
@@ -53,10 +53,10 @@ void run_benchmark(const Options& options) {
                                   .compression = CompressionMode::kOff};
   RunStore store(format, arena, disks, settings);
   const std::uint64_t record_count = options.run_count * options.run_bytes / settings.batch_bytes * kBatchRecordCount;
-  const Tally input_tally =
+  const record::Tally input_tally =
       add_generated_records(store, {.record_count = record_count, .seed = generate_random_id()}, kBatchRecordCount);
 
-  write_disk_emulation(emulation_file, kDisk);
+  io::write_disk_emulation(emulation_file, kDisk);
   const pb::DiskUsage initial_usage = disks.get_disk(0).get_usage();
   const Stopwatch stopwatch;
   DiscardingSink sink;
@@ -73,10 +73,10 @@ void run_benchmark(const Options& options) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::sort
 
 int main(int argument_count, char** arguments) try {
-  pipesort::Options options;
+  pipesort::sort::Options options;
   const CLI::AsSizeValue size(/*kb_is_1000=*/true);
   CLI::App app("Measures the merge of many runs from one 200 MB/s disk with 8 ms seeks.");
   app.add_option("directory", options.directory, "Holds the runs")->required()->check(CLI::ExistingDirectory);
@@ -85,7 +85,7 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--memory", options.memory_bytes, "Memory limit of the merge")->transform(size);
   app.add_option("--read-size", options.read_request_bytes, "Upper bound on a read")->transform(size);
   CLI11_PARSE(app, argument_count, arguments);
-  pipesort::run_benchmark(options);
+  pipesort::sort::run_benchmark(options);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
   return 1;

@@ -5,14 +5,14 @@
 #include <filesystem>
 
 #include "record/generator.h"
-#include "sort/block_builder.h"
-#include "sort/run_merger.h"
+#include "sort/merge/run_merger.h"
+#include "sort/runs/block_builder.h"
 
-namespace pipesort {
+namespace pipesort::sort {
 namespace {
 
 constexpr std::size_t kRecordSize = 100;
-constexpr std::size_t kTaggedSize = kRecordSize + kOrdinalSize;
+constexpr std::size_t kTaggedSize = kRecordSize + record::kOrdinalSize;
 // Much larger than the CPU caches, so that records come from DRAM as they do in a sort.
 constexpr std::size_t kRecordCount = 1'920'000;
 constexpr std::size_t kBatchRecordCount = 32'000;
@@ -21,10 +21,10 @@ constexpr std::size_t kBatchRecordCount = 32'000;
 struct Workload {
   Workload(const std::string& distribution, std::uint32_t prefix_size)
       : format(kRecordSize, {{.offset = 0, .length = prefix_size + 10}}), tagged(kRecordCount * kTaggedSize) {
-    const std::vector<std::byte> records = generate_records({distribution, kRecordSize, kRecordCount, 1});
+    const std::vector<std::byte> records = record::generate_records({distribution, kRecordSize, kRecordCount, 1});
     for (std::size_t index = 0; index < kRecordCount; ++index) {
       std::memcpy(&tagged[index * kTaggedSize + prefix_size], &records[index * kRecordSize], kRecordSize - prefix_size);
-      store_ordinal(&tagged[index * kTaggedSize + kRecordSize], index);
+      record::store_ordinal(&tagged[index * kTaggedSize + kRecordSize], index);
     }
   }
 
@@ -34,7 +34,7 @@ struct Workload {
                                  record_count * kTaggedSize);
   }
 
-  SortKeyFormat format;
+  record::SortKeyFormat format;
   std::vector<std::byte> tagged;
 };
 
@@ -86,7 +86,7 @@ class RunFactory final : private BlockSink {
   }
 
   const Workload& workload_;
-  DiskSet disks_;
+  io::DiskSet disks_;
   SortContext context_;
   RecordSorter sorter_;
   std::optional<BlockBuilder> builder_;
@@ -229,6 +229,6 @@ BENCHMARK_CAPTURE(merge_records, shared_prefix, "uniform", 60)->Arg(125);
 BENCHMARK_CAPTURE(merge_slices, payments_compressed, "payments", 0, CompressionMode::kAlways)->Arg(125);
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::sort
 
 BENCHMARK_MAIN();

@@ -7,7 +7,7 @@
 #include "util/random_id.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 namespace {
 
 constexpr std::string_view kBackupMagic = "pipesort catalog backup\n";
@@ -63,4 +63,4 @@ CatalogEntries read_backup_file(const std::filesystem::path& path) {
   return parse_change(backup.content()).puts;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

@@ -5,7 +5,7 @@
 #include "catalog/catalog_store.h"
 #include "catalog/leadership.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 
 // Returns the committed entries at one revision, without becoming leader.
 // Throws CorruptionError, and the errors of EtcdGateway::post().
@@ -21,4 +21,4 @@ void write_backup_file(const std::filesystem::path& path, const CatalogEntries& 
 // Throws InvalidInputError unless `path` is an intact backup of a supported version, and IoError.
 CatalogEntries read_backup_file(const std::filesystem::path& path);
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

@@ -1,11 +1,11 @@
 #include "catalog/catalog_format.h"
 
-#include "net/message.h"
+#include "net/transport/message.h"
 #include "proto/catalog_store.pb.h"
 #include "util/crc32.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
@@ -22,7 +22,7 @@ std::string get_page_prefix(const std::string& prefix, const std::string& key) {
 
 std::string decode_value(const std::string& prefix, const std::string& key, const std::string& bytes,
                          std::map<std::string, std::string>& pages) {
-  auto stored = parse_message<pb::StoredValue>(bytes);
+  auto stored = net::parse_message<pb::StoredValue>(bytes);
   if (stored.format_version() != kFormatVersion) {
     throw CorruptionError("catalog key={}: format_version={} is not the supported version {}", key,
                           stored.format_version(), kFormatVersion);
@@ -41,7 +41,7 @@ std::string decode_value(const std::string& prefix, const std::string& key, cons
 
 }  // namespace
 
-std::uint32_t compute_crc32(std::string_view bytes) { return compute_crc32(std::as_bytes(std::span(bytes))); }
+std::uint32_t compute_crc32(std::string_view bytes) { return pipesort::compute_crc32(std::as_bytes(std::span(bytes))); }
 
 EncodedCommit encode_commit(const std::string& prefix, const std::string& generation, const CatalogEntries& puts,
                             const std::vector<std::string>& deletes) {
@@ -101,7 +101,7 @@ std::string serialize_change(const CatalogEntries& puts, const std::vector<std::
 }
 
 CatalogChange parse_change(std::string_view bytes) {
-  const auto change = parse_message<pb::CatalogChange>(bytes);
+  const auto change = net::parse_message<pb::CatalogChange>(bytes);
   return {.puts = {change.puts().begin(), change.puts().end()},
           .deletes = {change.deletes().begin(), change.deletes().end()}};
 }
@@ -115,4 +115,4 @@ std::optional<CatalogChange> apply_pending_change(CatalogEntries& entries) {
   return change;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

@@ -4,7 +4,7 @@
 #include "catalog/catalog_store.h"
 #include "catalog/etcd_client.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 
 // The entry that holds a pb::CatalogChange which is committed, but possibly not yet applied to the other entries.
 inline const std::string kPendingChangeKey = "\x01pending";
@@ -46,4 +46,4 @@ CatalogChange parse_change(std::string_view bytes);
 // Removes the entry kPendingChangeKey from `entries`, applies its change to them, and returns the change, if any.
 std::optional<CatalogChange> apply_pending_change(CatalogEntries& entries);
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-namespace pipesort {
+namespace pipesort::catalog {
 
 // This process can no longer write the catalog. The outcome of the interrupted commit is unknown, but it is atomic and
 // cannot take effect after a later leader's load(). The caller discards all state that it derived from the store.
@@ -31,4 +31,4 @@ class CatalogStore {
   virtual void commit(const CatalogEntries& puts, const std::vector<std::string>& deletes) = 0;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

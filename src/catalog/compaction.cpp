@@ -5,7 +5,7 @@
 #include "util/logging.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 
 void run_compaction(const EtcdOptions& options, Seconds interval, const std::stop_token& stop) {
   constexpr Seconds kRequestTimeout{2};
@@ -25,4 +25,4 @@ void run_compaction(const EtcdOptions& options, Seconds interval, const std::sto
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

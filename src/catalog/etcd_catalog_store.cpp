@@ -4,7 +4,7 @@
 #include "util/error.h"
 #include "util/logging.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 namespace {
 
 constexpr std::size_t kMaxKeysPerTransaction = EtcdClient::kMaxOperationCount / 2;
@@ -112,4 +112,4 @@ void EtcdCatalogStore::retry_request(const std::function<void()>& request) {
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

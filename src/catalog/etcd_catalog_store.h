@@ -3,7 +3,7 @@
 #include "catalog/catalog_store.h"
 #include "catalog/leadership.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 
 // The catalog in etcd. Every transaction is conditional on the leader key's creation revision, which fences a deposed
 // leader, and on its version, which each transaction increments, so that a retried or delayed one applies at most once.
@@ -34,4 +34,4 @@ class EtcdCatalogStore final : public CatalogStore {
   EtcdEntry guard_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

@@ -4,7 +4,7 @@
 
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 namespace {
 
 // Bounds one response at about 50 MB, if every value has the largest size that the catalog writes.
@@ -142,4 +142,4 @@ void EtcdClient::compact(std::int64_t revision) {
   gateway_.post("kv/compaction", {{"revision", std::to_string(revision)}});
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

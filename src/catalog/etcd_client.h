@@ -5,7 +5,7 @@
 
 #include "catalog/etcd_gateway.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 
 struct EtcdEntry {
   std::string key;
@@ -75,4 +75,4 @@ class EtcdClient {
   EtcdGateway gateway_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

@@ -6,10 +6,10 @@
 
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 namespace {
 
-std::unique_ptr<httplib::SSLClient> create_client(const Address& address, const Credentials& credentials) {
+std::unique_ptr<httplib::SSLClient> create_client(const net::Address& address, const net::Credentials& credentials) {
   auto client = std::make_unique<httplib::SSLClient>(address.host, address.port, credentials.certificate_path.string(),
                                                      credentials.key_path.string());
   if (!client->is_valid()) {
@@ -44,8 +44,8 @@ EtcdGateway::EtcdGateway(const EtcdOptions& options, Seconds timeout)
     : last_answering_index_(options.last_answering_index) {
   // OpenSSL writes to the socket without MSG_NOSIGNAL.
   std::signal(SIGPIPE, SIG_IGN);
-  for (const Address& address : options.endpoints) {
-    endpoints_.push_back({format_address(address), create_client(address, options.credentials)});
+  for (const net::Address& address : options.endpoints) {
+    endpoints_.push_back({net::format_address(address), create_client(address, options.credentials)});
   }
   set_timeout(timeout);
 }
@@ -77,4 +77,4 @@ Json EtcdGateway::post(const std::string& method, const Json& request) {
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

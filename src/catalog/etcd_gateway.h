@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "net/address.h"
-#include "net/credentials.h"
+#include "net/security/credentials.h"
+#include "net/transport/address.h"
 #include "util/clock.h"
 #include "util/json.h"
 
@@ -14,12 +14,12 @@ namespace httplib {
 class SSLClient;
 }
 
-namespace pipesort {
+namespace pipesort::catalog {
 
 struct EtcdOptions {
   // At least one.
-  std::vector<Address> endpoints;
-  Credentials credentials;
+  std::vector<net::Address> endpoints;
+  net::Credentials credentials;
   // Shared by all gateways that are made from copies of these options, so that only one of them waits for a member that
   // hangs.
   std::shared_ptr<std::atomic<std::size_t>> last_answering_index = std::make_shared<std::atomic<std::size_t>>(0);
@@ -49,4 +49,4 @@ class EtcdGateway {
   const std::shared_ptr<std::atomic<std::size_t>> last_answering_index_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

@@ -4,7 +4,7 @@
 #include "util/logging.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 namespace {
 
 // Leaves time to try three endpoints before the lease expires.
@@ -70,4 +70,4 @@ std::unique_ptr<Leadership> LeaderElection::try_campaign() {
   return std::make_unique<Leadership>(options_, std::move(leader), lease_start);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

@@ -6,7 +6,7 @@
 
 #include "catalog/etcd_client.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 
 struct CatalogOptions {
   EtcdOptions etcd;
@@ -61,4 +61,4 @@ class LeaderElection {
   std::int64_t last_lease_id_ = 0;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

@@ -12,7 +12,7 @@
 #include "util/units.h"
 #include "util/utf8.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 constexpr std::uint32_t kMaxThreadCount = 1024;
@@ -63,7 +63,7 @@ double parse_real_number(const std::string& text) {
 
 std::uint32_t parse_record_size(const std::string& text) {
   const std::uint64_t record_size = parse_size(text);
-  validate_record_size(record_size);
+  record::validate_record_size(record_size);
   return static_cast<std::uint32_t>(record_size);
 }
 
@@ -106,8 +106,8 @@ std::string parse_hex_bytes(const std::string& text) {
 
 std::string list_profile_names() {
   std::vector<std::string_view> names;
-  for (const Profile& profile : get_profiles()) names.push_back(profile.name);
+  for (const plan::Profile& profile : plan::get_profiles()) names.push_back(profile.name);
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -8,7 +8,7 @@
 #include "proto/dataset.pb.h"
 
 // Parsers for option values, beside those of util/units.h. Each throws InvalidInputError.
-namespace pipesort {
+namespace pipesort::cli {
 
 std::string parse_nonempty_string(const std::string& text);
 // Also refuses empty text.
@@ -35,4 +35,4 @@ std::string parse_hex_bytes(const std::string& text);
 // Returns the valid values of --profile, for help texts.
 std::string list_profile_names();
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

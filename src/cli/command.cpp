@@ -5,7 +5,7 @@
 #include "cli/argument_parsers.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 constexpr std::size_t kHelpColumnWidth = 32;
@@ -105,4 +105,4 @@ void run_command_line(int argument_count, const char* const* arguments,
   if (app.get_subcommands().empty()) throw InvalidInputError("a command is required; run 'pipesort --help' for usage");
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -9,7 +9,7 @@ class App;
 class Option;
 }  // namespace CLI
 
-namespace pipesort {
+namespace pipesort::cli {
 
 // A handle to a declared option or positional argument.
 class Option {
@@ -79,4 +79,4 @@ class Command {
 void run_command_line(int argument_count, const char* const* arguments,
                       const std::function<void(Command root)>& declare_commands);
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

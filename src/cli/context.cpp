@@ -7,7 +7,7 @@
 #include "util/error.h"
 #include "util/json.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 
 void Context::add_output_options(Command command) {
   command.add_flag("--json", "Print one JSON document on stdout", json_);
@@ -31,26 +31,26 @@ std::stop_token Context::get_stop_token() {
   return interrupt_handler_->get_stop_token();
 }
 
-const ClientConfig& Context::get_config() {
+const client::ClientConfig& Context::get_config() {
   if (config_) return *config_;
   const char* environment_value = std::getenv("PIPESORT_CLUSTER");
   std::filesystem::path path = cluster_path_;
   if (path.empty() && environment_value != nullptr) path = environment_value;
   if (path.empty()) throw InvalidInputError("no cluster is selected; pass --cluster FILE or set PIPESORT_CLUSTER");
-  return config_.emplace(load_client_config(std::filesystem::is_directory(path) ? path / "client.toml" : path));
+  return config_.emplace(client::load_client_config(std::filesystem::is_directory(path) ? path / "client.toml" : path));
 }
 
-ApiClient& Context::get_api() { return api_ ? *api_ : api_.emplace(get_config()); }
+client::ApiClient& Context::get_api() { return api_ ? *api_ : api_.emplace(get_config()); }
 
-Transport& Context::get_transport() {
+net::Transport& Context::get_transport() {
   if (transport_) return *transport_;
   // A transfer has a few connections to each worker.
   raise_descriptor_limit();
   // The event loop thread must inherit the signal mask.
   get_stop_token();
-  const ClientConfig& config = get_config();
-  return transport_.emplace(
-      TransportOptions{.credentials = load_credentials(config.credentials_directory), .force_tls = config.tls});
+  const client::ClientConfig& config = get_config();
+  return transport_.emplace(net::TransportOptions{.credentials = net::load_credentials(config.credentials_directory),
+                                                  .force_tls = config.tls});
 }
 
 void Context::print_result(const std::string& json, const std::string& text) {
@@ -69,4 +69,4 @@ void Context::print_error(int exit_code, const std::string& message) const {
   std::cout << format_json(Json{{"error", {{"code", exit_code}, {"message", message}}}}) << '\n';
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

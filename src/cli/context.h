@@ -8,9 +8,9 @@
 #include "cli/command.h"
 #include "cli/interrupt_handler.h"
 #include "client/api_client.h"
-#include "net/transport.h"
+#include "net/transport/transport.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 
 // The options and resources that all commands share. Not thread-safe.
 class Context {
@@ -25,9 +25,9 @@ class Context {
 
   // The token is stopped by SIGINT and SIGTERM. The first call must precede the start of any thread.
   std::stop_token get_stop_token();
-  ApiClient& get_api();
+  client::ApiClient& get_api();
   // Returns a transport for connections to the workers.
-  Transport& get_transport();
+  net::Transport& get_transport();
 
   bool is_json() const { return json_; }
   bool is_quiet() const { return quiet_; }
@@ -40,16 +40,16 @@ class Context {
   void print_error(int exit_code, const std::string& message) const;
 
  private:
-  const ClientConfig& get_config();
+  const client::ClientConfig& get_config();
 
   std::string cluster_path_;
   bool json_ = false;
   bool quiet_ = false;
   bool has_printed_result_ = false;
   std::optional<InterruptHandler> interrupt_handler_;
-  std::optional<ClientConfig> config_;
-  std::optional<ApiClient> api_;
-  std::optional<Transport> transport_;
+  std::optional<client::ClientConfig> config_;
+  std::optional<client::ApiClient> api_;
+  std::optional<net::Transport> transport_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

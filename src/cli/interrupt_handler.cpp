@@ -9,7 +9,7 @@
 
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 constexpr int kGracePeriodMs = 15'000;
@@ -46,4 +46,4 @@ void InterruptHandler::watch_signals() {
   if (!wait_for_shutdown(kGracePeriodMs)) ::_exit(static_cast<int>(ErrorCode::kCancelled));
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -5,7 +5,7 @@
 
 #include "util/file_descriptor.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 
 // Turns SIGINT and SIGTERM into a stop request. If a second signal arrives, or the handler still exists 15 s later, the
 // process exits with ErrorCode::kCancelled. Construct it before any other thread, which then inherit the signal mask.
@@ -25,4 +25,4 @@ class InterruptHandler {
   std::jthread thread_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -5,7 +5,7 @@
 #include "util/error.h"
 #include "util/units.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 // The outcome of a failed job is known, so it never has the exit code of an unreachable cluster or a cancellation.
@@ -17,7 +17,7 @@ ErrorCode get_failure_code(const pb::Error& error) {
 }
 
 bool may_succeed(const pb::JobStatus& status) {
-  return !is_job_finished(status) || status.state() == pb::JobStatus::succeeded;
+  return !client::is_job_finished(status) || status.state() == pb::JobStatus::succeeded;
 }
 
 // Returns call(), whose failure to get an answer says nothing about the job.
@@ -72,10 +72,10 @@ std::shared_ptr<JobArguments> declare_job(Context& context, Command command) {
 void run_job(Context& context, const JobArguments& arguments) {
   pb::JobRequest request = arguments.request;
   if (arguments.retries_failed_job) request.set_job_id(choose_attempt_id(context, request.job_id()));
-  if (request.job_id().empty()) request.set_job_id(generate_job_id(request));
+  if (request.job_id().empty()) request.set_job_id(client::generate_job_id(request));
   const pb::JobStatus status = call_with_job_hint(
       request.job_id(), [&] { return context.get_api().submit_job(request, context.get_stop_token()); });
-  if (is_job_finished(status) && !arguments.request.job_id().empty()) {
+  if (client::is_job_finished(status) && !arguments.request.job_id().empty()) {
     // It may have ended at once, or be the stored result of an earlier submission.
     ProgressLine(context.is_quiet()).print_notice(format_finished_job_notice(status));
   }
@@ -94,12 +94,12 @@ pb::JobStatus follow_job(Context& context, const pb::JobStatus& initial_status) 
       const pb::JobEvent& event = status.events(printed_event_count);
       progress.print_notice(fmt::format("{} {}: {}", status.job_id(), event.kind(), event.message()));
     }
-    if (is_job_finished(status)) return;
+    if (client::is_job_finished(status)) return;
     const std::string& phase = status.phase().empty() ? pb::JobStatus::State_Name(status.state()) : status.phase();
     progress.show(status.job_id() + " " + phase, format_job_progress(status));
   };
   show_status(initial_status);
-  if (is_job_finished(initial_status)) return initial_status;
+  if (client::is_job_finished(initial_status)) return initial_status;
   pb::JobStatus final_status = call_with_job_hint(initial_status.job_id(), [&] {
     return context.get_api().wait_for_job(initial_status.job_id(), show_status, context.get_stop_token());
   });
@@ -115,4 +115,4 @@ void report_job(Context& context, const pb::JobStatus& status) {
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -5,7 +5,7 @@
 #include "cli/argument_parsers.h"
 #include "cli/context.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 
 // The arguments of a command that submits a job.
 struct JobArguments {
@@ -40,4 +40,4 @@ void add_output_dataset_options(Command command, Request& request, const std::st
                    [&request] { request.set_replace(true); });
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -7,7 +7,7 @@
 
 #include "util/units.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 constexpr double kTerminalIntervalSeconds = 0.2;
@@ -50,4 +50,4 @@ void ProgressLine::print_notice(const std::string& text) const {
   if (!quiet_) std::cerr << fmt::format("{}{}\n", is_terminal_ ? kEraseLine : "", text);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -5,7 +5,7 @@
 
 #include "util/clock.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 
 // Live progress on stderr. On a terminal one line is redrawn, and erased on destruction. In a log, a line is printed
 // when the phase changes and every 10 s. Not thread-safe.
@@ -30,4 +30,4 @@ class ProgressLine {
   Stopwatch since_last_line_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

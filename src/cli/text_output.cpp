@@ -11,7 +11,7 @@
 #include "client/api_client.h"
 #include "util/units.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 constexpr const char* kAbsent = "-";
@@ -94,7 +94,7 @@ std::string format_job_progress(const pb::JobStatus& status) {
 
 std::string format_job_result(const pb::JobStatus& status) {
   std::string text = fmt::format("job {} {}", status.job_id(), pb::JobStatus::State_Name(status.state()));
-  if (is_job_finished(status)) text += " in " + format_seconds(status.elapsed_seconds());
+  if (client::is_job_finished(status)) text += " in " + format_seconds(status.elapsed_seconds());
   if (status.state() == pb::JobStatus::succeeded) {
     if (status.record_count() > 0) text += fmt::format(", {} records", status.record_count());
     if (!status.checksum().empty()) text += ", checksum " + status.checksum();
@@ -122,7 +122,8 @@ std::string format_job_details(const pb::JobStatus& status) {
   if (status.request().deadline_seconds() > 0) {
     rows.push_back({"deadline", format_seconds(status.request().deadline_seconds())});
   }
-  if (!is_job_finished(status)) rows.push_back({"progress", status.phase() + ", " + format_job_progress(status)});
+  if (!client::is_job_finished(status))
+    rows.push_back({"progress", status.phase() + ", " + format_job_progress(status)});
   if (status.has_error()) rows.push_back({"error", status.error().message()});
   if (!status.checksum().empty()) rows.push_back({"checksum", status.checksum()});
   std::set<std::pair<double, std::string>, std::greater<>> longest_phases;
@@ -201,4 +202,4 @@ std::string format_prediction(const pb::Prediction& prediction) {
                        {"reserved per node", format_size(prediction.reserved_bytes_per_node())}});
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

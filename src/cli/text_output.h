@@ -6,7 +6,7 @@
 #include "proto/api.pb.h"
 
 // What commands print without --json. Each result ends with a newline unless stated otherwise.
-namespace pipesort {
+namespace pipesort::cli {
 
 using TableRow = std::vector<std::string>;
 
@@ -27,4 +27,4 @@ std::string format_node_list(const pb::NodeList& list);
 std::string format_hardware_list(const pb::NodeList& list);
 std::string format_prediction(const pb::Prediction& prediction);
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

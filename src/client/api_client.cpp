@@ -5,7 +5,7 @@
 #include "util/random_id.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::client {
 namespace {
 
 constexpr Seconds kStatusInterval{0.5};
@@ -127,4 +127,4 @@ bool is_job_finished(const pb::JobStatus& status) {
   return status.state() != pb::JobStatus::queued && status.state() != pb::JobStatus::running;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::client

@@ -9,7 +9,7 @@
 #include "proto/api.pb.h"
 #include "proto/api_server.pb.h"
 
-namespace pipesort {
+namespace pipesort::client {
 
 class LeaderConnection;
 
@@ -64,4 +64,4 @@ std::string generate_job_id(const pb::JobRequest& request);
 
 bool is_job_finished(const pb::JobStatus& status);
 
-}  // namespace pipesort
+}  // namespace pipesort::client

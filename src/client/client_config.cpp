@@ -1,13 +1,13 @@
 #include "client/client_config.h"
 
-#include "net/address_config.h"
+#include "net/transport/address_config.h"
 
-namespace pipesort {
+namespace pipesort::client {
 
 ClientConfig load_client_config(const std::filesystem::path& path) {
   const ConfigTable table = ConfigTable::load(path);
   ClientConfig config;
-  config.coordinators = get_addresses(table, "coordinators");
+  config.coordinators = net::get_addresses(table, "coordinators");
   config.credentials_directory = table.get_path("credentials_directory");
   config.tls = table.get_bool("tls", config.tls);
   config.connect_timeout = table.get_duration("connect_timeout", config.connect_timeout);
@@ -16,4 +16,4 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
   return config;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::client

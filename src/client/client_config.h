@@ -3,15 +3,15 @@
 #include <filesystem>
 #include <vector>
 
-#include "net/address.h"
+#include "net/transport/address.h"
 #include "util/clock.h"
 
-namespace pipesort {
+namespace pipesort::client {
 
 // The contents of client.toml.
 struct ClientConfig {
   // The API address of each coordinator.
-  std::vector<Address> coordinators;
+  std::vector<net::Address> coordinators;
   std::filesystem::path credentials_directory;
   // Uses TLS on loopback too. Other addresses always use it.
   bool tls = false;
@@ -24,4 +24,4 @@ struct ClientConfig {
 // Throws InvalidInputError.
 ClientConfig load_client_config(const std::filesystem::path& path);
 
-}  // namespace pipesort
+}  // namespace pipesort::client

@@ -14,7 +14,7 @@
 #include "storage/partition_reader.h"
 #include "util/logging.h"
 
-namespace pipesort {
+namespace pipesort::client {
 namespace {
 
 constexpr double kRenewalsPerTtl = 4;
@@ -61,8 +61,8 @@ class Lease {
   const pb::ReadLease lease_;
 };
 
-void verify_checksum(const std::string& subject, const Tally& actual, const pb::Tally& expected_message) {
-  const Tally expected = Tally::from_message(expected_message);
+void verify_checksum(const std::string& subject, const record::Tally& actual, const pb::Tally& expected_message) {
+  const record::Tally expected = record::Tally::from_message(expected_message);
   if (actual.record_count == expected.record_count && actual.checksum == expected.checksum) return;
   throw CorruptionError("{} has record_count={} checksum={}, but the manifest has record_count={} checksum={}", subject,
                         actual.record_count, actual.format_checksum(), expected.record_count,
@@ -168,7 +168,7 @@ class Downloader {
 
   void copy_segments(const std::vector<Segment>& segments, std::size_t stream_count, std::size_t reader_bytes,
                      const WriteFunction& write, const std::stop_token& stop) {
-    std::vector<Tally> range_tallies(ranges_.size());
+    std::vector<record::Tally> range_tallies(ranges_.size());
     std::mutex tally_mutex;
     const auto copy_segment = [&](std::size_t index, const std::stop_token& stream_stop) {
       const Segment& segment = segments[index];
@@ -177,7 +177,7 @@ class Downloader {
                                         range.record_count, reader_bytes, stream_stop);
       std::uint64_t offset = segment.output_offset;
       while (const Buffer records = reader->read_next(stream_stop)) {
-        const Tally tally = transfer_.add_records(records.get_bytes());
+        const record::Tally tally = transfer_.add_records(records.get_bytes());
         write(index, std::exchange(offset, offset + records.size()), records.get_bytes(), stream_stop);
         const std::lock_guard lock(tally_mutex);
         range_tallies[segment.range_index] += tally;
@@ -213,23 +213,23 @@ class Downloader {
     return segments;
   }
 
-  void verify_range(const RecordRange& range, const Tally& tally) const {
+  void verify_range(const RecordRange& range, const record::Tally& tally) const {
     const pb::Partition& partition = manifest_.partitions(range.partition_index);
     // Only some jobs record a checksum for each partition.
-    const bool has_checksum = Tally::from_message(partition.tally()).checksum != 0;
-    if (has_checksum && range.record_count == count_records(partition)) {
+    const bool has_checksum = record::Tally::from_message(partition.tally()).checksum != 0;
+    if (has_checksum && range.record_count == storage::count_records(partition)) {
       verify_checksum(fmt::format("partition {} of dataset {}", range.partition_index, manifest_.header().name()),
                       tally, partition.tally());
     }
   }
 
-  std::unique_ptr<PartitionReader> create_reader(const pb::Partition& partition, std::uint64_t first_record,
-                                                 std::uint64_t record_count, std::size_t memory_bytes,
-                                                 const std::stop_token& stop) const {
-    const PartitionReader::Options options{manifest_.header().dataset_id(), manifest_.header().record_size(),
-                                           first_record, record_count, memory_bytes};
-    return std::make_unique<PartitionReader>(transfer_.get_context(), options, partition, lease_.worker_addresses(),
-                                             stop);
+  std::unique_ptr<storage::PartitionReader> create_reader(const pb::Partition& partition, std::uint64_t first_record,
+                                                          std::uint64_t record_count, std::size_t memory_bytes,
+                                                          const std::stop_token& stop) const {
+    const storage::PartitionReader::Options options{manifest_.header().dataset_id(), manifest_.header().record_size(),
+                                                    first_record, record_count, memory_bytes};
+    return std::make_unique<storage::PartitionReader>(transfer_.get_context(), options, partition,
+                                                      lease_.worker_addresses(), stop);
   }
 
   Transfer& transfer_;
@@ -243,8 +243,8 @@ class Downloader {
 
 }  // namespace
 
-Tally download_dataset(ApiClient& api, Transport& transport, const DownloadOptions& options,
-                       const std::stop_token& stop) {
+record::Tally download_dataset(ApiClient& api, net::Transport& transport, const DownloadOptions& options,
+                               const std::stop_token& stop) {
   const Lease lease(api, options.name, stop);
   const pb::ReadLease& message = lease.get_message();
   DownloadOutput output(options.output_path);
@@ -257,4 +257,4 @@ Tally download_dataset(ApiClient& api, Transport& transport, const DownloadOptio
   return transfer.get_tally();
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::client

@@ -8,10 +8,13 @@
 
 #include "record/tally.h"
 
-namespace pipesort {
+namespace pipesort::net {
+class Transport;
+}
+
+namespace pipesort::client {
 
 class ApiClient;
-class Transport;
 
 struct DownloadOptions {
   std::string name;
@@ -29,7 +32,7 @@ struct DownloadOptions {
 // Reads one generation of a dataset from the workers under a read lease, and returns the count and checksum of what it
 // wrote. Throws NotFoundError, InvalidInputError, UnavailableError if a file has no readable replica, CorruptionError
 // if a checksum differs from the manifest's, IoError and CancelledError.
-Tally download_dataset(ApiClient& api, Transport& transport, const DownloadOptions& options,
-                       const std::stop_token& stop);
+record::Tally download_dataset(ApiClient& api, net::Transport& transport, const DownloadOptions& options,
+                               const std::stop_token& stop);
 
-}  // namespace pipesort
+}  // namespace pipesort::client

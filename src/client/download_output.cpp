@@ -8,7 +8,7 @@
 #include "util/random_id.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::client {
 
 DownloadOutput::DownloadOutput(const std::string& path) : path_(path) {
   struct stat status {};
@@ -56,4 +56,4 @@ void DownloadOutput::commit() {
   sync_directory(path_.parent_path());
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::client

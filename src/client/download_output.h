@@ -7,7 +7,7 @@
 #include "util/buffer.h"
 #include "util/file_descriptor.h"
 
-namespace pipesort {
+namespace pipesort::client {
 
 // The destination of a download: a regular file, which appears atomically, or a stream such as "-", a FIFO or a device.
 class DownloadOutput {
@@ -34,4 +34,4 @@ class DownloadOutput {
   mutable std::mutex mutex_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::client

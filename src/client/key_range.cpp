@@ -3,7 +3,7 @@
 #include "storage/manifest_layout.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::client {
 namespace {
 
 std::string extract_key(const pb::DatasetHeader& header, const std::string& record) {
@@ -35,7 +35,7 @@ std::uint64_t count_preceding_records(const pb::DatasetHeader& header, const pb:
   const std::string normalized_bound = normalize_key(header, bound);
   const auto precedes_bound = [&](const std::string& key) { return normalize_key(header, key) < normalized_bound; };
   std::uint64_t lower = 0;
-  std::uint64_t upper = count_records(partition);
+  std::uint64_t upper = storage::count_records(partition);
   if (!precedes_bound(partition.first_key())) return lower;
   if (precedes_bound(partition.last_key())) return upper;
   while (lower < upper) {
@@ -56,9 +56,9 @@ RecordRange find_key_range(const pb::Manifest& manifest, int partition_index, co
   const pb::Partition& partition = manifest.partitions(partition_index);
   const std::uint64_t first = count_preceding_records(manifest.header(), partition, start_key, fetch_record);
   const std::uint64_t end = end_key.empty()
-                                ? count_records(partition)
+                                ? storage::count_records(partition)
                                 : count_preceding_records(manifest.header(), partition, end_key, fetch_record);
   return {partition_index, first, end - std::min(first, end)};
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::client

@@ -6,7 +6,7 @@
 
 #include "proto/dataset.pb.h"
 
-namespace pipesort {
+namespace pipesort::client {
 
 // Consecutive records of one partition.
 struct RecordRange {
@@ -26,4 +26,4 @@ using RecordFetcher = std::function<std::string(const pb::Partition& partition, 
 RecordRange find_key_range(const pb::Manifest& manifest, int partition_index, const std::string& start_key,
                            const std::string& end_key, const RecordFetcher& fetch_record);
 
-}  // namespace pipesort
+}  // namespace pipesort::client

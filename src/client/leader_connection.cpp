@@ -8,7 +8,7 @@
 #include "util/units.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::client {
 namespace {
 
 constexpr int kHttpOk = 200;
@@ -70,12 +70,12 @@ struct LeaderConnection::Response {
 };
 
 LeaderConnection::LeaderConnection(ClientConfig config)
-    : config_(std::move(config)), credentials_(load_credentials(config_.credentials_directory)) {}
+    : config_(std::move(config)), credentials_(net::load_credentials(config_.credentials_directory)) {}
 
-LeaderConnection::Response LeaderConnection::send_once(const Address& address, const ApiRequest& request,
+LeaderConnection::Response LeaderConnection::send_once(const net::Address& address, const ApiRequest& request,
                                                        Seconds timeout) {
   std::unique_ptr<httplib::ClientImpl> client;
-  if (is_tls_required(address.host, config_.tls)) {
+  if (net::is_tls_required(address.host, config_.tls)) {
     client = std::make_unique<httplib::SSLClient>(address.host, address.port, credentials_.certificate_path.string(),
                                                   credentials_.key_path.string());
     client->set_ca_cert_path(credentials_.ca_path.string());
@@ -113,7 +113,7 @@ std::string LeaderConnection::send(const ApiRequest& request, const std::stop_to
     const int first_index = std::max(leader_index_.load(), 0);
     for (int offset = 0; offset < coordinator_count; ++offset) {
       const int index = (first_index + offset) % coordinator_count;
-      const Address& address = config_.coordinators[index];
+      const net::Address& address = config_.coordinators[index];
       Response response;
       // A paused coordinator still accepts connections. The probe skips it without waiting for kRequestTimeout.
       if (coordinator_count > 1 && leader_index_ != index) {
@@ -127,7 +127,7 @@ std::string LeaderConnection::send(const ApiRequest& request, const std::stop_to
       if (response.status == kHttpOk) return std::move(response.body);
       if (response.status == kHttpNotFound && request.method == "DELETE" && may_have_been_applied) return "{}";
       if (response.failure.empty()) throw_api_error(parse_error_body(response.status, response.body));
-      failures.push_back(fmt::format("{}: {}", format_address(address), response.failure));
+      failures.push_back(fmt::format("{}: {}", net::format_address(address), response.failure));
     }
     const Seconds elapsed(stopwatch.get_seconds());
     if (elapsed >= (has_reached_coordinator_ ? config_.retry_timeout : config_.connect_timeout)) {
@@ -140,4 +140,4 @@ std::string LeaderConnection::send(const ApiRequest& request, const std::stop_to
 
 std::string encode_path_segment(const std::string& name) { return httplib::detail::encode_query_param(name); }
 
-}  // namespace pipesort
+}  // namespace pipesort::client

@@ -5,9 +5,9 @@
 #include <string>
 
 #include "client/client_config.h"
-#include "net/credentials.h"
+#include "net/security/credentials.h"
 
-namespace pipesort {
+namespace pipesort::client {
 
 struct ApiRequest {
   std::string method;
@@ -27,10 +27,10 @@ class LeaderConnection {
  private:
   struct Response;
 
-  Response send_once(const Address& address, const ApiRequest& request, Seconds timeout);
+  Response send_once(const net::Address& address, const ApiRequest& request, Seconds timeout);
 
   const ClientConfig config_;
-  const Credentials credentials_;
+  const net::Credentials credentials_;
   // Index in config_.coordinators of the last known leader, or -1.
   std::atomic<int> leader_index_ = -1;
   std::atomic<bool> has_reached_coordinator_ = false;
@@ -39,4 +39,4 @@ class LeaderConnection {
 // Percent-encodes `name` for use as one segment of a path.
 std::string encode_path_segment(const std::string& name);
 
-}  // namespace pipesort
+}  // namespace pipesort::client

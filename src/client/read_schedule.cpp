@@ -5,7 +5,7 @@
 
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::client {
 namespace {
 
 std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) { return left - std::min(left, right); }
@@ -39,4 +39,4 @@ std::size_t ReadSchedule::find_required_segment(std::size_t index, std::uint64_t
   return std::ranges::lower_bound(lead_bytes_, max_lead, std::greater()) - lead_bytes_.begin();
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::client

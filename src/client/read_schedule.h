@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-namespace pipesort {
+namespace pipesort::client {
 
 // Divides the memory of an ordered download among the segments that are read ahead. Equal shares would stall all
 // streams with partial segments. The schedule staggers them instead: if all segments are read at the same rate, each
@@ -34,4 +34,4 @@ class ReadSchedule {
   std::vector<std::uint64_t> lead_bytes_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::client

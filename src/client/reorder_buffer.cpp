@@ -4,7 +4,7 @@
 
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::client {
 
 void ReorderBuffer::write(std::uint64_t offset, Bytes bytes, const std::stop_token& stop) {
   if (bytes.empty()) return;
@@ -68,4 +68,4 @@ void ReorderBuffer::notify_first_waiter() {
   if (!waiters_.empty()) waiters_.begin()->second->notify_one();
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::client

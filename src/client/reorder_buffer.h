@@ -8,7 +8,7 @@
 
 #include "util/memory_arena.h"
 
-namespace pipesort {
+namespace pipesort::client {
 
 // Passes the pieces of a byte stream, which threads supply in any order, to a consumer in order. The thread that
 // supplies the next piece calls the consumer, also for the stored pieces that follow it. Thread-safe.
@@ -47,4 +47,4 @@ class ReorderBuffer {
   std::multimap<std::uint64_t, std::condition_variable_any*> progress_waiters_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::client

@@ -8,9 +8,9 @@
 #include "util/thread_group.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::client {
 
-Transfer::Transfer(Transport& transport, std::size_t record_size, ProgressCallback on_progress)
+Transfer::Transfer(net::Transport& transport, std::size_t record_size, ProgressCallback on_progress)
     : record_size_(record_size),
       on_progress_(std::move(on_progress)),
       peers_(transport),
@@ -22,8 +22,8 @@ void Transfer::set_total_bytes(std::uint64_t total_bytes) {
   total_bytes_ = total_bytes;
 }
 
-Tally Transfer::add_records(Bytes records) {
-  Tally tally;
+record::Tally Transfer::add_records(Bytes records) {
+  record::Tally tally;
   tally.add_without_ordinals(records, record_size_);
   const std::lock_guard lock(mutex_);
   tally_ += tally;
@@ -31,7 +31,7 @@ Tally Transfer::add_records(Bytes records) {
   return tally;
 }
 
-Tally Transfer::get_tally() const {
+record::Tally Transfer::get_tally() const {
   const std::lock_guard lock(mutex_);
   return tally_;
 }
@@ -70,4 +70,4 @@ void run_streams(std::size_t count, std::size_t thread_count,
   threads.join();
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::client

@@ -8,7 +8,7 @@
 #include "storage/peer_client.h"
 #include "storage/storage_context.h"
 
-namespace pipesort {
+namespace pipesort::client {
 
 // The memory for the records of an upload or download. Pages that are never used are never touched.
 inline constexpr std::size_t kTransferMemoryBytes = 512 * kMiB;
@@ -18,24 +18,24 @@ class Transfer {
  public:
   using ProgressCallback = std::function<void(std::uint64_t done_bytes, std::uint64_t total_bytes)>;
 
-  Transfer(Transport& transport, std::size_t record_size, ProgressCallback on_progress);
+  Transfer(net::Transport& transport, std::size_t record_size, ProgressCallback on_progress);
 
-  const StorageContext& get_context() const { return context_; }
+  const storage::StorageContext& get_context() const { return context_; }
 
   void set_total_bytes(std::uint64_t total_bytes);
 
   // Adds whole records to the tally and the progress, and returns their own tally.
-  Tally add_records(Bytes records);
-  Tally get_tally() const;
+  record::Tally add_records(Bytes records);
+  record::Tally get_tally() const;
 
  private:
   const std::size_t record_size_;
   const ProgressCallback on_progress_;
-  PeerClient peers_;
-  const StorageContext context_;
+  storage::PeerClient peers_;
+  const storage::StorageContext context_;
   mutable std::mutex mutex_;
   std::uint64_t total_bytes_ = 0;
-  Tally tally_;
+  record::Tally tally_;
 };
 
 // Enlarges the buffer of `descriptor` if it is a pipe. With the default of 64 KiB, the processes at its ends spend most
@@ -54,4 +54,4 @@ void run_streams(std::size_t count, std::size_t thread_count,
                  const std::function<void(std::size_t index, const std::stop_token&)>& function,
                  const std::stop_token& stop);
 
-}  // namespace pipesort
+}  // namespace pipesort::client

@@ -14,7 +14,7 @@
 #include "util/logging.h"
 #include "util/utf8.h"
 
-namespace pipesort {
+namespace pipesort::client {
 namespace {
 
 constexpr Seconds kKeepAliveInterval{0.5};
@@ -30,7 +30,7 @@ constexpr std::uint64_t kMaxUnfinishedBytes = kUnfinishedFilesPerStream * kTrans
 // Large blocks save seeks. Small files cause those anyway, and with smaller blocks more of them are written at once.
 std::size_t choose_max_block_bytes(std::uint64_t file_bytes) {
   constexpr std::uint64_t kMinBlocksPerFile = 8;
-  return std::clamp(file_bytes / kMinBlocksPerFile, 2 * kMiB, kMaxTransferSize);
+  return std::clamp(file_bytes / kMinBlocksPerFile, 2 * kMiB, storage::kMaxTransferSize);
 }
 
 // Returns nothing if any input is a stream.
@@ -47,14 +47,14 @@ std::optional<std::uint64_t> get_total_size(const std::vector<UploadInput>& inpu
 class Uploader {
  public:
   Uploader(ApiClient& api, Transfer& transfer, std::string job_id, const std::vector<UploadInput>& inputs,
-           const InputLayout& layout)
+           const record::InputLayout& layout)
       : api_(api), transfer_(transfer), job_id_(std::move(job_id)), inputs_(inputs), layout_(layout) {}
 
   // Returns the files in input order.
   std::vector<pb::DataFile> upload(const std::stop_token& stop) {
     allocate_files({}, stop);
     const std::size_t max_block_bytes = choose_max_block_bytes(preferred_record_count_ * layout_.record_size);
-    block_record_count_ = choose_aligned_record_count(layout_.record_size, max_block_bytes);
+    block_record_count_ = storage::choose_aligned_record_count(layout_.record_size, max_block_bytes);
     stream_count_ = kTransferMemoryBytes / (kBuffersPerStream * round_up(max_block_bytes, kIoAlignment));
     const std::optional<std::uint64_t> total_size = get_total_size(inputs_);
     total_size ? upload_in_parallel(*total_size / layout_.record_size, stop) : upload_sequentially(stop);
@@ -66,7 +66,7 @@ class Uploader {
   struct UnfinishedFile {
     // In files_.
     std::size_t index = 0;
-    std::unique_ptr<FileWriter> writer;
+    std::unique_ptr<storage::FileWriter> writer;
   };
 
   void upload_in_parallel(std::uint64_t record_count, const std::stop_token& stop) {
@@ -87,7 +87,7 @@ class Uploader {
       UploadReader reader(std::span<const UploadInput>(inputs_).subspan(input_index), layout_,
                           offset - input_offsets[input_index]);
       const std::shared_ptr<BufferPool> pool = create_pool(kBuffersPerStream, stream_stop);
-      std::unique_ptr<FileWriter> writer = create_writer(files_[file_index]);
+      std::unique_ptr<storage::FileWriter> writer = create_writer(files_[file_index]);
       copy_records(reader, *pool, files_[file_index].record_count(), *writer, stream_stop);
       start_finish(file_index, std::move(writer), stream_stop);
     };
@@ -106,7 +106,7 @@ class Uploader {
       pb::PutAllocationRequest request;
       request.add_record_counts(record_count);
       allocate_files(request, stop);
-      std::unique_ptr<FileWriter> writer = create_writer(files_.back());
+      std::unique_ptr<storage::FileWriter> writer = create_writer(files_.back());
       const std::uint64_t remaining_count = record_count - first_block.size() / layout_.record_size;
       writer->append(std::move(first_block));
       copy_records(reader, *pool, remaining_count, *writer, stop);
@@ -115,7 +115,7 @@ class Uploader {
   }
 
   // Starts the commit of a file, and waits for older ones if too many are unfinished.
-  void start_finish(std::size_t file_index, std::unique_ptr<FileWriter> writer, const std::stop_token& stop) {
+  void start_finish(std::size_t file_index, std::unique_ptr<storage::FileWriter> writer, const std::stop_token& stop) {
     writer->start_finish();
     {
       const std::lock_guard lock(mutex_);
@@ -138,7 +138,7 @@ class Uploader {
   }
 
   // Stops early at the end of the input.
-  void copy_records(UploadReader& reader, BufferPool& pool, std::uint64_t record_count, FileWriter& writer,
+  void copy_records(UploadReader& reader, BufferPool& pool, std::uint64_t record_count, storage::FileWriter& writer,
                     const std::stop_token& stop) {
     while (record_count > 0) {
       Buffer block = read_block(reader, pool, record_count, stop);
@@ -162,16 +162,16 @@ class Uploader {
                                         buffer_count, stop);
   }
 
-  std::unique_ptr<FileWriter> create_writer(const pb::DataFile& file) const {
-    const StorageContext& context = transfer_.get_context();
-    std::vector<ReplicaTarget> targets = get_replica_targets(file, addresses_);
+  std::unique_ptr<storage::FileWriter> create_writer(const pb::DataFile& file) const {
+    const storage::StorageContext& context = transfer_.get_context();
+    std::vector<storage::ReplicaTarget> targets = storage::get_replica_targets(file, addresses_);
     // Otherwise each file would wait for the failure timeout. The job adds the missing replicas before it commits.
-    const auto is_unreachable = [&](const ReplicaTarget& target) {
+    const auto is_unreachable = [&](const storage::ReplicaTarget& target) {
       return context.peers->is_unreachable(target.address);
     };
     if (!std::ranges::all_of(targets, is_unreachable)) std::erase_if(targets, is_unreachable);
-    return std::make_unique<FileWriter>(
-        context, DataFileInfo{dataset_id_, file.id(), layout_.record_size, file.record_count()}, targets);
+    return std::make_unique<storage::FileWriter>(
+        context, storage::DataFileInfo{dataset_id_, file.id(), layout_.record_size, file.record_count()}, targets);
   }
 
   void allocate_files(const pb::PutAllocationRequest& request, const std::stop_token& stop) {
@@ -186,13 +186,13 @@ class Uploader {
   Transfer& transfer_;
   const std::string job_id_;
   const std::vector<UploadInput>& inputs_;
-  const InputLayout layout_;
+  const record::InputLayout layout_;
   std::uint64_t block_record_count_ = 0;
   // The most files that are written at once.
   std::size_t stream_count_ = 0;
   std::uint64_t dataset_id_ = 0;
   std::uint64_t preferred_record_count_ = 0;
-  WorkerAddresses addresses_;
+  storage::WorkerAddresses addresses_;
   // As allocated, and then as written.
   std::vector<pb::DataFile> files_;
   std::mutex mutex_;
@@ -212,11 +212,11 @@ void try_cancel_job(ApiClient& api, const std::string& job_id) {
 
 }  // namespace
 
-pb::JobStatus upload_dataset(ApiClient& api, Transport& transport, const UploadOptions& options,
+pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const UploadOptions& options,
                              const std::stop_token& stop) {
   pb::JobRequest request = options.request;
-  const InputLayout layout{request.put().record_size(), options.header_bytes, options.trailer_bytes};
-  validate_record_size(layout.record_size);
+  const record::InputLayout layout{request.put().record_size(), options.header_bytes, options.trailer_bytes};
+  record::validate_record_size(layout.record_size);
   const std::vector<UploadInput> inputs = list_upload_inputs(options.paths, layout);
   request.mutable_put()->set_expected_bytes(get_total_size(inputs).value_or(0));
   for (const std::string& path : options.paths) request.mutable_put()->add_source_paths(replace_invalid_utf8(path));
@@ -244,4 +244,4 @@ pb::JobStatus upload_dataset(ApiClient& api, Transport& transport, const UploadO
   return api.commit_put(status.job_id(), commit, stop);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::client

@@ -8,10 +8,13 @@
 #include "proto/api.pb.h"
 #include "record/input_validation.h"
 
-namespace pipesort {
+namespace pipesort::net {
+class Transport;
+}
+
+namespace pipesort::client {
 
 class ApiClient;
-class Transport;
 
 struct UploadOptions {
   // Has `put` set, with name, record_size, replica_count and replace. The upload fills in the other fields of `put`,
@@ -28,7 +31,7 @@ struct UploadOptions {
 // Submits a put job, writes the records to the workers, asks for the commit, and returns the job's latest status; the
 // caller waits for the job to end. Throws InvalidInputError before submitting if a path is unreadable or a file has a
 // partial record. After any later error, it cancels the job and rethrows.
-pb::JobStatus upload_dataset(ApiClient& api, Transport& transport, const UploadOptions& options,
+pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const UploadOptions& options,
                              const std::stop_token& stop);
 
-}  // namespace pipesort
+}  // namespace pipesort::client

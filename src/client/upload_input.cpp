@@ -12,7 +12,7 @@
 #include "util/numeric.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::client {
 namespace {
 
 constexpr std::uint64_t kMaxStreamSkipBytes = 64 * kMiB;
@@ -32,7 +32,7 @@ std::vector<std::string> list_directory(const std::string& directory) {
   return paths;
 }
 
-void add_stream(const std::string& path, const InputLayout& layout, std::vector<UploadInput>& inputs) {
+void add_stream(const std::string& path, const record::InputLayout& layout, std::vector<UploadInput>& inputs) {
   if (std::max(layout.header_bytes, layout.trailer_bytes) > kMaxStreamSkipBytes) {
     throw InvalidInputError("input {}: header_bytes={} or trailer_bytes={} exceeds the limit of {} for a stream", path,
                             layout.header_bytes, layout.trailer_bytes, kMaxStreamSkipBytes);
@@ -40,7 +40,7 @@ void add_stream(const std::string& path, const InputLayout& layout, std::vector<
   inputs.push_back({path, std::nullopt});
 }
 
-void add_path(const std::string& root, const InputLayout& layout, std::vector<UploadInput>& inputs) {
+void add_path(const std::string& root, const record::InputLayout& layout, std::vector<UploadInput>& inputs) {
   // The next path is last.
   std::vector<std::string> pending_paths{root};
   while (!pending_paths.empty()) {
@@ -54,7 +54,7 @@ void add_path(const std::string& root, const InputLayout& layout, std::vector<Up
       const std::vector<std::string> children = list_directory(path);
       pending_paths.insert(pending_paths.end(), children.rbegin(), children.rend());
     } else if (S_ISREG(status.st_mode)) {
-      inputs.push_back({path, count_input_records(path, status.st_size, layout) * layout.record_size});
+      inputs.push_back({path, record::count_input_records(path, status.st_size, layout) * layout.record_size});
     } else if (path == root) {
       add_stream(path, layout, inputs);
     } else {
@@ -65,7 +65,7 @@ void add_path(const std::string& root, const InputLayout& layout, std::vector<Up
 
 }  // namespace
 
-std::vector<UploadInput> list_upload_inputs(const std::vector<std::string>& paths, const InputLayout& layout) {
+std::vector<UploadInput> list_upload_inputs(const std::vector<std::string>& paths, const record::InputLayout& layout) {
   if (std::ranges::count(paths, "-") > 1) throw InvalidInputError("standard input (-) is listed more than once");
   std::vector<UploadInput> inputs;
   for (const std::string& path : paths) {
@@ -76,11 +76,11 @@ std::vector<UploadInput> list_upload_inputs(const std::vector<std::string>& path
     }
   }
   // A stream has no size, and can be read only once.
-  if (!inputs.empty() && inputs.front().size) warn_about_line_size(inputs.front().path, layout);
+  if (!inputs.empty() && inputs.front().size) record::warn_about_line_size(inputs.front().path, layout);
   return inputs;
 }
 
-UploadReader::UploadReader(std::span<const UploadInput> inputs, const InputLayout& layout, std::uint64_t offset)
+UploadReader::UploadReader(std::span<const UploadInput> inputs, const record::InputLayout& layout, std::uint64_t offset)
     : inputs_(inputs), layout_(layout), offset_(offset) {}
 
 std::size_t UploadReader::read(MutableBytes destination, const std::stop_token& stop) {
@@ -122,7 +122,7 @@ void UploadReader::open_input(const std::stop_token& stop) {
 void UploadReader::close_input() {
   if (offset_ % layout_.record_size != 0) {
     throw InvalidInputError("input {}: {}", inputs_.front().path,
-                            describe_partial_record(offset_, layout_.record_size, head_, tail_));
+                            record::describe_partial_record(offset_, layout_.record_size, head_, tail_));
   }
   inputs_ = inputs_.subspan(1);
   descriptor_ = {};
@@ -149,9 +149,9 @@ std::size_t UploadReader::read_stream(MutableBytes destination, const std::stop_
     withheld_bytes_.erase(withheld_bytes_.begin(), withheld_bytes_.begin() + std::ssize(bytes));
   }
   const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-  head_ += text.substr(0, kPartialRecordContextSize - head_.size());
-  tail_ += text.substr(text.size() - std::min(text.size(), kPartialRecordContextSize));
-  tail_.erase(0, tail_.size() - std::min(tail_.size(), kPartialRecordContextSize));
+  head_ += text.substr(0, record::kPartialRecordContextSize - head_.size());
+  tail_ += text.substr(text.size() - std::min(text.size(), record::kPartialRecordContextSize));
+  tail_.erase(0, tail_.size() - std::min(tail_.size(), record::kPartialRecordContextSize));
   return bytes.size();
 }
 
@@ -172,4 +172,4 @@ std::size_t UploadReader::read_descriptor(MutableBytes destination, const std::s
   return filled_size;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::client

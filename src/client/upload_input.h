@@ -10,7 +10,7 @@
 #include "util/buffer.h"
 #include "util/file_descriptor.h"
 
-namespace pipesort {
+namespace pipesort::client {
 
 // One file or stream to upload.
 struct UploadInput {
@@ -22,14 +22,14 @@ struct UploadInput {
 
 // Expands directories, recursively and in natural order, skipping names that begin with '_' or '.'. Throws
 // InvalidInputError for an unreadable path, a directory without files, and a file with a partial record.
-std::vector<UploadInput> list_upload_inputs(const std::vector<std::string>& paths, const InputLayout& layout);
+std::vector<UploadInput> list_upload_inputs(const std::vector<std::string>& paths, const record::InputLayout& layout);
 
 // Reads the records of consecutive inputs as one stream, with one descriptor open. Not thread-safe.
 class UploadReader {
  public:
   // Starts `offset` bytes into the records of the first input, which must have a size unless `offset` is 0. `inputs`
   // must outlive the reader.
-  UploadReader(std::span<const UploadInput> inputs, const InputLayout& layout, std::uint64_t offset = 0);
+  UploadReader(std::span<const UploadInput> inputs, const record::InputLayout& layout, std::uint64_t offset = 0);
 
   // Fills `destination` and returns its size, or less at the end. Throws InvalidInputError if a stream ends with a
   // partial record, IoError if a file has changed its size, and CancelledError.
@@ -45,7 +45,7 @@ class UploadReader {
 
   // The first one is the current input.
   std::span<const UploadInput> inputs_;
-  const InputLayout layout_;
+  const record::InputLayout layout_;
   FileDescriptor descriptor_;
   // Bytes of records before the next one to read, in the current input.
   std::uint64_t offset_;
@@ -56,4 +56,4 @@ class UploadReader {
   std::string tail_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::client

@@ -7,7 +7,7 @@
 #include "util/numeric.h"
 #include "util/thread_group.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 constexpr std::size_t kMinRequestBytes = 64 * kKiB;
@@ -151,4 +151,4 @@ DiskCalibration calibrate_disks(DiskSet& disks, MemoryArena& arena, CalibrationM
   return calibration;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -5,7 +5,7 @@
 #include "io/disk_set.h"
 #include "util/memory_arena.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 enum class CalibrationMode : std::uint8_t {
   // All disks at once, in about 0.3 s. For a worker that starts without a measurement.
@@ -27,4 +27,4 @@ struct DiskCalibration {
 DiskCalibration calibrate_disks(DiskSet& disks, MemoryArena& arena, CalibrationMode mode,
                                 const std::stop_token& stop = {});
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -6,7 +6,7 @@
 #include <memory>
 #include <utility>
 
-namespace pipesort {
+namespace pipesort::io {
 
 // Future I/O that a caller has announced but not yet submitted. Destruction withdraws the remainder. Move-only;
 // add() and subtract() are thread-safe.
@@ -43,4 +43,4 @@ class DeclaredBytes {
   Counter remaining_ = 0;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -1,6 +1,6 @@
 #include "io/device.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 std::size_t RealDevice::execute(const DiskOperation& operation, const std::stop_token& /*stop*/) {
   const DiskRequest& request = operation.request;
@@ -18,4 +18,4 @@ std::uint64_t RealDevice::get_available_bytes(const std::filesystem::path& direc
   return error ? 0 : space.available;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::io

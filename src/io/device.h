@@ -5,7 +5,7 @@
 #include "io/disk_request.h"
 #include "util/clock.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 // Where a disk's head is after a request. The default value is a position that no request continues.
 struct HeadPosition {
@@ -57,4 +57,4 @@ class RealDevice final : public Device {
   std::uint64_t get_available_bytes(const std::filesystem::path& directory) override;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -6,7 +6,7 @@
 #include "io/emulated_device.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 std::unique_ptr<Device> create_device(const DiskOptions& options) {
@@ -115,4 +115,4 @@ void Disk::mark_failed(const std::string& reason) { dispatcher_->mark_failed(rea
 
 void Disk::enforce_deadline() { dispatcher_->enforce_deadline(); }
 
-}  // namespace pipesort
+}  // namespace pipesort::io

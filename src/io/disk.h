@@ -10,7 +10,7 @@
 #include "proto/common.pb.h"
 #include "util/clock.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 class DiskDispatcher;
 
@@ -91,4 +91,4 @@ class Disk {
   const std::shared_ptr<DiskDispatcher> dispatcher_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::io

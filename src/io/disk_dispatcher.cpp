@@ -8,7 +8,7 @@
 #include "util/logging.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 constexpr Seconds kThreadIdleTimeout{2};
@@ -211,4 +211,4 @@ std::uint64_t& DiskDispatcher::get_queued_bytes(const DiskOperation& operation) 
   return statistics_.queued_bytes.at(static_cast<std::size_t>(operation.request.direction));
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -7,7 +7,7 @@
 #include "io/rate_estimator.h"
 #include "io/request_queue.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 // The deadline is counted in calls of enforce_deadline(), so the time for which a process is paused does not count.
 inline constexpr int kChecksPerIoTimeout = 8;
@@ -84,4 +84,4 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   Clock::time_point accounted_time_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::io

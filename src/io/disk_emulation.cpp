@@ -8,7 +8,7 @@
 #include "util/error.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 // Indexed by DiskFault.
@@ -67,4 +67,4 @@ void write_disk_emulation(const std::filesystem::path& path, const DiskEmulation
                         emulation.seek_seconds, kFaultNames.at(static_cast<std::size_t>(emulation.fault))));
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::io

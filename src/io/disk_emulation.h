@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string_view>
 
-namespace pipesort {
+namespace pipesort::io {
 
 enum class DiskFault : std::uint8_t {
   kNone,
@@ -38,4 +38,4 @@ DiskEmulation parse_disk_emulation(std::string_view text, const std::filesystem:
 // Replaces the file atomically.
 void write_disk_emulation(const std::filesystem::path& path, const DiskEmulation& emulation);
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -1,8 +1,8 @@
 #pragma once
 
-namespace pipesort {
+namespace pipesort::io {
 
 // The most disks that one worker may have.
 inline constexpr int kMaxDiskCount = 256;
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -6,7 +6,7 @@
 #include "util/random_id.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 constexpr std::string_view kMarkerName = "pipesort-disk";
@@ -37,4 +37,4 @@ std::uint64_t create_disk_marker(const std::filesystem::path& directory) {
   return disk_id;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::io

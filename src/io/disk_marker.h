@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <optional>
 
-namespace pipesort {
+namespace pipesort::io {
 
 // A disk directory holds the file `pipesort-disk` with a format version and a random ID. A mount point whose disk is
 // not mounted has no marker, and so differs from a disk that has lost its files.
@@ -15,4 +15,4 @@ std::optional<std::uint64_t> read_disk_marker(const std::filesystem::path& direc
 // Durably writes a marker with a new ID into the existing `directory`, and returns the ID. Throws IoError.
 std::uint64_t create_disk_marker(const std::filesystem::path& directory);
 
-}  // namespace pipesort
+}  // namespace pipesort::io

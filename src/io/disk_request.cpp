@@ -2,7 +2,7 @@
 
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 std::size_t DiskRequest::get_size() const {
   std::size_t size = 0;
@@ -30,4 +30,4 @@ std::size_t DiskFuture::wait(const std::stop_token& stop) const {
   return state_->result->transferred_bytes;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -11,7 +11,7 @@
 
 #include "io/file.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 // One vectored transfer. Offset, addresses and sizes must be multiples of kIoAlignment.
 struct DiskRequest {
@@ -63,4 +63,4 @@ class DiskFuture {
   std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -3,7 +3,7 @@
 #include "io/disk_dispatcher.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 DiskSet::DiskSet(const std::vector<DiskOptions>& disks, DiskPolicy policy) : policy_(policy) {
   if (disks.empty()) throw InvalidInputError("at least one disk directory is required");
@@ -65,4 +65,4 @@ double DiskSet::get_bytes_per_second() const {
   return total_rate;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -7,7 +7,7 @@
 #include "io/disk.h"
 #include "io/write_placement.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 // The disks of one node, and the thread that enforces their I/O deadlines. Thread-safe.
 class DiskSet {
@@ -43,4 +43,4 @@ class DiskSet {
   std::jthread watchdog_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::io

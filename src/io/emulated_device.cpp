@@ -4,7 +4,7 @@
 #include "util/small_file.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 constexpr std::chrono::milliseconds kHangPollInterval{50};
@@ -87,4 +87,4 @@ Clock::time_point EmulatedDevice::reserve_head(const DiskOperation& operation, c
   return head_free_time_;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -7,7 +7,7 @@
 #include "io/device.h"
 #include "io/disk_emulation.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 // The monotonic clock. Tests override it.
 class TimeSource {
@@ -56,4 +56,4 @@ class EmulatedDevice final : public Device {
   Clock::time_point head_free_time_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::io

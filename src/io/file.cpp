@@ -12,7 +12,7 @@
 #include "util/numeric.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 std::atomic<std::uint64_t> next_file_id = 1;
@@ -176,4 +176,4 @@ FileStatus File::get_status() const {
           .file_system_id = status.st_dev};
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::io

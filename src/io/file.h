@@ -10,7 +10,7 @@
 #include "util/buffer.h"
 #include "util/file_descriptor.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 enum class IoDirection : std::uint8_t { kRead, kWrite };
 
@@ -75,4 +75,4 @@ class File {
   int sync_error_number_ = 0;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::io

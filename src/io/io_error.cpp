@@ -1,6 +1,6 @@
 #include "io/io_error.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 void throw_io_error(int error_number, std::string_view operation) {
   const std::string message = fmt::format("{}: {}", operation, describe_errno(error_number));
@@ -19,4 +19,4 @@ void throw_io_error(int error_number, std::string_view operation) {
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::io

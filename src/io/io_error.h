@@ -4,7 +4,7 @@
 
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 // ENOSPC or EDQUOT. The disk stays usable.
 class NoSpaceError : public IoError {
@@ -21,4 +21,4 @@ class DiskFailedError : public IoError {
 // Throws NoSpaceError, DiskFailedError or IoError, depending on `error_number`. `operation` starts the message.
 [[noreturn]] void throw_io_error(int error_number, std::string_view operation);
 
-}  // namespace pipesort
+}  // namespace pipesort::io

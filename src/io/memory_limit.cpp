@@ -7,7 +7,7 @@
 #include <limits>
 #include <string>
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 constexpr std::uint64_t kUnlimited = std::numeric_limits<std::uint64_t>::max();
@@ -50,4 +50,4 @@ std::uint64_t get_usable_memory_bytes(const std::filesystem::path& root) {
   return limit;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -5,7 +5,7 @@
 
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 constexpr double kDecayPerRequest = 0.75;
@@ -37,4 +37,4 @@ double RateEstimator::get_bytes_per_second() const {
   return weighted_seconds_ > 0 ? weighted_bytes_ / weighted_seconds_ : kUnmeasuredBytesPerSecond;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -4,7 +4,7 @@
 
 #include "proto/common.pb.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 // The rate assumed for a disk that has not been measured.
 inline constexpr double kUnmeasuredBytesPerSecond = 200e6;
@@ -28,4 +28,4 @@ class RateEstimator {
   double weighted_seconds_ = 0;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::io

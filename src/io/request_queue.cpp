@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace pipesort {
+namespace pipesort::io {
 
 RequestQueue::Selection RequestQueue::pop(Clock::time_point now) {
   const auto selected = select(now);
@@ -37,4 +37,4 @@ RequestQueue::Iterator RequestQueue::find_stream_start(Iterator operation) {
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::io

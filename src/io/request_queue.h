@@ -4,7 +4,7 @@
 
 #include "io/device.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 // Orders the pending operations of one disk. Urgent ones go first. Otherwise the operation that continues the previous
 // one goes next, until the time slice is over; then the stream of the oldest operation gets a slice. Not thread-safe.
@@ -38,4 +38,4 @@ class RequestQueue {
   Clock::time_point slice_start_time_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::io

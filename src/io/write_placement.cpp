@@ -4,7 +4,7 @@
 
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 double get_remaining_seconds(const DiskLoad& load) {
@@ -45,4 +45,4 @@ std::size_t choose_write_target(std::vector<DiskLoad> loads, std::uint64_t bytes
   return std::ranges::max_element(loads, {}, get_share_per_queued_byte)->disk_index;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-namespace pipesort {
+namespace pipesort::io {
 
 enum class DiskPolicy : std::uint8_t {
   // Every disk reads and writes, in time slices.
@@ -28,4 +28,4 @@ struct DiskLoad {
 std::size_t choose_write_target(std::vector<DiskLoad> loads, std::uint64_t bytes, std::uint64_t future_write_bytes,
                                 DiskPolicy policy);
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -10,7 +10,7 @@
 #include "plan/space.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 // A step that waits for all workers and for one catalog transaction.
@@ -50,9 +50,9 @@ void validate_scenario(const SortScenario& scenario, const SortShape& shape, std
 }
 
 // Returns the shape of the first node. Nodes on one host are grouped like nodes on separate ones.
-RelayShape predict_relay_shape(std::vector<std::string> hosts, std::size_t node_count) {
+exchange::RelayShape predict_relay_shape(std::vector<std::string> hosts, std::size_t node_count) {
   hosts.resize(node_count);
-  return RelayTopology(assign_relay_groups(hosts)).get_shape(0);
+  return exchange::RelayTopology(assign_relay_groups(hosts)).get_shape(0);
 }
 
 // Predicts a round that scans the whole input and sorts `sorted_fraction` of it.
@@ -119,7 +119,7 @@ pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortS
   shape.validate();
   validate_scenario(scenario, shape, nodes.size());
   const pb::ExchangeRoute route = choose_exchange_route(nodes, shape);
-  std::optional<RelayShape> relay;
+  std::optional<exchange::RelayShape> relay;
   if (route == pb::ExchangeRoute::two_hop) relay = predict_relay_shape(scenario.hosts, nodes.size());
   std::vector<NodeModel> models;
   double total_disk_rate = 0;
@@ -157,4 +157,4 @@ pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortS
   return prediction;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

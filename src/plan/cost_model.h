@@ -8,7 +8,7 @@
 #include "plan/sort_shape.h"
 #include "proto/api.pb.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 
 // Conditions that a prediction assumes. The defaults are incompressible records and no fault.
 struct SortScenario {
@@ -34,4 +34,4 @@ struct SortScenario {
 pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
                             const SortScenario& scenario = {});
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <cmath>
 
-#include "net/page_batcher.h"
-#include "sort/block.h"
-#include "sort/record_sorter.h"
-#include "sort/run_store.h"
+#include "exchange/page_batcher.h"
+#include "sort/merge/run_store.h"
+#include "sort/runs/block.h"
+#include "sort/runs/record_sorter.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 // If memory allows, a piece amortizes its call, and takes several times as long to transfer as to seek.
@@ -40,7 +40,7 @@ std::size_t choose_piece_bytes(const pb::NodeHardware& hardware, double affordab
 DeferralSettings choose_deferral_settings(const pb::NodeHardware& hardware, const RoundShape& shape,
                                           const PipelineSettings& pipeline) {
   if (shape.member_count < 2) return {};
-  const SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
+  const record::SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
   const auto member_count = static_cast<double>(shape.member_count);
   const std::size_t max_memory_bytes = pipeline.run_memory_bytes / kRunMemoryPerDeferralByte;
   // Memory m gives runs of about m / member_count bytes, and room to fetch m / fetched_run_bytes of them. So the
@@ -54,7 +54,7 @@ DeferralSettings choose_deferral_settings(const pb::NodeHardware& hardware, cons
   // A fetched run also has a page in the merge.
   const std::size_t fetched_run_bytes =
       kPiecesPerFetchedRun * settings.piece_bytes +
-      choose_page_layout(format.get_tagged_size(), pipeline.run_memory_bytes).page_size;
+      sort::choose_page_layout(format.get_tagged_size(), pipeline.run_memory_bytes).page_size;
   const auto useful_bytes = static_cast<std::size_t>(std::sqrt(demand * static_cast<double>(fetched_run_bytes)));
   const std::size_t store_bytes = settings.store_buffer_count * settings.piece_bytes;
   const std::size_t open_page_count = shape.member_count * pipeline.partition_thread_count;
@@ -63,9 +63,9 @@ DeferralSettings choose_deferral_settings(const pb::NodeHardware& hardware, cons
   if (settings.memory_bytes <= fixed_bytes) return {};
 
   // Beside the held pages, one batch is being sorted.
-  const double batch_fraction = std::min(1.0, PageBatcher::kMaxBatchFactor / member_count);
+  const double batch_fraction = std::min(1.0, exchange::PageBatcher::kMaxBatchFactor / member_count);
   const double heap_fraction =
-      static_cast<double>(RecordSorter::kHeapBytesPerRecord) / static_cast<double>(format.get_tagged_size());
+      static_cast<double>(sort::RecordSorter::kHeapBytesPerRecord) / static_cast<double>(format.get_tagged_size());
   const double held_bytes =
       static_cast<double>(settings.memory_bytes - fixed_bytes) / (1 + batch_fraction * (1 + heap_fraction));
   settings.held_page_count = static_cast<std::size_t>(held_bytes) / pipeline.page_bytes;
@@ -76,7 +76,7 @@ DeferralSettings choose_deferral_settings(const pb::NodeHardware& hardware, cons
 
   const bool is_useful = settings.max_fetched_run_count >= kMinRunsPerSender * (shape.member_count - 1) &&
                          held_bytes * batch_fraction >= static_cast<double>(kMinPiecesPerRun * settings.piece_bytes) &&
-                         pipeline.run_memory_bytes - settings.memory_bytes >= get_min_run_store_bytes(format);
+                         pipeline.run_memory_bytes - settings.memory_bytes >= sort::get_min_run_store_bytes(format);
   return is_useful ? settings : DeferralSettings();
 }
 
@@ -88,4 +88,4 @@ double estimate_deferral_gain(const ExchangeForecast& forecast) {
   return gain_seconds >= min_seconds ? gain_seconds : 0;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

@@ -2,7 +2,7 @@
 
 #include "plan/pipeline_settings.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 
 // A receiver holds the piece that it merges and the next one.
 inline constexpr std::size_t kPiecesPerFetchedRun = 2;
@@ -43,4 +43,4 @@ struct ExchangeForecast {
 // too small a part of the job to justify its risk: a sender that is lost in the merge invalidates all ranges.
 double estimate_deferral_gain(const ExchangeForecast& forecast);
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

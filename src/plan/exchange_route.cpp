@@ -7,7 +7,7 @@
 #include "plan/pipeline_settings.h"
 #include "record/sort_key.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 // Below this, the relay's pages and the remaining peers take about as much memory as the peers of a direct exchange.
@@ -23,7 +23,7 @@ bool has_link_capacity_for_two_hops(const pb::NodeHardware& node, const SortShap
   for (const pb::DiskRates& disk : node.disks()) disk_rate += disk.read_bytes_per_second();
   if (node.link_bytes_per_second() == 0 || disk_rate == 0) return true;
   const double input_bytes = shape.get_bytes() / static_cast<double>(node_count);
-  const double tagged_bytes = input_bytes * (1 + static_cast<double>(kOrdinalSize) / shape.record_size);
+  const double tagged_bytes = input_bytes * (1 + static_cast<double>(record::kOrdinalSize) / shape.record_size);
   const std::size_t arena_bytes = get_arena_bytes(node.memory_bytes());
   const double spilled_bytes = std::max(0.0, tagged_bytes - static_cast<double>(arena_bytes));
   const auto displaced_bytes = static_cast<double>(get_max_held_bytes(arena_bytes));
@@ -75,4 +75,4 @@ std::vector<std::uint32_t> assign_relay_groups(std::span<const std::string> host
   return group_indexes;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

@@ -8,7 +8,7 @@
 #include "plan/sort_shape.h"
 #include "proto/common.pb.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 
 // Returns shape.exchange_route unless it is automatic. Otherwise returns two_hop if the connections and batches of a
 // direct exchange would take a large part of some node's memory, and nearly all links can carry the second hop; else
@@ -21,4 +21,4 @@ pb::ExchangeRoute choose_exchange_route(std::span<const pb::NodeHardware> nodes,
 // members' order, so that the senders of one group's keys use different relays if the input is in that order too.
 std::vector<std::uint32_t> assign_relay_groups(std::span<const std::string> hosts);
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

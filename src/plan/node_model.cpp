@@ -5,10 +5,10 @@
 
 #include "io/rate_estimator.h"
 #include "record/sort_key.h"
-#include "sort/compression_policy.h"
+#include "sort/runs/compression_policy.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 // CPU costs in nanoseconds on one core; docs/planning.md says how they were obtained.
@@ -41,7 +41,8 @@ double get_remote_fraction(std::size_t member_count) { return 1 - 1 / static_cas
 // The leading bytes of all ordinals are zero, so runs of short records compress even if the records do not.
 double estimate_run_compression_ratio(const SortShape& shape, double record_ratio) {
   const double ordinal_bytes = std::log2(static_cast<double>(shape.record_count) + 1) / 8;
-  return static_cast<double>(shape.record_size + kOrdinalSize) / (shape.record_size / record_ratio + ordinal_bytes);
+  return static_cast<double>(shape.record_size + record::kOrdinalSize) /
+         (shape.record_size / record_ratio + ordinal_bytes);
 }
 
 // Returns how many cores' worth of socket and TLS work a node does at most, with the transport's transfer threads.
@@ -60,8 +61,8 @@ std::vector<pb::DiskRates> select_disks(const pb::NodeHardware& hardware) {
   std::ranges::copy_if(hardware.disks(), std::back_inserter(disks), has_rates);
   if (!disks.empty()) return disks;
   pb::DiskRates assumed_rates;
-  assumed_rates.set_read_bytes_per_second(kUnmeasuredBytesPerSecond);
-  assumed_rates.set_write_bytes_per_second(kUnmeasuredBytesPerSecond);
+  assumed_rates.set_read_bytes_per_second(io::kUnmeasuredBytesPerSecond);
+  assumed_rates.set_write_bytes_per_second(io::kUnmeasuredBytesPerSecond);
   disks.assign(hardware.disks_size(), assumed_rates);
   return disks;
 }
@@ -69,7 +70,7 @@ std::vector<pb::DiskRates> select_disks(const pb::NodeHardware& hardware) {
 }  // namespace
 
 NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, const SortScenario& scenario,
-                     std::size_t node_count, const std::optional<RelayShape>& relay, double slow_disk_factor)
+                     std::size_t node_count, const std::optional<exchange::RelayShape>& relay, double slow_disk_factor)
     : shape_(shape),
       disks_(select_disks(hardware)),
       round_shape_{.record_size = shape.record_size,
@@ -98,7 +99,7 @@ NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, c
   const auto get_compression_ratio = [&](std::size_t compressing_thread_count) {
     const double cost = kCompressPerByte * 1e-9 * nominal_rate_ / static_cast<double>(compressing_thread_count);
     const double ratio = estimate_run_compression_ratio(shape, scenario.compression_ratio);
-    return cost <= CompressionPolicy::kMaxRelativeCost && ratio >= CompressionPolicy::kMinRatio ? ratio : 1;
+    return cost <= sort::CompressionPolicy::kMaxRelativeCost && ratio >= sort::CompressionPolicy::kMinRatio ? ratio : 1;
   };
   compression_ratio_ = get_compression_ratio(settings_.sort_thread_count);
   spill_compression_ratio_ = get_compression_ratio(1);
@@ -147,7 +148,7 @@ ResourceSeconds NodeModel::predict_exchange(double scan_bytes, double sent_fract
   const double spilled_bytes = estimate_spill(range_bytes).spilled_bytes;
   // Peers that hold replicas take over the chunks of a slow disk.
   const double min_scan_seconds = shape_.input_replica_count > 1 ? 0 : get_slowest_scan_seconds(scan_bytes);
-  const double tagged_factor = 1 + static_cast<double>(kOrdinalSize) / shape_.record_size;
+  const double tagged_factor = 1 + static_cast<double>(record::kOrdinalSize) / shape_.record_size;
   const double link_bytes = std::max(scan_bytes * sent_fraction, range_bytes) * tagged_factor * hop_count_;
   const double spilled_raw_bytes = spilled_bytes / get_run_bytes_per_byte(spill_compression_ratio_);
   const double compression_seconds = get_cpu_seconds(range_bytes, kCompressPerByte, 0) +
@@ -245,7 +246,7 @@ double NodeModel::get_slowest_scan_seconds(double scan_bytes) const {
 }
 
 double NodeModel::get_run_bytes_per_byte(double compression_ratio) const {
-  return (1 + static_cast<double>(kOrdinalSize) / shape_.record_size) / compression_ratio;
+  return (1 + static_cast<double>(record::kOrdinalSize) / shape_.record_size) / compression_ratio;
 }
 
 double NodeModel::get_cpu_seconds(double bytes, double nanoseconds_per_byte, double nanoseconds_per_record) const {
@@ -256,4 +257,4 @@ double NodeModel::get_parallel_speedup() const { return std::pow(thread_count_, 
 
 double NodeModel::get_network_nanoseconds_per_byte() const { return kNetworkPerByte + (uses_tls_ ? kTlsPerByte : 0); }
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

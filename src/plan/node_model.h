@@ -7,7 +7,7 @@
 #include "plan/deferral_settings.h"
 #include "proto/sort_round.pb.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 
 // Seconds for which a phase needs each resource of a node. The stages overlap, so the largest is the phase's time.
 struct ResourceSeconds {
@@ -36,7 +36,7 @@ class NodeModel {
   // The first disk is `slow_disk_factor` times slower than `hardware` says. Throws as choose_pipeline_settings() does,
   // and InvalidInputError if there is no disk.
   NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, const SortScenario& scenario,
-            std::size_t node_count, const std::optional<RelayShape>& relay, double slow_disk_factor);
+            std::size_t node_count, const std::optional<exchange::RelayShape>& relay, double slow_disk_factor);
 
   // Returns what the node would report to the coordinator if it held `scan_bytes` of input.
   pb::MemberCapacity get_capacity(double scan_bytes) const;
@@ -84,4 +84,4 @@ class NodeModel {
   bool uses_tls_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cmath>
 
-#include "sort/run_store.h"
+#include "sort/merge/run_store.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 // Code, stacks and heap of a worker, and the kernel's page tables.
@@ -58,7 +58,7 @@ std::size_t choose_request_bytes(const DiskSummary& disks, std::size_t usable_by
 
 // A partitioner keeps one open page per member, so pages shrink as the cluster grows. Small pages cost more CPU time.
 std::size_t choose_page_bytes(const RoundShape& shape) {
-  const std::size_t tagged_size = shape.record_size + kOrdinalSize;
+  const std::size_t tagged_size = shape.record_size + record::kOrdinalSize;
   const std::size_t open_page_bytes = std::max(2 * kMiB, shape.min_memory_bytes / 256);
   const std::size_t target_bytes =
       std::clamp(round_down(open_page_bytes / shape.member_count, kIoAlignment), 8 * kKiB, kExchangeBatchBytes);
@@ -99,7 +99,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   settings.partition_thread_count = choose_thread_count(disks.total_rate, kPartitionRate, max_thread_count / 2);
   settings.sort_thread_count = choose_thread_count(disks.total_rate, kSortRate, max_thread_count);
   settings.merge_thread_count = choose_thread_count(disks.total_rate, kMergeRate, max_thread_count / 2);
-  const bool has_open_pages = settings.page_bytes >= 2 * (shape.record_size + kOrdinalSize);
+  const bool has_open_pages = settings.page_bytes >= 2 * (shape.record_size + record::kOrdinalSize);
   const std::size_t open_page_count = has_open_pages ? shape.member_count * settings.partition_thread_count : 0;
   settings.held_page_count = choose_held_page_count(shape.relay ? shape.relay->group_count : shape.member_count,
                                                     settings.page_bytes, arena_bytes);
@@ -127,7 +127,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   const std::size_t output_bytes =
       settings.stripe_buffer_count * settings.request_bytes + std::min(replica_bytes, arena_bytes / 8);
   const std::size_t stage_bytes = std::max(exchange_bytes, output_bytes);
-  const SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
+  const record::SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
   settings.peer_heap_bytes =
       round_up(shape.member_count * kMemberOverheadBytes +
                    (shape.relay ? shape.relay->peer_count : shape.member_count) * kPeerOverheadBytes,
@@ -135,13 +135,13 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   const std::size_t index_bytes = std::min(shape.bytes_per_member / kDataBytesPerIndexByte, arena_bytes / 3);
   settings.sort_heap_bytes =
       round_up(index_bytes + (settings.sort_thread_count + 1) *
-                                 get_sort_heap_bytes(format, settings.batch_page_count * settings.page_bytes),
+                                 sort::get_sort_heap_bytes(format, settings.batch_page_count * settings.page_bytes),
                kIoAlignment);
   const std::size_t relay_bytes =
       (settings.relay_receive_page_count + settings.relay_held_page_count) * settings.page_bytes;
   const std::size_t reserved_bytes =
       stage_bytes + relay_bytes + settings.peer_heap_bytes + settings.sort_heap_bytes + kServiceReserveBytes;
-  const std::size_t min_run_memory_bytes = get_min_run_store_bytes(format);
+  const std::size_t min_run_memory_bytes = sort::get_min_run_store_bytes(format);
   if (reserved_bytes + min_run_memory_bytes > arena_bytes) {
     throw RefusedError("memory={} bytes is too small for record_size={} on {} nodes; at least {} bytes are needed",
                        hardware.memory_bytes(), shape.record_size, shape.member_count,
@@ -152,4 +152,4 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   return settings;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

@@ -4,11 +4,11 @@
 #include <cstdint>
 #include <optional>
 
-#include "net/relay_topology.h"
+#include "exchange/relay_topology.h"
 #include "proto/common.pb.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 
 inline constexpr std::size_t kMinWorkerMemoryBytes = 48 * kMiB;
 // A frame of this size amortizes its announcement and grant. A sender holds back half of it for each next hop.
@@ -30,7 +30,7 @@ struct RoundShape {
   // Of the member with the least.
   std::size_t min_memory_bytes = 0;
   // Present in a two-hop exchange.
-  std::optional<RelayShape> relay;
+  std::optional<exchange::RelayShape> relay;
 };
 
 // How one member divides its memory and threads among the stages of a round.
@@ -71,4 +71,4 @@ struct PipelineSettings {
 // Throws RefusedError, with the memory needed, if the stages do not fit in hardware.memory_bytes().
 PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, const RoundShape& shape);
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

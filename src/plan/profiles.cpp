@@ -6,7 +6,7 @@
 #include "util/error.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 constexpr Profile kProfiles[] = {
@@ -43,4 +43,4 @@ const Profile& find_profile(std::string_view name) {
   throw InvalidInputError("profile={} is not one of {}", name, fmt::join(names, ", "));
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

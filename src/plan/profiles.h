@@ -6,7 +6,7 @@
 
 #include "proto/common.pb.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 
 // A named kind of node, with the input size that it is meant to sort.
 struct Profile {
@@ -27,4 +27,4 @@ std::span<const Profile> get_profiles();
 // Throws InvalidInputError, listing the valid names.
 const Profile& find_profile(std::string_view name);
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

@@ -5,7 +5,7 @@
 #include <limits>
 #include <numeric>
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 // Rates differ by this factor through measurement noise alone. Output offload covers smaller differences that are real.
@@ -137,4 +137,4 @@ std::vector<double> choose_range_sizes(std::span<const pb::MemberCapacity> capac
   return SizeSearch(std::move(members), total_bytes, max_bytes).find_best_sizes(min_exchange_seconds);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

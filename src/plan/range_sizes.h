@@ -5,7 +5,7 @@
 
 #include "proto/sort_round.pb.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 
 // Returns the rate that a disk will sustain. An idle disk can exceed its calibration for a while, and an estimate from
 // few requests can fall short of it by chance, so `live_rate` counts only if it is more than `noise_factor` times
@@ -19,4 +19,4 @@ inline double estimate_sustained_rate(double live_rate, double calibrated_rate, 
 std::vector<double> choose_range_sizes(std::span<const pb::MemberCapacity> capacities, double total_bytes,
                                        double max_bytes);
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <numeric>
 
-#include "sort/key_range.h"
+#include "sort/partition/key_range.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 // A relay below this multiple of the mean load is slow for another reason, such as a wrong link measurement.
@@ -14,7 +14,7 @@ constexpr double kMinOverloadFactor = 1.5;
 constexpr double kRestartSecondsPerMember = 0.025;
 
 // Returns the estimated number of records that pass through each member as a relay.
-std::vector<double> estimate_relayed_records(const RelayTopology& topology,
+std::vector<double> estimate_relayed_records(const exchange::RelayTopology& topology,
                                              std::span<const pb::SampleSummary> summaries,
                                              std::span<const pb::KeyRange> ranges) {
   std::vector<double> record_counts(summaries.size());
@@ -22,9 +22,9 @@ std::vector<double> estimate_relayed_records(const RelayTopology& topology,
     const pb::SampleSummary& summary = summaries[sender];
     std::string_view keys = summary.quantiles();
     for (std::uint32_t receiver = 0; receiver < ranges.size() && !keys.empty(); ++receiver) {
-      if (is_empty_range(ranges[receiver])) continue;
+      if (sort::is_empty_range(ranges[receiver])) continue;
       double record_count = 0;
-      while (!keys.empty() && is_below_upper_bound(keys.substr(0, summary.quantile_size()), ranges[receiver])) {
+      while (!keys.empty() && sort::is_below_upper_bound(keys.substr(0, summary.quantile_size()), ranges[receiver])) {
         record_count += summary.quantile_weight();
         keys.remove_prefix(summary.quantile_size());
       }
@@ -36,7 +36,7 @@ std::vector<double> estimate_relayed_records(const RelayTopology& topology,
 
 }  // namespace
 
-bool has_overloaded_relay(const RelayTopology& topology, std::span<const pb::SampleSummary> summaries,
+bool has_overloaded_relay(const exchange::RelayTopology& topology, std::span<const pb::SampleSummary> summaries,
                           std::span<const pb::KeyRange> ranges, std::size_t record_size) {
   const std::vector<double> record_counts = estimate_relayed_records(topology, summaries, ranges);
   const auto member_count = static_cast<double>(summaries.size());
@@ -56,4 +56,4 @@ bool has_overloaded_relay(const RelayTopology& topology, std::span<const pb::Sam
   return false;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

@@ -3,7 +3,7 @@
 #include "record/sort_key.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 // One exbibyte, which leaves room for margins in 64-bit byte counts.
@@ -12,7 +12,7 @@ constexpr double kMaxOutputBytes = 0x1p60;
 }  // namespace
 
 void SortShape::validate() const {
-  validate_record_size(record_size);
+  record::validate_record_size(record_size);
   if (input_replica_count == 0 || output_replica_count == 0) {
     throw InvalidInputError("input_replica_count={} and output_replica_count={} must be at least 1",
                             input_replica_count, output_replica_count);
@@ -20,12 +20,12 @@ void SortShape::validate() const {
   if (!pb::ExchangeRoute_IsValid(exchange_route)) {
     throw InvalidInputError("exchange_route={} is not a known route", static_cast<int>(exchange_route));
   }
-  if (record_count > kMaxRecordCount || get_bytes() * output_replica_count > kMaxOutputBytes) {
+  if (record_count > record::kMaxRecordCount || get_bytes() * output_replica_count > kMaxOutputBytes) {
     throw InvalidInputError(
         "record_count={} with record_size={} and output_replica_count={} exceeds the limit of {} records or {:.0f} "
         "bytes",
-        record_count, record_size, output_replica_count, kMaxRecordCount, kMaxOutputBytes);
+        record_count, record_size, output_replica_count, record::kMaxRecordCount, kMaxOutputBytes);
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

@@ -4,7 +4,7 @@
 
 #include "proto/common.pb.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 
 // What the planner needs to know about a sort job.
 struct SortShape {
@@ -21,4 +21,4 @@ struct SortShape {
   void validate() const;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

@@ -6,7 +6,7 @@
 #include "record/sort_key.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 // How much larger than planned a range may turn out because of sampling error.
@@ -20,7 +20,8 @@ constexpr double kMinRangeBytes = 8 * kMiB;
 
 // A record occupies a run or, after the merge, the local output. Peers add their replicas of about as many records.
 double get_disk_bytes_per_record(const SortShape& shape) {
-  return (static_cast<double>(shape.record_size) * shape.output_replica_count + kOrdinalSize) * kFormatOverheadFactor;
+  return (static_cast<double>(shape.record_size) * shape.output_replica_count + record::kOrdinalSize) *
+         kFormatOverheadFactor;
 }
 
 }  // namespace
@@ -44,7 +45,8 @@ SpaceReservation compute_space_reservation(const SortShape& shape, std::uint32_t
 std::uint64_t get_max_output_record_count(const SortShape& shape, std::uint64_t available_bytes) {
   shape.validate();
   const auto record_bytes = static_cast<double>(available_bytes - std::min(available_bytes, kFixedOverheadBytes));
-  return static_cast<std::uint64_t>(std::min<double>(record_bytes / get_disk_bytes_per_record(shape), kMaxRecordCount));
+  return static_cast<std::uint64_t>(
+      std::min<double>(record_bytes / get_disk_bytes_per_record(shape), record::kMaxRecordCount));
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

@@ -4,7 +4,7 @@
 
 #include "plan/sort_shape.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 
 // Disk space that one node needs for a sort, on all its disks together.
 struct SpaceReservation {
@@ -23,4 +23,4 @@ SpaceReservation compute_space_reservation(const SortShape& shape, std::uint32_t
 // reserved survives a worse sample with this limit.
 std::uint64_t get_max_output_record_count(const SortShape& shape, std::uint64_t available_bytes);
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

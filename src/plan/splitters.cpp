@@ -7,10 +7,10 @@
 #include <string_view>
 
 #include "plan/range_sizes.h"
-#include "sort/key_range.h"
+#include "sort/partition/key_range.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 constexpr std::uint32_t kMaxSampleBlockCount = 8192;
@@ -51,7 +51,9 @@ class QuantileMerger {
     return weight;
   }
 
-  bool has_key_in(const pb::KeyRange& range) const { return !heap_.empty() && is_below_upper_bound(get_key(), range); }
+  bool has_key_in(const pb::KeyRange& range) const {
+    return !heap_.empty() && sort::is_below_upper_bound(get_key(), range);
+  }
   std::string_view get_key() const { return heap_.top().key; }
 
  private:
@@ -97,12 +99,12 @@ void split_range(const pb::KeyRange& range, double range_weight, std::span<const
     if (!merger.has_key_in(range)) break;
     // A truncated quantile can be a prefix of the lower bound.
     const std::string_view upper = std::max(lower, merger.get_key());
-    ranges.push_back(make_key_range(lower, upper));
+    ranges.push_back(sort::make_key_range(lower, upper));
     lower = upper;
   }
-  ranges.push_back(make_key_range(lower, range.upper()));
+  ranges.push_back(sort::make_key_range(lower, range.upper()));
   merger.consume(range, HUGE_VAL);
-  ranges.resize(end_index, make_key_range("\xff", "\xff"));
+  ranges.resize(end_index, sort::make_key_range("\xff", "\xff"));
 }
 
 }  // namespace
@@ -157,9 +159,9 @@ std::vector<pb::KeyRange> select_ranges(std::span<const pb::SampleSummary> summa
   }
   for (auto summary = summaries.begin(); summary != summaries.end(); ++summary) {
     if (summary->is_scan_only())
-      ranges.insert(ranges.begin() + (summary - summaries.begin()), make_key_range("\xff", "\xff"));
+      ranges.insert(ranges.begin() + (summary - summaries.begin()), sort::make_key_range("\xff", "\xff"));
   }
   return ranges;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

@@ -6,7 +6,7 @@
 
 #include "proto/sort_round.pb.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 
 // Returns the number of blocks that each member should sample in a further stage, or 0 if the imbalance that the
 // present summaries leave costs less time than more seeks would. `summaries` has one entry per member.
@@ -21,4 +21,4 @@ std::vector<pb::KeyRange> select_ranges(std::span<const pb::SampleSummary> summa
                                         std::span<const pb::KeyRange> unfinished_ranges, std::size_t record_size,
                                         std::uint64_t max_output_record_count);
 
-}  // namespace pipesort
+}  // namespace pipesort::plan

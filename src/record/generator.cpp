@@ -8,7 +8,7 @@
 #include "record/sort_key.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::record {
 namespace {
 
 using Fill = std::function<void(std::uint64_t first_index, MutableBytes output)>;
@@ -200,4 +200,4 @@ std::vector<std::byte> generate_records(const GeneratorOptions& options) {
   return records;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::record

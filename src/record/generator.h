@@ -7,7 +7,7 @@
 
 #include "util/buffer.h"
 
-namespace pipesort {
+namespace pipesort::record {
 
 struct GeneratorOptions {
   // One of get_distribution_names().
@@ -39,4 +39,4 @@ class RecordGenerator {
 // Returns all records of a dataset that fits in memory.
 std::vector<std::byte> generate_records(const GeneratorOptions& options);
 
-}  // namespace pipesort
+}  // namespace pipesort::record

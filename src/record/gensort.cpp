@@ -6,7 +6,7 @@
 
 #include "record/record_random.h"
 
-namespace pipesort {
+namespace pipesort::record {
 namespace {
 
 constexpr Uint128 make_uint128(std::uint64_t high, std::uint64_t low) { return Uint128{high} << 64 | low; }
@@ -114,4 +114,4 @@ void generate_gensort_skewed(Uint128 first_number, MutableBytes output) {
   for_each_record(first_number, output, write_skewed_record);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::record

@@ -7,7 +7,7 @@
 #include "util/error.h"
 #include "util/logging.h"
 
-namespace pipesort {
+namespace pipesort::record {
 namespace {
 
 // Returns up to `size` bytes at `offset`, or fewer if the file is unreadable.
@@ -56,4 +56,4 @@ void warn_about_line_size(const std::filesystem::path& path, const InputLayout& 
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::record

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-namespace pipesort {
+namespace pipesort::record {
 
 // How records lie in a user's file.
 struct InputLayout {
@@ -28,4 +28,4 @@ std::optional<std::string> find_line_size_mismatch(const std::filesystem::path& 
 // Logs the result of find_line_size_mismatch(), if there is one.
 void warn_about_line_size(const std::filesystem::path& path, const InputLayout& layout);
 
-}  // namespace pipesort
+}  // namespace pipesort::record

@@ -6,7 +6,7 @@
 
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::record {
 namespace {
 
 int compare_field(const KeyField& field, const void* left, const void* right) {
@@ -127,4 +127,4 @@ std::string OrderChecker::make_sort_key(const Boundary& boundary) const {
   return sort_key;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::record

@@ -7,7 +7,7 @@
 
 #include "record/sort_key.h"
 
-namespace pipesort {
+namespace pipesort::record {
 
 // Checks that a stream of raw records is sorted. It compares the raw bytes of each key field, and shares no code with
 // SortKeyFormat's encoding, so that a defect there cannot hide itself. Use only one of the two check methods on an
@@ -61,4 +61,4 @@ class OrderChecker {
 // Throws CorruptionError if the size of a key is not the sum of the field lengths.
 int compare_concatenated_keys(std::span<const KeyField> fields, std::string_view left, std::string_view right);
 
-}  // namespace pipesort
+}  // namespace pipesort::record

@@ -5,7 +5,7 @@
 
 #include <vector>
 
-namespace pipesort {
+namespace pipesort::record {
 namespace {
 
 // Returns the record sizes closest to `record_size`, within a factor of 2, that divide `data_size`.
@@ -59,4 +59,4 @@ std::string describe_partial_record(std::uint64_t data_size, std::size_t record_
       guess_cause(data_size, record_size, head, tail));
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::record

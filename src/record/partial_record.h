@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-namespace pipesort {
+namespace pipesort::record {
 
 // The number of bytes from each end of the input that describe_partial_record() makes use of.
 inline constexpr std::size_t kPartialRecordContextSize = 4096;
@@ -19,4 +19,4 @@ std::optional<std::size_t> find_line_size(std::string_view head);
 std::string describe_partial_record(std::uint64_t data_size, std::size_t record_size, std::string_view head,
                                     std::string_view tail);
 
-}  // namespace pipesort
+}  // namespace pipesort::record

@@ -4,7 +4,7 @@
 #include <array>
 #include <string_view>
 
-namespace pipesort {
+namespace pipesort::record {
 namespace {
 
 constexpr std::size_t kRowSize = 100;
@@ -63,4 +63,4 @@ void write_payment_record(MutableBytes record, RecordRandom& random) {
   std::copy_n(row.begin(), record.size(), record.begin());
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::record

@@ -6,7 +6,7 @@
 #include "util/cpu_dispatch.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::record {
 
 // Copies a record of kPartSize to 2 * kPartSize bytes as two overlapping parts, without a call or a branch.
 template <std::size_t kPartSize>
@@ -52,4 +52,4 @@ template <std::size_t kLineCount, bool kIsForWriting = false>
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::record

@@ -11,7 +11,7 @@
 #include "util/crc32_folding.h"
 #endif
 
-namespace pipesort {
+namespace pipesort::record {
 #if defined(__x86_64__)
 namespace {
 
@@ -148,4 +148,4 @@ void compute_record_crcs(Bytes records, std::size_t record_size, std::span<std::
   for (; index < crcs.size(); ++index) crcs[index] = compute_crc32(records.subspan(index * record_size, record_size));
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::record

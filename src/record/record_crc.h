@@ -5,7 +5,7 @@
 
 #include "util/buffer.h"
 
-namespace pipesort {
+namespace pipesort::record {
 
 // Sets crcs[i] to the CRC-32 (zlib's) of record i. `records` must hold crcs.size() records. Thread-safe.
 void compute_record_crcs(Bytes records, std::size_t record_size, std::span<std::uint32_t> crcs);
@@ -14,4 +14,4 @@ void compute_record_crcs(Bytes records, std::size_t record_size, std::span<std::
 // leading records whose CRC it has computed.
 std::size_t compute_record_crcs_avx2(const std::byte* record, std::size_t record_size, std::span<std::uint32_t> crcs);
 
-}  // namespace pipesort
+}  // namespace pipesort::record

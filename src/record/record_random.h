@@ -5,7 +5,7 @@
 #include "util/buffer.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::record {
 
 // The pseudo-random stream of one generated record. Not for cryptography.
 class RecordRandom {
@@ -44,4 +44,4 @@ inline void store_leading_bytes(MutableBytes output, Uint128 value) {
   std::memcpy(output.data(), words, output.size());
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::record

@@ -3,7 +3,7 @@
 #include "record/record_copy.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::record {
 namespace {
 
 std::vector<KeyField> convert_fields(const KeyFieldMessages& messages) {
@@ -136,4 +136,4 @@ int SortKeyFormat::compare_tagged(const std::byte* left, const std::byte* right)
   return static_cast<int>(left_ordinal > right_ordinal) - static_cast<int>(left_ordinal < right_ordinal);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::record

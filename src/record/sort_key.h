@@ -12,7 +12,7 @@
 #include "util/buffer.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::record {
 
 // Also stands for a record_size of zero in a request.
 inline constexpr std::uint32_t kDefaultRecordSize = 100;
@@ -116,4 +116,4 @@ class SortKeyFormat {
   Uint128 short_key_mask_ = 0;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::record

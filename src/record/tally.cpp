@@ -8,7 +8,7 @@
 #include "record/record_crc.h"
 #include "util/cpu_dispatch.h"
 
-namespace pipesort {
+namespace pipesort::record {
 namespace {
 
 // Calls `get_hash(record index, CRC-32)` for each record, and returns the tally.
@@ -75,4 +75,4 @@ Tally Tally::from_message(const pb::Tally& message) {
           message.ordinal_hash()};
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::record

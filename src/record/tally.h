@@ -8,7 +8,7 @@
 #include "util/buffer.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::record {
 
 // Order-independent summary of a multiset of records. Tallies of disjoint parts add up to the tally of the whole.
 struct Tally {
@@ -43,4 +43,4 @@ constexpr std::uint64_t get_ordinal_coverage(std::uint64_t first_ordinal, std::u
   return mix_bits(first_ordinal + record_count) - mix_bits(first_ordinal);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::record

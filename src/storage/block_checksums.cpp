@@ -6,7 +6,7 @@
 #include "util/error.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
@@ -62,4 +62,4 @@ void verify_blocks(const pb::ChecksumFile& checksums, std::uint64_t offset, Byte
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -5,7 +5,7 @@
 #include "proto/storage.pb.h"
 #include "util/crc32.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // Returns the checksums of an empty file.
 pb::ChecksumFile create_checksums(std::uint64_t file_id);
@@ -20,4 +20,4 @@ pb::ChecksumFile parse_checksums(Bytes serialized, std::uint64_t file_id);
 // Throws CorruptionError unless `bytes`, which are whole blocks of the file starting at `offset`, match `checksums`.
 void verify_blocks(const pb::ChecksumFile& checksums, std::uint64_t offset, Bytes bytes);
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

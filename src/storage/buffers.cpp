@@ -5,7 +5,7 @@
 
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
 // Calls a function instead of releasing the memory itself.
@@ -47,4 +47,4 @@ Buffer observe_release(Buffer buffer, std::function<void()> on_release) {
                      });
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

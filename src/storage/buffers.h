@@ -5,7 +5,7 @@
 
 #include "util/buffer.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // Returns zeroed heap memory outside the arena, for checksum files and the last block of a file.
 Buffer allocate_heap_buffer(std::size_t size);
@@ -17,4 +17,4 @@ Buffer slice_buffer(std::shared_ptr<const Buffer> parent, MutableBytes bytes);
 // Returns a buffer with the memory of `buffer`. `on_release` runs after that memory has returned to its owner.
 Buffer observe_release(Buffer buffer, std::function<void()> on_release);
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -7,12 +7,12 @@
 #include "util/numeric.h"
 #include "util/utf8.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 namespace fs = std::filesystem;
 
-void verify_identity(const File& file, const pb::ImportedFile& imported) {
-  const FileStatus status = file.get_status();
+void verify_identity(const io::File& file, const pb::ImportedFile& imported) {
+  const io::FileStatus status = file.get_status();
   if (status.size == imported.size() && status.mtime_ns == imported.mtime_ns() && status.inode == imported.inode()) {
     return;
   }
@@ -26,7 +26,7 @@ bool is_within_directory(const fs::path& path, const fs::path& directory) {
   return (path / "").native().starts_with((directory / "").native());
 }
 
-FileStore::FileStore(std::string worker_name, DiskSet& disks, const std::vector<fs::path>& import_roots)
+FileStore::FileStore(std::string worker_name, io::DiskSet& disks, const std::vector<fs::path>& import_roots)
     : worker_name_(std::move(worker_name)), disks_(disks) {
   for (const fs::path& root : import_roots) import_roots_.push_back(fs::weakly_canonical(root));
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
@@ -54,7 +54,7 @@ void FileStore::confirm_replica(const DataFileInfo& file, const pb::Replica& rep
   try {
     const ManagedDirectory& directory = get_directory(replica.disk_index());
     if (!directory.get_disk().is_usable()) {
-      throw DiskFailedError("the disk has failed: {}", directory.get_disk().get_status().failure());
+      throw io::DiskFailedError("the disk has failed: {}", directory.get_disk().get_status().failure());
     }
     if (replica.has_imported()) {
       open_imported_file(replica.imported());
@@ -70,10 +70,10 @@ void FileStore::confirm_replica(const DataFileInfo& file, const pb::Replica& rep
 
 pb::Replica FileStore::describe_imported_file(const fs::path& path, std::uint64_t offset) const {
   fs::path resolved_path;
-  FileStatus status;
+  io::FileStatus status;
   try {
     resolved_path = resolve_import_path(path);
-    status = File::open_for_reading(resolved_path)->get_status();
+    status = io::File::open_for_reading(resolved_path)->get_status();
   } catch (const IoError& error) {
     throw InvalidInputError("{}", error.what());
   }
@@ -107,7 +107,7 @@ void FileStore::apply_command(const pb::DatasetCommand& command, Clock::time_poi
         directory->publish_dataset(dataset_id, file_ids, arrival_time, stop);
       }
       if (command.action() == pb::DatasetCommand::discard) directory->discard_files(dataset_id, file_ids, arrival_time);
-    } catch (const DiskFailedError& error) {
+    } catch (const io::DiskFailedError& error) {
       directory->get_disk().mark_failed(error.what());
     } catch (const IoError&) {
       if (!first_error) first_error = std::current_exception();
@@ -116,8 +116,8 @@ void FileStore::apply_command(const pb::DatasetCommand& command, Clock::time_poi
   if (first_error) std::rethrow_exception(first_error);
 }
 
-std::shared_ptr<File> FileStore::open_imported_file(const pb::ImportedFile& imported) const {
-  std::shared_ptr<File> file = File::open_for_reading(resolve_import_path(imported.path()));
+std::shared_ptr<io::File> FileStore::open_imported_file(const pb::ImportedFile& imported) const {
+  std::shared_ptr<io::File> file = io::File::open_for_reading(resolve_import_path(imported.path()));
   verify_identity(*file, imported);
   return file;
 }
@@ -132,7 +132,7 @@ ManagedDirectory& FileStore::get_directory(std::uint32_t disk_index) const {
 fs::path FileStore::resolve_import_path(const fs::path& path) const {
   std::error_code error;
   fs::path resolved_path = fs::canonical(path, error);
-  if (error) throw_io_error(error.value(), "cannot open " + path.string());
+  if (error) io::throw_io_error(error.value(), "cannot open " + path.string());
   const auto contains_path = [&](const fs::path& root) { return is_within_directory(resolved_path, root); };
   if (std::ranges::none_of(import_roots_, contains_path)) {
     throw InvalidInputError("{} resolves to {}, which is not below an import root", path.string(),
@@ -143,19 +143,19 @@ fs::path FileStore::resolve_import_path(const fs::path& path) const {
 
 std::uint32_t FileStore::find_disk_index(const fs::path& path) const {
   struct stat status {};
-  if (stat(path.c_str(), &status) != 0) throw_io_error(errno, "cannot access " + path.string());
+  if (stat(path.c_str(), &status) != 0) io::throw_io_error(errno, "cannot access " + path.string());
   std::vector<std::uint32_t> usable_indexes;
   std::vector<std::uint32_t> same_file_system_indexes;
   for (std::uint32_t index = 0; index < directories_.size(); ++index) {
-    const Disk& disk = disks_.get_disk(index);
+    const io::Disk& disk = disks_.get_disk(index);
     if (!disk.is_usable()) continue;
     if (is_within_directory(path, disk.get_directory())) return index;
     usable_indexes.push_back(index);
     if (disk.get_status().file_system_id() == status.st_dev) same_file_system_indexes.push_back(index);
   }
   const auto& indexes = same_file_system_indexes.empty() ? usable_indexes : same_file_system_indexes;
-  if (indexes.empty()) throw DiskFailedError("cannot access {}: no disk is usable", path.string());
+  if (indexes.empty()) throw io::DiskFailedError("cannot access {}: no disk is usable", path.string());
   return indexes[mix_bits(status.st_ino) % indexes.size()];
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -10,10 +10,10 @@
 #include "storage/managed_directory.h"
 #include "storage/storage_context.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // Throws InputChangedError unless `file` has the size, modification time and inode that it had at the import.
-void verify_identity(const File& file, const pb::ImportedFile& imported);
+void verify_identity(const io::File& file, const pb::ImportedFile& imported);
 
 // Returns whether `path` is `directory` or lies below it. Both must be absolute, with symbolic links resolved.
 bool is_within_directory(const std::filesystem::path& path, const std::filesystem::path& directory);
@@ -23,10 +23,10 @@ bool is_within_directory(const std::filesystem::path& path, const std::filesyste
 class FileStore {
  public:
   // Scans the disks, and deletes the temporary files of an earlier process. `disks` must outlive the store.
-  FileStore(std::string worker_name, DiskSet& disks, const std::vector<std::filesystem::path>& import_roots);
+  FileStore(std::string worker_name, io::DiskSet& disks, const std::vector<std::filesystem::path>& import_roots);
 
   const std::string& get_worker_name() const { return worker_name_; }
-  DiskSet& get_disks() const { return disks_; }
+  io::DiskSet& get_disks() const { return disks_; }
 
   // Returns the complete managed files on the usable disks.
   std::vector<pb::StoredDataset> list_datasets() const;
@@ -55,7 +55,7 @@ class FileStore {
 
   // Opens an imported replica read-only. Throws InputChangedError, InvalidInputError if it is not below an import root,
   // and IoError.
-  std::shared_ptr<File> open_imported_file(const pb::ImportedFile& imported) const;
+  std::shared_ptr<io::File> open_imported_file(const pb::ImportedFile& imported) const;
 
   // Throws InvalidInputError if `disk_index` is out of range.
   ManagedDirectory& get_directory(std::uint32_t disk_index) const;
@@ -64,9 +64,9 @@ class FileStore {
   std::filesystem::path resolve_import_path(const std::filesystem::path& path) const;
 
   const std::string worker_name_;
-  DiskSet& disks_;
+  io::DiskSet& disks_;
   std::vector<std::filesystem::path> import_roots_;
   std::vector<std::unique_ptr<ManagedDirectory>> directories_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -8,7 +8,7 @@
 #include "storage/replica_set.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 FileWriter::FileWriter(const StorageContext& context, const DataFileInfo& file,
                        const std::vector<ReplicaTarget>& targets)
@@ -71,4 +71,4 @@ bool FileWriter::has_failed_replica() const { return replicas_->has_failed_repli
 
 double FileWriter::estimate_write_seconds(std::size_t size) const { return replicas_->estimate_write_seconds(size); }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

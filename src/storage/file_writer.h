@@ -8,7 +8,7 @@
 #include "storage/storage_context.h"
 #include "util/crc32.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 class ReplicaSet;
 
@@ -53,4 +53,4 @@ class FileWriter {
   bool is_finishing_ = false;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

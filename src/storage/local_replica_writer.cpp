@@ -7,7 +7,7 @@
 #include "util/numeric.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
 class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared_from_this<LocalReplicaWriter> {
@@ -16,7 +16,7 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
       : directory_(directory), disk_(directory.get_disk()), write_(std::move(write)) {}
 
   void write(std::uint64_t offset, std::shared_ptr<const Buffer> bytes, Callback callback) override {
-    DiskRequest request;
+    io::DiskRequest request;
     try {
       request = make_write_request(open_file(), offset, bytes);
     } catch (const Error&) {
@@ -24,7 +24,7 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
       return;
     }
     disk_.submit(std::move(request),
-                 [self = shared_from_this(), callback = std::move(callback)](const DiskResult& result) {
+                 [self = shared_from_this(), callback = std::move(callback)](const io::DiskResult& result) {
                    if (!result.error) self->written_bytes_ += result.transferred_bytes;
                    callback(result.error);
                  });
@@ -51,22 +51,22 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
   }
 
  private:
-  std::shared_ptr<File> open_file() {
+  std::shared_ptr<io::File> open_file() {
     if (directory_.is_deleted(write_.dataset_id())) {
       throw RefusedError("dataset_id={} has been deleted", format_id(write_.dataset_id()));
     }
     const std::lock_guard lock(mutex_);
     if (!file_) {
-      std::shared_ptr<File> file = disk_.create_scratch_file();
+      std::shared_ptr<io::File> file = disk_.create_scratch_file();
       if (write_.expected_size() > 0) file->preallocate(0, write_.expected_size());
       file_ = std::move(file);
     }
     return file_;
   }
 
-  DiskRequest make_write_request(std::shared_ptr<File> file, std::uint64_t offset,
-                                 const std::shared_ptr<const Buffer>& bytes) const {
-    return {.direction = IoDirection::kWrite,
+  io::DiskRequest make_write_request(std::shared_ptr<io::File> file, std::uint64_t offset,
+                                     const std::shared_ptr<const Buffer>& bytes) const {
+    return {.direction = io::IoDirection::kWrite,
             .file = std::move(file),
             .offset = offset,
             .spans = {{bytes->data(), round_up(bytes->size(), kIoAlignment)}},
@@ -81,9 +81,9 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
       throw IoError("file_id={} of size={} has only written_bytes={}", format_id(write_.file_id()), size,
                     written_bytes_.load());
     }
-    const std::shared_ptr<File> data_file = open_file();
+    const std::shared_ptr<io::File> data_file = open_file();
     data_file->truncate(size);
-    const std::shared_ptr<File> checksum_file = disk_.create_scratch_file();
+    const std::shared_ptr<io::File> checksum_file = disk_.create_scratch_file();
     disk_.submit(make_write_request(checksum_file, 0, checksums)).wait(stop);
     checksum_file->truncate(checksums->size());
     directory_.commit_file(write_.dataset_id(), write_.file_id(), data_file, checksum_file, stop);
@@ -92,13 +92,13 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
   }
 
   ManagedDirectory& directory_;
-  Disk& disk_;
+  io::Disk& disk_;
   const pb::ReplicaWrite write_;
   std::stop_source stop_source_;
   std::atomic<std::uint64_t> written_bytes_ = 0;
   std::mutex mutex_;
   // Anonymous until the commit, so that neither a crash nor a cancellation leaves anything behind.
-  std::shared_ptr<File> file_;
+  std::shared_ptr<io::File> file_;
 };
 
 }  // namespace
@@ -107,4 +107,4 @@ std::shared_ptr<ReplicaWriter> create_local_writer(FileStore& store, const pb::R
   return std::make_shared<LocalReplicaWriter>(store.get_directory(write.disk_index()), write);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -9,7 +9,7 @@
 #include "util/hex.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
 namespace fs = std::filesystem;
@@ -29,7 +29,7 @@ std::vector<fs::path> list_entries(const fs::path& directory) {
   for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator(); entry.increment(error)) {
     paths.push_back(entry->path());
   }
-  if (error && error.value() != ENOENT) throw_io_error(error.value(), "cannot list " + directory.string());
+  if (error && error.value() != ENOENT) io::throw_io_error(error.value(), "cannot list " + directory.string());
   return paths;
 }
 
@@ -39,18 +39,19 @@ bool is_service_file(const fs::path& path) {
 }
 
 void remove_file(const fs::path& path) {
-  if (unlink(path.c_str()) != 0 && errno != ENOENT) throw_io_error(errno, "cannot delete " + path.string());
+  if (unlink(path.c_str()) != 0 && errno != ENOENT) io::throw_io_error(errno, "cannot delete " + path.string());
 }
 
 void create_private_directory(const fs::path& path) {
-  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) throw_io_error(errno, "cannot create " + path.string());
+  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) io::throw_io_error(errno, "cannot create " + path.string());
 }
 
 // A name that an anonymous file has while it is synced. Some file systems persist a new link only with an fsync of the
 // file itself, so the file is linked first and renamed afterwards.
 class TemporaryLink {
  public:
-  TemporaryLink(File& file, const fs::path& directory) : path_(directory / (format_id(generate_random_id()) + ".tmp")) {
+  TemporaryLink(io::File& file, const fs::path& directory)
+      : path_(directory / (format_id(generate_random_id()) + ".tmp")) {
     file.link(path_);
   }
   TemporaryLink(const TemporaryLink&) = delete;
@@ -58,7 +59,7 @@ class TemporaryLink {
   ~TemporaryLink() { unlink(path_.c_str()); }
 
   void rename_to(const fs::path& path) const {
-    if (::rename(path_.c_str(), path.c_str()) != 0) throw_io_error(errno, "cannot create " + path.string());
+    if (::rename(path_.c_str(), path.c_str()) != 0) io::throw_io_error(errno, "cannot create " + path.string());
   }
 
  private:
@@ -67,7 +68,7 @@ class TemporaryLink {
 
 }  // namespace
 
-ManagedDirectory::ManagedDirectory(Disk& disk) : disk_(disk) {
+ManagedDirectory::ManagedDirectory(io::Disk& disk) : disk_(disk) {
   if (!disk_.is_usable()) return;
   const fs::path root = get_directory(0).parent_path();
   try {
@@ -76,8 +77,8 @@ ManagedDirectory::ManagedDirectory(Disk& disk) : disk_(disk) {
       if (const auto dataset_id = parse_id(path.filename())) scan_dataset(*dataset_id);
     }
     // The previous process may have ended before it synced these entries.
-    File::open_directory(root)->sync();
-    File::open_directory(disk_.get_directory())->sync();
+    io::File::open_directory(root)->sync();
+    io::File::open_directory(disk_.get_directory())->sync();
   } catch (const IoError& error) {
     disk_.mark_failed(error.what());
   }
@@ -96,7 +97,7 @@ void ManagedDirectory::scan_dataset(std::uint64_t dataset_id) {
       dataset.commit_times[*file_id] = Clock::now();
     }
   }
-  File::open_directory(get_directory(dataset_id))->sync();
+  io::File::open_directory(get_directory(dataset_id))->sync();
 }
 
 std::vector<pb::StoredDataset> ManagedDirectory::list_datasets() const {
@@ -123,8 +124,8 @@ bool ManagedDirectory::is_deleted(std::uint64_t dataset_id) const {
   return deleted_dataset_ids_.contains(dataset_id);
 }
 
-std::shared_ptr<File> ManagedDirectory::open_data(std::uint64_t dataset_id, std::uint64_t file_id,
-                                                  std::uint64_t expected_size) const {
+std::shared_ptr<io::File> ManagedDirectory::open_data(std::uint64_t dataset_id, std::uint64_t file_id,
+                                                      std::uint64_t expected_size) const {
   const fs::path path = get_data_path(dataset_id, file_id);
   {
     const std::lock_guard lock(mutex_);
@@ -132,15 +133,15 @@ std::shared_ptr<File> ManagedDirectory::open_data(std::uint64_t dataset_id, std:
       throw IoError("{} is missing or incomplete", path.string());
     }
   }
-  std::shared_ptr<File> file = File::open_for_reading(path);
+  std::shared_ptr<io::File> file = io::File::open_for_reading(path);
   if (const std::uint64_t size = file->get_status().size; size != expected_size) {
     throw CorruptionError("{} has size={}, expected {}", path.string(), size, expected_size);
   }
   return file;
 }
 
-std::shared_ptr<File> ManagedDirectory::open_checksums(std::uint64_t dataset_id, std::uint64_t file_id) const {
-  return File::open_for_reading(get_checksum_path(dataset_id, file_id));
+std::shared_ptr<io::File> ManagedDirectory::open_checksums(std::uint64_t dataset_id, std::uint64_t file_id) const {
+  return io::File::open_for_reading(get_checksum_path(dataset_id, file_id));
 }
 
 void ManagedDirectory::mark_corrupt(std::uint64_t file_id) {
@@ -153,8 +154,9 @@ bool ManagedDirectory::is_corrupt(std::uint64_t file_id) const {
   return corrupt_file_ids_.contains(file_id);
 }
 
-void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_id, const std::shared_ptr<File>& data,
-                                   const std::shared_ptr<File>& checksums, const std::stop_token& stop) {
+void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_id,
+                                   const std::shared_ptr<io::File>& data, const std::shared_ptr<io::File>& checksums,
+                                   const std::stop_token& stop) {
   const fs::path directory = get_directory(dataset_id);
   std::unique_lock directory_lock = lock_for_commit(dataset_id);
   create_private_directory(directory);
@@ -163,9 +165,9 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
   const bool is_new_directory = !datasets_.contains(dataset_id);
   directory_lock.unlock();
 
-  std::vector<DiskFuture> syncs{disk_.submit_sync(data), disk_.submit_sync(checksums)};
-  if (is_new_directory) syncs.push_back(disk_.submit_sync(File::open_directory(directory.parent_path())));
-  for (const DiskFuture& sync : syncs) sync.wait(stop);
+  std::vector<io::DiskFuture> syncs{disk_.submit_sync(data), disk_.submit_sync(checksums)};
+  if (is_new_directory) syncs.push_back(disk_.submit_sync(io::File::open_directory(directory.parent_path())));
+  for (const io::DiskFuture& sync : syncs) sync.wait(stop);
 
   directory_lock = lock_for_commit(dataset_id);
   data_link.rename_to(get_data_path(dataset_id, file_id));
@@ -175,7 +177,7 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
     const std::lock_guard lock(mutex_);
     datasets_.at(dataset_id).commit_times[file_id] = Clock::now();
   }
-  const std::shared_ptr<File> directory_file = File::open_directory(directory);
+  const std::shared_ptr<io::File> directory_file = io::File::open_directory(directory);
   directory_lock.unlock();
   disk_.sync(directory_file, stop);
 
@@ -190,8 +192,8 @@ void ManagedDirectory::publish_dataset(std::uint64_t dataset_id, const std::set<
   std::unique_lock directory_lock(directory_mutex_);
   if (!datasets_.contains(dataset_id) || datasets_.at(dataset_id).is_published) return;
   delete_files(dataset_id, decision_time, [&](std::uint64_t file_id) { return !file_ids.contains(file_id); });
-  const std::shared_ptr<File> marker = File::create(get_directory(dataset_id) / kPublishedMarker);
-  const std::shared_ptr<File> directory_file = File::open_directory(get_directory(dataset_id));
+  const std::shared_ptr<io::File> marker = io::File::create(get_directory(dataset_id) / kPublishedMarker);
+  const std::shared_ptr<io::File> directory_file = io::File::open_directory(get_directory(dataset_id));
   {
     const std::lock_guard lock(mutex_);
     datasets_.at(dataset_id).is_published = true;
@@ -239,10 +241,10 @@ void ManagedDirectory::delete_dataset(std::uint64_t dataset_id, const std::stop_
   if (rmdir(directory.c_str()) != 0) {
     // Files that somebody else has put there keep the directory.
     if (errno == ENOENT || errno == ENOTEMPTY) return;
-    throw_io_error(errno, "cannot delete " + directory.string());
+    io::throw_io_error(errno, "cannot delete " + directory.string());
   }
   directory_lock.unlock();
-  disk_.sync(File::open_directory(directory.parent_path()), stop);
+  disk_.sync(io::File::open_directory(directory.parent_path()), stop);
 }
 
 std::unique_lock<std::mutex> ManagedDirectory::lock_for_commit(std::uint64_t dataset_id) {
@@ -263,4 +265,4 @@ fs::path ManagedDirectory::get_checksum_path(std::uint64_t dataset_id, std::uint
   return get_data_path(dataset_id, file_id).replace_extension(".crc");
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -12,15 +12,15 @@
 #include "proto/control.pb.h"
 #include "util/thread_pool.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // The managed files on one disk, below DISK/data. docs/storage-format.md describes the layout. Thread-safe.
 class ManagedDirectory {
  public:
   // Scans the directory and deletes the temporary files of an earlier process. An error marks the disk failed.
-  explicit ManagedDirectory(Disk& disk);
+  explicit ManagedDirectory(io::Disk& disk);
 
-  Disk& get_disk() const { return disk_; }
+  io::Disk& get_disk() const { return disk_; }
   // Threads for calls of commit_file().
   ThreadPool& get_commit_threads() { return commit_threads_; }
 
@@ -31,8 +31,9 @@ class ManagedDirectory {
   bool is_deleted(std::uint64_t dataset_id) const;
 
   // Opens the records of a complete file. Throws IoError, and CorruptionError unless it has `expected_size` bytes.
-  std::shared_ptr<File> open_data(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t expected_size) const;
-  std::shared_ptr<File> open_checksums(std::uint64_t dataset_id, std::uint64_t file_id) const;
+  std::shared_ptr<io::File> open_data(std::uint64_t dataset_id, std::uint64_t file_id,
+                                      std::uint64_t expected_size) const;
+  std::shared_ptr<io::File> open_checksums(std::uint64_t dataset_id, std::uint64_t file_id) const;
 
   // A corrupt file stays readable, because its other blocks may be the only copy. Writing it again clears the mark.
   void mark_corrupt(std::uint64_t file_id);
@@ -40,8 +41,8 @@ class ManagedDirectory {
 
   // Durably turns two fully written anonymous files into a complete file, replacing an earlier copy. Blocks.
   // Throws RefusedError if the dataset has been deleted, IoError and CancelledError.
-  void commit_file(std::uint64_t dataset_id, std::uint64_t file_id, const std::shared_ptr<File>& data,
-                   const std::shared_ptr<File>& checksums, const std::stop_token& stop);
+  void commit_file(std::uint64_t dataset_id, std::uint64_t file_id, const std::shared_ptr<io::File>& data,
+                   const std::shared_ptr<io::File>& checksums, const std::stop_token& stop);
 
   // Unless the published marker exists, deletes the files that were complete at `decision_time` and are not in
   // `file_ids`, and writes the marker. Blocks.
@@ -72,7 +73,7 @@ class ManagedDirectory {
   std::filesystem::path get_data_path(std::uint64_t dataset_id, std::uint64_t file_id) const;
   std::filesystem::path get_checksum_path(std::uint64_t dataset_id, std::uint64_t file_id) const;
 
-  Disk& disk_;
+  io::Disk& disk_;
   // Orders changes of directory entries. It is held across system calls, and taken before mutex_.
   std::mutex directory_mutex_;
   mutable std::mutex mutex_;
@@ -83,4 +84,4 @@ class ManagedDirectory {
   ThreadPool commit_threads_{4};
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -6,7 +6,7 @@
 #include "util/error.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
 std::vector<Extent> list_whole_files(const pb::Partition& partition) {
@@ -88,4 +88,4 @@ std::filesystem::path get_managed_path(const std::filesystem::path& disk_directo
   return get_dataset_directory(disk_directory, dataset_id) / (format_id(file_id) + ".dat");
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -7,7 +7,7 @@
 #include "proto/dataset.pb.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // Managed files have one checksum per block of this size.
 inline constexpr std::size_t kChecksumBlockSize = 16 * kKiB;
@@ -53,4 +53,4 @@ std::filesystem::path get_dataset_directory(const std::filesystem::path& disk_di
 std::filesystem::path get_managed_path(const std::filesystem::path& disk_directory, std::uint64_t dataset_id,
                                        std::uint64_t file_id);
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

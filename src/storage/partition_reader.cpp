@@ -11,7 +11,7 @@
 #include "util/logging.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
 // Memory is divided into at least this many buffers, so that several disks work at once.
@@ -185,4 +185,4 @@ Buffer PartitionReader::read_next(const std::stop_token& stop) {
   return {};
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -7,7 +7,7 @@
 #include "storage/storage_context.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // Returns a partition that consists of `file`, for reading one file.
 pb::Partition make_single_file_partition(const pb::DataFile& file);
@@ -43,4 +43,4 @@ class PartitionReader {
   std::unique_ptr<State> state_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -5,7 +5,7 @@
 
 #include "storage/peer_protocol.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
 // Bounds a call to a peer that answers probes but makes no progress.
@@ -39,8 +39,8 @@ ErrorCode get_error_code(const std::exception_ptr& exception) {
 
 }  // namespace
 
-void PeerClient::start_call(RpcRequest request, Seconds failure_timeout, const std::stop_token& stop,
-                            RpcClient::Callback callback) {
+void PeerClient::start_call(net::RpcRequest request, Seconds failure_timeout, const std::stop_token& stop,
+                            net::RpcClient::Callback callback) {
   std::stop_token failure_token;
   {
     const std::lock_guard lock(mutex_);
@@ -54,7 +54,7 @@ void PeerClient::start_call(RpcRequest request, Seconds failure_timeout, const s
   }
   const auto combined_stop = std::make_shared<CombinedStop>(stop, failure_token);
   auto on_response = [this, address = request.address, failure_timeout, failure_token, combined_stop,
-                      callback = std::move(callback)](std::exception_ptr error, RpcResponse response) {
+                      callback = std::move(callback)](std::exception_ptr error, net::RpcResponse response) {
     if (error && failure_token.stop_requested()) {
       error = std::make_exception_ptr(UnavailableError("the worker at {} did not answer within failure_timeout={} s",
                                                        address, failure_timeout.count()));
@@ -130,7 +130,7 @@ void PeerClient::monitor_peers(const std::stop_token& stop) {
 
 void PeerClient::probe_peer(const std::string& address, Seconds timeout) {
   const Clock::time_point start_time = Clock::now();
-  const auto on_response = [this, address, start_time](const std::exception_ptr& error, const RpcResponse&) {
+  const auto on_response = [this, address, start_time](const std::exception_ptr& error, const net::RpcResponse&) {
     std::unique_lock lock(mutex_);
     Peer& peer = peers_[address];
     peer.is_probing = false;
@@ -146,4 +146,4 @@ void PeerClient::probe_peer(const std::string& address, Seconds timeout) {
                          on_response);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

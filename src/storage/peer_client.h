@@ -5,25 +5,25 @@
 #include <mutex>
 #include <string>
 
-#include "net/rpc_client.h"
+#include "net/rpc/rpc_client.h"
 #include "proto/storage.pb.h"
 #include "util/clock.h"
 #include "util/thread_pool.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // Calls the PeerService of other workers. A call may queue there for minutes behind a busy disk, so it has no short
 // timeout. Instead, a peer with overdue calls is probed, and all its calls fail if it does not answer. One instance
 // serves a whole process. Thread-safe.
 class PeerClient {
  public:
-  explicit PeerClient(Transport& transport) : rpc_client_(transport) {}
+  explicit PeerClient(net::Transport& transport) : rpc_client_(transport) {}
   ~PeerClient() { monitor_thread_.shut_down(); }
 
   // Like RpcClient::start_call(), but ignores request.timeout. The call fails with UnavailableError if a probe of the
   // peer is not answered within `failure_timeout`.
-  void start_call(RpcRequest request, Seconds failure_timeout, const std::stop_token& stop,
-                  RpcClient::Callback callback);
+  void start_call(net::RpcRequest request, Seconds failure_timeout, const std::stop_token& stop,
+                  net::RpcClient::Callback callback);
 
   // Returns whether the latest call or probe found the peer unreachable.
   bool is_unreachable(const std::string& address) const;
@@ -66,7 +66,7 @@ class PeerClient {
   bool is_monitoring_ = false;
   ThreadPool monitor_thread_{1};
   // Last, because its destructor runs the callbacks of pending calls.
-  RpcClient rpc_client_;
+  net::RpcClient rpc_client_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

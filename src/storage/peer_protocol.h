@@ -4,7 +4,7 @@
 
 #include "storage/replica_reader.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // RPC methods of PeerService. proto/storage.proto has their messages.
 inline constexpr std::uint32_t kProbeMethodId = 1;
@@ -20,4 +20,4 @@ inline constexpr std::size_t kPeerServiceReserveBytes = 4 * kMiB;
 inline constexpr std::size_t kMaxTransferSize = kPeerServiceReserveBytes - kChecksumBlockSize;
 static_assert(get_read_capacity(kMaxTransferSize) <= kPeerServiceReserveBytes);
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -12,10 +12,10 @@
 #include "storage/replica_writer.h"
 #include "storage/transfer_memory.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
-using Call = std::shared_ptr<RpcCall>;
+using Call = std::shared_ptr<net::RpcCall>;
 
 // Each unfinished file holds one descriptor.
 constexpr std::size_t kMaxUnfinishedFileCount = 4096;
@@ -47,12 +47,12 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   bool take_memory_shortage() { return has_memory_shortage_.exchange(false); }
 
   void handle_write(const Call& call) {
-    const auto request = parse_message<pb::WriteFileRequest>(call->get_body());
+    const auto request = net::parse_message<pb::WriteFileRequest>(call->get_body());
     const std::size_t size = call->get_payload_size();
     if (size == 0 || size % kIoAlignment != 0 || request.offset() % kIoAlignment != 0) {
       throw InvalidInputError("offset={} and size={} must be multiples of {}", request.offset(), size, kIoAlignment);
     }
-    Disk& disk = store_.get_disks().get_disk(request.write().disk_index());
+    io::Disk& disk = store_.get_disks().get_disk(request.write().disk_index());
     auto write = [call, &disk, writer = find_or_create_writer(request.write()),
                   offset = request.offset()](const std::shared_ptr<Buffer>& bytes) {
       writer->write(offset, bytes, [call, &disk](const std::exception_ptr& error) {
@@ -73,7 +73,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   }
 
   void handle_finish(const Call& call) {
-    const auto request = parse_message<pb::FinishFileRequest>(call->get_body());
+    const auto request = net::parse_message<pb::FinishFileRequest>(call->get_body());
     // The checksums of a file of 256 GiB.
     constexpr std::size_t kMaxPayloadSize = 65 * kMiB;
     if (call->get_payload_size() > kMaxPayloadSize) {
@@ -90,14 +90,14 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   }
 
   void handle_abort(const Call& call) {
-    const auto request = parse_message<pb::AbortFileRequest>(call->get_body());
+    const auto request = net::parse_message<pb::AbortFileRequest>(call->get_body());
     abort_writes([&](const pb::ReplicaWrite& write) { return write.write_id() == request.write_id(); });
     call->reply(pb::EmptyReply());
   }
 
   void handle_read(const Call& call) {
-    const auto request = parse_message<pb::ReadFileRequest>(call->get_body());
-    validate_record_size(request.record_size());
+    const auto request = net::parse_message<pb::ReadFileRequest>(call->get_body());
+    record::validate_record_size(request.record_size());
     if (request.record_count() > kMaxTransferSize / request.record_size()) {
       throw InvalidInputError("record_count={} of record_size={} exceeds the limit of {} bytes", request.record_count(),
                               request.record_size(), kMaxTransferSize);
@@ -206,7 +206,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   std::map<std::uint64_t, UnfinishedFile> unfinished_files_;
 };
 
-PeerService::PeerService(Transport& transport, FileStore& store, std::shared_ptr<MemoryArena> arena)
+PeerService::PeerService(net::Transport& transport, FileStore& store, std::shared_ptr<MemoryArena> arena)
     : handlers_(std::make_shared<Handlers>(store, std::move(arena))) {
   methods_.emplace_back(transport, kProbeMethodId, std::bind_front(&Handlers::handle_probe, handlers_));
   methods_.emplace_back(transport, kWriteFileMethodId, std::bind_front(&Handlers::handle_write, handlers_));
@@ -226,4 +226,4 @@ void PeerService::abort_writes(std::uint64_t dataset_id) {
   handlers_->abort_writes([&](const pb::ReplicaWrite& write) { return write.dataset_id() == dataset_id; });
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

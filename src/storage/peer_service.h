@@ -3,10 +3,10 @@
 #include <deque>
 #include <memory>
 
-#include "net/rpc_server.h"
+#include "net/rpc/rpc_server.h"
 #include "storage/file_store.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // Serves reads and writes of this worker's files to other workers and to clients. Requests wait for memory instead of
 // failing. Thread-safe.
@@ -14,7 +14,7 @@ class PeerService {
  public:
   // Takes kPeerServiceReserveBytes from `arena`. `transport` and `store` must outlive the service, and `transport` must
   // also outlive the store's disks.
-  PeerService(Transport& transport, FileStore& store, std::shared_ptr<MemoryArena> arena);
+  PeerService(net::Transport& transport, FileStore& store, std::shared_ptr<MemoryArena> arena);
   ~PeerService();
 
   // Discards the unfinished files of a dataset, whose writers may have died.
@@ -27,7 +27,7 @@ class PeerService {
   class Handlers;
 
   const std::shared_ptr<Handlers> handlers_;
-  std::deque<RpcMethod> methods_;
+  std::deque<net::RpcMethod> methods_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -6,19 +6,19 @@
 #include "storage/peer_protocol.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 PieceRead::PieceRead(const StorageContext& context, const std::string& address, const pb::ReadFileRequest& request,
                      Buffer buffer)
     : address_(address), expected_size_(request.record_count() * request.record_size()) {
-  const auto promise = std::make_shared<std::promise<RpcResponse>>();
+  const auto promise = std::make_shared<std::promise<net::RpcResponse>>();
   remote_response_ = promise->get_future();
   context.peers->start_call({.address = address,
                              .method_id = kReadFileMethodId,
                              .body = request.SerializeAsString(),
                              .response_buffer = std::move(buffer)},
                             context.failure_timeout, stop_source_.get_token(),
-                            [promise](const std::exception_ptr& error, RpcResponse response) {
+                            [promise](const std::exception_ptr& error, net::RpcResponse response) {
                               error ? promise->set_exception(error) : promise->set_value(std::move(response));
                             });
 }
@@ -34,14 +34,14 @@ Buffer PieceRead::wait_local(const std::stop_token& stop) {
 
 Buffer PieceRead::wait_remote(const std::stop_token& stop) {
   const std::stop_callback cancel(stop, [this] { stop_source_.request_stop(); });
-  RpcResponse response;
+  net::RpcResponse response;
   try {
     response = remote_response_.get();
   } catch (const Error& error) {
     throw_if_cancelled(stop);
     throw UnavailableError("{}", error.what());
   }
-  const auto reply = parse_message<pb::ReadFileReply>(response.body);
+  const auto reply = net::parse_message<pb::ReadFileReply>(response.body);
   if (!reply.input_change().empty()) throw InputChangedError("{}", reply.input_change());
   if (response.payload.size() != expected_size_) {
     throw UnavailableError("{} sent size={}, expected {}", address_, response.payload.size(), expected_size_);
@@ -49,4 +49,4 @@ Buffer PieceRead::wait_remote(const std::stop_token& stop) {
   return std::move(response.payload);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -3,11 +3,11 @@
 #include <future>
 #include <string>
 
-#include "net/rpc_client.h"
+#include "net/rpc/rpc_client.h"
 #include "proto/storage.pb.h"
 #include "storage/replica_reader.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // A pending read of consecutive records from a local or a remote replica. Destruction cancels it. Not thread-safe.
 class PieceRead {
@@ -34,8 +34,8 @@ class PieceRead {
   PendingRead local_read_;
   std::string address_;
   std::size_t expected_size_ = 0;
-  std::future<RpcResponse> remote_response_;
+  std::future<net::RpcResponse> remote_response_;
   std::stop_source stop_source_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
 // Entries are searched linearly.
@@ -36,4 +36,4 @@ void ReaderCache::clear() {
   total_size_ = 0;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -7,7 +7,7 @@
 #include "proto/storage.pb.h"
 #include "storage/replica_reader.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // Keeps the readers of recently requested files, so that each request does not reread its file's checksums.
 // Thread-safe.
@@ -36,4 +36,4 @@ class ReaderCache {
   std::size_t total_size_ = 0;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -5,7 +5,7 @@
 #include "storage/peer_protocol.h"
 #include "storage/replica_writer.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
 // Passes the outcome of several requests to one callback. Used on the event loop thread only.
@@ -43,9 +43,10 @@ class RemoteReplicaWriter final : public ReplicaWriter {
   void finish(std::shared_ptr<const Buffer> checksums, Callback callback) override {
     pb::FinishFileRequest request;
     *request.mutable_write() = write_;
-    start_call(
-        kFinishFileMethodId, request, std::move(checksums), stop_source_.get_token(),
-        [callback = std::move(callback)](const std::exception_ptr& error, const RpcResponse&) { callback(error); });
+    start_call(kFinishFileMethodId, request, std::move(checksums), stop_source_.get_token(),
+               [callback = std::move(callback)](const std::exception_ptr& error, const net::RpcResponse&) {
+                 callback(error);
+               });
   }
 
   void cancel() override {
@@ -53,7 +54,7 @@ class RemoteReplicaWriter final : public ReplicaWriter {
     pb::AbortFileRequest request;
     request.set_write_id(write_.write_id());
     // If this is lost, the peer discards the file when the dataset is published or abandoned.
-    start_call(kAbortFileMethodId, request, nullptr, {}, [](const std::exception_ptr&, const RpcResponse&) {});
+    start_call(kAbortFileMethodId, request, nullptr, {}, [](const std::exception_ptr&, const net::RpcResponse&) {});
   }
 
   double estimate_write_seconds(std::size_t size) const override {
@@ -67,7 +68,7 @@ class RemoteReplicaWriter final : public ReplicaWriter {
     request.set_offset(offset);
     peers_.record_write_start(address_, write_.disk_index(), piece->size());
     auto on_response = [&peers = peers_, address = address_, disk_index = write_.disk_index(), size = piece->size(),
-                        group = std::move(group)](const std::exception_ptr& error, const RpcResponse& response) {
+                        group = std::move(group)](const std::exception_ptr& error, const net::RpcResponse& response) {
       pb::WriteFileReply reply;
       const bool has_reply = !error && reply.ParseFromString(response.body);
       peers.record_write_end(address, disk_index, size, has_reply ? &reply : nullptr);
@@ -77,7 +78,8 @@ class RemoteReplicaWriter final : public ReplicaWriter {
   }
 
   void start_call(std::uint32_t method_id, const google::protobuf::MessageLite& body,
-                  std::shared_ptr<const Buffer> payload, const std::stop_token& stop, RpcClient::Callback callback) {
+                  std::shared_ptr<const Buffer> payload, const std::stop_token& stop,
+                  net::RpcClient::Callback callback) {
     has_started_ = true;
     peers_.start_call(
         {.address = address_, .method_id = method_id, .body = body.SerializeAsString(), .payload = std::move(payload)},
@@ -99,4 +101,4 @@ std::shared_ptr<ReplicaWriter> create_remote_writer(const StorageContext& contex
   return std::make_shared<RemoteReplicaWriter>(context, address, write);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

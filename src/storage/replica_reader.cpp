@@ -7,15 +7,15 @@
 #include "storage/buffers.h"
 #include "storage/file_store.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
 // Enough for a data file of almost 4 TiB.
 constexpr std::size_t kMaxChecksumFileSize = kGiB;
 
-DiskRequest make_read_request(std::shared_ptr<File> file, std::uint64_t offset, std::size_t size,
-                              const std::shared_ptr<Buffer>& buffer) {
-  return {.direction = IoDirection::kRead,
+io::DiskRequest make_read_request(std::shared_ptr<io::File> file, std::uint64_t offset, std::size_t size,
+                                  const std::shared_ptr<Buffer>& buffer) {
+  return {.direction = io::IoDirection::kRead,
           .file = std::move(file),
           .offset = offset,
           .spans = {{buffer->data(), round_up(size, kIoAlignment)}},
@@ -31,9 +31,9 @@ struct ReplicaReader::Source {
   std::uint64_t get_size() const { return info.record_count * info.record_size; }
   ManagedDirectory& get_directory() const { return store.get_directory(replica.disk_index()); }
 
-  std::shared_ptr<File> open_file() {
+  std::shared_ptr<io::File> open_file() {
     const std::lock_guard lock(mutex);
-    std::shared_ptr<File> file = shared_file.lock();
+    std::shared_ptr<io::File> file = shared_file.lock();
     if (file) return file;
     file = replica.has_imported() ? store.open_imported_file(replica.imported())
                                   : get_directory().open_data(info.dataset_id, info.file_id, get_size());
@@ -44,10 +44,10 @@ struct ReplicaReader::Source {
   void request_checksums() {
     const std::lock_guard lock(mutex);
     if (checksum_read) return;
-    std::shared_ptr<File> file = get_directory().open_checksums(info.dataset_id, info.file_id);
+    std::shared_ptr<io::File> file = get_directory().open_checksums(info.dataset_id, info.file_id);
     const std::size_t size = std::clamp<std::size_t>(file->get_status().size, 1, kMaxChecksumFileSize);
     checksum_buffer = std::make_shared<Buffer>(allocate_heap_buffer(size));
-    DiskRequest request = make_read_request(std::move(file), 0, size, checksum_buffer);
+    io::DiskRequest request = make_read_request(std::move(file), 0, size, checksum_buffer);
     request.is_urgent = true;
     checksum_read = get_directory().get_disk().submit(std::move(request));
   }
@@ -71,8 +71,8 @@ struct ReplicaReader::Source {
   const DataFileInfo info;
   const pb::Replica replica;
   std::mutex mutex;
-  std::weak_ptr<File> shared_file;
-  std::optional<DiskFuture> checksum_read;
+  std::weak_ptr<io::File> shared_file;
+  std::optional<io::DiskFuture> checksum_read;
   std::shared_ptr<Buffer> checksum_buffer;
   std::optional<pb::ChecksumFile> checksums;
 };
@@ -105,7 +105,7 @@ struct PendingRead::State {
   }
 
   std::shared_ptr<ReplicaReader::Source> source;
-  std::shared_ptr<File> file;
+  std::shared_ptr<io::File> file;
   std::shared_ptr<Buffer> buffer;
   bool has_checksums = false;
   // Set by wait_for_transfer(), and owned by `source`.
@@ -114,7 +114,7 @@ struct PendingRead::State {
   std::uint64_t read_offset = 0;
   std::size_t read_size = 0;
   MutableBytes records;
-  DiskFuture future;
+  io::DiskFuture future;
   std::stop_source stop_source;
 };
 
@@ -168,9 +168,10 @@ PendingRead ReplicaReader::read(std::uint64_t first_record, std::uint64_t record
   state->records = {buffer.data() + (start - state->read_offset), end - start};
   state->buffer = std::make_shared<Buffer>(std::move(buffer));
 
-  DiskCallback callback = state->future.make_callback();
+  io::DiskCallback callback = state->future.make_callback();
   if (on_complete) {
-    callback = [state, complete = std::move(callback), on_complete = std::move(on_complete)](const DiskResult& result) {
+    callback = [state, complete = std::move(callback),
+                on_complete = std::move(on_complete)](const io::DiskResult& result) {
       complete(result);
       on_complete(PendingRead(state));
     };
@@ -178,7 +179,7 @@ PendingRead ReplicaReader::read(std::uint64_t first_record, std::uint64_t record
   try {
     state->file = source_->open_file();
     if (state->has_checksums) source_->request_checksums();
-    DiskRequest request = make_read_request(state->file, state->read_offset, state->read_size, state->buffer);
+    io::DiskRequest request = make_read_request(state->file, state->read_offset, state->read_size, state->buffer);
     request.is_urgent = mode == ReadMode::kSample;
     request.stop = state->stop_source.get_token();
     source_->get_directory().get_disk().submit(std::move(request), callback);
@@ -188,4 +189,4 @@ PendingRead ReplicaReader::read(std::uint64_t first_record, std::uint64_t record
   return PendingRead(state);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -7,7 +7,7 @@
 #include "storage/manifest_layout.h"
 #include "storage/storage_context.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // Returns the buffer capacity that suffices for a read of `size` bytes of records at any offset.
 constexpr std::size_t get_read_capacity(std::size_t size) {
@@ -74,4 +74,4 @@ class ReplicaReader {
   std::shared_ptr<Source> source_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

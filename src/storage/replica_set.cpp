@@ -8,7 +8,7 @@
 #include "util/random_id.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 ReplicaSet::ReplicaSet(const StorageContext& context, const DataFileInfo& file,
                        const std::vector<ReplicaTarget>& targets)
@@ -141,4 +141,4 @@ void ReplicaSet::throw_if_all_failed() const {
   throw IoError("cannot write any replica of file_id={}: {}", format_id(file_id_), fmt::join(failures, "; "));
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -7,7 +7,7 @@
 
 #include "storage/replica_writer.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // Sends the same writes to all replicas of one file, and drops those that fail. Thread-safe.
 class ReplicaSet final : public std::enable_shared_from_this<ReplicaSet> {
@@ -55,4 +55,4 @@ class ReplicaSet final : public std::enable_shared_from_this<ReplicaSet> {
   std::shared_ptr<const Buffer> checksums_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

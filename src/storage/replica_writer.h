@@ -7,7 +7,7 @@
 #include "proto/storage.pb.h"
 #include "storage/storage_context.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // Writes one replica of a managed file. The file is created by the first write() or finish(). Thread-safe.
 class ReplicaWriter {
@@ -37,4 +37,4 @@ std::shared_ptr<ReplicaWriter> create_local_writer(FileStore& store, const pb::R
 std::shared_ptr<ReplicaWriter> create_remote_writer(const StorageContext& context, const std::string& address,
                                                     const pb::ReplicaWrite& write);
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

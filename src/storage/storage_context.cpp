@@ -3,7 +3,7 @@
 #include "storage/file_store.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 bool StorageContext::is_local(const std::string& worker) const {
   return store != nullptr && store->get_worker_name() == worker;
@@ -32,4 +32,4 @@ void rethrow_as_replica_error(const DataFileInfo& file, const pb::Replica& repli
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -12,11 +12,14 @@
 #include "util/error.h"
 #include "util/memory_arena.h"
 
-namespace pipesort {
+namespace pipesort::net {
+class Transport;
+}
+
+namespace pipesort::storage {
 
 class FileStore;
 class PeerClient;
-class Transport;
 
 // Transport addresses of the live workers by name.
 using WorkerAddresses = google::protobuf::Map<std::string, std::string>;
@@ -24,7 +27,7 @@ using WorkerAddresses = google::protobuf::Map<std::string, std::string>;
 // What readers and writers need to reach local and remote replicas. Cheap to copy; the referents must outlive them.
 struct StorageContext {
   std::shared_ptr<MemoryArena> arena;
-  Transport* transport = nullptr;
+  net::Transport* transport = nullptr;
   PeerClient* peers = nullptr;
   // Null in a client, for which every replica is remote.
   FileStore* store = nullptr;
@@ -72,4 +75,4 @@ class BadReplicaError : public Error {
 // An imported file was modified or replaced after the import. The job must fail.
 using InputChangedError = CodedError<ErrorCode::kFailed, struct InputChangedErrorTag>;
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

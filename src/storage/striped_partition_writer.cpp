@@ -8,7 +8,7 @@
 #include "storage/file_store.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 std::vector<StripeCandidate> get_stripe_candidates(
     const google::protobuf::RepeatedPtrField<pb::OutputCandidate>& candidates,
@@ -106,4 +106,4 @@ pb::Partition StripedPartitionWriter::finish(const std::stop_token& stop) {
   return std::move(partition_);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -10,7 +10,7 @@
 #include "storage/file_writer.h"
 #include "util/buffer_pool.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // The replicas of one file that a StripedPartitionWriter may create.
 using StripeCandidate = std::vector<ReplicaTarget>;
@@ -70,4 +70,4 @@ class StripedPartitionWriter {
   pb::Partition partition_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -5,7 +5,7 @@
 #include "storage/buffers.h"
 #include "storage/peer_protocol.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
 constexpr std::size_t kMaxWaitingRequestCount = 16'384;
@@ -67,4 +67,4 @@ void TransferMemory::grant_requests() {
   is_granting_ = false;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

@@ -7,7 +7,7 @@
 
 #include "util/buffer_pool.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 // Buffers for the requests of a PeerService, granted in order. They come from what the arena has to spare, and
 // otherwise from a reserve, so a request never depends on a task releasing memory. Thread-safe.
@@ -48,4 +48,4 @@ class TransferMemory final : public std::enable_shared_from_this<TransferMemory>
   bool is_granting_ = false;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

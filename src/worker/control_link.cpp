@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "net/delay_monitor.h"
-#include "net/message.h"
+#include "net/transport/delay_monitor.h"
+#include "net/transport/message.h"
 #include "util/logging.h"
 #include "util/overload.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 // Fractions of the failure timeout. The leader sends something at least every 0.2. Giving up on it after 0.5 leaves
@@ -21,7 +21,7 @@ constexpr std::chrono::milliseconds kMinRetryDelay{20};
 
 }  // namespace
 
-ControlLink::ControlLink(Transport& transport, std::vector<std::string> coordinators, ControlHandler& handler)
+ControlLink::ControlLink(net::Transport& transport, std::vector<std::string> coordinators, ControlHandler& handler)
     : transport_(transport), coordinators_(std::move(coordinators)), handler_(handler) {}
 
 void ControlLink::run(const std::stop_token& stop) {
@@ -55,7 +55,7 @@ void ControlLink::request_heartbeat() {
 
 std::string ControlLink::run_connection(const std::string& address, const std::stop_token& stop) {
   is_registered_ = false;
-  const std::unique_ptr<Channel> channel = connect(address);
+  const std::unique_ptr<net::Channel> channel = connect(address);
   pb::WorkerMessage outgoing;
   *outgoing.mutable_registration() = handler_.create_registration();
   channel->send(outgoing);
@@ -104,20 +104,20 @@ std::optional<std::string> ControlLink::apply_message(const std::string& address
   return std::nullopt;
 }
 
-void ControlLink::send_heartbeat(Channel& channel, bool is_periodic) {
+void ControlLink::send_heartbeat(net::Channel& channel, bool is_periodic) {
   pb::WorkerMessage message;
   pb::Heartbeat& heartbeat = *message.mutable_heartbeat() = handler_.create_heartbeat(is_periodic);
   heartbeat.set_delay_seconds(static_cast<float>(transport_.get_delay_monitor().get_local_delay().count()));
   channel.send(message);
 }
 
-std::unique_ptr<Channel> ControlLink::connect(const std::string& address) {
+std::unique_ptr<net::Channel> ControlLink::connect(const std::string& address) {
   {
     const std::lock_guard lock(mutex_);
     events_ = {};
   }
   const auto on_message = [this](const std::string& bytes) {
-    auto message = parse_message<pb::CoordinatorMessage>(bytes);
+    auto message = net::parse_message<pb::CoordinatorMessage>(bytes);
     const std::lock_guard lock(mutex_);
     events_.messages.push_back(std::move(message));
     event_arrived_.notify_one();
@@ -127,7 +127,7 @@ std::unique_ptr<Channel> ControlLink::connect(const std::string& address) {
     events_.close_reason = reason;
     event_arrived_.notify_one();
   };
-  return connect_channel(transport_, address, {on_message, on_close});
+  return net::connect_channel(transport_, address, {on_message, on_close});
 }
 
 ControlLink::Events ControlLink::wait_for_events(Clock::time_point deadline, const std::stop_token& stop) {
@@ -151,4 +151,4 @@ Clock::duration ControlLink::get_timeout_fraction(double fraction) const {
   return std::chrono::duration_cast<Clock::duration>(fraction * failure_timeout_);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

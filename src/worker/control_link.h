@@ -8,11 +8,11 @@
 #include <string>
 #include <vector>
 
-#include "net/channel.h"
+#include "net/rpc/channel.h"
 #include "proto/control.pb.h"
 #include "util/clock.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // A worker sends this many periodic heartbeats in one failure timeout.
 inline constexpr int kWorkerHeartbeatsPerTimeout = 10;
@@ -37,7 +37,7 @@ class ControlHandler {
 // messages are lost notices that.
 class ControlLink {
  public:
-  ControlLink(Transport& transport, std::vector<std::string> coordinators, ControlHandler& handler);
+  ControlLink(net::Transport& transport, std::vector<std::string> coordinators, ControlHandler& handler);
 
   // Returns when `stop` is requested.
   void run(const std::stop_token& stop);
@@ -54,16 +54,16 @@ class ControlLink {
 
   // Returns the reason why the connection ended.
   std::string run_connection(const std::string& address, const std::stop_token& stop);
-  std::unique_ptr<Channel> connect(const std::string& address);
+  std::unique_ptr<net::Channel> connect(const std::string& address);
   Events wait_for_events(Clock::time_point deadline, const std::stop_token& stop);
   // Returns the reason if the connection must end.
   std::optional<std::string> apply_message(const std::string& address, const pb::CoordinatorMessage& message);
-  void send_heartbeat(Channel& channel, bool is_periodic);
+  void send_heartbeat(net::Channel& channel, bool is_periodic);
   // Returns false for a deposed leader.
   bool accept_leader(const pb::CoordinatorMessage& message);
   Clock::duration get_timeout_fraction(double fraction) const;
 
-  Transport& transport_;
+  net::Transport& transport_;
   const std::vector<std::string> coordinators_;
   ControlHandler& handler_;
   Seconds failure_timeout_{10};
@@ -77,4 +77,4 @@ class ControlLink {
   Events events_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -6,7 +6,7 @@
 #include "io/disk_set.h"
 #include "util/file_descriptor.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // Checks the identity markers of a worker's disks, and locks their directories against other workers.
 //
@@ -15,7 +15,7 @@ namespace pipesort {
 class DiskIdentities {
  public:
   // Throws RefusedError if another process holds a disk, and InvalidInputError if no disk is usable.
-  explicit DiskIdentities(DiskSet& disks);
+  explicit DiskIdentities(io::DiskSet& disks);
 
   // Returns 0 for a disk without a marker.
   std::uint64_t get_disk_id(std::size_t disk_index) const { return disk_ids_[disk_index]; }
@@ -25,4 +25,4 @@ class DiskIdentities {
   std::vector<FileDescriptor> locks_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

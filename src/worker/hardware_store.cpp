@@ -1,21 +1,21 @@
 #include "worker/hardware_store.h"
 
 #include "io/calibration.h"
-#include "net/link_calibration.h"
+#include "net/rpc/link_calibration.h"
 #include "proto/storage.pb.h"
 #include "util/json.h"
 #include "util/logging.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::chrono::milliseconds kLinkMeasurementDuration{100};
 
-std::filesystem::path get_calibration_path(const Disk& disk) { return disk.get_directory() / "calibration.json"; }
+std::filesystem::path get_calibration_path(const io::Disk& disk) { return disk.get_directory() / "calibration.json"; }
 
-std::optional<pb::StoredCalibration> read_calibration(const Disk& disk) {
+std::optional<pb::StoredCalibration> read_calibration(const io::Disk& disk) {
   const std::filesystem::path path = get_calibration_path(disk);
   if (std::error_code error; !std::filesystem::exists(path, error)) return std::nullopt;
   try {
@@ -30,26 +30,26 @@ std::optional<pb::StoredCalibration> read_calibration(const Disk& disk) {
 
 }  // namespace
 
-HardwareStore::HardwareStore(const WorkerConfig& config, DiskSet& disks, MemoryArena& arena, Transport& transport,
-                             const std::stop_token& stop)
+HardwareStore::HardwareStore(const WorkerConfig& config, io::DiskSet& disks, MemoryArena& arena,
+                             net::Transport& transport, const std::stop_token& stop)
     : disks_(disks) {
   hardware_.set_memory_bytes(config.memory_bytes);
   hardware_.set_thread_count(config.thread_count);
-  hardware_.set_uses_tls(is_tls_required(config.advertised_address.host, config.force_tls));
+  hardware_.set_uses_tls(net::is_tls_required(config.advertised_address.host, config.force_tls));
   if (!load_calibration()) {
-    const DiskCalibration calibration = calibrate_disks(disks, arena, CalibrationMode::kQuick, stop);
+    const io::DiskCalibration calibration = io::calibrate_disks(disks, arena, io::CalibrationMode::kQuick, stop);
     hardware_.mutable_disks()->Assign(calibration.together.begin(), calibration.together.end());
   }
   // A connection to itself passes through an emulated link, but says nothing about a real one.
   if (hardware_.link_bytes_per_second() == 0 && config.link_bytes_per_second > 0) {
-    const std::string address = format_address(transport.get_listen_address());
-    hardware_.set_link_bytes_per_second(measure_link_rate(transport, address, kLinkMeasurementDuration, stop));
+    const std::string address = net::format_address(transport.get_listen_address());
+    hardware_.set_link_bytes_per_second(net::measure_link_rate(transport, address, kLinkMeasurementDuration, stop));
   }
 }
 
 bool HardwareStore::load_calibration() {
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
-    Disk& disk = disks_.get_disk(index);
+    io::Disk& disk = disks_.get_disk(index);
     pb::DiskRates& rates = *hardware_.add_disks();
     if (!disk.is_usable()) continue;
     const std::optional<pb::StoredCalibration> stored = read_calibration(disk);
@@ -73,7 +73,7 @@ void HardwareStore::store_hardware(const pb::NodeHardware& measured) {
     hardware_.set_link_bytes_per_second(measured.link_bytes_per_second());
   }
   for (int index = 0; index < measured.disks_size(); ++index) {
-    const Disk& disk = disks_.get_disk(index);
+    const io::Disk& disk = disks_.get_disk(index);
     if (!disk.is_usable() || measured.disks(index).read_bytes_per_second() == 0) continue;
     pb::StoredCalibration stored;
     stored.set_format_version(kFormatVersion);
@@ -83,4 +83,4 @@ void HardwareStore::store_hardware(const pb::NodeHardware& measured) {
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -4,18 +4,18 @@
 #include <stop_token>
 
 #include "io/disk_set.h"
-#include "net/transport.h"
+#include "net/transport/transport.h"
 #include "util/memory_arena.h"
 #include "worker/worker_config.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // The measured hardware of this worker. Each disk keeps its part in DISK/calibration.json. Thread-safe.
 class HardwareStore {
  public:
   // Loads the stored calibration. If a usable disk has none, it measures all disks quickly, and an emulated link. That
   // measurement is not stored, because it is taken while the machine may be busy starting. Throws CancelledError.
-  HardwareStore(const WorkerConfig& config, DiskSet& disks, MemoryArena& arena, Transport& transport,
+  HardwareStore(const WorkerConfig& config, io::DiskSet& disks, MemoryArena& arena, net::Transport& transport,
                 const std::stop_token& stop);
 
   pb::NodeHardware get_hardware() const;
@@ -26,9 +26,9 @@ class HardwareStore {
  private:
   bool load_calibration();
 
-  DiskSet& disks_;
+  io::DiskSet& disks_;
   mutable std::mutex mutex_;
   pb::NodeHardware hardware_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -4,7 +4,7 @@
 
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 double convert_to_seconds(const timeval& time) {
@@ -13,12 +13,12 @@ double convert_to_seconds(const timeval& time) {
 
 }  // namespace
 
-pb::NodeUsage measure_usage(const DiskSet& disks, const Transport& transport) {
+pb::NodeUsage measure_usage(const io::DiskSet& disks, const net::Transport& transport) {
   pb::NodeUsage usage;
   for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
     *usage.add_disks() = disks.get_disk(index).get_usage();
   }
-  const LinkUsage link = transport.get_link_usage();
+  const net::LinkUsage link = transport.get_link_usage();
   usage.set_link_bytes_sent(link.bytes_sent);
   usage.set_link_bytes_received(link.bytes_received);
   rusage process{};
@@ -42,4 +42,4 @@ pb::NodeUsage subtract_usage(pb::NodeUsage usage, const pb::NodeUsage& start) {
   return usage;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -1,14 +1,14 @@
 #pragma once
 
 #include "io/disk_set.h"
-#include "net/transport.h"
+#include "net/transport/transport.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // Returns the counters of this process since its start. Thread-safe.
-pb::NodeUsage measure_usage(const DiskSet& disks, const Transport& transport);
+pb::NodeUsage measure_usage(const io::DiskSet& disks, const net::Transport& transport);
 
 // Returns the increase of the counters since `start`. The peak RSS is not a counter, and is kept.
 pb::NodeUsage subtract_usage(pb::NodeUsage usage, const pb::NodeUsage& start);
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

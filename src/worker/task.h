@@ -10,9 +10,12 @@
 #include "proto/control.pb.h"
 #include "storage/storage_context.h"
 
-namespace pipesort {
-
+namespace pipesort::io {
 class DiskSet;
+}
+
+namespace pipesort::worker {
+
 class PeerMemory;
 class RoundService;
 
@@ -21,8 +24,8 @@ struct WorkerContext {
   std::string name;
   std::uint64_t incarnation = 0;
   // Holds the arena, the transport, the file store and the failure timeout.
-  StorageContext storage;
-  DiskSet* disks = nullptr;
+  storage::StorageContext storage;
+  io::DiskSet* disks = nullptr;
   RoundService* round_service = nullptr;
   PeerMemory* peer_memory = nullptr;
   // As measured when the task was started.
@@ -79,4 +82,4 @@ class Task {
 // worker/round/round_task.h, or create_dataset_task(context, spec.dataset()), declared in worker/tasks/dataset_task.h.
 using TaskFactory = std::function<std::unique_ptr<Task>(const WorkerContext& context, const pb::TaskSpec& spec)>;
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -13,12 +13,12 @@
 #include "util/utf8.h"
 #include "worker/node_usage.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 pb::TaskFailure::Cause get_cause(const Error& error) {
   if (const auto* task_error = dynamic_cast<const TaskError*>(&error)) return task_error->get_cause();
-  if (dynamic_cast<const BadReplicaError*>(&error) != nullptr) return pb::TaskFailure::bad_replica;
+  if (dynamic_cast<const storage::BadReplicaError*>(&error) != nullptr) return pb::TaskFailure::bad_replica;
   const bool is_transient = dynamic_cast<const IoError*>(&error) != nullptr ||
                             dynamic_cast<const CorruptionError*>(&error) != nullptr ||
                             error.get_code() == ErrorCode::kUnavailable || error.get_code() == ErrorCode::kCancelled;
@@ -36,7 +36,7 @@ pb::TaskFailure describe_failure(const std::exception_ptr& exception) {
       failure.set_cause(get_cause(*coded_error));
       code = coded_error->get_code();
     }
-    if (const auto* replica_error = dynamic_cast<const BadReplicaError*>(&error)) {
+    if (const auto* replica_error = dynamic_cast<const storage::BadReplicaError*>(&error)) {
       failure.set_file_id(replica_error->get_file_id());
     }
   }
@@ -166,4 +166,4 @@ void TaskTable::mark_changed(Entry& entry) {
   on_change_();
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

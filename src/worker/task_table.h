@@ -7,7 +7,7 @@
 
 #include "worker/task.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // The tasks of one worker, each on its own thread. Only the destructor blocks. Not thread-safe.
 class TaskTable {
@@ -53,4 +53,4 @@ class TaskTable {
   std::vector<std::unique_ptr<Entry>> released_entries_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

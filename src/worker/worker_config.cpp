@@ -7,14 +7,14 @@
 #include <climits>
 
 #include "io/disk_limits.h"
-#include "net/address_config.h"
+#include "net/transport/address_config.h"
 #include "plan/pipeline_settings.h"
 #include "storage/file_store.h"
 #include "util/config.h"
 #include "util/cpu_count.h"
 #include "util/name.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 constexpr std::int64_t kMaxThreadCount = 4096;
@@ -55,31 +55,32 @@ std::vector<std::filesystem::path> get_resolved_paths(const ConfigTable& table, 
 }
 
 void load_addresses(const ConfigTable& table, WorkerConfig& config) {
-  config.listen_address = get_address(table, "listen_address", "127.0.0.1:7402");
-  config.advertised_address = get_address(table, "advertised_address", format_address(config.listen_address));
+  config.listen_address = net::get_address(table, "listen_address", "127.0.0.1:7402");
+  config.advertised_address = net::get_address(table, "advertised_address", net::format_address(config.listen_address));
   if (config.advertised_address.host == "0.0.0.0" || config.advertised_address.host == "::") {
     table.reject_value(table.contains("advertised_address") ? "advertised_address" : "listen_address",
                        "other workers cannot connect to a wildcard; set advertised_address to this host's address");
   }
-  for (const Address& address : get_addresses(table, "coordinators"))
-    config.coordinators.push_back(format_address(address));
+  for (const net::Address& address : net::get_addresses(table, "coordinators"))
+    config.coordinators.push_back(net::format_address(address));
 }
 
-std::vector<DiskOptions> load_disks(const ConfigTable& table, const ConfigTable& emulation) {
+std::vector<io::DiskOptions> load_disks(const ConfigTable& table, const ConfigTable& emulation) {
   const std::vector<std::filesystem::path> directories = get_resolved_paths(table, "disks");
-  if (directories.empty() || std::ssize(directories) > kMaxDiskCount) {
-    table.reject_value("disks", fmt::format("must list 1 to {} directories", kMaxDiskCount));
+  if (directories.empty() || std::ssize(directories) > io::kMaxDiskCount) {
+    table.reject_value("disks", fmt::format("must list 1 to {} directories", io::kMaxDiskCount));
   }
   const std::vector<std::filesystem::path> emulation_files = emulation.get_paths("disk_files");
   if (!emulation_files.empty() && emulation_files.size() != directories.size()) {
     emulation.reject_value("disk_files", fmt::format("must list one file for each of {} disks", directories.size()));
   }
-  const Seconds io_timeout = table.get_duration("io_timeout", DiskOptions().io_timeout);
+  const Seconds io_timeout = table.get_duration("io_timeout", io::DiskOptions().io_timeout);
   if (io_timeout <= Seconds::zero()) table.reject_value("io_timeout", "must be positive");
-  std::vector<DiskOptions> disks;
+  std::vector<io::DiskOptions> disks;
   for (const std::filesystem::path& directory : directories) {
-    const auto overlaps = [&](const DiskOptions& other) {
-      return is_within_directory(directory, other.directory) || is_within_directory(other.directory, directory);
+    const auto overlaps = [&](const io::DiskOptions& other) {
+      return storage::is_within_directory(directory, other.directory) ||
+             storage::is_within_directory(other.directory, directory);
     };
     if (std::ranges::any_of(disks, overlaps)) {
       table.reject_value("disks", fmt::format("{} overlaps an earlier directory", directory.string()));
@@ -105,8 +106,8 @@ WorkerConfig load_worker_config(const std::filesystem::path& path) {
   config.import_roots = get_resolved_paths(table, "import_roots");
   config.export_roots = get_resolved_paths(table, "export_roots");
   config.memory_bytes = table.get_size("memory");
-  if (config.memory_bytes < kMinWorkerMemoryBytes) {
-    table.reject_value("memory", fmt::format("must be at least {}MiB", kMinWorkerMemoryBytes / kMiB));
+  if (config.memory_bytes < plan::kMinWorkerMemoryBytes) {
+    table.reject_value("memory", fmt::format("must be at least {}MiB", plan::kMinWorkerMemoryBytes / kMiB));
   }
   config.thread_count = table.get_integer("threads", 1, kMaxThreadCount, get_cpu_count());
   config.link_bytes_per_second = emulation.get_rate("link_bandwidth", 0);
@@ -115,4 +116,4 @@ WorkerConfig load_worker_config(const std::filesystem::path& path) {
   return config;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

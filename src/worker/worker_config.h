@@ -5,23 +5,23 @@
 #include <vector>
 
 #include "io/disk.h"
-#include "net/address.h"
+#include "net/transport/address.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // The contents of a worker's configuration file. docs/configuration.md describes the keys.
 struct WorkerConfig {
   std::string name;
   std::string host_name;
   std::string failure_domain;
-  Address listen_address;
+  net::Address listen_address;
   // Port 0 stands for the port that the listener was given.
-  Address advertised_address;
+  net::Address advertised_address;
   std::vector<std::string> coordinators;
   std::filesystem::path credentials_directory;
   bool force_tls = false;
   // All paths are absolute, with symbolic links resolved.
-  std::vector<DiskOptions> disks;
+  std::vector<io::DiskOptions> disks;
   std::vector<std::filesystem::path> import_roots;
   std::vector<std::filesystem::path> export_roots;
   std::uint64_t memory_bytes = 0;
@@ -34,4 +34,4 @@ struct WorkerConfig {
 // Throws InvalidInputError.
 WorkerConfig load_worker_config(const std::filesystem::path& path);
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -2,18 +2,19 @@
 
 #include <unistd.h>
 
+#include "exchange/exchange_router.h"
 #include "plan/pipeline_settings.h"
 #include "util/logging.h"
 #include "util/random_id.h"
 #include "worker/node_usage.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 WorkerNode::WorkerNode(WorkerConfig config, TaskFactory factory, const std::stop_token& stop)
     : config_(std::move(config)),
       incarnation_(generate_random_id()),
-      arena_(std::make_shared<MemoryArena>(get_arena_bytes(config_.memory_bytes))),
-      transport_({.credentials = load_credentials(config_.credentials_directory),
+      arena_(std::make_shared<MemoryArena>(plan::get_arena_bytes(config_.memory_bytes))),
+      transport_({.credentials = net::load_credentials(config_.credentials_directory),
                   .listen_address = config_.listen_address,
                   .force_tls = config_.force_tls,
                   .link_bytes_per_second = config_.link_bytes_per_second,
@@ -29,18 +30,19 @@ WorkerNode::WorkerNode(WorkerConfig config, TaskFactory factory, const std::stop
       tasks_(
           std::move(factory), [this] { return measure_usage(disks_, transport_); },
           [this] { link_.request_heartbeat(); }) {
+  exchange::accept_exchange_connections(transport_);
   spdlog::info("worker_started incarnation={} address={}", format_id(incarnation_),
-               format_address(transport_.get_listen_address()));
+               net::format_address(transport_.get_listen_address()));
 }
 
 pb::Registration WorkerNode::create_registration() {
-  Address address = config_.advertised_address;
+  net::Address address = config_.advertised_address;
   if (address.port == 0) address.port = transport_.get_listen_address().port;
   pb::Registration registration;
   registration.set_worker(config_.name);
   registration.set_incarnation(incarnation_);
   registration.set_process_id(getpid());
-  registration.set_address(format_address(address));
+  registration.set_address(net::format_address(address));
   registration.set_failure_domain(config_.failure_domain);
   registration.set_host(config_.host_name);
   *registration.mutable_hardware() = hardware_.get_hardware();
@@ -71,7 +73,7 @@ pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
 void WorkerNode::reclaim_transfer_memory() {
   if (peer_service_.take_memory_shortage() || arena_->has_waiting_allocation() ||
       round_service_.is_serving(RoundMethod::kFetchPiece)) {
-    close_stalled_callers(transport_, kWorkerHeartbeatsPerTimeout);
+    net::close_stalled_callers(transport_, kWorkerHeartbeatsPerTimeout);
   }
 }
 
@@ -141,4 +143,4 @@ void WorkerNode::list_disk_statuses(google::protobuf::RepeatedPtrField<pb::DiskS
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

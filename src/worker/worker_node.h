@@ -8,12 +8,12 @@
 #include "worker/control_link.h"
 #include "worker/disk_identity.h"
 #include "worker/hardware_store.h"
-#include "worker/round/peer_memory.h"
-#include "worker/round/round_service.h"
+#include "worker/peer_memory.h"
+#include "worker/round_service.h"
 #include "worker/task_table.h"
 #include "worker/worker_config.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // One worker: its disks, memory, services and tasks, and their connection to the coordinator.
 class WorkerNode final : private ControlHandler {
@@ -39,12 +39,12 @@ class WorkerNode final : private ControlHandler {
   const std::uint64_t incarnation_;
   const std::shared_ptr<MemoryArena> arena_;
   PeerMemory peer_memory_{arena_};
-  Transport transport_;
-  DiskSet disks_;
+  net::Transport transport_;
+  io::DiskSet disks_;
   const DiskIdentities identities_;
-  FileStore store_;
-  PeerService peer_service_;
-  PeerClient peer_client_;
+  storage::FileStore store_;
+  storage::PeerService peer_service_;
+  storage::PeerClient peer_client_;
   RoundService round_service_;
   HardwareStore hardware_;
   ControlLink link_;
@@ -57,4 +57,4 @@ class WorkerNode final : private ControlHandler {
   TaskTable tasks_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

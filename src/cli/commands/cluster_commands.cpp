@@ -7,28 +7,28 @@
 #include "util/error.h"
 #include "util/units.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 using SettingsUpdate = std::function<void(ClusterSettings&)>;
 
 struct StartArguments {
   std::string directory;
-  const Profile* profile = nullptr;
+  const plan::Profile* profile = nullptr;
   // One for each option given. They override the profile.
   std::vector<SettingsUpdate> updates;
 };
 
 std::uint64_t parse_worker_memory(const std::string& text) {
   const std::uint64_t bytes = parse_size(text);
-  if (bytes < kMinWorkerMemoryBytes) {
-    throw InvalidInputError("'{}' is below a worker's minimum of {}MiB", text, kMinWorkerMemoryBytes / kMiB);
+  if (bytes < plan::kMinWorkerMemoryBytes) {
+    throw InvalidInputError("'{}' is below a worker's minimum of {}MiB", text, plan::kMinWorkerMemoryBytes / kMiB);
   }
   return bytes;
 }
 
 void apply_arguments(const StartArguments& arguments, ClusterSettings& settings) {
-  if (const Profile* profile = arguments.profile) {
+  if (const plan::Profile* profile = arguments.profile) {
     settings.memory_bytes = profile->memory_bytes;
     settings.disk_count = profile->disk_count;
     settings.thread_count = profile->thread_count;
@@ -57,7 +57,7 @@ void run_start(Context& context, const StartArguments& arguments) {
       fmt::format("cluster is ready with {} worker(s)\nclient configuration: {}\nstatus page: {}://{}/ (token in {})\n",
                   layout.settings.node_count, layout.get_client_config_path().string(),
                   layout.settings.tls ? "https" : "http",
-                  format_address(layout.get_service_address({ProcessRole::kCoordinator, 0})),
+                  net::format_address(layout.get_service_address({ProcessRole::kCoordinator, 0})),
                   layout.get_credentials_directory().string()));
 }
 
@@ -89,7 +89,7 @@ void add_start_command(Context& context, Command group) {
   add_setting("--etcd-members", "M", "Members of the catalog (default: 1)", &ClusterSettings::etcd_member_count,
               make_range_parser(1, kMaxLocalEtcdMemberCount));
   command.add_option("--profile", "NAME", "Emulated hardware: " + list_profile_names(), arguments->profile,
-                     [](const std::string& name) { return &find_profile(name); });
+                     [](const std::string& name) { return &plan::find_profile(name); });
   add_setting("--memory", "SIZE", "Per worker (default: 256MiB)", &ClusterSettings::memory_bytes, parse_worker_memory);
   add_setting("--disks", "D", "Per worker (default: 4)", &ClusterSettings::disk_count,
               make_range_parser(1, kMaxLocalDiskCount));
@@ -151,4 +151,4 @@ void add_cluster_commands(Context& context, Command root) {
   add_throttle_command(context, group);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -3,7 +3,7 @@
 #include "cli/context.h"
 
 // Each function adds one group of commands to `root`. `context` must outlive the parser.
-namespace pipesort {
+namespace pipesort::cli {
 
 // cluster start, stop and throttle.
 void add_cluster_commands(Context& context, Command root);
@@ -21,4 +21,4 @@ void add_plan_command(Context& context, Command root);
 // coordinator, worker, credentials and catalog.
 void add_service_commands(Context& context, Command root);
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

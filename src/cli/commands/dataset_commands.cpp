@@ -9,23 +9,23 @@
 #include "util/json.h"
 #include "util/units.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 constexpr std::uint32_t kMaxUint32 = std::numeric_limits<std::uint32_t>::max();
 
-Tally download_with_progress(Context& context, DownloadOptions options) {
+record::Tally download_with_progress(Context& context, client::DownloadOptions options) {
   ProgressLine progress(context.is_quiet());
   options.on_progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
     progress.show_transfer("download", done_bytes, total_bytes);
   };
-  return download_dataset(context.get_api(), context.get_transport(), options, context.get_stop_token());
+  return client::download_dataset(context.get_api(), context.get_transport(), options, context.get_stop_token());
 }
 
-void run_get(Context& context, const DownloadOptions& options) {
+void run_get(Context& context, const client::DownloadOptions& options) {
   const bool uses_stdout = options.output_path == "-";
   if (uses_stdout && context.is_json()) throw InvalidInputError("--json and FILE=- both need stdout");
-  const Tally tally = download_with_progress(context, options);
+  const record::Tally tally = download_with_progress(context, options);
   if (uses_stdout) return;
   context.print_result(format_json(Json{{"record_count", tally.record_count}, {"checksum", tally.format_checksum()}}),
                        fmt::format("wrote {} records to {}, checksum {}\n", tally.record_count, options.output_path,
@@ -37,7 +37,7 @@ void add_get_command(Context& context, Command root) {
       context.add_client_command(root, "get", "Download a dataset, a partition or a key range, verifying checksums",
                                  {"get output sorted.dat", "get output - --partition 3 | head -c 1000",
                                   "get output part.dat --from-key 40 --to-key 80"});
-  const auto options = std::make_shared<DownloadOptions>();
+  const auto options = std::make_shared<client::DownloadOptions>();
   command.add_string("NAME", "", "Dataset to read", options->name).require();
   command.add_path("FILE", "", "Appears atomically; - is stdout", options->output_path).require();
   command.add_option("--partition", "K", "Only this partition, counted from 0", options->partition_index,
@@ -135,4 +135,4 @@ void add_dataset_commands(Context& context, Command root) {
   add_repair_command(context, root);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

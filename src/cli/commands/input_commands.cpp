@@ -7,7 +7,7 @@
 #include "util/error.h"
 #include "util/units.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 constexpr const char* kDefaultReplicaCount = "2, or 1 on a single node";
@@ -15,7 +15,7 @@ constexpr const char* kDefaultReplicaCount = "2, or 1 on a single node";
 template <typename Request>
 void add_new_dataset_options(Command command, Request& request, const std::string& default_replica_count) {
   command.add_string("NAME", "", "Name of the new dataset", *request.mutable_name()).require();
-  request.set_record_size(kDefaultRecordSize);
+  request.set_record_size(record::kDefaultRecordSize);
   command.add_option("--record-size", "SIZE", "Bytes per record, up to 1MiB (default: 100)",
                      [&request](const std::string& value) { request.set_record_size(parse_record_size(value)); });
   add_output_dataset_options(command, request, default_replica_count);
@@ -31,28 +31,28 @@ void add_generate_command(Context& context, Command root) {
       .add_option("--records", "N", "Number of records",
                   [&request](const std::string& value) { request.set_record_count(parse_count(value)); })
       .require();
-  request.set_distribution(GeneratorOptions().distribution);
+  request.set_distribution(record::GeneratorOptions().distribution);
   command.add_string("--distribution", "D",
-                     fmt::format("One of {} (default: uniform)", fmt::join(get_distribution_names(), ", ")),
+                     fmt::format("One of {} (default: uniform)", fmt::join(record::get_distribution_names(), ", ")),
                      *request.mutable_distribution());
   command.add_option("--seed", "S", "Equal seeds give equal records (default: 0)",
                      [&request](const std::string& value) { request.set_seed(parse_count(value)); });
 }
 
-pb::JobStatus upload_with_progress(Context& context, UploadOptions options) {
-  if (options.request.job_id().empty()) options.request.set_job_id(generate_job_id(options.request));
+pb::JobStatus upload_with_progress(Context& context, client::UploadOptions options) {
+  if (options.request.job_id().empty()) options.request.set_job_id(client::generate_job_id(options.request));
   ProgressLine progress(context.is_quiet());
   options.on_progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
     progress.show_transfer("upload", done_bytes, total_bytes);
   };
-  return upload_dataset(context.get_api(), context.get_transport(), options, context.get_stop_token());
+  return client::upload_dataset(context.get_api(), context.get_transport(), options, context.get_stop_token());
 }
 
 void add_put_command(Context& context, Command root) {
   const Command command = context.add_client_command(
       root, "put", "Upload files, spread evenly over nodes and disks",
       {"put input part-1.dat part-2.dat", "put input /data/tonight --replicas 3", "put input - < records.dat"});
-  const auto options = std::make_shared<UploadOptions>();
+  const auto options = std::make_shared<client::UploadOptions>();
   add_new_dataset_options(command, *options->request.mutable_put(), kDefaultReplicaCount);
   command.add_strings("PATH", "", "Files, directories, or - for stdin, in input order", options->paths).require();
   command.add_option("--header-bytes", "SIZE", "Skip this much at the start of each file", options->header_bytes,
@@ -101,4 +101,4 @@ void add_input_commands(Context& context, Command root) {
   add_import_command(context, root);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

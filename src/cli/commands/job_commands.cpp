@@ -3,7 +3,7 @@
 #include "cli/text_output.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 void print_job_status(Context& context, const std::string& job_id) {
@@ -43,4 +43,4 @@ void add_job_commands(Context& context, Command root) {
   add_job_id_command(context, root, "cancel", "Cancel a job that has not been published", cancel_job);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

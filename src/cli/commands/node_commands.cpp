@@ -2,10 +2,10 @@
 #include "cli/job_runner.h"
 #include "cli/text_output.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
-using NodeOperation = void (ApiClient::*)(const std::string&, const std::stop_token&);
+using NodeOperation = void (client::ApiClient::*)(const std::string&, const std::stop_token&);
 
 void add_node_operation(Context& context, Command nodes, const std::string& name, const std::string& description,
                         NodeOperation operation) {
@@ -27,9 +27,10 @@ void add_nodes_command(Context& context, Command root) {
   });
   add_node_operation(context, nodes, "drain",
                      "Start moving a worker's data away; 'nodes' shows it as drained when done",
-                     &ApiClient::drain_node);
-  add_node_operation(context, nodes, "undrain", "Return a drained worker to service", &ApiClient::undrain_node);
-  add_node_operation(context, nodes, "remove", "Forget a worker that has been stopped", &ApiClient::remove_node);
+                     &client::ApiClient::drain_node);
+  add_node_operation(context, nodes, "undrain", "Return a drained worker to service", &client::ApiClient::undrain_node);
+  add_node_operation(context, nodes, "remove", "Forget a worker that has been stopped",
+                     &client::ApiClient::remove_node);
 }
 
 void add_calibrate_command(Context& context, Command root) {
@@ -53,4 +54,4 @@ void add_node_commands(Context& context, Command root) {
   add_calibrate_command(context, root);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

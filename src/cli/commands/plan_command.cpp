@@ -11,7 +11,7 @@
 #include "util/error.h"
 #include "util/units.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 constexpr std::uint32_t kMaxPlannedNodeCount = 100'000;
@@ -20,11 +20,11 @@ struct PlanArguments {
   std::string input;
   std::optional<std::uint64_t> record_count;
   std::optional<std::uint64_t> input_bytes;
-  SortShape shape;
+  plan::SortShape shape;
   std::optional<std::uint32_t> output_replica_count;
-  SortScenario scenario;
+  plan::SortScenario scenario;
   // Each hardware option overrides the profile or, without one, the live cluster.
-  const Profile* profile = nullptr;
+  const plan::Profile* profile = nullptr;
   std::optional<std::uint32_t> node_count;
   std::optional<std::uint64_t> memory_bytes;
   std::optional<std::uint32_t> disk_count;
@@ -61,9 +61,10 @@ void override_hardware(const PlanArguments& arguments, pb::NodeHardware& node) {
 }
 
 std::vector<pb::NodeHardware> select_hardware(Context& context, const PlanArguments& arguments) {
-  const Profile* profile = arguments.profile;
+  const plan::Profile* profile = arguments.profile;
   if (profile != nullptr && !arguments.node_count) throw InvalidInputError("--profile needs --nodes");
-  if (profile == nullptr && arguments.node_count && arguments.disk_bytes_per_second) profile = &find_profile("ledger");
+  if (profile == nullptr && arguments.node_count && arguments.disk_bytes_per_second)
+    profile = &plan::find_profile("ledger");
   const std::vector<pb::NodeHardware> base =
       profile != nullptr ? std::vector{profile->to_hardware()} : fetch_live_hardware(context);
   std::vector<pb::NodeHardware> nodes;
@@ -73,7 +74,7 @@ std::vector<pb::NodeHardware> select_hardware(Context& context, const PlanArgume
   return nodes;
 }
 
-SortShape get_dataset_shape(Context& context, const std::string& name) {
+plan::SortShape get_dataset_shape(Context& context, const std::string& name) {
   const pb::DatasetList list = context.get_api().list_datasets();
   const auto dataset = std::ranges::find(list.datasets(), name, &pb::DatasetStatus::name);
   if (dataset == list.datasets().end()) throw NotFoundError("dataset {} does not exist", name);
@@ -91,18 +92,18 @@ std::uint64_t select_record_count(const PlanArguments& arguments) {
 }
 
 void run_plan(Context& context, const PlanArguments& arguments) {
-  SortShape shape = arguments.shape;
+  plan::SortShape shape = arguments.shape;
   if (arguments.input.empty()) {
     shape.record_count = select_record_count(arguments);
   } else {
     shape = get_dataset_shape(context, arguments.input);
   }
-  if (shape.record_count > kMaxRecordCount) {
-    throw InvalidInputError("record_count={} exceeds the limit of {}", shape.record_count, kMaxRecordCount);
+  if (shape.record_count > record::kMaxRecordCount) {
+    throw InvalidInputError("record_count={} exceeds the limit of {}", shape.record_count, record::kMaxRecordCount);
   }
   shape.exchange_route = arguments.shape.exchange_route;
   shape.output_replica_count = arguments.output_replica_count.value_or(shape.input_replica_count);
-  const pb::Prediction prediction = predict_sort(select_hardware(context, arguments), shape, arguments.scenario);
+  const pb::Prediction prediction = plan::predict_sort(select_hardware(context, arguments), shape, arguments.scenario);
   context.print_result(prediction, format_prediction(prediction));
 }
 
@@ -125,18 +126,18 @@ void add_input_options(Command command, PlanArguments& arguments) {
 
 void add_hardware_options(Command command, PlanArguments& arguments) {
   command.add_option("--profile", "NAME", "Hardware in place of the live cluster's: " + list_profile_names(),
-                     arguments.profile, [](const std::string& name) { return &find_profile(name); });
+                     arguments.profile, [](const std::string& name) { return &plan::find_profile(name); });
   command.add_option("--nodes", "N", "With --disk-bandwidth it implies the hardware of --profile ledger",
                      arguments.node_count, make_range_parser(1, kMaxPlannedNodeCount));
   command.add_option("--memory", "SIZE", "Per node", arguments.memory_bytes, parse_size);
-  command.add_option("--disks", "D", "Per node", arguments.disk_count, make_range_parser(1, kMaxDiskCount));
+  command.add_option("--disks", "D", "Per node", arguments.disk_count, make_range_parser(1, io::kMaxDiskCount));
   command.add_option("--threads", "T", "Per node", arguments.thread_count, parse_thread_count);
   command.add_option("--disk-bandwidth", "RATE", "Per disk", arguments.disk_bytes_per_second, parse_rate);
   command.add_option("--seek-time", "DURATION", "Per disk request", arguments.seek_time, parse_duration);
   command.add_option("--link-bandwidth", "RATE", "Per node", arguments.link_bytes_per_second, parse_rate);
 }
 
-void add_scenario_options(Command command, SortScenario& scenario) {
+void add_scenario_options(Command command, plan::SortScenario& scenario) {
   command.add_option("--compression-ratio", "X", "Raw size over compressed size (default: 1)",
                      scenario.compression_ratio, parse_real_number);
   command.add_option("--slow-disk", "X", "One disk is X times slower", scenario.slow_disk_factor, parse_real_number);
@@ -161,4 +162,4 @@ void add_plan_command(Context& context, Command root) {
   command.set_action([&context, arguments] { run_plan(context, *arguments); });
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -1,11 +1,11 @@
 #include "cli/commands/commands.h"
 #include "coordinator/server/run_coordinator.h"
-#include "net/credentials.h"
+#include "net/security/credentials.h"
 #include "util/error.h"
 #include "util/json.h"
-#include "worker/worker.h"
+#include "worker/daemon/worker.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 void add_process_command(Command root, const std::string& role, const std::function<void(const std::string&)>& run) {
@@ -22,15 +22,15 @@ struct CredentialsArguments {
 };
 
 void run_credentials_create(Context& context, const CredentialsArguments& arguments) {
-  create_credentials(arguments.directory, arguments.hosts);
+  net::create_credentials(arguments.directory, arguments.hosts);
   context.print_result(format_json(Json{{"directory", arguments.directory}}),
                        fmt::format("created credentials in {}\n", arguments.directory));
 }
 
 void run_credentials_rotate(Context& context, const CredentialsArguments& arguments) {
-  const RotationStage stage = rotate_credentials(arguments.directory, arguments.hosts);
+  const net::RotationStage stage = net::rotate_credentials(arguments.directory, arguments.hosts);
   const int stage_number = static_cast<int>(stage) + 1;
-  const bool is_finished = stage == RotationStage::kFinished;
+  const bool is_finished = stage == net::RotationStage::kFinished;
   context.print_result(
       format_json(Json{{"directory", arguments.directory}, {"stage", stage_number}, {"finished", is_finished}}),
       fmt::format("rotation stage {} of 3: copy {} to every host and restart each process, one at a time{}\n",
@@ -71,10 +71,11 @@ void add_catalog_command(Context& context, Command group, const std::string& nam
 }  // namespace
 
 void add_service_commands(Context& context, Command root) {
-  add_process_command(root, "coordinator",
-                      [&context](const std::string& path) { run_coordinator(path, context.get_stop_token()); });
+  add_process_command(root, "coordinator", [&context](const std::string& path) {
+    coordinator::run_coordinator(path, context.get_stop_token());
+  });
   add_process_command(root, "worker",
-                      [&context](const std::string& path) { run_worker(path, context.get_stop_token()); });
+                      [&context](const std::string& path) { worker::run_worker(path, context.get_stop_token()); });
 
   const Command credentials = root.add_command("credentials", "Create or rotate a cluster's certificates and token",
                                                {"credentials create --directory credentials --host 10.0.0.5"});
@@ -87,8 +88,10 @@ void add_service_commands(Context& context, Command root) {
   const Command catalog = root.add_command("catalog", "Back up or restore the catalog",
                                            {"catalog backup --config /etc/pipesort/coordinator.toml catalog.bak"});
   catalog.require_command();
-  add_catalog_command(context, catalog, "backup", "Write a consistent snapshot of the catalog", back_up_catalog);
-  add_catalog_command(context, catalog, "restore", "Load a snapshot into an empty catalog", restore_catalog);
+  add_catalog_command(context, catalog, "backup", "Write a consistent snapshot of the catalog",
+                      coordinator::back_up_catalog);
+  add_catalog_command(context, catalog, "restore", "Load a snapshot into an empty catalog",
+                      coordinator::restore_catalog);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

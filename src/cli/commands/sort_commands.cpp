@@ -2,18 +2,18 @@
 #include "cli/job_runner.h"
 #include "cli/progress_line.h"
 #include "cli/text_output.h"
-#include "sort/file_sort.h"
+#include "sort/file/file_sort.h"
 #include "util/cpu_count.h"
 #include "util/error.h"
 #include "util/json.h"
 #include "util/units.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 constexpr std::size_t kMaxDefaultThreadCount = 8;
 
-void add_key_option(Command command, KeyFieldMessages& key, const std::string& default_key = "0:10") {
+void add_key_option(Command command, record::KeyFieldMessages& key, const std::string& default_key = "0:10") {
   command
       .add_option("--key", "OFFSET:LENGTH[:desc]",
                   "Key field, compared as unsigned bytes; repeatable (default: " + default_key + ")",
@@ -44,26 +44,26 @@ void add_sort_command(Context& context, Command root) {
 }
 
 struct SortFileArguments {
-  FileSortOptions options;
-  KeyFieldMessages key;
+  sort::FileSortOptions options;
+  record::KeyFieldMessages key;
 };
 
-FileSortResult sort_file_with_progress(Context& context, FileSortOptions options) {
+sort::FileSortResult sort_file_with_progress(Context& context, sort::FileSortOptions options) {
   ProgressLine progress_line(context.is_quiet());
-  options.report_progress = [&](const FileSortProgress& progress) {
+  options.report_progress = [&](const sort::FileSortProgress& progress) {
     const bool is_merging = progress.written_record_count > 0;
     progress_line.show_transfer(
         is_merging ? "merge" : "read",
         (is_merging ? progress.written_record_count : progress.read_record_count) * options.record_size,
         progress.total_record_count * options.record_size);
   };
-  return sort_file(options, context.get_stop_token());
+  return sort::sort_file(options, context.get_stop_token());
 }
 
 void run_sort_file(Context& context, const SortFileArguments& arguments) {
-  FileSortOptions options = arguments.options;
-  if (!arguments.key.empty()) options.key = SortKeyFormat(options.record_size, arguments.key).get_fields();
-  const FileSortResult result = sort_file_with_progress(context, options);
+  sort::FileSortOptions options = arguments.options;
+  if (!arguments.key.empty()) options.key = record::SortKeyFormat(options.record_size, arguments.key).get_fields();
+  const sort::FileSortResult result = sort_file_with_progress(context, options);
   context.print_result(format_json(Json{{"state", "succeeded"},
                                         {"record_count", result.tally.record_count},
                                         {"checksum", result.tally.format_checksum()},
@@ -81,7 +81,7 @@ void add_sort_file_command(Context& context, Command root) {
        "sort-file input.dat output.dat --memory 4GiB --threads 8 --temp-directory /disk1 --temp-directory /disk2"});
   context.add_output_options(command);
   const auto arguments = std::make_shared<SortFileArguments>();
-  FileSortOptions& options = arguments->options;
+  sort::FileSortOptions& options = arguments->options;
   options.thread_count = std::min(get_cpu_count(), kMaxDefaultThreadCount);
   command.add_option("INPUT", "", "File of records", options.input_path, parse_nonempty_string).require();
   command.add_option("OUTPUT", "", "Appears atomically; must not be INPUT", options.output_path, parse_nonempty_string)
@@ -120,4 +120,4 @@ void add_sort_commands(Context& context, Command root) {
   add_verify_command(context, root);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -3,17 +3,17 @@
 #include <fmt/format.h>
 
 #include "io/disk_emulation.h"
-#include "net/credentials.h"
+#include "net/security/credentials.h"
 #include "util/config.h"
 #include "util/cpu_count.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 constexpr std::size_t kMaxDefaultThreadCount = 4;
 
-using AddressGetter = Address (ClusterLayout::*)(ProcessSlot) const;
+using AddressGetter = net::Address (ClusterLayout::*)(ProcessSlot) const;
 
 std::string format_toml_array(std::vector<std::string> values) {
   for (std::string& value : values) value = quote_toml(value);
@@ -24,14 +24,14 @@ std::string format_addresses(const ClusterLayout& layout, ProcessRole role, std:
                              AddressGetter get_address) {
   std::vector<std::string> addresses;
   for (std::uint32_t index = 0; index < count; ++index) {
-    addresses.push_back(format_address((layout.*get_address)({role, index})));
+    addresses.push_back(net::format_address((layout.*get_address)({role, index})));
   }
   return format_toml_array(addresses);
 }
 
 // etcd resolves relative paths against its working directory, which is the process directory.
 std::string format_etcd_config(const ClusterLayout& layout, ProcessSlot slot) {
-  const Credentials credentials = load_credentials(layout.get_credentials_directory());
+  const net::Credentials credentials = net::load_credentials(layout.get_credentials_directory());
   const auto format_path = [&](const std::filesystem::path& path) {
     return path.lexically_relative(layout.get_process_directory(slot)).string();
   };
@@ -42,7 +42,7 @@ std::string format_etcd_config(const ClusterLayout& layout, ProcessSlot slot) {
   for (std::uint32_t index = 0; index < layout.settings.etcd_member_count; ++index) {
     const ProcessSlot member{ProcessRole::kEtcd, index};
     members.push_back(
-        fmt::format("{}=https://{}", member.get_name(), format_address(layout.get_internal_address(member))));
+        fmt::format("{}=https://{}", member.get_name(), net::format_address(layout.get_internal_address(member))));
   }
   constexpr const char* kTemplate = R"(name: {0}
 data-dir: data
@@ -60,8 +60,8 @@ client-transport-security:
 peer-transport-security:
 {4}
 )";
-  return fmt::format(kTemplate, slot.get_name(), format_address(layout.get_service_address(slot)),
-                     format_address(layout.get_internal_address(slot)), fmt::join(members, ","), security);
+  return fmt::format(kTemplate, slot.get_name(), net::format_address(layout.get_service_address(slot)),
+                     net::format_address(layout.get_internal_address(slot)), fmt::join(members, ","), security);
 }
 
 std::string format_coordinator_config(const ClusterLayout& layout, ProcessSlot slot) {
@@ -75,8 +75,8 @@ tls = {}
 failure_timeout = "{}s"
 )";
   return fmt::format(
-      kTemplate, slot.get_name(), format_address(layout.get_service_address(slot)),
-      format_address(layout.get_internal_address(slot)),
+      kTemplate, slot.get_name(), net::format_address(layout.get_service_address(slot)),
+      net::format_address(layout.get_internal_address(slot)),
       format_addresses(layout, ProcessRole::kEtcd, settings.etcd_member_count, &ClusterLayout::get_service_address),
       settings.tls, settings.failure_timeout.count());
 }
@@ -111,7 +111,7 @@ export_roots = {8}
 disk_files = {9}
 link_bandwidth = "{10}B/s"
 )";
-  return fmt::format(kTemplate, slot.get_name(), format_address(layout.get_service_address(slot)),
+  return fmt::format(kTemplate, slot.get_name(), net::format_address(layout.get_service_address(slot)),
                      format_addresses(layout, ProcessRole::kCoordinator, settings.coordinator_count,
                                       &ClusterLayout::get_internal_address),
                      settings.tls, settings.memory_bytes, thread_count, format_disk_paths(layout, slot, ""),
@@ -145,10 +145,10 @@ void write_process_files(const ClusterLayout& layout, ProcessSlot slot, bool ove
     std::filesystem::create_directories(disk / kImportRootName);
     std::filesystem::create_directories(disk / kExportRootName);
     if (overwrite || !std::filesystem::exists(disk / kEmulationFileName)) {
-      write_disk_emulation(disk / kEmulationFileName, {.bytes_per_second = layout.settings.disk_bytes_per_second,
-                                                       .seek_seconds = layout.settings.seek_time.count()});
+      io::write_disk_emulation(disk / kEmulationFileName, {.bytes_per_second = layout.settings.disk_bytes_per_second,
+                                                           .seek_seconds = layout.settings.seek_time.count()});
     }
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

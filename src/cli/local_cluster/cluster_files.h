@@ -3,7 +3,7 @@
 #include "cli/local_cluster/cluster_layout.h"
 
 // The configuration files of a one-machine cluster. Their paths are relative, so the directory can be moved.
-namespace pipesort {
+namespace pipesort::cli {
 
 void write_client_config(const ClusterLayout& layout);
 
@@ -11,4 +11,4 @@ void write_client_config(const ClusterLayout& layout);
 // edited, are replaced only if `overwrite` is set.
 void write_process_files(const ClusterLayout& layout, ProcessSlot slot, bool overwrite);
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -11,7 +11,7 @@
 #include "util/units.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 constexpr Seconds kPollInterval{0.02};
@@ -44,8 +44,8 @@ std::string describe_log_tail(const std::filesystem::path& path) {
   return fmt::format("the end of {} is:\n{}", path.string(), fmt::join(lines, "\n"));
 }
 
-ClientConfig load_single_attempt_config(const ClusterLayout& layout) {
-  ClientConfig config = load_client_config(layout.get_client_config_path());
+client::ClientConfig load_single_attempt_config(const ClusterLayout& layout) {
+  client::ClientConfig config = client::load_client_config(layout.get_client_config_path());
   config.connect_timeout = config.retry_timeout = Seconds(0);
   return config;
 }
@@ -153,7 +153,7 @@ class Launcher {
   ProcessTable started_;
   const WaitCallback& on_wait_;
   const std::stop_token& stop_;
-  ApiClient api_;
+  client::ApiClient api_;
 };
 
 }  // namespace
@@ -163,4 +163,4 @@ ProcessTable launch_processes(const ClusterLayout& layout, ProcessTable table, c
   return Launcher(layout, std::move(table), on_wait, stop).launch();
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -5,7 +5,7 @@
 
 #include "cli/local_cluster/process_table.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 
 using WaitCallback = std::function<void(ProcessRole role, std::size_t unready_count)>;
 
@@ -16,4 +16,4 @@ using WaitCallback = std::function<void(ProcessRole role, std::size_t unready_co
 ProcessTable launch_processes(const ClusterLayout& layout, ProcessTable table, const WaitCallback& on_wait,
                               const std::stop_token& stop);
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

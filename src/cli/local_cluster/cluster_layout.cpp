@@ -4,7 +4,7 @@
 
 #include <array>
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 // Each role has a fixed range of ports, so that adding processes moves none.
@@ -53,16 +53,16 @@ std::vector<std::filesystem::path> ClusterLayout::list_disks(ProcessSlot slot) c
   return disks;
 }
 
-Address ClusterLayout::get_service_address(ProcessSlot slot) const {
+net::Address ClusterLayout::get_service_address(ProcessSlot slot) const {
   return {settings.host, static_cast<std::uint16_t>(settings.first_port + get_port_offset(slot))};
 }
 
-Address ClusterLayout::get_internal_address(ProcessSlot slot) const {
-  Address address = get_service_address(slot);
+net::Address ClusterLayout::get_internal_address(ProcessSlot slot) const {
+  net::Address address = get_service_address(slot);
   ++address.port;
   return address;
 }
 
 std::uint32_t ClusterLayout::get_port_count() const { return kFirstWorkerPortOffset + settings.node_count; }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

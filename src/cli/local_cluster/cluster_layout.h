@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "cli/local_cluster/cluster_settings.h"
-#include "net/address.h"
+#include "net/transport/address.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 
 // Entries of each disk directory.
 inline constexpr const char* kImportRootName = "import";
@@ -48,11 +48,11 @@ struct ClusterLayout {
   std::vector<std::filesystem::path> list_disks(ProcessSlot slot) const;
 
   // The listener for clients: etcd's API, a coordinator's HTTP API, or a worker's transport.
-  Address get_service_address(ProcessSlot slot) const;
+  net::Address get_service_address(ProcessSlot slot) const;
   // The second listener: etcd's for its peers, or a coordinator's for the workers.
-  Address get_internal_address(ProcessSlot slot) const;
+  net::Address get_internal_address(ProcessSlot slot) const;
   // The number of ports from settings.first_port that the cluster may use.
   std::uint32_t get_port_count() const;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -6,7 +6,7 @@
 #include "util/error.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 constexpr int kFormatVersion = 1;
@@ -80,4 +80,4 @@ void validate_settings_change(const ClusterSettings& stored, const ClusterSettin
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -7,7 +7,7 @@
 #include "util/clock.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 
 inline constexpr std::uint32_t kMaxLocalNodeCount = 10'000;
 inline constexpr std::uint32_t kMaxLocalCoordinatorCount = 9;
@@ -43,4 +43,4 @@ void save_cluster_settings(const std::filesystem::path& path, const ClusterSetti
 // Throws InvalidInputError if reopening with `requested` would strand data, or would differ from running processes.
 void validate_settings_change(const ClusterSettings& stored, const ClusterSettings& requested, bool is_running);
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -8,12 +8,12 @@
 #include "cli/local_cluster/cluster_files.h"
 #include "cli/local_cluster/loopback_ports.h"
 #include "io/disk_emulation.h"
-#include "net/credentials.h"
+#include "net/security/credentials.h"
 #include "util/error.h"
 #include "util/file_descriptor.h"
 #include "util/thread_group.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 // Each file is synced, and the file system commits concurrent syncs together.
@@ -61,10 +61,10 @@ LocalCluster create_cluster(ClusterLayout layout) {
   for (const std::filesystem::path& path : {layout.get_client_config_path(), layout.get_process_table_path()}) {
     if (std::filesystem::exists(path)) throw RefusedError("{} exists, and is not part of a cluster", path.string());
   }
-  const Address first_address = choose_loopback_ports(layout.get_port_count());
+  const net::Address first_address = choose_loopback_ports(layout.get_port_count());
   layout.settings.host = first_address.host;
   layout.settings.first_port = first_address.port;
-  create_credentials(layout.get_credentials_directory(), {first_address.host});
+  net::create_credentials(layout.get_credentials_directory(), {first_address.host});
   save_cluster_settings(layout.get_settings_path(), layout.settings);
   write_client_config(layout);
   write_all_process_files(layout, /*overwrite=*/true);
@@ -120,10 +120,10 @@ void throttle_local_disk(const std::filesystem::path& directory, const DiskThrot
   }
   const std::filesystem::path path =
       layout.list_disks({ProcessRole::kWorker, throttle.node_index}).at(throttle.disk_index) / kEmulationFileName;
-  DiskEmulation emulation = read_disk_emulation(path);
+  io::DiskEmulation emulation = io::read_disk_emulation(path);
   emulation.bytes_per_second = throttle.bytes_per_second;
   if (throttle.seek_time) emulation.seek_seconds = throttle.seek_time->count();
-  write_disk_emulation(path, emulation);
+  io::write_disk_emulation(path, emulation);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -8,7 +8,7 @@
 
 // A cluster of separate processes on this machine, which lives in one directory. Concurrent starts and stops of a
 // directory run one after the other.
-namespace pipesort {
+namespace pipesort::cli {
 
 struct LocalCluster {
   ClusterLayout layout;
@@ -35,4 +35,4 @@ struct DiskThrottle {
 // Changes one emulated disk, which a running worker notices by itself. Throws InvalidInputError for a bad index.
 void throttle_local_disk(const std::filesystem::path& directory, const DiskThrottle& throttle);
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

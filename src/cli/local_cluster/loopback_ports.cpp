@@ -9,14 +9,14 @@
 #include "util/file_descriptor.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 constexpr std::uint32_t kFirstCandidatePort = 10'400;
 constexpr timeval kConnectTimeout{.tv_sec = 1};
 
 // Returns true if `operation`, which is bind or connect, succeeds on a new socket.
-bool try_socket_operation(const Address& address, int (*operation)(int, const sockaddr*, socklen_t)) {
+bool try_socket_operation(const net::Address& address, int (*operation)(int, const sockaddr*, socklen_t)) {
   const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (!socket) throw IoError("cannot create a socket: {}", describe_errno());
   ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &kConnectTimeout, sizeof kConnectTimeout);
@@ -29,7 +29,7 @@ std::uint64_t draw_address_byte() { return 1 + generate_random_id() % 254; }
 
 }  // namespace
 
-Address choose_loopback_ports(std::uint32_t port_count) {
+net::Address choose_loopback_ports(std::uint32_t port_count) {
   const std::string host = fmt::format("127.{}.{}.{}", draw_address_byte(), draw_address_byte(), draw_address_byte());
   // Only listeners on the wildcard address can be in the way.
   std::uint32_t first_port = kFirstCandidatePort;
@@ -40,6 +40,6 @@ Address choose_loopback_ports(std::uint32_t port_count) {
   throw RefusedError("cannot bind {} consecutive ports on {}; is the loopback interface up?", port_count, host);
 }
 
-bool is_listening(const Address& address) { return try_socket_operation(address, ::connect); }
+bool is_listening(const net::Address& address) { return try_socket_operation(address, ::connect); }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -17,7 +17,7 @@
 #include "util/error.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 constexpr Seconds kPollInterval{0.01};
@@ -134,4 +134,4 @@ int reap_exit_code(ProcessId process) {
   return ::waitpid(process.pid, &status, WNOHANG) == process.pid && WIFEXITED(status) ? WEXITSTATUS(status) : 0;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -9,7 +9,7 @@
 #include "util/clock.h"
 
 // Detached processes that outlive the command that started them.
-namespace pipesort {
+namespace pipesort::cli {
 
 // Identifies a process within one boot, even after its pid has been reused.
 struct ProcessId {
@@ -45,4 +45,4 @@ void terminate_processes(std::vector<ProcessId> processes, Seconds grace_period)
 // Returns the exit status of a child that has exited, or 0 if it has none.
 int reap_exit_code(ProcessId process);
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

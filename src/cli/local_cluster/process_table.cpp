@@ -6,7 +6,7 @@
 #include "util/json.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 constexpr int kFormatVersion = 1;
@@ -30,7 +30,7 @@ Json describe_process(const ClusterLayout& layout, ProcessSlot slot, ProcessId p
           {"pid", process.pid},
           {"disks", layout.list_disks(slot)},
           {"name", slot.get_name()},
-          {"address", format_address(layout.get_service_address(slot))},
+          {"address", net::format_address(layout.get_service_address(slot))},
           {"config", layout.get_config_path(slot)},
           {"log", layout.get_log_path(slot)},
           {"start_ticks", process.start_ticks}};
@@ -90,4 +90,4 @@ void terminate_in_order(const ProcessTable& table) {
   terminate_role(table, ProcessRole::kEtcd, kEtcdGracePeriod);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

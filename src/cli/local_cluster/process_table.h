@@ -6,7 +6,7 @@
 #include "cli/local_cluster/process.h"
 
 // DIR/cluster.json, which records the process last started in each slot.
-namespace pipesort {
+namespace pipesort::cli {
 
 using ProcessTable = std::map<ProcessSlot, ProcessId>;
 
@@ -21,4 +21,4 @@ void save_process_table(const ClusterLayout& layout, const ProcessTable& table);
 // Ends coordinators, workers and etcd, in that order, so that no coordinator records the workers as lost.
 void terminate_in_order(const ProcessTable& table);
 
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -4,7 +4,7 @@
 
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 constexpr std::uint32_t kCatalogFormatVersion = 1;
@@ -44,7 +44,7 @@ pb::CatalogHeader make_catalog_header(std::uint64_t catalog_id) {
   return header;
 }
 
-std::uint64_t read_catalog_id(const CatalogEntries& entries) {
+std::uint64_t read_catalog_id(const catalog::CatalogEntries& entries) {
   const auto entry = entries.find(kCatalogHeaderKey);
   if (entry == entries.end()) {
     throw CorruptionError("catalog with key_count={} has no key={}", entries.size(), kCatalogHeaderKey);
@@ -57,4 +57,4 @@ std::uint64_t read_catalog_id(const CatalogEntries& entries) {
   return header.catalog_id();
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

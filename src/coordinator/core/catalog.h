@@ -9,7 +9,7 @@
 #include "proto/catalog.pb.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Keys and key prefixes. proto/catalog.proto describes the values.
 inline constexpr const char* kCatalogHeaderKey = "header";
@@ -27,7 +27,7 @@ std::string make_catalog_key(std::string_view prefix, std::uint64_t id);
 
 // Throws CorruptionError.
 template <typename Message>
-Message parse_catalog_entry(const CatalogEntries::value_type& entry) {
+Message parse_catalog_entry(const catalog::CatalogEntries::value_type& entry) {
   Message message;
   if (!message.ParseFromString(entry.second)) {
     throw CorruptionError("catalog key={} is not a valid {}", entry.first, message.GetTypeName());
@@ -37,7 +37,7 @@ Message parse_catalog_entry(const CatalogEntries::value_type& entry) {
 
 // Removes the entries whose key starts with `prefix` from `entries`, and returns them. Throws CorruptionError.
 template <typename Message>
-std::vector<Message> take_catalog_entries(CatalogEntries& entries, std::string_view prefix) {
+std::vector<Message> take_catalog_entries(catalog::CatalogEntries& entries, std::string_view prefix) {
   std::vector<Message> messages;
   auto entry = entries.lower_bound(std::string(prefix));
   for (; entry != entries.end() && entry->first.starts_with(prefix); entry = entries.erase(entry)) {
@@ -50,7 +50,7 @@ std::vector<Message> take_catalog_entries(CatalogEntries& entries, std::string_v
 // failed commit discards it; whatever others can observe must wait for the commit.
 class CatalogWriter {
  public:
-  explicit CatalogWriter(CatalogStore& store) : store_(store) {}
+  explicit CatalogWriter(catalog::CatalogStore& store) : store_(store) {}
 
   void put(const std::string& key, const google::protobuf::MessageLite& value);
   void erase(const std::string& key);
@@ -60,8 +60,8 @@ class CatalogWriter {
   void commit();
 
  private:
-  CatalogStore& store_;
-  CatalogEntries puts_;
+  catalog::CatalogStore& store_;
+  catalog::CatalogEntries puts_;
   std::vector<std::string> deletes_;
   std::vector<std::function<void()>> effects_;
 };
@@ -69,6 +69,6 @@ class CatalogWriter {
 pb::CatalogHeader make_catalog_header(std::uint64_t catalog_id);
 
 // Throws CorruptionError if the header of `entries` is missing or has another format version.
-std::uint64_t read_catalog_id(const CatalogEntries& entries);
+std::uint64_t read_catalog_id(const catalog::CatalogEntries& entries);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -2,9 +2,9 @@
 
 #include "coordinator/core/job_history.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
-CatalogEntries prepare_restored_catalog(CatalogEntries entries, std::uint64_t new_catalog_id) {
+catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries, std::uint64_t new_catalog_id) {
   if (!entries.empty()) read_catalog_id(entries);
   entries[kCatalogHeaderKey] = make_catalog_header(new_catalog_id).SerializeAsString();
   take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix);
@@ -21,4 +21,4 @@ CatalogEntries prepare_restored_catalog(CatalogEntries entries, std::uint64_t ne
   return entries;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -6,12 +6,12 @@
 #include "coordinator/core/task_dispatcher.h"
 #include "coordinator/core/utilization.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // The parts of the state machine that jobs act on.
 struct ClusterState {
   // Takes the entries of these parts out of `entries`.
-  ClusterState(TermState& leader_term, CatalogEntries& entries)
+  ClusterState(TermState& leader_term, catalog::CatalogEntries& entries)
       : term(leader_term),
         membership(term, take_catalog_entries<pb::WorkerRecord>(entries, kWorkerPrefix)),
         tasks(membership),
@@ -30,4 +30,4 @@ struct ClusterState {
   UtilizationTracker utilization;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <string_view>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 bool WorkerInfo::is_disk_usable(std::size_t disk_index) const {
   return disk_index < disks.size() && disks[disk_index].failure().empty();
@@ -35,4 +35,4 @@ std::uint32_t count_writable_failure_domains(const WorkerMap& workers) {
   return domains.size();
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -10,7 +10,7 @@
 #include "proto/common.pb.h"
 #include "proto/dataset.pb.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // What the coordinator knows about one worker.
 struct WorkerInfo {
@@ -51,4 +51,4 @@ std::vector<const WorkerInfo*> list_writable_workers(const WorkerMap& workers);
 // Returns the number of distinct failure domains among the workers that accept data.
 std::uint32_t count_writable_failure_domains(const WorkerMap& workers);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

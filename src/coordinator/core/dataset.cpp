@@ -4,7 +4,7 @@
 
 #include "record/tally.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 void add_file_condition(const pb::DataFile& file, std::uint32_t replica_count, std::uint32_t domain_count,
@@ -84,7 +84,7 @@ pb::DatasetStatus Dataset::get_status(const Membership& membership) const {
   status.set_health(get_condition(membership).health);
   status.set_record_count(header.tally().record_count());
   status.set_record_size(header.record_size());
-  if (header.has_checksum()) status.set_checksum(Tally::from_message(header.tally()).format_checksum());
+  if (header.has_checksum()) status.set_checksum(record::Tally::from_message(header.tally()).format_checksum());
   *status.mutable_key() = header.key();
   status.set_replica_count(header.replica_count());
   status.set_partition_count(manifest_->partitions_size());
@@ -92,4 +92,4 @@ pb::DatasetStatus Dataset::get_status(const Membership& membership) const {
   return status;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -8,7 +8,7 @@
 #include "coordinator/core/job.h"
 #include "coordinator/core/membership.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 struct DatasetCondition {
   pb::DatasetStatus::Health health = pb::DatasetStatus::healthy;
@@ -53,4 +53,4 @@ class Dataset {
 // The files of a dataset are not deleted while a pin exists.
 using DatasetPin = std::shared_ptr<const Dataset>;
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

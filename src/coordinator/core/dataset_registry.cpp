@@ -4,10 +4,10 @@
 
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 DatasetRegistry::DatasetRegistry(TermState& term, Membership& membership, GarbageCollector& collector,
-                                 CatalogEntries& entries)
+                                 catalog::CatalogEntries& entries)
     : term_(term), membership_(membership), collector_(collector) {
   for (const pb::RetiredDataset& retired : take_catalog_entries<pb::RetiredDataset>(entries, kRetiredPrefix)) {
     retired_ids_.insert(retired.dataset_id());
@@ -170,4 +170,4 @@ void DatasetRegistry::reconcile_inventory(const pb::Registration& registration) 
   collector_.reconcile_inventory(registration, [this](std::uint64_t dataset_id) { return find_by_id(dataset_id); });
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -10,14 +10,15 @@
 #include "coordinator/core/inventory.h"
 #include "coordinator/core/surplus_replicas.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // The published datasets. One that is removed or replaced is *retired*: it has no name, and is deleted once nothing
 // pins it. The methods named stage_* leave the commit to the caller.
 class DatasetRegistry {
  public:
   // Takes its entries out of `entries`.
-  DatasetRegistry(TermState& term, Membership& membership, GarbageCollector& collector, CatalogEntries& entries);
+  DatasetRegistry(TermState& term, Membership& membership, GarbageCollector& collector,
+                  catalog::CatalogEntries& entries);
 
   bool has_name(const std::string& name) const { return ids_by_name_.contains(name); }
   // Throws NotFoundError.
@@ -54,4 +55,4 @@ class DatasetRegistry {
   std::map<std::uint64_t, SurplusReplicas> surplus_replicas_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -6,7 +6,7 @@
 #include "proto/api.pb.h"
 #include "proto/control.pb.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Identifies one control connection of a worker. Nonzero, and never reused.
 using ConnectionId = std::uint64_t;
@@ -52,4 +52,4 @@ struct CoordinatorOptions {
   std::size_t max_tombstone_count = 10000;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

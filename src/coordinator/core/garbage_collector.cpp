@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // An inventory lacks the files that are still being written, so the newest tombstones are repeated to every worker.
@@ -110,4 +110,4 @@ bool GarbageCollector::is_reclaiming_space() const {
   return term_.get_seconds() - last_command_seconds_ < (is_unsettled ? kMaxReclaimSeconds : kMinReclaimSeconds);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

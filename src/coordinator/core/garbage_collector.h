@@ -8,7 +8,7 @@
 
 #include "coordinator/core/dataset.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Owns the tombstones, and sends every DatasetCommand. A command follows only from a committed manifest or tombstone,
 // so a dataset that the catalog does not know is left alone.
@@ -45,4 +45,4 @@ class GarbageCollector {
   double last_command_seconds_ = 0;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

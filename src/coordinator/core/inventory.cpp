@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 Inventory::Inventory(const pb::Registration& registration) : registration_(registration) {
   for (const pb::StoredDataset& stored : registration.datasets()) {
@@ -19,4 +19,4 @@ std::optional<std::uint32_t> Inventory::find_disk_index(std::uint64_t file_id, c
   return entry->second;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

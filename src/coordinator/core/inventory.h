@@ -9,7 +9,7 @@
 #include "proto/control.pb.h"
 #include "proto/dataset.pb.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // The managed files that a registering worker has, by file ID.
 class Inventory {
@@ -29,4 +29,4 @@ class Inventory {
   std::set<std::pair<std::uint64_t, std::uint32_t>> files_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -9,7 +9,7 @@
 #include "coordinator/core/environment.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 using TaskId = std::uint64_t;
 
@@ -112,4 +112,4 @@ class Job {
   [[noreturn]] static void throw_not_put() { throw InvalidInputError("the job is not a put job"); }
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

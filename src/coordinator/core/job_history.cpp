@@ -4,7 +4,7 @@
 
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 constexpr std::size_t kMaxRecordBytes = 8 * kMiB;
@@ -66,4 +66,4 @@ pb::JobStatus JobHistory::get_status(const std::string& job_id) const {
   return status;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -6,7 +6,7 @@
 
 #include "coordinator/core/term_state.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 bool is_terminal_state(pb::JobStatus::State state);
 
@@ -45,4 +45,4 @@ class JobHistory {
   std::size_t detail_bytes_ = 0;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

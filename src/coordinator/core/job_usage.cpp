@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 void add_usage(const pb::NodeUsage& usage, pb::JobNodeStatus& node) {
@@ -61,4 +61,4 @@ void JobUsage::fill_nodes(pb::JobStatus& status) const {
   for (auto& [name, node] : nodes) *status.add_nodes() = std::move(node);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -6,7 +6,7 @@
 
 #include "coordinator/core/job.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // The unreleased tasks of one job, and the resources that all its tasks have used.
 class JobUsage {
@@ -33,4 +33,4 @@ class JobUsage {
   std::map<std::string, pb::JobNodeStatus> nodes_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -2,7 +2,7 @@
 
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 constexpr std::size_t kMaxLeaseCount = 65536;
@@ -56,4 +56,4 @@ void LeaseTable::stage_expirations() {
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -5,7 +5,7 @@
 
 #include "coordinator/core/dataset_registry.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Pins datasets for readers. Leases are stored, but renewals are not: a new leader restarts each time to live.
 class LeaseTable {
@@ -31,4 +31,4 @@ class LeaseTable {
   std::map<std::uint64_t, Lease> leases_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

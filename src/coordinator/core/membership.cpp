@@ -8,7 +8,7 @@
 #include "util/overload.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 constexpr std::size_t kMaxWorkerCount = 16384;
@@ -55,9 +55,9 @@ const WorkerInfo* Membership::find_worker(ConnectionId connection) const {
 const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb::Registration& registration) {
   const std::string& name = registration.worker();
   validate_name("worker name", name);
-  if (registration.incarnation() == 0 || registration.disks_size() > kMaxDiskCount) {
+  if (registration.incarnation() == 0 || registration.disks_size() > io::kMaxDiskCount) {
     throw InvalidInputError("worker {} has incarnation={} and disk_count={}, expected nonzero and at most {}", name,
-                            registration.incarnation(), registration.disks_size(), kMaxDiskCount);
+                            registration.incarnation(), registration.disks_size(), io::kMaxDiskCount);
   }
   if (!workers_.contains(name) && workers_.size() >= kMaxWorkerCount) {
     throw RefusedError("worker {} would exceed max_worker_count={}", name, kMaxWorkerCount);
@@ -138,7 +138,7 @@ void Membership::apply_heartbeat(ConnectionId connection, const pb::Heartbeat& h
 }
 
 void Membership::update_disks(WorkerInfo& worker, const google::protobuf::RepeatedPtrField<pb::DiskStatus>& disks) {
-  worker.disks.resize(std::min(disks.size(), kMaxDiskCount));
+  worker.disks.resize(std::min(disks.size(), io::kMaxDiskCount));
   for (std::size_t index = 0; index < worker.disks.size(); ++index) {
     const bool was_usable = worker.is_disk_usable(index);
     const pb::DiskStatus& disk = worker.disks[index] = disks[static_cast<int>(index)];
@@ -258,4 +258,4 @@ void Membership::forget_worker(const std::string& name) {
   workers_.erase(name);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

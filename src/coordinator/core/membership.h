@@ -10,7 +10,7 @@
 #include "coordinator/core/cluster_view.h"
 #include "coordinator/core/term_state.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // The known workers, their control connections, and failure detection.
 //
@@ -85,4 +85,4 @@ class Membership {
   std::uint64_t version_ = 1;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

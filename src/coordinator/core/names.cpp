@@ -2,7 +2,7 @@
 
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 template <typename Request>
@@ -42,4 +42,4 @@ std::string get_job_kind(const pb::JobRequest& request) {
   return pb::JobRequest::descriptor()->FindFieldByNumber(request.kind_case())->name();
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

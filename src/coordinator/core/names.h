@@ -5,7 +5,7 @@
 
 #include "proto/api.pb.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // The dataset names in a job request.
 struct RequestNames {
@@ -20,4 +20,4 @@ RequestNames get_request_names(const pb::JobRequest& request);
 // Returns the name of the field that is set in `request.kind`. Throws InvalidInputError if there is none.
 std::string get_job_kind(const pb::JobRequest& request);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -4,7 +4,7 @@
 #include "coordinator/core/space_ledger.h"
 #include "coordinator/core/task_dispatcher.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // The further services that a job needs to continue its tasks under a new leader. Only sort does.
 class ResumableJobContext : public JobContext {
@@ -21,4 +21,4 @@ class ResumableJobContext : public JobContext {
   virtual void commit_progress(const pb::SortProgress& progress) = 0;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

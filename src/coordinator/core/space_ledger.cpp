@@ -6,7 +6,7 @@
 
 #include "coordinator/core/job.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 constexpr std::size_t kMaxListedDiskCount = 256;
@@ -110,4 +110,4 @@ double SpaceLedger::get_space_factor(const std::string& job_id, const SpaceRequi
   return factor;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -5,7 +5,7 @@
 
 #include "coordinator/core/cluster_view.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // The disk space that running jobs have reserved. Disks that share a file system share its available bytes.
 class SpaceLedger {
@@ -27,4 +27,4 @@ class SpaceLedger {
   std::map<std::string, SpaceRequirement> reservations_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 bool is_holder(const pb::DataFile& file, const std::string& worker) {
@@ -52,4 +52,4 @@ SurplusReplicas::FileIdsByWorker SurplusReplicas::take_deletable_files(const Dat
   return deletable_files;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

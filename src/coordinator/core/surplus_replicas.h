@@ -7,7 +7,7 @@
 
 #include "coordinator/core/dataset.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // The managed copies of one dataset's files that lie on workers which its manifest does not list as their holders.
 class SurplusReplicas {
@@ -25,4 +25,4 @@ class SurplusReplicas {
   FileIdsByWorker file_ids_by_worker_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

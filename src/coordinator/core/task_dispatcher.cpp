@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 std::shared_ptr<TaskDispatcher::Task> TaskDispatcher::find_task(TaskId task_id) const {
   const auto entry = tasks_.find(task_id);
@@ -130,4 +130,4 @@ void TaskDispatcher::clear() {
   queued_losses_.clear();
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -11,7 +11,7 @@
 #include "coordinator/core/job.h"
 #include "coordinator/core/membership.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // A task on one incarnation of one worker. The messages of a round are large and mostly the same for all members, so
 // the functions build them on demand in an object of the job, which the dispatcher uses at once and leaves unchanged.
@@ -70,4 +70,4 @@ class TaskDispatcher {
   std::deque<pb::TaskReport> queued_losses_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -6,7 +6,7 @@
 #include "coordinator/core/catalog.h"
 #include "coordinator/core/environment.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // The clock of all timeouts. A long gap between two inputs means that the coordinator was blocked or paused, and could
 // not hear the workers, so it counts as kMaxStepSeconds.
@@ -45,4 +45,4 @@ struct TermState {
   }
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

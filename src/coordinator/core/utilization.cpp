@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 constexpr double kWindowSeconds = 3;
@@ -183,4 +183,4 @@ std::vector<std::string> UtilizationTracker::find_stragglers() const {
   return descriptions;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

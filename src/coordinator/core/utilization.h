@@ -8,7 +8,7 @@
 #include "proto/api.pb.h"
 #include "proto/control.pb.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Derives utilization, the bottleneck and stragglers from the workers' heartbeats. Times are seconds on any monotonic
 // clock. Not thread-safe.
@@ -70,4 +70,4 @@ class UtilizationTracker {
   double sample_interval_seconds_ = 1;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

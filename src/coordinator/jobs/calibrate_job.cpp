@@ -3,7 +3,7 @@
 #include "coordinator/jobs/task_group.h"
 #include "coordinator/jobs/worker_selection.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // Below this ratio of concurrent to isolated bandwidth, the disks of a node are reported to share a bottleneck.
@@ -86,4 +86,4 @@ class CalibrateJob final : public Job {
 
 std::unique_ptr<Job> create_calibrate_job(JobContext& context) { return std::make_unique<CalibrateJob>(context); }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

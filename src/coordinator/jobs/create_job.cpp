@@ -1,6 +1,6 @@
 #include "coordinator/jobs/create_job.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 std::unique_ptr<Job> create_job(const pb::JobRequest& request, JobContext& context) {
   switch (request.kind_case()) {
@@ -23,4 +23,4 @@ std::unique_ptr<Job> create_job(const pb::JobRequest& request, JobContext& conte
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -4,7 +4,7 @@
 
 #include "coordinator/core/job.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Creates the job for any kind of request except sort. Throws InvalidInputError if the request is invalid.
 std::unique_ptr<Job> create_job(const pb::JobRequest& request, JobContext& context);
@@ -17,4 +17,4 @@ std::unique_ptr<Job> create_export_job(const pb::ExportRequest& request, JobCont
 std::unique_ptr<Job> create_repair_job(const pb::RepairRequest& request, JobContext& context);
 std::unique_ptr<Job> create_calibrate_job(JobContext& context);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

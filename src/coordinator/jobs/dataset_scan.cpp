@@ -2,9 +2,9 @@
 
 #include "record/order_checker.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
-DatasetScan::DatasetScan(JobContext& context, ManifestPointer manifest, KeyFieldMessages key)
+DatasetScan::DatasetScan(JobContext& context, ManifestPointer manifest, record::KeyFieldMessages key)
     : context_(context), manifest_(std::move(manifest)), key_(std::move(key)), tasks_(context), retries_(context) {}
 
 void DatasetScan::start(Callback on_done) {
@@ -15,8 +15,8 @@ void DatasetScan::start(Callback on_done) {
 
 double DatasetScan::get_progress() const {
   const pb::DatasetHeader& header = manifest_->header();
-  return pipesort::get_progress(scanned_bytes_ + tasks_.get_processed_bytes(),
-                                header.tally().record_count() * header.record_size());
+  return pipesort::coordinator::get_progress(scanned_bytes_ + tasks_.get_processed_bytes(),
+                                             header.tally().record_count() * header.record_size());
 }
 
 void DatasetScan::scan_pending_segments() {
@@ -48,13 +48,14 @@ void DatasetScan::handle_outcomes(const TaskOutcomes& outcomes) {
 
 std::vector<ScanSummary> DatasetScan::combine_results() const {
   const pb::DatasetHeader& header = manifest_->header();
-  std::vector<KeyField> fields;
-  if (!key_.empty()) fields = SortKeyFormat(header.record_size(), key_).get_fields();
+  std::vector<record::KeyField> fields;
+  if (!key_.empty()) fields = record::SortKeyFormat(header.record_size(), key_).get_fields();
   std::vector<ScanSummary> summaries(manifest_->partitions_size());
   const pb::SegmentResult* previous = nullptr;
   for (const pb::Segment& segment : segments_) {
     const pb::SegmentResult& result = results_.at(segment.index());
-    if (previous != nullptr && compare_concatenated_keys(fields, previous->last_key(), result.first_key()) > 0) {
+    if (previous != nullptr &&
+        record::compare_concatenated_keys(fields, previous->last_key(), result.first_key()) > 0) {
       throw ProofError(
           "dataset {} is out of order: the key at partition_index={} record_index={} is less than the "
           "previous record's",
@@ -64,9 +65,9 @@ std::vector<ScanSummary> DatasetScan::combine_results() const {
     ScanSummary& summary = summaries[segment.partition_index()];
     if (segment.first_record() == 0) summary.first_key = result.first_key();
     summary.last_key = result.last_key();
-    summary.tally += Tally::from_message(result.tally());
+    summary.tally += record::Tally::from_message(result.tally());
   }
   return summaries;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -8,11 +8,11 @@
 #include "record/sort_key.h"
 #include "record/tally.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // What a scan found in consecutive records.
 struct ScanSummary {
-  Tally tally;
+  record::Tally tally;
   // As in pb::Partition. Empty without a key.
   std::string first_key;
   std::string last_key;
@@ -26,7 +26,7 @@ class DatasetScan {
   using Callback = std::function<void(const std::vector<ScanSummary>&)>;
 
   // If `key` is empty, the order is not checked.
-  DatasetScan(JobContext& context, ManifestPointer manifest, KeyFieldMessages key);
+  DatasetScan(JobContext& context, ManifestPointer manifest, record::KeyFieldMessages key);
 
   // Throws, from here or from a task callback, ProofError if records are out of order, and Error if a file is
   // unreadable.
@@ -41,7 +41,7 @@ class DatasetScan {
 
   JobContext& context_;
   const ManifestPointer manifest_;
-  const KeyFieldMessages key_;
+  const record::KeyFieldMessages key_;
   TaskGroup tasks_;
   RetryBudget retries_;
   Callback on_done_;
@@ -51,4 +51,4 @@ class DatasetScan {
   std::uint64_t scanned_bytes_ = 0;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

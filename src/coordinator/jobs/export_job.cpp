@@ -4,7 +4,7 @@
 #include "coordinator/jobs/worker_selection.h"
 #include "record/tally.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 constexpr std::uint32_t kMarkerFormatVersion = 1;
@@ -87,16 +87,16 @@ class ExportJob final : public Job {
 
   // Throws ProofError if the written records are not the dataset's.
   void fill_marker(const TaskOutcomes& outcomes) {
-    Tally tally;
+    record::Tally tally;
     std::uint64_t file_count = 0;
     for (const auto& [worker, outcome] : outcomes) {
       for (const pb::SegmentResult& result : outcome.report.dataset_result().segments()) {
-        tally += Tally::from_message(result.tally());
+        tally += record::Tally::from_message(result.tally());
         ++file_count;
       }
     }
     const pb::DatasetHeader& header = dataset_->header();
-    compare_tallies("the export", tally, "dataset " + header.name(), Tally::from_message(header.tally()),
+    compare_tallies("the export", tally, "dataset " + header.name(), record::Tally::from_message(header.tally()),
                     header.has_checksum());
     marker_.set_format_version(kMarkerFormatVersion);
     marker_.set_dataset(header.name());
@@ -123,4 +123,4 @@ std::unique_ptr<Job> create_export_job(const pb::ExportRequest& request, JobCont
   return std::make_unique<ExportJob>(request, context);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

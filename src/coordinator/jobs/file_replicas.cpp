@@ -5,7 +5,7 @@
 #include "coordinator/jobs/placement.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 std::vector<pb::DataFile*> list_files(pb::Manifest& manifest) {
   std::vector<pb::DataFile*> files;
@@ -66,4 +66,4 @@ void add_holder_addresses(pb::DatasetTaskSpec& spec, const WorkerMap& workers, c
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

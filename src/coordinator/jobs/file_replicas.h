@@ -7,7 +7,7 @@
 #include "proto/dataset_tasks.pb.h"
 
 // The files of a manifest, and the replicas from which they can be read.
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Returns the files of all partitions in order.
 std::vector<pb::DataFile*> list_files(pb::Manifest& manifest);
@@ -27,4 +27,4 @@ std::string describe_file(const pb::DataFile& file);
 // Adds the addresses of the holders of `file` to `spec`.
 void add_holder_addresses(pb::DatasetTaskSpec& spec, const WorkerMap& workers, const pb::DataFile& file);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -8,7 +8,7 @@
 #include "record/generator.h"
 #include "record/tally.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // Gives each node an equal share of the records as one partition. Every holder generates its own replica. A file that
@@ -17,13 +17,13 @@ class GenerateJob final : public Job {
  public:
   GenerateJob(pb::GenerateRequest request, JobContext& context)
       : request_(std::move(request)), context_(context), tasks_(context), retries_(context), pre_commit_(context) {
-    if (request_.distribution().empty()) request_.set_distribution(GeneratorOptions().distribution);
-    if (request_.record_size() == 0) request_.set_record_size(kDefaultRecordSize);
+    if (request_.distribution().empty()) request_.set_distribution(record::GeneratorOptions().distribution);
+    if (request_.record_size() == 0) request_.set_record_size(record::kDefaultRecordSize);
     // The constructor validates the options.
-    const RecordGenerator generator({.distribution = request_.distribution(),
-                                     .record_size = request_.record_size(),
-                                     .record_count = request_.record_count(),
-                                     .seed = request_.seed()});
+    const record::RecordGenerator generator({.distribution = request_.distribution(),
+                                             .record_size = request_.record_size(),
+                                             .record_count = request_.record_count(),
+                                             .seed = request_.seed()});
   }
 
   void start() override {
@@ -108,7 +108,7 @@ class GenerateJob final : public Job {
           continue;
         }
         created_replicas.emplace(worker, result.file_id());
-        const Tally tally = Tally::from_message(result.tally());
+        const record::Tally tally = record::Tally::from_message(result.tally());
         if (tallies_.emplace(result.file_id(), tally).first->second != tally) {
           throw ProofError("worker {} generated other records for a file than another worker did", worker);
         }
@@ -145,9 +145,9 @@ class GenerateJob final : public Job {
   }
 
   void commit() {
-    Tally dataset_tally;
+    record::Tally dataset_tally;
     for (pb::Partition& partition : *manifest_.mutable_partitions()) {
-      Tally partition_tally;
+      record::Tally partition_tally;
       for (const pb::DataFile& file : partition.files()) partition_tally += tallies_.at(file.id());
       *partition.mutable_tally() = partition_tally.to_message();
       dataset_tally += partition_tally;
@@ -170,7 +170,7 @@ class GenerateJob final : public Job {
   pb::Manifest manifest_;
   // Set once all files have been generated.
   pb::DatasetHeader header_;
-  std::unordered_map<std::uint64_t, Tally> tallies_;
+  std::unordered_map<std::uint64_t, record::Tally> tallies_;
   // Workers on which a write has failed. They get further files only if no other worker can.
   std::set<std::string> failed_workers_;
   std::uint64_t total_bytes_ = 0;
@@ -182,4 +182,4 @@ std::unique_ptr<Job> create_generate_job(const pb::GenerateRequest& request, Job
   return std::make_unique<GenerateJob>(request, context);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

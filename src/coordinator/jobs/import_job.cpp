@@ -6,7 +6,7 @@
 #include "coordinator/jobs/worker_selection.h"
 #include "record/sort_key.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // Lists the matching files on the addressed workers, and registers them in place.
@@ -14,9 +14,9 @@ class ImportJob final : public Job {
  public:
   ImportJob(pb::ImportRequest request, JobContext& context)
       : request_(std::move(request)), context_(context), tasks_(context), pre_commit_(context) {
-    if (request_.record_size() == 0) request_.set_record_size(kDefaultRecordSize);
+    if (request_.record_size() == 0) request_.set_record_size(record::kDefaultRecordSize);
     if (request_.replica_count() == 0) request_.set_replica_count(1);
-    validate_record_size(request_.record_size());
+    record::validate_record_size(request_.record_size());
     validate_worker_path("glob", request_.glob());
     if (!pb::ImportRequest::Mode_IsValid(request_.mode())) {
       throw InvalidInputError("import has unknown mode={}", static_cast<int>(request_.mode()));
@@ -109,9 +109,9 @@ class ImportJob final : public Job {
     }
     Uint128 record_count = 0;
     for (const ImportSource& source : sources) record_count += source.record_count;
-    if (record_count > kMaxRecordCount) {
+    if (record_count > record::kMaxRecordCount) {
       throw InvalidInputError("glob={} matches record_count={} records, above max_record_count={}", request_.glob(),
-                              record_count, kMaxRecordCount);
+                              record_count, record::kMaxRecordCount);
     }
     if (request_.has_expected_record_count() && request_.expected_record_count() != record_count) {
       throw InvalidInputError(
@@ -134,4 +134,4 @@ std::unique_ptr<Job> create_import_job(const pb::ImportRequest& request, JobCont
   return std::make_unique<ImportJob>(request, context);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

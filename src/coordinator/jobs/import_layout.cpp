@@ -6,7 +6,7 @@
 #include "coordinator/jobs/worker_selection.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // Any worker can read a shared file. This many are listed, so that reads survive the loss of two.
@@ -38,7 +38,7 @@ class HolderChooser {
     const std::size_t other_count = source.holders.size() - 1;
     std::vector<pb::Replica> holders = {reader};
     // The alternates of a worker's pieces rotate over its peers.
-    const std::size_t rotation = piece_counts_[reader.worker()]++ % kMaxReplicaPeerCount;
+    const std::size_t rotation = piece_counts_[reader.worker()]++ % plan::kMaxReplicaPeerCount;
     for (std::size_t index = 0; index < std::min(other_count, get_max_holder_count() - 1); ++index) {
       holders.push_back(source.holders[(first_index + 1 + (rotation + index) % other_count) % source.holders.size()]);
     }
@@ -53,7 +53,7 @@ class HolderChooser {
     const auto get_load = [&](std::size_t index) { return record_counts_[source.holders[index].worker()]; };
     const std::size_t start_index = call_count_++ % holder_count;
     std::size_t best_index = start_index;
-    for (std::size_t step = 1; step < std::min(holder_count, kMaxReplicaPeerCount); ++step) {
+    for (std::size_t step = 1; step < std::min(holder_count, plan::kMaxReplicaPeerCount); ++step) {
       const std::size_t index = (start_index + step) % holder_count;
       if (get_load(index) < get_load(best_index)) best_index = index;
     }
@@ -61,7 +61,7 @@ class HolderChooser {
   }
 
   std::size_t get_max_holder_count() const {
-    if (request_.mode() != pb::ImportRequest::shared) return kMaxReplicaPeerCount;
+    if (request_.mode() != pb::ImportRequest::shared) return plan::kMaxReplicaPeerCount;
     // Readers of one shared file are not independent copies, so they must not satisfy a replica count above 1.
     return request_.replica_count() > 1 ? 1 : kSharedReaderCount;
   }
@@ -116,4 +116,4 @@ pb::Manifest lay_out_import(const pb::ImportRequest& request, const std::vector<
   return manifest;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -5,7 +5,7 @@
 
 #include "coordinator/jobs/import_sources.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Returns the manifest of an import, with the imported replicas only. `request` must have record_size and
 // replica_count, and `worker_count` is the number of addressed workers. Files that several workers will read, because
@@ -15,4 +15,4 @@ pb::Manifest lay_out_import(const pb::ImportRequest& request, const std::vector<
                             std::size_t worker_count, const WorkerMap& workers,
                             const std::function<std::uint64_t()>& generate_id);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -6,7 +6,7 @@
 
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 pb::Replica make_holder(const std::string& worker, const pb::ListedFile& listed) {
@@ -114,4 +114,4 @@ std::vector<ImportSource> resolve_import_sources(pb::ImportRequest::Mode mode, c
   return is_local ? resolve_local_sources(listings) : resolve_common_sources(mode, listings);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

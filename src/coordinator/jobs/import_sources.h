@@ -9,7 +9,7 @@
 #include "proto/dataset_tasks.pb.h"
 #include "util/natural_order.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // The files that each addressed worker has listed.
 using ImportListings = std::map<std::string, std::vector<pb::ListedFile>, NaturalLess>;
@@ -26,4 +26,4 @@ struct ImportSource {
 std::vector<ImportSource> resolve_import_sources(pb::ImportRequest::Mode mode, const ImportListings& listings,
                                                  const WorkerMap& workers);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -6,7 +6,7 @@
 
 #include "record/tally.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 void validate_worker_path(std::string_view parameter, const std::string& path) {
   if (path.empty() || path.size() >= PATH_MAX || path.find('\0') != std::string::npos) {
@@ -24,7 +24,7 @@ double get_progress(std::uint64_t done_bytes, std::uint64_t total_bytes) {
 
 void fill_dataset_status(const pb::DatasetHeader& header, pb::JobStatus& status) {
   status.set_record_count(header.tally().record_count());
-  if (header.has_checksum()) status.set_checksum(Tally::from_message(header.tally()).format_checksum());
+  if (header.has_checksum()) status.set_checksum(record::Tally::from_message(header.tally()).format_checksum());
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

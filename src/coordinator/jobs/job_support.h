@@ -6,7 +6,7 @@
 #include "record/sort_key.h"
 
 // The limits on the requests of dataset jobs, and the fields of their status.
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Bounds the size of a manifest, and the coordinator's memory.
 inline constexpr std::size_t kMaxDatasetFileCount = 2'000'000;
@@ -25,4 +25,4 @@ double get_progress(std::uint64_t done_bytes, std::uint64_t total_bytes);
 // Sets record_count and, if the header has one, checksum.
 void fill_dataset_status(const pb::DatasetHeader& header, pb::JobStatus& status);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -6,7 +6,7 @@
 
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 constexpr std::uint32_t kDefaultReplicaCount = 2;
@@ -99,7 +99,7 @@ std::optional<DiskLocation> ReplicaPlacement::place_additional_replica(
   const auto entry = ring_index_by_name_.find(source.worker);
   const std::size_t ring_index =
       entry != ring_index_by_name_.end() ? entry->second : std::hash<std::string>()(source.worker) % ring_.size();
-  const std::vector<std::uint32_t> peers = find_successors(ring_index, used_domains, kMaxReplicaPeerCount);
+  const std::vector<std::uint32_t> peers = find_successors(ring_index, used_domains, plan::kMaxReplicaPeerCount);
   std::optional<DiskLocation> best;
   std::uint64_t best_bytes = 0;
   for (std::size_t peer_step = 0; peer_step < peers.size(); ++peer_step) {
@@ -132,7 +132,8 @@ std::vector<std::uint32_t> ReplicaPlacement::find_successors(std::size_t ring_in
 
 std::vector<std::uint32_t> ReplicaPlacement::find_peers(std::uint32_t node_index) const {
   const PlacementNode& node = nodes_[node_index];
-  return find_successors(ring_index_by_name_.at(node.name), std::span(&node.failure_domain, 1), kMaxReplicaPeerCount);
+  return find_successors(ring_index_by_name_.at(node.name), std::span(&node.failure_domain, 1),
+                         plan::kMaxReplicaPeerCount);
 }
 
 std::vector<std::size_t> assign_file_owners(std::span<const OwnableFile> files) {
@@ -161,4 +162,4 @@ std::vector<std::size_t> assign_file_owners(std::span<const OwnableFile> files) 
   return owners;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -10,7 +10,7 @@
 
 #include "plan/replica_peers.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // A worker that may receive replicas.
 struct PlacementNode {
@@ -95,4 +95,4 @@ struct OwnableFile {
 // read. A file keeps its first holder unless another one improves the balance.
 std::vector<std::size_t> assign_file_owners(std::span<const OwnableFile> files);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

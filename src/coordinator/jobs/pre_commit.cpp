@@ -7,7 +7,7 @@
 #include "coordinator/jobs/file_replicas.h"
 #include "coordinator/jobs/replica_tasks.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // A target that keeps restarting or cannot reach the holders must not fail a job whose files are all synced.
@@ -125,4 +125,4 @@ void publish_or_fail(JobContext& context, PreCommitResult result) {
   context.publish(std::move(result.manifest));
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -10,7 +10,7 @@
 #include "coordinator/jobs/retry_budget.h"
 #include "coordinator/jobs/task_group.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 struct PreCommitResult {
   // Lists only confirmed replicas on live workers, unless files are lost.
@@ -67,4 +67,4 @@ class PreCommit {
 // Publishes the manifest. Throws Error if files are lost.
 void publish_or_fail(JobContext& context, PreCommitResult result);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

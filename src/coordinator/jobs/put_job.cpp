@@ -8,7 +8,7 @@
 #include "util/numeric.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // Returns the size of the next file of a stream of unknown size, of which `allocated_bytes` have files already.
@@ -33,11 +33,11 @@ class PutJob final : public Job {
  public:
   PutJob(pb::PutRequest request, JobContext& context)
       : request_(std::move(request)), context_(context), pre_commit_(context) {
-    if (request_.record_size() == 0) request_.set_record_size(kDefaultRecordSize);
-    validate_record_size(request_.record_size());
-    if (request_.expected_bytes() / request_.record_size() > kMaxRecordCount) {
+    if (request_.record_size() == 0) request_.set_record_size(record::kDefaultRecordSize);
+    record::validate_record_size(request_.record_size());
+    if (request_.expected_bytes() / request_.record_size() > record::kMaxRecordCount) {
       throw InvalidInputError("expected_bytes={} exceeds max_record_count={} at record_size={}",
-                              request_.expected_bytes(), kMaxRecordCount, request_.record_size());
+                              request_.expected_bytes(), record::kMaxRecordCount, request_.record_size());
     }
   }
 
@@ -139,8 +139,8 @@ class PutJob final : public Job {
     std::uint64_t record_count = 0;
     for (const pb::DataFile& file : request.files()) {
       if (!file_ids.insert(file.id()).second) throw InvalidInputError("put lists file {} twice", format_id(file.id()));
-      if (file.record_count() > kMaxRecordCount - record_count) {
-        throw InvalidInputError("put exceeds max_record_count={}", kMaxRecordCount);
+      if (file.record_count() > record::kMaxRecordCount - record_count) {
+        throw InvalidInputError("put exceeds max_record_count={}", record::kMaxRecordCount);
       }
       record_count += file.record_count();
       std::set<std::string> holders;
@@ -174,4 +174,4 @@ std::unique_ptr<Job> create_put_job(const pb::PutRequest& request, JobContext& c
   return std::make_unique<PutJob>(request, context);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -6,7 +6,7 @@
 #include "coordinator/jobs/replica_tasks.h"
 #include "coordinator/jobs/retry_budget.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // Restores the replica count of one dataset after another, and moves replicas off draining workers. A replica leaves
@@ -151,4 +151,4 @@ std::unique_ptr<Job> create_repair_job(const pb::RepairRequest& request, JobCont
   return std::make_unique<RepairJob>(request, context);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

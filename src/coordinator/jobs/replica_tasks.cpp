@@ -7,7 +7,7 @@
 #include "coordinator/jobs/job_support.h"
 #include "coordinator/jobs/worker_selection.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // Chooses targets for one plan.
@@ -190,4 +190,4 @@ std::size_t remove_replicas(pb::DataFile& file, const std::function<bool(const p
   return removed_count;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

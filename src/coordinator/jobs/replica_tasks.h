@@ -8,7 +8,7 @@
 
 // Plans the confirm and copy tasks of the pre-commit step and of repair, and interprets their results.
 // The manifests must have dataset_id, record_size and replica_count.
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Whether a replica on a draining worker counts toward the replica count.
 enum class DrainPolicy : std::uint8_t { kKeep, kVacate };
@@ -55,4 +55,4 @@ CopyResult apply_copies(pb::Manifest& manifest, const TaskOutcomes& outcomes);
 // Removes the replicas for which `predicate` holds, and returns their number.
 std::size_t remove_replicas(pb::DataFile& file, const std::function<bool(const pb::Replica&)>& predicate);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

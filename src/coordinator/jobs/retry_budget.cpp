@@ -1,6 +1,6 @@
 #include "coordinator/jobs/retry_budget.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 void RetryBudget::record_failure(const std::string& reason) {
   if (++failure_count_ >= kMaxAttemptCount) {
@@ -9,4 +9,4 @@ void RetryBudget::record_failure(const std::string& reason) {
   context_.add_event("task_retried", reason);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

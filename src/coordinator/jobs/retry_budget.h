@@ -4,7 +4,7 @@
 
 #include "coordinator/core/job.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // A job gives up after this many attempts at a step that failed for transient causes.
 inline constexpr int kMaxAttemptCount = 8;
@@ -22,4 +22,4 @@ class RetryBudget {
   int failure_count_ = 0;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

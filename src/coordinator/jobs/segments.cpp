@@ -6,7 +6,7 @@
 #include "coordinator/jobs/replica_tasks.h"
 #include "coordinator/jobs/retry_budget.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 void validate_availability(const pb::DatasetHeader& header, const std::vector<const pb::DataFile*>& files,
@@ -106,8 +106,8 @@ bool record_read_failures(JobContext& context, RetryBudget& retries, const TaskO
   return !failure.empty();
 }
 
-void compare_tallies(const std::string& subject, const Tally& actual, const std::string& reference,
-                     const Tally& expected, bool has_checksum) {
+void compare_tallies(const std::string& subject, const record::Tally& actual, const std::string& reference,
+                     const record::Tally& expected, bool has_checksum) {
   if (actual.record_count != expected.record_count) {
     throw ProofError("{} has record_count={}, but {} has record_count={}", subject, actual.record_count, reference,
                      expected.record_count);
@@ -118,4 +118,4 @@ void compare_tallies(const std::string& subject, const Tally& actual, const std:
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

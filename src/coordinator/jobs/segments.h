@@ -10,7 +10,7 @@
 #include "record/tally.h"
 
 // Divides the reading of a dataset among its holders, for verify and export.
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Returns the nonempty segments of `manifest` in record order, with all their replicas.
 std::vector<pb::Segment> list_segments(const pb::Manifest& manifest);
@@ -31,7 +31,7 @@ void add_segments(pb::DatasetTaskSpec& spec, google::protobuf::RepeatedPtrField<
 bool record_read_failures(JobContext& context, RetryBudget& retries, const TaskOutcomes& outcomes);
 
 // Throws ProofError unless the record counts, and if `has_checksum` the checksums, are equal.
-void compare_tallies(const std::string& subject, const Tally& actual, const std::string& reference,
-                     const Tally& expected, bool has_checksum);
+void compare_tallies(const std::string& subject, const record::Tally& actual, const std::string& reference,
+                     const record::Tally& expected, bool has_checksum);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 std::string describe_failure(const std::string& worker, const pb::TaskReport& report) {
@@ -73,4 +73,4 @@ void TaskGroup::finish_if_done() {
   on_done(outcomes);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -6,7 +6,7 @@
 
 #include "coordinator/core/job.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Tasks by worker name.
 using TaskSpecs = std::map<std::string, pb::DatasetTaskSpec>;
@@ -61,4 +61,4 @@ class TaskGroup {
 // Throws the Error that ends a job after the permanent failure in `report`.
 [[noreturn]] void throw_task_failure(const std::string& worker, const pb::TaskReport& report);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

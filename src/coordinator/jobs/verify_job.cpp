@@ -6,11 +6,11 @@
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/dataset_scan.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
-Tally add_tallies(const std::vector<ScanSummary>& summaries) {
-  Tally total;
+record::Tally add_tallies(const std::vector<ScanSummary>& summaries) {
+  record::Tally total;
   for (const ScanSummary& summary : summaries) total += summary.tally;
   return total;
 }
@@ -26,7 +26,7 @@ class VerifyJob final : public Job {
         subject_(fmt::format("dataset {}", request.name())),
         scan_(context, dataset_, key_) {
     // The constructor validates the key.
-    if (!key_.empty()) const SortKeyFormat format(dataset_->header().record_size(), key_);
+    if (!key_.empty()) const record::SortKeyFormat format(dataset_->header().record_size(), key_);
   }
 
   void start() override {
@@ -66,41 +66,44 @@ class VerifyJob final : public Job {
       const pb::Partition& partition = dataset_->partitions(index);
       const ScanSummary& summary = summaries[index];
       const std::string subject = fmt::format("{} partition_index={}", subject_, index);
-      compare_tallies(subject, summary.tally, "its manifest", Tally::from_message(partition.tally()), is_sorted);
+      compare_tallies(subject, summary.tally, "its manifest", record::Tally::from_message(partition.tally()),
+                      is_sorted);
       if (has_manifest_key &&
           (summary.first_key != partition.first_key() || summary.last_key != partition.last_key())) {
         throw ProofError("{} has another first or last key than its manifest", subject);
       }
     }
-    compare_tallies(subject_, add_tallies(summaries), "its manifest", Tally::from_message(header.tally()),
+    compare_tallies(subject_, add_tallies(summaries), "its manifest", record::Tally::from_message(header.tally()),
                     header.has_checksum());
   }
 
   void compare_with_input() {
     if (!input_) return context_.succeed();
     const pb::DatasetHeader& header = input_->header();
-    compare_input_tally(Tally::from_message(header.tally()), header.has_checksum());
+    compare_input_tally(record::Tally::from_message(header.tally()), header.has_checksum());
     if (header.has_checksum()) return context_.succeed();
     context_.set_phase("scan_input");
-    input_scan_.emplace(context_, input_, KeyFieldMessages()).start([this](const std::vector<ScanSummary>& summaries) {
-      compare_input_tally(add_tallies(summaries), /*has_checksum=*/true);
-      context_.succeed();
-    });
+    input_scan_.emplace(context_, input_, record::KeyFieldMessages())
+        .start([this](const std::vector<ScanSummary>& summaries) {
+          compare_input_tally(add_tallies(summaries), /*has_checksum=*/true);
+          context_.succeed();
+        });
   }
 
-  void compare_input_tally(const Tally& input_tally, bool has_checksum) const {
-    compare_tallies(subject_, tally_.value_or(Tally()), "input " + input_->header().name(), input_tally, has_checksum);
+  void compare_input_tally(const record::Tally& input_tally, bool has_checksum) const {
+    compare_tallies(subject_, tally_.value_or(record::Tally()), "input " + input_->header().name(), input_tally,
+                    has_checksum);
   }
 
   JobContext& context_;
   const ManifestPointer dataset_;
   // Null if there is no input to compare with.
   const ManifestPointer input_;
-  const KeyFieldMessages key_;
+  const record::KeyFieldMessages key_;
   const std::string subject_;
   DatasetScan scan_;
   std::optional<DatasetScan> input_scan_;
-  std::optional<Tally> tally_;
+  std::optional<record::Tally> tally_;
 };
 
 }  // namespace
@@ -109,4 +112,4 @@ std::unique_ptr<Job> create_verify_job(const pb::VerifyRequest& request, JobCont
   return std::make_unique<VerifyJob>(request, context);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

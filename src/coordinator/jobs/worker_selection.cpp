@@ -5,7 +5,7 @@
 #include "util/error.h"
 #include "util/natural_order.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 ReplicaPlacement make_placement(const WorkerMap& workers, const std::set<std::string>& excluded_workers) {
   std::vector<PlacementNode> nodes;
@@ -59,4 +59,4 @@ void add_required_space(SpaceRequirement& requirement, const pb::Replica& replic
   disks[replica.disk_index()] += byte_count;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -8,7 +8,7 @@
 #include "coordinator/jobs/placement.h"
 
 // Chooses the workers and disks that a job uses.
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Returns a placement over the workers that accept data and are not in `excluded_workers`, in natural name order.
 ReplicaPlacement make_placement(const WorkerMap& workers, const std::set<std::string>& excluded_workers = {});
@@ -24,4 +24,4 @@ std::vector<pb::Replica> make_replicas(const ReplicaPlacement& placement, const 
 
 void add_required_space(SpaceRequirement& requirement, const pb::Replica& replica, std::uint64_t byte_count);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

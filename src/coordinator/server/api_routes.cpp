@@ -8,7 +8,7 @@
 #include "util/hex.h"
 #include "util/json.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 constexpr double kMaxWaitSeconds = 60;
@@ -230,4 +230,4 @@ std::vector<Route> create_api_routes(LeaderState& state, Metrics& metrics) {
   return routes;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

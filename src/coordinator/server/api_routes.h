@@ -6,9 +6,9 @@
 #include "coordinator/server/leader_state.h"
 #include "coordinator/server/metrics.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Returns the routes of docs/openapi.yaml. `state` and `metrics` must outlive them.
 std::vector<Route> create_api_routes(LeaderState& state, Metrics& metrics);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -10,7 +10,7 @@
 #include "util/error.h"
 #include "util/file_descriptor.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // A blocking connection, whose send and receive timeouts cpp-httplib has set on the socket.
@@ -80,7 +80,7 @@ class ConnectionStream final : public httplib::Stream {
 
 }  // namespace
 
-BoundedHttpServer::BoundedHttpServer(const Credentials& credentials, bool uses_tls) {
+BoundedHttpServer::BoundedHttpServer(const net::Credentials& credentials, bool uses_tls) {
   if (!uses_tls) return;
   tls_context_.reset(SSL_CTX_new(TLS_server_method()));
   SSL_CTX* const context = tls_context_.get();
@@ -113,4 +113,4 @@ bool BoundedHttpServer::process_and_close_socket(socket_t descriptor) {
   return true;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -4,10 +4,10 @@
 
 #include <memory>
 
-#include "net/credentials.h"
+#include "net/security/credentials.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // The request line and all headers of one request.
 inline constexpr std::size_t kMaxHttpHeadSize = 32 * kKiB;
@@ -17,7 +17,7 @@ inline constexpr std::size_t kMaxHttpHeadSize = 32 * kKiB;
 class BoundedHttpServer final : public httplib::Server {
  public:
   // With `uses_tls`, requires TLS 1.3, and throws InvalidInputError if the certificate or the key cannot be loaded.
-  BoundedHttpServer(const Credentials& credentials, bool uses_tls);
+  BoundedHttpServer(const net::Credentials& credentials, bool uses_tls);
 
  private:
   bool process_and_close_socket(socket_t descriptor) override;
@@ -26,4 +26,4 @@ class BoundedHttpServer final : public httplib::Server {
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> tls_context_{nullptr, SSL_CTX_free};
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -8,7 +8,7 @@
 
 #include "util/blocking_queue.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Serves each HTTP connection on a thread of its own, starting threads as they are needed. cpp-httplib's pool has a
 // fixed size, which waiting clients would exhaust. Only the accepting thread may call the methods.
@@ -43,4 +43,4 @@ class ConnectionThreads final : public httplib::TaskQueue {
   std::vector<std::jthread> threads_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

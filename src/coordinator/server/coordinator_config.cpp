@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "net/address_config.h"
+#include "net/transport/address_config.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 constexpr double kMaxDurationSeconds = 30 * 24 * 3600;
@@ -17,8 +17,9 @@ double get_seconds(const ConfigTable& table, std::string_view key, double minimu
   return seconds;
 }
 
-CatalogOptions read_catalog_options(const ConfigTable& table, const Credentials& credentials) {
-  CatalogOptions catalog{.etcd = {.endpoints = get_addresses(table, "etcd_endpoints"), .credentials = credentials}};
+catalog::CatalogOptions read_catalog_options(const ConfigTable& table, const net::Credentials& credentials) {
+  catalog::CatalogOptions catalog{
+      .etcd = {.endpoints = net::get_addresses(table, "etcd_endpoints"), .credentials = credentials}};
   catalog.prefix = table.get_string("catalog_prefix", catalog.prefix);
   if (!catalog.prefix.ends_with('/')) table.reject_value("catalog_prefix", "must end with a slash");
   catalog.election_timeout = std::chrono::ceil<std::chrono::seconds>(
@@ -47,9 +48,9 @@ CoordinatorOptions read_coordinator_options(const ConfigTable& table) {
 CoordinatorConfig load_coordinator_config(const std::filesystem::path& path) {
   const ConfigTable table = ConfigTable::load(path);
   CoordinatorConfig config;
-  config.credentials = load_credentials(table.get_path("credentials_directory"));
-  config.listen_address = get_address(table, "listen_address", "127.0.0.1:7400");
-  config.api_address = get_address(table, "api_address", "127.0.0.1:7401");
+  config.credentials = net::load_credentials(table.get_path("credentials_directory"));
+  config.listen_address = net::get_address(table, "listen_address", "127.0.0.1:7400");
+  config.api_address = net::get_address(table, "api_address", "127.0.0.1:7401");
   config.force_tls = table.get_bool("tls", false);
   config.name = table.get_string("name", "coordinator");
   config.log_level = table.get_string("log_level", "info");
@@ -60,4 +61,4 @@ CoordinatorConfig load_coordinator_config(const std::filesystem::path& path) {
   return config;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -5,18 +5,18 @@
 #include "catalog/leadership.h"
 #include "coordinator/core/environment.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // docs/configuration.md describes the keys.
 struct CoordinatorConfig {
   std::string name;
   std::string log_level;
-  Credentials credentials;
+  net::Credentials credentials;
   // Where workers connect.
-  Address listen_address;
-  Address api_address;
+  net::Address listen_address;
+  net::Address api_address;
   bool force_tls = false;
-  CatalogOptions catalog;
+  catalog::CatalogOptions catalog;
   // Zero disables compaction.
   Seconds compaction_interval{};
   CoordinatorOptions options;
@@ -25,4 +25,4 @@ struct CoordinatorConfig {
 // Throws InvalidInputError.
 CoordinatorConfig load_coordinator_config(const std::filesystem::path& path);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

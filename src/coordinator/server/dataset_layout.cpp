@@ -5,7 +5,7 @@
 #include "record/tally.h"
 #include "storage/manifest_layout.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 using NodesByName = std::map<std::string, const pb::NodeStatus*>;
@@ -22,7 +22,7 @@ pb::FileLocation locate_replica(std::uint64_t dataset_id, std::uint64_t file_id,
   location.set_host(node.host());
   if (!replica.has_imported() && std::cmp_less(replica.disk_index(), node.disks_size())) {
     const std::string& disk_directory = node.disks(static_cast<int>(replica.disk_index())).directory();
-    location.set_path(get_managed_path(disk_directory, dataset_id, file_id));
+    location.set_path(storage::get_managed_path(disk_directory, dataset_id, file_id));
   }
   return location;
 }
@@ -56,7 +56,7 @@ pb::DatasetLayout describe_layout(const pb::Manifest& manifest, const pb::NodeLi
   layout.set_dataset_id(header.dataset_id());
   layout.set_record_size(header.record_size());
   layout.set_record_count(header.tally().record_count());
-  if (header.has_checksum()) layout.set_checksum(Tally::from_message(header.tally()).format_checksum());
+  if (header.has_checksum()) layout.set_checksum(record::Tally::from_message(header.tally()).format_checksum());
   *layout.mutable_key() = header.key();
   layout.set_replica_count(header.replica_count());
   layout.set_created_unix_ms(header.created_unix_ms());
@@ -70,4 +70,4 @@ pb::DatasetLayout describe_layout(const pb::Manifest& manifest, const pb::NodeLi
   return layout;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

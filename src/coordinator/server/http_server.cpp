@@ -6,7 +6,7 @@
 #include "util/json.h"
 #include "util/logging.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 using HandlerResponse = httplib::Server::HandlerResponse;
@@ -98,10 +98,11 @@ void dispatch(const Route& route, const httplib::Request& request, std::string b
 
 }  // namespace
 
-HttpServer::HttpServer(const Address& address, Credentials credentials, bool force_tls, std::vector<Route> routes)
+HttpServer::HttpServer(const net::Address& address, net::Credentials credentials, bool force_tls,
+                       std::vector<Route> routes)
     : credentials_(std::move(credentials)),
       routes_(std::move(routes)),
-      server_(std::make_unique<BoundedHttpServer>(credentials_, is_tls_required(address.host, force_tls))) {
+      server_(std::make_unique<BoundedHttpServer>(credentials_, net::is_tls_required(address.host, force_tls))) {
   server_->new_task_queue = [] { return new ConnectionThreads(kMaxHttpConnectionCount); };
   server_->set_tcp_nodelay(true)
       .set_keep_alive_timeout(kKeepAliveSeconds)
@@ -160,7 +161,7 @@ void HttpServer::require_token_before_routing() {
   });
 }
 
-void HttpServer::bind(const Address& address) {
+void HttpServer::bind(const net::Address& address) {
   const auto listener = std::make_shared<int>(-1);
   // The default, SO_REUSEPORT, would let two coordinators share one port.
   server_->set_socket_options([listener](int descriptor) {
@@ -172,9 +173,9 @@ void HttpServer::bind(const Address& address) {
                                      : (server_->bind_to_port(address.host, address.port) ? address.port : -1);
   // cpp-httplib's backlog of 5 drops connections that arrive together.
   if (port < 0 || ::listen(*listener, SOMAXCONN) != 0) {
-    throw UnavailableError("cannot listen on api_address={}: {}", format_address(address), describe_errno());
+    throw UnavailableError("cannot listen on api_address={}: {}", net::format_address(address), describe_errno());
   }
   port_ = port;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

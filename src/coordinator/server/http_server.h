@@ -7,15 +7,15 @@
 #include <thread>
 #include <vector>
 
-#include "net/address.h"
-#include "net/credentials.h"
+#include "net/security/credentials.h"
+#include "net/transport/address.h"
 #include "util/numeric.h"
 
 namespace httplib {
 class Server;
 }
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Each connection has a thread. Further connections wait.
 inline constexpr std::size_t kMaxHttpConnectionCount = 512;
@@ -51,7 +51,7 @@ struct Route {
 class HttpServer {
  public:
   // Port 0 selects a free port. Throws UnavailableError if `address` cannot be bound.
-  HttpServer(const Address& address, Credentials credentials, bool force_tls, std::vector<Route> routes);
+  HttpServer(const net::Address& address, net::Credentials credentials, bool force_tls, std::vector<Route> routes);
   ~HttpServer();
 
   std::uint16_t get_port() const { return port_; }
@@ -59,13 +59,13 @@ class HttpServer {
  private:
   void add_route(const Route& route);
   void require_token_before_routing();
-  void bind(const Address& address);
+  void bind(const net::Address& address);
 
-  const Credentials credentials_;
+  const net::Credentials credentials_;
   const std::vector<Route> routes_;
   const std::unique_ptr<httplib::Server> server_;
   std::uint16_t port_ = 0;
   std::jthread accept_thread_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

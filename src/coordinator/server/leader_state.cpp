@@ -2,9 +2,9 @@
 
 #include "util/logging.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
-void LeaderState::attach(Coordinator& coordinator, const Leadership& leadership) {
+void LeaderState::attach(Coordinator& coordinator, const catalog::Leadership& leadership) {
   const std::lock_guard lock(mutex_);
   coordinator_ = &coordinator;
   leadership_ = &leadership;
@@ -33,4 +33,4 @@ Coordinator& LeaderState::get_coordinator() const {
   return *coordinator_;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -5,10 +5,10 @@
 #include <mutex>
 
 #include "catalog/leadership.h"
-#include "coordinator/core/coordinator.h"
+#include "coordinator/leader/coordinator.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // The state machine of the current term, if this process leads, behind the one mutex that serializes its inputs.
 // Thread-safe.
@@ -16,7 +16,7 @@ class LeaderState {
  public:
   // Makes `coordinator` available until detach(). If it throws anything but an Error, its state is unknown: it becomes
   // unavailable at once.
-  void attach(Coordinator& coordinator, const Leadership& leadership);
+  void attach(Coordinator& coordinator, const catalog::Leadership& leadership);
   // Waits for the call in progress, and wakes the waiting threads.
   void detach();
 
@@ -51,7 +51,7 @@ class LeaderState {
   std::condition_variable job_changed_;
   std::atomic<bool> is_attached_ = false;
   Coordinator* coordinator_ = nullptr;
-  const Leadership* leadership_ = nullptr;
+  const catalog::Leadership* leadership_ = nullptr;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

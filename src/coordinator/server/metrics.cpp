@@ -4,7 +4,7 @@
 
 #include <map>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 using Labels = std::vector<prometheus::ClientMetric::Label>;
@@ -143,4 +143,4 @@ std::string Metrics::format(const std::optional<ClusterSnapshot>& cluster) const
   return prometheus::TextSerializer().Serialize(families);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -9,7 +9,7 @@
 
 #include "proto/api.pb.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // What the leader knows at the time of a scrape.
 struct ClusterSnapshot {
@@ -41,4 +41,4 @@ class Metrics {
   prometheus::Histogram& commit_seconds_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -12,7 +12,7 @@
 #include "util/random_id.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 constexpr Seconds kCampaignInterval{0.2};
@@ -20,18 +20,19 @@ constexpr Seconds kCampaignInterval{0.2};
 constexpr std::uint64_t kMinDescriptorCount = 2 * kMaxHttpConnectionCount;
 
 // No other live process has this identity, because this one has bound the address.
-std::string get_process_identity(const Address& api_address) {
+std::string get_process_identity(const net::Address& api_address) {
   utsname system{};
   ::uname(&system);
-  return fmt::format("{} {}", system.nodename, format_address(api_address));
+  return fmt::format("{} {}", system.nodename, net::format_address(api_address));
 }
 
 // Returns null if `stop` is requested first.
-std::unique_ptr<Leadership> wait_for_leadership(LeaderElection& election, const std::stop_token& stop) {
+std::unique_ptr<catalog::Leadership> wait_for_leadership(catalog::LeaderElection& election,
+                                                         const std::stop_token& stop) {
   std::string logged_error;
   while (!stop.stop_requested()) {
     try {
-      if (std::unique_ptr<Leadership> leadership = election.try_campaign()) return leadership;
+      if (std::unique_ptr<catalog::Leadership> leadership = election.try_campaign()) return leadership;
       logged_error.clear();
     } catch (const Error& error) {
       if (std::exchange(logged_error, error.what()) != error.what()) {
@@ -51,17 +52,17 @@ void run_coordinator(const std::filesystem::path& config_path, const std::stop_t
   ::mallopt(M_ARENA_MAX, 2);
   configure_logging(config.name, config.log_level);
   raise_descriptor_limit(kMinDescriptorCount);
-  Transport transport(
+  net::Transport transport(
       {.credentials = config.credentials, .listen_address = config.listen_address, .force_tls = config.force_tls});
   LeaderState state;
   Metrics metrics;
   const HttpServer server(config.api_address, config.credentials, config.force_tls, create_api_routes(state, metrics));
-  const Address api_address{config.api_address.host, server.get_port()};
-  spdlog::info("coordinator_started listen_address={} api_address={}", format_address(transport.get_listen_address()),
-               format_address(api_address));
+  const net::Address api_address{config.api_address.host, server.get_port()};
+  spdlog::info("coordinator_started listen_address={} api_address={}",
+               net::format_address(transport.get_listen_address()), net::format_address(api_address));
 
-  LeaderElection election(config.catalog, get_process_identity(api_address));
-  while (std::unique_ptr<Leadership> leadership = wait_for_leadership(election, stop)) {
+  catalog::LeaderElection election(config.catalog, get_process_identity(api_address));
+  while (std::unique_ptr<catalog::Leadership> leadership = wait_for_leadership(election, stop)) {
     run_leader_term(config, *leadership, transport, state, metrics, stop);
     leadership.reset();
     // A standby gets the first attempt, in case the term ended for a reason that is local to this process.
@@ -70,18 +71,19 @@ void run_coordinator(const std::filesystem::path& config_path, const std::stop_t
 }
 
 std::size_t back_up_catalog(const std::filesystem::path& config_path, const std::filesystem::path& backup_path) {
-  const CatalogOptions catalog = load_coordinator_config(config_path).catalog;
-  const CatalogEntries entries = read_catalog(catalog);
+  const catalog::CatalogOptions catalog = load_coordinator_config(config_path).catalog;
+  const catalog::CatalogEntries entries = catalog::read_catalog(catalog);
   if (entries.empty()) throw RefusedError("catalog_prefix={} is empty: no backup was written", catalog.prefix);
-  write_backup_file(backup_path, entries);
+  catalog::write_backup_file(backup_path, entries);
   return entries.size();
 }
 
 std::size_t restore_catalog(const std::filesystem::path& config_path, const std::filesystem::path& backup_path) {
-  const CatalogOptions catalog = load_coordinator_config(config_path).catalog;
-  const CatalogEntries entries = prepare_restored_catalog(read_backup_file(backup_path), generate_random_id());
-  fill_empty_catalog(catalog, entries);
+  const catalog::CatalogOptions catalog = load_coordinator_config(config_path).catalog;
+  const catalog::CatalogEntries entries =
+      prepare_restored_catalog(catalog::read_backup_file(backup_path), generate_random_id());
+  catalog::fill_empty_catalog(catalog, entries);
   return entries.size();
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

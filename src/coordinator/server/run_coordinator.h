@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <stop_token>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Runs a coordinator, as leader or standby, until `stop` is requested; then resigns and returns.
 // Throws InvalidInputError for a bad configuration file, and Error if a listener cannot be opened.
@@ -17,4 +17,4 @@ std::size_t back_up_catalog(const std::filesystem::path& config_path, const std:
 // that catalog is empty and has no leader. Returns the number of entries.
 std::size_t restore_catalog(const std::filesystem::path& config_path, const std::filesystem::path& backup_path);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

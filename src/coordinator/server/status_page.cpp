@@ -1,6 +1,6 @@
 #include "coordinator/server/status_page.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 Route create_file_route(const std::string& path, const std::string& content_type, const char* content) {
@@ -35,4 +35,4 @@ std::vector<Route> create_status_page_routes() {
           create_file_route("/charts.js", "text/javascript", kChartScript)};
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -3,13 +3,13 @@
 #include "catalog/compaction.h"
 #include "catalog/etcd_catalog_store.h"
 #include "coordinator/server/worker_connections.h"
-#include "net/delay_monitor.h"
+#include "net/transport/delay_monitor.h"
 #include "util/logging.h"
 #include "util/random_id.h"
 #include "util/thread_group.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 constexpr Seconds kTickInterval{Coordinator::kTickSeconds};
@@ -48,20 +48,20 @@ class ProcessEnvironment final : public CoordinatorEnvironment {
 };
 
 // Records the duration of each commit.
-class TimedCatalogStore final : public CatalogStore {
+class TimedCatalogStore final : public catalog::CatalogStore {
  public:
-  TimedCatalogStore(CatalogStore& store, Metrics& metrics) : store_(store), metrics_(metrics) {}
+  TimedCatalogStore(catalog::CatalogStore& store, Metrics& metrics) : store_(store), metrics_(metrics) {}
 
-  CatalogEntries load() override { return store_.load(); }
+  catalog::CatalogEntries load() override { return store_.load(); }
 
-  void commit(const CatalogEntries& puts, const std::vector<std::string>& deletes) override {
+  void commit(const catalog::CatalogEntries& puts, const std::vector<std::string>& deletes) override {
     const Stopwatch stopwatch;
     store_.commit(puts, deletes);
     metrics_.observe_commit(stopwatch.get_seconds());
   }
 
  private:
-  CatalogStore& store_;
+  catalog::CatalogStore& store_;
   Metrics& metrics_;
 };
 
@@ -79,9 +79,9 @@ class TimedCatalogStore final : public CatalogStore {
 }
 
 // Runs the threads of a term until one of them fails or `stop` is requested.
-void drive_state_machine(const CoordinatorConfig& config, const Leadership& leadership, WorkerConnections& connections,
-                         DelayMonitor& delay_monitor, LeaderState& state, Metrics& metrics,
-                         const std::stop_token& term_stop) {
+void drive_state_machine(const CoordinatorConfig& config, const catalog::Leadership& leadership,
+                         WorkerConnections& connections, net::DelayMonitor& delay_monitor, LeaderState& state,
+                         Metrics& metrics, const std::stop_token& term_stop) {
   ThreadGroup threads(term_stop);
   threads.spawn("worker-events",
                 [&](const std::stop_token& stop) { deliver_worker_events(connections, state, metrics, stop); });
@@ -109,7 +109,7 @@ void drive_state_machine(const CoordinatorConfig& config, const Leadership& lead
   });
   if (config.compaction_interval.count() > 0) {
     threads.spawn("compaction", [&](const std::stop_token& stop) {
-      run_compaction(config.catalog.etcd, config.compaction_interval, stop);
+      catalog::run_compaction(config.catalog.etcd, config.compaction_interval, stop);
     });
   }
   threads.join();
@@ -117,17 +117,17 @@ void drive_state_machine(const CoordinatorConfig& config, const Leadership& lead
 
 }  // namespace
 
-void run_leader_term(const CoordinatorConfig& config, const Leadership& leadership, Transport& transport,
+void run_leader_term(const CoordinatorConfig& config, const catalog::Leadership& leadership, net::Transport& transport,
                      LeaderState& state, Metrics& metrics, const std::stop_token& stop) {
   const std::int64_t revision = leadership.get_leader_entry().create_revision;
-  EtcdCatalogStore etcd_store(config.catalog, leadership);
+  catalog::EtcdCatalogStore etcd_store(config.catalog, leadership);
   TimedCatalogStore store(etcd_store, metrics);
   WorkerConnections connections(transport);
   ProcessEnvironment environment(connections, state, metrics);
   std::optional<Coordinator> coordinator;
   try {
     coordinator.emplace(store, environment, revision, config.options);
-  } catch (const LeadershipLost& error) {
+  } catch (const catalog::LeadershipLost& error) {
     spdlog::warn("catalog_load_failed error={}", quote_log_value(error.what()));
     return;
   }
@@ -146,4 +146,4 @@ void run_leader_term(const CoordinatorConfig& config, const Leadership& leadersh
   spdlog::info("term_ended leader_revision={} reason={}", revision, quote_log_value(reason));
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -1,21 +1,21 @@
 #include "coordinator/server/worker_connections.h"
 
-#include "net/message.h"
+#include "net/transport/message.h"
 #include "util/logging.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
-WorkerConnections::WorkerConnections(Transport& transport) : transport_(transport) {
-  listener_.emplace(transport, [this](std::unique_ptr<Channel> channel) { return accept(std::move(channel)); });
+WorkerConnections::WorkerConnections(net::Transport& transport) : transport_(transport) {
+  listener_.emplace(transport, [this](std::unique_ptr<net::Channel> channel) { return accept(std::move(channel)); });
 }
 
-ChannelCallbacks WorkerConnections::accept(std::unique_ptr<Channel> channel) {
+net::ChannelCallbacks WorkerConnections::accept(std::unique_ptr<net::Channel> channel) {
   const std::lock_guard lock(mutex_);
   const ConnectionId connection = ++last_connection_id_;
   connections_[connection].channel = std::move(channel);
   return {.on_message =
               [this, connection](const std::string& bytes) {
-                events_.push(WorkerEvent{connection, parse_message<pb::WorkerMessage>(bytes)});
+                events_.push(WorkerEvent{connection, net::parse_message<pb::WorkerMessage>(bytes)});
               },
           .on_close =
               [this, connection](const std::string& reason) {
@@ -82,4 +82,4 @@ void WorkerConnections::send_heartbeats(Seconds interval) {
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -6,11 +6,11 @@
 #include <variant>
 
 #include "coordinator/core/environment.h"
-#include "net/channel.h"
+#include "net/rpc/channel.h"
 #include "util/blocking_queue.h"
 #include "util/clock.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 struct WorkerEvent {
   ConnectionId connection = 0;
@@ -21,7 +21,7 @@ struct WorkerEvent {
 // The control connections of one term as leader. Workers can connect only while it exists. Thread-safe.
 class WorkerConnections {
  public:
-  explicit WorkerConnections(Transport& transport);
+  explicit WorkerConnections(net::Transport& transport);
   ~WorkerConnections() { close_all(); }
 
   // Returns the next event in arrival order. Throws CancelledError.
@@ -47,14 +47,14 @@ class WorkerConnections {
 
  private:
   struct Connection {
-    std::unique_ptr<Channel> channel;
+    std::unique_ptr<net::Channel> channel;
     // Absent until the worker's registration has been answered.
     std::optional<Clock::time_point> last_heartbeat_time;
   };
 
-  ChannelCallbacks accept(std::unique_ptr<Channel> channel);
+  net::ChannelCallbacks accept(std::unique_ptr<net::Channel> channel);
 
-  Transport& transport_;
+  net::Transport& transport_;
   // An empty entry is a marker of wait_for_backlog().
   BlockingQueue<std::optional<WorkerEvent>> events_;
   BlockingQueue<std::monostate> reached_markers_;
@@ -62,7 +62,7 @@ class WorkerConnections {
   ConnectionId last_connection_id_ = 0;
   std::map<ConnectionId, Connection> connections_;
   pb::CoordinatorMessage heartbeat_;
-  std::optional<ChannelListener> listener_;
+  std::optional<net::ChannelListener> listener_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 std::vector<BrokenLink> BrokenLinkHistory::confirm_links(
     std::span<const BrokenLink> links, double now_seconds,
@@ -22,4 +22,4 @@ std::vector<BrokenLink> BrokenLinkHistory::confirm_links(
   return confirmed_links;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -4,7 +4,7 @@
 
 #include "coordinator/sort/eviction.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Remembers since when each broken link has been reported without interruption. An overloaded member answers late, so
 // the reports about it come and go, whereas those of a real fault stay.
@@ -19,4 +19,4 @@ class BrokenLinkHistory {
   std::map<BrokenLink, double> first_report_seconds_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

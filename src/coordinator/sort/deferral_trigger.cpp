@@ -4,7 +4,7 @@
 
 #include "plan/deferral_settings.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 constexpr double kMinWindowSeconds = 1.5;
@@ -29,7 +29,8 @@ std::optional<pb::DeferralLimits> combine_deferral_limits(std::span<const Member
   return limits.run_count() > 0 ? std::optional(limits) : std::nullopt;
 }
 
-DeferralTrigger::DeferralTrigger(const SortShape& shape, std::span<const pb::SampleSummary> summaries) : shape_(shape) {
+DeferralTrigger::DeferralTrigger(const plan::SortShape& shape, std::span<const pb::SampleSummary> summaries)
+    : shape_(shape) {
   for (const pb::SampleSummary& summary : summaries) {
     disk_rate_ += summary.capacity().disk_bytes_per_second();
     retained_bytes_ += static_cast<double>(summary.capacity().retained_bytes());
@@ -110,11 +111,11 @@ double DeferralTrigger::estimate_window_gain(std::span<const MemberActivity> mem
     unread_bytes -= static_cast<double>(scanned_count * shape_.record_size);
   }
   if (scan_rate == 0) return 0;
-  return estimate_deferral_gain(
+  return plan::estimate_deferral_gain(
       {.network_seconds = unread_bytes / scan_rate,
        .scan_seconds = estimate_disk_seconds(members, unread_bytes),
        .merge_seconds = shape_.get_bytes() / disk_rate_ * shape_.output_replica_count,
        .replica_seconds = shape_.get_bytes() / scan_rate * (shape_.output_replica_count - 1)});
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -8,7 +8,7 @@
 #include "proto/common.pb.h"
 #include "proto/sort_round.pb.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // From the latest report of a member.
 struct MemberActivity {
@@ -26,7 +26,7 @@ std::optional<pb::DeferralLimits> combine_deferral_limits(std::span<const Member
 class DeferralTrigger {
  public:
   // `summaries` has the capacity of each member.
-  DeferralTrigger(const SortShape& shape, std::span<const pb::SampleSummary> summaries);
+  DeferralTrigger(const plan::SortShape& shape, std::span<const pb::SampleSummary> summaries);
 
   // Takes all members, always in the same order. Returns the seconds that deferred runs would save, or zero.
   double estimate_gain(std::span<const MemberActivity> members);
@@ -37,7 +37,7 @@ class DeferralTrigger {
   double estimate_disk_seconds(std::span<const MemberActivity> members, double unread_bytes) const;
   double estimate_window_gain(std::span<const MemberActivity> members) const;
 
-  const SortShape shape_;
+  const plan::SortShape shape_;
   // Sums over the members.
   double disk_rate_ = 0;
   double retained_bytes_ = 0;
@@ -46,4 +46,4 @@ class DeferralTrigger {
   std::vector<MemberActivity> previous_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -4,7 +4,7 @@
 #include <map>
 #include <tuple>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 std::vector<std::uint32_t> choose_evictions(std::span<const BrokenLink> links,
                                             const std::function<int(std::uint32_t)>& get_cost) {
@@ -40,4 +40,4 @@ std::vector<std::uint32_t> choose_evictions(std::span<const BrokenLink> links,
   return evicted_indexes;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Two members of which at least one cannot exchange data with the other.
 using BrokenLink = std::pair<std::uint32_t, std::uint32_t>;
@@ -17,4 +17,4 @@ using BrokenLink = std::pair<std::uint32_t, std::uint32_t>;
 std::vector<std::uint32_t> choose_evictions(std::span<const BrokenLink> links,
                                             const std::function<int(std::uint32_t)>& get_cost);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

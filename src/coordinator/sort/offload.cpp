@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // An offloaded partition depends on more machines, so a small gain is not worth it.
@@ -45,4 +45,4 @@ std::map<std::uint32_t, std::vector<pb::OutputCandidate>> plan_offloads(std::vec
   return offloads;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

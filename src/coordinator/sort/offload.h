@@ -6,7 +6,7 @@
 
 #include "proto/sort_round.pb.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // What a member that has sealed its runs still has to write, and how fast its disks are now.
 struct MergeBacklog {
@@ -23,4 +23,4 @@ struct MergeBacklog {
 // backlog.
 std::map<std::uint32_t, std::vector<pb::OutputCandidate>> plan_offloads(std::vector<MergeBacklog> backlogs);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

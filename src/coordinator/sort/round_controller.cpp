@@ -8,7 +8,7 @@
 #include "plan/relay_load.h"
 #include "plan/splitters.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // The part of the failure timeout for which reports of broken links are collected before an eviction, so that one
@@ -151,14 +151,14 @@ void RoundController::handle_summary(std::uint32_t index, const pb::SampleSummar
 void RoundController::issue_ranges() {
   std::vector<pb::SampleSummary> summaries;
   for (auto& [index, summary] : std::exchange(summaries_, {})) summaries.push_back(std::move(summary));
-  if (const std::uint32_t block_count = choose_sample_block_count(summaries, parameters_.shape.record_size)) {
+  if (const std::uint32_t block_count = plan::choose_sample_block_count(summaries, parameters_.shape.record_size)) {
     update_.set_sample_stage(update_.sample_stage() + 1);
     update_.set_sample_block_count(block_count);
     context_.add_event("sample_extended", fmt::format("each member samples block_count={}", block_count));
   } else {
     for (const std::uint32_t index : plan_.scan_only_member_indexes()) summaries[index].set_is_scan_only(true);
-    const std::vector<pb::KeyRange> ranges = select_ranges(summaries, unfinished_ranges_, parameters_.shape.record_size,
-                                                           spec_.round().max_output_record_count());
+    const std::vector<pb::KeyRange> ranges = plan::select_ranges(
+        summaries, unfinished_ranges_, parameters_.shape.record_size, spec_.round().max_output_record_count());
     needs_direct_exchange_ = should_abandon_relays(summaries, ranges);
     if (needs_direct_exchange_) return;
     plan_.mutable_ranges()->Add(ranges.begin(), ranges.end());
@@ -177,8 +177,8 @@ bool RoundController::should_abandon_relays(std::span<const pb::SampleSummary> s
                                             std::span<const pb::KeyRange> ranges) const {
   const auto& group_indexes = spec_.round().relay_group_indexes();
   if (group_indexes.empty() || parameters_.shape.exchange_route != pb::ExchangeRoute::automatic) return false;
-  const RelayTopology topology({group_indexes.data(), static_cast<std::size_t>(group_indexes.size())});
-  return has_overloaded_relay(topology, summaries, ranges, parameters_.shape.record_size);
+  const exchange::RelayTopology topology({group_indexes.data(), static_cast<std::size_t>(group_indexes.size())});
+  return plan::has_overloaded_relay(topology, summaries, ranges, parameters_.shape.record_size);
 }
 
 void RoundController::handle_tick() {
@@ -280,4 +280,4 @@ void RoundController::apply_departures() {
   send_updates();
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

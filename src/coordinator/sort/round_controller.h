@@ -11,7 +11,7 @@
 #include "coordinator/sort/round_members.h"
 #include "coordinator/sort/round_outputs.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Runs the round in `progress.round`: starts its tasks, chooses the ranges, and removes faulty members. Each change of
 // the plan is committed before a member hears of it. Faults are handled on ticks, so that simultaneous ones cost one
@@ -87,4 +87,4 @@ class RoundController {
   std::optional<double> broken_link_seconds_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

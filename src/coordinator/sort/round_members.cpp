@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 RoundMembers::RoundMembers(const SortParameters& parameters, const WorkerMap& workers, pb::RoundPlan& plan)
     : parameters_(parameters),
@@ -107,4 +107,4 @@ std::optional<std::size_t> RoundMembers::adopt_orphaned_files() {
   return file_indexes.size();
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

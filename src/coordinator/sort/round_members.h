@@ -8,7 +8,7 @@
 #include "coordinator/sort/eviction.h"
 #include "coordinator/sort/round_planner.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // The state of each member of a round, and the rules by which members leave it. It keeps `plan` up to date, and sends
 // nothing. A member is *active* until it leaves.
@@ -70,4 +70,4 @@ class RoundMembers {
   std::size_t active_count_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

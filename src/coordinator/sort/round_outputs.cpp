@@ -4,7 +4,7 @@
 #include "coordinator/sort/round_planner.h"
 #include "plan/range_sizes.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // Noise is left to plan_offloads(), which also compares the members' progress.
@@ -15,14 +15,14 @@ double estimate_disk_rate(const WorkerInfo& worker) {
     const double rate = worker.disks[index].current_bytes_per_second();
     const double calibrated_rate =
         index < worker.hardware.disks_size() ? worker.hardware.disks(index).write_bytes_per_second() : 0;
-    total_rate += estimate_sustained_rate(rate, calibrated_rate, /*noise_factor=*/1);
+    total_rate += plan::estimate_sustained_rate(rate, calibrated_rate, /*noise_factor=*/1);
   }
   return total_rate;
 }
 
 }  // namespace
 
-RoundOutputs::RoundOutputs(const pb::RoundPlan& plan, const WorkerMap& workers, const SortShape& shape)
+RoundOutputs::RoundOutputs(const pb::RoundPlan& plan, const WorkerMap& workers, const plan::SortShape& shape)
     : record_size_(shape.record_size),
       own_candidates_(plan_output_candidates(plan, workers, shape.output_replica_count)) {}
 
@@ -56,4 +56,4 @@ std::vector<std::uint32_t> RoundOutputs::add_offloads(const pb::RoundPlan& plan,
   return late_indexes;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

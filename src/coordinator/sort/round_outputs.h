@@ -6,7 +6,7 @@
 
 #include "coordinator/sort/round_members.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // The files that each member of a round may create for its output: its own from the start, and those on its peers'
 // disks once it lags. Not thread-safe.
@@ -14,7 +14,7 @@ class RoundOutputs {
  public:
   // Has no candidates, and adds no offloads.
   RoundOutputs() = default;
-  RoundOutputs(const pb::RoundPlan& plan, const WorkerMap& workers, const SortShape& shape);
+  RoundOutputs(const pb::RoundPlan& plan, const WorkerMap& workers, const plan::SortShape& shape);
 
   std::span<const pb::OutputCandidate> get_own_candidates(std::uint32_t member_index) const {
     return own_candidates_[member_index];
@@ -34,4 +34,4 @@ class RoundOutputs {
   std::map<std::uint32_t, std::vector<pb::OutputCandidate>> offload_candidates_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -4,11 +4,11 @@
 #include <numeric>
 #include <set>
 
-#include "net/address.h"
+#include "net/transport/address.h"
 #include "plan/exchange_route.h"
 #include "util/natural_order.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // A fault elsewhere can fail the tasks of many members, so only failures beyond the median count against a worker.
@@ -38,7 +38,7 @@ class MemberChooser {
       names.insert(
           std::ranges::find_if(workers_, [](const auto& entry) { return entry.second.accepts_data(); })->first);
     }
-    for (const FileOrdinals& entry : parameters_.files) {
+    for (const storage::FileOrdinals& entry : parameters_.files) {
       const std::vector<const std::string*> holders = list_holders(*entry.file);
       if (std::ranges::any_of(holders, [&](const std::string* name) { return names.contains(*name); })) continue;
       names.insert(**std::ranges::max_element(
@@ -131,7 +131,7 @@ pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& mem
   choose_scan_only_members(chooser, membership.get_workers(), plan);
 
   std::vector<std::vector<std::uint32_t>> holder_indexes;
-  for (const FileOrdinals& entry : parameters.files) {
+  for (const storage::FileOrdinals& entry : parameters.files) {
     std::vector<std::uint32_t>& indexes = holder_indexes.emplace_back();
     for (const std::string* name : chooser.list_holders(*entry.file)) {
       if (const auto member = member_indexes.find(*name); member != member_indexes.end()) {
@@ -157,8 +157,8 @@ std::vector<std::uint32_t> list_receiver_indexes(const pb::RoundPlan& plan) {
 
 std::vector<std::uint32_t> plan_relay_groups(const pb::RoundPlan& plan) {
   std::vector<std::string> hosts;
-  for (const pb::RoundMember& member : plan.members()) hosts.push_back(parse_address(member.address()).host);
-  return assign_relay_groups(hosts);
+  for (const pb::RoundMember& member : plan.members()) hosts.push_back(net::parse_address(member.address()).host);
+  return plan::assign_relay_groups(hosts);
 }
 
 const pb::Replica& get_replica_on(const pb::DataFile& file, const std::string& worker) {
@@ -208,4 +208,4 @@ std::vector<std::vector<pb::OutputCandidate>> plan_output_candidates(const pb::R
   return candidates;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -7,7 +7,7 @@
 #include "coordinator/jobs/placement.h"
 #include "coordinator/sort/sort_admission.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 using WorkerFaultMap = google::protobuf::Map<std::string, pb::WorkerFaults>;
 
@@ -36,4 +36,4 @@ std::vector<std::vector<pb::OutputCandidate>> plan_output_candidates(const pb::R
                                                                      const WorkerMap& workers,
                                                                      std::uint32_t replica_count);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

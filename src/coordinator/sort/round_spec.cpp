@@ -4,7 +4,7 @@
 
 #include "coordinator/sort/round_planner.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 std::uint64_t find_min_memory_bytes(const pb::RoundPlan& plan, const WorkerMap& workers) {
@@ -41,7 +41,8 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
   return spec;
 }
 
-pb::InputFile make_input_file(const FileOrdinals& ordinals, const pb::FilePlan& plan, const std::string& worker) {
+pb::InputFile make_input_file(const storage::FileOrdinals& ordinals, const pb::FilePlan& plan,
+                              const std::string& worker) {
   pb::InputFile file;
   file.set_file_id(ordinals.file->id());
   file.set_record_count(ordinals.file->record_count());
@@ -53,4 +54,4 @@ pb::InputFile make_input_file(const FileOrdinals& ordinals, const pb::FilePlan& 
   return file;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -4,13 +4,14 @@
 #include "coordinator/sort/sort_admission.h"
 
 // Builds the messages that start the tasks of a round.
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Returns the fields that all members of `progress.round` share, except for the unfinished ranges.
 pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters& parameters,
                               const pb::SortProgress& progress, const SortAdmission& admission);
 
 // Describes a file to `worker`, which must hold a replica of it.
-pb::InputFile make_input_file(const FileOrdinals& ordinals, const pb::FilePlan& plan, const std::string& worker);
+pb::InputFile make_input_file(const storage::FileOrdinals& ordinals, const pb::FilePlan& plan,
+                              const std::string& worker);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <set>
 
-#include "net/address.h"
+#include "net/transport/address.h"
 #include "plan/cost_model.h"
 #include "plan/space.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 constexpr std::uint32_t kDefaultKeyLength = 10;
@@ -71,9 +71,9 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestP
   const pb::DatasetHeader& header = input->header();
   SortParameters parameters{.input = std::move(input), .key = request.key()};
   if (parameters.key.empty()) parameters.key.Add()->set_length(kDefaultKeyLength);
-  const SortKeyFormat format(header.record_size(), parameters.key);
-  parameters.files = list_file_ordinals(*parameters.input);
-  std::erase_if(parameters.files, [](const FileOrdinals& entry) { return entry.file->record_count() == 0; });
+  const record::SortKeyFormat format(header.record_size(), parameters.key);
+  parameters.files = storage::list_file_ordinals(*parameters.input);
+  std::erase_if(parameters.files, [](const storage::FileOrdinals& entry) { return entry.file->record_count() == 0; });
   parameters.shape = {.record_count = header.tally().record_count(),
                       .record_size = static_cast<std::uint32_t>(format.get_record_size()),
                       .input_replica_count = std::max(1U, header.replica_count()),
@@ -82,19 +82,19 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestP
   return parameters;
 }
 
-SortAdmission plan_admission(const SortShape& requested_shape, std::span<const WorkerInfo* const> receivers,
+SortAdmission plan_admission(const plan::SortShape& requested_shape, std::span<const WorkerInfo* const> receivers,
                              const SpaceLedger& ledger, const std::string& job_id) {
   const auto node_count = static_cast<std::uint32_t>(receivers.size());
-  SortShape shape = requested_shape;
+  plan::SortShape shape = requested_shape;
   shape.input_replica_count = std::min(shape.input_replica_count, node_count);
   shape.output_replica_count = std::min(shape.output_replica_count, node_count);
-  const SpaceReservation reservation = compute_space_reservation(shape, node_count, 1.0 / node_count);
+  const plan::SpaceReservation reservation = plan::compute_space_reservation(shape, node_count, 1.0 / node_count);
 
   SortAdmission admission;
   std::vector<pb::NodeHardware> nodes;
-  SortScenario scenario;
+  plan::SortScenario scenario;
   for (const WorkerInfo* worker : receivers) {
-    scenario.hosts.push_back(parse_address(worker->address).host);
+    scenario.hosts.push_back(net::parse_address(worker->address).host);
     const std::uint64_t disk_count = nodes.emplace_back(get_usable_hardware(*worker)).disks_size();
     std::vector<std::uint64_t>& disk_bytes = admission.requirement[worker->name];
     for (std::size_t index = 0; index < worker->disks.size(); ++index) {
@@ -104,10 +104,10 @@ SortAdmission plan_admission(const SortShape& requested_shape, std::span<const W
   const double factor = std::min(ledger.get_space_factor(job_id, admission.requirement), kMaxSpaceFactor);
   const auto usable_bytes = static_cast<std::uint64_t>(factor * static_cast<double>(reservation.bytes));
   admission.max_output_record_count =
-      std::max(reservation.max_output_record_count, get_max_output_record_count(shape, usable_bytes));
+      std::max(reservation.max_output_record_count, plan::get_max_output_record_count(shape, usable_bytes));
   admission.has_deferral_space =
       static_cast<double>(usable_bytes) >= static_cast<double>(reservation.bytes) + shape.get_bytes() / node_count;
-  admission.prediction = predict_sort(nodes, shape, scenario);
+  admission.prediction = plan::predict_sort(nodes, shape, scenario);
   admission.prediction.set_reserved_bytes_per_node(reservation.bytes);
   return admission;
 }
@@ -126,7 +126,7 @@ std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const Wo
   Obstacle obstacle;
   std::size_t missing_count = 0;
   std::map<std::string, std::vector<std::string>> files_by_worker;
-  for (const FileOrdinals& entry : parameters.files) {
+  for (const storage::FileOrdinals& entry : parameters.files) {
     const pb::DataFile& file = *entry.file;
     const auto is_usable = [&](const pb::Replica& replica) { return is_replica_usable(workers, file.id(), replica); };
     if (std::ranges::any_of(file.replicas(), is_usable)) continue;
@@ -148,4 +148,4 @@ std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const Wo
   return Obstacle{.description = "every worker is down, draining or without a usable disk"};
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -11,15 +11,15 @@
 #include "record/sort_key.h"
 #include "storage/manifest_layout.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // A sort request with its defaults filled in.
 struct SortParameters {
   ManifestPointer input;
   // The nonempty files of `input`, in manifest order.
-  std::vector<FileOrdinals> files;
-  KeyFieldMessages key;
-  SortShape shape;
+  std::vector<storage::FileOrdinals> files;
+  record::KeyFieldMessages key;
+  plan::SortShape shape;
 };
 
 // Throws InvalidInputError if the key does not fit the records, or the request asks for more replicas than the known
@@ -37,7 +37,7 @@ struct SortAdmission {
 };
 
 // `receivers` must not be empty, and each must have a usable disk. Does not check that the requirement fits.
-SortAdmission plan_admission(const SortShape& shape, std::span<const WorkerInfo* const> receivers,
+SortAdmission plan_admission(const plan::SortShape& shape, std::span<const WorkerInfo* const> receivers,
                              const SpaceLedger& ledger, const std::string& job_id);
 
 // The dry run. Throws InsufficientSpaceError, and Error if no worker accepts data or some input has no usable replica.
@@ -55,4 +55,4 @@ struct Obstacle {
 // Returns nothing if every input file has a usable replica and some worker accepts data.
 std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const WorkerMap& workers);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -4,9 +4,9 @@
 #include <utility>
 
 #include "coordinator/sort/sort_progress.h"
-#include "sort/key_range.h"
+#include "sort/partition/key_range.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // A round that is aborted while it samples costs little, so the limit for those is higher by this factor.
@@ -25,7 +25,7 @@ SortJob::SortJob(const pb::SortRequest& request, ResumableJobContext& context, p
 
 void SortJob::start() {
   if (parameters_.shape.record_count == 0) {
-    *progress_.add_finished_ranges()->mutable_range() = make_key_range("", "");
+    *progress_.add_finished_ranges()->mutable_range() = sort::make_key_range("", "");
     progress_.mutable_input_tally();
   }
   if (progress_.has_round()) {
@@ -180,7 +180,7 @@ void SortJob::start_round() {
 
 void SortJob::start_commit() {
   pb::Manifest manifest =
-      prove_output(parameters_, progress_.finished_ranges(), Tally::from_message(progress_.input_tally()));
+      prove_output(parameters_, progress_.finished_ranges(), record::Tally::from_message(progress_.input_tally()));
   context_.reserve_space({});
   pre_commit_ = std::make_unique<PreCommit>(context_);
   pre_commit_->start(std::move(manifest), [this](PreCommitResult result) { handle_pre_commit(std::move(result)); });
@@ -219,11 +219,12 @@ double SortJob::estimate_remaining_seconds(double progress) const {
 
 void SortJob::fill_status(pb::JobStatus& status) const {
   status.set_record_count(parameters_.shape.record_count);
-  if (progress_.has_input_tally()) status.set_checksum(Tally::from_message(progress_.input_tally()).format_checksum());
+  if (progress_.has_input_tally())
+    status.set_checksum(record::Tally::from_message(progress_.input_tally()).format_checksum());
   const std::uint32_t started_count = progress_.round_count() + (round_ && !round_->has_ranges() ? 1 : 0);
   status.set_recovery_round_count(std::max(1U, started_count) - 1);
   fill_sort_progress(progress_, round_ ? &round_->get_members() : nullptr, parameters_.shape.record_count, status);
   status.set_remaining_seconds(estimate_remaining_seconds(status.progress()));
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -6,7 +6,7 @@
 #include "coordinator/jobs/pre_commit.h"
 #include "coordinator/sort/round_controller.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Runs rounds until every key range is finished, proves the output, and publishes it.
 class SortJob final : public Job {
@@ -49,4 +49,4 @@ class SortJob final : public Job {
   double round_start_seconds_ = 0;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "sort/key_range.h"
+#include "sort/partition/key_range.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // The part of a round's progress that the scan stands for. The rest is the merge.
@@ -34,11 +34,11 @@ void update_input_tally(const RoundMembers& members, std::uint64_t record_count,
       const std::optional<pb::RoundResult>& result = members.get_result(index);
       if (result && (includes_lost_members || members.is_active(index))) results.push_back(&*result);
     }
-    const std::optional<Tally> tally = find_input_tally(results, record_count);
+    const std::optional<record::Tally> tally = find_input_tally(results, record_count);
     if (!tally) continue;
     if (progress.has_input_tally()) {
       check_same_tally("this scan of the input", *tally, "an earlier scan",
-                       Tally::from_message(progress.input_tally()));
+                       record::Tally::from_message(progress.input_tally()));
     }
     *progress.mutable_input_tally() = tally->to_message();
   }
@@ -56,7 +56,7 @@ void add_round_results(const RoundMembers& members, std::uint64_t record_count, 
     progress.set_duplicate_record_count(progress.duplicate_record_count() + result->duplicate_record_count());
     progress.set_deferred_bytes(progress.deferred_bytes() + result->deferred_bytes());
     const pb::KeyRange& range = progress.round().ranges(static_cast<int>(index));
-    if (is_empty_range(range) || result->is_range_incomplete()) continue;
+    if (sort::is_empty_range(range) || result->is_range_incomplete()) continue;
     pb::FinishedRange& finished = *progress.add_finished_ranges();
     finished.set_worker(members.get_name(index));
     *finished.mutable_range() = range;
@@ -131,4 +131,4 @@ void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* me
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -6,7 +6,7 @@
 #include "coordinator/sort/round_members.h"
 #include "coordinator/sort/sort_proof.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Moves the results of the finished round into `progress`, and clears its plan, to which `members` refers.
 // Throws ProofError if the round has read other input than an earlier one.
@@ -25,4 +25,4 @@ std::vector<pb::KeyRange> list_unfinished_ranges(const pb::SortProgress& progres
 void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* members, std::uint64_t record_count,
                         pb::JobStatus& status);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

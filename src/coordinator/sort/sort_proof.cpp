@@ -1,17 +1,17 @@
 #include "coordinator/sort/sort_proof.h"
 
-#include "sort/key_range.h"
+#include "sort/partition/key_range.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
-std::string describe_tally(const Tally& tally) {
+std::string describe_tally(const record::Tally& tally) {
   return fmt::format("record_count={} checksum={} ordinal_hash={:x}", tally.record_count, tally.format_checksum(),
                      tally.ordinal_hash);
 }
 
 void check_partition(const pb::FinishedRange& finished, int index) {
-  const std::uint64_t stored_count = count_records(finished.partition());
+  const std::uint64_t stored_count = storage::count_records(finished.partition());
   if (stored_count != finished.partition().tally().record_count()) {
     throw ProofError("range {} has files with record_count={}, but a tally with record_count={}", index, stored_count,
                      finished.partition().tally().record_count());
@@ -19,10 +19,10 @@ void check_partition(const pb::FinishedRange& finished, int index) {
   if (stored_count == 0) return;
   if (finished.first_sort_key().empty() || finished.first_sort_key() < finished.range().lower() ||
       finished.last_sort_key() < finished.first_sort_key() ||
-      !is_below_upper_bound(finished.last_sort_key(), finished.range())) {
+      !sort::is_below_upper_bound(finished.last_sort_key(), finished.range())) {
     throw ProofError("range {} with record_count={} has a first or last sort key out of order", index, stored_count);
   }
-  list_extents(finished.partition());
+  storage::list_extents(finished.partition());
 }
 
 }  // namespace
@@ -32,50 +32,51 @@ std::vector<pb::KeyRange> find_missing_ranges(std::span<const pb::KeyRange> rang
   std::string_view position;
   bool has_reached_end = false;
   for (const pb::KeyRange& range : ranges) {
-    if (has_reached_end || range.lower() < position || !is_below_upper_bound(range.lower(), range)) {
+    if (has_reached_end || range.lower() < position || !sort::is_below_upper_bound(range.lower(), range)) {
       throw ProofError("range {} of {} is empty or overlaps its predecessor", &range - ranges.data(), ranges.size());
     }
-    if (position < range.lower()) missing_ranges.push_back(make_key_range(position, range.lower()));
+    if (position < range.lower()) missing_ranges.push_back(sort::make_key_range(position, range.lower()));
     position = range.upper();
     has_reached_end = position.empty();
   }
-  if (!has_reached_end) missing_ranges.push_back(make_key_range(position, ""));
+  if (!has_reached_end) missing_ranges.push_back(sort::make_key_range(position, ""));
   return missing_ranges;
 }
 
-std::optional<Tally> find_input_tally(std::span<const pb::RoundResult* const> results, std::uint64_t record_count) {
-  Tally tally;
+std::optional<record::Tally> find_input_tally(std::span<const pb::RoundResult* const> results,
+                                              std::uint64_t record_count) {
+  record::Tally tally;
   std::uint64_t coverage = 0;
   for (const pb::RoundResult* result : results) {
-    tally += Tally::from_message(result->scan_tally());
+    tally += record::Tally::from_message(result->scan_tally());
     coverage += result->scan_coverage();
   }
-  if (coverage != get_ordinal_coverage(0, record_count)) return std::nullopt;
+  if (coverage != record::get_ordinal_coverage(0, record_count)) return std::nullopt;
   return tally;
 }
 
-void check_same_tally(std::string_view actual_name, const Tally& actual, std::string_view expected_name,
-                      const Tally& expected) {
+void check_same_tally(std::string_view actual_name, const record::Tally& actual, std::string_view expected_name,
+                      const record::Tally& expected) {
   if (actual == expected) return;
   throw ProofError("proof failed: {} has {}, but {} has {}", actual_name, describe_tally(actual), expected_name,
                    describe_tally(expected));
 }
 
 pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges& finished_ranges,
-                          const Tally& input_tally) {
+                          const record::Tally& input_tally) {
   const pb::DatasetHeader& input_header = parameters.input->header();
-  Tally stored_tally = input_tally;
+  record::Tally stored_tally = input_tally;
   stored_tally.record_count = input_header.tally().record_count();
-  if (input_header.has_checksum()) stored_tally.checksum = Tally::from_message(input_header.tally()).checksum;
+  if (input_header.has_checksum()) stored_tally.checksum = record::Tally::from_message(input_header.tally()).checksum;
   check_same_tally("the scanned input", input_tally, "the input's manifest", stored_tally);
 
   pb::Manifest manifest;
-  Tally output_tally;
+  record::Tally output_tally;
   std::vector<pb::KeyRange> ranges;
   for (const pb::FinishedRange& finished : finished_ranges) {
     check_partition(finished, static_cast<int>(ranges.size()));
     ranges.push_back(finished.range());
-    output_tally += Tally::from_message(finished.partition().tally());
+    output_tally += record::Tally::from_message(finished.partition().tally());
     if (finished.partition().tally().record_count() == 0) continue;
     pb::Partition& partition = *manifest.add_partitions() = finished.partition();
     // The hash refers to the ordinals of the input, which the output does not keep.
@@ -96,4 +97,4 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
   return manifest;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -8,7 +8,7 @@
 #include "proto/catalog.pb.h"
 #include "record/tally.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 using FinishedRanges = google::protobuf::RepeatedPtrField<pb::FinishedRange>;
 
@@ -16,15 +16,16 @@ using FinishedRanges = google::protobuf::RepeatedPtrField<pb::FinishedRange>;
 std::vector<pb::KeyRange> find_missing_ranges(std::span<const pb::KeyRange> ranges);
 
 // Returns the sum of the scan tallies if `results` cover each of the `record_count` input records exactly once.
-std::optional<Tally> find_input_tally(std::span<const pb::RoundResult* const> results, std::uint64_t record_count);
+std::optional<record::Tally> find_input_tally(std::span<const pb::RoundResult* const> results,
+                                              std::uint64_t record_count);
 
 // Throws ProofError unless `actual` equals `expected`. The names say where each comes from.
-void check_same_tally(std::string_view actual_name, const Tally& actual, std::string_view expected_name,
-                      const Tally& expected);
+void check_same_tally(std::string_view actual_name, const record::Tally& actual, std::string_view expected_name,
+                      const record::Tally& expected);
 
 // Returns the manifest of the output. Throws ProofError unless the ranges tile the key space, the records of each lie
 // inside it, and their tallies add up to `input_tally`, which must agree with the input's manifest.
 pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges& finished_ranges,
-                          const Tally& input_tally);
+                          const record::Tally& input_tally);
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

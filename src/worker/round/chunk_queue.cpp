@@ -5,7 +5,7 @@
 
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 // A thief must be this much sooner than the owner, so that members that finish together do not trade chunks.
@@ -13,7 +13,7 @@ constexpr double kMinStealGain = 1.5;
 
 }  // namespace
 
-ChunkQueue::ChunkQueue(const RoundInput& input, DiskSet& disks, std::uint64_t chunk_record_count)
+ChunkQueue::ChunkQueue(const RoundInput& input, io::DiskSet& disks, std::uint64_t chunk_record_count)
     : input_(input), disks_(disks), chunk_record_count_(chunk_record_count), queues_(disks.get_disk_count()) {
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     queues_[index].declared_reads = disks.get_disk(index).declare_reads(0);
@@ -133,4 +133,4 @@ void ChunkQueue::scatter_chunks(std::deque<Chunk>& chunks) const {
   chunks.swap(scattered);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

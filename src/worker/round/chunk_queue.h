@@ -9,7 +9,7 @@
 #include "io/disk_set.h"
 #include "worker/round/round_input.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // The chunks that this member still has to scan, by disk. Thread-safe.
 //
@@ -18,7 +18,7 @@ namespace pipesort {
 class ChunkQueue {
  public:
   // Queues the files that the member owns. `input` and `disks` must outlive the queue.
-  ChunkQueue(const RoundInput& input, DiskSet& disks, std::uint64_t chunk_record_count);
+  ChunkQueue(const RoundInput& input, io::DiskSet& disks, std::uint64_t chunk_record_count);
 
   // Returns the next chunk on a disk, if there is one.
   std::optional<Chunk> take(std::size_t disk_index);
@@ -41,7 +41,7 @@ class ChunkQueue {
   struct DiskQueue {
     std::deque<Chunk> chunks;
     std::uint64_t bytes = 0;
-    DeclaredBytes declared_reads;
+    io::DeclaredBytes declared_reads;
   };
 
   void add_records(std::size_t file_index, std::uint64_t first_record, std::uint64_t record_count);
@@ -49,7 +49,7 @@ class ChunkQueue {
   void scatter_chunks(std::deque<Chunk>& chunks) const;
 
   const RoundInput& input_;
-  DiskSet& disks_;
+  io::DiskSet& disks_;
   const std::uint64_t chunk_record_count_;
   mutable std::mutex mutex_;
   std::vector<DiskQueue> queues_;
@@ -58,4 +58,4 @@ class ChunkQueue {
   std::map<std::uint32_t, std::vector<Chunk>> given_chunks_by_member_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -7,7 +7,7 @@
 #include "util/thread_group.h"
 #include "worker/round/run_fetcher.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 // The parts of its range after which a member stops offering to defer, and gives the memory for it to the run store.
@@ -16,21 +16,22 @@ constexpr double kDeferralOfferFraction = 0.15;
 constexpr double kDeferralReleaseFraction = 0.25;
 
 // Connects the merge to the files of the member's partition.
-class PartitionSink final : public OutputSink {
+class PartitionSink final : public sort::OutputSink {
  public:
   PartitionSink(const Round& round, std::uint64_t expected_record_count, std::atomic<std::uint64_t>& record_count,
                 const std::stop_token& stop)
       : round_(round),
         record_count_(record_count),
         declared_writes_(round.context.disks->declare_writes(expected_record_count * round.spec.record_size())),
-        stripe_record_count_(choose_aligned_record_count(round.spec.record_size(), round.settings.request_bytes)),
+        stripe_record_count_(
+            storage::choose_aligned_record_count(round.spec.record_size(), round.settings.request_bytes)),
         writer_(round.context.storage,
                 {.dataset_id = round.spec.output_dataset_id(),
                  .record_size = round.spec.record_size(),
                  .stripe_record_count = stripe_record_count_},
                 std::make_shared<BufferPool>(round.context.storage.arena, round.settings.request_bytes,
                                              round.settings.stripe_buffer_count, stop),
-                get_stripe_candidates(round.spec.output_candidates(), round.spec.members())),
+                storage::get_stripe_candidates(round.spec.output_candidates(), round.spec.members())),
         updater_(stop) {
     updater_.spawn("output-targets", [this](const std::stop_token& thread_stop) { follow_updates(thread_stop); });
   }
@@ -38,7 +39,9 @@ class PartitionSink final : public OutputSink {
   std::size_t get_stripe_record_count() const override { return stripe_record_count_; }
   std::size_t get_checksum_block_size() const override {
     // Otherwise the blocks of a stripe are not those of its file.
-    return stripe_record_count_ * round_.spec.record_size() % kChecksumBlockSize == 0 ? kChecksumBlockSize : 0;
+    return stripe_record_count_ * round_.spec.record_size() % storage::kChecksumBlockSize == 0
+               ? storage::kChecksumBlockSize
+               : 0;
   }
 
   Buffer acquire(const std::stop_token& stop) override { return writer_.acquire(stop); }
@@ -61,7 +64,7 @@ class PartitionSink final : public OutputSink {
                state.update.offload_candidates().size() != applied.offload_candidates().size();
       });
       applied = round_.state.read([](const RoundState& state) { return state.update; });
-      writer_.add_candidates(get_stripe_candidates(applied.offload_candidates(), round_.spec.members()));
+      writer_.add_candidates(storage::get_stripe_candidates(applied.offload_candidates(), round_.spec.members()));
       for (const std::uint32_t index : applied.lost_member_indexes()) {
         writer_.drop_worker(round_.spec.members().at(static_cast<int>(index)).worker());
       }
@@ -70,17 +73,17 @@ class PartitionSink final : public OutputSink {
 
   const Round& round_;
   std::atomic<std::uint64_t>& record_count_;
-  DeclaredBytes declared_writes_;
+  io::DeclaredBytes declared_writes_;
   const std::size_t stripe_record_count_;
-  StripedPartitionWriter writer_;
+  storage::StripedPartitionWriter writer_;
   ThreadGroup updater_;
 };
 
 // Returns the key fields as they are in the record.
-std::string decode_key(const SortKeyFormat& format, std::string sort_key) {
+std::string decode_key(const record::SortKeyFormat& format, std::string sort_key) {
   if (sort_key.empty()) return sort_key;
   auto start = sort_key.begin();
-  for (const KeyField& field : format.get_fields()) {
+  for (const record::KeyField& field : format.get_fields()) {
     if (field.descending) std::transform(start, start + field.length, start, std::bit_not<char>());
     start += field.length;
   }
@@ -90,12 +93,12 @@ std::string decode_key(const SortKeyFormat& format, std::string sort_key) {
 
 }  // namespace
 
-RangeBuilder::RangeBuilder(Round& round, Exchange& exchange)
+RangeBuilder::RangeBuilder(Round& round, exchange::Exchange& exchange)
     : round_(round),
       exchange_(exchange),
       announcement_endpoint_(*round.context.round_service, round.spec.round_id(), RoundMethod::kAnnounceRuns,
-                             [this](const std::shared_ptr<RpcCall>& call) {
-                               const auto request = parse_message<pb::AnnounceRunsRequest>(call->get_body());
+                             [this](const std::shared_ptr<net::RpcCall>& call) {
+                               const auto request = net::parse_message<pb::AnnounceRunsRequest>(call->get_body());
                                const std::lock_guard lock(announcements_mutex_);
                                announcements_[request.member_index()] = request;
                                call->reply(pb::EmptyReply());
@@ -103,7 +106,7 @@ RangeBuilder::RangeBuilder(Round& round, Exchange& exchange)
 
 pb::RoundResult RangeBuilder::build(const std::stop_token& stop) {
   enter_phase(pb::RoundProgress::exchange);
-  RunStore store(round_.format, round_.context.storage.arena, *round_.context.disks, make_store_settings(), stop);
+  sort::RunStore store(round_.format, round_.context.storage.arena, *round_.context.disks, make_store_settings(), stop);
   ThreadGroup threads(stop);
   for (std::size_t index = 0; index < round_.settings.sort_thread_count; ++index) {
     threads.spawn("sort", [&](const std::stop_token& thread_stop) { receive_batches(store, thread_stop); });
@@ -120,9 +123,9 @@ pb::RoundResult RangeBuilder::build(const std::stop_token& stop) {
   return result;
 }
 
-RunStoreSettings RangeBuilder::make_store_settings() const {
-  const PipelineSettings& settings = round_.settings;
-  const DiskSet& disks = *round_.context.disks;
+sort::RunStoreSettings RangeBuilder::make_store_settings() const {
+  const plan::PipelineSettings& settings = round_.settings;
+  const io::DiskSet& disks = *round_.context.disks;
   const double disk_rate = disks.get_bytes_per_second() / static_cast<double>(disks.get_disk_count());
   return {
       .memory_bytes = settings.run_memory_bytes - round_.deferral.memory_bytes,
@@ -136,7 +139,7 @@ RunStoreSettings RangeBuilder::make_store_settings() const {
       .expected_bytes = round_.get_bytes_per_member() / round_.spec.record_size() * round_.format.get_tagged_size()};
 }
 
-void RangeBuilder::receive_batches(RunStore& store, const std::stop_token& stop) {
+void RangeBuilder::receive_batches(sort::RunStore& store, const std::stop_token& stop) {
   while (true) {
     const Stopwatch stopwatch;
     const std::vector<Buffer> pages = exchange_.receive(round_.settings.batch_page_count, stop);
@@ -170,7 +173,7 @@ void RangeBuilder::count_received_records(std::uint64_t record_count) {
                               round_.spec.max_output_record_count()));
 }
 
-void RangeBuilder::release_unused_deferral_memory(RunStore& store, const std::stop_token& stop) {
+void RangeBuilder::release_unused_deferral_memory(sort::RunStore& store, const std::stop_token& stop) {
   const auto is_decided = [](const RoundState& state) {
     return state.deferral_grant || state.is_deferral_memory_released;
   };
@@ -201,10 +204,10 @@ std::vector<pb::AnnounceRunsRequest> RangeBuilder::take_announcements(const std:
   return announcements;
 }
 
-pb::RoundResult RangeBuilder::merge_runs(RunStore& store, const std::stop_token& stop) {
+pb::RoundResult RangeBuilder::merge_runs(sort::RunStore& store, const std::stop_token& stop) {
   RunFetcher fetcher(round_, take_announcements(stop), stop);
   PartitionSink sink(round_, received_record_count_, output_record_count_, stop);
-  const MergeResult merged = store.merge(sink, round_.settings.merge_extra_bytes, stop, fetcher.list_sources());
+  const sort::MergeResult merged = store.merge(sink, round_.settings.merge_extra_bytes, stop, fetcher.list_sources());
   enter_phase(pb::RoundProgress::sync);
 
   pb::RoundResult result;
@@ -226,4 +229,4 @@ void RangeBuilder::enter_phase(pb::RoundProgress::Phase phase) {
   round_.context.notify();
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

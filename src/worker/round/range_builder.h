@@ -2,16 +2,16 @@
 
 #include <atomic>
 
-#include "sort/run_store.h"
+#include "sort/merge/run_store.h"
 #include "worker/round/round.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // The receiving half of a round: sorts the member's range into runs, and merges them into a synced partition.
 class RangeBuilder {
  public:
   // The arguments must outlive the builder.
-  RangeBuilder(Round& round, Exchange& exchange);
+  RangeBuilder(Round& round, exchange::Exchange& exchange);
 
   // Returns the fields of the result that describe the output. Call it once, after the ranges have arrived.
   // Throws TaskError if the range outgrows its reserved space, and the errors of RunStore and of the output's writer.
@@ -28,17 +28,17 @@ class RangeBuilder {
   bool can_accept_deferral() const;
 
  private:
-  RunStoreSettings make_store_settings() const;
-  void receive_batches(RunStore& store, const std::stop_token& stop);
+  sort::RunStoreSettings make_store_settings() const;
+  void receive_batches(sort::RunStore& store, const std::stop_token& stop);
   double get_received_fraction() const;
   void count_received_records(std::uint64_t record_count);
-  void release_unused_deferral_memory(RunStore& store, const std::stop_token& stop);
+  void release_unused_deferral_memory(sort::RunStore& store, const std::stop_token& stop);
   std::vector<pb::AnnounceRunsRequest> take_announcements(const std::stop_token& stop);
-  pb::RoundResult merge_runs(RunStore& store, const std::stop_token& stop);
+  pb::RoundResult merge_runs(sort::RunStore& store, const std::stop_token& stop);
   void enter_phase(pb::RoundProgress::Phase phase);
 
   Round& round_;
-  Exchange& exchange_;
+  exchange::Exchange& exchange_;
   std::atomic<std::uint64_t> received_record_count_ = 0;
   std::atomic<std::uint64_t> output_record_count_ = 0;
   std::atomic<double> receive_wait_seconds_ = 0;
@@ -48,4 +48,4 @@ class RangeBuilder {
   const RoundService::Endpoint announcement_endpoint_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -3,7 +3,7 @@
 #include "storage/peer_client.h"
 #include "util/logging.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 pb::RoundSpec validate_spec(pb::RoundSpec spec) {
@@ -17,9 +17,9 @@ pb::RoundSpec validate_spec(pb::RoundSpec spec) {
   return spec;
 }
 
-std::optional<RelayTopology> make_relay_topology(const pb::RoundSpec& spec) {
+std::optional<exchange::RelayTopology> make_relay_topology(const pb::RoundSpec& spec) {
   if (spec.relay_group_indexes().empty()) return std::nullopt;
-  return RelayTopology(
+  return exchange::RelayTopology(
       {spec.relay_group_indexes().data(), static_cast<std::size_t>(spec.relay_group_indexes().size())});
 }
 
@@ -40,8 +40,9 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
             .output_replica_count = get_output_replica_count(spec),
             .min_memory_bytes = spec.min_memory_bytes(),
             .relay = relay_topology ? std::optional(relay_topology->get_shape(spec.member_index())) : std::nullopt},
-      settings(choose_pipeline_settings(context.hardware, shape)),
-      deferral(spec.may_defer() ? choose_deferral_settings(context.hardware, shape, settings) : DeferralSettings()),
+      settings(plan::choose_pipeline_settings(context.hardware, shape)),
+      deferral(spec.may_defer() ? plan::choose_deferral_settings(context.hardware, shape, settings)
+                                : plan::DeferralSettings()),
       input(*context.storage.store, spec) {}
 
 double Round::get_seek_seconds() const {
@@ -50,10 +51,10 @@ double Round::get_seek_seconds() const {
   return seconds;
 }
 
-RpcResponse Round::call_member(std::uint32_t member_index, RoundMethod method,
-                               const google::protobuf::MessageLite& request, Buffer response_buffer,
-                               const std::stop_token& stop) const {
-  return wait_for_response([&](RpcClient::Callback callback) {
+net::RpcResponse Round::call_member(std::uint32_t member_index, RoundMethod method,
+                                    const google::protobuf::MessageLite& request, Buffer response_buffer,
+                                    const std::stop_token& stop) const {
+  return net::wait_for_response([&](net::RpcClient::Callback callback) {
     context.storage.peers->start_call({.address = get_member(member_index).address(),
                                        .method_id = static_cast<std::uint32_t>(method),
                                        .body = request.SerializeAsString(),
@@ -78,4 +79,4 @@ std::string Round::call_member_or_evict(std::uint32_t member_index, RoundMethod 
   return {};
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

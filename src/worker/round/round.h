@@ -1,15 +1,15 @@
 #pragma once
 
-#include "net/exchange.h"
-#include "net/rpc_client.h"
+#include "exchange/exchange.h"
+#include "net/rpc/rpc_client.h"
 #include "plan/deferral_settings.h"
 #include "record/sort_key.h"
 #include "worker/round/round_input.h"
-#include "worker/round/round_service.h"
 #include "worker/round/round_state.h"
+#include "worker/round_service.h"
 #include "worker/task.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // What the stages of one round share on one member.
 struct Round {
@@ -28,8 +28,9 @@ struct Round {
 
   // Waits for the response for as long as the member answers probes. `response_buffer` is optional.
   // Throws UnavailableError, CancelledError, and the error of the member's handler.
-  RpcResponse call_member(std::uint32_t member_index, RoundMethod method, const google::protobuf::MessageLite& request,
-                          Buffer response_buffer, const std::stop_token& stop) const;
+  net::RpcResponse call_member(std::uint32_t member_index, RoundMethod method,
+                               const google::protobuf::MessageLite& request, Buffer response_buffer,
+                               const std::stop_token& stop) const;
 
   // For a call that the end marker depends on. If the member cannot be reached, it is unknown whether the call had its
   // effect, so this waits until one of the two has left the round. Returns the response's body, or none in that case.
@@ -38,14 +39,14 @@ struct Round {
 
   const WorkerContext context;
   const pb::RoundSpec spec;
-  const SortKeyFormat format;
+  const record::SortKeyFormat format;
   // Present in a two-hop exchange.
-  const std::optional<RelayTopology> relay_topology;
-  const RoundShape shape;
-  const PipelineSettings settings;
-  const DeferralSettings deferral;
+  const std::optional<exchange::RelayTopology> relay_topology;
+  const plan::RoundShape shape;
+  const plan::PipelineSettings settings;
+  const plan::DeferralSettings deferral;
   const RoundInput input;
   SharedRoundState state;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -2,9 +2,9 @@
 
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
-RoundInput::RoundInput(FileStore& store, const pb::RoundSpec& spec) : spec_(spec) {
+RoundInput::RoundInput(storage::FileStore& store, const pb::RoundSpec& spec) : spec_(spec) {
   for (const pb::InputFile& file : spec.input_files()) {
     const std::uint64_t stripe_count = file.stripe_first_ordinals().size();
     if (file.stripe_record_count() * stripe_count < file.record_count()) {
@@ -13,7 +13,7 @@ RoundInput::RoundInput(FileStore& store, const pb::RoundSpec& spec) : spec_(spec
     }
     file_indexes_.emplace(file.file_id(), readers_.size());
     readers_.emplace_back(
-        store, DataFileInfo{spec.input_dataset_id(), file.file_id(), spec.record_size(), file.record_count()},
+        store, storage::DataFileInfo{spec.input_dataset_id(), file.file_id(), spec.record_size(), file.record_count()},
         file.replica());
   }
 }
@@ -37,4 +37,4 @@ std::uint64_t RoundInput::get_first_ordinal(const Chunk& chunk) const {
          chunk.first_record % file.stripe_record_count();
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -6,7 +6,7 @@
 #include "proto/sort_round.pb.h"
 #include "storage/replica_reader.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // Records of one input file that have consecutive ordinals.
 struct Chunk {
@@ -20,7 +20,7 @@ struct Chunk {
 class RoundInput {
  public:
   // `spec` must outlive this object. Throws CorruptionError if a file's stripes do not cover its records.
-  RoundInput(FileStore& store, const pb::RoundSpec& spec);
+  RoundInput(storage::FileStore& store, const pb::RoundSpec& spec);
 
   const pb::RoundSpec& get_spec() const { return spec_; }
   std::size_t get_file_count() const { return readers_.size(); }
@@ -37,14 +37,14 @@ class RoundInput {
   std::uint64_t get_first_ordinal(const Chunk& chunk) const;
   std::uint64_t get_size(const Chunk& chunk) const { return chunk.record_count * spec_.record_size(); }
 
-  PendingRead read(const Chunk& chunk, Buffer buffer, ReadMode mode) const {
+  storage::PendingRead read(const Chunk& chunk, Buffer buffer, storage::ReadMode mode) const {
     return readers_[chunk.file_index].read(chunk.first_record, chunk.record_count, std::move(buffer), mode);
   }
 
  private:
   const pb::RoundSpec& spec_;
-  std::vector<ReplicaReader> readers_;
+  std::vector<storage::ReplicaReader> readers_;
   std::unordered_map<std::uint64_t, std::size_t> file_indexes_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -8,7 +8,7 @@
 #include "proto/sort_round.pb.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // What the coordinator, the exchange and the threads of one round tell each other.
 struct RoundState {
@@ -71,4 +71,4 @@ class SharedRoundState {
   RoundState state_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

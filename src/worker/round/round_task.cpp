@@ -2,25 +2,25 @@
 
 #include "storage/manifest_layout.h"
 #include "util/thread_group.h"
-#include "worker/round/peer_memory.h"
+#include "worker/peer_memory.h"
 #include "worker/round/range_builder.h"
 #include "worker/round/sampler.h"
 #include "worker/round/scanner.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
-ExchangeOptions make_exchange_options(Round& round) {
-  ExchangeOptions options{.round_id = round.spec.round_id(),
-                          .member_index = round.spec.member_index(),
-                          .page_size = round.settings.page_bytes,
-                          .receive_page_count = round.settings.receive_page_count,
-                          .held_page_count = round.settings.held_page_count,
-                          .failure_timeout = round.get_failure_timeout(),
-                          .on_change = [&round] {
-                            round.state.modify([](RoundState& state) { ++state.exchange_change_count; });
-                            round.context.notify();
-                          }};
+exchange::ExchangeOptions make_exchange_options(Round& round) {
+  exchange::ExchangeOptions options{.round_id = round.spec.round_id(),
+                                    .member_index = round.spec.member_index(),
+                                    .page_size = round.settings.page_bytes,
+                                    .receive_page_count = round.settings.receive_page_count,
+                                    .held_page_count = round.settings.held_page_count,
+                                    .failure_timeout = round.get_failure_timeout(),
+                                    .on_change = [&round] {
+                                      round.state.modify([](RoundState& state) { ++state.exchange_change_count; });
+                                      round.context.notify();
+                                    }};
   for (const pb::RoundMember& member : round.spec.members()) {
     options.members.push_back({member.address(), member.incarnation()});
   }
@@ -37,14 +37,14 @@ struct Pipeline {
   Pipeline(Round& round, const std::stop_token& stop)
       : heap_allowance(round.context.storage.arena->withhold(round.settings.sort_heap_bytes, stop)),
         queue(round.input, *round.context.disks,
-              choose_aligned_record_count(round.spec.record_size(), round.settings.request_bytes)),
+              storage::choose_aligned_record_count(round.spec.record_size(), round.settings.request_bytes)),
         exchange(*round.context.storage.transport, round.context.storage.arena, make_exchange_options(round), stop),
         scanner(round, queue, exchange, stop),
         builder(round, exchange) {}
 
   Buffer heap_allowance;
   ChunkQueue queue;
-  Exchange exchange;
+  exchange::Exchange exchange;
   Scanner scanner;
   RangeBuilder builder;
 };
@@ -145,4 +145,4 @@ std::unique_ptr<Task> create_round_task(const WorkerContext& context, pb::RoundS
   return std::make_unique<RoundTask>(context, std::move(spec));
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -2,10 +2,10 @@
 
 #include "worker/task.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // Returns this member's part of one round of a sort. It reports success when its range is synced and its end marker is
 // acknowledged, and runs until it is released, because another member's loss can give it more input to send.
 std::unique_ptr<Task> create_round_task(const WorkerContext& context, pb::RoundSpec spec);
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -4,9 +4,9 @@
 
 #include "proto/storage.pb.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
-RunDeferrer::RunDeferrer(Round& round, Exchange& exchange)
+RunDeferrer::RunDeferrer(Round& round, exchange::Exchange& exchange)
     : round_(round),
       exchange_(exchange),
       run_counts_(round.spec.members().size()),
@@ -24,7 +24,7 @@ std::shared_ptr<BufferPool> RunDeferrer::get_page_pool(const std::stop_token& st
       round_.state.read([](const RoundState& state) { return state.deferral_grant; });
   if (!grant) return nullptr;
   const std::shared_ptr<MemoryArena>& arena = round_.context.storage.arena;
-  const DeferralSettings& settings = round_.deferral;
+  const plan::DeferralSettings& settings = round_.deferral;
   max_run_count_ = grant->run_count() / (run_counts_.size() - 1);
   heap_allowance_ = arena->withhold(settings.sort_heap_bytes, stop);
   page_pool_ = std::make_shared<BufferPool>(arena, round_.settings.page_bytes, settings.page_count, stop);
@@ -44,11 +44,11 @@ void RunDeferrer::add_page(std::uint32_t member_index, Buffer page) {
 }
 
 // The coordinator has checked that the disks have room for get_bytes_per_member() beside the member's range.
-void RunDeferrer::defer_batch(std::uint32_t member_index, std::vector<ExchangePage> pages) {
+void RunDeferrer::defer_batch(std::uint32_t member_index, std::vector<exchange::ExchangePage> pages) {
   std::uint64_t total_bytes = deferred_bytes_;
-  for (const ExchangePage& page : pages) total_bytes += page.buffer.size();
+  for (const exchange::ExchangePage& page : pages) total_bytes += page.buffer.size();
   if (run_counts_[member_index] == max_run_count_ || total_bytes > round_.get_bytes_per_member()) {
-    for (ExchangePage& page : pages) exchange_.send(member_index, std::move(page.buffer));
+    for (exchange::ExchangePage& page : pages) exchange_.send(member_index, std::move(page.buffer));
     return;
   }
   ++run_counts_[member_index];
@@ -67,9 +67,9 @@ void RunDeferrer::finish_pages() {
 void RunDeferrer::write_runs(const std::stop_token& stop) {
   std::map<std::uint32_t, pb::AnnounceRunsRequest> announcements;
   {
-    RecordSorter sorter(round_.format);
+    sort::RecordSorter sorter(round_.format);
     while (const std::optional<Batch> batch = batches_.pop(stop)) {
-      for (const ExchangePage& page : batch->pages) sorter.add(page.buffer.get_bytes());
+      for (const exchange::ExchangePage& page : batch->pages) sorter.add(page.buffer.get_bytes());
       *announcements[batch->member_index].add_runs() = store_->write_run(sorter.sort(), stop);
     }
   }
@@ -91,16 +91,16 @@ void RunDeferrer::start_serving() {
     });
   }
   endpoint_.emplace(*round_.context.round_service, round_.spec.round_id(), RoundMethod::kFetchPiece,
-                    [this](const std::shared_ptr<RpcCall>& call) { calls_.push(call); });
+                    [this](const std::shared_ptr<net::RpcCall>& call) { calls_.push(call); });
 }
 
-void RunDeferrer::serve_piece(RpcCall& call, const std::stop_token& stop) {
+void RunDeferrer::serve_piece(net::RpcCall& call, const std::stop_token& stop) {
   try {
-    const std::uint64_t piece_index = parse_message<pb::FetchPieceRequest>(call.get_body()).piece_index();
+    const std::uint64_t piece_index = net::parse_message<pb::FetchPieceRequest>(call.get_body()).piece_index();
     call.reply(pb::EmptyReply(), store_->read_piece(piece_index, stop));
   } catch (const Error&) {
     call.fail(std::current_exception());
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

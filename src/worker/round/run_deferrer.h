@@ -2,14 +2,14 @@
 
 #include <optional>
 
-#include "net/exchange.h"
-#include "net/page_batcher.h"
-#include "sort/deferred_run_store.h"
+#include "exchange/exchange.h"
+#include "exchange/page_batcher.h"
+#include "sort/runs/deferred_run_store.h"
 #include "util/blocking_queue.h"
 #include "util/thread_group.h"
 #include "worker/round/round.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // The sending half of a deferred exchange. Once the coordinator has allowed it, the partitioners get pages from here
 // whenever the exchange has none free. Those pages become runs on this member's disks, which their receivers fetch
@@ -17,7 +17,7 @@ namespace pipesort {
 class RunDeferrer {
  public:
   // The arguments must outlive the deferrer.
-  RunDeferrer(Round& round, Exchange& exchange);
+  RunDeferrer(Round& round, exchange::Exchange& exchange);
 
   // Returns an empty buffer unless deferring is allowed and a page is free. Thread-safe.
   Buffer try_acquire_page(const std::stop_token& stop);
@@ -38,16 +38,16 @@ class RunDeferrer {
  private:
   struct Batch {
     std::uint32_t member_index = 0;
-    std::vector<ExchangePage> pages;
+    std::vector<exchange::ExchangePage> pages;
   };
 
   std::shared_ptr<BufferPool> get_page_pool(const std::stop_token& stop);
-  void defer_batch(std::uint32_t member_index, std::vector<ExchangePage> pages);
+  void defer_batch(std::uint32_t member_index, std::vector<exchange::ExchangePage> pages);
   void start_serving();
-  void serve_piece(RpcCall& call, const std::stop_token& stop);
+  void serve_piece(net::RpcCall& call, const std::stop_token& stop);
 
   Round& round_;
-  Exchange& exchange_;
+  exchange::Exchange& exchange_;
 
   // Guards the allocation of the following five, which the grant triggers.
   std::mutex mutex_;
@@ -55,17 +55,17 @@ class RunDeferrer {
   std::size_t max_run_count_ = 0;
   Buffer heap_allowance_;
   std::shared_ptr<BufferPool> page_pool_;
-  std::optional<DeferredRunStore> store_;
+  std::optional<sort::DeferredRunStore> store_;
 
   // Guarded by the batcher's mutex. By member index.
   std::vector<std::size_t> run_counts_;
   std::uint64_t deferred_bytes_ = 0;
-  PageBatcher batcher_;
+  exchange::PageBatcher batcher_;
   BlockingQueue<Batch> batches_;
 
-  BlockingQueue<std::shared_ptr<RpcCall>> calls_;
+  BlockingQueue<std::shared_ptr<net::RpcCall>> calls_;
   ThreadGroup servers_;
   std::optional<RoundService::Endpoint> endpoint_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

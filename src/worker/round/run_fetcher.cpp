@@ -2,7 +2,7 @@
 
 #include <array>
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 // Enough calls to cover a round trip and a sender's disk queue, and few enough that the responses cause no incast.
@@ -10,7 +10,7 @@ constexpr std::size_t kConcurrentCallCount = 16;
 
 }  // namespace
 
-class RunFetcher::FetchedRun final : public RunSource {
+class RunFetcher::FetchedRun final : public sort::RunSource {
  public:
   FetchedRun(RunFetcher& fetcher, std::uint32_t member_index, pb::DeferredRun run)
       : fetcher_(fetcher), member_index_(member_index), run_(std::move(run)) {}
@@ -68,7 +68,7 @@ class RunFetcher::FetchedRun final : public RunSource {
   RunFetcher& fetcher_;
   const std::uint32_t member_index_;
   const pb::DeferredRun run_;
-  std::array<BlockingQueue<Buffer>, kPiecesPerFetchedRun> slots_;
+  std::array<BlockingQueue<Buffer>, plan::kPiecesPerFetchedRun> slots_;
   std::uint64_t requested_count_ = 0;
   std::uint64_t taken_count_ = 0;
   Buffer current_piece_;
@@ -93,8 +93,8 @@ RunFetcher::RunFetcher(const Round& round, std::span<const pb::AnnounceRunsReque
     throw DeferredRunLostError("deferred_run_count={} exceeds granted_run_count={}", runs_.size(), grant.run_count());
   }
   pool_ = std::make_shared<BufferPool>(round.context.storage.arena, grant.piece_bytes(),
-                                       kPiecesPerFetchedRun * runs_.size(), stop);
-  for (std::size_t index = 0; index < kPiecesPerFetchedRun; ++index) {
+                                       plan::kPiecesPerFetchedRun * runs_.size(), stop);
+  for (std::size_t index = 0; index < plan::kPiecesPerFetchedRun; ++index) {
     for (const std::unique_ptr<FetchedRun>& run : runs_) run->request_next_piece();
   }
   for (std::size_t index = 0; index < kConcurrentCallCount; ++index) {
@@ -114,11 +114,11 @@ void RunFetcher::fail(std::string failure) {
   });
 }
 
-std::vector<RunSource*> RunFetcher::list_sources() const {
-  std::vector<RunSource*> sources;
+std::vector<sort::RunSource*> RunFetcher::list_sources() const {
+  std::vector<sort::RunSource*> sources;
   sources.reserve(runs_.size());
   for (const std::unique_ptr<FetchedRun>& run : runs_) sources.push_back(run.get());
   return sources;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -1,12 +1,12 @@
 #pragma once
 
-#include "sort/run_source.h"
+#include "sort/merge/run_source.h"
 #include "util/blocking_queue.h"
 #include "util/buffer_pool.h"
 #include "util/thread_group.h"
 #include "worker/round/round.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // A deferred run cannot be read, so the range has to be redone. This member is not at fault.
 using DeferredRunLostError = CodedError<ErrorCode::kUnavailable, struct DeferredRunLostErrorTag>;
@@ -20,7 +20,7 @@ class RunFetcher {
   ~RunFetcher();
 
   // The sources throw DeferredRunLostError and CancelledError.
-  std::vector<RunSource*> list_sources() const;
+  std::vector<sort::RunSource*> list_sources() const;
 
  private:
   class FetchedRun;
@@ -37,4 +37,4 @@ class RunFetcher {
   ThreadGroup threads_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -8,10 +8,10 @@
 
 #include "io/disk_set.h"
 #include "plan/range_sizes.h"
-#include "sort/sample.h"
+#include "sort/partition/sample.h"
 #include "util/random_id.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 constexpr std::uint64_t kFirstStageBlockCount = 64;
@@ -66,7 +66,7 @@ class Sampler {
 
   pb::SampleSummary summarize_blocks(std::uint64_t block_count, const std::stop_token& stop) {
     const std::size_t sort_key_size = round_.format.get_sort_key_size();
-    std::optional<Sample> sample(read_sample(block_count, std::min(sort_key_size, kShortKeySize), stop));
+    std::optional<sort::Sample> sample(read_sample(block_count, std::min(sort_key_size, kShortKeySize), stop));
     if (sort_key_size > kShortKeySize && sample->has_many_ties()) {
       sample.reset();
       const std::size_t max_key_size = std::min(kClusterSplitterBytes / member_count_, get_memory_bytes() / 4);
@@ -77,9 +77,9 @@ class Sampler {
     const std::size_t affordable_count = kClusterQuantileBytes / member_count_ / sample->get_key_size();
     pb::SampleSummary summary = sample->summarize(round_.spec.unfinished_ranges(), record_count_, member_count_,
                                                   std::min(useful_count, affordable_count), random_);
-    const DiskSet& disks = *round_.context.disks;
+    const io::DiskSet& disks = *round_.context.disks;
     summary.set_seconds_per_block(round_.get_seek_seconds() / static_cast<double>(disks.get_disk_count()) +
-                                  static_cast<double>(get_sample_read_capacity(round_.spec.record_size())) /
+                                  static_cast<double>(storage::get_sample_read_capacity(round_.spec.record_size())) /
                                       disks.get_bytes_per_second());
     return summary;
   }
@@ -87,7 +87,7 @@ class Sampler {
   // The keys and the read buffers each take this much of the memory that will later hold runs.
   std::size_t get_memory_bytes() const { return round_.settings.run_memory_bytes / 3; }
 
-  Sample read_sample(std::uint64_t block_count, std::size_t key_size, const std::stop_token& stop) {
+  sort::Sample read_sample(std::uint64_t block_count, std::size_t key_size, const std::stop_token& stop) {
     const std::size_t record_size = round_.spec.record_size();
     const std::size_t key_count =
         std::min(std::clamp(round_.settings.run_memory_bytes / (16 * kKiB), kMinKeyCount, kMaxKeyCount),
@@ -96,13 +96,13 @@ class Sampler {
     const std::uint64_t records_per_block =
         std::clamp<std::uint64_t>(kMaxBlockBytes / record_size, 1, std::min(key_count, record_count_) / block_count);
     const std::shared_ptr<MemoryArena>& arena = round_.context.storage.arena;
-    Sample sample(round_.format, key_size, block_count, records_per_block,
-                  arena->allocate(block_count * records_per_block * key_size, stop));
+    sort::Sample sample(round_.format, key_size, block_count, records_per_block,
+                        arena->allocate(block_count * records_per_block * key_size, stop));
 
-    const std::size_t buffer_size = get_sample_read_capacity(records_per_block * record_size);
+    const std::size_t buffer_size = storage::get_sample_read_capacity(records_per_block * record_size);
     const std::size_t buffer_count =
         std::clamp<std::size_t>(get_memory_bytes() / buffer_size, 1, kFirstStageBlockCount);
-    std::deque<std::pair<Piece, PendingRead>> reads;
+    std::deque<std::pair<Piece, storage::PendingRead>> reads;
     const auto store_oldest_read = [&] {
       auto& [piece, read] = reads.front();
       sample.store_records(piece.key_index, read.wait(stop).records, round_.input.get_first_ordinal(piece.chunk));
@@ -110,7 +110,8 @@ class Sampler {
     };
     for (const Piece& piece : choose_pieces(block_count, records_per_block)) {
       if (reads.size() == buffer_count) store_oldest_read();
-      reads.emplace_back(piece, round_.input.read(piece.chunk, arena->allocate(buffer_size, stop), ReadMode::kSample));
+      reads.emplace_back(
+          piece, round_.input.read(piece.chunk, arena->allocate(buffer_size, stop), storage::ReadMode::kSample));
     }
     while (!reads.empty()) store_oldest_read();
     sample.sort();
@@ -137,22 +138,22 @@ class Sampler {
   }
 
   // Only the sample and the first chunks have been read.
-  static double estimate_disk_rate(const Disk& disk) {
-    return estimate_sustained_rate(disk.get_bytes_per_second(), disk.get_rates().read_bytes_per_second(),
-                                   kFirstReadsNoiseFactor);
+  static double estimate_disk_rate(const io::Disk& disk) {
+    return plan::estimate_sustained_rate(disk.get_bytes_per_second(), disk.get_rates().read_bytes_per_second(),
+                                         kFirstReadsNoiseFactor);
   }
 
   double estimate_node_rate() const {
     double rate = 0;
     for (std::size_t index = 0; index < round_.context.disks->get_disk_count(); ++index) {
-      const Disk& disk = round_.context.disks->get_disk(index);
+      const io::Disk& disk = round_.context.disks->get_disk(index);
       if (disk.is_usable()) rate += estimate_disk_rate(disk);
     }
     return std::min(rate, kDiskRatePerThread * round_.context.hardware.thread_count());
   }
 
   pb::MemberCapacity measure_capacity() const {
-    const DiskSet& disks = *round_.context.disks;
+    const io::DiskSet& disks = *round_.context.disks;
     pb::MemberCapacity capacity;
     capacity.set_disk_bytes_per_second(estimate_node_rate());
     capacity.set_link_bytes_per_second(round_.context.hardware.link_bytes_per_second());
@@ -203,4 +204,4 @@ void sample_until_ranges_arrive(Round& round, const std::stop_token& stop) {
   round.state.modify([](RoundState& state) { state.sample.reset(); });
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

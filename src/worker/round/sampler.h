@@ -2,10 +2,10 @@
 
 #include "worker/round/round.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // Samples the files that this member owns, as often as the coordinator asks, and returns once it has issued the ranges.
 // Throws BadReplicaError, InputChangedError and CancelledError.
 void sample_until_ranges_arrive(Round& round, const std::stop_token& stop);
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -1,15 +1,15 @@
 #include "worker/round/scanner.h"
 
-#include "sort/partitioner.h"
+#include "sort/partition/partitioner.h"
 #include "util/thread_group.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 // Returns, by owner, a request for the other members' files of which a replica lies on a disk.
 std::map<std::uint32_t, pb::StealRequest> make_steal_requests(const Round& round, std::size_t disk_index) {
   std::map<std::uint32_t, pb::StealRequest> requests;
-  const Disk& disk = round.context.disks->get_disk(disk_index);
+  const io::Disk& disk = round.context.disks->get_disk(disk_index);
   for (std::size_t index = 0; index < round.input.get_file_count(); ++index) {
     if (round.input.is_owned(index) || round.input.get_disk_index(index) != disk_index || !disk.is_usable()) continue;
     const pb::InputFile& file = round.input.get_file(index);
@@ -24,13 +24,13 @@ std::map<std::uint32_t, pb::StealRequest> make_steal_requests(const Round& round
 
 }  // namespace
 
-Scanner::Scanner(Round& round, ChunkQueue& queue, Exchange& exchange, const std::stop_token& stop)
+Scanner::Scanner(Round& round, ChunkQueue& queue, exchange::Exchange& exchange, const std::stop_token& stop)
     : round_(round),
       queue_(queue),
       exchange_(exchange),
       steal_endpoint_(*round.context.round_service, round.spec.round_id(), RoundMethod::kSteal,
-                      [&queue](const std::shared_ptr<RpcCall>& call) {
-                        call->reply(queue.take_for_steal(parse_message<pb::StealRequest>(call->get_body())));
+                      [&queue](const std::shared_ptr<net::RpcCall>& call) {
+                        call->reply(queue.take_for_steal(net::parse_message<pb::StealRequest>(call->get_body())));
                       }),
       deferrer_(round, exchange) {
   allocate_buffers(stop);
@@ -68,9 +68,9 @@ void Scanner::run(const std::stop_token& stop) {
 
 void Scanner::allocate_buffers(const std::stop_token& stop) {
   const std::shared_ptr<MemoryArena>& arena = round_.context.storage.arena;
-  const PipelineSettings& settings = round_.settings;
+  const plan::PipelineSettings& settings = round_.settings;
   for (std::size_t index = 0; index < round_.context.disks->get_disk_count(); ++index) {
-    chunk_pools_.push_back(std::make_shared<BufferPool>(arena, get_read_capacity(settings.request_bytes),
+    chunk_pools_.push_back(std::make_shared<BufferPool>(arena, storage::get_read_capacity(settings.request_bytes),
                                                         settings.chunk_buffers_per_disk, stop));
   }
   page_pool_ = std::make_shared<BufferPool>(arena, settings.page_bytes, settings.send_page_count, stop);
@@ -120,13 +120,13 @@ void Scanner::read_disk(std::size_t disk_index, LoadedChunks& chunks, const std:
     }
     if (!chunk) return;
     const std::uint64_t first_ordinal = round_.input.get_first_ordinal(*chunk);
-    PendingRead read = round_.input.read(*chunk, std::move(buffer), ReadMode::kVerified);
+    storage::PendingRead read = round_.input.read(*chunk, std::move(buffer), storage::ReadMode::kVerified);
     read.wait_for_disk(stop);
     chunks.push({std::move(read), first_ordinal});
     if (is_first_chunk) mark_measured();
 
     const std::lock_guard lock(totals_mutex_);
-    coverage_ += get_ordinal_coverage(first_ordinal, chunk->record_count);
+    coverage_ += record::get_ordinal_coverage(first_ordinal, chunk->record_count);
     read_time_.set_memory_wait_seconds(read_time_.memory_wait_seconds() + memory_wait_seconds);
     read_time_.set_input_wait_seconds(read_time_.input_wait_seconds() + stopwatch.get_seconds());
   }
@@ -136,8 +136,8 @@ void Scanner::read_disk(std::size_t disk_index, LoadedChunks& chunks, const std:
 bool Scanner::steal_chunk(std::uint32_t owner_index, pb::StealRequest& request, const std::stop_token& stop) {
   round_.state.wait(stop, &RoundState::has_ranges);
   request.set_epoch(queue_.get_epoch());
-  const auto response =
-      parse_message<pb::StealResponse>(round_.call_member_or_evict(owner_index, RoundMethod::kSteal, request, stop));
+  const auto response = net::parse_message<pb::StealResponse>(
+      round_.call_member_or_evict(owner_index, RoundMethod::kSteal, request, stop));
   if (response.record_count() == 0) return false;
   queue_.add_stolen(response);
   const std::lock_guard lock(totals_mutex_);
@@ -156,9 +156,9 @@ Buffer Scanner::acquire_page(const std::stop_token& stop) {
 
 void Scanner::partition_chunks(LoadedChunks& chunks, const std::stop_token& stop) {
   round_.state.wait(stop, &RoundState::has_ranges);
-  const RangeTable table(round_.format,
-                         round_.state.read([](const RoundState& state) { return state.update.ranges(); }));
-  Partitioner partitioner(
+  const sort::RangeTable table(round_.format,
+                               round_.state.read([](const RoundState& state) { return state.update.ranges(); }));
+  sort::Partitioner partitioner(
       table, [&] { return acquire_page(stop); }, std::bind_front(&RunDeferrer::add_page, &deferrer_));
   const Stopwatch total_stopwatch;
   double work_seconds = 0;
@@ -181,4 +181,4 @@ void Scanner::partition_chunks(LoadedChunks& chunks, const std::stop_token& stop
                                          work_seconds);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

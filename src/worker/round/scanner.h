@@ -9,13 +9,13 @@
 #include "worker/round/round.h"
 #include "worker/round/run_deferrer.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // The sending half of a round: reads chunks, partitions their records and passes the pages to the exchange.
 class Scanner {
  public:
   // Waits for the memory of the first scan. The arguments must outlive the scanner.
-  Scanner(Round& round, ChunkQueue& queue, Exchange& exchange, const std::stop_token& stop);
+  Scanner(Round& round, ChunkQueue& queue, exchange::Exchange& exchange, const std::stop_token& stop);
 
   // Scans the queue and sends the end marker, and does so again in each later epoch. Reading starts at once, and
   // sending when the ranges have arrived. Ends only by an exception: CancelledError, or a fault of a replica.
@@ -31,7 +31,7 @@ class Scanner {
  private:
   struct LoadedChunk {
     // Its checksums are verified by the thread that partitions it.
-    PendingRead read;
+    storage::PendingRead read;
     std::uint64_t first_ordinal;
   };
   using LoadedChunks = BlockingQueue<LoadedChunk>;
@@ -45,7 +45,7 @@ class Scanner {
 
   Round& round_;
   ChunkQueue& queue_;
-  Exchange& exchange_;
+  exchange::Exchange& exchange_;
   const RoundService::Endpoint steal_endpoint_;
   RunDeferrer deferrer_;
   // One pool per disk, so that a slow disk never waits for the buffers of faster ones. Empty between scans.
@@ -55,7 +55,7 @@ class Scanner {
   std::atomic<double> send_wait_seconds_ = 0;
 
   std::mutex totals_mutex_;
-  Tally tally_;
+  record::Tally tally_;
   std::uint64_t coverage_ = 0;
   std::uint64_t stolen_chunk_count_ = 0;
   pb::StageTime read_time_;
@@ -63,4 +63,4 @@ class Scanner {
   pb::StageTime partition_time_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -1,10 +1,10 @@
 #include <algorithm>
 
 #include "io/calibration.h"
-#include "net/link_calibration.h"
+#include "net/rpc/link_calibration.h"
 #include "worker/tasks/task_run.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 constexpr std::chrono::milliseconds kLinkMeasurementDuration{1000};
@@ -17,7 +17,8 @@ void run_calibrate_task(TaskRun& run, const std::stop_token& stop) {
   // Its memory_bytes was measured at process start, when the arena was sized.
   pb::NodeHardware hardware = context.hardware;
   if (task.step() == pb::CalibrateTask::disks) {
-    const DiskCalibration disks = calibrate_disks(*context.disks, *context.storage.arena, CalibrationMode::kFull, stop);
+    const io::DiskCalibration disks =
+        io::calibrate_disks(*context.disks, *context.storage.arena, io::CalibrationMode::kFull, stop);
     hardware.mutable_disks()->Assign(disks.together.begin(), disks.together.end());
     pb::DatasetTaskResult result;
     *result.mutable_concurrent_disk_rates() = hardware.disks();
@@ -27,11 +28,12 @@ void run_calibrate_task(TaskRun& run, const std::stop_token& stop) {
     double rate = 0;
     for (const std::string& peer : task.peer_workers()) {
       const std::string& address = run.get_spec().worker_addresses().at(peer);
-      rate = std::max(rate, measure_link_rate(*context.storage.transport, address, kLinkMeasurementDuration, stop));
+      rate =
+          std::max(rate, net::measure_link_rate(*context.storage.transport, address, kLinkMeasurementDuration, stop));
     }
     hardware.set_link_bytes_per_second(rate);
   }
   context.store_hardware(hardware);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

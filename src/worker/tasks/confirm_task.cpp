@@ -2,7 +2,7 @@
 #include "util/wait.h"
 #include "worker/tasks/task_run.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 using FileList = std::vector<const pb::DataFile*>;
@@ -14,19 +14,20 @@ bool check_file(TaskRun& run, const pb::DataFile& file, const std::stop_token& s
   try {
     check();
     return true;
-  } catch (const BadReplicaError& error) {
+  } catch (const storage::BadReplicaError& error) {
     run.add_file_failure(file.id(), error);
-  } catch (const InputChangedError& error) {
+  } catch (const storage::InputChangedError& error) {
     run.add_file_failure(file.id(), error);
   }
   return false;
 }
 
-void scrub_files(TaskRun& run, const PartitionReader::Options& options, const FileList& files,
+void scrub_files(TaskRun& run, const storage::PartitionReader::Options& options, const FileList& files,
                  const std::stop_token& stop) {
   for (const pb::DataFile* file : files) {
     check_file(run, *file, stop, [&] {
-      PartitionReader reader(run.get_context().storage, options, make_single_file_partition(*file), {}, stop);
+      storage::PartitionReader reader(run.get_context().storage, options, storage::make_single_file_partition(*file),
+                                      {}, stop);
       while (const Buffer buffer = reader.read_next(stop)) run.add_processed_bytes(buffer.size());
     });
   }
@@ -50,4 +51,4 @@ void run_confirm_task(TaskRun& run, const std::stop_token& stop) {
   });
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

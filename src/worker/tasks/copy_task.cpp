@@ -1,16 +1,16 @@
 #include "storage/peer_client.h"
 #include "worker/tasks/replica_write_queue.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 using FileList = std::vector<const pb::CopyTask::File*>;
 
 // Removes unreachable sources from `addresses`, so that each further file does not wait for them.
-void copy_records(TaskRun& run, const PartitionReader::Options& options, const pb::DataFile& file,
-                  WorkerAddresses& addresses, FileWriter& writer, const std::stop_token& stop) {
-  const StorageContext& storage = run.get_context().storage;
-  PartitionReader reader(storage, options, make_single_file_partition(file), addresses, stop);
+void copy_records(TaskRun& run, const storage::PartitionReader::Options& options, const pb::DataFile& file,
+                  storage::WorkerAddresses& addresses, storage::FileWriter& writer, const std::stop_token& stop) {
+  const storage::StorageContext& storage = run.get_context().storage;
+  storage::PartitionReader reader(storage, options, storage::make_single_file_partition(file), addresses, stop);
   try {
     while (Buffer buffer = reader.read_next(stop)) {
       run.add_processed_bytes(buffer.size());
@@ -24,15 +24,16 @@ void copy_records(TaskRun& run, const PartitionReader::Options& options, const p
   }
 }
 
-void copy_files(TaskRun& run, const PartitionReader::Options& options, const FileList& files,
+void copy_files(TaskRun& run, const storage::PartitionReader::Options& options, const FileList& files,
                 const std::stop_token& stop) {
-  WorkerAddresses addresses = run.get_spec().worker_addresses();
+  storage::WorkerAddresses addresses = run.get_spec().worker_addresses();
   ReplicaWriteQueue writes(run, stop);
   for (const pb::CopyTask::File* file : files) {
     const pb::DataFile& source = file->source();
-    writes.write_file(
-        run.get_file_info(source.id(), source.record_count()), file->disk_index(),
-        [&](FileWriter& writer, pb::FileResult&) { copy_records(run, options, source, addresses, writer, stop); });
+    writes.write_file(run.get_file_info(source.id(), source.record_count()), file->disk_index(),
+                      [&](storage::FileWriter& writer, pb::FileResult&) {
+                        copy_records(run, options, source, addresses, writer, stop);
+                      });
   }
   writes.finish();
 }
@@ -48,4 +49,4 @@ void run_copy_task(TaskRun& run, const std::stop_token& stop) {
   });
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -2,7 +2,7 @@
 
 #include "worker/tasks/task_run.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 class DatasetTask final : public Task {
@@ -58,4 +58,4 @@ std::unique_ptr<Task> create_dataset_task(const WorkerContext& context, const pb
   return std::make_unique<DatasetTask>(context, spec);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -4,9 +4,9 @@
 
 #include "worker/task.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // Creates the task for a step of any job other than sort.
 std::unique_ptr<Task> create_dataset_task(const WorkerContext& context, const pb::DatasetTaskSpec& spec);
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

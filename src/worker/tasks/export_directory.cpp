@@ -11,7 +11,7 @@
 #include "util/random_id.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 namespace fs = std::filesystem;
@@ -113,4 +113,4 @@ void complete_export_directories(const PathList& directories, const pb::ExportMa
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -8,7 +8,7 @@
 
 // The life cycle of an export directory: _INCOMPLETE exists from the first step until _SUCCESS has been written.
 // Several workers may use the same directory at once. Failed system calls are thrown as IoError or filesystem_error.
-namespace pipesort {
+namespace pipesort::worker {
 
 // Returns `directory` below each of `roots`, or itself if it is absolute. Throws InvalidInputError if a result
 // would lie outside the roots.
@@ -29,4 +29,4 @@ void prepare_export_directory(const std::filesystem::path& directory, const std:
 void complete_export_directories(const PathList& directories, const pb::ExportMarker& marker,
                                  std::size_t min_file_count);
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

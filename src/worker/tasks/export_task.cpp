@@ -12,7 +12,7 @@
 #include "worker/tasks/plain_file_writer.h"
 #include "worker/tasks/task_run.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 constexpr std::size_t kWriteBufferCount = 16;
@@ -34,14 +34,14 @@ struct Piece {
 
 // A missing root outside the disk directories may be on an unmounted disk. Creating it would fill the file system of
 // the mount point.
-bool is_root_usable(const DiskSet& disks, const std::filesystem::path& root) {
+bool is_root_usable(const io::DiskSet& disks, const std::filesystem::path& root) {
   struct stat status {};
   const bool exists = ::stat(root.c_str(), &status) == 0;
   bool has_failed_disk = false;
   bool has_usable_disk = false;
   for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
-    const Disk& disk = disks.get_disk(index);
-    if (is_within_directory(root, disk.get_directory())) return disk.is_usable();
+    const io::Disk& disk = disks.get_disk(index);
+    if (storage::is_within_directory(root, disk.get_directory())) return disk.is_usable();
     if (disk.get_status().file_system_id() != status.st_dev) continue;
     (disk.is_usable() ? has_usable_disk : has_failed_disk) = true;
   }
@@ -71,7 +71,7 @@ DiskQueues<Piece> plan_pieces(const pb::DatasetTaskSpec& spec, const std::vector
   }
   DiskQueues<Piece> queues;
   for (const pb::Segment& segment : spec.export_().segments()) {
-    const std::uint64_t record_count = count_records(segment.content());
+    const std::uint64_t record_count = storage::count_records(segment.content());
     const std::uint64_t max_piece_count = segment.content().files_size() > 1 ? destinations.size() : 1;
     const std::uint64_t piece_record_count = divide_rounding_up(
         record_count,
@@ -88,7 +88,7 @@ DiskQueues<Piece> plan_pieces(const pb::DatasetTaskSpec& spec, const std::vector
   return queues;
 }
 
-void write_piece(TaskRun& run, PartitionReader::Options options, const std::shared_ptr<BufferPool>& pool,
+void write_piece(TaskRun& run, storage::PartitionReader::Options options, const std::shared_ptr<BufferPool>& pool,
                  const Piece& piece, const std::stop_token& stop) {
   const WorkerContext& context = run.get_context();
   const std::filesystem::path& directory = piece.destination->directory;
@@ -96,10 +96,11 @@ void write_piece(TaskRun& run, PartitionReader::Options options, const std::shar
       make_export_file_name(piece.segment->partition_index(), piece.segment->first_record() + piece.first_record);
   options.first_record = piece.first_record;
   options.record_count = piece.record_count;
-  PartitionReader reader(context.storage, options, piece.segment->content(), run.get_spec().worker_addresses(), stop);
+  storage::PartitionReader reader(context.storage, options, piece.segment->content(), run.get_spec().worker_addresses(),
+                                  stop);
   PlainFileWriter writer(context.disks->get_disk(piece.destination->disk_index), pool,
                          directory / make_temporary_file_name(name), piece.record_count * options.record_size);
-  Tally tally;
+  record::Tally tally;
   while (const Buffer buffer = reader.read_next(stop)) {
     tally.add_without_ordinals(buffer.get_bytes(), options.record_size);
     writer.append(buffer.get_bytes(), stop);
@@ -121,7 +122,7 @@ void write_pieces(TaskRun& run, const PathList& directories, const std::stop_tok
   }
   const DiskQueues<Piece> queues = plan_pieces(run.get_spec(), destinations);
   process_disk_queues(queues, stop, [&](const std::vector<Piece>& pieces, const std::stop_token& queue_stop) {
-    const PartitionReader::Options options = run.get_reader_options(2 * queues.size());
+    const storage::PartitionReader::Options options = run.get_reader_options(2 * queues.size());
     const auto pool = std::make_shared<BufferPool>(
         run.get_context().storage.arena, options.memory_bytes / kWriteBufferCount, kWriteBufferCount, queue_stop);
     for (const Piece& piece : pieces) write_piece(run, options, pool, piece, queue_stop);
@@ -142,4 +143,4 @@ void run_export_task(TaskRun& run, const std::stop_token& stop) {
     prepare_export_directory(directory, task.marker().job_id());
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

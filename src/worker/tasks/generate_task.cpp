@@ -6,7 +6,7 @@
 #include "util/buffer_pool.h"
 #include "worker/tasks/replica_write_queue.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 constexpr std::size_t kBufferCount = 4;
@@ -15,17 +15,17 @@ constexpr std::size_t kMaxBufferSize = 4 * kMiB;
 
 using FileList = std::vector<const pb::GenerateTask::File*>;
 
-void generate_files(TaskRun& run, const RecordGenerator& generator, const FileList& files, std::size_t memory_bytes,
-                    const std::stop_token& stop) {
+void generate_files(TaskRun& run, const record::RecordGenerator& generator, const FileList& files,
+                    std::size_t memory_bytes, const std::stop_token& stop) {
   const std::size_t record_size = run.get_spec().record_size();
   const std::uint64_t buffer_record_count =
-      choose_aligned_record_count(record_size, std::min(memory_bytes / kBufferCount, kMaxBufferSize));
+      storage::choose_aligned_record_count(record_size, std::min(memory_bytes / kBufferCount, kMaxBufferSize));
   const auto pool = std::make_shared<BufferPool>(run.get_context().storage.arena, buffer_record_count * record_size,
                                                  kBufferCount, stop);
   ReplicaWriteQueue writes(run, stop);
   for (const pb::GenerateTask::File* file : files) {
-    const auto produce = [&](FileWriter& writer, pb::FileResult& result) {
-      Tally tally;
+    const auto produce = [&](storage::FileWriter& writer, pb::FileResult& result) {
+      record::Tally tally;
       while (tally.record_count < file->record_count()) {
         Buffer buffer = pool->acquire(stop);
         buffer.resize(std::min(buffer_record_count, file->record_count() - tally.record_count) * record_size);
@@ -45,10 +45,10 @@ void generate_files(TaskRun& run, const RecordGenerator& generator, const FileLi
 
 void run_generate_task(TaskRun& run, const std::stop_token& stop) {
   const pb::GenerateTask& task = run.get_spec().generate();
-  const RecordGenerator generator({.distribution = task.distribution(),
-                                   .record_size = run.get_spec().record_size(),
-                                   .record_count = task.dataset_record_count(),
-                                   .seed = task.seed()});
+  const record::RecordGenerator generator({.distribution = task.distribution(),
+                                           .record_size = run.get_spec().record_size(),
+                                           .record_count = task.dataset_record_count(),
+                                           .seed = task.seed()});
   DiskQueues<const pb::GenerateTask::File*> queues;
   for (const pb::GenerateTask::File& file : task.files()) queues[file.disk_index()].push_back(&file);
   process_disk_queues(queues, stop, [&](const FileList& files, const std::stop_token& queue_stop) {
@@ -56,4 +56,4 @@ void run_generate_task(TaskRun& run, const std::stop_token& stop) {
   });
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

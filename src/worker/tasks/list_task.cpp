@@ -1,19 +1,20 @@
 #include <sys/stat.h>
 
-#include "net/channel.h"
+#include "net/rpc/channel.h"
 #include "record/input_validation.h"
 #include "storage/file_store.h"
 #include "util/wait.h"
 #include "worker/tasks/root_paths.h"
 #include "worker/tasks/task_run.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 // Leaves room for the rest of the heartbeat that carries the result.
-constexpr std::size_t kMaxListingBytes = kMaxChannelMessageSize / 2;
+constexpr std::size_t kMaxListingBytes = net::kMaxChannelMessageSize / 2;
 
-pb::ListedFile describe_match(const FileStore& store, const GlobMatch& match, const InputLayout& layout) {
+pb::ListedFile describe_match(const storage::FileStore& store, const GlobMatch& match,
+                              const record::InputLayout& layout) {
   const pb::Replica replica = store.describe_imported_file(match.path, layout.header_bytes);
   struct stat status {};
   if (::stat(match.path.c_str(), &status) != 0) {
@@ -24,7 +25,7 @@ pb::ListedFile describe_match(const FileStore& store, const GlobMatch& match, co
   listed.set_disk_index(replica.disk_index());
   listed.set_matched_path(match.path.string());
   listed.set_relative_path(match.relative_path.string());
-  listed.set_record_count(count_input_records(match.path, replica.imported().size(), layout));
+  listed.set_record_count(record::count_input_records(match.path, replica.imported().size(), layout));
   listed.set_device_id(status.st_dev);
   listed.set_ctime_ns(status.st_ctim.tv_sec * std::nano::den + status.st_ctim.tv_nsec);
   return listed;
@@ -34,7 +35,7 @@ pb::ListedFile describe_match(const FileStore& store, const GlobMatch& match, co
 
 void run_list_task(TaskRun& run, const std::stop_token& stop) {
   const pb::ListTask& task = run.get_spec().list();
-  const InputLayout layout{run.get_spec().record_size(), task.header_bytes(), task.trailer_bytes()};
+  const record::InputLayout layout{run.get_spec().record_size(), task.header_bytes(), task.trailer_bytes()};
   pb::DatasetTaskResult result;
   for (const GlobMatch& match : match_glob(task.glob(), run.get_context().import_roots, stop)) {
     throw_if_cancelled(stop);
@@ -47,9 +48,10 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
     }
   }
   if (!result.listed_files().empty()) {
-    result.set_line_size_mismatch(find_line_size_mismatch(result.listed_files(0).file().path(), layout).value_or(""));
+    result.set_line_size_mismatch(
+        record::find_line_size_mismatch(result.listed_files(0).file().path(), layout).value_or(""));
   }
   run.add_result(result);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

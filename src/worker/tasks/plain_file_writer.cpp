@@ -5,16 +5,16 @@
 
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 namespace fs = std::filesystem;
 
-PlainFileWriter::PlainFileWriter(Disk& disk, std::shared_ptr<BufferPool> pool, fs::path temporary_path,
+PlainFileWriter::PlainFileWriter(io::Disk& disk, std::shared_ptr<BufferPool> pool, fs::path temporary_path,
                                  std::uint64_t size)
     : disk_(disk),
       pool_(std::move(pool)),
       temporary_path_(std::move(temporary_path)),
-      file_(File::create(temporary_path_)) {
+      file_(io::File::create(temporary_path_)) {
   file_->preallocate(0, round_up(size, kIoAlignment));
 }
 
@@ -41,7 +41,7 @@ void PlainFileWriter::submit_buffer(const std::stop_token& stop) {
   const auto buffer = std::make_shared<Buffer>(std::move(buffer_));
   const MutableBytes padded(buffer->data(), round_up(buffer->size(), kIoAlignment));
   std::ranges::fill(padded.subspan(buffer->size()), std::byte{0});
-  writes_.push_back(disk_.submit({.direction = IoDirection::kWrite,
+  writes_.push_back(disk_.submit({.direction = io::IoDirection::kWrite,
                                   .file = file_,
                                   .offset = submitted_bytes_,
                                   .spans = {padded},
@@ -53,7 +53,7 @@ void PlainFileWriter::submit_buffer(const std::stop_token& stop) {
 
 void PlainFileWriter::finish(const fs::path& path, const std::stop_token& stop) {
   if (buffer_) submit_buffer(stop);
-  for (const DiskFuture& write : writes_) write.wait(stop);
+  for (const io::DiskFuture& write : writes_) write.wait(stop);
   file_->truncate(submitted_bytes_);
   // Consumers in the worker's group may read the file.
   fs::permissions(temporary_path_, fs::perms::group_read, fs::perm_options::add);
@@ -61,4 +61,4 @@ void PlainFileWriter::finish(const fs::path& path, const std::stop_token& stop) 
   fs::rename(temporary_path_, path);
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

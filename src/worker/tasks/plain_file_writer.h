@@ -7,14 +7,14 @@
 #include "io/disk.h"
 #include "util/buffer_pool.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // Writes a file without checksums through a disk's queue, under a temporary name that finish() replaces. Destruction
 // before that removes the file. Methods throw IoError and CancelledError. Not thread-safe.
 class PlainFileWriter {
  public:
   // `pool` bounds the bytes in flight. `size` is the final size.
-  PlainFileWriter(Disk& disk, std::shared_ptr<BufferPool> pool, std::filesystem::path temporary_path,
+  PlainFileWriter(io::Disk& disk, std::shared_ptr<BufferPool> pool, std::filesystem::path temporary_path,
                   std::uint64_t size);
   PlainFileWriter(const PlainFileWriter&) = delete;
   PlainFileWriter& operator=(const PlainFileWriter&) = delete;
@@ -29,14 +29,14 @@ class PlainFileWriter {
  private:
   void submit_buffer(const std::stop_token& stop);
 
-  Disk& disk_;
+  io::Disk& disk_;
   const std::shared_ptr<BufferPool> pool_;
   const std::filesystem::path temporary_path_;
-  const std::shared_ptr<File> file_;
+  const std::shared_ptr<io::File> file_;
   // Partly filled, or empty.
   Buffer buffer_;
   std::uint64_t submitted_bytes_ = 0;
-  std::deque<DiskFuture> writes_;
+  std::deque<io::DiskFuture> writes_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

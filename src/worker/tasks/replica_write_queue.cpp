@@ -2,7 +2,7 @@
 
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 // Each holds descriptors.
@@ -10,12 +10,13 @@ constexpr std::size_t kMaxSyncingFileCount = 4;
 
 }  // namespace
 
-void ReplicaWriteQueue::write_file(const DataFileInfo& file, std::uint32_t disk_index, const Producer& produce) {
+void ReplicaWriteQueue::write_file(const storage::DataFileInfo& file, std::uint32_t disk_index,
+                                   const Producer& produce) {
   if (syncing_files_.size() == kMaxSyncingFileCount) finish_oldest_file();
   const WorkerContext& context = run_.get_context();
   try {
-    const std::vector<ReplicaTarget> targets = {{.worker = context.name, .disk_index = disk_index}};
-    SyncingFile entry{.writer = std::make_unique<FileWriter>(context.storage, file, targets)};
+    const std::vector<storage::ReplicaTarget> targets = {{.worker = context.name, .disk_index = disk_index}};
+    SyncingFile entry{.writer = std::make_unique<storage::FileWriter>(context.storage, file, targets)};
     entry.result.set_file_id(file.file_id);
     produce(*entry.writer, entry.result);
     entry.writer->start_finish();
@@ -44,4 +45,4 @@ void ReplicaWriteQueue::finish_oldest_file() {
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -7,26 +7,26 @@
 #include "storage/file_writer.h"
 #include "worker/tasks/task_run.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // Writes local replicas one after another, and lets each sync while the next ones are written. Adds a FileResult per
 // file to the task's result; one file's failure does not affect the others. Not thread-safe.
 class ReplicaWriteQueue {
  public:
   // Appends all records of the file. It may set fields of the result.
-  using Producer = std::function<void(FileWriter&, pb::FileResult&)>;
+  using Producer = std::function<void(storage::FileWriter&, pb::FileResult&)>;
 
   ReplicaWriteQueue(TaskRun& run, std::stop_token stop) : run_(run), stop_(std::move(stop)) {}
 
   // Throws CancelledError.
-  void write_file(const DataFileInfo& file, std::uint32_t disk_index, const Producer& produce);
+  void write_file(const storage::DataFileInfo& file, std::uint32_t disk_index, const Producer& produce);
 
   // Waits for all syncs. Throws CancelledError.
   void finish();
 
  private:
   struct SyncingFile {
-    std::unique_ptr<FileWriter> writer;
+    std::unique_ptr<storage::FileWriter> writer;
     pb::FileResult result;
   };
 
@@ -37,4 +37,4 @@ class ReplicaWriteQueue {
   std::deque<SyncingFile> syncing_files_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -10,7 +10,7 @@
 #include "util/utf8.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 namespace fs = std::filesystem;
@@ -152,7 +152,7 @@ void walk_roots(GlobWalker& walker, const std::string& pattern, const PathList& 
 
 bool is_below_roots(const fs::path& path, const PathList& roots) {
   const fs::path resolved = fs::weakly_canonical(path);
-  return std::ranges::any_of(roots, [&](const fs::path& root) { return is_within_directory(resolved, root); });
+  return std::ranges::any_of(roots, [&](const fs::path& root) { return storage::is_within_directory(resolved, root); });
 }
 
 std::vector<GlobMatch> match_glob(const std::string& pattern, const PathList& roots, const std::stop_token& stop) {
@@ -171,4 +171,4 @@ std::vector<GlobMatch> match_glob(const std::string& pattern, const PathList& ro
   return matches;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

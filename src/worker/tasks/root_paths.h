@@ -7,7 +7,7 @@
 
 // Resolves users' paths and patterns below a worker's import and export roots. Roots must be absolute and free of
 // symbolic links. All functions are thread-safe.
-namespace pipesort {
+namespace pipesort::worker {
 
 // Bounds the size of a task report.
 inline constexpr std::size_t kMaxMatchCount = 200'000;
@@ -30,4 +30,4 @@ bool is_below_roots(const std::filesystem::path& path, const PathList& roots);
 // link or is not UTF-8, and above kMaxMatchCount matches. Throws CancelledError.
 std::vector<GlobMatch> match_glob(const std::string& pattern, const PathList& roots, const std::stop_token& stop);
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -5,7 +5,7 @@
 #include "record/tally.h"
 #include "worker/tasks/task_run.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 // Striped segments read all disks at once, so they share one queue.
@@ -13,14 +13,14 @@ constexpr std::uint32_t kStripedQueueIndex = std::numeric_limits<std::uint32_t>:
 
 using SegmentList = std::vector<const pb::Segment*>;
 
-pb::SegmentResult scan_segment(TaskRun& run, const PartitionReader::Options& options, const pb::Segment& segment,
-                               const std::stop_token& stop) {
-  const KeyFieldMessages& key = run.get_spec().scan().key();
-  std::optional<OrderChecker> checker;
-  if (!key.empty()) checker.emplace(options.record_size, SortKeyFormat(options.record_size, key).get_fields());
-  Tally tally;
-  PartitionReader reader(run.get_context().storage, options, segment.content(), run.get_spec().worker_addresses(),
-                         stop);
+pb::SegmentResult scan_segment(TaskRun& run, const storage::PartitionReader::Options& options,
+                               const pb::Segment& segment, const std::stop_token& stop) {
+  const record::KeyFieldMessages& key = run.get_spec().scan().key();
+  std::optional<record::OrderChecker> checker;
+  if (!key.empty()) checker.emplace(options.record_size, record::SortKeyFormat(options.record_size, key).get_fields());
+  record::Tally tally;
+  storage::PartitionReader reader(run.get_context().storage, options, segment.content(),
+                                  run.get_spec().worker_addresses(), stop);
   while (const Buffer buffer = reader.read_next(stop)) {
     try {
       if (checker) checker->check_without_ordinals(buffer.get_bytes());
@@ -59,4 +59,4 @@ void run_scan_task(TaskRun& run, const std::stop_token& stop) {
   });
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

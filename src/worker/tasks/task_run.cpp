@@ -4,7 +4,7 @@
 
 #include "util/utf8.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 std::size_t TaskRun::get_stream_memory_bytes(std::size_t stream_count) const {
   // The rest of the arena serves peers and clients.
@@ -12,7 +12,7 @@ std::size_t TaskRun::get_stream_memory_bytes(std::size_t stream_count) const {
   return std::min(task_bytes / stream_count, 32 * kMiB);
 }
 
-PartitionReader::Options TaskRun::get_reader_options(std::size_t stream_count) const {
+storage::PartitionReader::Options TaskRun::get_reader_options(std::size_t stream_count) const {
   return {.dataset_id = spec_.dataset_id(),
           .record_size = spec_.record_size(),
           .memory_bytes = get_stream_memory_bytes(stream_count)};
@@ -36,4 +36,4 @@ pb::DatasetTaskResult TaskRun::get_result() const {
   return result_;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -9,7 +9,7 @@
 #include "util/thread_group.h"
 #include "worker/task.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 
 // The inputs, progress and result of one dataset task. Thread-safe.
 class TaskRun {
@@ -19,7 +19,7 @@ class TaskRun {
   const WorkerContext& get_context() const { return context_; }
   const pb::DatasetTaskSpec& get_spec() const { return spec_; }
 
-  DataFileInfo get_file_info(std::uint64_t file_id, std::uint64_t record_count) const {
+  storage::DataFileInfo get_file_info(std::uint64_t file_id, std::uint64_t record_count) const {
     return {spec_.dataset_id(), file_id, spec_.record_size(), record_count};
   }
 
@@ -27,7 +27,7 @@ class TaskRun {
   std::size_t get_stream_memory_bytes(std::size_t stream_count) const;
 
   // Returns options for one of `stream_count` concurrent readers of the task's dataset.
-  PartitionReader::Options get_reader_options(std::size_t stream_count) const;
+  storage::PartitionReader::Options get_reader_options(std::size_t stream_count) const;
 
   void add_processed_bytes(std::uint64_t byte_count) { processed_bytes_ += byte_count; }
   std::uint64_t get_processed_bytes() const { return processed_bytes_; }
@@ -69,4 +69,4 @@ void run_scan_task(TaskRun& run, const std::stop_token& stop);
 void run_export_task(TaskRun& run, const std::stop_token& stop);
 void run_calibrate_task(TaskRun& run, const std::stop_token& stop);
 
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -8,7 +8,7 @@
 #include "util/error.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 namespace {
 
 const CatalogEntries kEntries{{"a", std::string("\0\xff", 2)}, {"b", "value"}};
@@ -47,4 +47,4 @@ TEST(CatalogBackupTest, OnlyAnEmptyCatalogWithoutLeaderIsFilled) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::catalog

@@ -11,7 +11,7 @@
 #include "util/error.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 namespace {
 
 std::string generate_bytes(std::size_t size, std::uint32_t seed) {
@@ -155,4 +155,4 @@ TEST_F(EtcdCatalogStoreTest, MissingPageIsReportedAsCorruption) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::catalog

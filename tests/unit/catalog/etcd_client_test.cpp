@@ -6,7 +6,7 @@
 #include "catalog/etcd_process.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 namespace {
 
 constexpr Seconds kTimeout{10};
@@ -76,7 +76,7 @@ TEST_F(EtcdClientTest, UnreachableEndpointIsSkipped) {
 
 TEST_F(EtcdClientTest, CredentialsOfAnotherClusterAreRejectedInBothDirections) {
   const TemporaryDirectory directory;
-  const Credentials other = create_credentials(directory.get_path() / "credentials");
+  const net::Credentials other = net::create_credentials(directory.get_path() / "credentials");
   EtcdOptions with_other_ca = options.etcd;
   with_other_ca.credentials.ca_path = other.ca_path;
   EXPECT_THROW(EtcdClient(with_other_ca, kTimeout).get(key), UnavailableError);
@@ -103,4 +103,4 @@ TEST_F(EtcdClientTest, CompactionDiscardsHistoryAndKeepsValues) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::catalog

@@ -11,7 +11,7 @@
 #include "util/file_descriptor.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 namespace {
 
 pid_t spawn_process(std::vector<std::string> arguments, const std::filesystem::path& log_path) {
@@ -32,8 +32,8 @@ pid_t spawn_process(std::vector<std::string> arguments, const std::filesystem::p
 
 EtcdProcess::EtcdProcess()
     : options_{.endpoints = {find_unused_address()},
-               .credentials = create_credentials(directory_.get_path() / "credentials")} {
-  const std::string client_url = "https://" + format_address(options_.endpoints[0]);
+               .credentials = net::create_credentials(directory_.get_path() / "credentials")} {
+  const std::string client_url = "https://" + net::format_address(options_.endpoints[0]);
   const std::filesystem::path log_path = directory_.get_path() / "etcd.log";
   // setpriv ends etcd if the test program crashes.
   process_id_ =
@@ -69,7 +69,7 @@ CatalogOptions EtcdProcess::make_options() const {
 
 void EtcdProcess::send_signal(int signal_number) const { ::kill(process_id_, signal_number); }
 
-Address find_unused_address() {
+net::Address find_unused_address() {
   const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   socklen_t size = sizeof address;
@@ -89,4 +89,4 @@ bool poll_until(const std::function<bool()>& predicate) {
   return true;
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

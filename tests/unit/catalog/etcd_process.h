@@ -5,7 +5,7 @@
 #include "catalog/leadership.h"
 #include "temporary_directory.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 
 // A real single-member etcd on loopback that requires client certificates.
 class EtcdProcess {
@@ -29,9 +29,9 @@ class EtcdProcess {
 };
 
 // Returns a loopback address on which nothing listens.
-Address find_unused_address();
+net::Address find_unused_address();
 
 // Returns false if `predicate` still does not hold after 30 s.
 bool poll_until(const std::function<bool()>& predicate);
 
-}  // namespace pipesort
+}  // namespace pipesort::catalog

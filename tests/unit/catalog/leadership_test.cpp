@@ -7,7 +7,7 @@
 #include "catalog/etcd_catalog_store.h"
 #include "catalog/etcd_process.h"
 
-namespace pipesort {
+namespace pipesort::catalog {
 namespace {
 
 TEST(LeadershipTest, StandbyTakesOverAfterResignation) {
@@ -59,4 +59,4 @@ TEST(LeadershipTest, UnresponsiveEtcdEndsTermAndInterruptedCommitCannotFollowNex
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::catalog

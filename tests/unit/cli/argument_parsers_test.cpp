@@ -4,7 +4,7 @@
 
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 TEST(ArgumentParsersTest, KeyFieldHasOffsetLengthAndOrder) {
@@ -30,4 +30,4 @@ TEST(ArgumentParsersTest, RangeIsInclusive) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -9,7 +9,7 @@
 #include "util/error.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::cli {
 namespace {
 
 TEST(ProcessTest, ProcessThatReusesAPidIsNotSignalled) {
@@ -56,4 +56,4 @@ TEST(ProcessTest, MissingProgramIsAnError) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::cli

@@ -6,12 +6,12 @@
 #include <mutex>
 #include <thread>
 
-#include "net/credentials.h"
+#include "net/security/credentials.h"
 #include "temporary_directory.h"
 #include "util/error.h"
 #include "util/json.h"
 
-namespace pipesort {
+namespace pipesort::client {
 namespace {
 
 struct Reply {
@@ -39,7 +39,7 @@ class ScriptedCoordinator {
   }
   ~ScriptedCoordinator() { server_.stop(); }
 
-  const Address& get_address() const { return address_; }
+  const net::Address& get_address() const { return address_; }
 
   std::vector<httplib::Request> get_requests() {
     const std::lock_guard lock(mutex_);
@@ -50,14 +50,14 @@ class ScriptedCoordinator {
   const std::vector<Reply> replies_;
   std::mutex mutex_;
   std::vector<httplib::Request> requests_;
-  Address address_{.host = "127.0.0.1"};
+  net::Address address_{.host = "127.0.0.1"};
   httplib::Server server_;
   std::jthread thread_;
 };
 
 class ApiClientTest : public testing::Test {
  protected:
-  ClientConfig make_config(std::vector<Address> coordinators) const {
+  ClientConfig make_config(std::vector<net::Address> coordinators) const {
     return {.coordinators = std::move(coordinators), .credentials_directory = directory_.get_path()};
   }
 
@@ -65,7 +65,7 @@ class ApiClientTest : public testing::Test {
 
  private:
   TemporaryDirectory directory_;
-  Credentials credentials_ = create_credentials(directory_.get_path());
+  net::Credentials credentials_ = net::create_credentials(directory_.get_path());
 };
 
 TEST_F(ApiClientTest, SkipsAStandbyAndAuthenticatesToTheLeader) {
@@ -123,4 +123,4 @@ TEST_F(ApiClientTest, RetriesEndWithTheTimeoutOrAStopRequest) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::client

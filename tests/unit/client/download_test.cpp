@@ -6,7 +6,7 @@
 #include "util/error.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::client {
 namespace {
 
 // Records have 3 bytes. The key is byte 2, ascending, and then byte 0, descending.
@@ -83,4 +83,4 @@ TEST(DownloadOutputTest, DirectoryOrMissingParentIsInvalid) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::client

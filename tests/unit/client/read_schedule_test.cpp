@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <random>
 
-namespace pipesort {
+namespace pipesort::client {
 namespace {
 
 // Returns the bytes of segment `index` that may be stored while the output is at segment `current_index`.
@@ -49,4 +49,4 @@ TEST(ReadScheduleTest, UnevenSegmentsFitTheMemoryAndWaitOnlyForPredecessors) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::client

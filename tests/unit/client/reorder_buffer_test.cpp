@@ -6,7 +6,7 @@
 #include "record/generator.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::client {
 namespace {
 
 class ReorderBufferTest : public testing::Test {
@@ -15,7 +15,7 @@ class ReorderBufferTest : public testing::Test {
     buffer_.write(offset, Bytes(input_).subspan(offset, size), stop);
   }
 
-  const std::vector<std::byte> input_ = generate_records({.record_count = 20'000});
+  const std::vector<std::byte> input_ = record::generate_records({.record_count = 20'000});
   std::vector<std::byte> output_;
   bool should_fail_ = false;
   ReorderBuffer buffer_{2 * kIoAlignment, [this](std::uint64_t offset, Bytes bytes) {
@@ -66,4 +66,4 @@ TEST_F(ReorderBufferTest, ConsumesNothingAfterAnError) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::client

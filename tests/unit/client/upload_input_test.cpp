@@ -8,7 +8,7 @@
 #include "util/error.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::client {
 namespace {
 
 using testing::HasSubstr;
@@ -34,7 +34,7 @@ class UploadInputTest : public testing::Test {
     return fmt::format("/dev/fd/{}", ends[0]);
   }
 
-  static std::string read_all(const std::vector<std::string>& paths, const InputLayout& layout,
+  static std::string read_all(const std::vector<std::string>& paths, const record::InputLayout& layout,
                               std::uint64_t offset = 0) {
     const std::vector<UploadInput> inputs = list_upload_inputs(paths, layout);
     UploadReader reader(inputs, layout, offset);
@@ -57,7 +57,7 @@ TEST_F(UploadInputTest, ArgumentsKeepTheirOrderAndDirectoriesAreInNaturalOrder) 
 }
 
 TEST_F(UploadInputTest, HeaderAndTrailerAreSkippedInEachFileAndStream) {
-  const InputLayout layout{.record_size = 2, .header_bytes = 3, .trailer_bytes = 5};
+  const record::InputLayout layout{.record_size = 2, .header_bytes = 3, .trailer_bytes = 5};
   const std::vector<std::string> paths = {create_file("a", "HHHaabbccTTTTT"), create_stream("HHHddeeffgghhTTTTT"),
                                           create_stream("HHHTTTTT"), create_file("b", "HHHiiTTTTT")};
   EXPECT_EQ(read_all(paths, layout, /*offset=*/2), "bbccddeeffgghhii");
@@ -81,4 +81,4 @@ TEST_F(UploadInputTest, FileThatChangesItsSizeAfterListingFails) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::client

@@ -2,7 +2,7 @@
 #include "coordinator/core/catalog_restore.h"
 #include "coordinator/simulation/cluster_test.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 namespace {
 
 class DatasetLifecycleTest : public ClusterTest {
@@ -12,7 +12,7 @@ class DatasetLifecycleTest : public ClusterTest {
   pb::DatasetStatus::Health get_health() { return get_leader().list_datasets().datasets(0).health(); }
   pb::NodeStatus::State get_node_state(int index) { return get_leader().list_nodes().nodes(index).state(); }
 
-  void replace_catalog(CatalogEntries entries) {
+  void replace_catalog(catalog::CatalogEntries entries) {
     cluster_.stop_leader(0);
     cluster_.store.entries = std::move(entries);
     cluster_.run_for(10);
@@ -58,7 +58,7 @@ TEST_F(DatasetLifecycleTest, EmptyCatalogDeletesNothing) {
 
 TEST_F(DatasetLifecycleTest, RestoredCatalogKeepsWhatWasPublishedAfterTheBackup) {
   start_sort_until(pb::RoundProgress::exchange);
-  const CatalogEntries backup = cluster_.store.entries;
+  const catalog::CatalogEntries backup = cluster_.store.entries;
   ASSERT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::succeeded);
   const std::size_t file_count = count_files();
   replace_catalog(prepare_restored_catalog(backup, /*new_catalog_id=*/7));
@@ -171,7 +171,7 @@ TEST_F(DatasetLifecycleTest, DrainedWorkerKeepsItsFilesUntilTheLastReaderEnds) {
 }
 
 TEST_F(DatasetLifecycleTest, OldCatalogKeepsUnlistedReplicasWhileTheListedOnesAreMissing) {
-  const CatalogEntries backup = cluster_.store.entries;
+  const catalog::CatalogEntries backup = cluster_.store.entries;
   const std::size_t file_count = count_files();
   for (const char* worker : {"w0", "w1"}) get_leader().set_node_draining(worker, true);
   cluster_.run_until("the drained workers are empty",
@@ -242,4 +242,4 @@ TEST_F(DatasetLifecycleTest, SupersededProcessCannotDisplaceItsSuccessor) {
 }
 
 }  // namespace
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // Four members with 6 GB each, whose disks could read that in 60 s.
@@ -47,7 +47,7 @@ class DeferralTriggerTest : public testing::Test {
     return {4, summary};
   }
 
-  SortShape shape_{.record_count = 240'000'000};
+  plan::SortShape shape_{.record_count = 240'000'000};
   std::optional<DeferralTrigger> trigger_{std::in_place, shape_, make_summaries()};
   std::vector<Activity> activities_{4};
   std::vector<MemberActivity> members_{4};
@@ -113,4 +113,4 @@ TEST(DeferralLimitsTest, AreTheSmallestOfAllOffers) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 using testing::ElementsAre;
@@ -33,4 +33,4 @@ TEST(EvictionTest, MinoritySideOfAPartitionLeaves) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

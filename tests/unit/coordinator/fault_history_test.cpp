@@ -8,7 +8,7 @@
 #include <future>
 #include <thread>
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 namespace {
 
 constexpr std::uint64_t kDefaultSeedCount = 10000;
@@ -111,4 +111,4 @@ TEST_P(FaultHistoryTest, HistoryDependsOnlyOnItsSeed) {
 }
 
 }  // namespace
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

@@ -1,6 +1,6 @@
 #include "coordinator/simulation/cluster_test.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 namespace {
 
 using JobPhasesTest = ClusterTest;
@@ -23,4 +23,4 @@ TEST_F(JobPhasesTest, TimeBeforeAFailoverStaysWithItsPhase) {
 }
 
 }  // namespace
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

@@ -2,7 +2,7 @@
 #include "coordinator/simulation/cluster_test.h"
 #include "util/name.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 namespace {
 
 using testing::AllOf;
@@ -42,7 +42,7 @@ TEST_F(JobQueueTest, SameJobIdReturnsTheEarlierResultAfterFailover) {
 }
 
 TEST_F(JobQueueTest, InvalidRequestsCreateNothing) {
-  const CatalogEntries entries = cluster_.store.entries;
+  const catalog::CatalogEntries entries = cluster_.store.entries;
   EXPECT_THROW(get_leader().submit_job({}), InvalidInputError);
   EXPECT_THROW(get_leader().submit_job(make_sort_request("a", "missing", "output")), NotFoundError);
   EXPECT_THROW(get_leader().submit_job(make_sort_request("a", "input", "input")), RefusedError);
@@ -137,7 +137,7 @@ TEST_F(JobQueueTest, JobWaitsForSpaceThatIsBeingReclaimed) {
 }
 
 TEST_F(JobQueueTest, DryRunChangesNothing) {
-  const CatalogEntries entries = cluster_.store.entries;
+  const catalog::CatalogEntries entries = cluster_.store.entries;
   const pb::Prediction prediction = get_leader().predict_sort(make_sort_request("", "input", "output").sort());
   EXPECT_GT(prediction.seconds(), 0);
   EXPECT_EQ(prediction.node_count(), kWorkerCount);
@@ -179,4 +179,4 @@ TEST_F(JobQueueTest, CatalogStopsGrowing) {
 }
 
 }  // namespace
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

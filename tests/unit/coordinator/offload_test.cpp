@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // Returns the members whose disks member 0 may use, if members have equal ranges and the given disk rates.
@@ -35,4 +35,4 @@ TEST(OffloadTest, SmallDifferencesCauseNoOffload) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -2,7 +2,7 @@
 
 #include "coordinator/simulation/cluster_test.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 namespace {
 
 constexpr double kMaxTimeoutSeconds = kMaxTimeoutFactor * kFailureTimeoutSeconds;
@@ -91,4 +91,4 @@ TEST_F(OverloadTest, BrokenLinkEvictsAMemberAfterTheMaximumTimeout) {
 }
 
 }  // namespace
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

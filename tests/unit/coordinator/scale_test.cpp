@@ -4,11 +4,11 @@
 #include <deque>
 #include <random>
 
-#include "coordinator/core/coordinator.h"
+#include "coordinator/leader/coordinator.h"
 #include "coordinator/simulation/world.h"
 #include "util/clock.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 namespace {
 
 constexpr std::uint32_t kWorkerCount = 1000;
@@ -22,10 +22,12 @@ struct ScaleCase {
 
 // Answers the coordinator for kWorkerCount workers with metadata only. Each record has the checksum 1, and keys are
 // uniform, so that worker i gets about the i-th part of the key space.
-class ScaleTest : public testing::TestWithParam<ScaleCase>, public CoordinatorEnvironment, public CatalogStore {
+class ScaleTest : public testing::TestWithParam<ScaleCase>,
+                  public CoordinatorEnvironment,
+                  public catalog::CatalogStore {
  protected:
-  CatalogEntries load() override { return entries_; }
-  void commit(const CatalogEntries& puts, const std::vector<std::string>& deletes) override {
+  catalog::CatalogEntries load() override { return entries_; }
+  void commit(const catalog::CatalogEntries& puts, const std::vector<std::string>& deletes) override {
     for (const std::string& key : deletes) entries_.erase(key);
     for (const auto& [key, value] : puts) entries_[key] = value;
     ++commit_count_;
@@ -90,7 +92,7 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>, public CoordinatorEn
 
   static std::string get_name(std::uint32_t index) { return fmt::format("worker-{:04}", index); }
 
-  CatalogEntries entries_;
+  catalog::CatalogEntries entries_;
   std::unique_ptr<Coordinator> coordinator_;
   std::size_t message_count_ = 0;
   std::size_t max_message_bytes_ = 0;
@@ -106,7 +108,7 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>, public CoordinatorEn
   };
 
   static pb::Tally make_tally(std::uint64_t record_count) {
-    return Tally{.record_count = record_count, .checksum = record_count}.to_message();
+    return record::Tally{.record_count = record_count, .checksum = record_count}.to_message();
   }
 
   static pb::TaskReport make_report(std::uint64_t task_id, pb::TaskReport::State state) {
@@ -132,7 +134,7 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>, public CoordinatorEn
       if (file.owner_index() != spec.member_index()) continue;
       member.scanned_count += file.record_count();
       for (const std::uint64_t ordinal : file.stripe_first_ordinals()) {
-        member.scan_coverage += get_ordinal_coverage(ordinal, file.stripe_record_count());
+        member.scan_coverage += record::get_ordinal_coverage(ordinal, file.stripe_record_count());
       }
     }
     EXPECT_EQ(member.scanned_count, GetParam().record_count / kWorkerCount);
@@ -229,4 +231,4 @@ INSTANTIATE_TEST_SUITE_P(ThousandWorkers, ScaleTest,
                                          ScaleCase{4'000'000'000'000, 625'000, 64 * kGiB}));
 
 }  // namespace
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

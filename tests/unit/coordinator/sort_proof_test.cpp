@@ -2,23 +2,23 @@
 
 #include <gtest/gtest.h>
 
-#include "sort/key_range.h"
+#include "sort/partition/key_range.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // Two ranges that meet at "m", with ten records each.
 class SortProofTest : public testing::Test {
  protected:
   SortProofTest() {
-    add_range(make_key_range("", "m"), "a", "l", {.record_count = 10, .checksum = 100, .ordinal_hash = 1});
-    add_range(make_key_range("m", ""), "m", "z", {.record_count = 10, .checksum = 200, .ordinal_hash = 2});
+    add_range(sort::make_key_range("", "m"), "a", "l", {.record_count = 10, .checksum = 100, .ordinal_hash = 1});
+    add_range(sort::make_key_range("m", ""), "m", "z", {.record_count = 10, .checksum = 200, .ordinal_hash = 2});
     *input_.mutable_header()->mutable_tally() = input_tally_.to_message();
     input_.mutable_header()->set_has_checksum(true);
   }
 
   void add_range(const pb::KeyRange& range, const std::string& first_key, const std::string& last_key,
-                 const Tally& tally) {
+                 const record::Tally& tally) {
     pb::FinishedRange& finished = *ranges_.Add();
     *finished.mutable_range() = range;
     finished.set_first_sort_key(first_key);
@@ -33,7 +33,7 @@ class SortProofTest : public testing::Test {
   }
 
   pb::Manifest input_;
-  Tally input_tally_;
+  record::Tally input_tally_;
   FinishedRanges ranges_;
 };
 
@@ -85,9 +85,9 @@ TEST_F(SortProofTest, RejectsInputThatDiffersFromItsManifestIfThatHasAChecksum) 
 
 TEST(InputTallyTest, NeedsEachRecordScannedExactlyOnce) {
   pb::RoundResult head;
-  head.set_scan_coverage(get_ordinal_coverage(0, 4));
+  head.set_scan_coverage(record::get_ordinal_coverage(0, 4));
   pb::RoundResult tail;
-  tail.set_scan_coverage(get_ordinal_coverage(4, 6));
+  tail.set_scan_coverage(record::get_ordinal_coverage(4, 6));
   using Results = std::vector<const pb::RoundResult*>;
   EXPECT_TRUE(find_input_tally(Results{&tail, &head}, 10));
   EXPECT_FALSE(find_input_tally(Results{&head}, 10));
@@ -95,4 +95,4 @@ TEST(InputTallyTest, NeedsEachRecordScannedExactlyOnce) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

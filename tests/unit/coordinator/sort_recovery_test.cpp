@@ -1,6 +1,6 @@
 #include "coordinator/simulation/cluster_test.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 namespace {
 
 using testing::AllOf;
@@ -149,4 +149,4 @@ TEST_F(SortRecoveryTest, StripedOutputIsAValidInput) {
 }
 
 }  // namespace
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

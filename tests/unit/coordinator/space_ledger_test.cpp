@@ -4,7 +4,7 @@
 
 #include "coordinator/core/job.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 // Workers a and b share a host and a file system of 1000 bytes. Worker c has the same file system ID on another host.
@@ -38,4 +38,4 @@ TEST(SpaceLedgerTest, ReservationCountsAgainstOtherJobsUntilItIsReleased) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

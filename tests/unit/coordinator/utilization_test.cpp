@@ -5,7 +5,7 @@
 
 #include <array>
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 using testing::ElementsAre;
@@ -101,4 +101,4 @@ TEST_F(UtilizationTrackerTest, BoundedHistoryCoversTheWholeJob) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

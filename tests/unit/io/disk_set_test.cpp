@@ -7,7 +7,7 @@
 #include "io_fixture.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 using DiskSetTest = IoTest;
@@ -91,4 +91,4 @@ TEST_F(MemoryLimitTest, FindsTheCgroupV1LimitOfAContainer) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::io

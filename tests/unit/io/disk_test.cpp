@@ -7,7 +7,7 @@
 #include "io_fixture.h"
 #include "util/thread_group.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 // Blocks each operation until the test releases it and ignores stop requests, like a system call.
@@ -170,4 +170,4 @@ TEST_F(DiskTest, EmulatedDiskIsNeverFasterThanItsSettings) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -3,7 +3,7 @@
 #include "io_fixture.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 using namespace std::chrono_literals;
@@ -129,4 +129,4 @@ TEST(DiskEmulationTest, ParsesIntegersAndRejectsBadInput) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -7,7 +7,7 @@
 #include "io_fixture.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 using FileTest = IoTest;
@@ -101,4 +101,4 @@ TEST_F(FileTest, DiskMarkerDistinguishesMissingFromCorrupt) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::io

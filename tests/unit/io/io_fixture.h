@@ -10,7 +10,7 @@
 #include "util/memory_arena.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::io {
 
 class IoTest : public testing::Test {
  protected:
@@ -37,4 +37,4 @@ class IoTest : public testing::Test {
   const std::shared_ptr<MemoryArena> arena = std::make_shared<MemoryArena>(32 * kMiB);
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -3,7 +3,7 @@
 #include "io/write_placement.h"
 #include "io_fixture.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 using testing::ElementsAre;
@@ -92,4 +92,4 @@ TEST(WritePlacementTest, SeparateRolesWritesOnlyToTheHalfWithLeastToRead) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -1,10 +1,10 @@
-#include "net/address.h"
+#include "net/transport/address.h"
 
 #include <gtest/gtest.h>
 
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::net {
 namespace {
 
 TEST(AddressTest, FormatInvertsParse) {
@@ -31,4 +31,4 @@ TEST(AddressTest, OnlyLoopbackMayOmitTls) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::net

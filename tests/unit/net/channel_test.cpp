@@ -1,11 +1,11 @@
-#include "net/channel.h"
+#include "net/rpc/channel.h"
 
-#include "net/handshake.h"
+#include "net/transport/handshake.h"
 #include "network_fixture.h"
 #include "tcp_proxy.h"
 #include "util/blocking_queue.h"
 
-namespace pipesort {
+namespace pipesort::net {
 namespace {
 
 using namespace std::chrono_literals;
@@ -158,4 +158,4 @@ TEST_P(ChannelTest, BusyPortIsReported) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::net

@@ -1,9 +1,9 @@
-#include "net/certificate.h"
+#include "net/security/certificate.h"
 #include "network_fixture.h"
 #include "util/error.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::net {
 namespace {
 
 namespace fs = std::filesystem;
@@ -66,4 +66,4 @@ TEST_F(CredentialsTest, LoadRejectsMissingMalformedAndPublicFiles) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::net

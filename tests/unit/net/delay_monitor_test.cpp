@@ -1,13 +1,13 @@
-#include "net/delay_monitor.h"
+#include "net/transport/delay_monitor.h"
 
 #include <future>
 
-#include "net/failure_timer.h"
-#include "net/transport_core.h"
+#include "net/transport/failure_timer.h"
+#include "net/transport/transport_core.h"
 #include "network_fixture.h"
 #include "util/overload.h"
 
-namespace pipesort {
+namespace pipesort::net {
 namespace {
 
 TEST(RecentPeakTest, PeakLastsOneToTwoPeriodsOfSamples) {
@@ -52,4 +52,4 @@ TEST_F(DelayMonitorTest, TimerExpiresAfterTheMaximumExtension) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::net

@@ -1,11 +1,11 @@
-#include "net/frame_writer.h"
+#include "net/transport/frame_writer.h"
 
 #include <sys/socket.h>
 
 #include "network_fixture.h"
 #include "util/file_descriptor.h"
 
-namespace pipesort {
+namespace pipesort::net {
 namespace {
 
 using FrameWriterTest = NetworkTest;
@@ -41,4 +41,4 @@ TEST_F(FrameWriterTest, UrgentFrameOvertakesOnlyPayloadsThatHaveNotStarted) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::net

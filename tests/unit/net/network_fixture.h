@@ -6,14 +6,15 @@
 #include <random>
 #include <thread>
 
-#include "net/transport.h"
+#include "net/rpc/rpc_dispatcher.h"
+#include "net/transport/transport_core.h"
 #include "temporary_directory.h"
 #include "util/clock.h"
 #include "util/logging.h"
 #include "util/memory_arena.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::net {
 
 // Returns false if `predicate` does not hold within 30 seconds.
 template <typename Predicate>
@@ -39,7 +40,10 @@ class NetworkTest : public testing::Test {
   std::unique_ptr<Transport> create_transport(TransportOptions options = {}) const {
     if (options.credentials.token.empty()) options.credentials = credentials;
     if (!options.listen_address) options.listen_address = Address{.host = "127.0.0.1"};
-    return std::make_unique<Transport>(std::move(options));
+    auto transport = std::make_unique<Transport>(std::move(options));
+    TransportCore& core = transport->get_core();
+    core.loop.run_and_wait([&] { core.get_service<RpcDispatcher>(); });
+    return transport;
   }
 
   Buffer create_random_buffer(std::size_t size, std::uint64_t seed) const {
@@ -55,4 +59,4 @@ class NetworkTest : public testing::Test {
   const std::shared_ptr<MemoryArena> arena = std::make_shared<MemoryArena>(256 * kMiB);
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::net

@@ -1,13 +1,13 @@
 #include <future>
 
-#include "net/link_calibration.h"
-#include "net/rpc_client.h"
-#include "net/rpc_server.h"
+#include "net/rpc/link_calibration.h"
+#include "net/rpc/rpc_client.h"
+#include "net/rpc/rpc_server.h"
 #include "network_fixture.h"
 #include "proto/common.pb.h"
 #include "util/blocking_queue.h"
 
-namespace pipesort {
+namespace pipesort::net {
 namespace {
 
 using namespace std::chrono_literals;
@@ -193,4 +193,4 @@ TEST_F(LinkTest, CapsEachDirectionOfTheProcessAndBanksNoIdleTime) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::net

@@ -9,11 +9,11 @@
 #include <mutex>
 #include <thread>
 
-#include "net/address.h"
+#include "net/transport/address.h"
 #include "util/error.h"
 #include "util/file_descriptor.h"
 
-namespace pipesort {
+namespace pipesort::net {
 
 // Forwards one loopback connection at a time to `target_port`, and injects faults. Thread-safe.
 class TcpProxy {
@@ -100,4 +100,4 @@ class TcpProxy {
   std::jthread thread_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::net

@@ -1,4 +1,4 @@
-#include "net/vector_gcm.h"
+#include "net/security/vector_gcm.h"
 
 #include <gtest/gtest.h>
 #include <openssl/evp.h>
@@ -7,9 +7,9 @@
 #include <optional>
 #include <random>
 
-#include "net/openssl.h"
+#include "net/security/openssl.h"
 
-namespace pipesort {
+namespace pipesort::net {
 namespace {
 
 using ByteVector = std::vector<unsigned char>;
@@ -120,4 +120,4 @@ TEST_F(VectorGcmTest, DoesNotReuseThePreviousNonceOrTag) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::net

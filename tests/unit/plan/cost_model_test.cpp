@@ -7,7 +7,7 @@
 #include "util/error.h"
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 using testing::AllOf;
@@ -161,4 +161,4 @@ TEST(SpaceTest, OneNodeMayReceiveAllOfASmallJob) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::plan

@@ -5,7 +5,7 @@
 #include "plan/profiles.h"
 #include "plan/range_sizes.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 struct DeferringMember {
@@ -56,4 +56,4 @@ TEST(SustainedRateTest, LiveRateCountsOnlyFarBelowTheCalibration) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::plan

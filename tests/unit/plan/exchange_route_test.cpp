@@ -5,7 +5,7 @@
 #include "plan/cost_model.h"
 #include "plan/profiles.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 using pb::ExchangeRoute;
@@ -69,4 +69,4 @@ TEST(RelayGroupsTest, LargeHostIsDividedEvenly) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::plan

@@ -5,9 +5,9 @@
 #include <functional>
 
 #include "plan/exchange_route.h"
-#include "sort/key_range.h"
+#include "sort/partition/key_range.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 // 10 groups of 10 members of the `ratio` profile. Member i has the range of the one-byte key i.
@@ -23,7 +23,7 @@ class RelayLoadTest : public testing::Test {
     std::vector<pb::SampleSummary> summaries(kMemberCount);
     std::vector<pb::KeyRange> ranges;
     for (std::size_t sender = 0; sender < kMemberCount; ++sender) {
-      ranges.push_back(make_key_range(make_key(sender), make_key(sender + 1)));
+      ranges.push_back(sort::make_key_range(make_key(sender), make_key(sender + 1)));
       pb::SampleSummary& summary = summaries[sender];
       for (std::size_t index = 0; index < kMemberCount; ++index) {
         summary.mutable_quantiles()->append(make_key(get_receiver(sender, index)));
@@ -35,7 +35,7 @@ class RelayLoadTest : public testing::Test {
       summary.mutable_capacity()->set_disk_bytes_per_second(20e6);
       summary.mutable_capacity()->set_link_bytes_per_second(link_bytes_per_second);
     }
-    const RelayTopology topology(assign_relay_groups(std::vector<std::string>(kMemberCount, "host")));
+    const exchange::RelayTopology topology(assign_relay_groups(std::vector<std::string>(kMemberCount, "host")));
     return has_overloaded_relay(topology, summaries, ranges, kRecordSize);
   }
 
@@ -67,4 +67,4 @@ TEST_F(RelayLoadTest, ShortExchangeDoesNotPayForARestart) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::plan

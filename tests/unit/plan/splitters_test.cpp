@@ -5,10 +5,10 @@
 #include <functional>
 
 #include "plan/range_sizes.h"
-#include "sort/sample.h"
+#include "sort/partition/sample.h"
 #include "util/memory_arena.h"
 
-namespace pipesort {
+namespace pipesort::plan {
 namespace {
 
 using testing::DoubleNear;
@@ -33,12 +33,12 @@ pb::MemberCapacity make_capacity(double disk_bytes_per_second) {
 
 std::vector<pb::SampleSummary> sample_members(std::size_t member_count, const KeyFunction& get_key,
                                               const std::vector<pb::KeyRange>& ranges) {
-  const SortKeyFormat format(sizeof(std::uint64_t), {{0, sizeof(std::uint64_t)}});
+  const record::SortKeyFormat format(sizeof(std::uint64_t), {{0, sizeof(std::uint64_t)}});
   const auto arena = std::make_shared<MemoryArena>(kMiB);
   std::mt19937_64 random(member_count);
   std::vector<pb::SampleSummary> summaries;
   for (std::size_t member = 0; member < member_count; ++member) {
-    Sample sample(format, format.get_sort_key_size(), kBlockCount, kRecordsPerBlock, arena->allocate(kMiB));
+    sort::Sample sample(format, format.get_sort_key_size(), kBlockCount, kRecordsPerBlock, arena->allocate(kMiB));
     for (std::size_t block = 0; block < kBlockCount; ++block) {
       constexpr std::uint64_t kStratumSize = kRecordsPerMember / kBlockCount;
       const std::uint64_t ordinal = (member * kBlockCount + block) * kStratumSize + random() % kStratumSize;
@@ -61,7 +61,8 @@ std::vector<pb::SampleSummary> sample_members(std::size_t member_count, const Ke
 std::vector<double> get_key_space_fractions(const std::vector<pb::KeyRange>& ranges) {
   const auto get_position = [](std::string bound) {
     bound.resize(sizeof(Uint128));
-    return static_cast<double>(SortKeyFormat::load_big_endian(reinterpret_cast<std::byte*>(bound.data()))) / 0x1p128;
+    return static_cast<double>(record::SortKeyFormat::load_big_endian(reinterpret_cast<std::byte*>(bound.data()))) /
+           0x1p128;
   };
   std::vector<double> fractions;
   fractions.reserve(ranges.size());
@@ -85,7 +86,7 @@ TEST(SplittersTest, AsksForMoreBlocksIfInputIsClustered) {
 }
 
 TEST(SplittersTest, DividesMembersAmongUnfinishedRangesByWeight) {
-  const std::vector unfinished = {make_key_range("\x10", "\x20"), make_key_range("\xd0", "")};
+  const std::vector unfinished = {sort::make_key_range("\x10", "\x20"), sort::make_key_range("\xd0", "")};
   const auto ranges =
       select_ranges(sample_members(8, mix_bits, unfinished), unfinished, kRecordSize, kRecordsPerMember);
   EXPECT_THAT(get_key_space_fractions(ranges), Each(DoubleNear(1.0 / 32, 0.1 / 32)));
@@ -114,4 +115,4 @@ TEST(RangeSizesTest, LeavesASlowMemberTimeToScanItsInput) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::plan

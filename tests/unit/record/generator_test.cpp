@@ -9,7 +9,7 @@
 #include "record/tally.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::record {
 namespace {
 
 std::vector<std::string> generate_keys(const std::string& distribution, std::uint64_t record_count,
@@ -120,4 +120,4 @@ TEST(GeneratorTest, RejectsInvalidOptions) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::record

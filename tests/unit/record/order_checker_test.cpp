@@ -4,7 +4,7 @@
 
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::record {
 namespace {
 
 using Ordinals = std::vector<std::uint64_t>;
@@ -77,4 +77,4 @@ TEST(OrderCheckerTest, HonoursFieldOrderAndDescendingFields) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::record

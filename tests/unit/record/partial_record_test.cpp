@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace pipesort {
+namespace pipesort::record {
 namespace {
 
 using testing::HasSubstr;
@@ -30,4 +30,4 @@ TEST(DescribePartialRecordTest, NeverQuotesTheData) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::record

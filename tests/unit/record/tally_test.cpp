@@ -13,7 +13,7 @@
 #include "util/crc32_folding.h"
 #endif
 
-namespace pipesort {
+namespace pipesort::record {
 namespace {
 
 std::uint32_t compute_bitwise_crc(Bytes bytes) {
@@ -112,4 +112,4 @@ TEST(TallyTest, ChecksumCarriesPast64Bits) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::record

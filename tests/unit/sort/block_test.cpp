@@ -1,14 +1,14 @@
-#include "sort/block.h"
+#include "sort/runs/block.h"
 
 #include <gtest/gtest.h>
 
-#include "sort/block_codec.h"
-#include "sort/compression_policy.h"
-#include "sort/run_index.h"
+#include "sort/runs/block_codec.h"
+#include "sort/runs/compression_policy.h"
+#include "sort/runs/run_index.h"
 #include "sort/sort_test_support.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::sort {
 namespace {
 
 Buffer make_sealed_page(std::uint64_t block_id) {
@@ -29,7 +29,8 @@ TEST(BlockTest, ChecksumCoversHeaderPayloadAndLocation) {
 }
 
 TEST(BlockTest, PagesWasteLittleForAnyRecordSize) {
-  for (std::size_t tagged_size = 7; tagged_size <= kMaxRecordSize + kOrdinalSize; tagged_size += 1 + tagged_size / 50) {
+  for (std::size_t tagged_size = 7; tagged_size <= record::kMaxRecordSize + record::kOrdinalSize;
+       tagged_size += 1 + tagged_size / 50) {
     const PageLayout layout = choose_page_layout(tagged_size, 200 * kMiB);
     EXPECT_EQ(layout.page_size % kIoAlignment, 0);
     EXPECT_LE(kBlockHeaderSize + layout.records_per_page * tagged_size, layout.page_size);
@@ -88,13 +89,13 @@ TEST(CompressionPolicyTest, StopsWhenTheCodecIsNotMuchFasterThanTheDisks) {
 }
 
 TEST(BlockForecastTest, RanksBlocksOfLongRunsByKey) {
-  const SortKeyFormat format(1, {{.offset = 0, .length = 1}});
+  const record::SortKeyFormat format(1, {{.offset = 0, .length = 1}});
   // With equal keys the ordinals decide. Run 0 has [0, 10000), and run 1 every tenth of [5000, 15000).
   const auto make_index = [&](std::uint64_t first, std::uint64_t step) {
     RunIndex index;
-    std::array<std::byte, 1 + kOrdinalSize> record{};
+    std::array<std::byte, 1 + record::kOrdinalSize> record{};
     for (std::uint64_t ordinal = first; ordinal < first + 10'000; ordinal += step) {
-      store_ordinal(&record[1], ordinal);
+      record::store_ordinal(&record[1], ordinal);
       index.add_block(format, record.data());
     }
     return index;
@@ -110,13 +111,13 @@ TEST(BlockForecastTest, RanksBlocksOfLongRunsByKey) {
 }
 
 TEST(BlockForecastTest, BlocksBeforeAGapInTheKeysAreNotRankedLate) {
-  const SortKeyFormat format(1, {{.offset = 0, .length = 1}});
+  const record::SortKeyFormat format(1, {{.offset = 0, .length = 1}});
   // Two runs take turns holding 250 consecutive blocks, as when sorted input is read in scattered chunks.
   constexpr std::size_t kChunkBlockCount = 250;
   std::array<RunIndex, 2> indexes;
-  std::array<std::byte, 1 + kOrdinalSize> record{};
+  std::array<std::byte, 1 + record::kOrdinalSize> record{};
   for (std::uint64_t ordinal = 0; ordinal < 4 * kChunkBlockCount; ++ordinal) {
-    store_ordinal(&record[1], ordinal);
+    record::store_ordinal(&record[1], ordinal);
     indexes[ordinal / kChunkBlockCount % 2].add_block(format, record.data());
   }
   const BlockForecast forecast(std::array<const RunIndex*, 2>{&indexes.front(), &indexes.back()});
@@ -124,4 +125,4 @@ TEST(BlockForecastTest, BlocksBeforeAGapInTheKeysAreNotRankedLate) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::sort

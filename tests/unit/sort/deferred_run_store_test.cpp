@@ -1,4 +1,4 @@
-#include "sort/deferred_run_store.h"
+#include "sort/runs/deferred_run_store.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include "sort/sort_test_support.h"
 #include "temporary_directory.h"
 
-namespace pipesort {
+namespace pipesort::sort {
 namespace {
 
 class DeferredRunStoreTest : public testing::Test {
@@ -16,12 +16,12 @@ class DeferredRunStoreTest : public testing::Test {
 
   // Returns the run, and its tagged records in order.
   std::pair<pb::DeferredRun, ByteVector> write_run(std::uint64_t record_count) {
-    const ByteVector tagged =
-        tag_records(generate_records({.record_count = record_count, .seed = record_count}), format_.get_record_size());
+    const ByteVector tagged = tag_records(
+        record::generate_records({.record_count = record_count, .seed = record_count}), format_.get_record_size());
     RecordSorter sorter(format_);
     sorter.add(tagged);
     return {store_.write_run(sorter.sort(), {}),
-            sort_stably(tagged, SortKeyFormat(format_.get_tagged_size(), format_.get_fields()))};
+            sort_stably(tagged, record::SortKeyFormat(format_.get_tagged_size(), format_.get_fields()))};
   }
 
   ByteVector read_run(const pb::DeferredRun& run) {
@@ -36,8 +36,8 @@ class DeferredRunStoreTest : public testing::Test {
   }
 
   const TemporaryDirectory directory_;
-  const SortKeyFormat format_{100, {{.offset = 0, .length = 10}}};
-  DiskSet disks_{std::vector<DiskOptions>(2, {directory_.get_path()})};
+  const record::SortKeyFormat format_{100, {{.offset = 0, .length = 10}}};
+  io::DiskSet disks_{std::vector<io::DiskOptions>(2, {directory_.get_path()})};
   const std::shared_ptr<MemoryArena> arena_ = std::make_shared<MemoryArena>(kMiB);
   DeferredRunStore store_{format_, disks_, arena_, kPieceBytes, kBufferCount, {}};
 };
@@ -59,4 +59,4 @@ TEST_F(DeferredRunStoreTest, RejectsAnUnknownPiece) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::sort

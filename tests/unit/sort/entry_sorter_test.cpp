@@ -1,10 +1,10 @@
-#include "sort/entry_sorter.h"
+#include "sort/runs/entry_sorter.h"
 
 #include <gtest/gtest.h>
 
 #include "sort/sort_test_support.h"
 
-namespace pipesort {
+namespace pipesort::sort {
 namespace {
 
 void expect_sorted_result(std::vector<std::uint64_t> entries) {
@@ -37,4 +37,4 @@ TEST(EntrySorterTest, SortsLargeGroupsThatTheHistogramsDoNotReveal) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::sort

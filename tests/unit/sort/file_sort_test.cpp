@@ -1,4 +1,4 @@
-#include "sort/file_sort.h"
+#include "sort/file/file_sort.h"
 
 #include <gmock/gmock.h>
 
@@ -9,7 +9,7 @@
 #include "temporary_directory.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::sort {
 namespace {
 
 namespace fs = std::filesystem;
@@ -45,7 +45,7 @@ TEST_F(FileSortTest, MatchesStableSortAndReplacesTheOutput) {
   std::uint32_t run_count = 0;
   for (std::uint64_t seed = 0; seed < 8; ++seed) {
     Random random(seed);
-    const SortKeyFormat format = draw_format(random, seed % 2 == 0 ? 200 : 9000);
+    const record::SortKeyFormat format = draw_format(random, seed % 2 == 0 ? 200 : 9000);
     options_.record_size = format.get_record_size();
     options_.key = format.get_fields();
     options_.thread_count = 1 + seed % 4;
@@ -66,7 +66,7 @@ TEST_F(FileSortTest, MatchesStableSortAndReplacesTheOutput) {
 }
 
 TEST_F(FileSortTest, InterruptKeepsTheOldOutputAndLeavesNothingElse) {
-  write_file(options_.input_path, generate_records({.record_count = 100'000}));
+  write_file(options_.input_path, record::generate_records({.record_count = 100'000}));
   const ByteVector old_output = {std::byte{1}};
   write_file(options_.output_path, old_output);
   for (const auto counter : {&FileSortProgress::read_record_count, &FileSortProgress::written_record_count}) {
@@ -81,7 +81,7 @@ TEST_F(FileSortTest, InterruptKeepsTheOldOutputAndLeavesNothingElse) {
 }
 
 TEST_F(FileSortTest, FailsIfTheInputChanges) {
-  write_file(options_.input_path, generate_records({.record_count = 20'000}));
+  write_file(options_.input_path, record::generate_records({.record_count = 20'000}));
   for (const std::uintmax_t new_size : {3'000'000, 1'000'000}) {
     options_.report_progress = [&](const FileSortProgress&) { fs::resize_file(options_.input_path, new_size); };
     EXPECT_THROW(sort_file(options_), IoError) << "new_size=" << new_size;
@@ -90,7 +90,7 @@ TEST_F(FileSortTest, FailsIfTheInputChanges) {
 }
 
 TEST_F(FileSortTest, RefusesToOverwriteItsInputUnderAnyName) {
-  write_file(options_.input_path, generate_records({.record_count = 10}));
+  write_file(options_.input_path, record::generate_records({.record_count = 10}));
   fs::create_symlink(options_.input_path, directory_.get_path() / "symlink");
   fs::create_hard_link(options_.input_path, directory_.get_path() / "hard-link");
   for (const char* name : {"input", "./input", "symlink", "hard-link"}) {
@@ -110,7 +110,8 @@ TEST_F(FileSortTest, RejectsBadInput) {
 
 TEST_F(FileSortTest, RefusalNamesAMemoryLimitThatSuffices) {
   options_.memory_bytes = kMiB;
-  for (const std::size_t record_size : {std::size_t{1}, std::size_t{100}, std::size_t{65'536}, kMaxRecordSize}) {
+  for (const std::size_t record_size :
+       {std::size_t{1}, std::size_t{100}, std::size_t{65'536}, record::kMaxRecordSize}) {
     FileSortOptions options = options_;
     options.record_size = record_size;
     options.key = {{.offset = 0, .length = 1}};
@@ -127,4 +128,4 @@ TEST_F(FileSortTest, RefusalNamesAMemoryLimitThatSuffices) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::sort

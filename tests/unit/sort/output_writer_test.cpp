@@ -1,11 +1,11 @@
-#include "sort/output_writer.h"
+#include "sort/merge/output_writer.h"
 
 #include <gtest/gtest.h>
 
 #include "sort/sort_test_support.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::sort {
 namespace {
 
 // Injects defects between a correct sort and the proof. The parameter is the number of records in a write() call.
@@ -53,17 +53,19 @@ class ProofTest : public testing::TestWithParam<std::size_t> {
     return match - records_.begin();
   }
 
-  const SortKeyFormat format_{kRecordSize, {{.offset = 0, .length = 10}}};
+  const record::SortKeyFormat format_{kRecordSize, {{.offset = 0, .length = 10}}};
   ByteVector tagged_;
   std::vector<const std::byte*> records_;
-  Tally input_tally_;
+  record::Tally input_tally_;
 };
 
 TEST_P(ProofTest, AcceptsCorrectOutput) {
   const OutputSummary summary = write_records();
   EXPECT_EQ(summary.tally, input_tally_);
-  EXPECT_EQ(summary.first_sort_key, format_.encode(records_.front(), load_ordinal(records_.front() + kRecordSize)));
-  EXPECT_EQ(summary.last_sort_key, format_.encode(records_.back(), load_ordinal(records_.back() + kRecordSize)));
+  EXPECT_EQ(summary.first_sort_key,
+            format_.encode(records_.front(), record::load_ordinal(records_.front() + kRecordSize)));
+  EXPECT_EQ(summary.last_sort_key,
+            format_.encode(records_.back(), record::load_ordinal(records_.back() + kRecordSize)));
 }
 
 TEST_P(ProofTest, DetectsDroppedRecord) {
@@ -95,7 +97,7 @@ TEST_P(ProofTest, DetectsUnstableOrderOfEqualKeys) {
 TEST_P(ProofTest, DetectsPayloadsExchangedBetweenOrdinals) {
   const std::size_t index = find_equal_keys();
   std::swap_ranges(get_mutable_record(index), get_mutable_record(index) + kRecordSize, get_mutable_record(index + 1));
-  const Tally tally = write_records().tally;
+  const record::Tally tally = write_records().tally;
   EXPECT_EQ(tally.checksum, input_tally_.checksum);
   EXPECT_NE(tally.ordinal_hash, input_tally_.ordinal_hash);
 }
@@ -166,4 +168,4 @@ TEST_F(OutputWriterTest, ChecksumsTheBlocksThatLieInOnePart) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::sort

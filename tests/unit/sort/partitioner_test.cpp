@@ -1,4 +1,4 @@
-#include "sort/partitioner.h"
+#include "sort/partition/partitioner.h"
 
 #include <gtest/gtest.h>
 
@@ -8,12 +8,12 @@
 #include "util/buffer_pool.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::sort {
 namespace {
 
 using RangeIndexByOrdinal = std::map<std::uint64_t, std::uint32_t>;
 
-RangeTable make_table(const SortKeyFormat& format, const std::vector<pb::KeyRange>& ranges) {
+RangeTable make_table(const record::SortKeyFormat& format, const std::vector<pb::KeyRange>& ranges) {
   google::protobuf::RepeatedPtrField<pb::KeyRange> field(ranges.begin(), ranges.end());
   return {format, field};
 }
@@ -36,10 +36,11 @@ std::vector<pb::KeyRange> generate_ranges(const std::vector<std::string>& sort_k
 }
 
 // Partitions `records` into random ranges, and compares the result with a linear search over the encoded sort keys.
-void check_partitioning(const SortKeyFormat& format, const std::vector<std::byte>& records, std::mt19937_64& random) {
+void check_partitioning(const record::SortKeyFormat& format, const std::vector<std::byte>& records,
+                        std::mt19937_64& random) {
   const std::size_t record_size = format.get_record_size();
   const std::size_t record_count = records.size() / record_size;
-  const std::uint64_t first_ordinal = random() % (kMaxRecordCount / 2);
+  const std::uint64_t first_ordinal = random() % (record::kMaxRecordCount / 2);
   std::vector<std::string> sort_keys;
   for (std::size_t index = 0; index < record_count; ++index) {
     sort_keys.push_back(format.encode(&records[index * record_size], first_ordinal + index));
@@ -59,7 +60,7 @@ void check_partitioning(const SortKeyFormat& format, const std::vector<std::byte
   RangeIndexByOrdinal actual;
   const auto receive_page = [&](std::uint32_t range_index, const Buffer& page) {
     for (std::size_t start = 0; start < page.size(); start += format.get_tagged_size()) {
-      const std::uint64_t ordinal = load_ordinal(page.data() + start + record_size);
+      const std::uint64_t ordinal = record::load_ordinal(page.data() + start + record_size);
       EXPECT_TRUE(actual.emplace(ordinal, range_index).second);
       EXPECT_EQ(std::memcmp(page.data() + start, &records.at((ordinal - first_ordinal) * record_size), record_size), 0);
     }
@@ -79,7 +80,7 @@ TEST(PartitionerTest, SendsEachRecordToTheRangeThatContainsItsSortKey) {
     const std::uint32_t record_size = seed % 3 == 0 ? 100 : 1 + random() % 80;
     const std::uint32_t offset = random() % record_size;
     const std::uint32_t length = 1 + random() % (record_size - offset);
-    const SortKeyFormat format(record_size, {{offset, length, random() % 2 == 0}});
+    const record::SortKeyFormat format(record_size, {{offset, length, random() % 2 == 0}});
     // Most bytes are equal, so that keys share long prefixes.
     std::vector<std::byte> records(std::size_t{500} * record_size, seed % 2 == 0 ? std::byte{0} : std::byte{0xff});
     const std::uint64_t variation_period = 1 + random() % 300;
@@ -94,7 +95,7 @@ TEST(PartitionerTest, SeparatesKeysThatShareTheirFirstEightBytesWithABound) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     constexpr std::size_t kRecordSize = 20;
-    const SortKeyFormat format(kRecordSize, {{1, static_cast<std::uint32_t>(8 + seed % 3), seed % 2 == 0}});
+    const record::SortKeyFormat format(kRecordSize, {{1, static_cast<std::uint32_t>(8 + seed % 3), seed % 2 == 0}});
     std::vector<std::byte> records(2001 * kRecordSize);
     for (std::byte& value : records) value = std::byte(random());
     // Pairs of records share 8 key bytes, so that most bounds have a neighbour, but seldom tie with another bound.
@@ -110,7 +111,7 @@ TEST(PartitionerTest, ClassifiesKeysOfAnyMagnitudeAndSpread) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     const std::size_t record_size = 8 + seed % 140;
-    const SortKeyFormat format(record_size, {{0, 8, seed % 2 == 0}});
+    const record::SortKeyFormat format(record_size, {{0, 8, seed % 2 == 0}});
     // Most keys lie in an interval of random width, which may start at zero or wrap around.
     const std::uint64_t first_key = seed % 3 == 0 ? 0 : -(random() >> random() % 64);
     const std::uint64_t shift = random() % 64;
@@ -128,8 +129,8 @@ TEST(PartitionerTest, RefusesOverlappingRanges) {
   std::vector<pb::KeyRange> ranges(2);
   ranges[0].set_upper("b");
   ranges[1].set_lower("a");
-  EXPECT_THROW(make_table(SortKeyFormat(100, {{0, 10}}), ranges), CorruptionError);
+  EXPECT_THROW(make_table(record::SortKeyFormat(100, {{0, 10}}), ranges), CorruptionError);
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::sort

@@ -6,14 +6,14 @@
 
 #include "record/generator.h"
 
-namespace pipesort {
+namespace pipesort::sort {
 namespace {
 
 // Benchmarks of run compression are comparable only while the data is no more compressible than this.
 TEST(PaymentsDistributionTest, SortedAndTransposedRecordsCompressAboutTwofold) {
   constexpr std::size_t kRecordSize = 100;
   std::vector<std::array<char, kRecordSize>> records(2000);
-  RecordGenerator({.distribution = "payments"}).generate(0, std::as_writable_bytes(std::span(records)));
+  record::RecordGenerator({.distribution = "payments"}).generate(0, std::as_writable_bytes(std::span(records)));
   std::ranges::sort(records);
   std::string columns;
   for (std::size_t offset = 0; offset < kRecordSize; ++offset) {
@@ -26,4 +26,4 @@ TEST(PaymentsDistributionTest, SortedAndTransposedRecordsCompressAboutTwofold) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::sort

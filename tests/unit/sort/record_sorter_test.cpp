@@ -1,12 +1,12 @@
-#include "sort/record_sorter.h"
+#include "sort/runs/record_sorter.h"
 
 #include <gtest/gtest.h>
 
-#include "sort/loser_tree.h"
+#include "sort/merge/loser_tree.h"
 #include "sort/sort_test_support.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::sort {
 namespace {
 
 ByteVector gather(RecordPointers records, std::size_t size) {
@@ -18,13 +18,14 @@ ByteVector gather(RecordPointers records, std::size_t size) {
 TEST(SortKeyFormatTest, WindowEqualsEncodedBytesAtEveryStart) {
   for (std::uint64_t seed = 0; seed < 500; ++seed) {
     Random random(seed);
-    const SortKeyFormat format = draw_format(random, 60);
+    const record::SortKeyFormat format = draw_format(random, 60);
     const ByteVector record = draw_records(random, format.get_record_size(), 1, 200, 256);
-    const std::uint64_t ordinal = random() % kMaxRecordCount;
+    const std::uint64_t ordinal = random() % record::kMaxRecordCount;
     for (std::size_t start = 0; start < format.get_sort_key_size() + 2; ++start) {
       std::array<std::byte, sizeof(Uint128)> expected{};
       format.encode(record.data(), ordinal, start, expected);
-      ASSERT_TRUE(format.load_window(record.data(), ordinal, start) == SortKeyFormat::load_big_endian(expected.data()))
+      ASSERT_TRUE(format.load_window(record.data(), ordinal, start) ==
+                  record::SortKeyFormat::load_big_endian(expected.data()))
           << "seed=" << seed << " start=" << start;
     }
   }
@@ -33,7 +34,7 @@ TEST(SortKeyFormatTest, WindowEqualsEncodedBytesAtEveryStart) {
 TEST(RecordSorterTest, MatchesStableSortForRandomFormatsAndKeys) {
   for (std::uint64_t seed = 0; seed < 600; ++seed) {
     Random random(seed);
-    const SortKeyFormat format = draw_format(random, seed % 2 == 0 ? 24 : 300);
+    const record::SortKeyFormat format = draw_format(random, seed % 2 == 0 ? 24 : 300);
     const std::size_t record_size = format.get_record_size();
     const ByteVector records = draw_records(random, record_size, draw_between(random, 0, 1500),
                                             draw_between(random, 0, seed % 3 == 0 ? 100 : 3), seed % 5 == 0 ? 2 : 256);
@@ -50,7 +51,7 @@ TEST(RecordSorterTest, MatchesStableSortForRandomFormatsAndKeys) {
 
 TEST(RecordSorterTest, KeepsOneOfManyCopies) {
   Random random(1);
-  const SortKeyFormat format(40, {{.offset = 3, .length = 30}});
+  const record::SortKeyFormat format(40, {{.offset = 3, .length = 30}});
   const ByteVector records = draw_records(random, 40, 100, 2, 256);
   const ByteVector tagged = tag_records(records, 40);
   for (const std::size_t copy_count : {2, 20}) {
@@ -62,7 +63,7 @@ TEST(RecordSorterTest, KeepsOneOfManyCopies) {
 }
 
 TEST(LoserTreeTest, SelectsRecordsInOrderForAnyInputCount) {
-  const SortKeyFormat format(20, {{.offset = 0, .length = 20}});
+  const record::SortKeyFormat format(20, {{.offset = 0, .length = 20}});
   for (std::size_t input_count = 0; input_count < 20; ++input_count) {
     Random random(input_count);
     // All-0xFF windows tie with the value that marks an exhausted input.
@@ -94,4 +95,4 @@ TEST(GatherRecordsTest, WritesOnlyTheRequestedRecordsForEverySize) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::sort

@@ -1,4 +1,4 @@
-#include "sort/run_store.h"
+#include "sort/merge/run_store.h"
 
 #include <gtest/gtest.h>
 #include <sys/stat.h>
@@ -14,7 +14,7 @@
 #include "temporary_directory.h"
 #include "util/thread_group.h"
 
-namespace pipesort {
+namespace pipesort::sort {
 namespace {
 
 namespace fs = std::filesystem;
@@ -45,7 +45,7 @@ class RunStoreTest : public testing::Test {
   void open_store(const RunStoreSettings& settings, std::size_t disk_count = 2, const fs::path& emulation_file = {}) {
     store_.reset();
     settings_ = settings;
-    disks_.emplace(std::vector<DiskOptions>(disk_count, {directory_.get_path(), emulation_file}));
+    disks_.emplace(std::vector<io::DiskOptions>(disk_count, {directory_.get_path(), emulation_file}));
     arena_ = std::make_shared<MemoryArena>(settings.memory_bytes + kExtraMemoryBytes);
     store_.emplace(format_, arena_, *disks_, settings);
   }
@@ -72,7 +72,7 @@ class RunStoreTest : public testing::Test {
     CollectingSink sink(format_.get_record_size(), 1 + 100'000 / format_.get_record_size());
     MergeResult result = store_->merge(sink, extra_memory_bytes, {}, std::move(sources));
     EXPECT_TRUE(sink.get_records() == sort_stably(records, format_));
-    Tally expected_tally;
+    record::Tally expected_tally;
     expected_tally.add_consecutive(records, format_.get_record_size(), 0);
     EXPECT_EQ(result.output.tally, expected_tally);
     return result;
@@ -102,8 +102,8 @@ class RunStoreTest : public testing::Test {
     return paths;
   }
 
-  void open_store_with_disk_fault(DiskFault fault) {
-    write_disk_emulation(directory_.get_path() / "emulation", {.fault = fault});
+  void open_store_with_disk_fault(io::DiskFault fault) {
+    io::write_disk_emulation(directory_.get_path() / "emulation", {.fault = fault});
     open_store(kSmallSettings, 1, directory_.get_path() / "emulation");
   }
 
@@ -118,10 +118,10 @@ class RunStoreTest : public testing::Test {
                                                    .compression = CompressionMode::kOff};
 
   const TemporaryDirectory directory_;
-  SortKeyFormat format_{100, {{.offset = 0, .length = 10}}};
+  record::SortKeyFormat format_{100, {{.offset = 0, .length = 10}}};
   RunStoreSettings settings_;
   std::shared_ptr<MemoryArena> arena_;
-  std::optional<DiskSet> disks_;
+  std::optional<io::DiskSet> disks_;
   std::optional<RunStore> store_;
 };
 
@@ -138,7 +138,8 @@ TEST_F(RunStoreTest, MergesSourcesWithSpilledRunsAndDropsTheirRepeats) {
   for (std::size_t index = 0; index < kSourceCount; ++index) {
     const Bytes part =
         Bytes(tagged).subspan(index * kSourceRecordCount * tagged_size, kSourceRecordCount * tagged_size);
-    pointers.push_back(&sources.emplace_back(sort_stably(part, SortKeyFormat(tagged_size, format_.get_fields()))));
+    pointers.push_back(
+        &sources.emplace_back(sort_stably(part, record::SortKeyFormat(tagged_size, format_.get_fields()))));
   }
   open_store({.memory_bytes = kMiB, .batch_bytes = 64 * kKiB, .merge_thread_count = 2});
   store_->add_memory(kExtraMemoryBytes / 4, {});
@@ -179,18 +180,18 @@ TEST_F(RunStoreTest, MatchesStableSortForRandomFormatsAndSettings) {
 }
 
 TEST_F(RunStoreTest, SortsEveryDistributionWithManyRuns) {
-  for (const std::string& distribution : get_distribution_names()) {
+  for (const std::string& distribution : record::get_distribution_names()) {
     SCOPED_TRACE(distribution);
     RunStoreSettings settings = kSmallSettings;
     settings.memory_bytes = kMiB;
-    EXPECT_GE(sort_and_compare(generate_records({distribution, 100, 50'000, 1}), settings).run_count, 5);
+    EXPECT_GE(sort_and_compare(record::generate_records({distribution, 100, 50'000, 1}), settings).run_count, 5);
   }
 }
 
 TEST_F(RunStoreTest, SortsRecordsOfTheMaximumSizeInTheMinimumMemory) {
   Random random(1);
-  format_ = SortKeyFormat(kMaxRecordSize, {{.offset = 0, .length = kMaxRecordSize}});
-  const ByteVector records = draw_records(random, kMaxRecordSize, 50, 1, 256);
+  format_ = record::SortKeyFormat(record::kMaxRecordSize, {{.offset = 0, .length = record::kMaxRecordSize}});
+  const ByteVector records = draw_records(random, record::kMaxRecordSize, 50, 1, 256);
   EXPECT_GE(sort_and_compare(records, {.memory_bytes = get_min_run_store_bytes(format_)}).run_count, 1);
 }
 
@@ -204,8 +205,8 @@ TEST_F(RunStoreTest, SpillsOnlyWhatMemoryCannotRetain) {
   RunStoreSettings settings = kSmallSettings;
   settings.memory_bytes = 16 * kMiB;
   settings.batch_bytes = 512 * kKiB;
-  EXPECT_EQ(sort_and_compare(generate_records({.record_count = 140'000}), settings).spilled_bytes, 0);
-  const MergeResult result = sort_and_compare(generate_records({.record_count = 220'000}), settings);
+  EXPECT_EQ(sort_and_compare(record::generate_records({.record_count = 140'000}), settings).spilled_bytes, 0);
+  const MergeResult result = sort_and_compare(record::generate_records({.record_count = 220'000}), settings);
   const std::size_t excess_bytes = 220'000 * format_.get_tagged_size() - settings.memory_bytes;
   EXPECT_GE(result.spilled_bytes, excess_bytes);
   EXPECT_LE(result.spilled_bytes, excess_bytes + settings.memory_bytes / 4);
@@ -216,7 +217,7 @@ TEST_F(RunStoreTest, CompressionRetainsDataThatExceedsMemory) {
   RunStoreSettings settings = kSmallSettings;
   settings.compression = CompressionMode::kAlways;
   settings.batch_bytes = 512 * kKiB;
-  const ByteVector records = generate_records({.distribution = "payments", .record_count = 45'000});
+  const ByteVector records = record::generate_records({.distribution = "payments", .record_count = 45'000});
   EXPECT_GT(sort_and_compare(records, kSmallSettings).spilled_bytes, 0);
   EXPECT_EQ(sort_and_compare(records, settings).spilled_bytes, 0);
 }
@@ -234,14 +235,14 @@ TEST_F(RunStoreTest, SortsDataWhoseCompressibilityVaries) {
 }
 
 TEST_F(RunStoreTest, MergesInSeveralPassesWhenRunsAreTooMany) {
-  const ByteVector records = generate_records({.record_count = 150'000});
+  const ByteVector records = record::generate_records({.record_count = 150'000});
   RunStoreSettings settings = kSmallSettings;
   settings.memory_bytes = get_min_run_store_bytes(format_);
   EXPECT_GT(sort_and_compare(records, settings).spilled_bytes, records.size() * 3 / 2);
 }
 
 TEST_F(RunStoreTest, RejectsRepeatedSortKeyWithAnotherPayload) {
-  const ByteVector tagged = tag_records(generate_records({.record_count = 60'000}), 100);
+  const ByteVector tagged = tag_records(record::generate_records({.record_count = 60'000}), 100);
   ByteVector altered(tagged.begin(), tagged.begin() + 106);
   altered[50] ^= std::byte{1};
   open_store(kSmallSettings);
@@ -252,13 +253,13 @@ TEST_F(RunStoreTest, RejectsRepeatedSortKeyWithAnotherPayload) {
 
 TEST_F(RunStoreTest, DetectsCorruptRun) {
   open_store(kSmallSettings, 1);
-  add_records(tag_records(generate_records({.record_count = 100'000}), 100));
+  add_records(tag_records(record::generate_records({.record_count = 100'000}), 100));
   std::fstream(list_scratch_files().at(0), std::ios::in | std::ios::out).seekp(100'000) << "corrupt";
   EXPECT_THROW(merge_and_discard(), CorruptionError);
 }
 
 TEST_F(RunStoreTest, ReturnsMemoryAndLeavesNoFiles) {
-  EXPECT_GT(sort_and_compare(generate_records({.record_count = 100'000}), kSmallSettings).spilled_bytes, 0);
+  EXPECT_GT(sort_and_compare(record::generate_records({.record_count = 100'000}), kSmallSettings).spilled_bytes, 0);
   EXPECT_TRUE(fs::is_empty(directory_.get_path()));
   store_.reset();
   disks_.reset();
@@ -268,7 +269,7 @@ TEST_F(RunStoreTest, ReturnsMemoryAndLeavesNoFiles) {
 
 TEST_F(RunStoreTest, ReleasesTheSpaceOfConsumedRuns) {
   open_store(kSmallSettings, 1);
-  add_records(tag_records(generate_records({.record_count = 100'000}), 100));
+  add_records(tag_records(record::generate_records({.record_count = 100'000}), 100));
   const fs::path path = list_scratch_files().at(0);
   EXPECT_GT(get_allocated_bytes(path), 5 * kMiB);
   merge_and_discard();
@@ -284,7 +285,7 @@ TEST_F(RunStoreTest, StaggeredReadsExceedMemoryPerRun) {
   settings.spill_queue_bytes = 0;
   settings.seek_bytes = 200 * kKiB;
   open_store(settings, 1);
-  const ByteVector records = generate_records({.record_count = 250'000});
+  const ByteVector records = record::generate_records({.record_count = 250'000});
   add_records(tag_records(records, 100));
   const std::uint64_t initial_seek_count = disks_->get_disk(0).get_usage().seek_count();
   const MergeResult result = merge_and_compare(records, kExtraMemoryBytes);
@@ -294,18 +295,18 @@ TEST_F(RunStoreTest, StaggeredReadsExceedMemoryPerRun) {
 }
 
 TEST_F(RunStoreTest, ReportsFailedSpill) {
-  open_store_with_disk_fault(DiskFault::kIoError);
-  EXPECT_THROW(add_records(tag_records(generate_records({.record_count = 200'000}), 100)), IoError);
+  open_store_with_disk_fault(io::DiskFault::kIoError);
+  EXPECT_THROW(add_records(tag_records(record::generate_records({.record_count = 200'000}), 100)), IoError);
 }
 
 TEST_F(RunStoreTest, CancelsWhileTheDiskHangs) {
-  open_store_with_disk_fault(DiskFault::kHang);
+  open_store_with_disk_fault(io::DiskFault::kHang);
   std::stop_source stop;
   const std::jthread canceller([&] {
     while (disks_->get_disk(0).get_queued_bytes() == 0) std::this_thread::yield();
     stop.request_stop();
   });
-  const ByteVector tagged = tag_records(generate_records({.record_count = 100'000}), 100);
+  const ByteVector tagged = tag_records(record::generate_records({.record_count = 100'000}), 100);
   EXPECT_THROW(add_records(tagged, 2, stop.get_token()), CancelledError);
 }
 
@@ -314,4 +315,4 @@ TEST_F(RunStoreTest, RefusesTooLittleMemory) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::sort

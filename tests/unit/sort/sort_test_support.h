@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "record/sort_key.h"
-#include "sort/output_sink.h"
+#include "sort/merge/output_sink.h"
 #include "util/buffer_pool.h"
 
-namespace pipesort {
+namespace pipesort::sort {
 
 using ByteVector = std::vector<std::byte>;
 using Random = std::mt19937_64;
@@ -19,10 +19,10 @@ inline std::size_t draw_between(Random& random, std::size_t low, std::size_t hig
 }
 
 // Returns a format with one to three key fields, which may overlap and descend.
-inline SortKeyFormat draw_format(Random& random, std::size_t max_record_size) {
+inline record::SortKeyFormat draw_format(Random& random, std::size_t max_record_size) {
   const std::size_t record_size = draw_between(random, 1, max_record_size);
-  std::vector<KeyField> fields(draw_between(random, 1, 3));
-  for (KeyField& field : fields) {
+  std::vector<record::KeyField> fields(draw_between(random, 1, 3));
+  for (record::KeyField& field : fields) {
     field.offset = draw_between(random, 0, record_size - 1);
     field.length =
         draw_between(random, 1, std::min<std::size_t>(record_size - field.offset, random() % 2 ? 12 : 300000));
@@ -49,20 +49,20 @@ inline ByteVector draw_records(Random& random, std::size_t record_size, std::siz
 // Appends the ordinals 0, 1, and so on.
 inline ByteVector tag_records(Bytes records, std::size_t record_size) {
   const std::size_t record_count = records.size() / record_size;
-  ByteVector tagged(record_count * (record_size + kOrdinalSize));
-  tag_records(records, record_size, 0, tagged.data());
+  ByteVector tagged(record_count * (record_size + record::kOrdinalSize));
+  record::tag_records(records, record_size, 0, tagged.data());
   return tagged;
 }
 
 // The reference: std::stable_sort with a comparator that shares nothing with the engine.
-inline ByteVector sort_stably(Bytes records, const SortKeyFormat& format) {
+inline ByteVector sort_stably(Bytes records, const record::SortKeyFormat& format) {
   const std::size_t record_size = format.get_record_size();
   std::vector<Bytes> sorted;
   for (std::size_t offset = 0; offset < records.size(); offset += record_size) {
     sorted.push_back(records.subspan(offset, record_size));
   }
   std::stable_sort(sorted.begin(), sorted.end(), [&](Bytes left, Bytes right) {
-    for (const KeyField& field : format.get_fields()) {
+    for (const record::KeyField& field : format.get_fields()) {
       const int order = std::memcmp(&left[field.offset], &right[field.offset], field.length);
       if (order != 0) return field.descending ? order > 0 : order < 0;
     }
@@ -96,4 +96,4 @@ class CollectingSink : public OutputSink {
   ByteVector records_;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::sort

@@ -6,13 +6,13 @@
 #include "storage/manifest_layout.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
 class BlockChecksumsTest : public testing::Test {
  protected:
   // Three blocks and a partial one.
-  const std::vector<std::byte> bytes_ = generate_records({.record_count = 2000});
+  const std::vector<std::byte> bytes_ = record::generate_records({.record_count = 2000});
   pb::ChecksumFile checksums_ = create_checksums(/*file_id=*/1);
 };
 
@@ -38,4 +38,4 @@ TEST_F(BlockChecksumsTest, IgnoresKnownCrcsAfterAPartialBlock) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::storage

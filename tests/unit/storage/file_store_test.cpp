@@ -1,7 +1,7 @@
 #include "record/input_validation.h"
 #include "storage/storage_fixture.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
 namespace fs = std::filesystem;
@@ -247,11 +247,13 @@ TEST_F(FileStoreTest, ImportsStayBelowTheImportRoots) {
 
 TEST_F(FileStoreTest, PartialRecordErrorNamesThePathAndTheCause) {
   write_file_atomically(import_path, std::string(300, 'x') + "\n");
-  EXPECT_THAT([&] { count_input_records(import_path, 301, {100}); },
+  EXPECT_THAT([&] { record::count_input_records(import_path, 301, {100}); },
               ThrowsMessage<InvalidInputError>(testing::AllOf(HasSubstr(import_path), HasSubstr("newline"))));
-  EXPECT_EQ(count_input_records(import_path, 301, {.record_size = 100, .header_bytes = 100, .trailer_bytes = 1}), 2);
-  EXPECT_THROW(count_input_records(import_path, 301, {.record_size = 1, .header_bytes = 302}), InvalidInputError);
+  EXPECT_EQ(
+      record::count_input_records(import_path, 301, {.record_size = 100, .header_bytes = 100, .trailer_bytes = 1}), 2);
+  EXPECT_THROW(record::count_input_records(import_path, 301, {.record_size = 1, .header_bytes = 302}),
+               InvalidInputError);
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::storage

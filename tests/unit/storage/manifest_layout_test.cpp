@@ -4,7 +4,7 @@
 
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
 using testing::ElementsAre;
@@ -55,4 +55,4 @@ TEST(ManifestLayoutTest, RecordCountsAreAsAlignedAsTheLimitAllows) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::storage

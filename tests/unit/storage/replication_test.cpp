@@ -2,7 +2,7 @@
 #include "storage/storage_fixture.h"
 #include "storage/striped_partition_writer.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 namespace {
 
 using testing::ElementsAre;
@@ -19,15 +19,15 @@ std::vector<std::string> list_holders(const pb::DataFile& file) {
 // Accepts storage calls and never answers them, like a paused process.
 class SilentPeer {
  public:
-  explicit SilentPeer(Transport& transport) {
+  explicit SilentPeer(net::Transport& transport) {
     for (std::uint32_t method_id = kProbeMethodId; method_id <= kReadFileMethodId; ++method_id) {
       methods_.emplace_back(transport, method_id, [this](const auto& call) { calls_.push_back(call); });
     }
   }
 
  private:
-  std::vector<std::shared_ptr<RpcCall>> calls_;
-  std::deque<RpcMethod> methods_;
+  std::vector<std::shared_ptr<net::RpcCall>> calls_;
+  std::deque<net::RpcMethod> methods_;
 };
 
 class ReplicationTest : public StorageTest {
@@ -85,15 +85,15 @@ TEST_F(ReplicationTest, TransfersProceedWhileATaskHoldsThePeersArena) {
 
 TEST_F(ReplicationTest, WaitingTransferUsesFreedArenaMemoryWhileTheReserveIsStuck) {
   Buffer task_memory = first->arena->allocate(first->arena->get_free_bytes());
-  write_disk_emulation(first->root / "disk0/emulation.toml", {.fault = DiskFault::kHang});
+  io::write_disk_emulation(first->root / "disk0/emulation.toml", {.fault = io::DiskFault::kHang});
   local->context.failure_timeout = Seconds(2);
   FileWriter stuck_writer(local->context, {kDatasetId, 1, 100}, {first->get_target(0)});
   stuck_writer.append(copy_to_buffer(records.substr(0, 102'400)));
-  ASSERT_TRUE(poll_until([&] { return first->disks.get_disk(0).get_queued_bytes() > 0; }));
+  ASSERT_TRUE(net::poll_until([&] { return first->disks.get_disk(0).get_queued_bytes() > 0; }));
   const std::uint64_t received_bytes = first->transport.get_link_usage().bytes_received;
   FileWriter writer(local->context, {kDatasetId, 2, 100}, {first->get_target(1)});
   writer.append(copy_to_buffer(records.substr(0, 102'400)));
-  ASSERT_TRUE(poll_until([&] { return first->transport.get_link_usage().bytes_received > received_bytes; }));
+  ASSERT_TRUE(net::poll_until([&] { return first->transport.get_link_usage().bytes_received > received_bytes; }));
   task_memory = {};
   EXPECT_THAT(list_holders(writer.finish({})), ElementsAre("first"));
   EXPECT_TRUE(first->disks.get_disk(0).is_usable());
@@ -118,7 +118,7 @@ TEST_F(ReplicationTest, FileWithLostWritesIsNotCompleted) {
   writer.append(pool->acquire());
   // The buffer returns when it has been sent, and the peer then forgets the write as a restart would.
   Buffer second_block = pool->acquire();
-  ASSERT_TRUE(poll_until([&] { return first->disks.get_disk(0).get_usage().bytes_written() > 0; }));
+  ASSERT_TRUE(net::poll_until([&] { return first->disks.get_disk(0).get_usage().bytes_written() > 0; }));
   first->service->abort_writes(kDatasetId);
   writer.append(std::move(second_block));
   EXPECT_THROW(writer.finish({}), IoError);
@@ -137,7 +137,7 @@ TEST_F(ReplicationTest, SilentPeerFailsAfterTheFailureTimeout) {
 }
 
 TEST_F(ReplicationTest, BackPressureIsNotAFailure) {
-  write_disk_emulation(first->root / "disk0/emulation.toml", {.bytes_per_second = 2e6});
+  io::write_disk_emulation(first->root / "disk0/emulation.toml", {.bytes_per_second = 2e6});
   local->context.failure_timeout = Seconds(0.5);
   EXPECT_THAT(list_holders(write_file(*local, 1, records.substr(0, 3'000'000), {first->get_target(0)})),
               ElementsAre("first"));
@@ -171,7 +171,7 @@ TEST_F(ReplicationTest, LateFailoverDoesNotReturnToTheFailedReplica) {
   first->service.emplace(first->transport, first->store, first->arena);
 
   std::string result;
-  while (const Buffer buffer = reader.read_next({})) result += convert_to_string(buffer);
+  while (const Buffer buffer = reader.read_next({})) result += net::convert_to_string(buffer);
   EXPECT_TRUE(result == first_record + records);
 }
 
@@ -184,7 +184,7 @@ TEST_F(ReplicationTest, ReadAheadDuringAFailoverAvoidsTheFailedWorker) {
   }
   first->service.reset();
   std::atomic<int> call_count = 0;
-  const RpcMethod failing_method(first->transport, kReadFileMethodId, [&](const std::shared_ptr<RpcCall>&) {
+  const net::RpcMethod failing_method(first->transport, kReadFileMethodId, [&](const std::shared_ptr<net::RpcCall>&) {
     ++call_count;
     throw UnavailableError("injected");
   });
@@ -223,7 +223,7 @@ TEST_F(ReplicationTest, StripedPartitionReadsBackInOrderAndByRange) {
 }
 
 TEST_F(ReplicationTest, StripesAvoidASlowPeerDisk) {
-  write_disk_emulation(first->root / "disk0/emulation.toml", {.bytes_per_second = 1e6});
+  io::write_disk_emulation(first->root / "disk0/emulation.toml", {.bytes_per_second = 1e6});
   std::vector<StripeCandidate> candidates;
   for (const StorageNode* peer : {first.get(), second.get()}) {
     for (const std::uint32_t disk_index : {0, 1})
@@ -250,18 +250,18 @@ TEST_F(ReplicationTest, EmptyPartitionHasNoFiles) {
 }
 
 TEST_F(ReplicationTest, CancelledWriteReturnsAllMemory) {
-  write_disk_emulation(first->root / "disk0/emulation.toml", {.bytes_per_second = 20e6});
+  io::write_disk_emulation(first->root / "disk0/emulation.toml", {.bytes_per_second = 20e6});
   const std::size_t peer_free_bytes = first->arena->get_free_bytes();
   {
     FileWriter writer(local->context, {kDatasetId, 1, 100}, {local->get_target(0), first->get_target(0)});
     writer.append(copy_to_buffer(records));
-    ASSERT_TRUE(poll_until([&] { return first->disks.get_disk(0).get_usage().bytes_written() > 0; }));
+    ASSERT_TRUE(net::poll_until([&] { return first->disks.get_disk(0).get_usage().bytes_written() > 0; }));
   }
-  EXPECT_TRUE(poll_until([&] {
+  EXPECT_TRUE(net::poll_until([&] {
     return arena->get_free_bytes() == arena->get_capacity() && first->arena->get_free_bytes() == peer_free_bytes;
   }));
   EXPECT_THAT(first->list_file_ids(), IsEmpty());
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::storage

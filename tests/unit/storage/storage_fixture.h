@@ -12,7 +12,7 @@
 #include "storage/replica_reader.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::storage {
 
 inline constexpr std::uint64_t kDatasetId = 0xda7a;
 
@@ -20,26 +20,26 @@ inline constexpr std::uint64_t kDatasetId = 0xda7a;
 struct StorageNode {
   static constexpr std::uint32_t kDiskCount = 2;
 
-  StorageNode(const std::filesystem::path& root, const Credentials& credentials)
+  StorageNode(const std::filesystem::path& root, const net::Credentials& credentials)
       : root(root),
-        transport({.credentials = credentials, .listen_address = Address{.host = "127.0.0.1"}}),
+        transport({.credentials = credentials, .listen_address = net::Address{.host = "127.0.0.1"}}),
         disks(create_disks(root)),
         store(root.filename(), disks, {root / "import"}) {}
 
-  static std::vector<DiskOptions> create_disks(const std::filesystem::path& root) {
+  static std::vector<io::DiskOptions> create_disks(const std::filesystem::path& root) {
     std::filesystem::create_directories(root / "import");
-    std::vector<DiskOptions> options;
+    std::vector<io::DiskOptions> options;
     for (std::uint32_t index = 0; index < kDiskCount; ++index) {
       const std::filesystem::path directory = root / fmt::format("disk{}", index);
       std::filesystem::create_directory(directory);
-      write_disk_emulation(directory / "emulation.toml", {});
+      io::write_disk_emulation(directory / "emulation.toml", {});
       options.push_back({directory, directory / "emulation.toml"});
     }
     return options;
   }
 
   ReplicaTarget get_target(std::uint32_t disk_index) const {
-    return {store.get_worker_name(), get_address(transport), disk_index};
+    return {store.get_worker_name(), net::get_address(transport), disk_index};
   }
 
   std::filesystem::path get_data_path(std::uint64_t file_id, std::uint32_t disk_index = 0) const {
@@ -56,8 +56,8 @@ struct StorageNode {
 
   const std::filesystem::path root;
   const std::shared_ptr<MemoryArena> arena = std::make_shared<MemoryArena>(64 * kMiB);
-  Transport transport;
-  DiskSet disks;
+  net::Transport transport;
+  io::DiskSet disks;
   FileStore store;
   std::optional<PeerService> service{std::in_place, transport, store, arena};
   PeerClient peers{transport};
@@ -66,7 +66,7 @@ struct StorageNode {
 
 inline std::string make_records(std::size_t record_size, std::uint64_t record_count, std::uint64_t seed = 1) {
   const std::vector<std::byte> records =
-      generate_records({.record_size = record_size, .record_count = record_count, .seed = seed});
+      record::generate_records({.record_size = record_size, .record_count = record_count, .seed = seed});
   return {reinterpret_cast<const char*>(records.data()), records.size()};
 }
 
@@ -85,11 +85,11 @@ inline pb::DatasetCommand make_command(pb::DatasetCommand::Action action,
   return command;
 }
 
-class StorageTest : public NetworkTest {
+class StorageTest : public net::NetworkTest {
  protected:
   std::unique_ptr<StorageNode> start_node(const std::string& name) {
     auto node = std::make_unique<StorageNode>(directory.get_path() / name, credentials);
-    addresses[name] = get_address(node->transport);
+    addresses[name] = net::get_address(node->transport);
     return node;
   }
 
@@ -113,7 +113,7 @@ class StorageTest : public NetworkTest {
     context.arena = arena;
     PartitionReader reader(context, options, partition, addresses, {});
     std::string records;
-    while (const Buffer buffer = reader.read_next({})) records += convert_to_string(buffer);
+    while (const Buffer buffer = reader.read_next({})) records += net::convert_to_string(buffer);
     return records;
   }
 
@@ -124,4 +124,4 @@ class StorageTest : public NetworkTest {
   WorkerAddresses addresses;
 };
 
-}  // namespace pipesort
+}  // namespace pipesort::storage

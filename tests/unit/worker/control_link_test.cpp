@@ -2,29 +2,29 @@
 
 #include <atomic>
 
-#include "net/delay_monitor.h"
-#include "net/message.h"
 #include "net/network_fixture.h"
+#include "net/transport/delay_monitor.h"
+#include "net/transport/message.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 // Answers each registration, and each heartbeat unless it is silent.
 class FakeCoordinator {
  public:
-  FakeCoordinator(std::unique_ptr<Transport> transport, std::int64_t revision, std::uint64_t catalog_id = 1)
+  FakeCoordinator(std::unique_ptr<net::Transport> transport, std::int64_t revision, std::uint64_t catalog_id = 1)
       : transport_(std::move(transport)) {
     message_.set_leader_revision(revision);
     message_.set_catalog_id(catalog_id);
     message_.set_failure_timeout_ms(400);
-    listener_.emplace(*transport_, [this](std::unique_ptr<Channel> channel) {
-      return ChannelCallbacks{
+    listener_.emplace(*transport_, [this](std::unique_ptr<net::Channel> channel) {
+      return net::ChannelCallbacks{
           std::bind_front(&FakeCoordinator::answer, this, channels_.emplace_back(std::move(channel)).get()),
           [](const std::string&) {}};
     });
   }
 
-  std::string get_listen_address() const { return get_address(*transport_); }
+  std::string get_listen_address() const { return net::get_address(*transport_); }
 
   std::atomic<int> registration_count = 0;
   std::atomic<int> heartbeat_count = 0;
@@ -33,18 +33,18 @@ class FakeCoordinator {
   std::atomic<float> worker_delay_seconds = 0;
 
  private:
-  void answer(Channel* channel, const std::string& bytes) {
-    const auto message = parse_message<pb::WorkerMessage>(bytes);
+  void answer(net::Channel* channel, const std::string& bytes) {
+    const auto message = net::parse_message<pb::WorkerMessage>(bytes);
     ++(message.has_registration() ? registration_count : heartbeat_count);
     worker_delay_seconds = message.heartbeat().delay_seconds();
     message_.set_cluster_delay_seconds(cluster_delay_seconds);
     if (!is_silent) channel->send(message_);
   }
 
-  const std::unique_ptr<Transport> transport_;
+  const std::unique_ptr<net::Transport> transport_;
   pb::CoordinatorMessage message_;
-  std::vector<std::unique_ptr<Channel>> channels_;
-  std::optional<ChannelListener> listener_;
+  std::vector<std::unique_ptr<net::Channel>> channels_;
+  std::optional<net::ChannelListener> listener_;
 };
 
 class RecordingHandler final : public ControlHandler {
@@ -60,7 +60,7 @@ class RecordingHandler final : public ControlHandler {
   std::atomic<int> requested_heartbeat_count = 0;
 };
 
-class ControlLinkTest : public NetworkTest {
+class ControlLinkTest : public net::NetworkTest {
  protected:
   void start_link(const std::vector<std::string>& addresses) {
     link.emplace(*transport, addresses, handler);
@@ -68,22 +68,22 @@ class ControlLinkTest : public NetworkTest {
   }
 
   bool wait_for_revision(std::int64_t revision) const {
-    return poll_until([&] { return handler.last_revision == revision; });
+    return net::poll_until([&] { return handler.last_revision == revision; });
   }
 
-  const std::unique_ptr<Transport> transport = create_transport();
+  const std::unique_ptr<net::Transport> transport = create_transport();
   RecordingHandler handler;
   std::optional<ControlLink> link;
   std::jthread thread;
 };
 
 TEST_F(ControlLinkTest, FindsTheLeaderAndSendsHeartbeats) {
-  const std::unique_ptr<Transport> standby = create_transport();
+  const std::unique_ptr<net::Transport> standby = create_transport();
   const FakeCoordinator leader(create_transport(), 5);
-  start_link({get_address(*standby), leader.get_listen_address()});
+  start_link({net::get_address(*standby), leader.get_listen_address()});
   ASSERT_TRUE(wait_for_revision(5));
-  EXPECT_TRUE(poll_until([&] { return leader.heartbeat_count >= 3; }));
-  EXPECT_TRUE(poll_until([&] {
+  EXPECT_TRUE(net::poll_until([&] { return leader.heartbeat_count >= 3; }));
+  EXPECT_TRUE(net::poll_until([&] {
     link->request_heartbeat();
     return handler.requested_heartbeat_count > 0;
   }));
@@ -93,13 +93,13 @@ TEST_F(ControlLinkTest, LeavesASilentLeaderAndRejectsItAfterwards) {
   FakeCoordinator old_leader(create_transport(), 5);
   auto new_leader = std::make_unique<FakeCoordinator>(create_transport(), 9);
   start_link({old_leader.get_listen_address(), new_leader->get_listen_address()});
-  ASSERT_TRUE(poll_until([&] { return handler.last_revision != 0; }));
+  ASSERT_TRUE(net::poll_until([&] { return handler.last_revision != 0; }));
   old_leader.is_silent = true;
   ASSERT_TRUE(wait_for_revision(9));
   old_leader.is_silent = false;
   const int previous_count = old_leader.registration_count;
   new_leader->is_silent = true;
-  ASSERT_TRUE(poll_until([&] { return old_leader.registration_count >= previous_count + 2; }));
+  ASSERT_TRUE(net::poll_until([&] { return old_leader.registration_count >= previous_count + 2; }));
   EXPECT_EQ(handler.last_revision, 9);
 }
 
@@ -109,19 +109,19 @@ TEST_F(ControlLinkTest, ReportsItsOwnDelayButNotTheClusters) {
   start_link({leader.get_listen_address()});
   ASSERT_TRUE(wait_for_revision(5));
   transport->get_delay_monitor().record_local_delay(Seconds(100));
-  EXPECT_TRUE(poll_until([&] { return leader.worker_delay_seconds == 100; }));
+  EXPECT_TRUE(net::poll_until([&] { return leader.worker_delay_seconds == 100; }));
 }
 
 TEST_F(ControlLinkTest, WaitsLongerForTheLeaderOfAnOverloadedCluster) {
   FakeCoordinator leader(create_transport(), 5);
   leader.cluster_delay_seconds = 1000;
-  const std::unique_ptr<Transport> standby = create_transport();
-  start_link({leader.get_listen_address(), get_address(*standby)});
+  const std::unique_ptr<net::Transport> standby = create_transport();
+  start_link({leader.get_listen_address(), net::get_address(*standby)});
   ASSERT_TRUE(wait_for_revision(5));
   const int registration_count = leader.registration_count;
   const Stopwatch stopwatch;
   leader.is_silent = true;
-  ASSERT_TRUE(poll_until([&] { return leader.registration_count > registration_count; }));
+  ASSERT_TRUE(net::poll_until([&] { return leader.registration_count > registration_count; }));
   // The limit is 2 s instead of 0.2 s, and counts from the last answer.
   EXPECT_GT(stopwatch.get_seconds(), 1);
 }
@@ -130,10 +130,10 @@ TEST_F(ControlLinkTest, AcceptsALowerRevisionFromARestoredCatalog) {
   FakeCoordinator old_leader(create_transport(), 9);
   const FakeCoordinator restored_leader(create_transport(), 2, /*catalog_id=*/2);
   start_link({old_leader.get_listen_address(), restored_leader.get_listen_address()});
-  ASSERT_TRUE(poll_until([&] { return handler.last_revision != 0; }));
+  ASSERT_TRUE(net::poll_until([&] { return handler.last_revision != 0; }));
   old_leader.is_silent = true;
   EXPECT_TRUE(wait_for_revision(2));
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::worker

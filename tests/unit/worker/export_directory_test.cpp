@@ -8,7 +8,7 @@
 #include "util/json.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 namespace fs = std::filesystem;
@@ -39,7 +39,7 @@ class ExportDirectoryTest : public testing::Test {
 
 TEST_F(ExportDirectoryTest, FileNamesSortInRecordOrder) {
   EXPECT_LT(make_export_file_name(2, 9), make_export_file_name(2, 10));
-  EXPECT_LT(make_export_file_name(9, kMaxRecordCount), make_export_file_name(10, 0));
+  EXPECT_LT(make_export_file_name(9, record::kMaxRecordCount), make_export_file_name(10, 0));
 }
 
 TEST_F(ExportDirectoryTest, CompletedExportListsItsFilesAndIsReplacedOnlyByItsOwnJob) {
@@ -80,4 +80,4 @@ TEST_F(ExportDirectoryTest, DirectoryIsResolvedOnlyBelowRoots) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::worker

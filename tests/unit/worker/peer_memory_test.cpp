@@ -1,10 +1,10 @@
-#include "worker/round/peer_memory.h"
+#include "worker/peer_memory.h"
 
 #include <gtest/gtest.h>
 
 #include "util/numeric.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 TEST(PeerMemoryTest, KeepsTheLatestSizeOutOfTheArena) {
@@ -17,4 +17,4 @@ TEST(PeerMemoryTest, KeepsTheLatestSizeOutOfTheArena) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -8,7 +8,7 @@
 #include "temporary_directory.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 namespace fs = std::filesystem;
@@ -92,4 +92,4 @@ TEST_F(MatchGlobTest, RejectsSpecialFilesInvalidNamesAndMissingRoots) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::worker

@@ -7,7 +7,7 @@
 #include "net/network_fixture.h"
 #include "util/wait.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 using Scope = TaskTable::ReportScope;
@@ -50,7 +50,7 @@ class TaskTableTest : public testing::Test {
 
   pb::TaskReport wait_for_state(pb::TaskReport::State state) {
     pb::TaskReport report;
-    EXPECT_TRUE(poll_until([&] {
+    EXPECT_TRUE(net::poll_until([&] {
       for (const pb::TaskReport& changed : collect_reports(Scope::kChanged)) report = changed;
       return report.state() == state;
     }));
@@ -80,12 +80,12 @@ TEST_F(TaskTableTest, FinishedTaskIsReportedOncePerConnectionAndLivesUntilReleas
   start_task(1, [&](const WorkerContext&, const std::stop_token&) { sent_bytes += 5; });
   start_task(1, run_until_stopped);
   EXPECT_EQ(wait_for_state(pb::TaskReport::succeeded).usage().link_bytes_sent(), 5);
-  EXPECT_TRUE(poll_until([&] { return collect_reports(Scope::kRunning).empty(); }));
+  EXPECT_TRUE(net::poll_until([&] { return collect_reports(Scope::kRunning).empty(); }));
   EXPECT_EQ(collect_reports(Scope::kAll).at(0).processed_bytes(), 1);
   EXPECT_EQ(live_count, 1);
   table.release_task(1);
   EXPECT_TRUE(collect_reports(Scope::kAll).empty());
-  EXPECT_TRUE(poll_until([&] { return live_count == 0; }));
+  EXPECT_TRUE(net::poll_until([&] { return live_count == 0; }));
 }
 
 TEST_F(TaskTableTest, RunningTaskIsInEveryPeriodicReport) {
@@ -110,7 +110,7 @@ TEST_F(TaskTableTest, TaskMayFailAfterReportingSuccess) {
   start_task(1, [future = fail.get_future().share()](const WorkerContext& context, const std::stop_token&) {
     context.report_success();
     future.wait();
-    throw BadReplicaError(42, "corrupt");
+    throw storage::BadReplicaError(42, "corrupt");
   });
   wait_for_state(pb::TaskReport::succeeded);
   fail.set_value();
@@ -121,10 +121,10 @@ TEST_F(TaskTableTest, TaskMayFailAfterReportingSuccess) {
 
 TEST_F(TaskTableTest, ExceptionsMapToCauses) {
   const std::vector<std::pair<std::exception_ptr, pb::TaskFailure::Cause>> cases = {
-      {std::make_exception_ptr(NoSpaceError("x")), pb::TaskFailure::transient},
+      {std::make_exception_ptr(io::NoSpaceError("x")), pb::TaskFailure::transient},
       {std::make_exception_ptr(CorruptionError("x")), pb::TaskFailure::transient},
       {std::make_exception_ptr(UnavailableError("x")), pb::TaskFailure::transient},
-      {std::make_exception_ptr(InputChangedError("x")), pb::TaskFailure::permanent},
+      {std::make_exception_ptr(storage::InputChangedError("x")), pb::TaskFailure::permanent},
       {std::make_exception_ptr(ProofError("x")), pb::TaskFailure::permanent},
       {std::make_exception_ptr(std::logic_error("x")), pb::TaskFailure::permanent},
       {std::make_exception_ptr(TaskError(pb::TaskFailure::range_overflow, "x")), pb::TaskFailure::range_overflow}};
@@ -159,8 +159,8 @@ TEST_F(TaskTableTest, ExceptionFromAnUpdateFailsAndStopsTheTask) {
   stopped.get_future().wait();
   EXPECT_EQ(wait_for_state(pb::TaskReport::failed).failure().error().message(), "unexpected update");
   table.release_task(1);
-  EXPECT_TRUE(poll_until([&] { return live_count == 0; }));
+  EXPECT_TRUE(net::poll_until([&] { return live_count == 0; }));
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::worker

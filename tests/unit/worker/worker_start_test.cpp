@@ -8,7 +8,7 @@
 #include "worker/hardware_store.h"
 #include "worker/worker_config.h"
 
-namespace pipesort {
+namespace pipesort::worker {
 namespace {
 
 namespace fs = std::filesystem;
@@ -39,7 +39,7 @@ class WorkerStartTest : public testing::Test {
 
 TEST_F(WorkerStartTest, DefaultsAreLoopbackWithoutImportRootsOrEmulation) {
   const WorkerConfig config = load_config();
-  EXPECT_TRUE(is_loopback_host(config.listen_address.host));
+  EXPECT_TRUE(net::is_loopback_host(config.listen_address.host));
   EXPECT_EQ(config.advertised_address, config.listen_address);
   EXPECT_EQ(config.failure_domain, config.host_name);
   EXPECT_EQ(config.memory_bytes, 256 * kMiB);
@@ -67,36 +67,36 @@ TEST_F(WorkerStartTest, BadValuesNameTheirKey) {
 }
 
 TEST_F(WorkerStartTest, DiskWithoutAMarkerFailsUntilTheOperatorInitializesIt) {
-  const std::uint64_t first_id = create_disk_marker(root / "a");
+  const std::uint64_t first_id = io::create_disk_marker(root / "a");
   {
-    DiskSet disks(load_config().disks);
+    io::DiskSet disks(load_config().disks);
     EXPECT_EQ(DiskIdentities(disks).get_disk_id(0), first_id);
     EXPECT_THAT(disks.get_disk(1).get_status().failure(), HasSubstr("may not be mounted"));
     EXPECT_TRUE(fs::is_empty(root / "b"));
   }
   write_file_atomically(root / "b/initialize", "");
-  DiskSet disks(load_config().disks);
+  io::DiskSet disks(load_config().disks);
   EXPECT_NE(DiskIdentities(disks).get_disk_id(1), 0);
   EXPECT_FALSE(fs::exists(root / "b/initialize"));
 }
 
 TEST_F(WorkerStartTest, SecondWorkerOnADiskIsRefused) {
-  DiskSet disks(load_config().disks);
+  io::DiskSet disks(load_config().disks);
   const DiskIdentities identities(disks);
   EXPECT_NE(identities.get_disk_id(0), identities.get_disk_id(1));
   EXPECT_THROW(DiskIdentities{disks}, RefusedError);
 }
 
 TEST_F(WorkerStartTest, WorkerWithoutAUsableDiskIsRefused) {
-  DiskSet disks(load_config({{"disks", R"(["missing"])"}}).disks);
+  io::DiskSet disks(load_config({{"disks", R"(["missing"])"}}).disks);
   EXPECT_THAT([&] { DiskIdentities{disks}; }, ThrowsMessage<InvalidInputError>(HasSubstr("missing")));
 }
 
 TEST_F(WorkerStartTest, StoredCalibrationReplacesTheQuickOne) {
   const WorkerConfig config = load_config();
-  DiskSet disks(config.disks);
+  io::DiskSet disks(config.disks);
   const auto arena = std::make_shared<MemoryArena>(32 * kMiB);
-  Transport transport({.credentials = create_credentials(config.credentials_directory)});
+  net::Transport transport({.credentials = net::create_credentials(config.credentials_directory)});
   HardwareStore store(config, disks, *arena, transport, {});
   pb::NodeHardware hardware = store.get_hardware();
   EXPECT_GT(hardware.disks(1).read_bytes_per_second(), 0);
@@ -107,4 +107,4 @@ TEST_F(WorkerStartTest, StoredCalibrationReplacesTheQuickOne) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::worker

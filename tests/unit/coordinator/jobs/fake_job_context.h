@@ -11,7 +11,7 @@
 #include "coordinator/jobs/create_job.h"
 #include "record/tally.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 
 // Matches a function that throws an Error with `code` and a message that contains `text`.
 inline auto throws_error(ErrorCode code, const std::string& text) {
@@ -147,7 +147,8 @@ class FakeJobContext final : public JobContext {
 
   void execute(const std::string& worker, const pb::DatasetTaskSpec& spec, pb::TaskReport& report) {
     for (const pb::GenerateTask::File& file : spec.generate().files()) {
-      const Tally tally{file.record_count(), get_ordinal_coverage(file.first_ordinal(), file.record_count())};
+      const record::Tally tally{file.record_count(),
+                                record::get_ordinal_coverage(file.first_ordinal(), file.record_count())};
       *write_replica(worker, file.file_id(), /*has_source=*/true, report).mutable_tally() = tally.to_message();
     }
     for (const pb::CopyTask::File& file : spec.copy().files()) {
@@ -185,4 +186,4 @@ inline void expect_replicated(const FakeJobContext& context, const pb::Manifest&
   }
 }
 
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

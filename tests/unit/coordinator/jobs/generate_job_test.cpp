@@ -1,6 +1,6 @@
 #include "coordinator/jobs/fake_job_context.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 pb::JobRequest make_request(std::uint64_t record_count, std::uint32_t replica_count) {
@@ -14,7 +14,7 @@ pb::JobRequest make_request(std::uint64_t record_count, std::uint32_t replica_co
 void expect_all_records(const FakeJobContext& context, std::uint64_t record_count) {
   ASSERT_TRUE(context.has_succeeded);
   EXPECT_EQ(context.dataset.header().tally().record_count(), record_count);
-  EXPECT_EQ(context.dataset.header().tally().checksum_low(), get_ordinal_coverage(0, record_count));
+  EXPECT_EQ(context.dataset.header().tally().checksum_low(), record::get_ordinal_coverage(0, record_count));
 }
 
 TEST(GenerateJobTest, GeneratesEveryRecordOnceWithoutCopies) {
@@ -65,4 +65,4 @@ TEST(GenerateJobTest, RejectsInvalidRequests) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -2,7 +2,7 @@
 #include "coordinator/jobs/file_replicas.h"
 #include "coordinator/jobs/job_support.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 class ImportJobTest : public testing::Test {
@@ -155,4 +155,4 @@ TEST_F(ImportJobTest, MirrorsServeAsReplicasIfTheirSizesAgree) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

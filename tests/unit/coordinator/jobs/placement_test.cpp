@@ -7,7 +7,7 @@
 
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 constexpr std::uint64_t kNodeBytes = 2'000'000'000;
@@ -53,7 +53,7 @@ TEST(ReplicaPlacementTest, NodeSpreadsEvenlyOverTheDisksOfBoundedPeers) {
         ++peer_file_counts[locations[1]];
         for (const DiskLocation location : locations) ++cluster_file_counts[location];
       }
-      ASSERT_EQ(peer_file_counts.size(), 4 * std::min(node_count - 1, kMaxReplicaPeerCount));
+      ASSERT_EQ(peer_file_counts.size(), 4 * std::min(node_count - 1, plan::kMaxReplicaPeerCount));
       ASSERT_EQ(get_distinct_counts(peer_file_counts).size(), 1);
     }
     EXPECT_EQ(get_distinct_counts(cluster_file_counts).size(), 1) << node_count;
@@ -145,4 +145,4 @@ TEST(AssignFileOwnersTest, OverloadedDiskSharesItsFiles) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

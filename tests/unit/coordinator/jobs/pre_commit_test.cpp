@@ -3,7 +3,7 @@
 #include "coordinator/jobs/fake_job_context.h"
 #include "coordinator/jobs/replica_tasks.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 class PreCommitTest : public testing::Test {
@@ -124,4 +124,4 @@ TEST_F(PreCommitTest, DestructionReleasesTasks) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

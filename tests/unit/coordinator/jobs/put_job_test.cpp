@@ -1,6 +1,6 @@
 #include "coordinator/jobs/fake_job_context.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 class PutJobTest : public testing::Test {
@@ -113,4 +113,4 @@ TEST_F(PutJobTest, RejectsInconsistentCommits) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

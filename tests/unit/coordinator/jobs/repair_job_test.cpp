@@ -1,6 +1,6 @@
 #include "coordinator/jobs/fake_job_context.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 void run_repair(FakeJobContext& context) {
@@ -66,4 +66,4 @@ TEST(RepairJobTest, EndsIfEveryCopyFails) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

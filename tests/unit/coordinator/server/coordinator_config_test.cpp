@@ -6,7 +6,7 @@
 #include "util/error.h"
 #include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 using testing::HasSubstr;
@@ -21,14 +21,14 @@ class CoordinatorConfigTest : public testing::Test {
   }
 
   const TemporaryDirectory directory;
-  const Credentials credentials = create_credentials(directory.get_path() / "credentials");
+  const net::Credentials credentials = net::create_credentials(directory.get_path() / "credentials");
   const std::string endpoints = "etcd_endpoints = ['127.0.0.1:1', '[::1]:2']\n";
 };
 
 TEST_F(CoordinatorConfigTest, ListenersDefaultToLoopback) {
   const CoordinatorConfig config = load(endpoints);
-  EXPECT_EQ(format_address(config.listen_address), "127.0.0.1:7400");
-  EXPECT_EQ(format_address(config.api_address), "127.0.0.1:7401");
+  EXPECT_EQ(net::format_address(config.listen_address), "127.0.0.1:7400");
+  EXPECT_EQ(net::format_address(config.api_address), "127.0.0.1:7401");
   EXPECT_EQ(config.catalog.etcd.endpoints.size(), 2);
 }
 
@@ -50,4 +50,4 @@ TEST_F(CoordinatorConfigTest, InvalidValuesAreRefusedByKey) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -11,7 +11,7 @@
 #include "util/error.h"
 #include "util/json.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 using testing::HasSubstr;
@@ -45,7 +45,7 @@ class HttpServerTest : public testing::Test {
   }
 
   const TemporaryDirectory directory;
-  const Credentials credentials = create_credentials(directory.get_path() / "credentials");
+  const net::Credentials credentials = net::create_credentials(directory.get_path() / "credentials");
   std::latch all_clients_blocked{kBlockedClientCount};
   const HttpServer server{{"127.0.0.1", 0}, credentials, /*force_tls=*/false, create_routes()};
 };
@@ -132,4 +132,4 @@ TEST_F(HttpServerTest, TlsServerRequiresVersion13) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

@@ -2,10 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include "net/message.h"
+#include "net/transport/message.h"
 #include "temporary_directory.h"
 
-namespace pipesort {
+namespace pipesort::coordinator {
 namespace {
 
 class WorkerConnectionsTest : public testing::Test {
@@ -20,14 +20,15 @@ class WorkerConnectionsTest : public testing::Test {
   }
 
   const TemporaryDirectory directory;
-  Transport transport{
-      {.credentials = create_credentials(directory.get_path() / "credentials"), .listen_address = {{"127.0.0.1", 0}}}};
+  net::Transport transport{{.credentials = net::create_credentials(directory.get_path() / "credentials"),
+                            .listen_address = {{"127.0.0.1", 0}}}};
   WorkerConnections connections{transport};
   // What the worker receives. It is closed along with the channel.
   BlockingQueue<pb::CoordinatorMessage> received;
-  std::unique_ptr<Channel> channel = connect_channel(
+  std::unique_ptr<net::Channel> channel = net::connect_channel(
       transport, format_address(transport.get_listen_address()),
-      {.on_message = [this](const std::string& bytes) { received.push(parse_message<pb::CoordinatorMessage>(bytes)); },
+      {.on_message =
+           [this](const std::string& bytes) { received.push(net::parse_message<pb::CoordinatorMessage>(bytes)); },
        .on_close = [this](const std::string&) { received.close(); }});
 };
 
@@ -62,4 +63,4 @@ TEST_F(WorkerConnectionsTest, CloseAllDisconnectsTheWorkers) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::coordinator

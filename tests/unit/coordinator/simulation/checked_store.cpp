@@ -5,7 +5,7 @@
 #include "coordinator/core/job_history.h"
 #include "coordinator/simulation/model_worker.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 namespace {
 
 void require(bool condition, const char* description) {
@@ -19,14 +19,14 @@ const pb::JobRecord* CheckedStore::find_job(const std::string& job_id) const {
   return entry == jobs_.end() ? nullptr : &entry->second;
 }
 
-void CheckedStore::commit(const CatalogEntries& puts, const std::vector<std::string>& deletes) {
+void CheckedStore::commit(const catalog::CatalogEntries& puts, const std::vector<std::string>& deletes) {
   const bool fails = commits_until_failure && (*commits_until_failure)-- == 0;
   if (fails) commits_until_failure.reset();
-  if (fails && world_.choose_percent(50)) throw LeadershipLost("the commit was lost");
+  if (fails && world_.choose_percent(50)) throw catalog::LeadershipLost("the commit was lost");
 
   for (const std::string& key : deletes) entries.erase(key);
   for (const auto& [key, value] : puts) entries[key] = value;
-  CatalogEntries changes = puts;
+  catalog::CatalogEntries changes = puts;
   const std::vector<pb::JobRecord> jobs = take_catalog_entries<pb::JobRecord>(changes, kJobPrefix);
   for (const pb::JobRecord& record : jobs) apply_job(record);
   for (const pb::Manifest& manifest : take_catalog_entries<pb::Manifest>(changes, kDatasetPrefix)) {
@@ -41,7 +41,7 @@ void CheckedStore::commit(const CatalogEntries& puts, const std::vector<std::str
     if (key.starts_with(kDatasetPrefix)) apply_deletion(std::stoull(key.substr(kDatasetPrefix.size()), nullptr, 16));
   }
   check_names();
-  if (fails) throw LeadershipLost("the reply to the commit was lost");
+  if (fails) throw catalog::LeadershipLost("the reply to the commit was lost");
 }
 
 void CheckedStore::apply_job(const pb::JobRecord& record) {
@@ -65,7 +65,7 @@ void CheckedStore::apply_manifest(const pb::Manifest& manifest) {
 
 void CheckedStore::check_content(const pb::Manifest& manifest, const pb::JobRecord& job) const {
   const Records& content = dataset_contents_.at(manifest.header().dataset_id());
-  const Tally tally = Tally::from_message(manifest.header().tally());
+  const record::Tally tally = record::Tally::from_message(manifest.header().tally());
   require(tally == get_file_tally(content), "P1: the manifest's count or checksum is wrong");
   const pb::JobRequest& request = job.status().request();
   if (request.has_sort()) {
@@ -111,4 +111,4 @@ void CheckedStore::check_names() const {
   }
 }
 
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

@@ -7,22 +7,22 @@
 #include "coordinator/simulation/world.h"
 #include "proto/catalog.pb.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 
 // A catalog in memory that checks each commit against the promises, and throws InvariantViolation.
-class CheckedStore final : public CatalogStore {
+class CheckedStore final : public catalog::CatalogStore {
  public:
   // `is_registered` tells whether the leader has seen the present incarnation of a worker, and so its present disks.
   CheckedStore(World& world, std::function<bool(const ModelWorker&)> is_registered)
       : world_(world), is_registered_(std::move(is_registered)) {}
 
-  CatalogEntries load() override { return entries; }
-  void commit(const CatalogEntries& puts, const std::vector<std::string>& deletes) override;
+  catalog::CatalogEntries load() override { return entries; }
+  void commit(const catalog::CatalogEntries& puts, const std::vector<std::string>& deletes) override;
 
   // Returns null for a job that was never committed.
   const pb::JobRecord* find_job(const std::string& job_id) const;
 
-  CatalogEntries entries;
+  catalog::CatalogEntries entries;
   // The commit after this many more throws LeadershipLost, and takes effect or not at random.
   std::optional<std::size_t> commits_until_failure;
   // Datasets that a client has pinned with a lease.
@@ -42,4 +42,4 @@ class CheckedStore final : public CatalogStore {
   std::map<std::uint64_t, Records> dataset_contents_;
 };
 
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

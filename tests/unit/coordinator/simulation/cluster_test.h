@@ -7,7 +7,7 @@
 #include "coordinator/simulation/simulated_cluster.h"
 #include "util/error.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 
 // Four workers and a dataset named "input".
 class ClusterTest : public testing::Test {
@@ -47,4 +47,4 @@ class ClusterTest : public testing::Test {
   SimulatedCluster cluster_;
 };
 
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

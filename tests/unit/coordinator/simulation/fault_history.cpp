@@ -6,7 +6,7 @@
 #include "coordinator/simulation/fault_injector.h"
 #include "util/error.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 namespace {
 
 constexpr const char* kMainJobId = "main";
@@ -190,4 +190,4 @@ class FaultHistory {
 
 Counters run_fault_history(std::uint64_t seed, pb::ExchangeRoute route) { return FaultHistory(seed, route).run(); }
 
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

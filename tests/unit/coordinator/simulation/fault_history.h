@@ -2,11 +2,11 @@
 
 #include "coordinator/simulation/simulated_cluster.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 
 // Runs the clients and faults that follow from `seed`, heals the cluster, removes all datasets, and returns the event
 // counts. Throws InvariantViolation if a promise is broken, a job does not end, or a file or task is left.
 // `route` is that of the main job.
 Counters run_fault_history(std::uint64_t seed, pb::ExchangeRoute route);
 
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 
 void FaultInjector::step(std::size_t fault_percent) {
   while (!undo_actions_.empty() && undo_actions_.begin()->first <= world_.seconds) {
@@ -130,4 +130,4 @@ void FaultInjector::inject_fatal_fault(std::size_t index) {
   }
 }
 
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

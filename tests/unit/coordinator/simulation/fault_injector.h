@@ -6,7 +6,7 @@
 
 #include "coordinator/simulation/simulated_cluster.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 
 // Injects random faults into a cluster, and undoes each after a random time.
 class FaultInjector {
@@ -41,4 +41,4 @@ class FaultInjector {
   std::multimap<double, std::function<void()>> undo_actions_;
 };
 
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

@@ -4,9 +4,9 @@
 #include <utility>
 
 #include "coordinator/simulation/model_worker.h"
-#include "sort/key_range.h"
+#include "sort/partition/key_range.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 namespace {
 
 constexpr std::uint64_t kStripeRecordCount = 3;
@@ -14,7 +14,7 @@ constexpr std::uint64_t kOrdinalMask = (std::uint64_t{1} << 48) - 1;
 
 bool contains_key(const pb::KeyRange& range, std::uint64_t sort_key) {
   const std::string key = encode_sort_key(sort_key);
-  return key >= range.lower() && is_below_upper_bound(key, range);
+  return key >= range.lower() && sort::is_below_upper_bound(key, range);
 }
 
 }  // namespace
@@ -109,7 +109,7 @@ bool ModelRound::scan_next_file() {
     for (const auto& [sort_key, record] : read_file(file)) {
       scanned_records_[sort_key] = record;
       scan_tally_ += get_record_tally(record, sort_key & kOrdinalMask);
-      scan_coverage_ += get_ordinal_coverage(sort_key & kOrdinalMask, 1);
+      scan_coverage_ += record::get_ordinal_coverage(sort_key & kOrdinalMask, 1);
     }
     if (world_.choose_percent(40)) return true;
   }
@@ -159,7 +159,7 @@ void ModelRound::write_output() {
 
   pb::Partition& partition = *result_.mutable_partition();
   partition.set_stripe_record_count(kStripeRecordCount);
-  Tally tally;
+  record::Tally tally;
   for (const auto& [sort_key, record] : records) {
     const auto file_index = static_cast<int>(tally.record_count / kStripeRecordCount % spec_.output_candidates_size());
     if (file_index == partition.files_size()) partition.add_files()->set_id(world_.generate_id());
@@ -231,4 +231,4 @@ void ModelRound::fill_report(bool is_first_report, pb::TaskReport& report) {
   if (has_result_) *report.mutable_round_result() = result_;
 }
 
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

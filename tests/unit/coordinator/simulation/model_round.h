@@ -5,7 +5,7 @@
 #include "coordinator/simulation/world.h"
 #include "proto/control.pb.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 
 pb::TaskFailure make_failure(pb::TaskFailure::Cause cause, const std::string& message, std::uint64_t file_id = 0);
 
@@ -50,7 +50,7 @@ class ModelRound {
 
   std::set<std::uint64_t> scanned_file_ids_;
   TaggedRecords scanned_records_;
-  Tally scan_tally_;
+  record::Tally scan_tally_;
   std::uint64_t scan_coverage_ = 0;
   // The epoch of which this member has scanned all its files, and that of the last end marker from each member.
   int finished_epoch_ = -1;
@@ -63,4 +63,4 @@ class ModelRound {
   bool has_result_ = false;
 };
 
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 namespace {
 
 constexpr double kHeartbeatSeconds = 0.75;
@@ -273,4 +273,4 @@ std::optional<pb::RoundProgress::Phase> ModelWorker::get_round_phase() const {
   return phase;
 }
 
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

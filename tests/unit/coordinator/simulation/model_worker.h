@@ -7,7 +7,7 @@
 #include "coordinator/simulation/model_round.h"
 #include "proto/control.pb.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 
 struct ModelDisk {
   struct Directory {
@@ -89,4 +89,4 @@ class ModelWorker {
   double heartbeat_seconds_ = 0;
 };
 
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

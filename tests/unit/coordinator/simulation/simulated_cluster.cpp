@@ -5,7 +5,7 @@
 
 #include "util/error.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 namespace {
 
 constexpr std::size_t kDiskCount = 2;
@@ -60,7 +60,7 @@ void SimulatedCluster::step() {
   if (!leader_ && world.seconds >= election_seconds_) {
     try {
       leader_ = std::make_unique<Coordinator>(store, *this, ++leader_revision_, options_);
-    } catch (const LeadershipLost&) {
+    } catch (const catalog::LeadershipLost&) {
       ++counters["commit_interrupted"];
     }
   }
@@ -120,7 +120,7 @@ pb::PutCommitRequest SimulatedCluster::upload_files(const std::string& job_id,
   request.mutable_record_counts()->Add(record_counts.begin(), record_counts.end());
   const pb::PutAllocation allocation = leader_->allocate_put_files(job_id, request);
   pb::PutCommitRequest commit;
-  Tally tally;
+  record::Tally tally;
   for (const pb::DataFile& allocated : allocation.files()) {
     Records& records = world.file_contents[allocated.id()];
     while (records.size() < allocated.record_count()) records.push_back(make_record(allocated.id(), records.size()));
@@ -143,7 +143,7 @@ bool SimulatedCluster::call_leader(const std::function<void(Coordinator&)>& acti
   try {
     action(*leader_);
     return true;
-  } catch (const LeadershipLost&) {
+  } catch (const catalog::LeadershipLost&) {
     ++counters["commit_interrupted"];
     stop_leader(kStepSeconds * static_cast<double>(world.choose(8)));
     return false;
@@ -199,4 +199,4 @@ void SimulatedCluster::log_event(const std::string& job_id, const std::string& k
   if (kPrintsEvents) fmt::print("{:7.2f} {} {} {}\n", world.seconds, job_id, kind, message);
 }
 
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

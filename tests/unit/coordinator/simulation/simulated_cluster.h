@@ -3,11 +3,11 @@
 #include <deque>
 #include <functional>
 
-#include "coordinator/core/coordinator.h"
+#include "coordinator/leader/coordinator.h"
 #include "coordinator/simulation/checked_store.h"
 #include "coordinator/simulation/model_worker.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 
 using Counters = std::map<std::string, std::uint64_t>;
 
@@ -88,4 +88,4 @@ class SimulatedCluster final : public CoordinatorEnvironment {
   std::unique_ptr<Coordinator> leader_;
 };
 
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

@@ -5,7 +5,7 @@
 #include "coordinator/simulation/model_worker.h"
 #include "storage/manifest_layout.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 namespace {
 
 constexpr int kKeyShift = 60;
@@ -23,12 +23,12 @@ std::string encode_sort_key(std::uint64_t sort_key) {
   return bytes;
 }
 
-Tally get_record_tally(Record record, std::uint64_t ordinal) {
+record::Tally get_record_tally(Record record, std::uint64_t ordinal) {
   return {.record_count = 1, .checksum = record, .ordinal_hash = mix_bits(record + ordinal)};
 }
 
-Tally get_file_tally(const Records& records) {
-  Tally tally;
+record::Tally get_file_tally(const Records& records) {
+  record::Tally tally;
   for (const Record record : records) tally += {.record_count = 1, .checksum = record};
   return tally;
 }
@@ -52,7 +52,7 @@ bool World::can_communicate(const ModelWorker& first, const ModelWorker& second)
 Records World::read_dataset(const pb::Manifest& manifest) const {
   Records records;
   for (const pb::Partition& partition : manifest.partitions()) {
-    for (const Extent& extent : list_extents(partition)) {
+    for (const storage::Extent& extent : storage::list_extents(partition)) {
       const Records& content = file_contents.at(partition.files(static_cast<int>(extent.file_index)).id());
       for (std::uint64_t index = 0; index < extent.record_count; ++index) {
         records.push_back(content.at(extent.first_record + index));
@@ -62,4 +62,4 @@ Records World::read_dataset(const pb::Manifest& manifest) const {
   return records;
 }
 
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

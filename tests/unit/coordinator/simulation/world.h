@@ -12,7 +12,7 @@
 #include "proto/dataset.pb.h"
 #include "record/tally.h"
 
-namespace pipesort::simulation {
+namespace pipesort::coordinator::simulation {
 
 inline constexpr double kStepSeconds = 0.25;
 inline constexpr double kFailureTimeoutSeconds = 2;
@@ -33,8 +33,8 @@ Record make_record(std::uint64_t seed, std::uint64_t ordinal);
 // The big-endian bytes of the result are the sort key.
 std::uint64_t get_sort_key(Record record, std::uint64_t ordinal);
 std::string encode_sort_key(std::uint64_t sort_key);
-Tally get_record_tally(Record record, std::uint64_t ordinal);
-Tally get_file_tally(const Records& records);
+record::Tally get_record_tally(Record record, std::uint64_t ordinal);
+record::Tally get_file_tally(const Records& records);
 Records sort_stably(Records records);
 
 class ModelWorker;
@@ -64,4 +64,4 @@ struct World {
   std::map<std::uint64_t, pb::Manifest> manifests;
 };
 
-}  // namespace pipesort::simulation
+}  // namespace pipesort::coordinator::simulation

@@ -1,0 +1,281 @@
+#include "coordinator/leader/coordinator.h"
+
+#include <algorithm>
+
+#include "coordinator/core/lease_table.h"
+#include "coordinator/leader/job_queue.h"
+#include "coordinator/leader/repair_trigger.h"
+#include "coordinator/leader/worker_protocol.h"
+#include "coordinator/sort/sort_admission.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+TermState begin_term(catalog::CatalogStore& store, CoordinatorEnvironment& environment, std::int64_t leader_revision,
+                     const CoordinatorOptions& options, const catalog::CatalogEntries& entries) {
+  TermState term{environment, options, leader_revision, CatalogWriter(store),
+                 TimeoutClock(environment.get_monotonic_seconds())};
+  term.catalog_id = entries.empty() ? environment.generate_id() : read_catalog_id(entries);
+  if (entries.empty()) term.catalog.put(kCatalogHeaderKey, make_catalog_header(term.catalog_id));
+  return term;
+}
+
+pb::NodeStatus make_node_status(const WorkerInfo& worker, bool holds_needed_replicas) {
+  pb::NodeStatus status;
+  status.set_name(worker.name);
+  if (!worker.is_live) {
+    status.set_state(pb::NodeStatus::down);
+  } else if (worker.is_draining) {
+    status.set_state(holds_needed_replicas ? pb::NodeStatus::draining : pb::NodeStatus::drained);
+  }
+  status.set_address(worker.address);
+  status.set_host(worker.host);
+  status.set_process_id(worker.process_id);
+  status.set_failure_domain(worker.failure_domain);
+  *status.mutable_hardware() = worker.hardware;
+  status.mutable_disks()->Add(worker.disks.begin(), worker.disks.end());
+  *status.mutable_usage() = worker.usage;
+  return status;
+}
+
+}  // namespace
+
+struct Coordinator::State {
+  State(catalog::CatalogStore& store, CoordinatorEnvironment& environment, std::int64_t leader_revision,
+        const CoordinatorOptions& options, catalog::CatalogEntries entries)
+      : term(begin_term(store, environment, leader_revision, options, entries)),
+        cluster(term, entries),
+        leases(term, cluster.membership, cluster.datasets,
+               take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix)),
+        queue(cluster, entries),
+        repair_trigger(cluster, queue) {}
+
+  ~State() { cluster.tasks.clear(); }
+
+  void begin_input() { term.clock.advance(term.environment.get_monotonic_seconds()); }
+
+  // Carries out everything that follows from the input without waiting.
+  void end_input() {
+    while (cluster.tasks.deliver_losses() || queue.schedule_jobs()) {
+    }
+  }
+
+  void commit_with_deletions() {
+    cluster.datasets.stage_unpinned_deletions();
+    term.catalog.commit();
+  }
+
+  // Returns null if the job has succeeded. Throws its error if it has ended otherwise.
+  JobRunner* find_put_job(const std::string& job_id) const {
+    JobRunner* job = queue.find_job(job_id);
+    const pb::JobStatus status = job != nullptr ? job->get_record().status() : cluster.history.get_status(job_id);
+    if (!status.request().has_put()) throw InvalidInputError("job {} has kind={}, expected put", job_id, status.kind());
+    if (status.has_error()) throw Error(static_cast<ErrorCode>(status.error().code()), "{}", status.error().message());
+    return job;
+  }
+
+  TermState term;
+  ClusterState cluster;
+  LeaseTable leases;
+  JobQueue queue;
+  RepairTrigger repair_trigger;
+};
+
+Coordinator::Coordinator(catalog::CatalogStore& store, CoordinatorEnvironment& environment,
+                         std::int64_t leader_revision, const CoordinatorOptions& options)
+    : state_(std::make_unique<State>(store, environment, leader_revision, options, store.load())) {
+  state_->term.catalog.commit();
+  state_->end_input();
+}
+
+Coordinator::~Coordinator() = default;
+
+void Coordinator::handle_worker_message(ConnectionId connection, const pb::WorkerMessage& message) {
+  state_->begin_input();
+  const bool was_awaiting_workers = state_->cluster.membership.is_awaiting_workers();
+  apply_worker_message(state_->cluster, connection, message);
+  state_->end_input();
+  if (was_awaiting_workers && !state_->cluster.membership.is_awaiting_workers()) handle_tick();
+}
+
+void Coordinator::handle_connection_closed(ConnectionId connection) {
+  state_->cluster.membership.remove_connection(connection);
+}
+
+void Coordinator::handle_input_delay(double seconds) {
+  state_->begin_input();
+  state_->cluster.membership.discount_silence(seconds);
+}
+
+double Coordinator::update_cluster_delay(double local_delay_seconds) {
+  return state_->cluster.membership.update_cluster_delay(local_delay_seconds);
+}
+
+void Coordinator::handle_tick() {
+  state_->begin_input();
+  apply_failure_timeouts(state_->cluster);
+  state_->end_input();
+  state_->queue.handle_tick();
+  state_->repair_trigger.handle_tick();
+  state_->leases.stage_expirations();
+  state_->cluster.membership.stage_changed_records();
+  state_->commit_with_deletions();
+  state_->end_input();
+}
+
+pb::JobStatus Coordinator::submit_job(const pb::JobRequest& request) {
+  state_->begin_input();
+  // Workers that have registered since the last tick are committed with the job, so that a new leader awaits them.
+  state_->cluster.membership.stage_changed_records();
+  const std::string job_id = state_->queue.submit_job(request);
+  state_->end_input();
+  return get_job_status(job_id);
+}
+
+pb::JobStatus Coordinator::cancel_job(const std::string& job_id) {
+  state_->begin_input();
+  if (JobRunner* job = state_->queue.find_job(job_id)) job->abort(ErrorCode::kCancelled, "the job was cancelled");
+  pb::JobStatus status = get_job_status(job_id);
+  state_->end_input();
+  return status;
+}
+
+pb::JobStatus Coordinator::get_job_status(const std::string& job_id) const {
+  const JobRunner* job = state_->queue.find_job(job_id);
+  return job != nullptr ? state_->queue.get_status(*job) : state_->cluster.history.get_status(job_id);
+}
+
+bool Coordinator::is_job_finished(const std::string& job_id) const { return state_->queue.find_job(job_id) == nullptr; }
+
+pb::JobList Coordinator::list_jobs() const {
+  std::map<std::uint64_t, pb::JobStatus> statuses;
+  for (const std::string& job_id : state_->cluster.history.get_job_ids()) {
+    const pb::JobRecord& record = *state_->cluster.history.find_record(job_id);
+    statuses[record.sequence()] = record.status();
+  }
+  for (const auto& [job_id, job] : state_->queue.get_jobs()) {
+    if (!job->is_finished()) statuses[job->get_record().sequence()] = state_->queue.get_status(*job);
+  }
+  pb::JobList list;
+  for (auto& [sequence, status] : statuses) {
+    status.clear_nodes();
+    status.clear_events();
+    status.clear_utilization();
+    *list.add_jobs() = std::move(status);
+  }
+  return list;
+}
+
+pb::Prediction Coordinator::predict_sort(const pb::SortRequest& request) const {
+  const ClusterState& cluster = state_->cluster;
+  if (cluster.membership.is_awaiting_workers()) throw UnavailableError("the new leader is waiting for the workers");
+  pb::JobRequest job_request;
+  *job_request.mutable_sort() = request;
+  state_->queue.check_names(job_request);
+  const ManifestPointer input = cluster.datasets.get_by_name(request.input())->get_manifest();
+  const SortParameters parameters = resolve_sort_parameters(request, input, cluster.membership.get_workers());
+  return check_and_predict_sort(parameters, cluster.membership.get_workers(), cluster.space);
+}
+
+pb::PutAllocation Coordinator::allocate_put_files(const std::string& job_id, const pb::PutAllocationRequest& request) {
+  state_->begin_input();
+  JobRunner* job = state_->find_put_job(job_id);
+  if (job == nullptr) throw InvalidInputError("job {} has been committed, and can allocate no more files", job_id);
+  return job->allocate_put_files(request);
+}
+
+pb::JobStatus Coordinator::commit_put(const std::string& job_id, const pb::PutCommitRequest& request) {
+  state_->begin_input();
+  if (JobRunner* job = state_->find_put_job(job_id)) job->commit_put(request);
+  state_->end_input();
+  return get_job_status(job_id);
+}
+
+pb::DatasetList Coordinator::list_datasets() const {
+  pb::DatasetList list;
+  for (const DatasetPin& dataset : state_->cluster.datasets.list_named()) {
+    *list.add_datasets() = dataset->get_status(state_->cluster.membership);
+  }
+  return list;
+}
+
+pb::Manifest Coordinator::get_manifest(const std::string& name) const {
+  return *state_->cluster.datasets.get_by_name(name)->get_manifest();
+}
+
+void Coordinator::remove_dataset(const std::string& name, std::optional<std::uint64_t> dataset_id) {
+  state_->begin_input();
+  if (dataset_id && state_->cluster.datasets.get_by_name(name)->get_id() != *dataset_id) return;
+  state_->cluster.datasets.stage_retirement(name);
+  state_->commit_with_deletions();
+}
+
+pb::DatasetList Coordinator::expire_datasets(const std::string& prefix, double min_age_seconds,
+                                             std::uint32_t keep_count, bool dry_run) {
+  state_->begin_input();
+  if (!(min_age_seconds >= 0)) throw InvalidInputError("min_age_seconds={} is negative", min_age_seconds);
+  pb::DatasetList all = list_datasets();
+  std::ranges::stable_sort(*all.mutable_datasets(), std::greater(), &pb::DatasetStatus::created_unix_ms);
+  pb::DatasetList expired;
+  std::uint32_t match_count = 0;
+  for (const pb::DatasetStatus& dataset : all.datasets()) {
+    if (!dataset.name().starts_with(prefix) || ++match_count <= keep_count) continue;
+    const auto age_ms = static_cast<double>(state_->term.environment.get_unix_ms() - dataset.created_unix_ms());
+    if (age_ms < min_age_seconds * 1000) continue;
+    *expired.add_datasets() = dataset;
+    if (!dry_run) state_->cluster.datasets.stage_retirement(dataset.name());
+  }
+  state_->commit_with_deletions();
+  return expired;
+}
+
+pb::ReadLease Coordinator::acquire_lease(const std::string& name) {
+  state_->begin_input();
+  pb::ReadLease lease = state_->leases.stage_lease(state_->cluster.datasets.get_by_name(name));
+  state_->term.catalog.commit();
+  return lease;
+}
+
+pb::ReadLease Coordinator::renew_lease(std::uint64_t lease_id) {
+  state_->begin_input();
+  return state_->leases.renew_lease(lease_id);
+}
+
+void Coordinator::release_lease(std::uint64_t lease_id) {
+  state_->begin_input();
+  state_->leases.stage_release(lease_id);
+  state_->commit_with_deletions();
+}
+
+pb::NodeList Coordinator::list_nodes() const {
+  const ClusterState& cluster = state_->cluster;
+  const WorkerMap& workers = cluster.membership.get_workers();
+  std::set<std::string> needed_workers;
+  if (std::ranges::any_of(workers, [](const auto& entry) { return entry.second.is_draining; })) {
+    for (const DatasetPin& dataset : cluster.datasets.list_named()) {
+      const std::set<std::string>& names = dataset->get_condition(cluster.membership).needed_draining_workers;
+      needed_workers.insert(names.begin(), names.end());
+    }
+  }
+  pb::NodeList list;
+  for (const auto& [name, worker] : workers) {
+    pb::NodeStatus& status = *list.add_nodes() =
+        make_node_status(worker, needed_workers.contains(name) || cluster.tasks.has_tasks(name));
+    cluster.utilization.fill_node_status(name, status);
+  }
+  return list;
+}
+
+void Coordinator::set_node_draining(const std::string& worker, bool is_draining) {
+  state_->cluster.membership.set_draining(worker, is_draining);
+  state_->cluster.membership.stage_changed_records();
+  state_->term.catalog.commit();
+}
+
+void Coordinator::forget_node(const std::string& worker) {
+  state_->cluster.membership.forget_worker(worker);
+  state_->cluster.membership.stage_changed_records();
+  state_->term.catalog.commit();
+}
+
+}  // namespace pipesort::coordinator

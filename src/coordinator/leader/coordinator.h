@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog_store.h"
+#include "coordinator/core/environment.h"
+
+namespace pipesort::coordinator {
+
+// All decisions of the leading coordinator, as a deterministic state machine without I/O. Not thread-safe.
+//
+// Requests throw Error, whose code is the client's exit code. Every method may block in CatalogStore::commit() and
+// throw LeadershipLost, after which the object may only be destroyed.
+class Coordinator {
+ public:
+  // Call handle_tick() at about this interval. A longer gap between two inputs is not counted against any timeout.
+  static constexpr double kTickSeconds = 0.25;
+
+  // Loads the catalog and resumes its unfinished jobs. `leader_revision` is the creation revision of the leader key.
+  // Throws CorruptionError if the catalog has an unknown format.
+  Coordinator(catalog::CatalogStore& store, CoordinatorEnvironment& environment, std::int64_t leader_revision,
+              const CoordinatorOptions& options = {});
+  ~Coordinator();
+
+  // The first message of a connection must be a registration. A protocol violation closes the connection.
+  void handle_worker_message(ConnectionId connection, const pb::WorkerMessage& message);
+  void handle_connection_closed(ConnectionId connection);
+  void handle_tick();
+  // The workers' messages were `seconds` late because this process is overloaded, so that time is not their silence.
+  void handle_input_delay(double seconds);
+  // Takes how late this process's event loop runs. Returns the delay by which all workers should extend their timeouts.
+  double update_cluster_delay(double local_delay_seconds);
+
+  // Queues a job, or returns the earlier job with the same ID and request.
+  pb::JobStatus submit_job(const pb::JobRequest& request);
+  // Returns the terminal status, which is that of the job's own outcome if it had finished already.
+  pb::JobStatus cancel_job(const std::string& job_id);
+  pb::JobStatus get_job_status(const std::string& job_id) const;
+  // Cheaper than get_job_status(), for waiting.
+  bool is_job_finished(const std::string& job_id) const;
+  // Oldest first.
+  pb::JobList list_jobs() const;
+  // Dry run of a sort: applies all checks of submission and admission, and changes nothing.
+  pb::Prediction predict_sort(const pb::SortRequest& request) const;
+
+  pb::PutAllocation allocate_put_files(const std::string& job_id, const pb::PutAllocationRequest& request);
+  // Starts the commit, whose outcome is the job's. May be repeated.
+  pb::JobStatus commit_put(const std::string& job_id, const pb::PutCommitRequest& request);
+
+  pb::DatasetList list_datasets() const;
+  pb::Manifest get_manifest(const std::string& name) const;
+  // Frees the name at once. The files are deleted when no job or lease pins them. Does nothing if `dataset_id` is
+  // given and the name refers to another dataset.
+  void remove_dataset(const std::string& name, std::optional<std::uint64_t> dataset_id = std::nullopt);
+  // Removes the datasets whose name starts with `prefix` and that are older than `min_age_seconds`, except for the
+  // newest `keep_count` with that prefix. Returns them, and removes nothing if `dry_run`.
+  pb::DatasetList expire_datasets(const std::string& prefix, double min_age_seconds, std::uint32_t keep_count,
+                                  bool dry_run);
+
+  // Leases survive a failover.
+  pb::ReadLease acquire_lease(const std::string& name);
+  // Returns the lease without its manifest. Throws NotFoundError if it has expired.
+  pb::ReadLease renew_lease(std::uint64_t lease_id);
+  // Ignores an unknown lease.
+  void release_lease(std::uint64_t lease_id);
+
+  pb::NodeList list_nodes() const;
+  // A draining worker serves its replicas, but gets no new data, and repair moves its replicas to other workers.
+  void set_node_draining(const std::string& worker, bool is_draining);
+  // Forgets a worker that is down. Throws RefusedError if it is up.
+  void forget_node(const std::string& worker);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,161 @@
+#include "coordinator/leader/job_queue.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "util/name.h"
+#include "util/random_id.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// Priority and deadline do not affect the result, so a retry may change them.
+bool have_same_arguments(pb::JobRequest left, const pb::JobRequest& right) {
+  left.set_priority(right.priority());
+  left.set_deadline_seconds(right.deadline_seconds());
+  return google::protobuf::util::MessageDifferencer::Equivalent(left, right) && left.kind_case() == right.kind_case();
+}
+
+}  // namespace
+
+JobQueue::JobQueue(ClusterState& cluster, catalog::CatalogEntries& entries) : cluster_(cluster) {
+  std::vector<pb::JobRecord> records = take_catalog_entries<pb::JobRecord>(entries, kJobPrefix);
+  std::ranges::sort(records, {}, &pb::JobRecord::sequence);
+  for (pb::JobRecord& record : records) {
+    last_sequence_ = record.sequence();
+    restore_job(std::move(record), entries);
+  }
+  for (const auto& [job_id, job] : jobs_) {
+    const auto entry = entries.find(make_catalog_key(kSortPrefix, job_id));
+    if (entry != entries.end()) job->start(parse_catalog_entry<pb::SortProgress>(*entry));
+  }
+}
+
+void JobQueue::restore_job(pb::JobRecord record, catalog::CatalogEntries& entries) {
+  const std::string job_id = record.status().job_id();
+  if (is_terminal_state(record.status().state())) {
+    cluster_.history.restore_job(std::move(record), std::move(entries[make_catalog_key(kJobDetailPrefix, job_id)]));
+    return;
+  }
+  JobRunner& job = *(jobs_[job_id] = std::make_unique<JobRunner>(cluster_, std::move(record)));
+  job.add_event("coordinator_failover", "a new leader has taken over the job");
+  const pb::JobRequest& request = job.get_request();
+  if (job.get_output_dataset_id() != 0 && !request.has_put() && !request.has_sort()) {
+    job.stage_new_output_dataset();
+  }
+}
+
+void JobQueue::check_names(const pb::JobRequest& request) const {
+  const RequestNames names = get_request_names(request);
+  for (const std::string& input : names.inputs) validate_name("dataset name", input);
+  if (names.has_output) validate_name("dataset name", names.output);
+  for (const std::string& input : names.inputs) cluster_.datasets.get_by_name(input);
+  check_output_name(cluster_.datasets, names);
+  if (!names.has_output || names.replaces_output) return;
+  for (const auto& [job_id, job] : jobs_) {
+    // The client of a put may have died. It must not keep its own retry from taking the name.
+    if (!job->get_request().has_put() && get_request_names(job->get_request()).output == names.output) {
+      throw RefusedError("dataset {} is the output of the unfinished job {}", names.output, job_id);
+    }
+  }
+}
+
+const pb::JobRequest* JobQueue::find_request(const std::string& job_id) const {
+  if (const JobRunner* job = find_job(job_id)) return &job->get_request();
+  const pb::JobRecord* record = cluster_.history.find_record(job_id);
+  return record == nullptr ? nullptr : &record->status().request();
+}
+
+std::string JobQueue::submit_job(pb::JobRequest request) {
+  TermState& term = cluster_.term;
+  const std::string kind = get_job_kind(request);
+  if (request.job_id().empty()) request.set_job_id(kind + "-" + format_id(term.environment.generate_id()));
+  std::string job_id = request.job_id();
+  validate_name("job_id", job_id);
+  if (!std::isfinite(request.deadline_seconds()) || request.deadline_seconds() < 0) {
+    throw InvalidInputError("deadline_seconds={} is negative or not finite", request.deadline_seconds());
+  }
+  if (const pb::JobRequest* earlier_request = find_request(job_id)) {
+    if (have_same_arguments(*earlier_request, request)) return job_id;
+    throw RefusedError("job_id={} belongs to a {} job with other arguments", job_id, get_job_kind(*earlier_request));
+  }
+  check_names(request);
+  if (is_full()) {
+    throw RefusedError("the queue holds max_unfinished_job_count={} jobs", kMaxJobCount);
+  }
+
+  pb::JobRecord record;
+  record.set_sequence(++last_sequence_);
+  const RequestNames names = get_request_names(request);
+  if (names.has_output) record.set_output_dataset_id(term.environment.generate_id());
+  for (const std::string& input : names.inputs) {
+    (*record.mutable_input_dataset_ids())[input] = cluster_.datasets.get_by_name(input)->get_id();
+  }
+  pb::JobStatus& status = *record.mutable_status();
+  status.set_job_id(job_id);
+  status.set_kind(kind);
+  status.set_phase("queued");
+  status.set_submitted_unix_ms(term.environment.get_unix_ms());
+  *status.mutable_request() = std::move(request);
+
+  auto job = std::make_unique<JobRunner>(cluster_, std::move(record));
+  job->validate_request();
+  job->stage_record();
+  term.catalog.commit();
+  term.record_event(job_id, "job_submitted", kind);
+  jobs_[job_id] = std::move(job);
+  needs_scheduling_ = true;
+  return job_id;
+}
+
+JobRunner* JobQueue::find_job(const std::string& job_id) const {
+  const auto entry = jobs_.find(job_id);
+  return entry == jobs_.end() || entry->second->is_finished() ? nullptr : entry->second.get();
+}
+
+pb::JobStatus JobQueue::get_status(const JobRunner& job) const {
+  if (job.is_running() || job.get_request().deadline_seconds() == 0) return job.get_status();
+  const JobRunner* data_job = choose_data_job();
+  return job.get_status(data_job != nullptr && data_job->is_running() ? data_job->get_status().remaining_seconds() : 0);
+}
+
+void JobQueue::handle_tick() {
+  for (const auto& [job_id, job] : jobs_) job->handle_tick();
+  needs_scheduling_ = true;
+}
+
+JobRunner* JobQueue::choose_data_job() const {
+  const auto get_rank = [](const JobRunner& job) {
+    return std::tuple(!job.is_running(), -std::int64_t{job.get_request().priority()}, job.get_record().sequence());
+  };
+  JobRunner* chosen = nullptr;
+  for (const auto& [job_id, job] : jobs_) {
+    if (!job->get_request().has_put() && (chosen == nullptr || get_rank(*job) < get_rank(*chosen))) chosen = job.get();
+  }
+  return chosen;
+}
+
+bool JobQueue::schedule_jobs() {
+  const bool has_job_ended =
+      std::exchange(scheduled_end_count_, cluster_.history.get_staged_count()) != cluster_.history.get_staged_count();
+  if (!needs_scheduling_ && !has_job_ended) return false;
+  bool has_changed = std::erase_if(jobs_, [](const auto& entry) { return entry.second->is_finished(); }) > 0;
+  needs_scheduling_ = false;
+  if (cluster_.membership.is_awaiting_workers()) return has_changed;
+
+  // A job that was waiting for the space of a retired dataset gets it first.
+  cluster_.datasets.stage_unpinned_deletions();
+  cluster_.term.catalog.commit();
+  const JobRunner* data_job = choose_data_job();
+  for (const auto& [job_id, job] : jobs_) {
+    if (job->is_running() || !(job.get() == data_job || job->get_request().has_put())) continue;
+    job->start();
+    has_changed |= job->is_running() || job->is_finished();
+  }
+  return has_changed;
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "coordinator/leader/job_runner.h"
+
+namespace pipesort::coordinator {
+
+// The unfinished jobs. Put jobs run as soon as they are submitted; the others run one at a time, by priority and then
+// in order of submission.
+class JobQueue {
+ public:
+  static constexpr std::size_t kMaxJobCount = 1000;
+
+  // Takes the jobs out of `entries`, passes the finished ones to the history, and resumes a sort that had started.
+  JobQueue(ClusterState& cluster, catalog::CatalogEntries& entries);
+
+  // Commits a new job, unless one has the same ID and arguments. Returns the ID.
+  std::string submit_job(pb::JobRequest request);
+  // Throws what submit_job() would throw for the names in `request`.
+  void check_names(const pb::JobRequest& request) const;
+
+  bool is_full() const { return jobs_.size() >= kMaxJobCount; }
+  // Returns null unless the job is unfinished.
+  JobRunner* find_job(const std::string& job_id) const;
+  const std::map<std::string, std::unique_ptr<JobRunner>>& get_jobs() const { return jobs_; }
+  // The remaining time of a queued job with a deadline includes that of the running job.
+  pb::JobStatus get_status(const JobRunner& job) const;
+
+  void handle_tick();
+  // Destroys the finished jobs, and starts those whose turn it is. Returns whether a job was started or destroyed.
+  // Takes constant time unless something has changed.
+  bool schedule_jobs();
+
+ private:
+  void restore_job(pb::JobRecord record, catalog::CatalogEntries& entries);
+  const pb::JobRequest* find_request(const std::string& job_id) const;
+  JobRunner* choose_data_job() const;
+
+  ClusterState& cluster_;
+  std::map<std::string, std::unique_ptr<JobRunner>> jobs_;
+  std::uint64_t last_sequence_ = 0;
+  bool needs_scheduling_ = true;
+  std::uint64_t scheduled_end_count_ = 0;
+};
+
+}  // namespace pipesort::coordinator

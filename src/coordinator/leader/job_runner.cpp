@@ -1,0 +1,295 @@
+#include "coordinator/leader/job_runner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/jobs/create_job.h"
+#include "coordinator/sort/sort_job.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+constexpr std::uint32_t kManifestFormatVersion = 1;
+constexpr int kMaxEventCount = 100;
+// Below this progress, the time so far says little about the remaining time.
+constexpr double kMinExtrapolatedProgress = 0.02;
+
+}  // namespace
+
+void check_output_name(const DatasetRegistry& datasets, const RequestNames& names) {
+  if (names.has_output && !names.replaces_output && datasets.has_name(names.output)) {
+    throw RefusedError("dataset {} already exists: remove it, or use --replace", names.output);
+  }
+}
+
+JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record)
+    : cluster_(cluster), term_(cluster.term), record_(std::move(record)) {
+  record_.mutable_status()->set_state(pb::JobStatus::queued);
+  for (const auto& [name, dataset_id] : record_.input_dataset_ids()) {
+    pins_.push_back(cluster_.datasets.find_by_id(dataset_id));
+  }
+}
+
+JobRunner::~JobRunner() { cluster_.space.release_space(record_.status().job_id()); }
+
+std::unique_ptr<Job> JobRunner::make_job(pb::SortProgress progress) {
+  if (get_request().has_sort()) return std::make_unique<SortJob>(get_request().sort(), *this, std::move(progress));
+  return create_job(get_request(), *this);
+}
+
+void JobRunner::validate_request() {
+  const std::unique_ptr<Job> job = make_job({});
+  // Only a deadline needs the estimate, which takes time linear in the number of workers.
+  if (get_request().deadline_seconds() > 0) record_.set_predicted_seconds(job->predict_seconds());
+}
+
+void JobRunner::stage_record() {
+  term_.catalog.put(make_catalog_key(kJobPrefix, get_job_id()), record_);
+  staged_phase_ = record_.status().phase();
+}
+
+void JobRunner::stage_new_output_dataset() {
+  cluster_.collector.stage_tombstone(record_.output_dataset_id(), pb::DatasetCommand::abandon);
+  record_.set_output_dataset_id(generate_id());
+  stage_record();
+}
+
+std::optional<Error> JobRunner::run_guarded(const std::function<void()>& action) {
+  try {
+    action();
+    return std::nullopt;
+  } catch (const Error& error) {
+    abort(error.get_code(), error.what());
+    return error;
+  }
+}
+
+void JobRunner::start(pb::SortProgress progress) {
+  record_progress();
+  if (!get_request().has_put()) cluster_.utilization.start_job(get_seconds() - get_elapsed_seconds(), get_seconds());
+  run_guarded([&] {
+    check_output_name(cluster_.datasets, get_request_names(get_request()));
+    job_ = make_job(std::move(progress));
+    record_.mutable_status()->set_state(pb::JobStatus::running);
+    try {
+      job_->start();
+      if (record_.has_put_commit()) job_->commit_put(record_.put_commit());
+    } catch (const InsufficientSpaceError&) {
+      if (!cluster_.collector.is_reclaiming_space()) throw;
+      job_.reset();
+      record_.mutable_status()->set_state(pb::JobStatus::queued);
+      set_phase("queued");
+    }
+    if (is_running() && record_.status().phase() == "queued") set_phase(record_.status().kind());
+  });
+}
+
+void JobRunner::handle_tick() {
+  if (!is_running()) return;
+  run_guarded([this] {
+    if (get_seconds() - progress_seconds_ > term_.options.no_progress_timeout_seconds) {
+      const std::string message = fmt::format("no task has advanced in phase={} for no_progress_timeout={} s",
+                                              record_.status().phase(), term_.options.no_progress_timeout_seconds);
+      add_event("no_progress_timeout", message);
+      throw Error(ErrorCode::kFailed, "{}", message);
+    }
+    job_->handle_tick();
+  });
+  // A new leader adds the time since the stored phase began to that phase. Storing it here, and not in set_phase(),
+  // spares a short job most of these commits.
+  if (is_running() && record_.status().phase() != staged_phase_) stage_record();
+}
+
+void JobRunner::run_put_request(const std::function<void()>& action) {
+  if (!is_running()) throw UnavailableError("job {} is waiting for workers or disk space", get_job_id());
+  record_progress();
+  if (const std::optional<Error> error = run_guarded(action)) throw Error(*error);
+}
+
+pb::PutAllocation JobRunner::allocate_put_files(const pb::PutAllocationRequest& request) {
+  pb::PutAllocation allocation;
+  run_put_request([&] { allocation = job_->allocate_put_files(request); });
+  return allocation;
+}
+
+void JobRunner::commit_put(const pb::PutCommitRequest& request) {
+  run_put_request([&] {
+    if (record_.has_put_commit()) return;
+    *record_.mutable_put_commit() = request;
+    stage_record();
+    term_.catalog.commit();
+    job_->commit_put(request);
+  });
+}
+
+ManifestPointer JobRunner::get_input(const std::string& name) const {
+  return cluster_.datasets.find_by_id(record_.input_dataset_ids().at(name))->get_manifest();
+}
+
+std::vector<ManifestPointer> JobRunner::pin_all_datasets() {
+  std::vector<ManifestPointer> manifests;
+  for (const DatasetPin& dataset : cluster_.datasets.list_named()) {
+    pins_.push_back(dataset);
+    manifests.push_back(dataset->get_manifest());
+  }
+  return manifests;
+}
+
+void JobRunner::reserve_space(const SpaceRequirement& requirement) {
+  cluster_.space.reserve_space(get_job_id(), requirement);
+}
+
+TaskId JobRunner::start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) {
+  const auto entry = get_workers().find(worker);
+  const TaskId task_id = generate_id();
+  spec.set_job_id(get_job_id());
+  add_task({.task_id = task_id,
+            .worker = worker,
+            .incarnation = entry == get_workers().end() ? 0 : entry->second.incarnation,
+            .build_spec = [spec = std::move(spec)]() mutable -> pb::TaskSpec& { return spec; },
+            .callback = std::move(callback)});
+  return task_id;
+}
+
+void JobRunner::add_task(TaskDefinition definition) {
+  if (is_finished()) return;
+  definition.callback = [this, worker = definition.worker, callback = std::move(definition.callback)](
+                            const pb::TaskReport& report) { handle_report(worker, callback, report); };
+  usage_.add_task(definition.task_id, definition.worker);
+  cluster_.tasks.add_task(std::move(definition));
+}
+
+void JobRunner::handle_report(const std::string& worker, const TaskCallback& callback, const pb::TaskReport& report) {
+  if (usage_.apply_report(report)) record_progress();
+  if (report.state() == pb::TaskReport::failed && report.failure().cause() == pb::TaskFailure::bad_replica) {
+    mark_replica_bad(worker, report.failure().file_id());
+  }
+  run_guarded([&] { callback(report); });
+}
+
+void JobRunner::release_task(TaskId task_id) {
+  usage_.remove_task(task_id);
+  cluster_.tasks.release_task(task_id);
+}
+
+void JobRunner::mark_replica_bad(const std::string& worker, std::uint64_t file_id) {
+  cluster_.membership.set_replica_bad(worker, file_id, true);
+}
+
+double JobRunner::get_elapsed_seconds() const {
+  // The clock of this leader may be behind that of the previous one.
+  const std::int64_t elapsed_ms = term_.environment.get_unix_ms() - record_.status().submitted_unix_ms();
+  return std::max(static_cast<double>(elapsed_ms) / 1000, record_.status().elapsed_seconds());
+}
+
+void JobRunner::add_phase_time(pb::JobStatus& status) const {
+  const double elapsed_seconds = get_elapsed_seconds();
+  (*status.mutable_phases())[status.phase()] += elapsed_seconds - status.elapsed_seconds();
+  status.set_elapsed_seconds(elapsed_seconds);
+}
+
+void JobRunner::set_phase(const std::string& phase) {
+  if (phase == record_.status().phase()) return;
+  add_phase_time(*record_.mutable_status());
+  record_.mutable_status()->set_phase(phase);
+  term_.environment.notify_job_changed(get_job_id());
+}
+
+void JobRunner::add_event(const std::string& kind, const std::string& message) {
+  pb::JobStatus& status = *record_.mutable_status();
+  ++(*status.mutable_counters())[kind];
+  // The first events show the cause, and the last ones the present state.
+  if (status.events_size() >= kMaxEventCount) status.mutable_events()->DeleteSubrange(kMaxEventCount / 2, 1);
+  pb::JobEvent& event = *status.add_events();
+  event.set_elapsed_seconds(get_elapsed_seconds());
+  event.set_kind(kind);
+  event.set_message(message);
+  term_.record_event(get_job_id(), kind, message);
+}
+
+pb::JobStatus JobRunner::get_status(double wait_seconds) const {
+  pb::JobStatus status = record_.status();
+  add_phase_time(status);
+  if (job_) {
+    usage_.fill_nodes(status);
+    job_->fill_status(status);
+    if (!get_request().has_put()) cluster_.utilization.fill_job_status(status);
+  }
+  if (status.state() == pb::JobStatus::succeeded) status.set_progress(1);
+  if (is_finished()) {
+    status.clear_remaining_seconds();
+  } else if (!is_running()) {
+    status.set_remaining_seconds(wait_seconds + record_.predicted_seconds());
+  } else if (status.remaining_seconds() == 0 && status.progress() >= kMinExtrapolatedProgress) {
+    const double running_seconds = status.elapsed_seconds() - (*status.mutable_phases())["queued"];
+    status.set_remaining_seconds(running_seconds * (1 - status.progress()) / status.progress());
+  }
+  const double deadline_seconds = get_request().deadline_seconds();
+  status.set_deadline_at_risk(deadline_seconds > 0 &&
+                              status.elapsed_seconds() + status.remaining_seconds() > deadline_seconds);
+  return status;
+}
+
+void JobRunner::commit_progress(const pb::SortProgress& progress) {
+  stage_record();
+  cluster_.membership.stage_changed_records();
+  term_.catalog.put(make_catalog_key(kSortPrefix, get_job_id()), progress);
+  term_.catalog.commit();
+}
+
+void JobRunner::update_placement(pb::Manifest manifest,
+                                 const std::vector<std::pair<std::string, std::uint64_t>>& rewritten_replicas) {
+  cluster_.datasets.stage_placement(std::move(manifest));
+  for (const auto& [worker, file_id] : rewritten_replicas) cluster_.membership.set_replica_bad(worker, file_id, false);
+  term_.catalog.commit();
+}
+
+void JobRunner::stage_end(pb::JobStatus::State state) {
+  record_.mutable_status()->set_state(state);
+  pb::JobRecord final_record = record_;
+  final_record.clear_put_commit();
+  *final_record.mutable_status() = get_status();
+  cluster_.history.stage_job(std::move(final_record));
+  cluster_.membership.stage_changed_records();
+  if (get_request().has_sort()) term_.catalog.erase(make_catalog_key(kSortPrefix, get_job_id()));
+  term_.catalog.run_after_commit([this, state] {
+    term_.environment.notify_job_changed(get_job_id());
+    term_.record_event(
+        get_job_id(), "job_" + pb::JobStatus::State_Name(state),
+        state == pb::JobStatus::succeeded ? record_.status().kind() : record_.status().error().message());
+    for (const TaskId task_id : usage_.list_task_ids()) release_task(task_id);
+  });
+}
+
+void JobRunner::publish(pb::Manifest manifest) {
+  const RequestNames names = get_request_names(get_request());
+  check_output_name(cluster_.datasets, names);
+  pb::DatasetHeader& header = *manifest.mutable_header();
+  header.set_format_version(kManifestFormatVersion);
+  header.set_name(names.output);
+  header.set_dataset_id(record_.output_dataset_id());
+  header.set_created_unix_ms(term_.environment.get_unix_ms());
+  header.set_job_id(get_job_id());
+  stage_end(pb::JobStatus::succeeded);
+  cluster_.datasets.stage_publication(std::move(manifest));
+  term_.catalog.commit();
+}
+
+void JobRunner::succeed() {
+  stage_end(pb::JobStatus::succeeded);
+  term_.catalog.commit();
+}
+
+void JobRunner::abort(ErrorCode code, const std::string& message) {
+  if (is_finished()) return;
+  pb::Error& error = *record_.mutable_status()->mutable_error();
+  error.set_code(static_cast<std::uint32_t>(code));
+  error.set_message(message);
+  stage_end(code == ErrorCode::kCancelled ? pb::JobStatus::cancelled : pb::JobStatus::failed);
+  if (record_.output_dataset_id() != 0) {
+    cluster_.collector.stage_tombstone(record_.output_dataset_id(), pb::DatasetCommand::abandon);
+  }
+  term_.catalog.commit();
+}
+
+}  // namespace pipesort::coordinator

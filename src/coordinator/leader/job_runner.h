@@ -1,0 +1,93 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "coordinator/core/cluster_state.h"
+#include "coordinator/core/job_usage.h"
+#include "coordinator/core/names.h"
+#include "coordinator/core/resumable_job_context.h"
+
+namespace pipesort::coordinator {
+
+// Throws RefusedError if the request has an output whose name is taken, and does not replace it.
+void check_output_name(const DatasetRegistry& datasets, const RequestNames& names);
+
+// Takes one job from the queue to its committed terminal state, and gives it its context.
+class JobRunner final : public ResumableJobContext {
+ public:
+  // Pins the inputs of `record`.
+  JobRunner(ClusterState& cluster, pb::JobRecord record);
+  ~JobRunner() override;
+
+  const pb::JobRecord& get_record() const { return record_; }
+  const pb::JobRequest& get_request() const { return record_.status().request(); }
+  bool is_running() const { return record_.status().state() == pb::JobStatus::running; }
+  bool is_finished() const { return is_terminal_state(record_.status().state()); }
+  // `wait_seconds` is how much longer a queued job is expected to wait.
+  pb::JobStatus get_status(double wait_seconds = 0) const;
+
+  // Throws if the job's constructor does. Records the predicted time of a job with a deadline.
+  void validate_request();
+  void stage_record();
+  // Stages the change from the previous leader's attempt, whose files are deleted, to a new output dataset ID.
+  void stage_new_output_dataset();
+
+  // `progress` is what a sort has committed under an earlier leader. The job stays queued if it lacks space that may be
+  // about to become free.
+  void start(pb::SortProgress progress = {});
+  void handle_tick();
+  // `code` is kCancelled or the reason of a failure.
+  void abort(ErrorCode code, const std::string& message);
+  pb::PutAllocation allocate_put_files(const pb::PutAllocationRequest& request);
+  void commit_put(const pb::PutCommitRequest& request);
+
+  const std::string& get_job_id() const override { return record_.status().job_id(); }
+  const CoordinatorOptions& get_options() const override { return term_.options; }
+  double get_seconds() const override { return term_.get_seconds(); }
+  std::uint64_t generate_id() override { return term_.environment.generate_id(); }
+  const WorkerMap& get_workers() const override { return cluster_.membership.get_workers(); }
+  const Membership& get_membership() const override { return cluster_.membership; }
+  const SpaceLedger& get_space_ledger() const override { return cluster_.space; }
+  std::uint64_t get_output_dataset_id() const override { return record_.output_dataset_id(); }
+  ManifestPointer get_input(const std::string& name) const override;
+  std::vector<ManifestPointer> pin_all_datasets() override;
+  void reserve_space(const SpaceRequirement& requirement) override;
+  TaskId start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) override;
+  void add_task(TaskDefinition definition) override;
+  void send_update(TaskId task_id) override { cluster_.tasks.send_update(task_id); }
+  void release_task(TaskId task_id) override;
+  void mark_replica_bad(const std::string& worker, std::uint64_t file_id) override;
+  void set_phase(const std::string& phase) override;
+  void add_event(const std::string& kind, const std::string& message) override;
+  void record_progress() override { progress_seconds_ = get_seconds(); }
+  void commit_progress(const pb::SortProgress& progress) override;
+  void update_placement(pb::Manifest manifest,
+                        const std::vector<std::pair<std::string, std::uint64_t>>& rewritten_replicas) override;
+  void publish(pb::Manifest manifest) override;
+  void succeed() override;
+
+ private:
+  std::unique_ptr<Job> make_job(pb::SortProgress progress);
+  // Runs code of the job. An Error fails the job, and is returned.
+  std::optional<Error> run_guarded(const std::function<void()>& action);
+  void run_put_request(const std::function<void()>& action);
+  void handle_report(const std::string& worker, const TaskCallback& callback, const pb::TaskReport& report);
+  double get_elapsed_seconds() const;
+  void add_phase_time(pb::JobStatus& status) const;
+  // Stages the terminal state. The tasks are released after the commit, before any DatasetCommand staged later.
+  void stage_end(pb::JobStatus::State state);
+
+  ClusterState& cluster_;
+  TermState& term_;
+  // Has the phases that have ended, and no nodes.
+  pb::JobRecord record_;
+  std::string staged_phase_;
+  std::vector<DatasetPin> pins_;
+  JobUsage usage_;
+  double progress_seconds_ = 0;
+  // Last, because its destructor may call this context.
+  std::unique_ptr<Job> job_;
+};
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,62 @@
+#include "coordinator/leader/repair_trigger.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "util/random_id.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+constexpr std::int32_t kAutomaticPriority = std::numeric_limits<std::int32_t>::min();
+constexpr double kChecksPerDelay = 6;
+constexpr int kMaxDoublingCount = 6;
+
+}  // namespace
+
+bool RepairTrigger::has_repairable_dataset() const {
+  return std::ranges::any_of(cluster_.datasets.list_named(), [this](const DatasetPin& dataset) {
+    return dataset->get_condition(cluster_.membership).is_repairable;
+  });
+}
+
+void RepairTrigger::handle_tick() {
+  JobRunner* repair = nullptr;
+  bool has_deadline_job = false;
+  for (const auto& [job_id, job] : queue_.get_jobs()) {
+    const pb::JobRequest& request = job->get_request();
+    if (request.has_repair()) repair = job.get();
+    has_deadline_job |= request.deadline_seconds() > 0 && !request.has_put() && !job->is_finished();
+  }
+  if (repair != nullptr) {
+    if (has_deadline_job && repair->is_running() && repair->get_request().priority() == kAutomaticPriority) {
+      repair->abort(ErrorCode::kCancelled, "the automatic repair was postponed for a job with a deadline");
+    }
+    return;
+  }
+
+  const double now = cluster_.term.get_seconds();
+  const double delay_seconds = cluster_.term.options.repair_delay_seconds;
+  if (now - checked_seconds_ < delay_seconds / kChecksPerDelay || cluster_.membership.is_awaiting_workers()) return;
+  checked_seconds_ = now;
+  if (!has_repairable_dataset()) {
+    repairable_since_seconds_.reset();
+    attempt_count_ = 0;
+    return;
+  }
+  repairable_since_seconds_ = repairable_since_seconds_.value_or(now);
+  const double wait_seconds = std::ldexp(delay_seconds, std::min(attempt_count_, kMaxDoublingCount));
+  if (now - *repairable_since_seconds_ < wait_seconds || queue_.is_full()) return;
+
+  repairable_since_seconds_.reset();
+  ++attempt_count_;
+  pb::JobRequest request;
+  request.set_job_id("auto-repair-" + format_id(cluster_.term.environment.generate_id()));
+  request.set_priority(kAutomaticPriority);
+  request.mutable_repair();
+  cluster_.term.record_event(queue_.submit_job(request), "repair_triggered",
+                             fmt::format("datasets have lacked replicas for {} s", wait_seconds));
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,66 @@
+#include "coordinator/leader/worker_protocol.h"
+
+#include "util/utf8.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+void reject_connection(ClusterState& cluster, ConnectionId connection, const std::string& reason) {
+  cluster.term.record_event("", "connection_rejected", reason);
+  cluster.membership.remove_connection(connection);
+  cluster.term.environment.close_connection(connection);
+}
+
+void apply_registration(ClusterState& cluster, ConnectionId connection, const pb::Registration& registration) {
+  const WorkerInfo* worker = nullptr;
+  try {
+    worker = &cluster.membership.register_worker(connection, registration);
+  } catch (const Error& error) {
+    pb::CoordinatorMessage response;
+    response.set_refusal(replace_invalid_utf8(error.what()));
+    cluster.term.environment.send_message(connection, response);
+    reject_connection(cluster, connection, error.what());
+    return;
+  }
+  cluster.utilization.remove_worker(worker->name);
+  cluster.tasks.reconcile_tasks(*worker, registration);
+  cluster.datasets.reconcile_inventory(registration);
+  // Jobs learn of a restart before anything else can rely on the worker being live.
+  cluster.tasks.deliver_losses();
+  for (const pb::TaskReport& report : registration.tasks()) cluster.tasks.handle_report(*worker, report);
+}
+
+void apply_heartbeat(ClusterState& cluster, ConnectionId connection, const WorkerInfo& worker,
+                     const pb::Heartbeat& heartbeat) {
+  cluster.membership.apply_heartbeat(connection, heartbeat);
+  cluster.utilization.add_heartbeat(worker.name, cluster.term.get_seconds(), heartbeat, worker.hardware);
+  for (const std::uint64_t dataset_id : heartbeat.settled_dataset_ids()) {
+    cluster.collector.mark_settled(worker.name, dataset_id);
+  }
+  for (const pb::TaskReport& report : heartbeat.tasks()) cluster.tasks.handle_report(worker, report);
+}
+
+}  // namespace
+
+void apply_worker_message(ClusterState& cluster, ConnectionId connection, const pb::WorkerMessage& message) {
+  const WorkerInfo* worker = cluster.membership.find_worker(connection);
+  if (worker == nullptr && message.has_registration()) {
+    apply_registration(cluster, connection, message.registration());
+  } else if (worker != nullptr && message.has_heartbeat()) {
+    apply_heartbeat(cluster, connection, *worker, message.heartbeat());
+  } else if (worker != nullptr || !message.has_heartbeat()) {
+    reject_connection(cluster, connection, "expected one registration, and then only heartbeats");
+  } else {
+    // A heartbeat that was in flight when the connection was closed.
+    cluster.term.environment.close_connection(connection);
+  }
+}
+
+void apply_failure_timeouts(ClusterState& cluster) {
+  for (const std::string& worker : cluster.membership.detect_failures()) {
+    cluster.utilization.remove_worker(worker);
+    cluster.tasks.handle_worker_lost(worker);
+  }
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "exchange/relay_topology.h"
+#include "net/transport/transport.h"
+#include "util/memory_arena.h"
+#include "util/numeric.h"
+
+namespace pipesort::exchange {
+
+struct ExchangeMember {
+  // "host:port".
+  std::string address;
+  // Distinct for each member.
+  std::uint64_t incarnation = 0;
+};
+
+struct RelayOptions {
+  // The same on all members.
+  RelayTopology topology;
+  // The relay takes the sum of these from the arena: pages for arriving frames, and pages that it holds back to forward
+  // them in batches.
+  std::size_t receive_page_count = 0;
+  std::size_t held_page_count = 0;
+};
+
+struct ExchangeOptions {
+  std::uint64_t round_id = 0;
+  std::vector<ExchangeMember> members;
+  std::uint32_t member_index = 0;
+  // The same on all members. Each receive page takes this size, rounded up to kIoAlignment, from the arena.
+  std::size_t page_size = 0;
+  std::size_t receive_page_count = 0;
+  // send() holds up to this many pages back, so that they leave in batches.
+  std::size_t held_page_count = 0;
+  // Present in a two-hop exchange.
+  std::optional<RelayOptions> relay;
+  std::chrono::milliseconds failure_timeout{10'000};
+  // Limits on what this receiver has granted and not yet received. At least one page is always allowed.
+  std::size_t max_granted_bytes = 4 * kMiB;
+  // Further senders are admitted only while less than 256 KiB is granted.
+  std::size_t max_grantee_count = 4;
+  // Optional. Runs on the event loop thread when is_sealed(), is_delivered() or get_unreachable_members() changes.
+  std::function<void()> on_change;
+};
+
+// One member's end of the all-to-all page transfer of a round. Every member must construct its Exchange before any
+// member sends, and keep it until all have finished. Thread-safe.
+//
+// The epoch is the number of members that have left the round. The receiver seals when the latest end marker of every
+// remaining member has exactly its epoch, and all pages that those markers count have arrived. After that it
+// acknowledges further markers at once, and their pages are dropped. The receive pages return to the arena as soon as
+// the exchange is sealed or destroyed and the last page is released.
+//
+// With options.relay, each page passes through a member of its receiver's group, and so do the end markers. A member is
+// then connected only to its group and to about one member of each other group. A relay keeps its pages until the
+// exchange is destroyed.
+class Exchange {
+ public:
+  // Waits until `arena` has room for the receive pages, and starts to connect to the other members.
+  Exchange(net::Transport& transport, const std::shared_ptr<MemoryArena>& arena, const ExchangeOptions& options,
+           const std::stop_token& stop = {});
+  // Drops the queued pages. No other call may be in progress.
+  ~Exchange();
+
+  // Queues the first size() bytes of `page`, and releases it once they are written to the socket. Does not block.
+  // A page for this member is copied into a receive page in turn with the other senders, so the receiver never holds
+  // the caller's pages. A page for a lost member is dropped. Throws InvalidInputError unless 0 < size() <= page_size.
+  void send(std::uint32_t member_index, Buffer page);
+
+  // Queues the pages that send() holds back.
+  void flush();
+
+  // Flushes, and sends an end marker that counts all pages passed to send() so far. `epoch` must not decrease.
+  void finish_sending(std::uint32_t epoch);
+
+  // Waits for `max_page_count` pages and returns them, from any senders. Returns fewer if all receive pages are in use,
+  // so that no more can arrive, or if the exchange is sealed. Returns none only when sealed and drained.
+  // Destroying a page lets the next one arrive. Throws CancelledError.
+  std::vector<Buffer> receive(std::size_t max_page_count, const std::stop_token& stop);
+
+  // Stops all traffic with these members, and sets the epoch to the length of the list, which is cumulative. Pages that
+  // have already arrived from them are still returned by receive().
+  void remove_members(std::span<const std::uint32_t> lost_member_indexes);
+
+  // Once true, it stays true. receive() may still have pages.
+  bool is_sealed() const;
+
+  // Returns the epoch in which the exchange has sealed, which it must have.
+  std::uint32_t get_sealed_epoch() const;
+
+  // Returns whether a member of this member's group left before the seal, so that pages of remaining senders may be
+  // missing. Final once the exchange is sealed.
+  bool has_lost_relay() const;
+
+  // Returns whether every remaining member of the first hop has acknowledged this member's end marker of `epoch`, or a
+  // later one.
+  bool is_delivered(std::uint32_t epoch) const;
+
+  // Waits for is_delivered(epoch). Throws CancelledError.
+  void wait_until_delivered(std::uint32_t epoch, const std::stop_token& stop);
+
+  // Returns, ascending, the remaining members with which pages were lost or corrupted, or that have been silent for
+  // `failure_timeout` while an answer was due. Back-pressure is not silence. A silent member that answers again leaves
+  // the list.
+  std::vector<std::uint32_t> get_unreachable_members() const;
+
+ private:
+  class State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace pipesort::exchange

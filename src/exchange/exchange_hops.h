@@ -1,0 +1,58 @@
+#pragma once
+
+#include "exchange/exchange_mailbox.h"
+#include "exchange/exchange_session.h"
+#include "exchange/page_batcher.h"
+
+namespace pipesort::exchange {
+
+// The event loop's side of an Exchange: one session for each hop, and the relay between them. Member indexes are those
+// of the round. For the event loop thread only.
+//
+// The relay forwards its receive pages without a copy, and an end marker once its own senders have all finished. It
+// never seals, because a member of its group may need the pages of a later epoch. The two hops share no connection and
+// no pool, and the second never waits for the first, so back-pressure cannot form a cycle.
+class ExchangeHops {
+ public:
+  // `relay_pool` is null in a direct exchange. Starts to connect, and closes the connections that the round does not
+  // use. Throws InvalidInputError for invalid members.
+  ExchangeHops(net::EventLoop& loop, ExchangeRouter& router, const ExchangeOptions& options,
+               std::shared_ptr<BufferPool> receive_pool, std::shared_ptr<BufferPool> relay_pool,
+               ExchangeMailbox& mailbox);
+
+  // `member_index` is the page's receiver, or its relay if there are two hops. Call update() after each of these.
+  void send(std::uint32_t member_index, ExchangePage page);
+  void finish_sending(std::uint32_t epoch) { get_first_hop().session->finish_sending(epoch); }
+  void remove_members(const std::vector<std::uint32_t>& lost_member_indexes);
+
+  void update();
+
+ private:
+  struct Hop {
+    // Returns the session's index of a member, or nothing if the member is not on this hop.
+    std::optional<std::uint32_t> find_index(std::uint32_t member_index) const;
+
+    // Ascending.
+    std::vector<std::uint32_t> member_indexes;
+    std::shared_ptr<ExchangeSession> session;
+  };
+
+  void create_relay_hop(net::EventLoop& loop, ExchangeRouter& router, const ExchangeOptions& options,
+                        std::shared_ptr<BufferPool> pool);
+  Hop& get_first_hop() { return hops_.back(); }
+  ExchangeSession& get_last_session() const { return *hops_.front().session; }
+  bool has_relay() const { return hops_.size() > 1; }
+  void forward_pages(std::vector<ExchangePage> pages);
+  void forward_marker();
+  void publish_status();
+
+  ExchangeMailbox& mailbox_;
+  const std::function<void()> on_change_;
+  // The hop to the receivers, followed by the hop to the relays if there is one.
+  std::vector<Hop> hops_;
+  std::optional<PageBatcher> relay_batcher_;
+  bool has_lost_relay_ = false;
+  ExchangeStatus status_;
+};
+
+}  // namespace pipesort::exchange

@@ -1,0 +1,56 @@
+#include "exchange/exchange_mailbox.h"
+
+#include <algorithm>
+
+namespace pipesort::exchange {
+
+void ExchangeMailbox::publish_pages(std::vector<ExchangePage> pages, bool is_exhausted) {
+  const std::lock_guard lock(mutex_);
+  for (ExchangePage& page : pages) pages_.push_back(std::move(page.buffer));
+  is_exhausted_ = is_exhausted;
+  if (!is_batch_ready(awaited_page_count_)) return;
+  awaited_page_count_ = SIZE_MAX;
+  pages_changed_.notify_all();
+}
+
+void ExchangeMailbox::publish_status(ExchangeStatus status) {
+  const std::lock_guard lock(mutex_);
+  status_ = std::move(status);
+  pages_changed_.notify_all();
+  status_changed_.notify_all();
+}
+
+std::vector<Buffer> ExchangeMailbox::receive(std::size_t max_page_count, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  wait_until(pages_changed_, lock, stop, [&] {
+    if (is_batch_ready(max_page_count)) return true;
+    awaited_page_count_ = std::min(awaited_page_count_, max_page_count);
+    return false;
+  });
+  const auto end = pages_.begin() + std::min(max_page_count, pages_.size());
+  std::vector<Buffer> batch(std::make_move_iterator(pages_.begin()), std::make_move_iterator(end));
+  pages_.erase(pages_.begin(), end);
+  return batch;
+}
+
+void ExchangeMailbox::wait_until_delivered(std::uint32_t epoch, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  wait_until(status_changed_, lock, stop, [&] { return status_.delivered_marker_number > epoch; });
+}
+
+ExchangeStatus ExchangeMailbox::get_status() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+void ExchangeMailbox::drop_pages() {
+  std::deque<Buffer> pages;
+  const std::lock_guard lock(mutex_);
+  pages.swap(pages_);
+}
+
+bool ExchangeMailbox::is_batch_ready(std::size_t page_count) const {
+  return status_.is_sealed || pages_.size() >= page_count || (is_exhausted_ && !pages_.empty());
+}
+
+}  // namespace pipesort::exchange

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "exchange/exchange_page.h"
+#include "util/wait.h"
+
+namespace pipesort::exchange {
+
+struct ExchangeStatus {
+  bool is_sealed = false;
+  std::uint32_t sealed_epoch = 0;
+  bool has_lost_relay = false;
+  // The epoch plus one of the latest marker that all remaining members have acknowledged, or zero.
+  std::uint32_t delivered_marker_number = 0;
+  std::vector<std::uint32_t> unreachable_member_indexes;
+
+  bool operator==(const ExchangeStatus&) const = default;
+};
+
+// What the event loop hands to the threads that use an Exchange: received pages and the status. Thread-safe.
+class ExchangeMailbox {
+ public:
+  // `is_exhausted` means that no more pages can arrive until some are released.
+  void publish_pages(std::vector<ExchangePage> pages, bool is_exhausted);
+  void publish_status(ExchangeStatus status);
+
+  // See the functions of Exchange.
+  std::vector<Buffer> receive(std::size_t max_page_count, const std::stop_token& stop);
+  void wait_until_delivered(std::uint32_t epoch, const std::stop_token& stop);
+  ExchangeStatus get_status() const;
+
+  void drop_pages();
+
+ private:
+  bool is_batch_ready(std::size_t page_count) const;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any pages_changed_;
+  std::condition_variable_any status_changed_;
+  std::deque<Buffer> pages_;
+  // The smallest batch that a thread has waited for since the last notification. Smaller batches wake nobody.
+  std::size_t awaited_page_count_ = SIZE_MAX;
+  bool is_exhausted_ = false;
+  ExchangeStatus status_;
+};
+
+}  // namespace pipesort::exchange

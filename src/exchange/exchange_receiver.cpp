@@ -1,0 +1,130 @@
+#include "exchange/exchange_receiver.h"
+
+#include <algorithm>
+
+#include "util/error.h"
+
+namespace pipesort::exchange {
+namespace {
+
+// A sender gets at most this fraction of the window, so that a slow one cannot set the rate for all.
+constexpr std::size_t kWindowShareCount = 4;
+// This much in flight causes almost no drops at a switch port, however many senders it comes from.
+constexpr std::size_t kMinInFlightBytes = 256 * kKiB;
+
+GrantLimits choose_grant_limits(const ExchangeOptions& options) {
+  const std::size_t window_page_count =
+      std::max<std::size_t>(1, std::min(options.max_granted_bytes / options.page_size, options.receive_page_count / 2));
+  const std::size_t share_count = std::clamp<std::size_t>(options.members.size() - 1, 1, kWindowShareCount);
+  return {.window_page_count = window_page_count,
+          .sender_page_count = divide_rounding_up(window_page_count, share_count),
+          .max_grantee_count = options.max_grantee_count,
+          .min_in_flight_page_count = kMinInFlightBytes / options.page_size};
+}
+
+}  // namespace
+
+ExchangeReceiver::ExchangeReceiver(const ExchangeOptions& options, std::shared_ptr<BufferPool> pool)
+    : page_size_(options.page_size),
+      pool_(std::move(pool)),
+      grants_(options.members.size(), choose_grant_limits(options)),
+      senders_(options.members.size()) {}
+
+bool ExchangeReceiver::apply_header(std::uint32_t sender_index, const pb::ExchangeHeader& header) {
+  Sender& sender = senders_[sender_index];
+  if (is_sealed()) return !std::exchange(sender.is_seal_reported, true);
+  if (header.has_resumed_page_count() && header.resumed_page_count() != grants_.get_received_count(sender_index)) {
+    mark_broken(sender_index);
+  }
+  if (!is_accepting(sender_index)) return false;
+  if (header.marker_number() > sender.marker_number) {
+    sender.marker_number = header.marker_number();
+    sender.marker_page_count = header.marker_page_count();
+  }
+  grants_.announce(sender_index, header.announced_page_count());
+  return try_acknowledge(sender_index);
+}
+
+void ExchangeReceiver::fill_header(std::uint32_t sender_index, pb::ExchangeHeader& header) const {
+  header.set_granted_page_count(grants_.get_granted_count(sender_index));
+  header.set_acknowledged_marker_number(senders_[sender_index].acknowledged_marker_number);
+  header.set_sealed(is_sealed());
+}
+
+std::optional<std::uint32_t> ExchangeReceiver::issue_grant() {
+  return is_sealed() ? std::nullopt : grants_.issue_grant(pool_->get_free_count());
+}
+
+std::vector<Buffer> ExchangeReceiver::try_start_frame(std::uint32_t sender_index,
+                                                      std::span<const std::uint32_t> page_sizes) {
+  for (const std::uint32_t size : page_sizes) {
+    if (size == 0 || size > page_size_) throw CorruptionError("page with size={}, expected 1 to {}", size, page_size_);
+  }
+  std::vector<Buffer> pages;
+  if (!grants_.try_start_frame(sender_index, page_sizes.size(), pool_->get_free_count())) return pages;
+  pages.reserve(page_sizes.size());
+  for (const std::uint32_t size : page_sizes) pages.emplace_back(pool_->try_acquire()).resize(size);
+  return pages;
+}
+
+bool ExchangeReceiver::finish_frame(std::uint32_t sender_index, std::size_t page_count) {
+  grants_.finish_frame(sender_index, page_count);
+  return try_acknowledge(sender_index);
+}
+
+void ExchangeReceiver::mark_broken(std::uint32_t sender_index) {
+  if (!is_accepting(sender_index)) return;
+  senders_[sender_index].state = State::kBroken;
+  grants_.reset_sender(sender_index);
+}
+
+void ExchangeReceiver::remove_sender(std::uint32_t sender_index) {
+  senders_[sender_index].state = State::kRemoved;
+  grants_.reset_sender(sender_index);
+}
+
+void ExchangeReceiver::set_epoch(std::uint32_t epoch) {
+  epoch_ = std::max(epoch_, epoch);
+  may_complete_ = true;
+}
+
+bool ExchangeReceiver::try_complete_epoch() {
+  if (!std::exchange(may_complete_, false) || is_sealed() || completed_marker_number_ > epoch_) return false;
+  const auto has_finished = [this](const Sender& sender) {
+    return sender.state == State::kRemoved ||
+           (sender.marker_number == epoch_ + 1 && sender.acknowledged_marker_number == sender.marker_number);
+  };
+  if (!std::ranges::all_of(senders_, has_finished)) return false;
+  completed_marker_number_ = epoch_ + 1;
+  return true;
+}
+
+bool ExchangeReceiver::is_accepting(std::uint32_t sender_index) const {
+  return !is_sealed() && senders_[sender_index].state == State::kAccepted;
+}
+
+bool ExchangeReceiver::is_broken(std::uint32_t sender_index) const {
+  return !is_sealed() && senders_[sender_index].state == State::kBroken;
+}
+
+bool ExchangeReceiver::has_open_grant(std::uint32_t sender_index) const {
+  return is_accepting(sender_index) &&
+         grants_.get_granted_count(sender_index) > grants_.get_received_count(sender_index);
+}
+
+bool ExchangeReceiver::is_sender_waiting(std::uint32_t sender_index) const {
+  return grants_.get_announced_count(sender_index) > grants_.get_received_count(sender_index);
+}
+
+bool ExchangeReceiver::try_acknowledge(std::uint32_t sender_index) {
+  Sender& sender = senders_[sender_index];
+  if (sender.acknowledged_marker_number == sender.marker_number ||
+      grants_.get_received_count(sender_index) < sender.marker_page_count) {
+    return false;
+  }
+  sender.acknowledged_marker_number = sender.marker_number;
+  may_complete_ = true;
+  return true;
+}
+
+}  // namespace pipesort::exchange

@@ -1,0 +1,334 @@
+#include "exchange/exchange_session.h"
+
+#include <numeric>
+
+#include "util/logging.h"
+
+namespace pipesort::exchange {
+
+ExchangeSession::ExchangeSession(net::EventLoop& loop, ExchangeRouter& router, ExchangeOptions options,
+                                 std::shared_ptr<BufferPool> pool, HopConsumer consumer)
+    : router_(router),
+      options_(std::move(options)),
+      consumer_(std::move(consumer)),
+      peers_(options_.members.size()),
+      receiver_(options_, std::move(pool)),
+      silence_detector_(peers_.size()),
+      tick_timer_(loop.get_context()) {
+  const std::uint64_t local = options_.members[options_.member_index].incarnation;
+  for (std::uint32_t index = 0; index < peers_.size(); ++index) {
+    const ExchangeMember& member = options_.members[index];
+    peers_[index].pair = {.local = local, .remote = member.incarnation};
+    peers_[index].address = net::parse_address(member.address);
+    if (!indexes_by_incarnation_.emplace(member.incarnation, index).second) {
+      throw InvalidInputError("exchange member_index={} repeats incarnation={:016x}", index, member.incarnation);
+    }
+  }
+  router_.add_round(options_.round_id, local, *this);
+}
+
+// A connection with pending pages or answers is closed, because it may hold pages for as long as its peer is silent.
+ExchangeSession::~ExchangeSession() {
+  spdlog::info(
+      "exchange_hop_ended to_relays={} peer_count={} data_frame_count={} control_frame_count={} payload_bytes={}",
+      consumer_.is_relay, peers_.size() - 1, data_frame_count_, control_frame_count_, payload_byte_count_);
+  router_.remove_round(options_.round_id, peers_.front().pair.local);
+  for (const Peer& peer : peers_) {
+    if (peer.connection && (peer.connection->is_busy() || peer.sender.is_waiting())) router_.disconnect(peer.pair);
+  }
+}
+
+void ExchangeSession::start() {
+  // Each member starts with its successor, so that the first attempts do not all go to member 0.
+  for (std::uint32_t distance = 1; distance < peers_.size(); ++distance) {
+    const std::uint32_t index = (options_.member_index + distance) % peers_.size();
+    Peer& peer = peers_[index];
+    peer.connection = router_.find_connection(peer.pair);
+    peer.was_connected = peer.is_connection_inherited = peer.connection != nullptr;
+    connect_if_client(peer);
+    // If the peer has dropped a connection from an earlier round, this header reveals it.
+    if (peer.connection && peer.pair.is_local_client()) request_header(index);
+  }
+  start_tick_timer();
+}
+
+void ExchangeSession::send(std::uint32_t member_index, ExchangePage page) {
+  if (peers_[member_index].sender.add_page(std::move(page))) request_header(member_index);
+}
+
+void ExchangeSession::finish_sending(std::uint32_t epoch) {
+  if (epoch < marker_number_) return;
+  marker_number_ = epoch + 1;
+  for (std::uint32_t index = 0; index < peers_.size(); ++index) {
+    if (peers_[index].sender.add_marker(marker_number_)) request_header(index);
+  }
+  may_status_differ_ = true;
+}
+
+void ExchangeSession::remove_member(std::uint32_t member_index) {
+  Peer& peer = peers_[member_index];
+  if (std::exchange(peer.is_lost, true)) return;
+  peer.connection = nullptr;
+  peer.sender.close();
+  receiver_.remove_sender(member_index);
+  std::erase(late_frame_indexes_, member_index);
+  router_.disconnect(peer.pair);
+  may_status_differ_ = true;
+}
+
+void ExchangeSession::update() {
+  // A header to this member itself takes effect at once, and can make further ones due.
+  do {
+    for (const std::uint32_t index : std::exchange(due_header_indexes_, {})) {
+      peers_[index].is_header_due = false;
+      send_header(index, make_header(index));
+    }
+    if (receiver_.try_complete_epoch()) complete_epoch();
+    issue_grants();
+  } while (!due_header_indexes_.empty());
+
+  const bool lacks_pages = !receiver_.has_free_pages() || !late_frame_indexes_.empty();
+  consumer_.on_pages(std::exchange(unpublished_pages_, {}), lacks_pages && !receiver_.has_pages_in_flight());
+  if (std::exchange(may_status_differ_, false)) publish_status();
+}
+
+void ExchangeSession::on_connected(std::uint64_t remote, net::Connection& connection) {
+  const std::optional<std::uint32_t> index = find_peer_index(remote);
+  if (!index) return;
+  Peer& peer = peers_[*index];
+  peer.connection = &connection;
+  peer.was_connected = true;
+  peer.tick_byte_count = 0;
+  pb::ExchangeHeader header = make_header(*index);
+  header.set_resumed_page_count(peer.sender.get_sent_count());
+  // If the peer's end of the round does not exist yet, it has sent nothing and discards this header.
+  send_header(*index, header);
+}
+
+void ExchangeSession::on_disconnected(std::uint64_t remote, bool is_corrupt) {
+  const std::optional<std::uint32_t> index = find_peer_index(remote);
+  if (!index) return;
+  Peer& peer = peers_[*index];
+  peer.connection = nullptr;
+  // The peer's earlier round has closed it, and the new attempt may wait in a long queue.
+  if (std::exchange(peer.is_connection_inherited, false)) peer.was_connected = false;
+  peer.sender.forget_grant();
+  receiver_.forget_grant(*index);
+  if (is_corrupt) receiver_.mark_broken(*index);
+  std::erase(late_frame_indexes_, *index);
+  may_status_differ_ = true;
+  update();
+}
+
+bool ExchangeSession::on_header(std::uint64_t remote, const pb::ExchangeHeader& header, std::size_t payload_size) {
+  const std::optional<std::uint32_t> index = find_peer_index(remote);
+  if (!index) return false;
+  peers_[*index].is_connection_inherited = false;
+  const std::uint64_t page_bytes =
+      std::accumulate(header.page_sizes().begin(), header.page_sizes().end(), std::uint64_t{0});
+  if (page_bytes != payload_size) {
+    throw CorruptionError("frame with payload_size={} lists pages of {} bytes", payload_size, page_bytes);
+  }
+  apply_header(*index, header);
+  const bool is_accepted = payload_size != 0 && receiver_.is_accepting(*index);
+  if (is_accepted) {
+    store_page_targets(*index, header);
+    const std::span<const std::uint32_t> page_sizes(header.page_sizes().data(), header.page_sizes().size());
+    if (std::vector<Buffer> pages = receiver_.try_start_frame(*index, page_sizes); !pages.empty()) {
+      peers_[*index].connection->receive_payload(std::move(pages));
+    } else {
+      peers_[*index].late_page_sizes.assign(page_sizes.begin(), page_sizes.end());
+      late_frame_indexes_.push_back(*index);
+    }
+  }
+  update();
+  return is_accepted;
+}
+
+void ExchangeSession::on_payload(std::uint64_t remote, std::vector<Buffer> pages) {
+  const std::optional<std::uint32_t> index = find_peer_index(remote);
+  if (!index || !receiver_.is_accepting(*index)) return;
+  accept_pages(*index, std::move(pages));
+  update();
+}
+
+std::optional<std::uint32_t> ExchangeSession::find_peer_index(std::uint64_t incarnation) const {
+  const auto entry = indexes_by_incarnation_.find(incarnation);
+  if (entry == indexes_by_incarnation_.end() || entry->second == options_.member_index) return std::nullopt;
+  return peers_[entry->second].is_lost ? std::nullopt : std::optional(entry->second);
+}
+
+void ExchangeSession::connect_if_client(const Peer& peer) {
+  if (!peer.connection && peer.pair.is_local_client()) router_.connect(peer.pair, peer.address);
+}
+
+pb::ExchangeHeader ExchangeSession::make_header(std::uint32_t index) const {
+  pb::ExchangeHeader header;
+  header.set_round_id(options_.round_id);
+  peers_[index].sender.fill_header(header);
+  receiver_.fill_header(index, header);
+  return header;
+}
+
+void ExchangeSession::request_header(std::uint32_t index) {
+  if (!std::exchange(peers_[index].is_header_due, true)) due_header_indexes_.push_back(index);
+}
+
+// A peer that is not connected gets the same state from on_connected().
+void ExchangeSession::send_header(std::uint32_t index, const pb::ExchangeHeader& header) {
+  if (index == options_.member_index) return apply_header(index, header);
+  if (!peers_[index].connection) return;
+  ++control_frame_count_;
+  peers_[index].connection->send_urgent(net::OutgoingFrame(header.SerializeAsString()));
+}
+
+void ExchangeSession::apply_header(std::uint32_t index, const pb::ExchangeHeader& header) {
+  ExchangeSender& sender = peers_[index].sender;
+  const bool was_acknowledged = sender.is_marker_acknowledged();
+  sender.apply_header(header);
+  if (receiver_.apply_header(index, header) || header.probe()) request_header(index);
+  may_status_differ_ |= sender.is_marker_acknowledged() != was_acknowledged || receiver_.is_broken(index);
+  for (std::vector<ExchangePage> pages = sender.take_frame(); !pages.empty(); pages = sender.take_frame()) {
+    send_frame(index, std::move(pages));
+  }
+}
+
+void ExchangeSession::send_frame(std::uint32_t index, std::vector<ExchangePage> pages) {
+  pb::ExchangeHeader header = make_header(index);
+  for (const ExchangePage& page : pages) {
+    header.add_page_sizes(page.buffer.size());
+    if (consumer_.is_relay) header.add_page_target_indexes(page.target_index);
+  }
+  if (index != options_.member_index) {
+    net::OutgoingFrame::Payload payload;
+    payload.reserve(pages.size());
+    for (ExchangePage& page : pages) {
+      payload_byte_count_ += page.buffer.size();
+      payload.push_back(std::make_shared<const Buffer>(std::move(page.buffer)));
+    }
+    ++data_frame_count_;
+    return peers_[index].connection->send(net::OutgoingFrame(header.SerializeAsString(), std::move(payload)));
+  }
+  if (receiver_.apply_header(index, header)) request_header(index);
+  store_page_targets(index, header);
+  std::vector<Buffer> copies = receiver_.try_start_frame(index, {header.page_sizes().data(), pages.size()});
+  for (std::size_t page_index = 0; page_index < pages.size(); ++page_index) {
+    std::ranges::copy(pages[page_index].buffer.get_bytes(), copies[page_index].data());
+  }
+  accept_pages(index, std::move(copies));
+}
+
+void ExchangeSession::store_page_targets(std::uint32_t index, const pb::ExchangeHeader& header) {
+  std::vector<std::uint32_t>& targets = peers_[index].page_target_indexes;
+  targets.assign(header.page_target_indexes().begin(), header.page_target_indexes().end());
+  const std::size_t expected_count = consumer_.is_relay ? header.page_sizes().size() : 0;
+  if (targets.size() != expected_count || (!targets.empty() && std::ranges::max(targets) >= consumer_.target_count)) {
+    throw CorruptionError("frame with page_target_indexes=[{}], expected {} indexes below {}", fmt::join(targets, ","),
+                          expected_count, consumer_.target_count);
+  }
+}
+
+void ExchangeSession::accept_pages(std::uint32_t index, std::vector<Buffer> pages) {
+  if (receiver_.finish_frame(index, pages.size())) request_header(index);
+  const std::vector<std::uint32_t>& targets = peers_[index].page_target_indexes;
+  for (std::size_t page_index = 0; page_index < pages.size(); ++page_index) {
+    unpublished_pages_.push_back({std::move(pages[page_index]), consumer_.is_relay ? targets[page_index] : 0});
+  }
+}
+
+void ExchangeSession::complete_epoch() {
+  may_status_differ_ = true;
+  if (consumer_.is_relay) return;
+  receiver_.seal();
+  for (std::uint32_t index = 0; index < peers_.size(); ++index) {
+    if (receiver_.is_sender_waiting(index)) request_header(index);
+  }
+}
+
+void ExchangeSession::resume_late_frames() {
+  for (; !late_frame_indexes_.empty(); late_frame_indexes_.pop_front()) {
+    const std::uint32_t index = late_frame_indexes_.front();
+    std::vector<Buffer> pages;
+    if (receiver_.is_accepting(index)) {
+      pages = receiver_.try_start_frame(index, peers_[index].late_page_sizes);
+      if (pages.empty()) return;
+    }
+    peers_[index].connection->receive_payload(std::move(pages));
+  }
+}
+
+// Late frames get free pages first, because they block their connections.
+void ExchangeSession::issue_grants() {
+  resume_late_frames();
+  if (!late_frame_indexes_.empty()) return;
+  while (const std::optional<std::uint32_t> index = receiver_.issue_grant()) request_header(*index);
+}
+
+void ExchangeSession::publish_status() {
+  HopStatus status{.is_sealed = receiver_.is_sealed(),
+                   .delivered_marker_number = marker_number_,
+                   .completed_marker_number = receiver_.get_completed_marker_number()};
+  for (std::uint32_t index = 0; index < peers_.size(); ++index) {
+    if (peers_[index].is_lost) continue;
+    if (!peers_[index].sender.is_marker_acknowledged())
+      status.delivered_marker_number = status_.delivered_marker_number;
+    if (receiver_.is_broken(index) || silence_detector_.is_unreachable(index)) {
+      status.unreachable_member_indexes.push_back(index);
+      if (!std::ranges::binary_search(status_.unreachable_member_indexes, index)) log_unreachable_peer(index);
+    }
+  }
+  if (status == status_) return;
+  status_ = std::move(status);
+  consumer_.on_status();
+}
+
+void ExchangeSession::log_unreachable_peer(std::uint32_t index) const {
+  const Peer& peer = peers_[index];
+  spdlog::warn(
+      "exchange_peer_unreachable address={} is_connected={} was_connected={} is_client={} lost_pages={} owes_answer={} "
+      "owes_pages={}",
+      net::format_address(peer.address), peer.connection != nullptr, peer.was_connected, peer.pair.is_local_client(),
+      receiver_.is_broken(index), peer.sender.is_waiting(), receiver_.has_open_grant(index));
+}
+
+void ExchangeSession::start_tick_timer() {
+  tick_timer_.expires_after(std::chrono::duration_cast<Clock::duration>(options_.failure_timeout) /
+                            SilenceDetector::kTicksPerTimeout);
+  tick_timer_.async_wait([this, session = weak_from_this()](std::error_code) {
+    if (session.expired()) return;
+    for (std::uint32_t index = 0; index < peers_.size(); ++index) {
+      if (index != options_.member_index) check_peer(index);
+    }
+    for (const std::uint32_t index : silence_detector_.choose_probes()) {
+      pb::ExchangeHeader header = make_header(index);
+      header.set_probe(true);
+      send_header(index, header);
+    }
+    // The probes of these peers are not being read.
+    for (const std::uint32_t index : late_frame_indexes_) request_header(index);
+    may_status_differ_ = true;
+    start_tick_timer();
+    update();
+  });
+}
+
+void ExchangeSession::check_peer(std::uint32_t index) {
+  Peer& peer = peers_[index];
+  const std::uint64_t byte_count = peer.connection ? peer.connection->get_received_byte_count() : peer.tick_byte_count;
+  const bool is_idle = std::exchange(peer.tick_byte_count, byte_count) == byte_count;
+  if (is_idle && peer.had_grant_at_tick) receiver_.expire_grant(index);
+  peer.had_grant_at_tick = receiver_.has_open_grant(index);
+  // Time in the queue of connection attempts is not silence, but it must not erase that of an earlier attempt.
+  if (!router_.is_connect_queued(peer.pair)) silence_detector_.record_tick(index, is_idle && is_answer_due(index));
+  if (!peer.is_lost) connect_if_client(peer);
+}
+
+// Until the first connection only the client can tell a failure from a long queue of connection attempts.
+bool ExchangeSession::is_answer_due(std::uint32_t index) const {
+  const Peer& peer = peers_[index];
+  if (peer.is_lost || std::ranges::count(late_frame_indexes_, index) != 0) return false;
+  if (!peer.was_connected) return peer.pair.is_local_client();
+  return peer.sender.is_waiting() || receiver_.has_open_grant(index);
+}
+
+}  // namespace pipesort::exchange

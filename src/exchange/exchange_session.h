@@ -1,0 +1,124 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "exchange/exchange_receiver.h"
+#include "exchange/exchange_router.h"
+#include "exchange/exchange_sender.h"
+#include "exchange/silence_detector.h"
+
+namespace pipesort::exchange {
+
+struct HopStatus {
+  bool is_sealed = false;
+  // The epoch plus one, or zero, of the latest marker that all remaining members have acknowledged, and of the latest
+  // that they have all sent and whose pages have arrived.
+  std::uint32_t delivered_marker_number = 0;
+  std::uint32_t completed_marker_number = 0;
+  std::vector<std::uint32_t> unreachable_member_indexes;
+
+  bool operator==(const HopStatus&) const = default;
+};
+
+// Takes what arrives on one hop. The callbacks must not call the session, except for get_status().
+struct HopConsumer {
+  // A relay does not seal, and accepts the pages of later epochs.
+  bool is_relay = false;
+  // A page whose target_index is not below this is corrupt.
+  std::uint32_t target_count = 1;
+  // `is_exhausted` means that no more pages can arrive until some are released.
+  std::function<void(std::vector<ExchangePage> pages, bool is_exhausted)> on_pages;
+  // The status has changed. It follows the pages that it counts.
+  std::function<void()> on_status;
+};
+
+// One member's end of one hop of an Exchange: connects the senders and the receiver to the connections. `options` lists
+// only the members of the hop. The member itself is a peer whose frames are handed over directly. For the event loop
+// thread only.
+class ExchangeSession final : public RoundHandler, public std::enable_shared_from_this<ExchangeSession> {
+ public:
+  // Use std::make_shared, and then start(). Throws InvalidInputError for invalid members.
+  ExchangeSession(net::EventLoop& loop, ExchangeRouter& router, ExchangeOptions options,
+                  std::shared_ptr<BufferPool> pool, HopConsumer consumer);
+  ~ExchangeSession() override;
+
+  void start();
+
+  // See the functions of Exchange. Call update() afterwards.
+  void send(std::uint32_t member_index, ExchangePage page);
+  void finish_sending(std::uint32_t epoch);
+  void remove_member(std::uint32_t member_index);
+  void set_epoch(std::uint32_t epoch) { receiver_.set_epoch(epoch); }
+
+  // Issues grants, sends the headers that are due, and publishes the received pages and the status.
+  void update();
+
+  const HopStatus& get_status() const { return status_; }
+
+ private:
+  struct Peer {
+    MemberPair pair;
+    net::Address address;
+    // Null unless connected.
+    net::Connection* connection = nullptr;
+    ExchangeSender sender;
+    // The connection's received byte count at the previous tick.
+    std::uint64_t tick_byte_count = 0;
+    // The page sizes of a frame that arrived after its grant had expired, and waits for free pages.
+    std::vector<std::uint32_t> late_page_sizes;
+    // Of the frame that is arriving.
+    std::vector<std::uint32_t> page_target_indexes;
+    bool had_grant_at_tick = false;
+    bool was_connected = false;
+    // The connection is from an earlier round, and no header of this round has arrived on it.
+    bool is_connection_inherited = false;
+    bool is_lost = false;
+    bool is_header_due = false;
+  };
+
+  void on_connected(std::uint64_t remote, net::Connection& connection) override;
+  void on_disconnected(std::uint64_t remote, bool is_corrupt) override;
+  bool on_header(std::uint64_t remote, const pb::ExchangeHeader& header, std::size_t payload_size) override;
+  void on_payload(std::uint64_t remote, std::vector<Buffer> pages) override;
+
+  // Returns nothing for a lost member, or an incarnation that is no member.
+  std::optional<std::uint32_t> find_peer_index(std::uint64_t incarnation) const;
+  void connect_if_client(const Peer& peer);
+  pb::ExchangeHeader make_header(std::uint32_t index) const;
+  void request_header(std::uint32_t index);
+  void send_header(std::uint32_t index, const pb::ExchangeHeader& header);
+  void apply_header(std::uint32_t index, const pb::ExchangeHeader& header);
+  void send_frame(std::uint32_t index, std::vector<ExchangePage> pages);
+  void store_page_targets(std::uint32_t index, const pb::ExchangeHeader& header);
+  void accept_pages(std::uint32_t index, std::vector<Buffer> pages);
+  void complete_epoch();
+  void resume_late_frames();
+  void issue_grants();
+  void publish_status();
+
+  void log_unreachable_peer(std::uint32_t index) const;
+  void start_tick_timer();
+  void check_peer(std::uint32_t index);
+  bool is_answer_due(std::uint32_t index) const;
+
+  ExchangeRouter& router_;
+  const ExchangeOptions options_;
+  const HopConsumer consumer_;
+  std::vector<Peer> peers_;
+  std::unordered_map<std::uint64_t, std::uint32_t> indexes_by_incarnation_;
+  ExchangeReceiver receiver_;
+  SilenceDetector silence_detector_;
+  asio::steady_timer tick_timer_;
+  std::vector<std::uint32_t> due_header_indexes_;
+  std::deque<std::uint32_t> late_frame_indexes_;
+  std::vector<ExchangePage> unpublished_pages_;
+  std::uint32_t marker_number_ = 0;
+  // Sent to other members.
+  std::uint64_t data_frame_count_ = 0;
+  std::uint64_t control_frame_count_ = 0;
+  std::uint64_t payload_byte_count_ = 0;
+  HopStatus status_;
+  bool may_status_differ_ = false;
+};
+
+}  // namespace pipesort::exchange

@@ -1,0 +1,93 @@
+#include "exchange/grant_scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "util/error.h"
+
+namespace pipesort::exchange {
+
+void GrantScheduler::announce(std::uint32_t sender_index, std::uint64_t page_count) {
+  Sender& sender = senders_[sender_index];
+  sender.announced_count = std::max(sender.announced_count, page_count);
+  enqueue_if_eligible(sender_index);
+}
+
+std::optional<std::uint32_t> GrantScheduler::issue_grant(std::size_t free_page_count) {
+  while (!queue_.empty() && !is_eligible(senders_[queue_.front()])) {
+    senders_[queue_.front()].is_queued = false;
+    queue_.pop_front();
+  }
+  if (queue_.empty()) return std::nullopt;
+  const std::uint32_t sender_index = queue_.front();
+  Sender& sender = senders_[sender_index];
+  const bool admits_grantee =
+      grantee_count_ < limits_.max_grantee_count || in_flight_count_ < limits_.min_in_flight_page_count;
+  if (sender.in_flight_count == 0 && !admits_grantee) return std::nullopt;
+  const std::size_t sender_limit = get_sender_limit();
+  const auto page_count = std::min<std::size_t>(
+      {sender.announced_count - sender.granted_count, sender_limit - std::min(sender_limit, sender.in_flight_count),
+       limits_.window_page_count - in_flight_count_, free_page_count - reserved_count_});
+  if (page_count == 0) return std::nullopt;
+
+  sender.granted_count += page_count;
+  update_counts(sender, sender.in_flight_count + page_count, sender.reserved_count + page_count);
+  sender.is_queued = false;
+  queue_.pop_front();
+  enqueue_if_eligible(sender_index);
+  return sender_index;
+}
+
+bool GrantScheduler::try_start_frame(std::uint32_t sender_index, std::size_t page_count, std::size_t free_page_count) {
+  Sender& sender = senders_[sender_index];
+  if (page_count > sender.granted_count - sender.received_count) {
+    throw CorruptionError("frame with page_count={} exceeds the grant: granted_count={} received_count={}", page_count,
+                          sender.granted_count, sender.received_count);
+  }
+  if (sender.reserved_count == 0) return page_count <= free_page_count - reserved_count_;
+  update_counts(sender, sender.in_flight_count, sender.reserved_count - page_count);
+  return true;
+}
+
+void GrantScheduler::finish_frame(std::uint32_t sender_index, std::size_t page_count) {
+  Sender& sender = senders_[sender_index];
+  sender.received_count += page_count;
+  update_counts(sender, sender.in_flight_count - std::min(page_count, sender.in_flight_count), sender.reserved_count);
+  enqueue_if_eligible(sender_index);
+}
+
+void GrantScheduler::expire_grant(std::uint32_t sender_index) { update_counts(senders_[sender_index], 0, 0); }
+
+void GrantScheduler::reset_sender(std::uint32_t sender_index) {
+  Sender& sender = senders_[sender_index];
+  sender.announced_count = sender.granted_count = sender.received_count;
+  update_counts(sender, 0, 0);
+}
+
+// Waiting until half of the sender's pages have arrived keeps its link busy with few grant messages.
+bool GrantScheduler::is_eligible(const Sender& sender) const {
+  const bool has_expired_grant = sender.granted_count - sender.received_count != sender.in_flight_count;
+  return sender.announced_count > sender.granted_count && !has_expired_grant &&
+         sender.in_flight_count <= get_sender_limit() / 2;
+}
+
+// Ordered input leaves one sender per receiver, whose rate is its limit divided by the round-trip time.
+std::size_t GrantScheduler::get_sender_limit() const {
+  const bool is_contended = grantee_count_ > 1 || queue_.size() > 1;
+  return is_contended ? limits_.sender_page_count
+                      : std::max(limits_.sender_page_count, limits_.window_page_count * 3 / 4);
+}
+
+void GrantScheduler::enqueue_if_eligible(std::uint32_t sender_index) {
+  Sender& sender = senders_[sender_index];
+  if (is_eligible(sender) && !std::exchange(sender.is_queued, true)) queue_.push_back(sender_index);
+}
+
+void GrantScheduler::update_counts(Sender& sender, std::size_t in_flight_count, std::size_t reserved_count) {
+  if (sender.in_flight_count != 0) --grantee_count_;
+  if (in_flight_count != 0) ++grantee_count_;
+  in_flight_count_ += in_flight_count - std::exchange(sender.in_flight_count, in_flight_count);
+  reserved_count_ += reserved_count - std::exchange(sender.reserved_count, reserved_count);
+}
+
+}  // namespace pipesort::exchange

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <vector>
+
+namespace pipesort::exchange {
+
+struct GrantLimits {
+  std::size_t window_page_count = 1;
+  std::size_t sender_page_count = 1;
+  std::size_t max_grantee_count = 1;
+  // max_grantee_count applies only while at least this many pages are in flight, so that small grants can overlap.
+  std::size_t min_in_flight_page_count = 0;
+};
+
+// Decides which senders may send how many pages to one receiver. It does no I/O.
+//
+// Senders with announced pages take turns. A grant reserves receive pages and a part of the window until its pages have
+// arrived, or until it expires. A sender may still use an expired grant, and gets no other until it has. Not
+// thread-safe.
+class GrantScheduler {
+ public:
+  GrantScheduler(std::size_t sender_count, const GrantLimits& limits) : limits_(limits), senders_(sender_count) {}
+
+  // `page_count` is cumulative.
+  void announce(std::uint32_t sender_index, std::uint64_t page_count);
+
+  // Raises the granted count of the next sender and returns its index, or nothing if no grant is possible.
+  std::optional<std::uint32_t> issue_grant(std::size_t free_page_count);
+
+  // Returns whether the caller may take `page_count` free pages for a frame, which is always so for an unexpired grant.
+  // Throws CorruptionError if the pages were not granted.
+  bool try_start_frame(std::uint32_t sender_index, std::size_t page_count, std::size_t free_page_count);
+  void finish_frame(std::uint32_t sender_index, std::size_t page_count);
+
+  void expire_grant(std::uint32_t sender_index);
+
+  // Forgets the sender's announced and granted pages that have not arrived.
+  void reset_sender(std::uint32_t sender_index);
+
+  std::uint64_t get_announced_count(std::uint32_t sender_index) const { return senders_[sender_index].announced_count; }
+  std::uint64_t get_granted_count(std::uint32_t sender_index) const { return senders_[sender_index].granted_count; }
+  std::uint64_t get_received_count(std::uint32_t sender_index) const { return senders_[sender_index].received_count; }
+  // Returns the pages of all unexpired grants that have not completely arrived.
+  std::size_t get_in_flight_count() const { return in_flight_count_; }
+
+ private:
+  struct Sender {
+    // Cumulative.
+    std::uint64_t announced_count = 0;
+    std::uint64_t granted_count = 0;
+    std::uint64_t received_count = 0;
+    std::size_t in_flight_count = 0;
+    // The pages in flight whose frame has not started.
+    std::size_t reserved_count = 0;
+    bool is_queued = false;
+  };
+
+  bool is_eligible(const Sender& sender) const;
+  std::size_t get_sender_limit() const;
+  void enqueue_if_eligible(std::uint32_t sender_index);
+  void update_counts(Sender& sender, std::size_t in_flight_count, std::size_t reserved_count);
+
+  const GrantLimits limits_;
+  std::vector<Sender> senders_;
+  std::deque<std::uint32_t> queue_;
+  std::size_t in_flight_count_ = 0;
+  std::size_t reserved_count_ = 0;
+  std::size_t grantee_count_ = 0;
+};
+
+}  // namespace pipesort::exchange

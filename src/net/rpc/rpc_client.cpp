@@ -1,0 +1,115 @@
+#include "net/rpc/rpc_client.h"
+
+#include <future>
+
+#include "net/rpc/rpc_client_session.h"
+#include "net/rpc/rpc_dispatcher.h"
+#include "net/transport/transport_core.h"
+#include "proto/net.pb.h"
+
+namespace pipesort::net {
+namespace {
+
+// Calls of different lanes use different connections.
+enum class Lane : std::uint8_t { kSmall, kUpload, kDownload };
+
+Lane choose_lane(const RpcRequest& request) {
+  if (request.payload) return Lane::kUpload;
+  return request.response_buffer ? Lane::kDownload : Lane::kSmall;
+}
+
+OutgoingFrame make_request_frame(std::uint64_t call_id, RpcRequest& request) {
+  pb::RpcRequestHeader header;
+  header.set_call_id(call_id);
+  header.set_method_id(request.method_id);
+  header.set_body(std::move(request.body));
+  return make_rpc_frame(header, std::move(request.payload));
+}
+
+std::exception_ptr make_cancelled_error() { return std::make_exception_ptr(CancelledError("call cancelled")); }
+
+}  // namespace
+
+class RpcClient::Pool {
+ public:
+  explicit Pool(ConnectionContext& context) : context_(context) {}
+
+  // Thread-safe.
+  EventLoop& get_loop() const { return context_.loop; }
+  std::uint64_t allocate_call_id() { return ++last_call_id_; }
+
+  void start_call(const Address& address, Lane lane, OutgoingCall call) {
+    if (is_closed_ || call.stop.stop_requested()) return call.callback(make_cancelled_error(), {});
+    Sessions& sessions = sessions_[{format_address(address), lane}];
+    std::erase_if(sessions, std::mem_fn(&Sessions::value_type::expired));
+    std::shared_ptr<RpcClientSession> session = sessions.empty() ? nullptr : sessions.back().lock();
+    if (!session || session->is_retired()) {
+      session = std::make_shared<RpcClientSession>(context_, address);
+      session->connect();
+      sessions.push_back(session);
+    }
+    session->start_call(std::move(call));
+  }
+
+  void close() {
+    is_closed_ = true;
+    for (const auto& [key, sessions] : sessions_) {
+      for (const std::weak_ptr<RpcClientSession>& session : sessions) {
+        if (const auto locked = session.lock()) locked->close(make_cancelled_error());
+      }
+    }
+  }
+
+ private:
+  // All but the last are retired.
+  using Sessions = std::vector<std::weak_ptr<RpcClientSession>>;
+
+  ConnectionContext& context_;
+  std::atomic<std::uint64_t> last_call_id_ = 0;
+  std::map<std::pair<std::string, Lane>, Sessions> sessions_;
+  bool is_closed_ = false;
+};
+
+RpcClient::RpcClient(Transport& transport) : pool_(std::make_shared<Pool>(transport.get_core().context)) {}
+
+RpcClient::~RpcClient() {
+  pool_->get_loop().run_and_wait([this] { pool_->close(); });
+  // Waits for the calls that the callbacks of the cancelled calls have started.
+  pool_->get_loop().run_and_wait([] {});
+}
+
+void RpcClient::start_call(RpcRequest request, Callback callback, const std::stop_token& stop) {
+  try {
+    const Lane lane = choose_lane(request);
+    const std::uint64_t call_id = pool_->allocate_call_id();
+    Address address = parse_address(request.address);
+    OutgoingCall call{.call_id = call_id,
+                      .method_id = request.method_id,
+                      .frame = make_request_frame(call_id, request),
+                      .response_buffer = std::move(request.response_buffer),
+                      .timeout = request.timeout,
+                      .callback = callback,
+                      .stop = stop};
+    pool_->get_loop().post([pool = pool_, address = std::move(address), lane, call = std::move(call)]() mutable {
+      pool->start_call(address, lane, std::move(call));
+    });
+  } catch (const InvalidInputError&) {
+    pool_->get_loop().post([callback = std::move(callback), error = std::current_exception()] { callback(error, {}); });
+  }
+}
+
+RpcResponse RpcClient::call(RpcRequest request, const std::stop_token& stop) {
+  return wait_for_response([&](Callback callback) { start_call(std::move(request), std::move(callback), stop); });
+}
+
+RpcResponse wait_for_response(const std::function<void(RpcClient::Callback)>& start_call) {
+  const auto promise = std::make_shared<std::promise<RpcResponse>>();
+  std::future<RpcResponse> future = promise->get_future();
+  start_call([promise](const std::exception_ptr& error, RpcResponse response) {
+    if (error) return promise->set_exception(error);
+    promise->set_value(std::move(response));
+  });
+  return future.get();
+}
+
+}  // namespace pipesort::net

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "net/rpc/rpc_client.h"
+#include "net/transport/connection.h"
+
+namespace pipesort::net {
+
+// A call whose request is ready to be sent.
+struct OutgoingCall {
+  std::uint64_t call_id = 0;
+  std::uint32_t method_id = 0;
+  OutgoingFrame frame;
+  Buffer response_buffer;
+  std::chrono::milliseconds timeout{};
+  RpcClient::Callback callback;
+  std::stop_token stop;
+};
+
+// The client's end of one connection, and the calls that wait for a response on it. For the event loop thread only.
+//
+// A call that times out or is cancelled may leave its payload in the connection. The session is then retired: it takes
+// no new calls, and closes the connection, which frees that payload, when its other calls have ended.
+class RpcClientSession final : public ConnectionHandler, public std::enable_shared_from_this<RpcClientSession> {
+ public:
+  // Use std::make_shared, and then connect(). The connection keeps the session alive until it closes.
+  RpcClientSession(ConnectionContext& context, Address address);
+  ~RpcClientSession() override;
+
+  void connect();
+  bool is_retired() const { return is_retired_; }
+  void start_call(OutgoingCall call);
+
+  // Closes the connection, and ends all calls with `error`.
+  void close(const std::exception_ptr& error);
+
+ private:
+  struct PendingCall;
+
+  void on_header(std::string header, std::size_t payload_size) override;
+  void on_payload(std::vector<Buffer>&& buffers) override;
+  void on_close(const std::string& reason, bool is_corrupt) override;
+
+  void abort_call(std::uint64_t call_id, const std::exception_ptr& error);
+  void finish_call(std::uint64_t call_id, const std::exception_ptr& error);
+  void start_idle_timer();
+
+  ConnectionContext& context_;
+  const Address address_;
+  std::shared_ptr<Connection> connection_;
+  std::map<std::uint64_t, std::unique_ptr<PendingCall>> calls_;
+  // The call whose payload is being read.
+  std::uint64_t receiving_call_id_ = 0;
+  asio::steady_timer idle_timer_;
+  bool is_retired_ = false;
+};
+
+}  // namespace pipesort::net

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <unordered_map>
+#include <vector>
+
+#include "net/rpc/rpc_client.h"
+#include "net/rpc/rpc_server.h"
+#include "net/transport/connection.h"
+
+namespace pipesort::net {
+
+// The header limit leaves room for the fields around the body.
+inline constexpr FrameLimits kRpcLimits{.max_header_size = kMaxRpcBodySize + kKiB,
+                                        .max_payload_size = kMaxRpcPayloadSize};
+
+// Discards the request's payload, and then replies.
+inline constexpr std::uint32_t kDiscardMethodId = 200;
+
+// Returns the frame of a request or response. `payload` may be null. Throws InvalidInputError if a limit is exceeded.
+OutgoingFrame make_rpc_frame(const google::protobuf::MessageLite& header, std::shared_ptr<const Buffer> payload);
+
+// The RPC methods of a transport. For the event loop thread only.
+class RpcDispatcher {
+ public:
+  static constexpr Service kService = Service::kRpc;
+
+  explicit RpcDispatcher(ConnectionContext& context);
+
+  // Throws InvalidInputError if `method_id` is already registered.
+  void add_method(std::uint32_t method_id, RpcMethod::Handler handler);
+  void remove_method(std::uint32_t method_id) { handlers_.erase(method_id); }
+
+  // Answers the calls that arrive on `connection`.
+  void accept(Connection& connection);
+
+  void dispatch(std::uint32_t method_id, const std::shared_ptr<RpcCall>& call) const;
+
+  // Implements close_stalled_callers().
+  void close_stalled_connections(int max_check_count);
+
+ private:
+  struct ServedConnection {
+    std::weak_ptr<Connection> connection;
+    // Bytes in both directions at the previous check, and the checks since they last changed.
+    std::uint64_t byte_count = 0;
+    int stalled_check_count = 0;
+  };
+
+  EventLoop& loop_;
+  std::vector<ServedConnection> connections_;
+  std::unordered_map<std::uint32_t, RpcMethod::Handler> handlers_;
+};
+
+}  // namespace pipesort::net

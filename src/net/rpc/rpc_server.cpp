@@ -1,0 +1,23 @@
+#include "net/rpc/rpc_server.h"
+
+#include "net/rpc/rpc_dispatcher.h"
+#include "net/transport/transport_core.h"
+
+namespace pipesort::net {
+
+RpcMethod::RpcMethod(Transport& transport, std::uint32_t method_id, Handler handler)
+    : core_(transport.get_core()), method_id_(method_id) {
+  core_.loop.run_and_wait([&] { core_.get_service<RpcDispatcher>().add_method(method_id_, std::move(handler)); });
+}
+
+RpcMethod::~RpcMethod() {
+  core_.loop.run_and_wait([this] { core_.get_service<RpcDispatcher>().remove_method(method_id_); });
+}
+
+void close_stalled_callers(Transport& transport, int max_check_count) {
+  TransportCore& core = transport.get_core();
+  core.loop.post(
+      [&core, max_check_count] { core.get_service<RpcDispatcher>().close_stalled_connections(max_check_count); });
+}
+
+}  // namespace pipesort::net

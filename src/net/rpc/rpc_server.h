@@ -1,0 +1,63 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <exception>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "net/transport/message.h"
+#include "net/transport/transport.h"
+#include "util/buffer.h"
+
+namespace pipesort::net {
+
+// One incoming call. Any thread may use it, at any later time. Only the first reply() or fail() has an effect, and
+// releasing the last reference without either fails the call. Thread-safe.
+class RpcCall {
+ public:
+  virtual ~RpcCall() = default;
+
+  // The serialized request: see parse_message().
+  virtual const std::string& get_body() const = 0;
+
+  // The size of the request's payload, which has not been read yet.
+  virtual std::size_t get_payload_size() const = 0;
+
+  // Reads the payload into `buffer`, whose capacity() must suffice; an empty handle discards it. Call it at most once.
+  // Until this, reply() or fail() is called, later payloads from the same client wait, which is the back-pressure.
+  // `on_received` runs on the event loop thread, with the checksum verified; an exception from it fails the call.
+  // If the connection breaks first, it is destroyed without being called.
+  virtual void receive_payload(Buffer buffer, std::function<void(Buffer payload)> on_received) = 0;
+
+  // `payload` is optional; its size() bytes are sent without a copy.
+  virtual void reply(const google::protobuf::MessageLite& response, Buffer payload = {}) = 0;
+
+  // The caller gets an Error with the same message and code (kFailed for other exception types).
+  virtual void fail(std::exception_ptr error) = 0;
+};
+
+// Serves one method on the transport's listener while it exists. Calls of unknown methods fail with UnavailableError.
+// Method IDs 1 to 99 belong to storage, 100 to 199 to worker tasks, and 200 and above to this layer.
+class RpcMethod {
+ public:
+  // Runs on the event loop thread. An exception fails the call.
+  using Handler = std::function<void(const std::shared_ptr<RpcCall>& call)>;
+
+  // Throws InvalidInputError if `method_id` is already registered.
+  RpcMethod(Transport& transport, std::uint32_t method_id, Handler handler);
+  RpcMethod(const RpcMethod&) = delete;
+  RpcMethod& operator=(const RpcMethod&) = delete;
+  ~RpcMethod();
+
+ private:
+  TransportCore& core_;
+  const std::uint32_t method_id_;
+};
+
+// Closes the connection of each caller that, for `max_check_count` calls of this function in a row, has been in the
+// middle of a payload without moving a byte. That frees the buffers of its calls. Does not block. Thread-safe.
+void close_stalled_callers(Transport& transport, int max_check_count);
+
+}  // namespace pipesort::net

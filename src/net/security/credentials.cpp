@@ -1,0 +1,162 @@
+#include "net/security/credentials.h"
+
+#include <openssl/rand.h>
+
+#include <algorithm>
+#include <array>
+#include <sstream>
+
+#include "net/security/certificate.h"
+#include "net/security/tls_context.h"
+#include "util/small_file.h"
+
+namespace pipesort::net {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kTokenByteCount = 32;
+
+// The presented generation, and the trusted CAs.
+constexpr const char* kCaFile = "ca.pem";
+constexpr const char* kCertificateFile = "certificate.pem";
+constexpr const char* kKeyFile = "key.pem";
+constexpr const char* kTokenFile = "token";
+// During a rotation: a subdirectory with the same files for the new generation, and the old token once it is replaced.
+constexpr const char* kNextDirectory = "next";
+constexpr const char* kPreviousTokenFile = "previous_token";
+
+std::string generate_token() {
+  std::array<unsigned char, kTokenByteCount> bytes{};
+  check_openssl(RAND_priv_bytes(bytes.data(), bytes.size()) == 1, "generate a token");
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
+// Writes the token last, so that a directory with a token is complete.
+void write_generation(const fs::path& directory, const std::vector<std::string>& hosts) {
+  const IssuedCertificate issued = issue_certificate(hosts);
+  std::error_code error;
+  fs::create_directories(directory, error);
+  if (!error) fs::permissions(directory, fs::perms::owner_all, error);
+  if (error) throw IoError("credentials directory {}: {}", directory.string(), error.message());
+  write_file_atomically(directory / kCaFile, issued.ca, kPrivateFileMode);
+  write_file_atomically(directory / kCertificateFile, issued.certificate, kPrivateFileMode);
+  write_file_atomically(directory / kKeyFile, issued.key, kPrivateFileMode);
+  write_file_atomically(directory / kTokenFile, generate_token() + "\n", kPrivateFileMode);
+}
+
+fs::perms get_permissions(const fs::path& path) {
+  std::error_code error;
+  const fs::file_status status = fs::status(path, error);
+  if (error) throw InvalidInputError("credentials file {}: {}", path.string(), error.message());
+  return status.permissions();
+}
+
+void check_private(const fs::path& path) {
+  const fs::perms permissions = get_permissions(path);
+  if ((permissions & fs::perms::others_all) == fs::perms::none) return;
+  throw InvalidInputError("credentials file {}: mode={:04o} gives all users access, expected 0600", path.string(),
+                          static_cast<unsigned>(permissions));
+}
+
+std::string read_token(const fs::path& path) {
+  check_private(path);
+  std::string token;
+  std::istringstream(read_small_file(path)) >> token;
+  if (token.size() != 2 * kTokenByteCount || token.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    throw InvalidInputError("credentials file {}: expected {} hex digits", path.string(), 2 * kTokenByteCount);
+  }
+  return token;
+}
+
+void copy_private_file(const fs::path& source, const fs::path& destination) {
+  write_file_atomically(destination, read_small_file(source), kPrivateFileMode);
+}
+
+// Returns whether the file contains the contents of `part_path`.
+bool contains_file(const fs::path& path, const fs::path& part_path) {
+  return read_small_file(path).find(read_small_file(part_path)) != std::string::npos;
+}
+
+// In each stage the last change marks it as complete, so a stage that was interrupted is repeated.
+void prepare_rotation(const fs::path& directory, const std::vector<std::string>& added_hosts) {
+  std::vector<std::string> hosts = parse_certificate_hosts(read_small_file(directory / kCertificateFile));
+  hosts.insert(hosts.end(), added_hosts.begin(), added_hosts.end());
+  write_generation(directory / kNextDirectory, hosts);
+  write_file_atomically(directory / kCaFile,
+                        read_small_file(directory / kCaFile) + read_small_file(directory / kNextDirectory / kCaFile),
+                        kPrivateFileMode);
+}
+
+void activate_rotation(const fs::path& directory) {
+  copy_private_file(directory / kTokenFile, directory / kNextDirectory / kPreviousTokenFile);
+  for (const char* const name : {kKeyFile, kCertificateFile, kTokenFile}) {
+    copy_private_file(directory / kNextDirectory / name, directory / name);
+  }
+}
+
+void finish_rotation(const fs::path& directory) {
+  copy_private_file(directory / kNextDirectory / kCaFile, directory / kCaFile);
+  fs::remove(directory / kNextDirectory / kPreviousTokenFile);
+  fs::remove_all(directory / kNextDirectory);
+  sync_directory(directory);
+}
+
+}  // namespace
+
+bool Credentials::is_token_accepted(std::string_view candidate) const {
+  return std::ranges::any_of(accepted_tokens, [&](const std::string& accepted) {
+    return accepted.size() == candidate.size() &&
+           CRYPTO_memcmp(accepted.data(), candidate.data(), accepted.size()) == 0;
+  });
+}
+
+Credentials create_credentials(const fs::path& directory, const std::vector<std::string>& hosts) {
+  if (fs::exists(directory) && !fs::is_empty(directory)) {
+    throw RefusedError("credentials directory {} exists and is not empty", directory.string());
+  }
+  std::vector<std::string> all_hosts = {"localhost", "127.0.0.1", "::1"};
+  all_hosts.insert(all_hosts.end(), hosts.begin(), hosts.end());
+  write_generation(directory, all_hosts);
+  return load_credentials(directory);
+}
+
+Credentials load_credentials(const fs::path& directory) {
+  Credentials credentials{.ca_path = directory / kCaFile,
+                          .certificate_path = directory / kCertificateFile,
+                          .key_path = directory / kKeyFile,
+                          .token = read_token(directory / kTokenFile)};
+  check_private(credentials.key_path);
+  // Throws if a PEM file is missing or malformed, or if the key does not match the certificate.
+  create_tls_context(credentials);
+  credentials.accepted_tokens = {credentials.token};
+  for (const char* const name : {kTokenFile, kPreviousTokenFile}) {
+    const fs::path path = directory / kNextDirectory / name;
+    if (!fs::exists(path)) continue;
+    std::string token = read_token(path);
+    if (token != credentials.token) credentials.accepted_tokens.push_back(std::move(token));
+  }
+  return credentials;
+}
+
+RotationStage rotate_credentials(const fs::path& directory, const std::vector<std::string>& added_hosts) {
+  const std::string token = read_token(directory / kTokenFile);
+  const fs::path next = directory / kNextDirectory;
+  if (!fs::exists(next / kTokenFile) || !fs::exists(next / kCaFile) ||
+      !contains_file(directory / kCaFile, next / kCaFile)) {
+    prepare_rotation(directory, added_hosts);
+    return RotationStage::kPrepared;
+  }
+  if (!added_hosts.empty()) {
+    throw InvalidInputError("credentials directory {}: hosts cannot be added until the rotation has finished",
+                            directory.string());
+  }
+  if (token != read_token(next / kTokenFile)) {
+    activate_rotation(directory);
+    return RotationStage::kActivated;
+  }
+  finish_rotation(directory);
+  return RotationStage::kFinished;
+}
+
+}  // namespace pipesort::net

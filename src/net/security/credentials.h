@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace pipesort::net {
+
+// The secrets that all processes and clients of one cluster share. The paths name PEM files, for etcd and HTTP.
+struct Credentials {
+  // One trusted CA, or two during a rotation.
+  std::filesystem::path ca_path;
+  // Valid for server and client authentication.
+  std::filesystem::path certificate_path;
+  std::filesystem::path key_path;
+  // The token that this process presents: 64 hex digits.
+  std::string token;
+  // `token`, and during a rotation the other generation's token.
+  std::vector<std::string> accepted_tokens;
+
+  // Compares in constant time.
+  bool is_token_accepted(std::string_view candidate) const;
+};
+
+// Creates `directory` (mode 0700) with a CA, a certificate, its key and a token (mode 0600). The certificate is valid
+// for localhost, 127.0.0.1, ::1 and `hosts` (DNS names, wildcards or IP addresses).
+// Throws RefusedError if `directory` exists and is not empty, InvalidInputError for a bad host, and IoError.
+Credentials create_credentials(const std::filesystem::path& directory, const std::vector<std::string>& hosts = {});
+
+// Throws InvalidInputError if a file is missing or malformed, or if other users may read the key or the token.
+Credentials load_credentials(const std::filesystem::path& directory);
+
+enum class RotationStage : std::uint8_t {
+  // The old generation is presented, and both are trusted.
+  kPrepared,
+  // The new generation is presented, and both are trusted.
+  kActivated,
+  // Only the new generation is trusted.
+  kFinished,
+};
+
+// Advances the rotation of `directory` by one stage, and returns the stage reached. Consecutive stages interoperate, so
+// the operator distributes the directory and restarts the processes one by one after each call. The call that starts a
+// rotation issues a certificate for the current certificate's hosts and `added_hosts`; later calls refuse any.
+RotationStage rotate_credentials(const std::filesystem::path& directory,
+                                 const std::vector<std::string>& added_hosts = {});
+
+}  // namespace pipesort::net

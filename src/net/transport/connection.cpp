@@ -1,0 +1,307 @@
+#include "net/transport/connection.h"
+
+#include <asio/connect.hpp>
+
+#include "net/transport/failure_timer.h"
+#include "net/transport/socket_options.h"
+#include "util/numeric.h"
+
+namespace pipesort::net {
+namespace {
+
+using asio::ip::tcp;
+
+// After this many bytes, or transfers, a step yields to the other connections.
+constexpr std::size_t kMaxStepSize = 512 * kKiB;
+constexpr int kMaxStepTransferCount = 16;
+
+}  // namespace
+
+ConnectionContext::ConnectionContext(EventLoop& event_loop, TransportOptions transport_options)
+    : loop(event_loop),
+      options(std::move(transport_options)),
+      tls_context(create_tls_context(options.credentials)),
+      send_link(loop.get_context(), options.link_bytes_per_second),
+      receive_link(loop.get_context(), options.link_bytes_per_second),
+      delay_monitor(loop),
+      transfer_pool(loop, options.cpu_count, options.transfer_pool_activation_load) {}
+
+struct Connection::Setup {
+  explicit Setup(asio::io_context& context) : resolver(context) {}
+
+  std::optional<FailureTimer> timer;
+  tcp::resolver resolver;
+  std::optional<Handshake> handshake;
+};
+
+Connection::Connection(ConnectionContext& context, std::shared_ptr<ConnectionHandler> handler, FrameLimits limits)
+    : context_(context), handler_(std::move(handler)), limits_(limits), socket_(context.loop.get_context()) {}
+
+Connection::~Connection() = default;
+
+template <typename Function>
+void Connection::run_guarded(const Function& function) {
+  if (!stream_) return;
+  try {
+    function();
+  } catch (const CorruptionError& error) {
+    fail(error.what(), /*is_corrupt=*/true);
+  } catch (const std::exception& error) {
+    fail(error.what());
+  }
+}
+
+void Connection::connect(const Address& address, const ServiceRequest& request) {
+  request_ = request;
+  peer_name_ = format_address(address);
+  start_setup();
+  // Resolving starts a thread, which a numeric address does not need.
+  std::error_code parse_error;
+  const asio::ip::address numeric_address = asio::ip::make_address(address.host, parse_error);
+  if (!parse_error) return connect_to({tcp::endpoint(numeric_address, address.port)});
+  setup_->resolver.async_resolve(
+      address.host, std::to_string(address.port), tcp::resolver::numeric_service,
+      [this, self = shared_from_this()](std::error_code error, const tcp::resolver::results_type& results) {
+        if (error) return fail("resolve: " + error.message());
+        if (handler_) connect_to({results.begin(), results.end()});
+      });
+}
+
+void Connection::accept(tcp::socket socket, const tcp::endpoint& peer) {
+  socket_ = std::move(socket);
+  peer_name_ = format_address({.host = peer.address().to_string(), .port = peer.port()});
+  start_setup();
+  context_.loop.post([this, self = shared_from_this(), peer] { start_handshake(Role::kServer, peer); });
+}
+
+void Connection::set_handler(std::shared_ptr<ConnectionHandler> handler, FrameLimits limits) {
+  handler_ = std::move(handler);
+  limits_ = limits;
+}
+
+void Connection::send(OutgoingFrame frame) {
+  if (!handler_) return;
+  writer_.add(std::move(frame));
+  if (reader_) start_writing();
+}
+
+void Connection::send_urgent(OutgoingFrame frame) {
+  if (!handler_) return;
+  writer_.add_urgent(std::move(frame));
+  if (reader_) start_writing();
+}
+
+void Connection::receive_payload(std::vector<Buffer> buffers) {
+  if (!handler_) return;
+  reader_->set_payload_buffers(std::move(buffers));
+  if (std::exchange(is_reading_paused_, false)) post_step(&Connection::read_frames);
+}
+
+void Connection::close() {
+  const std::shared_ptr<Connection> self = shared_from_this();
+  // Keeps run_guarded() from reporting a write error to the handler.
+  const std::shared_ptr<ConnectionHandler> handler = std::move(handler_);
+  run_guarded([this] {
+    // After an error in that transfer, the stream cannot be used.
+    if (submitted_transfer_.valid()) submitted_transfer_.get();
+    if (!reader_ || !stream_->flush()) return;
+    const std::size_t size = writer_.start_write(context_.send_link.get_allowance(/*has_priority=*/true));
+    context_.send_link.charge(write_bytes(size).size);
+  });
+  release_resources();
+}
+
+void Connection::start_setup() {
+  context_.connections.insert(shared_from_this());
+  setup_ = std::make_unique<Setup>(context_.loop.get_context());
+  setup_->timer.emplace(context_.loop, context_.delay_monitor, context_.options.handshake_timeout, [this] {
+    const std::shared_ptr<Connection> self = shared_from_this();
+    fail(fmt::format("no answer within handshake_timeout={}ms", context_.options.handshake_timeout.count()));
+  });
+}
+
+void Connection::connect_to(const std::vector<tcp::endpoint>& endpoints) {
+  asio::async_connect(socket_, endpoints,
+                      [this, self = shared_from_this()](std::error_code error, const tcp::endpoint& peer) {
+                        if (error) return fail("connect: " + error.message());
+                        start_handshake(Role::kClient, peer);
+                      });
+}
+
+void Connection::start_handshake(Role role, const tcp::endpoint& peer) {
+  if (!handler_) return;
+  try {
+    const int descriptor = socket_.native_handle();
+    socket_.non_blocking(true);
+    set_socket_options(descriptor, role == Role::kClient && request_.service == Service::kChannel);
+    setup_->handshake.emplace(stream_.emplace(descriptor), role, context_.options.credentials,
+                              context_.tls_context.get(),
+                              is_tls_required(peer.address().to_string(), context_.options.force_tls), request_);
+    stream_->flush();
+  } catch (const std::exception& error) {
+    return fail(error.what());
+  }
+  run_step(&Connection::read_frames, /*has_turn=*/false);
+}
+
+bool Connection::advance_handshake() {
+  const bool is_authenticated = setup_->handshake->advance();
+  if (!stream_->flush()) start_writing();
+  if (!is_authenticated) {
+    wait_for_socket(tcp::socket::wait_read, &Connection::read_frames);
+    return false;
+  }
+  request_ = setup_->handshake->get_request();
+  setup_.reset();
+  reader_.emplace();
+  if (!writer_.is_empty()) start_writing();
+  std::shared_ptr(handler_)->on_open(*this);
+  return true;
+}
+
+void Connection::run_step(Step step, bool has_turn) {
+  if (submitted_transfer_.valid()) {
+    deferred_step_ = {step, has_turn};
+  } else {
+    run_guarded([&] { (this->*step)(has_turn); });
+  }
+}
+
+void Connection::post_step(Step step) {
+  context_.loop.post([self = shared_from_this(), step] { self->run_step(step, /*has_turn=*/false); });
+}
+
+// A socket error is reported by the step's next system call.
+void Connection::wait_for_socket(asio::socket_base::wait_type type, Step step) {
+  socket_.async_wait(type,
+                     [self = shared_from_this(), step](std::error_code) { self->run_step(step, /*has_turn=*/false); });
+}
+
+void Connection::wait_for_link(Link& link, bool has_priority, Step step) {
+  link.wait_for_turn(has_priority, [self = shared_from_this(), step, has_priority] {
+    self->run_step(step, /*has_turn=*/!has_priority);
+  });
+}
+
+bool Connection::try_submit_transfer(std::size_t size, TransferFunction transfer, ResultFunction finish) {
+  if (!context_.transfer_pool.should_submit(this, size)) return false;
+  const auto finish_transfer = [this, finish] {
+    const TransferResult result = submitted_transfer_.get();
+    // The other direction goes first, so that the two alternate.
+    if (const auto [step, has_turn] = std::exchange(deferred_step_, {}); step != nullptr) run_step(step, has_turn);
+    if (stream_) (this->*finish)(result);
+  };
+  submitted_transfer_ = context_.transfer_pool.submit(
+      [this, size, transfer] { return (this->*transfer)(size); },
+      [self = shared_from_this(), finish_transfer] { self->run_guarded(finish_transfer); });
+  return true;
+}
+
+// The write is deferred, so that the frames queued by one handler leave in one system call.
+void Connection::start_writing() {
+  if (!std::exchange(is_writing_, true)) post_step(&Connection::write_frames);
+}
+
+bool Connection::is_busy() const { return writer_.has_payload() || (reader_ && !reader_->is_between_frames()); }
+
+bool Connection::is_waiting_for_peer() const { return is_reading_paused_ ? writer_.has_payload() : is_busy(); }
+
+void Connection::write_frames(bool has_turn) {
+  if (!stream_->flush()) return wait_for_socket(tcp::socket::wait_write, &Connection::write_frames);
+  if (!reader_ || writer_.is_empty()) {
+    is_writing_ = false;
+    return;
+  }
+  const std::size_t control_size = writer_.get_control_frame_size();
+  std::size_t allowance = context_.send_link.get_allowance(has_turn);
+  // A control frame overtakes the waiting connections, but the data behind it does not.
+  if (allowance == 0) allowance = std::min(context_.send_link.get_allowance(/*has_priority=*/true), control_size);
+  if (allowance == 0) return wait_for_link(context_.send_link, control_size != 0, &Connection::write_frames);
+  const std::size_t size = writer_.start_write(std::min(allowance, kMaxStepSize));
+  if (!try_submit_transfer(size, &Connection::write_bytes, &Connection::finish_write)) finish_write(write_bytes(size));
+}
+
+void Connection::finish_write(TransferResult result) {
+  writer_.finish_write();
+  context_.send_link.charge(result.size);
+  sent_byte_count_ += result.size;
+  if (result.is_blocked) return wait_for_socket(tcp::socket::wait_write, &Connection::write_frames);
+  is_writing_ = false;
+  if (!writer_.is_empty()) start_writing();
+}
+
+void Connection::read_frames(bool has_turn) {
+  if (setup_ && !advance_handshake()) return;
+  if (!dispatch_events()) return;
+  std::size_t step_size = 0;
+  for (int transfer_count = 0; step_size < kMaxStepSize && transfer_count < kMaxStepTransferCount; ++transfer_count) {
+    const bool is_control = reader_->is_between_frames();
+    const std::size_t allowance = context_.receive_link.get_allowance(std::exchange(has_turn, false) || is_control);
+    if (allowance == 0) return wait_for_link(context_.receive_link, is_control, &Connection::read_frames);
+    const std::size_t size = std::min({allowance, reader_->get_read_size(), kMaxStepSize});
+    if (try_submit_transfer(size, &Connection::read_bytes, &Connection::finish_read)) return;
+    const TransferResult result = read_bytes(size);
+    if (!handle_read(result)) return;
+    step_size += result.size;
+  }
+  post_step(&Connection::read_frames);
+}
+
+TransferResult Connection::read_bytes(std::size_t max_size) {
+  IoVector vector(max_size);
+  reader_->prepare_read(vector);
+  const std::size_t size = stream_->read(vector.get_pieces());
+  reader_->commit_read(size);
+  return {.size = size, .is_blocked = size < vector.get_size()};
+}
+
+bool Connection::handle_read(TransferResult result) {
+  context_.receive_link.charge(result.size);
+  received_byte_count_ += result.size;
+  if (!dispatch_events()) return false;
+  if (result.is_blocked) wait_for_socket(tcp::socket::wait_read, &Connection::read_frames);
+  return !result.is_blocked;
+}
+
+void Connection::finish_read(TransferResult result) {
+  if (handle_read(result)) run_step(&Connection::read_frames, /*has_turn=*/false);
+}
+
+bool Connection::dispatch_events() {
+  // The copy keeps the handler alive if it closes the connection.
+  while (const std::shared_ptr<ConnectionHandler> handler = handler_) {
+    switch (reader_->advance(limits_)) {
+      case FrameReader::Event::kNeedBytes:
+        return true;
+      case FrameReader::Event::kHeader:
+        handler->on_header(reader_->take_header(), reader_->get_payload_size());
+        break;
+      case FrameReader::Event::kNeedBuffers:
+        is_reading_paused_ = true;
+        return false;
+      case FrameReader::Event::kPayload:
+        handler->on_payload(reader_->take_payload());
+        break;
+    }
+  }
+  return false;
+}
+
+void Connection::fail(const std::string& reason, bool is_corrupt) {
+  const std::shared_ptr<ConnectionHandler> handler = std::move(handler_);
+  release_resources();
+  if (handler) handler->on_close(fmt::format("peer {}: {}", peer_name_, reason), is_corrupt);
+}
+
+void Connection::release_resources() {
+  if (submitted_transfer_.valid()) std::exchange(submitted_transfer_, {}).wait();
+  setup_.reset();
+  reader_.reset();
+  stream_.reset();
+  writer_ = {};
+  std::error_code ignored_error;
+  socket_.close(ignored_error);
+  context_.connections.erase(shared_from_this());
+}
+
+}  // namespace pipesort::net

@@ -1,0 +1,149 @@
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <optional>
+#include <unordered_set>
+
+#include "net/transport/delay_monitor.h"
+#include "net/transport/frame_reader.h"
+#include "net/transport/frame_writer.h"
+#include "net/transport/handshake.h"
+#include "net/transport/link.h"
+#include "net/transport/transfer_pool.h"
+#include "net/transport/transport.h"
+
+namespace pipesort::net {
+
+class Connection;
+
+// What the connections of one Transport share.
+struct ConnectionContext {
+  ConnectionContext(EventLoop& event_loop, TransportOptions transport_options);
+
+  EventLoop& loop;
+  const TransportOptions options;
+  const TlsContext tls_context;
+  Link send_link;
+  Link receive_link;
+  DelayMonitor delay_monitor;
+  TransferPool transfer_pool;
+  // Keeps each connection alive until it is closed.
+  std::unordered_set<std::shared_ptr<Connection>> connections;
+};
+
+// Receives the events of a connection. None is delivered from within a call on that connection. An exception from any
+// but on_close() closes the connection.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+
+  // The peer is authenticated.
+  virtual void on_open(Connection& /*connection*/) {}
+
+  // If `payload_size` is not zero, the connection reads nothing more until receive_payload() is called.
+  virtual void on_header(std::string header, std::size_t payload_size) = 0;
+
+  // Returns the buffers that were passed to receive_payload(), filled and verified.
+  virtual void on_payload(std::vector<Buffer>&& /*buffers*/) {}
+
+  // The last event, unless close() is called first. `is_corrupt` means that the peer sent an invalid frame.
+  virtual void on_close(const std::string& reason, bool is_corrupt) = 0;
+};
+
+// An authenticated stream of frames over TCP. For the event loop thread only. Use std::make_shared, and then connect()
+// or accept().
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(ConnectionContext& context, std::shared_ptr<ConnectionHandler> handler, FrameLimits limits);
+  ~Connection();
+
+  void connect(const Address& address, const ServiceRequest& request);
+  void accept(asio::ip::tcp::socket socket, const asio::ip::tcp::endpoint& peer);
+
+  void set_handler(std::shared_ptr<ConnectionHandler> handler, FrameLimits limits);
+
+  // Queues a frame, which may happen before the connection is open. A closed connection drops it.
+  void send(OutgoingFrame frame);
+
+  // Queues a frame ahead of all frames with a payload that have not started.
+  void send_urgent(OutgoingFrame frame);
+
+  // Answers on_header(): see FrameReader::set_payload_buffers().
+  void receive_payload(std::vector<Buffer> buffers);
+
+  // Releases the handler and all buffers, after waiting for a transfer that another thread runs. Queued frames get one
+  // last attempt at a non-blocking write.
+  void close();
+
+  const ServiceRequest& get_request() const { return request_; }
+  std::uint64_t get_received_byte_count() const { return received_byte_count_; }
+  std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
+  // Returns whether a frame is partly read, or one with a payload is queued.
+  bool is_busy() const;
+  // Like is_busy(), but not while reading waits for receive_payload().
+  bool is_waiting_for_peer() const;
+
+ private:
+  struct Setup;
+  using Step = void (Connection::*)(bool has_turn);
+  using TransferFunction = TransferResult (Connection::*)(std::size_t max_size);
+  using ResultFunction = void (Connection::*)(TransferResult result);
+
+  void start_setup();
+  void connect_to(const std::vector<asio::ip::tcp::endpoint>& endpoints);
+  void start_handshake(Role role, const asio::ip::tcp::endpoint& peer);
+  bool advance_handshake();
+
+  // Closes the connection if `function` throws. Does nothing once it is closed.
+  template <typename Function>
+  void run_guarded(const Function& function);
+
+  // Reading and writing each have at most one pending step, which waits for the loop, the socket, the link or the
+  // transfer pool.
+  void run_step(Step step, bool has_turn);
+  void post_step(Step step);
+  void wait_for_socket(asio::socket_base::wait_type type, Step step);
+  void wait_for_link(Link& link, bool has_priority, Step step);
+  // Returns false if the caller should run the transfer itself. `finish` runs on the loop's thread.
+  bool try_submit_transfer(std::size_t size, TransferFunction transfer, ResultFunction finish);
+
+  void start_writing();
+  void write_frames(bool has_turn);
+  TransferResult write_bytes(std::size_t max_size) { return writer_.write(*stream_, max_size); }
+  void finish_write(TransferResult result);
+
+  void read_frames(bool has_turn);
+  TransferResult read_bytes(std::size_t max_size);
+  // Dispatches the events. Returns false if reading has to pause, or waits for the socket.
+  bool handle_read(TransferResult result);
+  void finish_read(TransferResult result);
+  // Returns false if reading has to pause.
+  bool dispatch_events();
+
+  void fail(const std::string& reason, bool is_corrupt = false);
+  void release_resources();
+
+  ConnectionContext& context_;
+  // Null once closed.
+  std::shared_ptr<ConnectionHandler> handler_;
+  FrameLimits limits_;
+  ServiceRequest request_;
+  std::string peer_name_;
+  asio::ip::tcp::socket socket_;
+  std::optional<ByteStream> stream_;
+  // Present until the connection is open.
+  std::unique_ptr<Setup> setup_;
+  // Present while the connection is open.
+  std::optional<FrameReader> reader_;
+  bool is_reading_paused_ = false;
+  std::uint64_t received_byte_count_ = 0;
+  FrameWriter writer_;
+  std::uint64_t sent_byte_count_ = 0;
+  bool is_writing_ = false;
+  // Valid while the transfer pool uses stream_, and reader_ or writer_. The other direction's step waits meanwhile.
+  std::future<TransferResult> submitted_transfer_;
+  // The arguments of run_step().
+  std::pair<Step, bool> deferred_step_;
+};
+
+}  // namespace pipesort::net

@@ -1,0 +1,38 @@
+#include "net/transport/socket_options.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include "util/error.h"
+#include "util/numeric.h"
+
+namespace pipesort::net {
+namespace {
+
+// Bounds the unsent bytes in the kernel, which cost memory and cannot be overtaken by an urgent frame.
+constexpr int kMaxUnsentSize = 256 * kKiB;
+// Frees idle connections to machines that no longer exist. Failure detection does not depend on it.
+constexpr int kKeepaliveIdleSeconds = 600;
+// Ends a channel whose server's kernel acknowledges nothing. An overloaded server process does not cause that.
+constexpr int kChannelAcknowledgementTimeoutMs = 5000;
+
+void set_socket_option(int descriptor, int level, int name, int value) {
+  if (setsockopt(descriptor, level, name, &value, sizeof(value)) != 0) {
+    throw UnavailableError("setsockopt level={} name={} value={}: {}", level, name, value, describe_errno());
+  }
+}
+
+}  // namespace
+
+void set_socket_options(int descriptor, bool is_channel_client) {
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSize);
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+  if (is_channel_client) {
+    set_socket_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, kChannelAcknowledgementTimeoutMs);
+  }
+}
+
+}  // namespace pipesort::net

@@ -1,0 +1,45 @@
+#include "net/transport/transport.h"
+
+#include "net/transport/transport_core.h"
+
+namespace pipesort::net {
+
+TransportCore::TransportCore(TransportOptions options)
+    : context(loop, std::move(options)), listener(std::make_shared<Listener>(context)) {
+  if (!context.options.listen_address) return;
+  try {
+    loop.run_and_wait([this] { listen_port = listener->listen(*context.options.listen_address); });
+  } catch (...) {
+    // The delay monitor's timer must not run while the members are destroyed.
+    loop.stop();
+    throw;
+  }
+}
+
+TransportCore::~TransportCore() {
+  // Lets the functions that were posted earlier run.
+  loop.run_and_wait([] {});
+  loop.stop();
+  while (!context.connections.empty()) (*context.connections.begin())->close();
+}
+
+Transport::Transport(TransportOptions options) : core_(std::make_unique<TransportCore>(std::move(options))) {}
+
+Transport::~Transport() = default;
+
+Address Transport::get_listen_address() const {
+  return {.host = core_->context.options.listen_address.value().host, .port = core_->listen_port};
+}
+
+DelayMonitor& Transport::get_delay_monitor() const { return core_->context.delay_monitor; }
+
+void Transport::wait_for_event_loop() const {
+  core_->loop.run_and_wait([] {});
+}
+
+LinkUsage Transport::get_link_usage() const {
+  return {.bytes_sent = core_->context.send_link.get_byte_count(),
+          .bytes_received = core_->context.receive_link.get_byte_count()};
+}
+
+}  // namespace pipesort::net

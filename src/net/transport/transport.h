@@ -1,0 +1,68 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "net/security/credentials.h"
+#include "net/transport/address.h"
+#include "util/cpu_count.h"
+
+namespace pipesort::net {
+
+struct TransportOptions {
+  Credentials credentials;
+  // Absent for a process that only connects. Port 0 selects a free port.
+  std::optional<Address> listen_address;
+  // Uses TLS on loopback too. A connection uses TLS if either end requires it.
+  bool force_tls = false;
+  // Rate of the emulated link, for each direction of the whole process. Zero disables the emulation.
+  double link_bytes_per_second = 0;
+  // Limit for name resolution, connection and authentication together.
+  std::chrono::milliseconds handshake_timeout{10'000};
+  // With 4 or more CPUs, further threads take over the socket I/O and encryption of large frames once the event loop
+  // uses this fraction of a CPU.
+  std::size_t cpu_count = get_cpu_count();
+  double transfer_pool_activation_load = 0.9;
+};
+
+// Frame bytes since construction, without TCP and TLS overhead.
+struct LinkUsage {
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t bytes_received = 0;
+};
+
+class DelayMonitor;
+class TransportCore;
+
+// The event loop thread, listener and link that all connections of a process share. It must outlive every Channel,
+// ChannelListener, RpcClient, RpcMethod, RpcCall and Exchange that uses it. Thread-safe.
+//
+// Callbacks of those classes run on the event loop thread and must not block. Their destructors wait for the event
+// loop, so that no callback runs afterwards: do not hold a lock that a callback takes while destroying one.
+class Transport {
+ public:
+  // Throws UnavailableError if `listen_address` cannot be bound, and InvalidInputError for unusable credentials.
+  explicit Transport(TransportOptions options);
+  ~Transport();
+
+  // Returns `listen_address` with the bound port. Requires a listener.
+  Address get_listen_address() const;
+
+  LinkUsage get_link_usage() const;
+
+  // Extends the timeouts of handshakes and calls under overload.
+  DelayMonitor& get_delay_monitor() const;
+
+  // Returns when the event loop has run everything that was queued before the call.
+  void wait_for_event_loop() const;
+
+  // For the layers net and exchange only.
+  TransportCore& get_core() const { return *core_; }
+
+ private:
+  std::unique_ptr<TransportCore> core_;
+};
+
+}  // namespace pipesort::net

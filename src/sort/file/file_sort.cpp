@@ -1,0 +1,200 @@
+#include "sort/file/file_sort.h"
+
+#include <numeric>
+
+#include "io/disk_set.h"
+#include "record/input_validation.h"
+#include "sort/file/file_scanner.h"
+#include "sort/file/output_file.h"
+#include "sort/merge/run_store.h"
+#include "util/thread_group.h"
+
+namespace pipesort::sort {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Code, libraries, stacks and small allocations.
+constexpr std::size_t kProcessOverheadBytes = 20 * kMiB;
+constexpr std::size_t kMaxThreadCount = 1024;
+constexpr std::size_t kMinBatchBytes = 64 * kKiB;
+constexpr std::size_t kMaxBatchBytes = 16 * kMiB;
+// The heap holds about 150 bytes for each page of the run store.
+constexpr std::size_t kPageMetadataDivisor = 100;
+
+// How the memory limit is divided.
+struct MemoryPlan {
+  std::size_t thread_count = 0;
+  std::size_t chunk_record_count = 0;
+  // The buffers hold input chunks in the first pass, and output stripes in the second.
+  std::size_t buffer_size = 0;
+  std::size_t buffer_count = 0;
+  RunStoreSettings store;
+};
+
+MemoryPlan plan_memory(const FileSortOptions& options, const record::SortKeyFormat& format,
+                       std::uint64_t record_count) {
+  const std::size_t usable_bytes = options.memory_bytes - std::min(options.memory_bytes, kProcessOverheadBytes);
+  const std::size_t target_batch_bytes = std::clamp(usable_bytes / 100, kMinBatchBytes, kMaxBatchBytes);
+  MemoryPlan plan{.chunk_record_count = divide_rounding_up(target_batch_bytes, format.get_tagged_size())};
+  const std::size_t batch_bytes = plan.chunk_record_count * format.get_tagged_size();
+  plan.buffer_size = round_up(batch_bytes, kIoAlignment) + 2 * kIoAlignment;
+
+  const std::size_t heap_bytes = get_sort_heap_bytes(format, batch_bytes);
+  const std::size_t thread_bytes = FileScanner::kBuffersPerThread * plan.buffer_size + heap_bytes;
+  plan.thread_count = std::clamp<std::size_t>(usable_bytes / 3 / thread_bytes, 1, options.thread_count);
+  plan.buffer_count = plan.thread_count * FileScanner::kBuffersPerThread;
+  const std::size_t fixed_bytes = plan.thread_count * thread_bytes + heap_bytes + usable_bytes / kPageMetadataDivisor;
+  if (usable_bytes < fixed_bytes + get_min_run_store_bytes(format)) {
+    throw RefusedError(
+        "memory={} is too small for record_size={}: at least {} bytes are needed", options.memory_bytes,
+        options.record_size,
+        round_up(kProcessOverheadBytes + 3 * (thread_bytes + get_min_run_store_bytes(format)) / 2, kMiB));
+  }
+  const std::size_t disk_count = std::max<std::size_t>(options.temp_directories.size(), 1);
+  plan.store = {.memory_bytes = usable_bytes - fixed_bytes,
+                .batch_bytes = batch_bytes,
+                .thread_count = plan.thread_count,
+                .merge_thread_count = plan.thread_count,
+                .spill_queue_bytes = (disk_count + 3) * RunStoreSettings().spill_request_bytes,
+                .expected_bytes = record_count * format.get_tagged_size()};
+  return plan;
+}
+
+void validate_directory(const fs::path& directory, std::string_view role) {
+  std::error_code error;
+  if (!fs::is_directory(directory, error))
+    throw InvalidInputError("{} {} is not a directory", role, directory.string());
+  io::File::require_anonymous_files(directory);
+}
+
+fs::path get_output_directory(const FileSortOptions& options) {
+  return fs::absolute(options.output_path).parent_path();
+}
+
+void validate_options(const FileSortOptions& options) {
+  if (options.thread_count == 0 || options.thread_count > kMaxThreadCount) {
+    throw InvalidInputError("thread_count={} is not in [1, {}]", options.thread_count, kMaxThreadCount);
+  }
+  std::error_code error;
+  if (!fs::is_regular_file(options.input_path, error)) {
+    throw InvalidInputError("input {} is not a regular file", options.input_path.string());
+  }
+  if (fs::equivalent(options.input_path, options.output_path, error)) {
+    throw InvalidInputError("output {} is the input file", options.output_path.string());
+  }
+  const bool exists = fs::exists(options.output_path, error);
+  if (!options.output_path.has_filename() || (exists && !fs::is_regular_file(options.output_path, error))) {
+    throw InvalidInputError("output {} is not a regular file", options.output_path.string());
+  }
+  validate_directory(get_output_directory(options), "output directory");
+  for (const fs::path& directory : options.temp_directories) validate_directory(directory, "temp directory");
+}
+
+std::uint64_t count_records(const FileSortOptions& options, std::uint64_t file_size) {
+  const record::InputLayout layout{.record_size = options.record_size};
+  const std::uint64_t record_count = record::count_input_records(options.input_path, file_size, layout);
+  record::warn_about_line_size(options.input_path, layout);
+  return record_count;
+}
+
+std::vector<io::DiskOptions> list_run_disks(const FileSortOptions& options) {
+  std::vector<io::DiskOptions> disks;
+  for (const fs::path& directory : options.temp_directories) disks.push_back({.directory = directory});
+  if (disks.empty()) disks.push_back({.directory = get_output_directory(options)});
+  return disks;
+}
+
+// Refuses a sort whose output cannot fit. The size of the runs depends on the data, so they are not counted.
+void validate_free_space(const io::Disk& output_disk, std::uint64_t output_bytes) {
+  const std::uint64_t available_bytes = output_disk.get_available_bytes();
+  if (output_bytes <= available_bytes) return;
+  throw RefusedError("output directory {}: required_bytes={} exceeds available_bytes={}",
+                     output_disk.get_directory().string(), output_bytes, available_bytes);
+}
+
+// Serializes the calls of the progress callback.
+class ProgressReporter {
+ public:
+  ProgressReporter(const FileSortOptions& options, std::uint64_t record_count)
+      : report_(options.report_progress), progress_{.total_record_count = record_count} {}
+
+  void add_read_records(std::uint64_t record_count) {
+    const std::lock_guard lock(mutex_);
+    progress_.read_record_count += record_count;
+    if (report_) report_(progress_);
+  }
+
+  void set_written_records(std::uint64_t record_count) {
+    const std::lock_guard lock(mutex_);
+    progress_.written_record_count = record_count;
+    if (report_) report_(progress_);
+  }
+
+ private:
+  const std::function<void(const FileSortProgress&)> report_;
+  std::mutex mutex_;
+  FileSortProgress progress_;
+};
+
+record::Tally scan_in_parallel(FileScanner& scanner, std::size_t thread_count, const std::stop_token& stop) {
+  std::vector<record::Tally> tallies(thread_count);
+  ThreadGroup threads(stop);
+  for (record::Tally& tally : tallies) {
+    threads.spawn("sort", [&](const std::stop_token& thread_stop) { tally = scanner.scan(thread_stop); });
+  }
+  threads.join();
+  record::Tally total;
+  for (const record::Tally& tally : tallies) total += tally;
+  return total;
+}
+
+void validate_input_unchanged(const io::File& input, const io::FileStatus& initial_status) {
+  const io::FileStatus status = input.get_status();
+  if (status.size == initial_status.size && status.mtime_ns == initial_status.mtime_ns) return;
+  throw IoError("input file {} changed while it was read", input.get_path().string());
+}
+
+void validate_tallies(const record::Tally& input, const record::Tally& output) {
+  if (input == output) return;
+  throw ProofError("output with record_count={} and checksum={} is not a permutation of the input with {} and {}",
+                   output.record_count, output.format_checksum(), input.record_count, input.format_checksum());
+}
+
+}  // namespace
+
+FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& stop) {
+  const Stopwatch stopwatch;
+  const record::SortKeyFormat format(options.record_size, options.key);
+  validate_options(options);
+  const std::shared_ptr<io::File> input = io::File::open_for_reading(options.input_path);
+  const io::FileStatus input_status = input->get_status();
+  const std::uint64_t record_count = count_records(options, input_status.size);
+  const MemoryPlan plan = plan_memory(options, format, record_count);
+
+  // Input and output have a request queue of their own, which the runs do not share.
+  const io::DiskSet file_disks({{.directory = get_output_directory(options)}});
+  io::Disk& file_disk = file_disks.get_disk(0);
+  io::DiskSet run_disks(list_run_disks(options));
+  validate_free_space(file_disk, input_status.size);
+
+  const auto arena = std::make_shared<MemoryArena>(plan.store.memory_bytes + plan.buffer_count * plan.buffer_size);
+  const auto buffers = std::make_shared<BufferPool>(arena, plan.buffer_size, plan.buffer_count);
+  RunStore store(format, arena, run_disks, plan.store, stop);
+  ProgressReporter progress(options, record_count);
+  OutputFile output({options.output_path, options.record_size, record_count, plan.chunk_record_count,
+                     std::bind_front(&ProgressReporter::set_written_records, &progress)},
+                    file_disk, buffers);
+  FileScanner scanner({input, options.record_size, record_count, plan.chunk_record_count,
+                       std::bind_front(&ProgressReporter::add_read_records, &progress)},
+                      file_disk, buffers, store);
+
+  const record::Tally input_tally = scan_in_parallel(scanner, plan.thread_count, stop);
+  validate_input_unchanged(*input, input_status);
+  const MergeResult result = store.merge(output, /*extra_memory_bytes=*/0, stop);
+  validate_tallies(input_tally, result.output.tally);
+  output.commit(stop);
+  return {result.output.tally, result.run_count, result.spilled_bytes, stopwatch.get_seconds()};
+}
+
+}  // namespace pipesort::sort

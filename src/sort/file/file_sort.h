@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <stop_token>
+#include <vector>
+
+#include "record/sort_key.h"
+#include "record/tally.h"
+
+namespace pipesort::sort {
+
+struct FileSortProgress {
+  std::uint64_t total_record_count = 0;
+  std::uint64_t read_record_count = 0;
+  std::uint64_t written_record_count = 0;
+};
+
+struct FileSortOptions {
+  std::filesystem::path input_path;
+  // An existing file is replaced atomically, unless it is the input.
+  std::filesystem::path output_path;
+  std::size_t record_size = 100;
+  std::vector<record::KeyField> key = {{.offset = 0, .length = 10}};
+  // Limit for the whole process.
+  std::size_t memory_bytes = 256 * kMiB;
+  // Threads that sort. I/O and spilling have threads of their own.
+  std::size_t thread_count = 1;
+  // Directories for runs, one per disk. By default, the directory of the output.
+  std::vector<std::filesystem::path> temp_directories;
+  // Called every few megabytes, from any thread, one call at a time. May be empty.
+  std::function<void(const FileSortProgress&)> report_progress;
+};
+
+struct FileSortResult {
+  record::Tally tally;
+  std::uint32_t run_count = 0;
+  std::uint64_t spilled_bytes = 0;
+  double elapsed_seconds = 0;
+};
+
+// Sorts one file stably. The output gets its name only after it is proven and synced; until then it and all runs are
+// anonymous files, so that an interrupt leaves nothing behind. Throws InvalidInputError (bad format, partial record,
+// output is the input), RefusedError (memory or disk space), IoError, ProofError and CancelledError.
+FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& stop = {});
+
+}  // namespace pipesort::sort

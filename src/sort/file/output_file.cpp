@@ -1,0 +1,72 @@
+#include "sort/file/output_file.h"
+
+#include <algorithm>
+
+#include "util/random_id.h"
+
+namespace pipesort::sort {
+namespace {
+
+// Keeps a pooled buffer alive for a Buffer that starts at an unaligned address inside it.
+class SubrangeOwner final : public BufferOwner {
+ public:
+  explicit SubrangeOwner(Buffer buffer) : buffer_(std::move(buffer)) {}
+  void release(MutableBytes /*memory*/) noexcept override { buffer_ = {}; }
+
+ private:
+  Buffer buffer_;
+};
+
+}  // namespace
+
+OutputFile::OutputFile(Options options, io::Disk& disk, std::shared_ptr<BufferPool> stripes)
+    : options_(std::move(options)), disk_(disk), file_(disk.create_scratch_file()), stripes_(std::move(stripes)) {
+  if (options_.record_count > 0) file_->preallocate(0, options_.record_count * options_.record_size);
+}
+
+// A stripe's address is congruent to its file offset modulo kIoAlignment, so that it is written without a copy.
+Buffer OutputFile::acquire(const std::stop_token& stop) {
+  Buffer buffer = stripes_->acquire(stop);
+  const MutableBytes stripe =
+      buffer.get_bytes().subspan(acquired_bytes_ % kIoAlignment, options_.stripe_record_count * options_.record_size);
+  acquired_bytes_ += stripe.size();
+  return {std::make_shared<SubrangeOwner>(std::move(buffer)), stripe};
+}
+
+void OutputFile::submit(Buffer stripe, KnownCrcs /*block_crcs*/, const std::stop_token& stop) {
+  const std::size_t head_size = submitted_bytes_ % kIoAlignment;
+  const MutableBytes bytes(stripe.data() - head_size, head_size + stripe.size());
+  const std::uint64_t offset = submitted_bytes_ - head_size;
+  submitted_bytes_ += stripe.size();
+  std::copy_n(unaligned_tail_.begin(), head_size, bytes.begin());
+  std::ranges::copy(bytes.last(bytes.size() % kIoAlignment), unaligned_tail_.begin());
+
+  // commit() truncates the padding of the last write.
+  const bool is_last = submitted_bytes_ == options_.record_count * options_.record_size;
+  const std::size_t size = is_last ? round_up(bytes.size(), kIoAlignment) : round_down(bytes.size(), kIoAlignment);
+  writes_.push_back(disk_.submit({.direction = io::IoDirection::kWrite,
+                                  .file = file_,
+                                  .offset = offset,
+                                  .spans = {{bytes.data(), size}},
+                                  .memory_owner = std::make_shared<Buffer>(std::move(stripe))}));
+  for (; !writes_.empty() && writes_.front().is_ready(); writes_.pop_front()) writes_.front().wait(stop);
+  options_.report_progress(submitted_bytes_ / options_.record_size);
+}
+
+void OutputFile::commit(const std::stop_token& stop) {
+  for (const io::DiskFuture& write : writes_) write.wait(stop);
+  file_->truncate(submitted_bytes_);
+  disk_.sync(file_, stop);
+
+  // link() cannot replace a file, and rename() cannot take an anonymous one.
+  const std::filesystem::path temporary_path = disk_.get_directory() / (".pipesort-" + format_id(generate_random_id()));
+  file_->link(temporary_path);
+  if (std::rename(temporary_path.c_str(), options_.path.c_str()) != 0) {
+    const int error_number = errno;
+    std::filesystem::remove(temporary_path);
+    io::throw_io_error(error_number, "rename to " + options_.path.string());
+  }
+  disk_.sync(io::File::open_directory(disk_.get_directory()));
+}
+
+}  // namespace pipesort::sort

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <stop_token>
+#include <string>
+
+#include "record/tally.h"
+#include "util/buffer.h"
+#include "util/crc32.h"
+
+namespace pipesort::sort {
+
+// Receives the sorted output as stripes of raw records. The merge needs only one buffer to make progress. It makes one
+// acquire() and one submit() call at a time, possibly both at once, from any thread. Their `stop` is requested when the
+// merge ends, even successfully, so work that outlasts a call must not depend on it.
+class OutputSink {
+ public:
+  virtual ~OutputSink() = default;
+
+  // Returns the number of records in every stripe but the last. Positive and constant.
+  virtual std::size_t get_stripe_record_count() const = 0;
+
+  // Returns the size of the blocks whose CRC-32 the sink needs, or zero if it needs none. Constant.
+  virtual std::size_t get_checksum_block_size() const { return 0; }
+
+  // Returns a buffer with capacity for one stripe, waiting until one is free.
+  virtual Buffer acquire(const std::stop_token& stop) = 0;
+
+  // Takes the next stripe in key order. Its size() is a positive multiple of the record size. `block_crcs` has
+  // the CRC-32 of most of its blocks. Must not wait for a disk.
+  virtual void submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& stop) = 0;
+};
+
+// What the online proof established about the stripes that a sink received.
+struct OutputSummary {
+  // Includes the ordinal hash.
+  record::Tally tally;
+  // Empty if there are no records.
+  std::string first_sort_key;
+  std::string last_sort_key;
+};
+
+}  // namespace pipesort::sort

@@ -1,0 +1,115 @@
+#include "sort/merge/output_writer.h"
+
+#include <array>
+
+#include "util/crc32.h"
+#include "util/wait.h"
+
+namespace pipesort::sort {
+namespace {
+
+// A segment is copied and then checked, and stays in the CPU cache in between.
+constexpr std::size_t kSegmentBytes = 32 * kKiB;
+constexpr std::size_t kMinSegmentRecordCount = 4;
+constexpr std::size_t kMaxSegmentRecordCount = 1024;
+
+}  // namespace
+
+OutputWriter::OutputWriter(const record::SortKeyFormat& format, OutputSink& sink)
+    : format_(format),
+      sink_(sink),
+      stripe_record_count_(sink.get_stripe_record_count()),
+      block_size_(sink.get_checksum_block_size()),
+      order_checker_(format.get_record_size(), format.get_fields()) {}
+
+void OutputWriter::write(std::uint64_t first_index, RecordPointers records, OutputTimes& times,
+                         const std::stop_token& stop) {
+  while (!records.empty()) {
+    const std::size_t count = std::min(records.size(), stripe_record_count_ - first_index % stripe_record_count_);
+    const Stopwatch stopwatch;
+    Stripe& stripe = wait_for_stripe(first_index / stripe_record_count_, stop);
+    times.sink_wait_seconds += stopwatch.get_seconds();
+    Part part = fill_part(stripe, first_index, records.first(count), times);
+
+    const std::lock_guard lock(mutex_);
+    stripe.parts.emplace(first_index, std::move(part));
+    stripe.record_count += count;
+    while (!stripes_.empty() && stripes_.front().record_count == stripe_record_count_) submit_first_stripe(stop);
+    first_index += count;
+    records = records.subspan(count);
+  }
+}
+
+OutputSummary OutputWriter::finish(const std::stop_token& stop) {
+  const std::lock_guard lock(mutex_);
+  if (stripes_.size() > 1) {
+    throw ProofError("output stripe_index={} has record_count={}, expected {}", submitted_stripe_count_,
+                     stripes_.front().record_count, stripe_record_count_);
+  }
+  if (!stripes_.empty()) submit_first_stripe(stop);
+  return {tally_, order_checker_.get_first_sort_key(), order_checker_.get_last_sort_key()};
+}
+
+// Stripes are acquired in order, and without the mutex, because the sink may be waiting for an earlier one.
+OutputWriter::Stripe& OutputWriter::wait_for_stripe(std::uint64_t stripe_index, const std::stop_token& stop) {
+  const auto is_acquired = [&] { return stripe_index < submitted_stripe_count_ + stripes_.size(); };
+  std::unique_lock lock(mutex_);
+  while (true) {
+    wait_until(stripe_acquired_, lock, stop, [&] { return is_acquired() || !is_acquiring_; });
+    if (is_acquired()) return stripes_.at(stripe_index - submitted_stripe_count_);
+    is_acquiring_ = true;
+    lock.unlock();
+    Stripe stripe{.buffer = sink_.acquire(stop)};
+    if (block_size_ > 0) stripe.block_crcs.resize(stripe_record_count_ * format_.get_record_size() / block_size_);
+    lock.lock();
+    stripes_.push_back(std::move(stripe));
+    is_acquiring_ = false;
+    stripe_acquired_.notify_all();
+  }
+}
+
+OutputWriter::Part OutputWriter::fill_part(Stripe& stripe, std::uint64_t first_index, RecordPointers records,
+                                           OutputTimes& times) const {
+  const std::size_t record_size = format_.get_record_size();
+  const std::size_t segment_record_count =
+      std::clamp(kSegmentBytes / record_size, kMinSegmentRecordCount, kMaxSegmentRecordCount);
+  Part part{.order_checker = record::OrderChecker(record_size, format_.get_fields(), first_index)};
+  std::size_t offset = first_index % stripe_record_count_ * record_size;
+  // A block that two parts share is left to the sink.
+  std::size_t block_index = block_size_ > 0 ? divide_rounding_up(offset, block_size_) : 0;
+  std::array<std::uint64_t, kMaxSegmentRecordCount> ordinals;
+  Stopwatch stopwatch;
+  while (!records.empty()) {
+    const std::size_t count = std::min(records.size(), segment_record_count);
+    const MutableBytes segment(stripe.buffer.data() + offset, count * record_size);
+    gather_records(records.first(count), record_size, segment.data());
+    for (std::size_t index = 0; index < count; ++index)
+      ordinals[index] = record::load_ordinal(records[index] + record_size);
+    records = records.subspan(count);
+    offset += segment.size();
+    times.copy_seconds += stopwatch.restart();
+
+    part.tally.add_with_ordinals(segment, record_size, std::span(ordinals).first(count));
+    part.order_checker.check_with_ordinals(segment, std::span(ordinals).first(count));
+    for (; block_size_ > 0 && (block_index + 1) * block_size_ <= offset; ++block_index) {
+      stripe.block_crcs[block_index] = compute_crc32({stripe.buffer.data() + block_index * block_size_, block_size_});
+    }
+    times.check_seconds += stopwatch.restart();
+  }
+  return part;
+}
+
+// After an exception the stripe stays first and never becomes complete, which holds back all later ones.
+void OutputWriter::submit_first_stripe(const std::stop_token& stop) {
+  Stripe& stripe = stripes_.front();
+  stripe.buffer.resize(std::exchange(stripe.record_count, 0) * format_.get_record_size());
+  for (const auto& [first_index, part] : stripe.parts) {
+    order_checker_.append(part.order_checker);
+    tally_ += part.tally;
+  }
+  sink_.submit(std::move(stripe.buffer), stripe.block_crcs, stop);
+  stripes_.pop_front();
+  ++submitted_stripe_count_;
+}
+
+}  // namespace pipesort::sort

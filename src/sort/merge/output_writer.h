@@ -1,0 +1,72 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <map>
+#include <mutex>
+
+#include "record/order_checker.h"
+#include "sort/merge/output_sink.h"
+#include "sort/runs/record_sorter.h"
+
+namespace pipesort::sort {
+
+// Seconds that one thread has spent inside OutputWriter::write().
+struct OutputTimes {
+  double copy_seconds = 0;
+  double check_seconds = 0;
+  double sink_wait_seconds = 0;
+};
+
+// Copies sorted records into the stripes of a sink. Their order, tally and block checksums are computed from the bytes
+// of the stripe, by the thread that has just copied them and still has them in its cache. A stripe is submitted once
+// its checked parts tile it, and ascend from the end of the previous stripe. Thread-safe.
+class OutputWriter {
+ public:
+  // `format` and `sink` must outlive the writer.
+  OutputWriter(const record::SortKeyFormat& format, OutputSink& sink);
+
+  // Writes tagged `records`, without their ordinals, at `first_index` of the output. Calls may run in any order, but
+  // one may wait until those for lower indexes have returned. Throws ProofError unless the sort keys ascend strictly,
+  // CancelledError, and the errors of the sink. No stripe from the failed one on is submitted.
+  void write(std::uint64_t first_index, RecordPointers records, OutputTimes& times, const std::stop_token& stop);
+
+  // Submits the last stripe. Call it once, after all write() calls. Throws as they do, and ProofError for a gap.
+  OutputSummary finish(const std::stop_token& stop);
+
+ private:
+  // Consecutive records of one stripe, which have been checked.
+  struct Part {
+    record::OrderChecker order_checker;
+    record::Tally tally;
+  };
+
+  struct Stripe {
+    Buffer buffer;
+    std::vector<std::optional<std::uint32_t>> block_crcs;
+    // By the output index of their first record.
+    std::map<std::uint64_t, Part> parts;
+    std::size_t record_count = 0;
+  };
+
+  Stripe& wait_for_stripe(std::uint64_t stripe_index, const std::stop_token& stop);
+  Part fill_part(Stripe& stripe, std::uint64_t first_index, RecordPointers records, OutputTimes& times) const;
+  void submit_first_stripe(const std::stop_token& stop);
+
+  const record::SortKeyFormat& format_;
+  OutputSink& sink_;
+  const std::size_t stripe_record_count_;
+  const std::size_t block_size_;
+
+  std::mutex mutex_;
+  std::condition_variable_any stripe_acquired_;
+  // The stripes from index submitted_stripe_count_ on.
+  std::deque<Stripe> stripes_;
+  std::uint64_t submitted_stripe_count_ = 0;
+  bool is_acquiring_ = false;
+  // Of the submitted stripes.
+  record::OrderChecker order_checker_;
+  record::Tally tally_;
+};
+
+}  // namespace pipesort::sort

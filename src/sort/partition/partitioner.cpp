@@ -1,0 +1,88 @@
+#include "sort/partition/partitioner.h"
+
+#include <array>
+
+#include "record/record_copy.h"
+
+namespace pipesort::sort {
+namespace {
+
+// Records are tallied, classified and copied in groups that stay in the L1 or L2 cache.
+constexpr std::size_t kGroupBytes = 32 * kKiB;
+// A page was last read by another core, and a store that misses the cache blocks the stores behind it. This many bytes
+// of all open pages together are prefetched, which covers the latency.
+constexpr std::size_t kTotalLookaheadBytes = 32 * kKiB;
+constexpr std::size_t kMinLookaheadBytes = 256;
+constexpr std::size_t kMaxLookaheadBytes = 4 * kKiB;
+
+}  // namespace
+
+Partitioner::Partitioner(const RangeTable& table, AcquirePage acquire_page, SendPage send_page)
+    : table_(table),
+      acquire_page_(std::move(acquire_page)),
+      send_page_(std::move(send_page)),
+      lookahead_bytes_(std::clamp(kTotalLookaheadBytes / std::max<std::size_t>(table.get_range_count(), 1),
+                                  kMinLookaheadBytes, kMaxLookaheadBytes)),
+      cursors_(table.get_range_count()),
+      pages_(table.get_range_count()) {}
+
+void Partitioner::add_records(Bytes records, std::uint64_t first_ordinal) {
+  const std::size_t record_size = table_.get_format().get_record_size();
+  const std::size_t group_bytes =
+      std::clamp<std::size_t>(kGroupBytes / record_size, 1, RangeTable::kMaxGroupRecordCount) * record_size;
+  std::array<std::uint32_t, RangeTable::kMaxGroupRecordCount> storage;
+  while (!records.empty()) {
+    const Bytes group = records.first(std::min(group_bytes, records.size()));
+    const std::span range_indexes = std::span(storage).first(group.size() / record_size);
+    tally_.add_consecutive(group, record_size, first_ordinal);
+    table_.find_ranges(group.data(), first_ordinal, range_indexes);
+    record::run_with_record_copier(
+        record_size, [&](auto copy_record) { scatter(group.data(), copy_record, first_ordinal, range_indexes); });
+    first_ordinal += range_indexes.size();
+    records = records.subspan(group.size());
+  }
+}
+
+void Partitioner::flush() {
+  for (std::uint32_t index = 0; index < pages_.size(); ++index) {
+    if (pages_[index]) close_page(index);
+  }
+}
+
+template <typename Copier>
+void Partitioner::scatter(const std::byte* record, Copier copy_record, std::uint64_t ordinal,
+                          std::span<const std::uint32_t> range_indexes) {
+  // Local copies, which the stores cannot alias.
+  const std::span cursors = cursors_;
+  const std::size_t lookahead_bytes = lookahead_bytes_;
+  for (const std::uint32_t range_index : range_indexes) {
+    if (range_index != RangeTable::kNoRange) {
+      Cursor& cursor = cursors[range_index];
+      if (cursor.next == nullptr) [[unlikely]]
+        open_page(range_index);
+      std::byte* const destination = cursor.next;
+      std::byte* const next = cursor.next = destination + copy_record.size + record::kOrdinalSize;
+      const bool is_full = next == cursor.end;
+      record::prefetch_lines<Copier::kLineCount, /*kIsForWriting=*/true>(destination + lookahead_bytes);
+      copy_record(destination, record);
+      record::store_ordinal(destination + copy_record.size, ordinal);
+      if (is_full) [[unlikely]]
+        close_page(range_index);
+    }
+    record += copy_record.size;
+    ++ordinal;
+  }
+}
+
+void Partitioner::open_page(std::uint32_t range_index) {
+  const Buffer& page = pages_[range_index] = acquire_page_();
+  cursors_[range_index] = {page.data(), page.data() + round_down(page.size(), table_.get_format().get_tagged_size())};
+}
+
+void Partitioner::close_page(std::uint32_t range_index) {
+  Buffer page = std::move(pages_[range_index]);
+  page.resize(std::exchange(cursors_[range_index], {}).next - page.data());
+  send_page_(range_index, std::move(page));
+}
+
+}  // namespace pipesort::sort

@@ -1,0 +1,93 @@
+#include "sort/partition/sample.h"
+
+#include <numeric>
+
+namespace pipesort::sort {
+namespace {
+
+constexpr std::size_t kMaxBinCount = 16;
+
+}  // namespace
+
+Sample::Sample(const record::SortKeyFormat& format, std::size_t key_size, std::size_t block_count,
+               std::size_t records_per_block, Buffer storage)
+    : format_(format),
+      key_size_(key_size),
+      block_count_(block_count),
+      records_per_block_(records_per_block),
+      storage_(std::move(storage)) {}
+
+void Sample::store_records(std::size_t key_index, Bytes records, std::uint64_t first_ordinal) {
+  const std::size_t record_size = format_.get_record_size();
+  for (std::size_t index = 0; index < records.size() / record_size; ++index) {
+    format_.encode(&records[index * record_size], first_ordinal + index, 0,
+                   storage_.get_bytes().subspan((key_index + index) * key_size_, key_size_));
+  }
+}
+
+void Sample::sort() {
+  sorted_indexes_.resize(block_count_ * records_per_block_);
+  std::iota(sorted_indexes_.begin(), sorted_indexes_.end(), 0);
+  std::ranges::sort(sorted_indexes_, {}, [&](std::uint32_t index) { return get_key(index); });
+}
+
+bool Sample::has_many_ties() const {
+  std::size_t tie_count = 0;
+  for (std::size_t rank = 1; rank < sorted_indexes_.size(); ++rank) {
+    if (get_key(sorted_indexes_[rank]) == get_key(sorted_indexes_[rank - 1])) ++tie_count;
+  }
+  return tie_count * 1000 > sorted_indexes_.size();
+}
+
+pb::SampleSummary Sample::summarize(const KeyRangeMessages& ranges, std::uint64_t record_count,
+                                    std::size_t member_count, std::size_t max_quantile_count,
+                                    std::mt19937_64& random) const {
+  const auto find_key = [&](std::string_view bound) {
+    return std::ranges::lower_bound(sorted_indexes_, bound.substr(0, key_size_), {},
+                                    [&](std::uint32_t index) { return get_key(index); });
+  };
+  std::vector<std::uint32_t> key_indexes;
+  for (const pb::KeyRange& range : ranges) {
+    key_indexes.insert(key_indexes.end(), find_key(range.lower()),
+                       range.upper().empty() ? sorted_indexes_.end() : find_key(range.upper()));
+  }
+  pb::SampleSummary summary;
+  summary.set_block_count(block_count_);
+  if (key_indexes.empty()) return summary;
+
+  const std::size_t quantile_count = std::min(max_quantile_count, key_indexes.size());
+  // The random phase keeps the rounding errors of the members independent.
+  const std::size_t phase = random() % key_indexes.size();
+  for (std::size_t index = 0; index < quantile_count; ++index) {
+    summary.mutable_quantiles()->append(get_key(key_indexes[(index * key_indexes.size() + phase) / quantile_count]));
+  }
+  const double key_weight = static_cast<double>(record_count) / static_cast<double>(sorted_indexes_.size());
+  summary.set_quantile_size(key_size_);
+  summary.set_quantile_weight(key_weight * static_cast<double>(key_indexes.size()) /
+                              static_cast<double>(quantile_count));
+  const double key_variance = estimate_block_variance(key_indexes, std::min(member_count, kMaxBinCount));
+  // The factor (key_weight - 1) makes the variance zero if every record was sampled.
+  summary.set_variance(key_variance * key_weight * (key_weight - 1) / static_cast<double>(member_count));
+  return summary;
+}
+
+std::string_view Sample::get_key(std::uint32_t key_index) const {
+  return {reinterpret_cast<const char*>(storage_.data()) + key_index * key_size_, key_size_};
+}
+
+// Returns the variance of the key count per rank bin, summed over the bins. Differences between neighbouring strata
+// estimate it, so ordered input, which stratification samples well, scores lower than randomly clustered input.
+double Sample::estimate_block_variance(std::span<const std::uint32_t> key_indexes, std::size_t bin_count) const {
+  std::vector<float> counts(block_count_ * bin_count);
+  for (std::size_t rank = 0; rank < key_indexes.size(); ++rank) {
+    ++counts[key_indexes[rank] / records_per_block_ * bin_count + rank * bin_count / key_indexes.size()];
+  }
+  double sum = 0;
+  for (std::size_t index = bin_count; index < counts.size(); ++index) {
+    const double difference = counts[index] - counts[index - bin_count];
+    sum += difference * difference;
+  }
+  return sum / 2;
+}
+
+}  // namespace pipesort::sort

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "util/buffer.h"
+
+namespace pipesort::sort {
+
+// Pages start with a header, which is filled only for pages that go to disk. See docs/run-format.md.
+inline constexpr std::size_t kBlockHeaderSize = 16;
+// A compressed block holds at most the records of this many raw blocks.
+inline constexpr std::size_t kMaxBlockExpansion = 4;
+
+// The size of a run store's pages, and how many tagged records a raw block holds.
+struct PageLayout {
+  std::size_t tagged_size = 0;
+  std::size_t page_size = 0;
+  std::size_t records_per_page = 0;
+};
+
+// Returns the layout that wastes the least of a page, among page sizes that are small relative to `memory_bytes`.
+PageLayout choose_page_layout(std::size_t tagged_size, std::size_t memory_bytes);
+
+// Ascending tagged records in one page.
+struct Block {
+  Buffer page;
+  std::uint32_t record_count = 0;
+  // Zero for a raw block.
+  std::uint32_t compressed_size = 0;
+  // Leading records of a raw block that a merge has already taken.
+  std::uint32_t consumed_count = 0;
+
+  std::byte* get_payload() const { return page.data() + kBlockHeaderSize; }
+};
+
+// Returns the pages that `block` occupies after decompression, beyond the one that it has now.
+std::size_t count_decode_pages(const Block& block, const PageLayout& layout);
+
+// Blocks whose sort keys ascend strictly.
+struct MemoryRun {
+  // Without these, a growing std::vector would try to copy the deque.
+  MemoryRun() = default;
+  MemoryRun(MemoryRun&&) = default;
+  MemoryRun& operator=(MemoryRun&&) = default;
+
+  std::deque<Block> blocks;
+  // The largest count_decode_pages() of any block.
+  std::size_t decode_page_count = 0;
+};
+
+// Fills the page's header, with a checksum that covers the page. Call it while the page is in the CPU cache.
+void seal_block(const Block& block);
+
+// Extends the checksum of a sealed block to `block_id`, so that it also detects a misplaced page. Call it once.
+void bind_block_id(const Block& block, std::uint64_t block_id);
+
+// Returns the block in a page that is sealed and bound to `block_id`. Throws CorruptionError.
+Block parse_block(Buffer page, std::uint64_t block_id);
+
+}  // namespace pipesort::sort

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "record/sort_key.h"
+#include "util/numeric.h"
+
+namespace pipesort::sort {
+
+enum class CompressionMode : std::uint8_t {
+  kOff,
+  // Compresses while the data exceeds memory, the measured ratio pays, and compression is much faster than the disks.
+  kAuto,
+  // Compresses every block that shrinks.
+  kAlways,
+};
+
+struct RunStoreSettings {
+  // Arena bytes for retained runs, spill writes and prefetch. At least get_min_run_store_bytes().
+  std::size_t memory_bytes = 0;
+  // Upper bound on the bytes of one add_batch() call. About memory_bytes / 100 (and at most 16 MiB) is best.
+  std::size_t batch_bytes = 2 * kMiB;
+  // Threads that call add_batch(); at least 1.
+  std::size_t thread_count = 1;
+  // Threads that merge() starts; from 1 to thread_count + 1, because they reuse the heap budget of the first pass.
+  std::size_t merge_thread_count = 1;
+  // Size of a spill write, and so the largest contiguous part of a run on one disk when there are several disks.
+  std::size_t spill_request_bytes = 4 * kMiB;
+  // Bytes of spill writes to keep queued under memory pressure. One to two requests per disk.
+  std::size_t spill_queue_bytes = 20 * kMiB;
+  // Upper bound on a merge read. Reads are smaller when memory / run count requires it.
+  std::size_t read_request_bytes = 8 * kMiB;
+  // Bytes that one disk transfers in the time of one seek. Decides between retention, prefetch and extra merge passes.
+  std::size_t seek_bytes = 160'000;
+  CompressionMode compression = CompressionMode::kAuto;
+  // Estimate of the total bytes of tagged records. An error costs time only.
+  std::uint64_t expected_bytes = 0;
+};
+
+// Returns the smallest RunStoreSettings::memory_bytes that works for `format`.
+std::size_t get_min_run_store_bytes(const record::SortKeyFormat& format);
+
+}  // namespace pipesort::sort

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "io/disk_set.h"
+#include "sort/runs/block.h"
+#include "sort/runs/scratch_files.h"
+#include "util/blocking_queue.h"
+#include "util/thread_group.h"
+
+namespace pipesort::sort {
+
+// Consecutive pages of a scratch file.
+struct ScratchExtent {
+  std::size_t disk_index = 0;
+  std::uint64_t first_page_index = 0;
+  std::size_t page_count = 0;
+};
+
+// Pages that a disk is filling. They stay allocated until the read has ended, even if this object is destroyed.
+struct PendingScratchRead {
+  ScratchExtent extent;
+  std::shared_ptr<std::vector<Buffer>> pages;
+  io::DiskFuture completion;
+};
+
+// Holds the blocks of a run store in one anonymous, append-only file for each disk. Not thread-safe.
+class ScratchSpace {
+ public:
+  // Runs on a disk thread after the pages of a write have returned to their pool. It may run after the destructor.
+  using WriteCallback = std::function<void(std::size_t page_count, const std::exception_ptr& error)>;
+
+  ScratchSpace(io::DiskSet& disks, std::size_t page_size, WriteCallback on_write_end);
+
+  // Submits one write of the sealed `blocks` to the disk that the disk set chooses. Throws IoError.
+  ScratchExtent write(std::vector<Block> blocks);
+
+  // Submits a read of `extent`, whose write must have ended, into one page for each of its blocks.
+  PendingScratchRead read(const ScratchExtent& extent, std::vector<Buffer> pages, bool is_urgent);
+
+  // Returns the block at `index` of `read`, which must have succeeded. Throws CorruptionError.
+  Block take_block(const PendingScratchRead& read, std::size_t index) const;
+
+  // Returns the space of `extent` to the file system in the background.
+  void release(const ScratchExtent& extent);
+
+  std::uint64_t get_written_page_count() const { return written_page_count_; }
+
+ private:
+  struct Hole {
+    std::shared_ptr<io::File> file;
+    ScratchExtent extent;
+  };
+
+  io::DiskRequest make_request(io::IoDirection direction, const ScratchExtent& extent,
+                               const std::shared_ptr<std::vector<Buffer>>& pages) const;
+  std::uint64_t get_block_id(const ScratchExtent& extent, std::size_t index) const;
+  void punch_holes(const std::stop_token& stop);
+
+  io::DiskSet& disks_;
+  const std::size_t page_size_;
+  const WriteCallback on_write_end_;
+  ScratchFiles files_;
+  std::uint64_t written_page_count_ = 0;
+  BlockingQueue<Hole> holes_;
+  // Its stop token also cancels the queued requests on destruction.
+  ThreadGroup hole_puncher_;
+};
+
+}  // namespace pipesort::sort

@@ -1,0 +1,61 @@
+#include "worker/daemon/worker.h"
+
+#include <unistd.h>
+
+#include <malloc.h>
+
+#include "io/memory_limit.h"
+#include "util/descriptor_limit.h"
+#include "util/logging.h"
+#include "worker/round/round_task.h"
+#include "worker/tasks/dataset_task.h"
+#include "worker/worker_node.h"
+
+namespace pipesort::worker {
+namespace {
+
+// Descriptors for files and for the connections of replication and clients.
+constexpr std::uint64_t kBaseDescriptorCount = 256;
+// Descriptors for the exchange with one other member.
+constexpr std::uint64_t kDescriptorsPerMember = 2;
+// The connections for calls with and without a response payload, in both directions.
+constexpr std::uint64_t kDeferralDescriptorsPerMember = 4;
+// A worker does not know the cluster's size at its start. One that cannot join even a small sort would fail them all.
+constexpr std::uint64_t kMinMemberCount = 128;
+
+std::unique_ptr<Task> create_task(const WorkerContext& context, const pb::TaskSpec& spec) {
+  if (spec.has_dataset()) return create_dataset_task(context, spec.dataset());
+  if (!spec.has_round()) throw InvalidInputError("the task is of a kind that this version does not support");
+  pb::RoundSpec round = spec.round();
+  const std::uint64_t required_count = kBaseDescriptorCount + kDescriptorsPerMember * round.members_size();
+  const std::uint64_t spare_count = raise_descriptor_limit(required_count) - required_count;
+  if (spare_count < kDeferralDescriptorsPerMember * round.members_size()) round.set_may_defer(false);
+  return create_round_task(context, std::move(round));
+}
+
+void check_memory_limit(const WorkerConfig& config) {
+  const std::uint64_t usable_bytes = io::get_usable_memory_bytes();
+  // The kernel rounds a cgroup's limit down to whole pages.
+  if (usable_bytes >= round_down(config.memory_bytes, sysconf(_SC_PAGESIZE))) return;
+  throw RefusedError("the worker needs memory={} bytes, but its cgroup or machine allows only {} bytes",
+                     config.memory_bytes, usable_bytes);
+}
+
+}  // namespace
+
+void run_worker(const std::filesystem::path& config_path, const std::stop_token& stop) {
+  const WorkerConfig config = load_worker_config(config_path);
+  configure_logging(config.name, config.log_level);
+  raise_descriptor_limit(kBaseDescriptorCount + kDescriptorsPerMember * kMinMemberCount);
+  check_memory_limit(config);
+  // Each further malloc arena keeps freed memory of its own, outside the budget.
+  mallopt(M_ARENA_MAX, 2);
+  try {
+    WorkerNode(config, create_task, stop).run(stop);
+  } catch (const CancelledError&) {
+    if (!stop.stop_requested()) throw;
+  }
+  spdlog::info("worker_stopped");
+}
+
+}  // namespace pipesort::worker

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <mutex>
+
+#include "util/memory_arena.h"
+
+namespace pipesort::worker {
+
+// The part of the arena that pays for the heap and kernel memory of the connections to other workers. Connections
+// outlive their round, and so does this. Thread-safe.
+class PeerMemory {
+ public:
+  explicit PeerMemory(std::shared_ptr<MemoryArena> arena) : arena_(std::move(arena)) {}
+
+  // Waits until the arena has room. Throws CancelledError.
+  void resize(std::size_t size, const std::stop_token& stop) {
+    const std::lock_guard lock(mutex_);
+    if (withheld_.size() == size) return;
+    withheld_ = {};
+    withheld_ = arena_->withhold(size, stop);
+  }
+
+ private:
+  const std::shared_ptr<MemoryArena> arena_;
+  std::mutex mutex_;
+  Buffer withheld_;
+};
+
+}  // namespace pipesort::worker

@@ -1,0 +1,101 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "exchange/grant_scheduler.h"
+#include "exchange/silence_detector.h"
+#include "util/error.h"
+
+namespace pipesort::exchange {
+namespace {
+
+TEST(GrantSchedulerTest, BoundsPagesAndGranteesAndServesEverySender) {
+  constexpr GrantLimits kLimits{.window_page_count = 32, .sender_page_count = 8, .max_grantee_count = 6};
+  constexpr std::uint32_t kSenderCount = 400;
+  GrantScheduler scheduler(kSenderCount, kLimits);
+  std::mt19937 random(1);
+  for (std::uint32_t index = 0; index < kSenderCount; ++index) scheduler.announce(index, random() % 20);
+
+  while (true) {
+    const std::size_t free_page_count = 1000;
+    while (scheduler.issue_grant(free_page_count)) continue;
+    std::vector<std::uint32_t> grantees;
+    std::uint64_t granted_page_count = 0;
+    for (std::uint32_t index = 0; index < kSenderCount; ++index) {
+      ASSERT_LE(scheduler.get_granted_count(index), scheduler.get_announced_count(index));
+      const std::uint64_t page_count = scheduler.get_granted_count(index) - scheduler.get_received_count(index);
+      ASSERT_LE(page_count, kLimits.sender_page_count);
+      granted_page_count += page_count;
+      if (page_count != 0) grantees.push_back(index);
+    }
+    ASSERT_LE(granted_page_count, kLimits.window_page_count);
+    ASSERT_LE(grantees.size(), kLimits.max_grantee_count);
+    if (grantees.empty()) break;
+    const std::uint32_t sender = grantees[random() % grantees.size()];
+    ASSERT_TRUE(scheduler.try_start_frame(sender, 1, free_page_count));
+    scheduler.finish_frame(sender, 1);
+  }
+  for (std::uint32_t index = 0; index < kSenderCount; ++index) {
+    EXPECT_EQ(scheduler.get_received_count(index), scheduler.get_announced_count(index));
+  }
+}
+
+TEST(GrantSchedulerTest, ExpiredGrantFreesItsPagesAndStaysUsable) {
+  GrantScheduler scheduler(2, {.window_page_count = 8, .sender_page_count = 4, .max_grantee_count = 2});
+  scheduler.announce(0, 10);
+  scheduler.announce(1, 10);
+  EXPECT_EQ(scheduler.issue_grant(/*free_page_count=*/4), 0);
+  EXPECT_EQ(scheduler.issue_grant(4), std::nullopt);
+  scheduler.expire_grant(0);
+  EXPECT_EQ(scheduler.issue_grant(4), 1);
+  EXPECT_EQ(scheduler.issue_grant(100), std::nullopt);
+  EXPECT_FALSE(scheduler.try_start_frame(0, 4, /*free_page_count=*/7));
+  EXPECT_TRUE(scheduler.try_start_frame(0, 4, 8));
+  scheduler.finish_frame(0, 4);
+  EXPECT_EQ(scheduler.issue_grant(100), 0);
+}
+
+TEST(GrantSchedulerTest, SmallGrantsExceedTheGranteeLimit) {
+  GrantScheduler scheduler(10, {.window_page_count = 32, .max_grantee_count = 2, .min_in_flight_page_count = 5});
+  for (std::uint32_t index = 0; index < 10; ++index) scheduler.announce(index, 1);
+  while (scheduler.issue_grant(/*free_page_count=*/100)) continue;
+  EXPECT_EQ(scheduler.get_in_flight_count(), 5);
+}
+
+TEST(GrantSchedulerTest, RejectsPagesThatWereNotGranted) {
+  GrantScheduler scheduler(1, {});
+  scheduler.announce(0, 2);
+  scheduler.issue_grant(1);
+  EXPECT_THROW(scheduler.try_start_frame(0, 2, 100), CorruptionError);
+}
+
+TEST(SilenceDetectorTest, ReportsOnlyThePeerThatIgnoresProbesAndBoundsTheProbeRate) {
+  constexpr std::uint32_t kPeerCount = 1000;
+  constexpr std::uint32_t kDeadIndex = 777;
+  SilenceDetector detector(kPeerCount);
+  for (int tick = 0; tick < 300; ++tick) {
+    for (std::uint32_t index = 0; index < kPeerCount; ++index) detector.record_tick(index, /*is_silent=*/true);
+    const std::vector<std::uint32_t> probes = detector.choose_probes();
+    ASSERT_LE(probes.size(), SilenceDetector::kMaxProbesPerTick);
+    for (const std::uint32_t index : probes) {
+      if (index != kDeadIndex) detector.record_tick(index, /*is_silent=*/false);
+    }
+    for (std::uint32_t index = 0; index < kPeerCount; ++index) {
+      ASSERT_TRUE(index == kDeadIndex || !detector.is_unreachable(index));
+    }
+  }
+  EXPECT_TRUE(detector.is_unreachable(kDeadIndex));
+}
+
+TEST(SilenceDetectorTest, ReportsAfterExactlyOneTimeout) {
+  SilenceDetector detector(1);
+  for (std::uint32_t tick = 0; tick < SilenceDetector::kTicksPerTimeout; ++tick) {
+    EXPECT_FALSE(detector.is_unreachable(0));
+    detector.record_tick(0, /*is_silent=*/true);
+    detector.choose_probes();
+  }
+  EXPECT_TRUE(detector.is_unreachable(0));
+}
+
+}  // namespace
+}  // namespace pipesort::exchange

@@ -1,0 +1,118 @@
+#include "net/transport/transfer_pool.h"
+
+#include "exchange/exchange_router.h"
+#include "exchange_fixture.h"
+#include "net/tcp_proxy.h"
+
+namespace pipesort::exchange {
+namespace {
+
+constexpr std::size_t kLargeSize = 256 * kKiB;
+
+class TransferPoolTest : public testing::Test {
+ protected:
+  // Asks for two connections in turn.
+  bool should_submit(net::TransferPool& pool, std::size_t size = kLargeSize) {
+    bool result = false;
+    loop.run_and_wait([&] { result = pool.should_submit(&connections[++call_count % connections.size()], size); });
+    return result;
+  }
+
+  net::EventLoop loop;
+  std::array<int, 2> connections{};
+  std::size_t call_count = 0;
+};
+
+TEST_F(TransferPoolTest, SmallMachinesAndSmallTransfersStayOnTheLoop) {
+  net::TransferPool small_pool(loop, /*cpu_count=*/3, /*activation_load=*/0);
+  EXPECT_FALSE(should_submit(small_pool));
+  net::TransferPool pool(loop, /*cpu_count=*/4, /*activation_load=*/0);
+  EXPECT_TRUE(should_submit(pool));
+  EXPECT_FALSE(should_submit(pool, kKiB));
+}
+
+TEST_F(TransferPoolTest, OnlyBusyConnectionStaysOnTheLoop) {
+  net::TransferPool pool(loop, /*cpu_count=*/4, /*activation_load=*/0);
+  loop.run_and_wait([&] {
+    pool.should_submit(connections.data(), kLargeSize);
+    EXPECT_FALSE(pool.should_submit(connections.data(), kLargeSize));
+  });
+}
+
+TEST_F(TransferPoolTest, IsUsedOnlyWhileTheLoopIsBusy) {
+  net::TransferPool pool(loop, /*cpu_count=*/4, /*activation_load=*/0.1);
+  EXPECT_TRUE(net::poll_until([&] {
+    loop.run_and_wait([] {
+      for (const Stopwatch stopwatch; stopwatch.get_seconds() < 0.02;) {
+      }
+    });
+    return should_submit(pool);
+  }));
+  EXPECT_TRUE(net::poll_until([&] { return !should_submit(pool); }));
+}
+
+// The parameter is force_tls.
+class PooledExchangeTest : public ExchangeTest, public testing::WithParamInterface<bool> {
+ protected:
+  PooledExchangeTest() {
+    options.page_size = kLargeSize;
+    options.receive_page_count = 32;
+  }
+
+  void add_pooled_members(std::size_t member_count, double link_bytes_per_second = 0) {
+    add_members(member_count, {.force_tls = GetParam(),
+                               .link_bytes_per_second = link_bytes_per_second,
+                               .cpu_count = 8,
+                               .transfer_pool_activation_load = 0});
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(PlainAndTls, PooledExchangeTest, testing::Bool());
+
+TEST_P(PooledExchangeTest, DeliversEveryPage) {
+  add_pooled_members(4);
+  start_round();
+  check_all_to_all(/*page_count=*/20);
+}
+
+TEST_P(PooledExchangeTest, DeliversEveryPageOverEmulatedLinks) {
+  add_pooled_members(3, /*link_bytes_per_second=*/50e6);
+  start_round();
+  check_all_to_all(/*page_count=*/10);
+}
+
+TEST_P(PooledExchangeTest, RoundThatIsAbandonedDuringTransfersReturnsAllPages) {
+  add_pooled_members(3);
+  const std::size_t free_bytes = arena->get_free_bytes();
+  for (int round = 0; round < 5; ++round) {
+    start_round();
+    std::vector<Buffer> pages;
+    for (std::size_t index = 0; index < 180; ++index) pages.push_back(arena->allocate(kLargeSize));
+    for (std::size_t index = 0; index < pages.size(); ++index) {
+      exchanges[index % 3]->send(index / 3 % 3, std::move(pages[index]));
+    }
+    exchanges[0]->receive(1 + round, {});
+    exchanges.clear();
+    EXPECT_TRUE(net::poll_until([&] { return arena->get_free_bytes() == free_bytes; }));
+  }
+}
+
+TEST_P(PooledExchangeTest, CorruptPageIsReportedAndNeverDelivered) {
+  add_pooled_members(2);
+  const std::uint32_t receiver_index = MemberPair{1, 2}.is_local_client() ? 1 : 0;
+  const std::uint32_t sender_index = 1 - receiver_index;
+  net::TcpProxy proxy(transports[receiver_index]->get_listen_address().port);
+  proxy.corrupt_offset = kLargeSize / 4;
+  options.members[receiver_index].address = proxy.get_address();
+  start_round();
+  exchanges[sender_index]->send(receiver_index, create_random_buffer(kLargeSize, 1));
+  finish_sending(0);
+  Exchange& receiver = *exchanges[receiver_index];
+  ASSERT_TRUE(net::poll_until([&] { return receiver.get_unreachable_members() == std::vector{sender_index}; }));
+  receiver.remove_members(std::vector{sender_index});
+  receiver.finish_sending(1);
+  EXPECT_THAT(receiver.receive(1, {}), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace pipesort::exchange
