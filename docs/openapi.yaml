@@ -308,6 +308,14 @@ components:
           items: {type: string}
           description: "Disks and nodes that are much slower than their peers, slowest first."
         utilization: {type: array, items: {$ref: "#/components/schemas/UtilizationSample"}}
+        skipped: {$ref: "#/components/schemas/SkippedPaths"}
+    SkippedPaths:
+      description: "What put or import leaves out because its name begins with _ or a dot."
+      type: object
+      additionalProperties: false
+      properties:
+        path_count: {type: integer, format: int64, minimum: 0}
+        paths: {type: array, items: {type: string}, description: "At most 100, with markers such as _SUCCESS last."}
     JobList:
       type: object
       additionalProperties: false
@@ -356,6 +364,7 @@ components:
           items: {$ref: "#/components/schemas/DataFile"}
           description: "In input order, with the replicas that were synced."
         tally: {$ref: "#/components/schemas/Tally"}
+        skipped: {$ref: "#/components/schemas/SkippedPaths"}
     DatasetList:
       type: object
       additionalProperties: false
@@ -428,6 +437,7 @@ components:
         replica_count: {type: integer, minimum: 0, description: "Default: the input's replica count."}
         replace: {type: boolean}
         exchange_route: {type: string, enum: [automatic, direct, two_hop, deferred], description: "Default: automatic."}
+        allow_empty: {type: boolean, description: "Accepts a result without records under replace."}
     GenerateRequest:
       type: object
       additionalProperties: false
@@ -439,6 +449,7 @@ components:
         seed: {type: integer, format: int64, minimum: 0}
         replica_count: {type: integer, minimum: 0}
         replace: {type: boolean}
+        allow_empty: {type: boolean, description: "Accepts a result without records under replace."}
     PutRequest:
       description: >-
         The client allocates files with PutAllocationRequest, writes them to the workers, and sends PutCommitRequest.
@@ -451,6 +462,7 @@ components:
         replace: {type: boolean}
         expected_bytes: {type: integer, format: int64, minimum: 0, description: "Zero if unknown."}
         source_paths: {type: array, items: {type: string}, description: "The client's paths in input order."}
+        allow_empty: {type: boolean, description: "Accepts a result without records under replace."}
     ImportRequest:
       type: object
       additionalProperties: false
@@ -466,6 +478,8 @@ components:
         header_bytes: {type: integer, format: int64, minimum: 0}
         trailer_bytes: {type: integer, format: int64, minimum: 0}
         workers: {type: array, items: {type: string}, description: "Default: all workers."}
+        record_format: {type: string, enum: [auto_detect, binary, lines]}
+        allow_empty: {type: boolean, description: "Accepts empty files under expected_file_count, and under replace."}
     VerifyRequest:
       type: object
       additionalProperties: false
@@ -731,6 +745,15 @@ components:
           description: "Identity of the whole file at import. A change makes the replica unreadable."
         mtime_ns: {type: integer, format: int64}
         inode: {type: integer, format: int64, minimum: 0}
+        ctime_ns: {type: integer, format: int64}
+        lines:
+          description: "Absent for binary records. The file may lack the terminator of its last record."
+          type: object
+          additionalProperties: false
+          properties:
+            terminator: {type: string}
+            header_bytes: {type: integer, format: int64, minimum: 0}
+            trailer_bytes: {type: integer, format: int64, minimum: 0}
     FileLocation:
       type: object
       additionalProperties: false
