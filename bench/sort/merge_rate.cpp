@@ -68,6 +68,7 @@ void run_benchmark(const Options& options) {
 
   RotatingSink sink;
   const Stopwatch stopwatch;
+  store.finish_input();
   const MergeResult result = store.merge(sink, /*extra_memory_bytes=*/0, {});
   const double seconds = stopwatch.get_seconds();
   if (result.output.tally != input_tally) throw ProofError("the output is not a permutation of the input");

@@ -60,6 +60,7 @@ void run_benchmark(const Options& options) {
   const pb::DiskUsage initial_usage = disks.get_disk(0).get_usage();
   const Stopwatch stopwatch;
   DiscardingSink sink;
+  store.finish_input();
   const MergeResult result = store.merge(sink, arena->get_free_bytes() / 100 * 99, {});
   const double seconds = stopwatch.get_seconds();
   std::filesystem::remove(emulation_file);

@@ -191,6 +191,7 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
 
   const record::Tally input_tally = scan_in_parallel(scanner, plan.thread_count, stop);
   validate_input_unchanged(*input, input_status);
+  store.finish_input();
   const MergeResult result = store.merge(output, /*extra_memory_bytes=*/0, stop);
   validate_tallies(input_tally, result.output.tally);
   output.commit(stop);

@@ -2,7 +2,8 @@
 
 namespace pipesort::sort {
 
-BatchReport BatchSorter::sort_batch(std::span<const Bytes> pages, const std::stop_token& stop) {
+BatchReport BatchSorter::sort_batch(std::span<const Bytes> pages, const MergeLimit& limit,
+                                    const std::stop_token& stop) {
   const PageLayout& layout = context_.layout;
   for (const Bytes page : pages) {
     if (page.size() % layout.tagged_size != 0) {
@@ -12,7 +13,9 @@ BatchReport BatchSorter::sort_batch(std::span<const Bytes> pages, const std::sto
     sorter_.add(page);
   }
   RecordPointers records = sorter_.sort();
-  BatchReport report{.duplicate_record_count = sorter_.take_duplicate_count()};
+  const std::size_t late_count = limit.count_admitted(records);
+  records = records.subspan(late_count);
+  BatchReport report{.duplicate_record_count = sorter_.take_duplicate_count() + late_count};
   // A batch that is large relative to the pool becomes several runs.
   while (!records.empty()) {
     const std::size_t count = std::min(records.size(), context_.batch_page_count * layout.records_per_page);

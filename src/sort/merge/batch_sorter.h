@@ -4,6 +4,7 @@
 
 #include "sort/merge/spiller.h"
 #include "sort/runs/block_builder.h"
+#include "sort/runs/merge_limit.h"
 
 namespace pipesort::sort {
 
@@ -20,7 +21,7 @@ class BatchSorter final : private BlockSink {
       : context_(context), spiller_(spiller), sorter_(context.format), builder_(context, context.thread_count) {}
 
   // Implements RunStore::add_batch(). The sorter must not be used again after an exception.
-  BatchReport sort_batch(std::span<const Bytes> pages, const std::stop_token& stop);
+  BatchReport sort_batch(std::span<const Bytes> pages, const MergeLimit& limit, const std::stop_token& stop);
 
  private:
   Buffer acquire_page() override;

@@ -8,8 +8,8 @@ namespace {
 
 class ParallelMerge {
  public:
-  ParallelMerge(const SortContext& context, OutputSink& sink, const std::stop_token& stop)
-      : context_(context), writer_(context.format, sink), threads_(stop) {}
+  ParallelMerge(const SortContext& context, const MergeLimit& limit, OutputSink& sink, const std::stop_token& stop)
+      : context_(context), limit_(limit), writer_(context.format, sink), threads_(stop) {}
 
   MergeReport merge(ScratchSpace& scratch, RunSet runs, std::size_t thread_count) {
     const std::stop_token stop = threads_.get_stop_token();
@@ -36,7 +36,8 @@ class ParallelMerge {
     double sort_seconds = 0;
     while (const std::optional<std::uint64_t> slice_index = cut_slice(slice)) {
       const Stopwatch stopwatch;
-      const RecordPointers records = slice.sort();
+      RecordPointers records = slice.sort();
+      records = records.first(limit_.count_admitted(records));
       sort_seconds += stopwatch.get_seconds();
       writer_.write(reserve_output(*slice_index, records.size(), stop), records, times, stop);
       slice.release_pages();
@@ -70,6 +71,7 @@ class ParallelMerge {
   }
 
   const SortContext& context_;
+  const MergeLimit& limit_;
   OutputWriter writer_;
 
   std::mutex cut_mutex_;
@@ -89,9 +91,9 @@ class ParallelMerge {
 
 }  // namespace
 
-MergeReport merge_in_parallel(const SortContext& context, ScratchSpace& scratch, RunSet runs, OutputSink& sink,
-                              std::size_t thread_count, const std::stop_token& stop) {
-  return ParallelMerge(context, sink, stop).merge(scratch, std::move(runs), thread_count);
+MergeReport merge_in_parallel(const SortContext& context, ScratchSpace& scratch, RunSet runs, const MergeLimit& limit,
+                              OutputSink& sink, std::size_t thread_count, const std::stop_token& stop) {
+  return ParallelMerge(context, limit, sink, stop).merge(scratch, std::move(runs), thread_count);
 }
 
 }  // namespace pipesort::sort

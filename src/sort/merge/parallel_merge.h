@@ -2,6 +2,7 @@
 
 #include "sort/merge/output_writer.h"
 #include "sort/merge/spiller.h"
+#include "sort/runs/merge_limit.h"
 
 namespace pipesort::sort {
 
@@ -20,7 +21,7 @@ struct MergeReport {
 // reads are those of a single merge. Each then sorts, copies and checks its slice; see
 // journal/merge-cpu-and-threads.md. Throws ProofError, CorruptionError, IoError, CancelledError, and the errors of the
 // sink.
-MergeReport merge_in_parallel(const SortContext& context, ScratchSpace& scratch, RunSet runs, OutputSink& sink,
-                              std::size_t thread_count, const std::stop_token& stop);
+MergeReport merge_in_parallel(const SortContext& context, ScratchSpace& scratch, RunSet runs, const MergeLimit& limit,
+                              OutputSink& sink, std::size_t thread_count, const std::stop_token& stop);
 
 }  // namespace pipesort::sort

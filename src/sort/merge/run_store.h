@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 #include <stop_token>
+#include <string>
 #include <vector>
 
 #include "proto/sort_round.pb.h"
@@ -22,6 +23,8 @@ namespace pipesort::sort {
 struct MergeResult {
   OutputSummary output;
   std::uint64_t duplicate_record_count = 0;
+  // Time that the merge has waited at its limit.
+  double limit_wait_seconds = 0;
   // Runs written to disk, and their stored bytes. Both include intermediate merges.
   std::uint32_t run_count = 0;
   std::uint64_t spilled_bytes = 0;
@@ -33,8 +36,14 @@ struct MergeResult {
 // that calls add_batch(), and once more for the thread that spills and merges.
 std::size_t get_sort_heap_bytes(const record::SortKeyFormat& format, std::size_t batch_bytes);
 
-// An external sort of tagged records by sort key. Batches are sorted on arrival and stay in memory; a background thread
-// merges them into runs on disk only as fast as new batches need their pages. Runs are anonymous files.
+// Returns how many incompressible records with uniform keys a store holds when its merge starts, if they arrive in
+// batches of settings.batch_bytes and it is not to spill them. All reserves are deducted. Throws RefusedError as
+// RunStore's constructor does.
+std::uint64_t estimate_record_capacity(const record::SortKeyFormat& format, const RunStoreSettings& settings);
+
+// An external sort of tagged records by sort key, whose merge can run while batches still arrive. Batches are sorted on
+// arrival and stay in memory. A background thread writes them to anonymous files only as fast as new batches need their
+// pages, and once the merge has started, only while that waits at its limit. Thread-safe.
 class RunStore {
  public:
   // Waits until `arena` has settings.memory_bytes free. `disks` must outlive the store.
@@ -44,18 +53,43 @@ class RunStore {
   ~RunStore();
 
   // Sorts and copies the records on the calling thread. Each page holds whole tagged records, and is not used after the
-  // call. Blocks only for memory. Thread-safe. Throws CancelledError, or the IoError of a failed spill.
+  // call. Records below the merge limit are dropped as duplicates. Blocks only for memory. Throws CancelledError,
+  // ProofError, or the error of a failed spill.
   void add_batch(std::span<const Bytes> pages, const std::stop_token& stop);
 
-  // Takes `bytes` more from the arena for runs, waiting until they are free. Thread-safe.
+  // Takes `bytes` more from the arena for runs, waiting until they are free.
   void add_memory(std::size_t bytes, const std::stop_token& stop);
 
-  // Writes all records, and those of `sources`, to `sink` in order, without their ordinals. Call it once, after all
-  // add_batch() calls have returned. It first takes `extra_memory_bytes` more from the arena, and one page for each
-  // source, waiting until they are free. A repeated sort key is dropped. Throws ProofError if its payload differs or
-  // the output is out of order, CorruptionError if a run fails its checksum, IoError, and CancelledError.
+  // Replaces the estimate of all records that are added before merge() starts, those already added included. It is
+  // initially that of settings.expected_bytes. An error costs time only.
+  void set_expected_record_count(std::uint64_t record_count);
+
+  // Declares that an add_batch() call has returned for every record whose sort key is below `sort_key`, which may be
+  // truncated. The limit is initially the empty string, and never falls. Does not block.
+  void raise_merge_limit(std::string sort_key);
+
+  // Declares that an add_batch() call has returned for every record, and so removes the limit. Does not block.
+  void finish_input();
+
+  // Makes merge() end at the current limit, and discards all other records. Does not block. Of this function and
+  // finish_input(), only the first call has an effect.
+  void abandon_input();
+
+  // Writes the records to `sink` in order, without their ordinals. It waits at the merge limit, and returns after
+  // finish_input() or abandon_input(). Call it once. It first takes `extra_memory_bytes` more from the arena, waiting
+  // until they are free. A repeated sort key is dropped. Throws ProofError if its payload differs or the output is out
+  // of order, CorruptionError if a run fails its checksum, IoError, and CancelledError.
+  MergeResult merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop);
+
+  // Calls finish_input(), and merges `sources` too.
   MergeResult merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop,
-                    std::vector<RunSource*> sources = {});
+                    std::vector<RunSource*> sources);
+
+  // Like the free function, but for records that are as dense in memory as those added so far.
+  std::uint64_t estimate_record_capacity() const;
+
+  // Returns the bytes written by spills and intermediate merges so far.
+  std::uint64_t get_progress_bytes() const;
 
  private:
   class Implementation;

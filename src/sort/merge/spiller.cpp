@@ -79,6 +79,12 @@ void Spiller::add_pages(std::size_t page_count, const std::stop_token& stop) {
   notify_runnable_threads();
 }
 
+void Spiller::set_expected_record_count(std::uint64_t record_count) {
+  const std::lock_guard lock(monitor_->mutex);
+  expected_page_count_ = static_cast<double>(record_count) / static_cast<double>(context_.layout.records_per_page);
+  notify_runnable_threads();
+}
+
 RunSet Spiller::finish(const std::stop_token& stop) {
   const std::stop_callback forward_stop(stop, [this] { stop_source_.request_stop(); });
   std::unique_lock lock(monitor_->mutex);
@@ -140,14 +146,14 @@ std::size_t Spiller::count_required_pages() const {
   }
   // Writes are queued ahead of demand, but not for more input than is still expected.
   std::size_t demand = context_.batch_page_count + context_.spill_queue_page_count;
-  const double overrun = static_cast<double>(raw_page_count_) - context_.expected_page_count;
+  const double overrun = static_cast<double>(raw_page_count_) - expected_page_count_;
   if (overrun < static_cast<double>(demand)) demand = std::min(demand, estimate_remaining_pages());
   return count_reserved_pages() + std::max(demand, waiting_thread_count_ > 0 ? context_.batch_page_count : 0);
 }
 
 // Returns the pages that the rest of the expected input will fill.
 std::size_t Spiller::estimate_remaining_pages() const {
-  const double raw_count = std::max(context_.expected_page_count - static_cast<double>(raw_page_count_), 0.0);
+  const double raw_count = std::max(expected_page_count_ - static_cast<double>(raw_page_count_), 0.0);
   return static_cast<std::size_t>(raw_count * static_cast<double>(stored_page_count_ + 1) /
                                   static_cast<double>(raw_page_count_ + 1));
 }

@@ -42,6 +42,9 @@ class Spiller {
   // Adds pages to the pool, waiting until the arena has room. Thread-safe.
   void add_pages(std::size_t page_count, const std::stop_token& stop);
 
+  // Thread-safe.
+  void set_expected_record_count(std::uint64_t record_count);
+
   // Spills and merges until the pool has room to merge all runs at once, and returns them. Call it once, after the last
   // add_run() and before the two accessors below.
   RunSet finish(const std::stop_token& stop);
@@ -92,6 +95,7 @@ class Spiller {
   // Pages that the batches so far would fill without compression, and pages that they did fill.
   std::size_t raw_page_count_ = 0;
   std::size_t stored_page_count_ = 0;
+  double expected_page_count_ = context_.expected_page_count;
   std::size_t waiting_thread_count_ = 0;
   bool is_finishing_ = false;
 

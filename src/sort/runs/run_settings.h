@@ -36,6 +36,8 @@ struct RunStoreSettings {
   CompressionMode compression = CompressionMode::kAuto;
   // Estimate of the total bytes of tagged records. An error costs time only.
   std::uint64_t expected_bytes = 0;
+  // Records in the whole input, of which the store gets one key range. Only capacity estimates use it.
+  std::uint64_t input_record_count = 0;
 };
 
 // Returns the smallest RunStoreSettings::memory_bytes that works for `format`.

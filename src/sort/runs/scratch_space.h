@@ -63,7 +63,7 @@ class ScratchSpace {
   const std::size_t page_size_;
   const WriteCallback on_write_end_;
   ScratchFiles files_;
-  std::uint64_t written_page_count_ = 0;
+  std::atomic<std::uint64_t> written_page_count_ = 0;
   BlockingQueue<Hole> holes_;
   // Its stop token also cancels the queued requests on destruction.
   ThreadGroup hole_puncher_;

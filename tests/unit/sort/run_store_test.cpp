@@ -88,6 +88,7 @@ class RunStoreTest : public testing::Test {
 
   void merge_and_discard() {
     CollectingSink sink(format_.get_record_size(), 1000);
+    store_->finish_input();
     store_->merge(sink, 0, {});
   }
 
