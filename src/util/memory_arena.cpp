@@ -1,6 +1,7 @@
 #include "util/memory_arena.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -22,7 +23,10 @@ MutableBytes map_memory(std::size_t size) {
 
 std::size_t get_aligned_capacity(std::size_t size) { return round_up(std::max<std::size_t>(size, 1), kIoAlignment); }
 
-void discard_pages(const Buffer& buffer) { madvise(buffer.data(), buffer.capacity(), MADV_DONTNEED); }
+void discard_pages(const Buffer& buffer) {
+  const MutableBytes pages = get_whole_pages({buffer.data(), buffer.capacity()}, sysconf(_SC_PAGESIZE));
+  madvise(pages.data(), pages.size(), MADV_DONTNEED);
+}
 
 // Owns a mapping outside the arena, and the unused parts of the arena that pay for it.
 struct SeparateMapping final : BufferOwner {
@@ -32,6 +36,12 @@ struct SeparateMapping final : BufferOwner {
 };
 
 }  // namespace
+
+MutableBytes get_whole_pages(MutableBytes memory, std::size_t page_size) {
+  const auto address = reinterpret_cast<std::uintptr_t>(memory.data());
+  const std::size_t offset = std::min(round_up(address, page_size) - address, memory.size());
+  return memory.subspan(offset, round_down(memory.size() - offset, page_size));
+}
 
 MemoryArena::MemoryArena(std::size_t capacity) : memory_(map_memory(round_up(capacity, kIoAlignment))) {
   free_ranges_.emplace(memory_.data(), memory_.size());

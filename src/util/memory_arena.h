@@ -10,6 +10,10 @@
 
 namespace pipesort {
 
+// Returns the pages that lie entirely within `memory`. madvise() rounds a length up to the kernel's page size, which
+// may exceed the alignment of buffers.
+MutableBytes get_whole_pages(MutableBytes memory, std::size_t page_size);
+
 // The memory budget of a process: one mapping that all record buffers come from. Pages are touched on first use and
 // then kept, because a first touch is expensive on virtual machines. Thread-safe.
 class MemoryArena final : public BufferOwner, public std::enable_shared_from_this<MemoryArena> {

@@ -16,7 +16,7 @@ inline constexpr std::size_t kIoAlignment = 4 * kKiB;
 inline constexpr std::size_t kCacheLineSize = 64;
 
 constexpr std::uint64_t divide_rounding_up(std::uint64_t value, std::uint64_t divisor) {
-  return (value + divisor - 1) / divisor;
+  return value / divisor + (value % divisor != 0 ? 1 : 0);
 }
 
 constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t multiple) {

@@ -13,7 +13,9 @@ using HandlerResponse = httplib::Server::HandlerResponse;
 
 // An idle connection delays shutdown by this long.
 constexpr int kKeepAliveSeconds = 2;
-constexpr std::size_t kMaxRequestsPerConnection = 10'000;
+// Keeps the bytes under one TLS key below the 390 GB of RFC 8446 section 5.5, even if each response is a large
+// manifest.
+constexpr std::size_t kMaxRequestsPerConnection = 500;
 constexpr std::chrono::seconds kSocketTimeout{10};
 
 int get_http_status(ErrorCode code) {

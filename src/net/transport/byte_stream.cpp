@@ -24,6 +24,8 @@ constexpr std::size_t kMaxTlsReadSize = 144 * kKiB;
 
 [[noreturn]] void throw_closed() { throw UnavailableError("connection closed by the peer"); }
 
+[[noreturn]] void throw_tls_error() { throw UnavailableError("TLS: {}", take_openssl_error()); }
+
 // Converts the result of a non-blocking socket call to a byte count.
 std::size_t check_transfer(ssize_t result, const char* operation) {
   if (result >= 0) return result;
@@ -101,11 +103,18 @@ std::size_t ByteStream::read(std::span<iovec> pieces) {
 std::size_t ByteStream::write(std::span<iovec> pieces) { return tls_ ? write_tls(pieces) : send_to_socket(pieces); }
 
 void ByteStream::queue(Bytes bytes) {
+  if (bytes.empty()) return;
   if (!tls_) {
     unsent_.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-  } else if (!bytes.empty() && SSL_write(tls_.get(), bytes.data(), static_cast<int>(bytes.size())) <= 0) {
-    throw UnavailableError("TLS: {}", take_openssl_error());
+    return;
   }
+  if (key_record_count_ >= kTlsRecordsPerKey) {
+    key_record_count_ = 0;
+    // The peer counts its own records, so it is not asked to update its key.
+    if (SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) throw_tls_error();
+  }
+  key_record_count_ += divide_rounding_up(bytes.size(), kTlsRecordSize);
+  if (SSL_write(tls_.get(), bytes.data(), static_cast<int>(bytes.size())) <= 0) throw_tls_error();
 }
 
 bool ByteStream::flush() {
@@ -200,7 +209,7 @@ std::size_t ByteStream::write_tls(std::span<iovec> pieces) {
 void ByteStream::check_tls_needs_input() const {
   const int error = SSL_get_error(tls_.get(), -1);
   if (error == SSL_ERROR_ZERO_RETURN) throw_closed();
-  if (error != SSL_ERROR_WANT_READ) throw UnavailableError("TLS: {}", take_openssl_error());
+  if (error != SSL_ERROR_WANT_READ) throw_tls_error();
 }
 
 }  // namespace pipesort::net

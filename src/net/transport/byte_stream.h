@@ -11,6 +11,9 @@
 
 namespace pipesort::net {
 
+// At most 4 GiB. RFC 8446 section 5.5 allows 2^24.5 full records under one AES-GCM key.
+inline constexpr std::size_t kTlsRecordsPerKey = 1 << 18;
+
 enum class Role : std::uint8_t { kClient, kServer };
 
 struct TransferResult {
@@ -66,6 +69,8 @@ class ByteStream {
   std::string_view unread_;
   std::string saved_records_;
   OpensslPointer<SSL, SSL_free> tls_;
+  // Records sent under the current key.
+  std::size_t key_record_count_ = 0;
 };
 
 }  // namespace pipesort::net

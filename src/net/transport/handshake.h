@@ -8,7 +8,7 @@
 
 namespace pipesort::net {
 
-inline constexpr std::uint16_t kProtocolVersion = 2;
+inline constexpr std::uint16_t kProtocolVersion = 3;
 
 enum class Service : std::uint8_t { kChannel = 1, kRpc = 2, kExchange = 3 };
 

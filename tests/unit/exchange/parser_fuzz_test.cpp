@@ -181,7 +181,7 @@ TEST_F(ParserFuzzTest, HandshakeAcceptsNoInputWithoutTheToken) {
 
 TEST_F(ParserFuzzTest, HandshakeNamesAnotherVersionOrProtocol) {
   EXPECT_EQ(run_handshake(net::Role::kClient, serialize_greeting({.protocol_version = 9})),
-            "the peer has protocol_version=9, expected 2");
+            "the peer has protocol_version=9, expected 3");
   EXPECT_EQ(run_handshake(net::Role::kServer, std::string(100, 'x')), "the peer is not a pipesort transport");
 }
 

@@ -99,5 +99,18 @@ TEST(ThreadGroupTest, FirstExceptionCancelsTheOtherThreads) {
   EXPECT_THROW(threads.join(), IoError);
 }
 
+TEST(MemoryArenaTest, DiscardsOnlyPagesThatLieWithinTheBuffer) {
+  constexpr std::size_t kPageSize = 64 * kKiB;
+  const Buffer buffer = std::make_shared<MemoryArena>(kMiB)->allocate(kMiB);
+  const MutableBytes memory = get_whole_pages(buffer.get_bytes(), kPageSize);
+  ASSERT_EQ(reinterpret_cast<std::uintptr_t>(memory.data()) % kPageSize, 0);
+  EXPECT_TRUE(get_whole_pages(memory.first(4 * kKiB), kPageSize).empty());
+  EXPECT_TRUE(get_whole_pages(memory.subspan(4 * kKiB, 4 * kKiB), kPageSize).empty());
+  EXPECT_EQ(get_whole_pages(memory.first(kPageSize), kPageSize).size(), kPageSize);
+  const MutableBytes pages = get_whole_pages(memory.subspan(4 * kKiB, 3 * kPageSize), kPageSize);
+  EXPECT_EQ(pages.data(), memory.data() + kPageSize);
+  EXPECT_EQ(pages.size(), 2 * kPageSize);
+}
+
 }  // namespace
 }  // namespace pipesort
