@@ -11,13 +11,14 @@ namespace pipesort::catalog {
 namespace {
 
 constexpr std::string_view kBackupMagic = "pipesort catalog backup\n";
-constexpr std::uint32_t kBackupFormatVersion = 1;
+constexpr std::string_view kBackupLabel = "backup";
 
 }  // namespace
 
 CatalogEntries read_catalog(const CatalogOptions& options) {
   EtcdClient client(options.etcd, options.election_timeout);
-  CatalogEntries entries = read_catalog_snapshot(client, options.prefix).entries;
+  CatalogEntries entries =
+      read_catalog_snapshot(client, CatalogCipher(options.etcd.credentials), options.prefix).entries;
   apply_pending_change(entries);
   return entries;
 }
@@ -38,17 +39,17 @@ void fill_empty_catalog(const CatalogOptions& options, const CatalogEntries& ent
   }
 }
 
-void write_backup_file(const std::filesystem::path& path, const CatalogEntries& entries) {
+void write_backup_file(const std::filesystem::path& path, const CatalogCipher& cipher, const CatalogEntries& entries) {
   pb::CatalogBackup backup;
-  backup.set_format_version(kBackupFormatVersion);
-  backup.set_content(serialize_change(entries, {}));
+  backup.set_format_version(kEncryptedFormatVersion);
+  backup.set_content(cipher.encrypt(kBackupLabel, serialize_change(entries, {})));
   backup.set_crc32(compute_crc32(backup.content()));
   std::string bytes(kBackupMagic);
   backup.AppendToString(&bytes);
   write_file_atomically(path, bytes, kPrivateFileMode);
 }
 
-CatalogEntries read_backup_file(const std::filesystem::path& path) {
+CatalogEntries read_backup_file(const std::filesystem::path& path, const CatalogCipher& cipher) {
   const std::string bytes = read_small_file(path);
   if (!bytes.starts_with(kBackupMagic)) throw InvalidInputError("{} is not a catalog backup", path.string());
   pb::CatalogBackup backup;
@@ -56,11 +57,12 @@ CatalogEntries read_backup_file(const std::filesystem::path& path) {
       compute_crc32(backup.content()) != backup.crc32()) {
     throw InvalidInputError("backup {} with size={} is truncated or corrupt", path.string(), bytes.size());
   }
-  if (backup.format_version() != kBackupFormatVersion) {
+  if (backup.format_version() == kPlainTextFormatVersion) return parse_change(backup.content()).puts;
+  if (backup.format_version() != kEncryptedFormatVersion) {
     throw InvalidInputError("backup {}: format_version={} is not the supported version {}", path.string(),
-                            backup.format_version(), kBackupFormatVersion);
+                            backup.format_version(), kEncryptedFormatVersion);
   }
-  return parse_change(backup.content()).puts;
+  return parse_change(cipher.decrypt(kBackupLabel, backup.content()).bytes).puts;
 }
 
 }  // namespace pipesort::catalog

@@ -2,23 +2,25 @@
 
 #include <filesystem>
 
+#include "catalog/catalog_cipher.h"
 #include "catalog/catalog_store.h"
 #include "catalog/leadership.h"
 
 namespace pipesort::catalog {
 
 // Returns the committed entries at one revision, without becoming leader.
-// Throws CorruptionError, and the errors of EtcdGateway::post().
+// Throws the errors of read_catalog_snapshot().
 CatalogEntries read_catalog(const CatalogOptions& options);
 
 // Becomes leader and commits `entries` atomically. Throws RefusedError if the catalog has a leader or any entry, and
 // UnavailableError.
 void fill_empty_catalog(const CatalogOptions& options, const CatalogEntries& entries);
 
-// Replaces `path` atomically with a file of mode 0600. Throws IoError.
-void write_backup_file(const std::filesystem::path& path, const CatalogEntries& entries);
+// Replaces `path` atomically with an encrypted file of mode 0600. Throws IoError.
+void write_backup_file(const std::filesystem::path& path, const CatalogCipher& cipher, const CatalogEntries& entries);
 
-// Throws InvalidInputError unless `path` is an intact backup of a supported version, and IoError.
-CatalogEntries read_backup_file(const std::filesystem::path& path);
+// Throws InvalidInputError unless `path` is an intact backup of a supported version that `cipher` can decrypt, and
+// IoError.
+CatalogEntries read_backup_file(const std::filesystem::path& path, const CatalogCipher& cipher);
 
 }  // namespace pipesort::catalog

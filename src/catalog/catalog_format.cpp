@@ -8,7 +8,6 @@
 namespace pipesort::catalog {
 namespace {
 
-constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::size_t kPageSize = 512 * kKiB;
 // For all values of one transaction together.
 constexpr std::size_t kMaxInlineSize = 512 * kKiB;
@@ -20,12 +19,12 @@ std::string get_page_prefix(const std::string& prefix, const std::string& key) {
   return prefix + "pages/" + key + '\0';
 }
 
-std::string decode_value(const std::string& prefix, const std::string& key, const std::string& bytes,
-                         std::map<std::string, std::string>& pages) {
+CatalogCipher::Plaintext decode_value(const CatalogCipher& cipher, const std::string& prefix, const std::string& key,
+                                      const std::string& bytes, std::map<std::string, std::string>& pages) {
   auto stored = net::parse_message<pb::StoredValue>(bytes);
-  if (stored.format_version() != kFormatVersion) {
+  if (stored.format_version() != kPlainTextFormatVersion && stored.format_version() != kEncryptedFormatVersion) {
     throw CorruptionError("catalog key={}: format_version={} is not the supported version {}", key,
-                          stored.format_version(), kFormatVersion);
+                          stored.format_version(), kEncryptedFormatVersion);
   }
   std::string value = std::move(*stored.mutable_content());
   const std::string page_prefix = get_page_prefix(prefix, key) + stored.page_generation() + '/';
@@ -36,24 +35,26 @@ std::string decode_value(const std::string& prefix, const std::string& key, cons
   if (compute_crc32(value) != stored.crc32()) {
     throw CorruptionError("catalog key={}: value with size={} does not match its checksum", key, value.size());
   }
-  return value;
+  if (stored.format_version() == kPlainTextFormatVersion) return {.bytes = std::move(value), .has_current_key = false};
+  return cipher.decrypt(key, value);
 }
 
 }  // namespace
 
 std::uint32_t compute_crc32(std::string_view bytes) { return pipesort::compute_crc32(std::as_bytes(std::span(bytes))); }
 
-EncodedCommit encode_commit(const std::string& prefix, const std::string& generation, const CatalogEntries& puts,
-                            const std::vector<std::string>& deletes) {
+EncodedCommit encode_commit(const CatalogCipher& cipher, const std::string& prefix, const std::string& generation,
+                            const CatalogEntries& puts, const std::vector<std::string>& deletes) {
   EncodedCommit commit;
   const auto delete_old_pages = [&](const std::string& key) {
     const std::string page_prefix = get_page_prefix(prefix, key);
     commit.transaction.push_back(EtcdOperation::make_delete_range(page_prefix, page_prefix + generation));
   };
   std::size_t inline_size = 0;
-  for (const auto& [key, value] : puts) {
+  for (const auto& [key, plaintext] : puts) {
+    const std::string value = cipher.encrypt(key, plaintext);
     pb::StoredValue stored;
-    stored.set_format_version(kFormatVersion);
+    stored.set_format_version(kEncryptedFormatVersion);
     stored.set_crc32(compute_crc32(value));
     if (inline_size + value.size() <= kMaxInlineSize) {
       inline_size += value.size();
@@ -77,7 +78,7 @@ EncodedCommit encode_commit(const std::string& prefix, const std::string& genera
   return commit;
 }
 
-CatalogSnapshot read_catalog_snapshot(EtcdClient& client, const std::string& prefix) {
+CatalogSnapshot read_catalog_snapshot(EtcdClient& client, const CatalogCipher& cipher, const std::string& prefix) {
   const std::string entry_prefix = get_entry_prefix(prefix);
   CatalogSnapshot snapshot;
   std::map<std::string, std::string> pages;
@@ -88,7 +89,11 @@ CatalogSnapshot read_catalog_snapshot(EtcdClient& client, const std::string& pre
       pages[entry.key] = std::move(entry.value);
     }
   });
-  for (auto& [key, value] : snapshot.entries) value = decode_value(prefix, key, value, pages);
+  for (auto& [key, value] : snapshot.entries) {
+    CatalogCipher::Plaintext plaintext = decode_value(cipher, prefix, key, value, pages);
+    value = std::move(plaintext.bytes);
+    if (!plaintext.has_current_key) snapshot.outdated_keys.push_back(key);
+  }
   for (const auto& page : pages) snapshot.orphan_page_keys.push_back(page.first);
   return snapshot;
 }

@@ -1,10 +1,15 @@
 // The layout of the catalog in etcd. docs/catalog.md describes it.
 #pragma once
 
+#include "catalog/catalog_cipher.h"
 #include "catalog/catalog_store.h"
 #include "catalog/etcd_client.h"
 
 namespace pipesort::catalog {
+
+// Of stored values and of backups. The plain text format is only read.
+inline constexpr std::uint32_t kPlainTextFormatVersion = 1;
+inline constexpr std::uint32_t kEncryptedFormatVersion = 2;
 
 // The entry that holds a pb::CatalogChange which is committed, but possibly not yet applied to the other entries.
 inline const std::string kPendingChangeKey = "\x01pending";
@@ -20,18 +25,21 @@ struct EncodedCommit {
 };
 
 // `generation` names the pages of this commit. It must be greater, as a string, than that of every earlier commit.
-EncodedCommit encode_commit(const std::string& prefix, const std::string& generation, const CatalogEntries& puts,
-                            const std::vector<std::string>& deletes);
+EncodedCommit encode_commit(const CatalogCipher& cipher, const std::string& prefix, const std::string& generation,
+                            const CatalogEntries& puts, const std::vector<std::string>& deletes);
 
 struct CatalogSnapshot {
   // Includes the entry kPendingChangeKey if it exists.
   CatalogEntries entries;
   // The pages that no entry refers to, which interrupted commits have left.
   std::vector<std::string> orphan_page_keys;
+  // The entries that are not encrypted with the current key.
+  std::vector<std::string> outdated_keys;
 };
 
-// Reads the catalog at one revision. Throws CorruptionError, and the errors of EtcdGateway::post().
-CatalogSnapshot read_catalog_snapshot(EtcdClient& client, const std::string& prefix);
+// Reads the catalog at one revision. Throws CorruptionError, and the errors of CatalogCipher::decrypt() and
+// EtcdGateway::post().
+CatalogSnapshot read_catalog_snapshot(EtcdClient& client, const CatalogCipher& cipher, const std::string& prefix);
 
 struct CatalogChange {
   CatalogEntries puts;

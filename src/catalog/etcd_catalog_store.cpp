@@ -19,19 +19,21 @@ constexpr Seconds kRetryInterval{0.1};
 
 EtcdCatalogStore::EtcdCatalogStore(const CatalogOptions& options, const Leadership& leadership)
     : prefix_(options.prefix),
+      cipher_(options.etcd.credentials),
       leadership_(leadership),
       client_(options.etcd, kFirstRequestTimeout),
       guard_(leadership.get_leader_entry()) {}
 
 CatalogEntries EtcdCatalogStore::load() {
   CatalogSnapshot snapshot;
-  retry_request([&] { snapshot = read_catalog_snapshot(client_, prefix_); });
+  retry_request([&] { snapshot = read_catalog_snapshot(client_, cipher_, prefix_); });
   std::vector<EtcdOperation> deletions;
   for (const std::string& key : snapshot.orphan_page_keys) deletions.push_back(EtcdOperation::make_delete(key));
   write_in_batches(std::move(deletions));
   if (const std::optional<CatalogChange> change = apply_pending_change(snapshot.entries)) {
     write_pending_change(change->puts, change->deletes);
   }
+  rewrite_entries(snapshot.entries, snapshot.outdated_keys);
   return std::move(snapshot.entries);
 }
 
@@ -43,7 +45,7 @@ void EtcdCatalogStore::commit(const CatalogEntries& puts, const std::vector<std:
 
 void EtcdCatalogStore::write_keys(const CatalogEntries& puts, const std::vector<std::string>& deletes) {
   const std::string generation = fmt::format("{:016x}-{:016x}", guard_.create_revision, guard_.version);
-  EncodedCommit encoded = encode_commit(prefix_, generation, puts, deletes);
+  EncodedCommit encoded = encode_commit(cipher_, prefix_, generation, puts, deletes);
   write_in_batches(std::move(encoded.page_puts));
   write_transaction(encoded.transaction);
 }
@@ -65,6 +67,18 @@ void EtcdCatalogStore::write_pending_change(const CatalogEntries& puts, const st
   }
   batch.deletes.push_back(kPendingChangeKey);
   write_keys(batch.puts, batch.deletes);
+}
+
+void EtcdCatalogStore::rewrite_entries(const CatalogEntries& entries, const std::vector<std::string>& keys) {
+  if (keys.empty()) return;
+  CatalogEntries batch;
+  for (const std::string& key : keys) {
+    if (batch.size() == kMaxKeysPerTransaction) write_keys(std::exchange(batch, {}), {});
+    // A pending change may have deleted the entry.
+    if (const auto entry = entries.find(key); entry != entries.end()) batch.insert(*entry);
+  }
+  write_keys(batch, {});
+  spdlog::info("catalog_reencrypted entry_count={}", keys.size());
 }
 
 void EtcdCatalogStore::write_in_batches(std::vector<EtcdOperation> operations) {

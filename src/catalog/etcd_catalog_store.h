@@ -1,5 +1,6 @@
 #pragma once
 
+#include "catalog/catalog_cipher.h"
 #include "catalog/catalog_store.h"
 #include "catalog/leadership.h"
 
@@ -7,13 +8,14 @@ namespace pipesort::catalog {
 
 // The catalog in etcd. Every transaction is conditional on the leader key's creation revision, which fences a deposed
 // leader, and on its version, which each transaction increments, so that a retried or delayed one applies at most once.
-// Requests are retried while the leadership is valid, for at most a minute. Not thread-safe.
+// Requests are retried while the leadership is valid, for at most a minute. All values are encrypted. Not thread-safe.
 class EtcdCatalogStore final : public CatalogStore {
  public:
   // `leadership` must outlive the store, and may have only one store.
   EtcdCatalogStore(const CatalogOptions& options, const Leadership& leadership);
 
-  // Also finishes or cleans up the commit that an earlier leader was making. Throws CorruptionError.
+  // Also finishes or cleans up the commit that an earlier leader was making, and encrypts all entries with the current
+  // key. Throws CorruptionError, and InvalidInputError for other credentials or an unsupported etcd.
   CatalogEntries load() override;
   void commit(const CatalogEntries& puts, const std::vector<std::string>& deletes) override;
 
@@ -22,12 +24,15 @@ class EtcdCatalogStore final : public CatalogStore {
   void write_keys(const CatalogEntries& puts, const std::vector<std::string>& deletes);
   // Applies the change that the entry kPendingChangeKey holds, a few keys at a time, and deletes that entry.
   void write_pending_change(const CatalogEntries& puts, const std::vector<std::string>& deletes);
+  // Writes the entries of `keys` again with unchanged values, which needs no atomicity.
+  void rewrite_entries(const CatalogEntries& entries, const std::vector<std::string>& keys);
   // Uses as many transactions as etcd's limits require.
   void write_in_batches(std::vector<EtcdOperation> operations);
   void write_transaction(const std::vector<EtcdOperation>& operations);
   void retry_request(const std::function<void()>& request);
 
   const std::string prefix_;
+  const CatalogCipher cipher_;
   const Leadership& leadership_;
   EtcdClient client_;
   // The leader key after this store's latest transaction.

@@ -2,12 +2,21 @@
 
 #include <httplib.h>
 
+#include <array>
 #include <csignal>
+#include <sstream>
 
 #include "util/error.h"
 
 namespace pipesort::catalog {
 namespace {
+
+// Earlier gateways cannot return more than 4 MiB, so they would accept a catalog that they cannot load.
+constexpr std::array kMinEtcdVersion = {3, 4, 17};
+// Neither end updates TLS keys, so this keeps the bytes under one key within RFC 8446 section 5.5.
+constexpr std::size_t kMaxRequestsPerConnection = 1000;
+
+using UnsupportedVersionError = CodedError<ErrorCode::kUnavailable, struct UnsupportedVersionErrorTag>;
 
 std::unique_ptr<httplib::SSLClient> create_client(const net::Address& address, const net::Credentials& credentials) {
   auto client = std::make_unique<httplib::SSLClient>(address.host, address.port, credentials.certificate_path.string(),
@@ -34,8 +43,20 @@ Json parse_response(const httplib::Result& result, const std::string& request_na
   if (result->status == 200 && response.is_object() && !response.contains("error")) return response;
   const std::string message = fmt::format("{}: status={} {:.300}", request_name, result->status, result->body);
   if (result->status == 404) throw NotFoundError("{}", message);
-  if (result->status == 400 || result->status == 429) throw RefusedError("{}", message);
+  // Status 429 also stands for "too many requests", which passes.
+  const bool is_over_limit = result->status == 429 && (message.find("database space exceeded") != std::string::npos ||
+                                                       message.find("message larger than max") != std::string::npos);
+  if (result->status == 400 || is_over_limit) throw RefusedError("{}", message);
   throw UnavailableError("{}", message);
+}
+
+void check_version(const std::string& address, const std::string& version) {
+  std::array<int, 3> numbers{};
+  std::istringstream text(version);
+  for (int& number : numbers) (text >> number).ignore();
+  if (numbers >= kMinEtcdVersion) return;
+  throw UnsupportedVersionError("etcd endpoint={} has version={:?}, expected {} or later", address, version,
+                                fmt::join(kMinEtcdVersion, "."));
 }
 
 }  // namespace
@@ -64,17 +85,34 @@ void EtcdGateway::set_timeout(Seconds timeout) {
 Json EtcdGateway::post(const std::string& method, const Json& request) {
   const std::string body = request.dump();
   const std::size_t first_index = *last_answering_index_;
-  for (std::size_t attempt_index = 0;; ++attempt_index) {
+  std::size_t unsupported_count = 0;
+  std::string failure;
+  for (std::size_t attempt_index = 0; attempt_index < endpoints_.size(); ++attempt_index) {
     const std::size_t index = (first_index + attempt_index) % endpoints_.size();
     try {
-      Json response = parse_response(endpoints_[index].client->Post("/v3/" + method, body, "application/json"),
-                                     fmt::format("etcd endpoint={} method={}", endpoints_[index].address, method));
+      Json response = post_to_endpoint(endpoints_[index], method, body);
       *last_answering_index_ = index;
       return response;
-    } catch (const UnavailableError&) {
-      if (attempt_index + 1 == endpoints_.size()) throw;
+    } catch (const UnsupportedVersionError& error) {
+      ++unsupported_count;
+      failure = error.what();
+    } catch (const UnavailableError& error) {
+      failure = error.what();
     }
   }
+  if (unsupported_count == endpoints_.size()) throw InvalidInputError("{}", failure);
+  throw UnavailableError("{}", failure);
+}
+
+Json EtcdGateway::post_to_endpoint(Endpoint& endpoint, const std::string& method, const std::string& body) {
+  const auto send = [&endpoint](const std::string& name, const std::string& content) {
+    return parse_response(endpoint.client->Post("/v3/" + name, content, "application/json"),
+                          fmt::format("etcd endpoint={} method={}", endpoint.address, name));
+  };
+  if (endpoint.request_count == 0)
+    check_version(endpoint.address, send("maintenance/status", "{}").value("version", ""));
+  if (++endpoint.request_count % kMaxRequestsPerConnection == 0) endpoint.client->stop();
+  return send(method, body);
 }
 
 }  // namespace pipesort::catalog

@@ -36,14 +36,19 @@ class EtcdGateway {
 
   // Posts `request` to /v3/`method` on the endpoint that answered last, and then once on each other endpoint, so the
   // request must be idempotent. Throws UnavailableError if none answered, in which case the request may still take
-  // effect; NotFoundError for an unknown lease; and RefusedError if etcd rejected the request for another reason.
+  // effect; InvalidInputError if all members are older than etcd 3.4.17; NotFoundError for an unknown lease; and
+  // RefusedError if etcd rejected the request for another reason.
   Json post(const std::string& method, const Json& request);
 
  private:
   struct Endpoint {
     std::string address;
     std::unique_ptr<httplib::SSLClient> client;
+    // Zero until the member's version has been checked.
+    std::size_t request_count = 0;
   };
+
+  static Json post_to_endpoint(Endpoint& endpoint, const std::string& method, const std::string& body);
 
   std::vector<Endpoint> endpoints_;
   const std::shared_ptr<std::atomic<std::size_t>> last_answering_index_;

@@ -26,7 +26,7 @@ std::string get_process_identity(const net::Address& api_address) {
   return fmt::format("{} {}", system.nodename, net::format_address(api_address));
 }
 
-// Returns null if `stop` is requested first.
+// Returns null if `stop` is requested first. Throws InvalidInputError if etcd is too old.
 std::unique_ptr<catalog::Leadership> wait_for_leadership(catalog::LeaderElection& election,
                                                          const std::stop_token& stop) {
   std::string logged_error;
@@ -34,6 +34,8 @@ std::unique_ptr<catalog::Leadership> wait_for_leadership(catalog::LeaderElection
     try {
       if (std::unique_ptr<catalog::Leadership> leadership = election.try_campaign()) return leadership;
       logged_error.clear();
+    } catch (const InvalidInputError&) {
+      throw;
     } catch (const Error& error) {
       if (std::exchange(logged_error, error.what()) != error.what()) {
         spdlog::warn("campaign_failed error={}", quote_log_value(error.what()));
@@ -74,14 +76,14 @@ std::size_t back_up_catalog(const std::filesystem::path& config_path, const std:
   const catalog::CatalogOptions catalog = load_coordinator_config(config_path).catalog;
   const catalog::CatalogEntries entries = catalog::read_catalog(catalog);
   if (entries.empty()) throw RefusedError("catalog_prefix={} is empty: no backup was written", catalog.prefix);
-  catalog::write_backup_file(backup_path, entries);
+  catalog::write_backup_file(backup_path, catalog::CatalogCipher(catalog.etcd.credentials), entries);
   return entries.size();
 }
 
 std::size_t restore_catalog(const std::filesystem::path& config_path, const std::filesystem::path& backup_path) {
   const catalog::CatalogOptions catalog = load_coordinator_config(config_path).catalog;
-  const catalog::CatalogEntries entries =
-      prepare_restored_catalog(catalog::read_backup_file(backup_path), generate_random_id());
+  const catalog::CatalogEntries entries = prepare_restored_catalog(
+      catalog::read_backup_file(backup_path, catalog::CatalogCipher(catalog.etcd.credentials)), generate_random_id());
   catalog::fill_empty_catalog(catalog, entries);
   return entries.size();
 }

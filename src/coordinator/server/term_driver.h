@@ -10,7 +10,7 @@
 namespace pipesort::coordinator {
 
 // Loads the catalog, attaches the state machine to `state`, and drives it with worker messages and ticks. Returns when
-// the leadership ends or `stop` is requested. Throws CorruptionError if the catalog is unreadable.
+// the leadership ends or `stop` is requested. Throws CorruptionError or InvalidInputError if the catalog is unreadable.
 void run_leader_term(const CoordinatorConfig& config, const catalog::Leadership& leadership, net::Transport& transport,
                      LeaderState& state, Metrics& metrics, const std::stop_token& stop);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 #include <sstream>
 
 #include "net/security/certificate.h"
@@ -25,6 +26,8 @@ constexpr const char* kTokenFile = "token";
 // During a rotation: a subdirectory with the same files for the new generation, and the old token once it is replaced.
 constexpr const char* kNextDirectory = "next";
 constexpr const char* kPreviousTokenFile = "previous_token";
+// One line for each token that a rotation has replaced.
+constexpr const char* kRetiredTokensFile = "retired_tokens";
 
 std::string generate_token() {
   std::array<unsigned char, kTokenByteCount> bytes{};
@@ -59,14 +62,25 @@ void check_private(const fs::path& path) {
                           static_cast<unsigned>(permissions));
 }
 
-std::string read_token(const fs::path& path) {
+// Returns at least one token.
+std::vector<std::string> read_tokens(const fs::path& path) {
   check_private(path);
-  std::string token;
-  std::istringstream(read_small_file(path)) >> token;
-  if (token.size() != 2 * kTokenByteCount || token.find_first_not_of("0123456789abcdef") != std::string::npos) {
+  std::istringstream text(read_small_file(path));
+  std::vector<std::string> tokens{std::istream_iterator<std::string>(text), {}};
+  const auto is_malformed = [](const std::string& token) {
+    return token.size() != 2 * kTokenByteCount || token.find_first_not_of("0123456789abcdef") != std::string::npos;
+  };
+  if (tokens.empty() || std::ranges::any_of(tokens, is_malformed)) {
     throw InvalidInputError("credentials file {}: expected {} hex digits", path.string(), 2 * kTokenByteCount);
   }
-  return token;
+  return tokens;
+}
+
+std::string read_token(const fs::path& path) { return read_tokens(path).front(); }
+
+std::vector<std::string> read_retired_tokens(const fs::path& directory) {
+  const fs::path path = directory / kRetiredTokensFile;
+  return fs::exists(path) ? read_tokens(path) : std::vector<std::string>();
 }
 
 void copy_private_file(const fs::path& source, const fs::path& destination) {
@@ -89,6 +103,10 @@ void prepare_rotation(const fs::path& directory, const std::vector<std::string>&
 }
 
 void activate_rotation(const fs::path& directory) {
+  std::vector<std::string> retired_tokens = read_retired_tokens(directory);
+  retired_tokens.push_back(read_token(directory / kTokenFile));
+  write_file_atomically(directory / kRetiredTokensFile, fmt::format("{}\n", fmt::join(retired_tokens, "\n")),
+                        kPrivateFileMode);
   copy_private_file(directory / kTokenFile, directory / kNextDirectory / kPreviousTokenFile);
   for (const char* const name : {kKeyFile, kCertificateFile, kTokenFile}) {
     copy_private_file(directory / kNextDirectory / name, directory / name);
@@ -125,7 +143,8 @@ Credentials load_credentials(const fs::path& directory) {
   Credentials credentials{.ca_path = directory / kCaFile,
                           .certificate_path = directory / kCertificateFile,
                           .key_path = directory / kKeyFile,
-                          .token = read_token(directory / kTokenFile)};
+                          .token = read_token(directory / kTokenFile),
+                          .retired_tokens = read_retired_tokens(directory)};
   check_private(credentials.key_path);
   // Throws if a PEM file is missing or malformed, or if the key does not match the certificate.
   create_tls_context(credentials);

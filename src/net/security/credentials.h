@@ -19,6 +19,8 @@ struct Credentials {
   std::string token;
   // `token`, and during a rotation the other generation's token.
   std::vector<std::string> accepted_tokens;
+  // Tokens that rotations have replaced. They authenticate nothing, but still decrypt older catalog backups.
+  std::vector<std::string> retired_tokens;
 
   // Compares in constant time.
   bool is_token_accepted(std::string_view candidate) const;

@@ -12,27 +12,30 @@ namespace pipesort::catalog {
 namespace {
 
 const CatalogEntries kEntries{{"a", std::string("\0\xff", 2)}, {"b", "value"}};
+const CatalogCipher kCipher({.token = std::string(64, 'a')});
 
-TEST(CatalogBackupTest, FileIsPrivateAndPreservesEntries) {
+TEST(CatalogBackupTest, FileIsPrivateAndEncryptedAndPreservesEntries) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "backup";
-  write_backup_file(path, kEntries);
-  EXPECT_EQ(read_backup_file(path), kEntries);
+  write_backup_file(path, kCipher, kEntries);
+  EXPECT_EQ(read_backup_file(path, kCipher), kEntries);
+  EXPECT_EQ(read_small_file(path).find("value"), std::string::npos);
+  EXPECT_THROW(read_backup_file(path, CatalogCipher({.token = std::string(64, 'b')})), InvalidInputError);
   EXPECT_EQ(static_cast<mode_t>(std::filesystem::status(path).permissions()), kPrivateFileMode);
 }
 
 TEST(CatalogBackupTest, EveryTruncationAndBitFlipIsRefused) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "backup";
-  write_backup_file(path, kEntries);
+  write_backup_file(path, kCipher, kEntries);
   const std::string original = read_small_file(path);
   for (std::size_t offset = 0; offset < original.size(); ++offset) {
     std::ofstream(path) << original.substr(0, offset);
-    EXPECT_THROW(read_backup_file(path), InvalidInputError) << "size=" << offset;
+    EXPECT_THROW(read_backup_file(path, kCipher), InvalidInputError) << "size=" << offset;
     std::string altered = original;
     altered[offset] ^= 2;
     std::ofstream(path) << altered;
-    EXPECT_THROW(read_backup_file(path), InvalidInputError) << "offset=" << offset;
+    EXPECT_THROW(read_backup_file(path, kCipher), InvalidInputError) << "offset=" << offset;
   }
 }
 

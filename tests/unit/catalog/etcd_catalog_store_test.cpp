@@ -1,13 +1,14 @@
 #include "catalog/etcd_catalog_store.h"
 
 #include <gtest/gtest.h>
-#include <httplib.h>
 
 #include <random>
 
 #include "catalog/catalog_backup.h"
 #include "catalog/catalog_format.h"
 #include "catalog/etcd_process.h"
+#include "catalog/etcd_proxy.h"
+#include "proto/catalog_store.pb.h"
 #include "util/error.h"
 #include "util/numeric.h"
 
@@ -20,34 +21,6 @@ std::string generate_bytes(std::size_t size, std::uint32_t seed) {
   return bytes;
 }
 
-// Forwards requests to etcd. `intercept` runs after each transaction, and returns true to lose its response.
-class EtcdProxy {
- public:
-  EtcdProxy(const CatalogOptions& options, std::function<bool()> intercept)
-      : options_(options),
-        gateway_(options.etcd, Seconds(10)),
-        server_(options.etcd.credentials.certificate_path.c_str(), options.etcd.credentials.key_path.c_str()) {
-    server_.Post("/v3/(.*)", [this, intercept = std::move(intercept)](const auto& request, auto& response) {
-      const std::lock_guard lock(mutex_);
-      response.body = gateway_.post(request.matches[1], Json::parse(request.body)).dump();
-      if (request.matches[1] == "kv/txn" && intercept()) response.status = 503;
-    });
-    server_.set_tcp_nodelay(true);
-    options_.etcd.endpoints = {{"127.0.0.1", static_cast<std::uint16_t>(server_.bind_to_any_port("127.0.0.1"))}};
-    thread_ = std::jthread([this] { server_.listen_after_bind(); });
-  }
-  ~EtcdProxy() { server_.stop(); }
-
-  const CatalogOptions& get_options() const { return options_; }
-
- private:
-  CatalogOptions options_;
-  std::mutex mutex_;
-  EtcdGateway gateway_;
-  httplib::SSLServer server_;
-  std::jthread thread_;
-};
-
 class EtcdCatalogStoreTest : public testing::Test {
  protected:
   std::unique_ptr<Leadership> elect() { return LeaderElection(options, "a").try_campaign(); }
@@ -57,6 +30,34 @@ class EtcdCatalogStoreTest : public testing::Test {
   }
 
   CatalogEntries load_in_new_term() { return EtcdCatalogStore(options, *elect()).load(); }
+
+  CatalogSnapshot read_snapshot() {
+    return read_catalog_snapshot(client, CatalogCipher(options.etcd.credentials), options.prefix);
+  }
+
+  bool is_stored_in_plain_text(const std::string& text) {
+    bool is_found = false;
+    client.scan(options.prefix,
+                [&](const EtcdEntry& entry) { is_found |= entry.value.find(text) != std::string::npos; });
+    return is_found;
+  }
+
+  // Stores `value` in format version 1. A value above 1 KiB becomes one page.
+  void put_plain_text(const std::string& key, const std::string& value) {
+    pb::StoredValue stored;
+    stored.set_format_version(1);
+    stored.set_crc32(compute_crc32(value));
+    std::vector<EtcdOperation> puts;
+    if (value.size() <= kKiB) {
+      stored.set_content(value);
+    } else {
+      stored.set_page_generation("0000000000000001-0000000000000001");
+      puts.push_back(EtcdOperation::make_put(
+          options.prefix + "pages/" + key + '\0' + stored.page_generation() + "/00000000", value));
+    }
+    puts.push_back(EtcdOperation::make_put(options.prefix + "entries/" + key, stored.SerializeAsString()));
+    client.write_if_unchanged(elect()->get_leader_entry(), puts);
+  }
 
   std::size_t count_stored_bytes() {
     std::size_t size = 0;
@@ -68,9 +69,8 @@ class EtcdCatalogStoreTest : public testing::Test {
   bool commit_until_deposed(const CatalogEntries& puts, const std::vector<std::string>& deletes,
                             int transaction_count) {
     const std::unique_ptr<Leadership> leadership = elect();
-    const EtcdProxy proxy(options, [&] {
-      if (--transaction_count == 0) client.revoke_lease(leadership->get_leader_entry().lease_id);
-      return false;
+    const EtcdProxy proxy(options, [&](const std::string& method, httplib::Response&) {
+      if (method == "kv/txn" && --transaction_count == 0) client.revoke_lease(leadership->get_leader_entry().lease_id);
     });
     try {
       EtcdCatalogStore(proxy.get_options(), *leadership).commit(puts, deletes);
@@ -116,7 +116,9 @@ TEST_F(EtcdCatalogStoreTest, OverwritingOrDeletingLargeValueFreesItsPages) {
 TEST_F(EtcdCatalogStoreTest, CommitWithLostResponsesSucceeds) {
   const std::unique_ptr<Leadership> leadership = elect();
   int transaction_count = 0;
-  const EtcdProxy proxy(options, [&] { return ++transaction_count % 2 == 1; });
+  const EtcdProxy proxy(options, [&](const std::string& method, httplib::Response& response) {
+    if (method == "kv/txn" && ++transaction_count % 2 == 1) response.status = 503;
+  });
   EtcdCatalogStore store(proxy.get_options(), *leadership);
   const CatalogEntries entries{{"large", generate_bytes(kMiB, 1)}, {"small", "value"}};
   store.commit(entries, {});
@@ -138,7 +140,7 @@ TEST_F(EtcdCatalogStoreTest, CommitInterruptedAfterAnyTransactionIsAtomicAndLeav
     ASSERT_TRUE(backup == old_entries || backup == new_entries) << "transaction_count=" << transaction_count;
     ++(backup == old_entries ? rolled_back_count : rolled_forward_count);
     EXPECT_TRUE(load_in_new_term() == backup);
-    const CatalogSnapshot snapshot = read_catalog_snapshot(client, options.prefix);
+    const CatalogSnapshot snapshot = read_snapshot();
     EXPECT_TRUE(snapshot.entries == backup);
     EXPECT_TRUE(snapshot.orphan_page_keys.empty());
   }
@@ -152,6 +154,63 @@ TEST_F(EtcdCatalogStoreTest, MissingPageIsReportedAsCorruption) {
   client.scan(options.prefix + "pages/", [&](const EtcdEntry& entry) { page_key = entry.key; });
   client.write_if_unchanged(elect()->get_leader_entry(), {EtcdOperation::make_delete(page_key)});
   EXPECT_THROW(load_in_new_term(), CorruptionError);
+}
+
+TEST_F(EtcdCatalogStoreTest, TooManyRequestsIsRetriedButAFullDatabaseEndsTheTerm) {
+  const std::unique_ptr<Leadership> leadership = elect();
+  std::atomic<const char*> next_error = R"({"error":"etcdserver: too many requests","code":8})";
+  const EtcdProxy proxy(options, [&](const std::string& method, httplib::Response& response) {
+    if (method != "kv/txn" || next_error == nullptr) return;
+    response.status = 429;
+    response.body = next_error.exchange(nullptr);
+  });
+  EtcdCatalogStore store(proxy.get_options(), *leadership);
+  store.commit({{"key", "value"}}, {});
+  EXPECT_EQ(store.load().at("key"), "value");
+  next_error = R"({"error":"etcdserver: mvcc: database space exceeded","code":8})";
+  EXPECT_THROW(store.commit({{"key", "value"}}, {}), LeadershipLost);
+}
+
+TEST_F(EtcdCatalogStoreTest, InlineValuesPagesAndPendingChangesAreEncrypted) {
+  const std::string secret = "4111111111111111";
+  CatalogEntries entries{{"large", generate_bytes(kMiB, 1) + secret}};
+  for (int index = 0; index < 100; ++index) entries[std::to_string(index)] = secret;
+  const std::unique_ptr<Leadership> leadership = elect();
+  const EtcdProxy proxy(options,
+                        [&](const std::string&, httplib::Response&) { EXPECT_FALSE(is_stored_in_plain_text(secret)); });
+  EtcdCatalogStore(proxy.get_options(), *leadership).commit(entries, {});
+  EXPECT_TRUE(read_catalog(options) == entries);
+}
+
+TEST_F(EtcdCatalogStoreTest, PlainTextCatalogOpensWholeAndIsEncryptedByTheLoad) {
+  const std::string secret = "4111111111111111";
+  CatalogEntries entries{{"paged", generate_bytes(2 * kKiB, 1) + secret}, {"empty", ""}, {"deleted", secret}};
+  for (int index = 0; index < 70; ++index) entries[std::to_string(index)] = secret;
+  for (const auto& [key, value] : entries) put_plain_text(key, value);
+  put_plain_text(kPendingChangeKey, serialize_change({{"0", "new " + secret}}, {"deleted"}));
+  entries.erase("deleted");
+  entries["0"] = "new " + secret;
+  ASSERT_TRUE(is_stored_in_plain_text(secret));
+
+  EXPECT_TRUE(read_catalog(options) == entries);
+  EXPECT_TRUE(load_in_new_term() == entries);
+  EXPECT_FALSE(is_stored_in_plain_text(secret));
+  EXPECT_TRUE(read_snapshot().entries == entries);
+  EXPECT_TRUE(read_snapshot().outdated_keys.empty());
+}
+
+TEST_F(EtcdCatalogStoreTest, LoadAfterARotationMakesTheOldTokenUseless) {
+  const CatalogEntries entries{{"key", "value"}};
+  commit_in_new_term(entries);
+  const CatalogOptions old_options = options;
+  net::Credentials& credentials = options.etcd.credentials;
+  credentials.accepted_tokens = {credentials.token = std::string(64, 'a')};
+  EXPECT_THROW(load_in_new_term(), InvalidInputError);
+  credentials.retired_tokens = {old_options.etcd.credentials.token};
+  EXPECT_EQ(load_in_new_term(), entries);
+  credentials.retired_tokens.clear();
+  EXPECT_EQ(load_in_new_term(), entries);
+  EXPECT_THROW(read_catalog(old_options), InvalidInputError);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "catalog/compaction.h"
 #include "catalog/etcd_process.h"
+#include "catalog/etcd_proxy.h"
 #include "util/error.h"
 
 namespace pipesort::catalog {
@@ -100,6 +101,26 @@ TEST_F(EtcdClientTest, CompactionDiscardsHistoryAndKeepsValues) {
     }
   }));
   EXPECT_EQ(client.get(key)->value, "value");
+}
+
+TEST_F(EtcdClientTest, MemberThatCannotReturnALargeCatalogIsNotUsed) {
+  for (const auto& test_case : std::map<std::string, bool>{
+           {"3.3.27", false}, {"3.4.3", false}, {"3.4.16", false}, {"3.4.17", true}, {"3.10.0-rc.1", true}}) {
+    const EtcdProxy proxy(options, [&](const std::string& method, httplib::Response& response) {
+      if (method == "maintenance/status") response.body = Json{{"version", test_case.first}}.dump();
+    });
+    const EtcdOptions both{{proxy.get_options().etcd.endpoints[0], options.etcd.endpoints[0]},
+                           options.etcd.credentials};
+    EtcdClient(both, kTimeout).get(key);
+    EXPECT_EQ(*both.last_answering_index, test_case.second ? 0 : 1) << test_case.first;
+    if (test_case.second) continue;
+    EXPECT_THROW(EtcdClient(proxy.get_options().etcd, kTimeout).get(key), InvalidInputError) << test_case.first;
+  }
+}
+
+TEST_F(EtcdClientTest, RequestsContinueWhenTheConnectionIsReplaced) {
+  const EtcdEntry guard = create_guard();
+  for (int index = 0; index < 1001; ++index) ASSERT_TRUE(client.get(guard.key));
 }
 
 }  // namespace
