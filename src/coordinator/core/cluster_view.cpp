@@ -9,6 +9,14 @@ bool WorkerInfo::is_disk_usable(std::size_t disk_index) const {
   return disk_index < disks.size() && disks[disk_index].failure().empty();
 }
 
+std::vector<std::uint32_t> WorkerInfo::list_writable_disks(const DiskIdSet& full_disks) const {
+  std::vector<std::uint32_t> disk_indexes;
+  for (std::uint32_t index = 0; index < disks.size(); ++index) {
+    if (is_disk_usable(index) && !full_disks.contains({name, index})) disk_indexes.push_back(index);
+  }
+  return disk_indexes;
+}
+
 bool WorkerInfo::accepts_data() const {
   return is_live && !is_draining &&
          std::ranges::any_of(disks, [](const pb::DiskStatus& disk) { return disk.failure().empty(); });

@@ -12,6 +12,10 @@
 
 namespace pipesort::coordinator {
 
+// Worker name and disk index.
+using DiskId = std::pair<std::string, std::uint32_t>;
+using DiskIdSet = std::set<DiskId>;
+
 // What the coordinator knows about one worker.
 struct WorkerInfo {
   std::string name;
@@ -33,6 +37,8 @@ struct WorkerInfo {
   std::set<std::uint64_t> bad_file_ids;
 
   bool is_disk_usable(std::size_t disk_index) const;
+  // Returns the indexes of the usable disks that are not in `full_disks`.
+  std::vector<std::uint32_t> list_writable_disks(const DiskIdSet& full_disks) const;
   // Live, not draining, and with at least one usable disk.
   bool accepts_data() const;
 };

@@ -7,6 +7,7 @@
 
 #include "coordinator/core/cluster_view.h"
 #include "coordinator/core/environment.h"
+#include "coordinator/core/space_ledger.h"
 #include "util/error.h"
 
 namespace pipesort::coordinator {
@@ -47,6 +48,7 @@ class JobContext {
   // published.
   virtual std::uint64_t get_output_dataset_id() const = 0;
 
+  virtual const SpaceLedger& get_space_ledger() const = 0;
   // Replaces the job's reservation. Throws InsufficientSpaceError, which lists each short disk. If start() throws that
   // while space is being reclaimed, the job is constructed and started again later, so reserve before starting tasks.
   virtual void reserve_space(const SpaceRequirement& requirement) = 0;

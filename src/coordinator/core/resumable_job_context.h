@@ -1,7 +1,6 @@
 #pragma once
 
 #include "coordinator/core/job.h"
-#include "coordinator/core/space_ledger.h"
 #include "coordinator/core/task_dispatcher.h"
 
 namespace pipesort::coordinator {
@@ -10,7 +9,6 @@ namespace pipesort::coordinator {
 class ResumableJobContext : public JobContext {
  public:
   virtual const Membership& get_membership() const = 0;
-  virtual const SpaceLedger& get_space_ledger() const = 0;
 
   // Starts a task, or takes over one that an earlier leader has started.
   virtual void add_task(TaskDefinition definition) = 0;

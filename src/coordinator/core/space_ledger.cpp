@@ -5,11 +5,15 @@
 #include <vector>
 
 #include "coordinator/core/job.h"
+#include "util/numeric.h"
 
 namespace pipesort::coordinator {
 namespace {
 
 constexpr std::size_t kMaxListedDiskCount = 256;
+// A disk that a job would fill to the last byte counts as full, because checksum files and metadata need room too.
+constexpr std::uint64_t kMinHeadroomBytes = 256 * kKiB;
+constexpr std::uint64_t kRequiredBytesPerHeadroomByte = 256;
 
 struct DiskDemand {
   const WorkerInfo* worker;
@@ -22,8 +26,13 @@ struct DiskDemand {
 struct FileSystemDemand {
   std::vector<DiskDemand> disks;
   std::uint64_t required_bytes = 0;
-  // Not reserved by other jobs.
-  std::uint64_t available_bytes = std::numeric_limits<std::uint64_t>::max();
+  // By other jobs.
+  std::uint64_t reserved_bytes = 0;
+
+  // The disks of one file system differ if one of them is read-only or has a quota.
+  std::uint64_t get_available_bytes(const DiskDemand& demand) const {
+    return demand.get_disk().available_bytes() - std::min(demand.get_disk().available_bytes(), reserved_bytes);
+  }
 };
 
 // Host and file system ID.
@@ -54,23 +63,21 @@ std::map<FileSystemKey, FileSystemDemand> group_demands(const WorkerMap& workers
     FileSystemDemand& file_system = file_systems[get_file_system_key(demand)];
     file_system.disks.push_back(demand);
     file_system.required_bytes += demand.bytes;
-    file_system.available_bytes = std::min(file_system.available_bytes, demand.get_disk().available_bytes());
   }
   for (const auto& [other_job_id, reservation] : reservations) {
     if (other_job_id == job_id) continue;
     for (const DiskDemand& demand : list_disk_demands(workers, reservation)) {
       const auto entry = file_systems.find(get_file_system_key(demand));
-      if (entry == file_systems.end()) continue;
-      entry->second.available_bytes -= std::min(entry->second.available_bytes, demand.bytes);
+      if (entry != file_systems.end()) entry->second.reserved_bytes += demand.bytes;
     }
   }
   return file_systems;
 }
 
 std::string describe_short_disk(const DiskDemand& demand, const FileSystemDemand& file_system) {
-  std::string line =
-      fmt::format("\n  worker {} disk {} ({}): required_bytes={} available_bytes={}", demand.worker->name,
-                  demand.disk_index, demand.get_disk().directory(), demand.bytes, file_system.available_bytes);
+  std::string line = fmt::format("\n  worker {} disk {} ({}): required_bytes={} available_bytes={}",
+                                 demand.worker->name, demand.disk_index, demand.get_disk().directory(), demand.bytes,
+                                 file_system.get_available_bytes(demand));
   if (file_system.disks.size() > 1) {
     line += fmt::format(" on a file system whose {} disks require {} bytes", file_system.disks.size(),
                         file_system.required_bytes);
@@ -84,8 +91,8 @@ void SpaceLedger::check_space(const std::string& job_id, const SpaceRequirement&
   std::string lines;
   std::size_t short_disk_count = 0;
   for (const auto& [key, file_system] : group_demands(workers_, reservations_, job_id, requirement)) {
-    if (file_system.required_bytes <= file_system.available_bytes) continue;
     for (const DiskDemand& demand : file_system.disks) {
+      if (file_system.required_bytes <= file_system.get_available_bytes(demand)) continue;
       if (++short_disk_count <= kMaxListedDiskCount) lines += describe_short_disk(demand, file_system);
     }
   }
@@ -101,11 +108,30 @@ void SpaceLedger::reserve_space(const std::string& job_id, const SpaceRequiremen
   reservations_[job_id] = requirement;
 }
 
+DiskIdSet SpaceLedger::find_full_disks(const std::string& job_id, const SpacePlanner& plan_space) const {
+  DiskIdSet full_disks;
+  while (const std::optional<SpaceRequirement> requirement = plan_space(full_disks)) {
+    const std::size_t previous_count = full_disks.size();
+    for (const auto& [key, file_system] : group_demands(workers_, reservations_, job_id, *requirement)) {
+      const std::uint64_t headroom_bytes =
+          kMinHeadroomBytes + file_system.required_bytes / kRequiredBytesPerHeadroomByte;
+      for (const DiskDemand& demand : file_system.disks) {
+        if (file_system.required_bytes + headroom_bytes <= file_system.get_available_bytes(demand)) continue;
+        full_disks.emplace(demand.worker->name, demand.disk_index);
+      }
+    }
+    if (full_disks.size() == previous_count) return full_disks;
+  }
+  return {};
+}
+
 double SpaceLedger::get_space_factor(const std::string& job_id, const SpaceRequirement& requirement) const {
   double factor = std::numeric_limits<double>::infinity();
   for (const auto& [key, file_system] : group_demands(workers_, reservations_, job_id, requirement)) {
-    factor = std::min(
-        factor, static_cast<double>(file_system.available_bytes) / static_cast<double>(file_system.required_bytes));
+    for (const DiskDemand& demand : file_system.disks) {
+      factor = std::min(factor, static_cast<double>(file_system.get_available_bytes(demand)) /
+                                    static_cast<double>(file_system.required_bytes));
+    }
   }
   return factor;
 }

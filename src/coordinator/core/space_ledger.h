@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "coordinator/core/cluster_view.h"
@@ -17,7 +19,18 @@ class SpaceLedger {
   void check_space(const std::string& job_id, const SpaceRequirement& requirement) const;
   // Replaces the job's reservation. Throws like check_space().
   void reserve_space(const std::string& job_id, const SpaceRequirement& requirement);
+  // Reserves without a check, for a job that an earlier leader has admitted and whose files already occupy space.
+  void restore_reservation(const std::string& job_id, const SpaceRequirement& requirement) {
+    reservations_[job_id] = requirement;
+  }
   void release_space(const std::string& job_id) { reservations_.erase(job_id); }
+
+  // Returns what a job requires if it writes nothing to `full_disks`, or nothing if it cannot run without them.
+  using SpacePlanner = std::function<std::optional<SpaceRequirement>(const DiskIdSet& full_disks)>;
+
+  // Returns the disks that the job must leave out so that each of the others has room for its share. The result is
+  // empty if all disks have room, and if leaving out disks does not help: the reservation then names the short ones.
+  DiskIdSet find_full_disks(const std::string& job_id, const SpacePlanner& plan_space) const;
 
   // Returns the largest factor by which `requirement` could be multiplied and still fit; infinite if it is empty.
   double get_space_factor(const std::string& job_id, const SpaceRequirement& requirement) const;

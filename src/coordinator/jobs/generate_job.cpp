@@ -27,19 +27,21 @@ class GenerateJob final : public Job {
   }
 
   void start() override {
-    const ReplicaPlacement placement = make_nonempty_placement(context_.get_workers());
     pb::DatasetHeader& header = *manifest_.mutable_header();
     header.set_dataset_id(context_.get_output_dataset_id());
     header.set_record_size(request_.record_size());
-    header.set_replica_count(placement.resolve_replica_count(request_.replica_count()));
+    header.set_replica_count(
+        make_nonempty_placement(context_.get_workers()).resolve_replica_count(request_.replica_count()));
     header.mutable_tally()->set_record_count(request_.record_count());
-
-    Targets targets;
-    const std::size_t node_count = placement.get_nodes().size();
-    for (std::uint32_t node_index = 0; node_index < node_count; ++node_index) {
-      add_partition(placement, node_index, get_share(request_.record_count(), node_count, node_index), targets);
-    }
-    generate_files(targets);
+    generate_files([this](const ReplicaPlacement& placement) {
+      manifest_.clear_partitions();
+      Targets targets;
+      const std::size_t node_count = placement.get_nodes().size();
+      for (std::uint32_t node_index = 0; node_index < node_count; ++node_index) {
+        add_partition(placement, node_index, get_share(request_.record_count(), node_count, node_index), targets);
+      }
+      return targets;
+    });
   }
 
   void fill_status(pb::JobStatus& status) const override {
@@ -66,9 +68,24 @@ class GenerateJob final : public Job {
     }
   }
 
-  void generate_files(const Targets& targets) {
-    TaskSpecs specs;
+  SpaceRequirement compute_space(const Targets& targets) const {
     SpaceRequirement space;
+    for (const pb::DataFile* file : list_files(manifest_)) {
+      if (!targets.contains(file->id())) continue;
+      for (const pb::Replica& replica : targets.at(file->id())) {
+        add_required_space(space, replica, file->record_count() * request_.record_size());
+      }
+    }
+    return space;
+  }
+
+  // Calls `place_files` until its result fits, and generates the replicas of the last call.
+  void generate_files(const std::function<Targets(const ReplicaPlacement&)>& place_files) {
+    const auto plan_space = [&](const ReplicaPlacement& placement) { return compute_space(place_files(placement)); };
+    const DiskIdSet full_disks =
+        find_full_disks(context_, manifest_.header().replica_count(), plan_space, failed_workers_);
+    const Targets targets = place_files(make_nonempty_placement(context_.get_workers(), failed_workers_, full_disks));
+    TaskSpecs specs;
     std::uint64_t ordinal = 0;
     total_bytes_ = 0;
     for (const pb::DataFile* file : list_files(manifest_)) {
@@ -84,11 +101,10 @@ class GenerateJob final : public Job {
         entry.set_first_ordinal(first_ordinal);
         entry.set_record_count(file->record_count());
         entry.set_disk_index(replica.disk_index());
-        add_required_space(space, replica, file->record_count() * request_.record_size());
         total_bytes_ += file->record_count() * request_.record_size();
       }
     }
-    context_.reserve_space(space);
+    context_.reserve_space(compute_space(targets));
     context_.set_phase("generate");
     tasks_.run(std::move(specs), [this, targets](const TaskOutcomes& outcomes) {
       const std::string failure = record_results(outcomes, targets);
@@ -101,6 +117,7 @@ class GenerateJob final : public Job {
     std::string failure = describe_first_failure(outcomes);
     std::set<std::pair<std::string, std::uint64_t>> created_replicas;
     for (const auto& [worker, outcome] : outcomes) {
+      if (!outcome.has_succeeded()) failed_workers_.insert(worker);
       for (const pb::FileResult& result : outcome.report.dataset_result().files()) {
         if (!result.failure().empty()) {
           failure = attribute_error(worker, result.failure());
@@ -132,16 +149,17 @@ class GenerateJob final : public Job {
     if (lost_files.empty()) return commit();
     retries_.record_failure(failure.empty() ? "a worker was lost after it had generated its files" : failure);
 
-    ReplicaPlacement placement = make_placement(context_.get_workers(), failed_workers_);
-    if (placement.get_nodes().empty()) placement = make_nonempty_placement(context_.get_workers());
-    const std::size_t node_count = placement.get_nodes().size();
-    Targets targets;
-    for (std::size_t index = 0; index < lost_files.size(); ++index) {
-      lost_files[index]->clear_replicas();
-      targets[lost_files[index]->id()] = make_replicas(
-          placement, placement.place_file(index % node_count, index / node_count, manifest_.header().replica_count()));
-    }
-    generate_files(targets);
+    generate_files([&](const ReplicaPlacement& placement) {
+      const std::size_t node_count = placement.get_nodes().size();
+      Targets targets;
+      for (std::size_t index = 0; index < lost_files.size(); ++index) {
+        lost_files[index]->clear_replicas();
+        targets[lost_files[index]->id()] = make_replicas(
+            placement,
+            placement.place_file(index % node_count, index / node_count, manifest_.header().replica_count()));
+      }
+      return targets;
+    });
   }
 
   void commit() {
@@ -171,7 +189,7 @@ class GenerateJob final : public Job {
   // Set once all files have been generated.
   pb::DatasetHeader header_;
   std::unordered_map<std::uint64_t, record::Tally> tallies_;
-  // Workers on which a write has failed. They get further files only if no other worker can.
+  // Workers on which a write or a task has failed. They get further files only if no other worker can.
   std::set<std::string> failed_workers_;
   std::uint64_t total_bytes_ = 0;
 };

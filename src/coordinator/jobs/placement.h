@@ -48,6 +48,9 @@ class ReplicaPlacement {
 
   const std::vector<PlacementNode>& get_nodes() const { return nodes_; }
 
+  // The number of failure domains with a usable disk.
+  std::uint32_t get_domain_count() const { return domain_count_; }
+
   // Returns `requested_count`, or if that is zero the default: 2, or 1 in a single failure domain.
   // Throws InvalidInputError if `requested_count` exceeds the number of failure domains with a usable disk.
   std::uint32_t resolve_replica_count(std::uint32_t requested_count) const;

@@ -31,6 +31,7 @@ void PreCommit::start_attempt() {
   if (!result_.lost_file_ids.empty()) return finish();
   copy_failure_.clear();
   CopyPlan plan = plan_copies(result_.manifest, context_.get_workers(), DrainPolicy::kKeep, avoided_workers_);
+  if (!plan.space_shortage.empty()) throw InsufficientSpaceError("{}", plan.space_shortage);
   if (plan.specs.empty()) return confirm_replicas();
   context_.reserve_space(plan.space);
   context_.set_phase("replicate");

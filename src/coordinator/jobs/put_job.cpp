@@ -27,6 +27,36 @@ std::uint64_t choose_stream_file_bytes(std::uint64_t allocated_bytes, std::size_
   return std::clamp(allocated_bytes / (kFilesPerDisk * disk_count), kMinFileBytes, std::min(max_bytes, kMaxFileBytes));
 }
 
+// The bytes that a job has allocated on each disk, and by which the disk's available bytes have not fallen yet.
+class UnwrittenSpace {
+ public:
+  void add_file(const WorkerMap& workers, const pb::Replica& replica, std::uint64_t byte_count) {
+    const Account initial{.initial_available_bytes = get_available_bytes(workers, replica)};
+    accounts_.try_emplace({replica.worker(), replica.disk_index()}, initial).first->second.allocated_bytes +=
+        byte_count;
+  }
+
+  std::uint64_t get_bytes(const WorkerMap& workers, const pb::Replica& replica) const {
+    const auto entry = accounts_.find({replica.worker(), replica.disk_index()});
+    if (entry == accounts_.end()) return 0;
+    const auto [initial_bytes, allocated_bytes] = entry->second;
+    const std::uint64_t written_bytes = initial_bytes - std::min(initial_bytes, get_available_bytes(workers, replica));
+    return allocated_bytes - std::min(allocated_bytes, written_bytes);
+  }
+
+ private:
+  struct Account {
+    std::uint64_t initial_available_bytes = 0;
+    std::uint64_t allocated_bytes = 0;
+  };
+
+  static std::uint64_t get_available_bytes(const WorkerMap& workers, const pb::Replica& replica) {
+    return workers.at(replica.worker()).disks[replica.disk_index()].available_bytes();
+  }
+
+  std::map<DiskId, Account> accounts_;
+};
+
 // Allocates files for a client that writes them to the workers, and commits the files that the client reports. Each
 // file is one partition.
 class PutJob final : public Job {
@@ -42,16 +72,12 @@ class PutJob final : public Job {
   }
 
   void start() override {
-    const ReplicaPlacement placement = make_nonempty_placement(context_.get_workers());
     header_.set_record_size(request_.record_size());
-    header_.set_replica_count(placement.resolve_replica_count(request_.replica_count()));
-
-    SpaceRequirement space;
-    const std::uint64_t file_bytes = choose_record_count(placement) * request_.record_size();
-    for (std::uint64_t index = 0; index * file_bytes < request_.expected_bytes(); ++index) {
-      for (const pb::Replica& replica : place_file(placement, index)) add_required_space(space, replica, file_bytes);
-    }
-    context_.reserve_space(space);
+    header_.set_replica_count(
+        make_nonempty_placement(context_.get_workers()).resolve_replica_count(request_.replica_count()));
+    full_disks_ =
+        find_full_disks(context_, header_.replica_count(), std::bind_front(&PutJob::plan_expected_space, this));
+    context_.reserve_space(plan_expected_space(make_nonempty_placement(context_.get_workers(), {}, full_disks_)));
     context_.set_phase("upload");
     last_request_seconds_ = context_.get_seconds();
   }
@@ -69,7 +95,12 @@ class PutJob final : public Job {
     if (file_count_ + request.record_counts_size() > kMaxDatasetFileCount) {
       throw InvalidInputError("put exceeds max_file_count={}", kMaxDatasetFileCount);
     }
-    const ReplicaPlacement placement = make_nonempty_placement(context_.get_workers());
+    if (request_.expected_bytes() == 0 && !request.record_counts().empty()) {
+      full_disks_ = find_full_disks(context_, header_.replica_count(), [&](const ReplicaPlacement& placement) {
+        return plan_stream_space(placement, request);
+      });
+    }
+    const ReplicaPlacement placement = make_nonempty_placement(context_.get_workers(), {}, full_disks_);
     pb::PutAllocation allocation;
     allocation.set_dataset_id(context_.get_output_dataset_id());
     for (const std::uint64_t record_count : request.record_counts()) {
@@ -78,6 +109,7 @@ class PutJob final : public Job {
       file.set_record_count(record_count);
       for (const pb::Replica& replica : place_file(placement, file_count_++)) {
         *file.add_replicas() = replica;
+        unwritten_space_.add_file(context_.get_workers(), replica, record_count * request_.record_size());
         (*allocation.mutable_worker_addresses())[replica.worker()] =
             context_.get_workers().at(replica.worker()).address;
       }
@@ -111,6 +143,31 @@ class PutJob final : public Job {
   }
 
  private:
+  SpaceRequirement plan_expected_space(const ReplicaPlacement& placement) const {
+    SpaceRequirement space;
+    const std::uint64_t file_bytes = choose_record_count(placement) * request_.record_size();
+    for (std::uint64_t index = 0; index * file_bytes < request_.expected_bytes(); ++index) {
+      for (const pb::Replica& replica : place_file(placement, index)) add_required_space(space, replica, file_bytes);
+    }
+    return space;
+  }
+
+  // A stream has no reservation, so each of its files needs room beside those that are still on their way.
+  SpaceRequirement plan_stream_space(const ReplicaPlacement& placement, const pb::PutAllocationRequest& request) const {
+    SpaceRequirement space;
+    DiskIdSet disks;
+    std::uint64_t file_index = file_count_;
+    for (const std::uint64_t record_count : request.record_counts()) {
+      for (const pb::Replica& replica : place_file(placement, file_index++)) {
+        const bool is_first_file = disks.emplace(replica.worker(), replica.disk_index()).second;
+        if (is_first_file)
+          add_required_space(space, replica, unwritten_space_.get_bytes(context_.get_workers(), replica));
+        add_required_space(space, replica, record_count * request_.record_size());
+      }
+    }
+    return space;
+  }
+
   std::uint64_t choose_record_count(const ReplicaPlacement& placement) const {
     const std::uint64_t node_count = placement.get_nodes().size();
     std::size_t disk_count = 0;
@@ -162,6 +219,8 @@ class PutJob final : public Job {
   JobContext& context_;
   PreCommit pre_commit_;
   pb::DatasetHeader header_;
+  DiskIdSet full_disks_;
+  UnwrittenSpace unwritten_space_;
   std::uint64_t file_count_ = 0;
   std::uint64_t allocated_bytes_ = 0;
   double last_request_seconds_ = 0;

@@ -60,6 +60,7 @@ class RepairJob final : public Job {
 
   void copy_replicas() {
     CopyPlan plan = plan_copies(manifest_, context_.get_workers(), DrainPolicy::kVacate, avoided_workers_);
+    if (!plan.space_shortage.empty()) failure_ = plan.space_shortage;
     if (plan.specs.empty()) return finish_dataset();
     try {
       context_.reserve_space(plan.space);

@@ -16,30 +16,42 @@ class TargetChooser {
   TargetChooser(const WorkerMap& workers, const std::set<std::string>& avoided_workers)
       : workers_(workers), placements_{make_placement(workers, avoided_workers), make_placement(workers)} {}
 
-  // A disk without room is the last resort. The reservation then fails, and names it.
-  std::optional<pb::Replica> choose_target(const CopySource& source, const std::vector<std::string>& used_domains) {
-    for (const bool needs_room : {true, false}) {
-      for (ReplicaPlacement& placement : placements_) {
-        const auto location = placement.place_additional_replica(source, used_domains, [&](DiskLocation candidate) {
-          return !needs_room ||
-                 has_room(placement.get_nodes()[candidate.node_index].name, candidate.disk_index, source.byte_count);
-        });
-        if (!location) continue;
-        pb::Replica target = make_replica(placement, *location);
-        planned_bytes_[{target.worker(), target.disk_index()}] += source.byte_count;
-        return target;
-      }
+  // Returns nothing if no disk outside `used_domains` has room. If there is such a disk, it then sets `shortage`.
+  std::optional<pb::Replica> choose_target(const CopySource& source, const std::vector<std::string>& used_domains,
+                                           std::string& shortage) {
+    std::optional<DiskId> full_disk;
+    for (ReplicaPlacement& placement : placements_) {
+      const auto location = placement.place_additional_replica(source, used_domains, [&](DiskLocation candidate) {
+        const DiskId disk{placement.get_nodes()[candidate.node_index].name, candidate.disk_index};
+        const bool has_room = get_planned_bytes(disk) + source.byte_count < get_status(disk).available_bytes();
+        if (!has_room) full_disk = disk;
+        return has_room;
+      });
+      if (!location) continue;
+      pb::Replica target = make_replica(placement, *location);
+      get_planned_bytes({target.worker(), target.disk_index()}) += source.byte_count;
+      return target;
+    }
+    if (full_disk) {
+      shortage = fmt::format(
+          "not enough disk space for a replica in another failure domain, as on worker {} disk {} ({}): "
+          "required_bytes={} available_bytes={}",
+          full_disk->first, full_disk->second, get_status(*full_disk).directory(),
+          get_planned_bytes(*full_disk) + source.byte_count, get_status(*full_disk).available_bytes());
     }
     return std::nullopt;
   }
 
  private:
-  bool has_room(const std::string& worker, std::uint32_t disk_index, std::uint64_t byte_count) {
-    return planned_bytes_[{worker, disk_index}] + byte_count <= workers_.at(worker).disks[disk_index].available_bytes();
+  const pb::DiskStatus& get_status(const DiskId& disk) const { return workers_.at(disk.first).disks[disk.second]; }
+
+  std::uint64_t& get_planned_bytes(const DiskId& disk) {
+    return planned_bytes_[{workers_.at(disk.first).host, get_status(disk).file_system_id()}];
   }
 
   const WorkerMap& workers_;
-  std::map<std::pair<std::string, std::uint32_t>, std::uint64_t> planned_bytes_;
+  // By host and file system ID.
+  std::map<std::pair<std::string, std::uint64_t>, std::uint64_t> planned_bytes_;
   // In order of preference.
   std::array<ReplicaPlacement, 2> placements_;
 };
@@ -133,7 +145,7 @@ CopyPlan plan_copies(const pb::Manifest& manifest, const WorkerMap& workers, Dra
   for (const PendingCopy& pending : schedule_copies(files, workers, header.record_size())) {
     std::vector<std::string> domains = list_holder_domains(pending.file, workers, policy);
     while (domains.size() < header.replica_count()) {
-      const std::optional<pb::Replica> target = chooser.choose_target(pending.source, domains);
+      const std::optional<pb::Replica> target = chooser.choose_target(pending.source, domains, plan.space_shortage);
       if (!target) break;
       domains.push_back(workers.at(target->worker()).failure_domain);
       pb::DatasetTaskSpec& spec = get_or_add_spec(plan.specs, target->worker(), header);

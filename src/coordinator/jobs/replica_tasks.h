@@ -32,6 +32,8 @@ struct CopyPlan {
   TaskSpecs specs;
   SpaceRequirement space;
   std::uint64_t byte_count = 0;
+  // Not empty if some copy is left out because no disk has room for it.
+  std::string space_shortage;
 };
 
 // Plans copies of each file that has a usable replica, but in fewer than replica_count failure domains, as far as other

@@ -7,26 +7,41 @@
 
 namespace pipesort::coordinator {
 
-ReplicaPlacement make_placement(const WorkerMap& workers, const std::set<std::string>& excluded_workers) {
+ReplicaPlacement make_placement(const WorkerMap& workers, const std::set<std::string>& excluded_workers,
+                                const DiskIdSet& full_disks) {
   std::vector<PlacementNode> nodes;
   for (const auto& [name, worker] : workers) {
     if (!worker.accepts_data() || excluded_workers.contains(name)) continue;
-    PlacementNode& node = nodes.emplace_back(PlacementNode{name, worker.failure_domain, {}});
-    for (std::uint32_t disk_index = 0; disk_index < worker.disks.size(); ++disk_index) {
-      if (worker.is_disk_usable(disk_index)) node.disk_indexes.push_back(disk_index);
-    }
+    PlacementNode node{name, worker.failure_domain, worker.list_writable_disks(full_disks)};
+    if (!node.disk_indexes.empty()) nodes.push_back(std::move(node));
   }
   std::ranges::sort(nodes, NaturalLess(), &PlacementNode::name);
   return ReplicaPlacement(std::move(nodes));
 }
 
-ReplicaPlacement make_nonempty_placement(const WorkerMap& workers) {
-  ReplicaPlacement placement = make_placement(workers);
+ReplicaPlacement make_nonempty_placement(const WorkerMap& workers, const std::set<std::string>& avoided_workers,
+                                         const DiskIdSet& full_disks) {
+  ReplicaPlacement placement = make_placement(workers, avoided_workers, full_disks);
+  if (placement.get_nodes().empty()) placement = make_placement(workers);
   if (placement.get_nodes().empty()) {
     throw RefusedError("none of worker_count={} workers accepts data: each is down, draining or without a usable disk",
                        workers.size());
   }
   return placement;
+}
+
+DiskIdSet find_full_disks(const JobContext& context, std::uint32_t replica_count,
+                          const std::function<SpaceRequirement(const ReplicaPlacement&)>& plan_space,
+                          const std::set<std::string>& avoided_workers) {
+  const WorkerMap& workers = context.get_workers();
+  const std::uint32_t min_domain_count =
+      std::max(1U, std::min(replica_count, make_placement(workers, avoided_workers).get_domain_count()));
+  const auto plan_without = [&](const DiskIdSet& full_disks) -> std::optional<SpaceRequirement> {
+    const ReplicaPlacement placement = make_placement(workers, avoided_workers, full_disks);
+    if (placement.get_domain_count() < min_domain_count) return std::nullopt;
+    return plan_space(placement);
+  };
+  return context.get_space_ledger().find_full_disks(context.get_job_id(), plan_without);
 }
 
 std::vector<std::string> list_live_workers(const WorkerMap& workers) {

@@ -4,17 +4,27 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/core/cluster_view.h"
+#include "coordinator/core/job.h"
 #include "coordinator/jobs/placement.h"
 
 // Chooses the workers and disks that a job uses.
 namespace pipesort::coordinator {
 
 // Returns a placement over the workers that accept data and are not in `excluded_workers`, in natural name order.
-ReplicaPlacement make_placement(const WorkerMap& workers, const std::set<std::string>& excluded_workers = {});
+// It leaves out `full_disks`, and the workers that have no other usable disk.
+ReplicaPlacement make_placement(const WorkerMap& workers, const std::set<std::string>& excluded_workers = {},
+                                const DiskIdSet& full_disks = {});
 
-// Like make_placement(), but throws RefusedError if no worker accepts data.
-ReplicaPlacement make_nonempty_placement(const WorkerMap& workers);
+// Like make_placement(), but ignores `avoided_workers` and `full_disks` if they leave no worker. Throws RefusedError if
+// no worker accepts data.
+ReplicaPlacement make_nonempty_placement(const WorkerMap& workers, const std::set<std::string>& avoided_workers = {},
+                                         const DiskIdSet& full_disks = {});
+
+// Returns the disks to leave out of make_nonempty_placement() so that the result of `plan_space` fits, and
+// `replica_count` failure domains remain. See SpaceLedger::find_full_disks().
+DiskIdSet find_full_disks(const JobContext& context, std::uint32_t replica_count,
+                          const std::function<SpaceRequirement(const ReplicaPlacement&)>& plan_space,
+                          const std::set<std::string>& avoided_workers = {});
 
 // Returns the names of the live workers in natural order. Throws RefusedError if there is none.
 std::vector<std::string> list_live_workers(const WorkerMap& workers);

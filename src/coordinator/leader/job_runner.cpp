@@ -23,7 +23,10 @@ void check_output_name(const DatasetRegistry& datasets, const RequestNames& name
 }
 
 JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record)
-    : cluster_(cluster), term_(cluster.term), record_(std::move(record)) {
+    : cluster_(cluster),
+      term_(cluster.term),
+      record_(std::move(record)),
+      is_resumed_put_(get_request().has_put() && is_running()) {
   record_.mutable_status()->set_state(pb::JobStatus::queued);
   for (const auto& [name, dataset_id] : record_.input_dataset_ids()) {
     pins_.push_back(cluster_.datasets.find_by_id(dataset_id));
@@ -81,6 +84,11 @@ void JobRunner::start(pb::SortProgress progress) {
       set_phase("queued");
     }
     if (is_running() && record_.status().phase() == "queued") set_phase(record_.status().kind());
+    if (is_running() && get_request().has_put()) {
+      // The next leader must know of the admission before the client writes.
+      stage_record();
+      term_.catalog.commit();
+    }
   });
 }
 
@@ -136,6 +144,7 @@ std::vector<ManifestPointer> JobRunner::pin_all_datasets() {
 }
 
 void JobRunner::reserve_space(const SpaceRequirement& requirement) {
+  if (std::exchange(is_resumed_put_, false)) return cluster_.space.restore_reservation(get_job_id(), requirement);
   cluster_.space.reserve_space(get_job_id(), requirement);
 }
 

@@ -82,6 +82,9 @@ class JobRunner final : public ResumableJobContext {
   TermState& term_;
   // Has the phases that have ended, and no nodes.
   pb::JobRecord record_;
+  // A put that an earlier leader has admitted. Its client may have written any part of its files, so its first
+  // reservation is not checked.
+  bool is_resumed_put_;
   std::string staged_phase_;
   std::vector<DatasetPin> pins_;
   JobUsage usage_;

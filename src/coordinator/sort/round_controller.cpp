@@ -259,6 +259,10 @@ void RoundController::evict_unreachable_members() {
 
 void RoundController::add_departure(std::uint32_t index, const std::string& event_kind, const std::string& reason) {
   if (!departures_.insert(index).second) return;
+  if (event_kind == "member_lost" || event_kind == "member_evicted") {
+    pb::WorkerFaults& faults = (*progress_.mutable_worker_faults())[members_.get_name(index)];
+    faults.set_lost_count(faults.lost_count() + 1);
+  }
   progress_.set_last_fault(fmt::format("worker {} leaves the round: {}", members_.get_name(index), reason));
   context_.add_event(event_kind, progress_.last_fault());
 }

@@ -14,17 +14,15 @@ namespace {
 // A fault elsewhere can fail the tasks of many members, so only failures beyond the median count against a worker.
 constexpr std::uint32_t kScanOnlyFailureCount = 2;
 constexpr std::uint32_t kAvoidedFailureCount = 3;
+// One crash may be an accident. A second one costs the job another round, and is likely to repeat.
+constexpr std::uint32_t kAvoidedLossCount = 2;
 
 class MemberChooser {
  public:
   MemberChooser(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults)
       : parameters_(parameters), membership_(membership), workers_(membership.get_workers()), faults_(faults) {
-    std::vector<std::uint32_t> failure_counts;
-    for (const auto& [name, worker] : workers_) {
-      if (worker.accepts_data()) failure_counts.push_back(get_faults(name).failed_task_count());
-    }
-    std::ranges::sort(failure_counts);
-    median_failure_count_ = failure_counts[(failure_counts.size() - 1) / 2];
+    median_failure_count_ = find_median_count(&pb::WorkerFaults::failed_task_count);
+    median_loss_count_ = find_median_count(&pb::WorkerFaults::lost_count);
   }
 
   // The result includes a worker that accepts data. Its order is that in which other jobs place their input, so that
@@ -62,13 +60,23 @@ class MemberChooser {
   bool keeps_failing(const std::string& name) const { return has_excess_failures(name, kScanOnlyFailureCount); }
 
  private:
+  std::uint32_t find_median_count(std::uint32_t (pb::WorkerFaults::*get_count)() const) const {
+    std::vector<std::uint32_t> counts;
+    for (const auto& [name, worker] : workers_) {
+      if (worker.accepts_data()) counts.push_back((get_faults(name).*get_count)());
+    }
+    std::ranges::sort(counts);
+    return counts[(counts.size() - 1) / 2];
+  }
+
   const pb::WorkerFaults& get_faults(const std::string& name) const {
     const auto entry = faults_.find(name);
     return entry == faults_.end() ? pb::WorkerFaults::default_instance() : entry->second;
   }
 
   bool has_excess_failures(const std::string& name, std::uint32_t excess_count) const {
-    return get_faults(name).failed_task_count() >= median_failure_count_ + excess_count;
+    return get_faults(name).failed_task_count() >= median_failure_count_ + excess_count ||
+           get_faults(name).lost_count() >= median_loss_count_ + kAvoidedLossCount;
   }
 
   bool is_avoided(const WorkerInfo& worker) const {
@@ -81,6 +89,7 @@ class MemberChooser {
   const WorkerMap& workers_;
   const WorkerFaultMap& faults_;
   std::uint32_t median_failure_count_ = 0;
+  std::uint32_t median_loss_count_ = 0;
 };
 
 void choose_scan_only_members(const MemberChooser& chooser, const WorkerMap& workers, pb::RoundPlan& plan) {
@@ -94,14 +103,6 @@ void choose_scan_only_members(const MemberChooser& chooser, const WorkerMap& wor
       plan.add_scan_only_member_indexes(index);
     }
   }
-}
-
-std::vector<std::uint32_t> list_usable_disks(const WorkerInfo& worker) {
-  std::vector<std::uint32_t> disk_indexes;
-  for (std::uint32_t index = 0; index < worker.disks.size(); ++index) {
-    if (worker.is_disk_usable(index)) disk_indexes.push_back(index);
-  }
-  return disk_indexes;
 }
 
 pb::OutputCandidate make_candidate(std::span<const DiskLocation> locations) {
@@ -147,6 +148,23 @@ pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& mem
   return plan;
 }
 
+void exclude_full_disks(const DiskIdSet& full_disks, const WorkerMap& workers, pb::RoundPlan& plan) {
+  for (const std::uint32_t index : list_receiver_indexes(plan)) {
+    pb::RoundMember& member = *plan.mutable_members(static_cast<int>(index));
+    for (const std::uint32_t disk_index : list_output_disks(member, workers)) {
+      if (full_disks.contains({member.worker(), disk_index})) member.add_full_disk_indexes(disk_index);
+    }
+    if (list_output_disks(member, workers).empty()) plan.add_scan_only_member_indexes(index);
+  }
+  std::ranges::sort(*plan.mutable_scan_only_member_indexes());
+}
+
+std::vector<std::uint32_t> list_output_disks(const pb::RoundMember& member, const WorkerMap& workers) {
+  DiskIdSet full_disks;
+  for (const std::uint32_t disk_index : member.full_disk_indexes()) full_disks.emplace(member.worker(), disk_index);
+  return workers.at(member.worker()).list_writable_disks(full_disks);
+}
+
 std::vector<std::uint32_t> list_receiver_indexes(const pb::RoundPlan& plan) {
   std::vector<std::uint32_t> indexes(plan.members_size());
   std::iota(indexes.begin(), indexes.end(), 0);
@@ -190,13 +208,13 @@ std::vector<std::vector<pb::OutputCandidate>> plan_output_candidates(const pb::R
   for (const pb::RoundMember& member : plan.members()) {
     const WorkerInfo& worker = workers.at(member.worker());
     // A member without a range writes nothing, but its writer needs a candidate.
-    const DiskLocation local{static_cast<std::uint32_t>(nodes.size()), list_usable_disks(worker).front()};
+    const DiskLocation local{static_cast<std::uint32_t>(nodes.size()), worker.list_writable_disks({}).front()};
     candidates.push_back({make_candidate({&local, 1})});
     nodes.push_back({.name = worker.name, .failure_domain = worker.failure_domain});
   }
   const std::vector<std::uint32_t> receiver_indexes = list_receiver_indexes(plan);
   for (const std::uint32_t index : receiver_indexes) {
-    nodes[index].disk_indexes = list_usable_disks(workers.at(nodes[index].name));
+    nodes[index].disk_indexes = list_output_disks(plan.members(static_cast<int>(index)), workers);
   }
   const ReplicaPlacement placement(std::move(nodes));
   for (const std::uint32_t index : receiver_indexes) {

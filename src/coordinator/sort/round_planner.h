@@ -14,8 +14,15 @@ using WorkerFaultMap = google::protobuf::Map<std::string, pb::WorkerFaults>;
 // Chooses the members of a round and the owner of each file. find_obstacle() must have found nothing.
 //
 // A worker is left out, unless it holds the only usable replica of some file, if it is draining, has no control
-// connection, or was evicted earlier in the job. One whose tasks keep failing scans its files but gets no range.
+// connection, was evicted earlier in the job, or keeps crashing. One whose tasks keep failing scans its files but gets
+// no range.
 pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults);
+
+// Keeps output off `full_disks`. A receiver that has no other disk becomes scan-only; at least one must have.
+void exclude_full_disks(const DiskIdSet& full_disks, const WorkerMap& workers, pb::RoundPlan& plan);
+
+// Returns the usable disks of `member` that have room for output.
+std::vector<std::uint32_t> list_output_disks(const pb::RoundMember& member, const WorkerMap& workers);
 
 // Returns the members that may get a range, in ascending order. Not empty.
 std::vector<std::uint32_t> list_receiver_indexes(const pb::RoundPlan& plan);
@@ -31,7 +38,7 @@ const pb::Replica& get_replica_on(const pb::DataFile& file, const std::string& w
 void assign_owners(const SortParameters& parameters, std::span<const std::size_t> file_indexes,
                    std::span<const std::vector<std::uint32_t>> candidates, pb::RoundPlan& plan);
 
-// Returns for each member one candidate per usable disk, with replicas on receivers in other failure domains.
+// Returns for each member one candidate per output disk, with replicas on receivers in other failure domains.
 std::vector<std::vector<pb::OutputCandidate>> plan_output_candidates(const pb::RoundPlan& plan,
                                                                      const WorkerMap& workers,
                                                                      std::uint32_t replica_count);

@@ -38,6 +38,54 @@ pb::NodeHardware get_usable_hardware(const WorkerInfo& worker) {
   return hardware;
 }
 
+plan::SortShape limit_replica_counts(plan::SortShape shape, std::uint32_t node_count) {
+  shape.input_replica_count = std::min(shape.input_replica_count, node_count);
+  shape.output_replica_count = std::min(shape.output_replica_count, node_count);
+  return shape;
+}
+
+plan::SpaceReservation compute_reservation(const plan::SortShape& shape, std::uint32_t node_count) {
+  return plan::compute_space_reservation(limit_replica_counts(shape, node_count), node_count, 1.0 / node_count);
+}
+
+std::vector<const WorkerInfo*> list_receivers(WorkerList candidates, const DiskIdSet& full_disks) {
+  std::vector<const WorkerInfo*> receivers(candidates.begin(), candidates.end());
+  std::erase_if(receivers, [&](const WorkerInfo* worker) { return worker->list_writable_disks(full_disks).empty(); });
+  return receivers;
+}
+
+SpaceRequirement spread_reservation(const plan::SpaceReservation& reservation, WorkerList receivers,
+                                    const DiskIdSet& full_disks) {
+  SpaceRequirement requirement;
+  for (const WorkerInfo* worker : receivers) {
+    const std::vector<std::uint32_t> disk_indexes = worker->list_writable_disks(full_disks);
+    std::vector<std::uint64_t>& disk_bytes = requirement[worker->name];
+    disk_bytes.resize(worker->disks.size());
+    for (const std::uint32_t index : disk_indexes) {
+      disk_bytes[index] = divide_rounding_up(reservation.bytes, disk_indexes.size());
+    }
+  }
+  return requirement;
+}
+
+std::size_t count_failure_domains(WorkerList workers) {
+  std::set<std::string_view> domains;
+  for (const WorkerInfo* worker : workers) domains.insert(worker->failure_domain);
+  return domains.size();
+}
+
+// Full disks may cost receivers, but not replicas.
+DiskIdSet find_full_disks(const plan::SortShape& shape, WorkerList candidates, const SpaceLedger& ledger,
+                          const std::string& job_id) {
+  const std::size_t min_domain_count =
+      std::clamp<std::size_t>(shape.output_replica_count, 1, count_failure_domains(candidates));
+  return ledger.find_full_disks(job_id, [&](const DiskIdSet& full_disks) -> std::optional<SpaceRequirement> {
+    const std::vector<const WorkerInfo*> receivers = list_receivers(candidates, full_disks);
+    if (count_failure_domains(receivers) < min_domain_count) return std::nullopt;
+    return spread_reservation(compute_reservation(shape, receivers.size()), receivers, full_disks);
+  });
+}
+
 std::string describe_worker_state(const WorkerMap& workers, const std::string& name) {
   const auto entry = workers.find(name);
   return entry != workers.end() && entry->second.is_live ? "has a failed disk or a bad replica" : "is down";
@@ -82,31 +130,28 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestP
   return parameters;
 }
 
-SortAdmission plan_admission(const plan::SortShape& requested_shape, std::span<const WorkerInfo* const> receivers,
-                             const SpaceLedger& ledger, const std::string& job_id) {
-  const auto node_count = static_cast<std::uint32_t>(receivers.size());
-  plan::SortShape shape = requested_shape;
-  shape.input_replica_count = std::min(shape.input_replica_count, node_count);
-  shape.output_replica_count = std::min(shape.output_replica_count, node_count);
-  const plan::SpaceReservation reservation = plan::compute_space_reservation(shape, node_count, 1.0 / node_count);
+SortAdmission plan_admission(const plan::SortShape& requested_shape, WorkerList candidates, const SpaceLedger& ledger,
+                             const std::string& job_id, std::uint64_t finished_record_count) {
+  plan::SortShape unfinished_shape = requested_shape;
+  unfinished_shape.record_count -= std::min(finished_record_count, requested_shape.record_count);
+  SortAdmission admission{.full_disks = find_full_disks(unfinished_shape, candidates, ledger, job_id)};
+  const std::vector<const WorkerInfo*> receivers = list_receivers(candidates, admission.full_disks);
+  const plan::SortShape shape = limit_replica_counts(requested_shape, receivers.size());
+  const plan::SpaceReservation reservation = compute_reservation(shape, receivers.size());
+  admission.requirement = spread_reservation(reservation, receivers, admission.full_disks);
 
-  SortAdmission admission;
   std::vector<pb::NodeHardware> nodes;
   plan::SortScenario scenario;
   for (const WorkerInfo* worker : receivers) {
     scenario.hosts.push_back(net::parse_address(worker->address).host);
-    const std::uint64_t disk_count = nodes.emplace_back(get_usable_hardware(*worker)).disks_size();
-    std::vector<std::uint64_t>& disk_bytes = admission.requirement[worker->name];
-    for (std::size_t index = 0; index < worker->disks.size(); ++index) {
-      disk_bytes.push_back(worker->is_disk_usable(index) ? divide_rounding_up(reservation.bytes, disk_count) : 0);
-    }
+    nodes.push_back(get_usable_hardware(*worker));
   }
   const double factor = std::min(ledger.get_space_factor(job_id, admission.requirement), kMaxSpaceFactor);
   const auto usable_bytes = static_cast<std::uint64_t>(factor * static_cast<double>(reservation.bytes));
   admission.max_output_record_count =
       std::max(reservation.max_output_record_count, plan::get_max_output_record_count(shape, usable_bytes));
-  admission.has_deferral_space =
-      static_cast<double>(usable_bytes) >= static_cast<double>(reservation.bytes) + shape.get_bytes() / node_count;
+  admission.has_deferral_space = static_cast<double>(usable_bytes) >=
+                                 static_cast<double>(reservation.bytes) + shape.get_bytes() / receivers.size();
   admission.prediction = plan::predict_sort(nodes, shape, scenario);
   admission.prediction.set_reserved_bytes_per_node(reservation.bytes);
   return admission;
@@ -131,7 +176,7 @@ std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const Wo
     const auto is_usable = [&](const pb::Replica& replica) { return is_replica_usable(workers, file.id(), replica); };
     if (std::ranges::any_of(file.replicas(), is_usable)) continue;
     ++missing_count;
-    obstacle.may_pass &= std::ranges::any_of(
+    obstacle.is_transient &= std::ranges::any_of(
         file.replicas(), [&](const pb::Replica& replica) { return may_replica_return(workers, replica); });
     for (const pb::Replica& replica : file.replicas()) {
       files_by_worker[replica.worker()].push_back(replica.has_imported() ? replica.imported().path()

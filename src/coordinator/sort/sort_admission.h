@@ -28,6 +28,8 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestP
 
 // What a sort needs from the workers that receive its ranges.
 struct SortAdmission {
+  // They get no output. A candidate without another usable disk gets no range.
+  DiskIdSet full_disks;
   SpaceRequirement requirement;
   // As large as the available space allows, so that a poor sample costs time rather than a round.
   std::uint64_t max_output_record_count = 0;
@@ -36,9 +38,12 @@ struct SortAdmission {
   pb::Prediction prediction;
 };
 
-// `receivers` must not be empty, and each must have a usable disk. Does not check that the requirement fits.
-SortAdmission plan_admission(const plan::SortShape& shape, std::span<const WorkerInfo* const> receivers,
-                             const SpaceLedger& ledger, const std::string& job_id);
+using WorkerList = std::span<const WorkerInfo* const>;
+
+// `candidates` must not be empty, and each must have a usable disk. Does not check that the requirement fits.
+// The output of `finished_record_count` records is on the disks already.
+SortAdmission plan_admission(const plan::SortShape& shape, WorkerList candidates, const SpaceLedger& ledger,
+                             const std::string& job_id, std::uint64_t finished_record_count = 0);
 
 // The dry run. Throws InsufficientSpaceError, and Error if no worker accepts data or some input has no usable replica.
 pb::Prediction check_and_predict_sort(const SortParameters& parameters, const WorkerMap& workers,
@@ -49,7 +54,7 @@ struct Obstacle {
   // Names the workers and files.
   std::string description;
   // False if all holders of some file are up, and have lost it.
-  bool may_pass = true;
+  bool is_transient = true;
 };
 
 // Returns nothing if every input file has a usable replica and some worker accepts data.

@@ -119,7 +119,7 @@ void SortJob::choose_next_step() {
 }
 
 void SortJob::wait_for_workers(const Obstacle& obstacle) {
-  if (!obstacle.may_pass) throw Error(ErrorCode::kFailed, "{}", obstacle.description);
+  if (!obstacle.is_transient) throw Error(ErrorCode::kFailed, "{}", obstacle.description);
   if (!wait_start_seconds_) {
     wait_start_seconds_ = context_.get_seconds();
     context_.set_phase("waiting_for_input");
@@ -159,8 +159,18 @@ void SortJob::start_round() {
   for (const std::uint32_t index : list_receiver_indexes(plan)) {
     receivers.push_back(&context_.get_workers().at(plan.members(static_cast<int>(index)).worker()));
   }
-  const SortAdmission admission =
-      plan_admission(parameters_.shape, receivers, context_.get_space_ledger(), context_.get_job_id());
+  std::uint64_t finished_record_count = 0;
+  for (const pb::FinishedRange& finished : progress_.finished_ranges()) {
+    finished_record_count += finished.partition().tally().record_count();
+  }
+  const SortAdmission admission = plan_admission(parameters_.shape, receivers, context_.get_space_ledger(),
+                                                 context_.get_job_id(), finished_record_count);
+  exclude_full_disks(admission.full_disks, context_.get_workers(), plan);
+  if (!admission.full_disks.empty()) {
+    const auto& [worker, disk_index] = *admission.full_disks.begin();
+    context_.add_event("full_disks_skipped", fmt::format("disk_count={} get no output, among them worker {} disk {}",
+                                                         admission.full_disks.size(), worker, disk_index));
+  }
   predicted_seconds_ = admission.prediction.seconds();
   std::vector<pb::KeyRange> unfinished_ranges = list_unfinished_ranges(progress_);
   // The first reservation includes a recovery round.

@@ -113,26 +113,27 @@ TEST_F(JobQueueTest, CancelDeletesOutputOnlyBeforeTheCommit) {
 }
 
 TEST_F(JobQueueTest, RefusalListsEachShortDiskAndStartsNothing) {
-  cluster_.get_worker(1).disks[0].available_bytes = 1000;
-  cluster_.get_worker(3).disks[1].available_bytes = 2000;
+  // The output needs two failure domains, and only w0 has room.
+  for (std::size_t index = 1; index < kWorkerCount; ++index) set_available_bytes(index, 1000 * index);
   cluster_.run_for(5);
-  const pb::JobRequest request = make_sort_request("sort", "input", "output");
+  pb::JobRequest request = make_sort_request("sort", "input", "output");
+  request.mutable_sort()->set_replica_count(2);
   EXPECT_THROW(get_leader().predict_sort(request.sort()), Error);
   const pb::JobStatus status = get_leader().submit_job(request);
   EXPECT_EQ(status.error().code(), static_cast<int>(ErrorCode::kRefused));
   EXPECT_THAT(status.error().message(),
               AllOf(HasSubstr("w1 disk 0"), HasSubstr("available_bytes=1000"), HasSubstr("w3 disk 1"),
-                    HasSubstr("available_bytes=2000"), HasSubstr("required_bytes="), Not(HasSubstr("w0"))));
+                    HasSubstr("available_bytes=3000"), HasSubstr("required_bytes="), Not(HasSubstr("w0"))));
   EXPECT_TRUE(status.nodes().empty());
 }
 
 TEST_F(JobQueueTest, JobWaitsForSpaceThatIsBeingReclaimed) {
   cluster_.run_job(make_generate_request("old", 8, 1));
-  cluster_.get_worker(1).disks[0].available_bytes = 1000;
+  for (std::size_t index = 0; index < kWorkerCount; ++index) set_available_bytes(index, 1000);
   cluster_.run_for(5);
   get_leader().remove_dataset("old");
   EXPECT_EQ(get_leader().submit_job(make_sort_request("sort", "input", "output")).state(), pb::JobStatus::queued);
-  cluster_.get_worker(1).disks[0].available_bytes = ModelDisk().available_bytes;
+  for (std::size_t index = 0; index < kWorkerCount; ++index) set_available_bytes(index, ModelDisk().available_bytes);
   EXPECT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::succeeded);
 }
 

@@ -30,7 +30,11 @@ class FakeJobContext final : public JobContext {
     for (std::size_t index = 0; index < worker_count; ++index) {
       const std::string name = fmt::format("w{}", index);
       workers[name] = {.name = name, .incarnation = 1, .address = name, .host = name, .failure_domain = name};
-      workers[name].disks.resize(kDiskCount);
+      for (std::size_t disk_index = 0; disk_index < kDiskCount; ++disk_index) {
+        pb::DiskStatus& disk = workers[name].disks.emplace_back();
+        disk.set_file_system_id(disk_index);
+        disk.set_available_bytes(std::uint64_t{1} << 50);
+      }
       workers[name].is_live = true;
     }
   }
@@ -85,6 +89,7 @@ class FakeJobContext final : public JobContext {
   }
   std::vector<ManifestPointer> pin_all_datasets() override { return {get_input("data")}; }
   std::uint64_t get_output_dataset_id() const override { return 1; }
+  const SpaceLedger& get_space_ledger() const override { return ledger_; }
   void reserve_space(const SpaceRequirement& requirement) override { reservation = requirement; }
   TaskId start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) override {
     tasks_[++last_id_] = {worker, spec.dataset(), std::move(callback)};
@@ -166,6 +171,7 @@ class FakeJobContext final : public JobContext {
 
   const std::string job_id_ = "job";
   const CoordinatorOptions options_;
+  const SpaceLedger ledger_{workers};
   std::uint64_t last_id_ = 0;
   std::map<TaskId, Task> tasks_;
 };

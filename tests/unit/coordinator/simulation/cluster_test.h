@@ -34,6 +34,10 @@ class ClusterTest : public testing::Test {
     });
   }
 
+  void set_available_bytes(std::size_t worker_index, std::uint64_t available_bytes) {
+    for (ModelDisk& disk : cluster_.get_worker(worker_index).disks) disk.available_bytes = available_bytes;
+  }
+
   std::size_t count_files() const {
     std::size_t file_count = 0;
     for (const auto& worker : cluster_.world.workers) file_count += worker->count_files();
