@@ -5,10 +5,23 @@
 #include <span>
 #include <vector>
 
-#include "storage/parity/layout.h"
+#include "storage/manifest_layout.h"
 #include "util/crc32.h"
 
 namespace pipesort::storage {
+
+inline constexpr std::uint32_t kMaxParityCount = 2;
+inline constexpr std::uint32_t kMaxColumnCount = 16;
+
+// A row of a parity file is a sequence of parity cells. Each has the parity of one cell of each unit of the row,
+// followed by the CRC-32s of those cells. Cells start at the start of a unit.
+inline constexpr std::size_t kCellSize = kChecksumBlockSize;
+inline constexpr std::size_t kParityCellSize = kCellSize + kMaxColumnCount * sizeof(std::uint32_t);
+
+// Returns the size of the parity cells for `size` bytes of a unit. It also maps a multiple of kCellSize to an offset.
+constexpr std::uint64_t get_parity_size(std::uint64_t size) {
+  return divide_rounding_up(size, kCellSize) * kParityCellSize;
+}
 
 // The Reed-Solomon code of one row: parity 0 is the sum of the data columns in GF(2^8), and parity 1 weights column c
 // by 2^c, as in RAID-6. Parity file p is column data_count + p. Thread-safe.
@@ -41,7 +54,7 @@ class ParityCodec {
 void multiply_and_add(std::uint8_t coefficient, Bytes source, MutableBytes destination);
 
 // The CRC-32 of the cell of each data column. A column that does not reach the cell has 0.
-using CellCrcs = std::array<std::uint32_t, kMaxParityStreamCount>;
+using CellCrcs = std::array<std::uint32_t, kMaxColumnCount>;
 
 // Returns the checksums in the parity cell that `parity_cell` starts with.
 CellCrcs get_cell_crcs(Bytes parity_cell);

@@ -1,47 +1,16 @@
 #include <gmock/gmock.h>
 
+#include <map>
 #include <numeric>
 #include <random>
-#include <set>
 
 #include "record/generator.h"
 #include "storage/parity/codec.h"
-#include "storage/parity/groups.h"
+#include "storage/parity/index.h"
 #include "util/error.h"
 
 namespace pipesort::storage {
 namespace {
-
-TEST(ParityLayoutTest, EachUnitHasItsOwnPositionOutsideTheRowsThatItsMemberHolds) {
-  for (std::uint32_t stream_count = 3; stream_count <= kMaxParityStreamCount; ++stream_count) {
-    const ParityLayout layout(stream_count, 2, 2 * kCellSize);
-    for (std::uint64_t offset = 5; offset < 70 * kCellSize; offset += kCellSize) {
-      std::set<std::uint32_t> row_indexes;
-      for (std::uint32_t stream_index = 0; stream_index < stream_count; ++stream_index) {
-        const auto [row_index, column_index, column_offset] = layout.locate(stream_index, offset);
-        ASSERT_EQ(layout.get_stream_index(row_index, column_index), stream_index);
-        ASSERT_EQ(layout.get_stream_offset(column_index, column_offset), offset);
-        ASSERT_EQ(layout.get_column_size(column_index, offset + 1), column_offset + 1);
-        ASSERT_NE(layout.get_holder_index(row_index, 0), stream_index);
-        ASSERT_NE(layout.get_holder_index(row_index, 1), stream_index);
-        row_indexes.insert(row_index);
-      }
-      ASSERT_EQ(row_indexes.size(), stream_count);
-      std::uint64_t total_size = 0;
-      for (std::uint32_t index = 0; index < layout.get_data_count(); ++index) {
-        total_size += layout.get_column_size(index, offset);
-      }
-      ASSERT_EQ(total_size, offset);
-    }
-  }
-}
-
-TEST(ParityLayoutTest, RejectsInvalidParameters) {
-  EXPECT_THROW(ParityLayout(2, 2, kCellSize), CorruptionError);
-  EXPECT_THROW(ParityLayout(17, 2, kCellSize), CorruptionError);
-  EXPECT_THROW(ParityLayout(8, 3, kCellSize), CorruptionError);
-  EXPECT_THROW(ParityLayout(8, 2, kCellSize + 1), CorruptionError);
-}
 
 TEST(ParityCodecTest, ComputesTheDocumentedBytes) {
   const ParityCodec codec(3, 2);
@@ -60,7 +29,7 @@ TEST(ParityCodecTest, ComputesTheDocumentedBytes) {
 TEST(ParityCodecTest, DecodesAfterAnyTwoErasures) {
   constexpr std::size_t kSize = kCellSize;
   std::mt19937_64 random(7);
-  for (std::uint32_t data_count = 1; data_count <= kMaxParityStreamCount - 2; ++data_count) {
+  for (std::uint32_t data_count = 1; data_count <= kMaxColumnCount; ++data_count) {
     const ParityCodec codec(data_count, 2);
     std::vector<std::vector<std::byte>> columns(data_count + 2, std::vector<std::byte>(kParityCellSize));
     const std::array<MutableBytes, 2> parity{columns[data_count], columns[data_count + 1]};
@@ -88,89 +57,93 @@ TEST(ParityCodecTest, DecodesAfterAnyTwoErasures) {
   }
 }
 
-// One partition with two striped files per member, and a group with a stream for each.
-class ParityGroupsTest : public testing::Test {
+// File i is on worker "wi". Files 1 to 3 have two units each, which are the columns of one group. Files 4 and 5 are its
+// parity. File 6 is in no group.
+class ParityIndexTest : public testing::Test {
  protected:
-  static constexpr int kMemberCount = 5;
-
-  ParityGroupsTest() {
+  ParityIndexTest() {
+    manifest_.mutable_header()->set_record_size(100);
+    manifest_.mutable_header()->set_parity_unit_record_count(10);
     pb::ParityGroup& group = *manifest_.add_parity_groups();
-    group.set_parity_count(2);
-    group.set_unit_size(kCellSize);
-    for (int index = 0; index < kMemberCount; ++index) {
-      pb::Partition& partition = *manifest_.add_partitions();
-      partition.set_stripe_record_count(1);
-      for (const int file_index : {1, 0, 0, 1}) partition.add_stripe_file_indexes(file_index);
-      pb::ParityStream& stream = *group.add_streams();
-      stream.set_is_striped(true);
-      pb::ParityRow& row = *group.add_rows();
-      for (int rank = 0; rank < 2; ++rank) {
-        stream.add_file_ids((*partition.add_files() = make_file(index, 2)).id());
-        *row.add_files() = make_file((index + rank) % kMemberCount, 3);
-      }
+    for (std::uint64_t file_id = 1; file_id <= 6; ++file_id) {
+      const bool is_parity = file_id == 4 || file_id == 5;
+      pb::DataFile& file = is_parity ? *group.add_files() : *manifest_.add_partitions()->add_files();
+      file.set_id(file_id);
+      file.set_record_count(15);
+      domains_[file_id] = fmt::format("w{}", file_id);
+      if (file_id > 3) continue;
+      pb::ParityColumn& column = *group.add_columns();
+      column.add_file_ids(file_id);
+      for (const std::uint32_t file_number : {1, 0, 1}) column.add_file_numbers(file_number);
+      for (const std::uint32_t unit_index : {1, 0, 0}) column.add_unit_indexes(unit_index);
     }
   }
 
-  pb::DataFile make_file(int worker_index, std::uint64_t record_count) {
-    pb::DataFile file;
-    file.set_id(++last_file_id_);
-    file.set_record_count(record_count);
-    file.add_replicas()->set_worker(fmt::format("w{}", worker_index));
-    return file;
-  }
+  pb::ParityColumn& get_column(int index) { return *manifest_.mutable_parity_groups(0)->mutable_columns(index); }
+  ParityIndex make_index() const { return ParityIndex(std::make_shared<pb::Manifest>(manifest_)); }
 
-  int get_tolerance(const std::set<std::string>& lost_workers = {}) const {
-    return get_group_tolerance(resolve_parity_groups(manifest_).at(0), kCellSize, [&](const pb::DataFile& file) {
-      return lost_workers.contains(file.replicas(0).worker()) ? nullptr : &file.replicas(0).worker();
+  int get_tolerance() const {
+    return get_group_tolerance(manifest_.parity_groups(0), [&](std::uint64_t file_id) {
+      return domains_.contains(file_id) ? &domains_.at(file_id) : nullptr;
     });
   }
 
-  pb::ParityGroup& get_group() { return *manifest_.mutable_parity_groups(0); }
-
   pb::Manifest manifest_;
-  std::uint64_t last_file_id_ = 0;
+  std::map<std::uint64_t, std::string> domains_;
 };
 
-TEST_F(ParityGroupsTest, StripedStreamHasTheStripesOfItsFilesOnly) {
-  get_group().mutable_streams(0)->mutable_file_ids()->SwapElements(0, 1);
-  get_group().mutable_streams(1)->mutable_file_ids()->RemoveLast();
-  get_group().mutable_streams(2)->set_is_striped(false);
-  const pb::ResolvedParityGroup group = resolve_parity_groups(manifest_).at(0);
-  EXPECT_THAT(group.streams(0).stripe_file_indexes(), testing::ElementsAre(0, 1, 1, 0));
-  EXPECT_THAT(group.streams(1).stripe_file_indexes(), testing::ElementsAre(0, 0));
-  EXPECT_THAT(group.streams(2).stripe_file_indexes(), testing::IsEmpty());
+TEST_F(ParityIndexTest, FindsUnits) {
+  const ParityIndex index = make_index();
+  const std::optional<UnitPosition> position = index.find_unit(2, 0);
+  ASSERT_TRUE(position);
+  EXPECT_EQ(position->column_index, 1);
+  EXPECT_EQ(position->row_index, 2);
+  EXPECT_FALSE(index.find_unit(6, 0));
 }
 
-TEST_F(ParityGroupsTest, RejectsFileInTwoStreams) {
-  get_group().mutable_streams(1)->set_file_ids(0, get_group().streams(0).file_ids(0));
-  EXPECT_THROW(resolve_parity_groups(manifest_), CorruptionError);
+TEST_F(ParityIndexTest, FileIsCoveredOnlyIfEachUnitIs) {
+  get_column(1).set_unit_indexes(0, 0);
+  const ParityIndex index = make_index();
+  EXPECT_TRUE(index.is_covered(1));
+  EXPECT_FALSE(index.is_covered(2));
+  EXPECT_FALSE(index.is_covered(6));
 }
 
-TEST_F(ParityGroupsTest, EachLostDomainCostsOneLevelOfTolerance) {
+TEST_F(ParityIndexTest, ExtractHasOnlyWhatRebuildingNeeds) {
+  const pb::Manifest extract = make_index().extract_sources(std::array<std::uint64_t, 1>{2});
+  EXPECT_EQ(extract.parity_groups_size(), 1);
+  EXPECT_EQ(extract.partitions(0).files_size(), 3);
+  EXPECT_TRUE(ParityIndex(std::make_shared<pb::Manifest>(extract)).is_covered(2));
+}
+
+TEST_F(ParityIndexTest, RejectsMalformedGroups) {
+  get_column(0).set_file_numbers(0, 2);
+  EXPECT_THROW(make_index(), CorruptionError);
+  get_column(0).set_file_numbers(0, 1);
+  get_column(0).set_unit_indexes(0, 2);
+  EXPECT_THROW(make_index(), CorruptionError);
+  get_column(0).set_unit_indexes(0, 1);
+  get_column(2).add_file_numbers(0);
+  EXPECT_THROW(make_index(), CorruptionError);
+}
+
+TEST_F(ParityIndexTest, EachErasureCostsOneLevelOfTolerance) {
   EXPECT_EQ(get_tolerance(), 2);
-  EXPECT_EQ(get_tolerance({"w3"}), 1);
-  EXPECT_EQ(get_tolerance({"w3", "w0"}), 0);
-  EXPECT_EQ(get_tolerance({"w3", "w0", "w1"}), -1);
+  domains_.erase(4);
+  EXPECT_EQ(get_tolerance(), 1);
+  get_column(0).add_file_ids(/*abandoned*/ 99);
+  EXPECT_EQ(get_tolerance(), 0);
+  domains_.erase(1);
+  EXPECT_EQ(get_tolerance(), 0);
+  domains_.erase(2);
+  EXPECT_EQ(get_tolerance(), -1);
 }
 
-TEST_F(ParityGroupsTest, OffloadedFileCountsInTheDomainThatHoldsIt) {
-  pb::Replica& replica = *manifest_.mutable_partitions(0)->mutable_files(0)->mutable_replicas(0);
-  replica.set_worker("outside");
-  EXPECT_EQ(get_tolerance(), 2);
-  replica.set_worker("w1");
+TEST_F(ParityIndexTest, DomainWithTwoColumnsCountsTwice) {
+  domains_[1] = domains_[5];
   EXPECT_EQ(get_tolerance(), 1);
-  EXPECT_EQ(get_tolerance({"w1"}), 0);
-}
-
-TEST_F(ParityGroupsTest, AbandonedStreamAndShortParityFileAreErasures) {
-  get_group().mutable_streams(2)->Clear();
-  get_group().mutable_rows(0)->add_abandoned_stream_indexes(2);
-  EXPECT_EQ(get_tolerance(), 1);
-  get_group().mutable_rows(0)->mutable_files(0)->set_record_count(1);
+  domains_.erase(2);
   EXPECT_EQ(get_tolerance(), 0);
-  get_group().mutable_rows(0)->clear_files();
-  EXPECT_EQ(get_tolerance(), 0);
-  EXPECT_EQ(get_tolerance({"w3"}), -1);
 }
 
 }  // namespace

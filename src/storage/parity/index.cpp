@@ -1,0 +1,156 @@
+#include "storage/parity/index.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "storage/parity/codec.h"
+#include "util/error.h"
+
+namespace pipesort::storage {
+namespace {
+
+void validate_group(const pb::ParityGroup& group, int group_index) {
+  const auto is_malformed = [&](const pb::ParityColumn& column) {
+    const int row_count = group.columns(0).file_numbers_size();
+    return column.file_numbers_size() != row_count || column.unit_indexes_size() != row_count ||
+           std::ranges::any_of(column.file_numbers(),
+                               [&](std::uint32_t number) { return std::cmp_greater(number, column.file_ids_size()); });
+  };
+  if (group.columns().empty() || std::cmp_greater(group.columns_size(), kMaxColumnCount) ||
+      std::cmp_greater(group.files_size(), kMaxParityCount) || std::ranges::any_of(group.columns(), is_malformed)) {
+    throw CorruptionError("parity group_index={} with column_count={} and parity_count={} is malformed", group_index,
+                          group.columns_size(), group.files_size());
+  }
+}
+
+}  // namespace
+
+ParityIndex::ParityIndex(std::shared_ptr<const pb::Manifest> manifest) : manifest_(std::move(manifest)) {
+  if (manifest_->parity_groups().empty()) return;
+  if (get_unit_size() == 0) throw CorruptionError("the manifest has parity groups, but unit_size=0");
+  UnitCoverage coverage;
+  for (const pb::Partition& partition : manifest_->partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      files_[file.id()].file = &file;
+      coverage[file.id()].resize(
+          divide_rounding_up(file.record_count(), manifest_->header().parity_unit_record_count()));
+    }
+  }
+  for (int group_index = 0; group_index < manifest_->parity_groups_size(); ++group_index) {
+    const pb::ParityGroup& group = manifest_->parity_groups(group_index);
+    validate_group(group, group_index);
+    for (const pb::ParityColumn& column : group.columns()) add_column(group_index, column, coverage);
+    for (const pb::DataFile& file : group.files()) files_[file.id()] = {&file, {group_index}};
+  }
+  for (const auto& [file_id, units] : coverage) {
+    files_.at(file_id).is_covered = std::ranges::all_of(units, std::identity());
+  }
+}
+
+void ParityIndex::add_column(int group_index, const pb::ParityColumn& column, UnitCoverage& coverage) {
+  // By file number.
+  std::vector<std::vector<bool>*> file_units{nullptr};
+  for (const std::uint64_t file_id : column.file_ids()) {
+    const auto entry = coverage.find(file_id);
+    file_units.push_back(entry == coverage.end() ? nullptr : &entry->second);
+    if (entry != coverage.end()) files_.at(file_id).group_indexes.push_back(group_index);
+  }
+  for (int row_index = 0; row_index < column.file_numbers_size(); ++row_index) {
+    std::vector<bool>* units = file_units[column.file_numbers(row_index)];
+    if (units == nullptr) continue;
+    if (column.unit_indexes(row_index) >= units->size()) {
+      throw CorruptionError("parity group_index={} has unit_index={} of a file with unit_count={}", group_index,
+                            column.unit_indexes(row_index), units->size());
+    }
+    (*units)[column.unit_indexes(row_index)] = true;
+  }
+}
+
+std::uint64_t ParityIndex::get_unit_size() const {
+  return manifest_->header().parity_unit_record_count() * manifest_->header().record_size();
+}
+
+const pb::DataFile* ParityIndex::find_file(std::uint64_t file_id) const {
+  const auto entry = files_.find(file_id);
+  return entry == files_.end() ? nullptr : entry->second.file;
+}
+
+std::span<const int> ParityIndex::get_group_indexes(std::uint64_t file_id) const {
+  const auto entry = files_.find(file_id);
+  if (entry == files_.end()) return {};
+  return entry->second.group_indexes;
+}
+
+bool ParityIndex::is_covered(std::uint64_t file_id) const {
+  const auto entry = files_.find(file_id);
+  return entry != files_.end() && entry->second.is_covered;
+}
+
+std::optional<UnitPosition> ParityIndex::find_unit(std::uint64_t file_id, std::uint64_t unit_index) const {
+  for (const int group_index : get_group_indexes(file_id)) {
+    const pb::ParityGroup& group = manifest_->parity_groups(group_index);
+    for (int column_index = 0; column_index < group.columns_size(); ++column_index) {
+      const pb::ParityColumn& column = group.columns(column_index);
+      const auto position = std::ranges::find(column.file_ids(), file_id);
+      if (position == column.file_ids().end()) continue;
+      const auto file_number = static_cast<std::uint32_t>(position - column.file_ids().begin() + 1);
+      for (int row_index = 0; row_index < column.file_numbers_size(); ++row_index) {
+        if (column.file_numbers(row_index) == file_number && column.unit_indexes(row_index) == unit_index) {
+          return UnitPosition{&group, column_index, row_index};
+        }
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+pb::Manifest ParityIndex::extract_sources(std::span<const std::uint64_t> file_ids) const {
+  std::set<int> group_indexes;
+  for (const std::uint64_t file_id : file_ids) {
+    std::ranges::copy(get_group_indexes(file_id), std::inserter(group_indexes, group_indexes.end()));
+  }
+  pb::Manifest sources;
+  *sources.mutable_header() = manifest_->header();
+  pb::Partition& partition = *sources.add_partitions();
+  std::set<std::uint64_t> added_file_ids;
+  for (const int group_index : group_indexes) {
+    const pb::ParityGroup& group = *sources.add_parity_groups() = manifest_->parity_groups(group_index);
+    for (const pb::ParityColumn& column : group.columns()) {
+      for (const std::uint64_t file_id : column.file_ids()) {
+        const pb::DataFile* file = find_file(file_id);
+        if (file != nullptr && added_file_ids.insert(file_id).second) *partition.add_files() = *file;
+      }
+    }
+  }
+  return sources;
+}
+
+int get_group_tolerance(const pb::ParityGroup& group, const DomainLookup& find_domain) {
+  int erasure_count = 0;
+  std::map<std::string_view, int> column_counts;
+  const auto add_column = [&](const auto& file_ids) {
+    std::set<std::string_view> domains;
+    for (const std::uint64_t file_id : file_ids) {
+      const std::string* domain = find_domain(file_id);
+      if (domain == nullptr) {
+        ++erasure_count;
+        return;
+      }
+      domains.insert(*domain);
+    }
+    for (const std::string_view domain : domains) ++column_counts[domain];
+  };
+  for (const pb::ParityColumn& column : group.columns()) add_column(column.file_ids());
+  for (const pb::DataFile& file : group.files()) add_column(std::array{file.id()});
+
+  // The domains with the most columns are lost first.
+  std::vector<int> counts(group.files_size() + 1, 1);
+  for (const auto& [domain, count] : column_counts) counts.push_back(count);
+  std::ranges::sort(counts, std::greater());
+  int tolerance = -1;
+  while (erasure_count <= group.files_size()) erasure_count += counts[++tolerance];
+  return tolerance;
+}
+
+}  // namespace pipesort::storage

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "proto/dataset.pb.h"
+
+namespace pipesort::storage {
+
+struct UnitPosition {
+  const pb::ParityGroup* group = nullptr;
+  int column_index = 0;
+  int row_index = 0;
+};
+
+// The parity groups of a manifest by data file. Thread-safe.
+class ParityIndex {
+ public:
+  // Takes time linear in the number of units. Throws CorruptionError if a group is malformed.
+  explicit ParityIndex(std::shared_ptr<const pb::Manifest> manifest);
+
+  const pb::Manifest& get_manifest() const { return *manifest_; }
+  std::uint64_t get_unit_size() const;
+
+  // Returns a data file or a parity file, or null if the manifest has no such file or no group.
+  const pb::DataFile* find_file(std::uint64_t file_id) const;
+
+  // Returns the indexes of the groups that have units of a data file, or that a parity file belongs to.
+  std::span<const int> get_group_indexes(std::uint64_t file_id) const;
+
+  // Returns whether each unit of a data file is in a group.
+  bool is_covered(std::uint64_t file_id) const;
+
+  std::optional<UnitPosition> find_unit(std::uint64_t file_id, std::uint64_t unit_index) const;
+
+  // Returns a manifest with the groups of these files, and one partition with the data files of those groups.
+  pb::Manifest extract_sources(std::span<const std::uint64_t> file_ids) const;
+
+ private:
+  struct FileEntry {
+    const pb::DataFile* file = nullptr;
+    std::vector<int> group_indexes;
+    bool is_covered = false;
+  };
+
+  // Whether each unit is in a group, by file ID.
+  using UnitCoverage = std::unordered_map<std::uint64_t, std::vector<bool>>;
+
+  void add_column(int group_index, const pb::ParityColumn& column, UnitCoverage& coverage);
+
+  std::shared_ptr<const pb::Manifest> manifest_;
+  std::unordered_map<std::uint64_t, FileEntry> files_;
+};
+
+// Returns the failure domain of one usable replica of a data file or a parity file, or null if it has none.
+using DomainLookup = std::function<const std::string*(std::uint64_t file_id)>;
+
+// Returns the number of further failure domains that the group survives the loss of, whichever they are, or -1 if it
+// has more erasures than parity files. A column is an erasure as soon as one of its files is.
+int get_group_tolerance(const pb::ParityGroup& group, const DomainLookup& find_domain);
+
+}  // namespace pipesort::storage
