@@ -5,7 +5,6 @@
 #include <span>
 #include <vector>
 
-#include "storage/manifest_layout.h"
 #include "util/crc32.h"
 
 namespace pipesort::storage {
@@ -15,7 +14,7 @@ inline constexpr std::uint32_t kMaxColumnCount = 16;
 
 // A row of a parity file is a sequence of parity cells. Each has the parity of one cell of each unit of the row,
 // followed by the CRC-32s of those cells. Cells start at the start of a unit.
-inline constexpr std::size_t kCellSize = kChecksumBlockSize;
+inline constexpr std::size_t kCellSize = 16 * kKiB;
 inline constexpr std::size_t kParityCellSize = kCellSize + kMaxColumnCount * sizeof(std::uint32_t);
 
 // Returns the size of the parity cells for `size` bytes of a unit. It also maps a multiple of kCellSize to an offset.

@@ -29,42 +29,35 @@ void validate_group(const pb::ParityGroup& group, int group_index) {
 ParityIndex::ParityIndex(std::shared_ptr<const pb::Manifest> manifest) : manifest_(std::move(manifest)) {
   if (manifest_->parity_groups().empty()) return;
   if (get_unit_size() == 0) throw CorruptionError("the manifest has parity groups, but unit_size=0");
-  UnitCoverage coverage;
   for (const pb::Partition& partition : manifest_->partitions()) {
-    for (const pb::DataFile& file : partition.files()) {
-      files_[file.id()].file = &file;
-      coverage[file.id()].resize(
-          divide_rounding_up(file.record_count(), manifest_->header().parity_unit_record_count()));
-    }
+    for (const pb::DataFile& file : partition.files()) files_[file.id()].file = &file;
   }
   for (int group_index = 0; group_index < manifest_->parity_groups_size(); ++group_index) {
     const pb::ParityGroup& group = manifest_->parity_groups(group_index);
     validate_group(group, group_index);
-    for (const pb::ParityColumn& column : group.columns()) add_column(group_index, column, coverage);
+    for (const pb::ParityColumn& column : group.columns()) add_column(group_index, column);
     for (const pb::DataFile& file : group.files()) files_[file.id()] = {&file, {group_index}};
-  }
-  for (const auto& [file_id, units] : coverage) {
-    files_.at(file_id).is_covered = std::ranges::all_of(units, std::identity());
   }
 }
 
-void ParityIndex::add_column(int group_index, const pb::ParityColumn& column, UnitCoverage& coverage) {
+void ParityIndex::add_column(int group_index, const pb::ParityColumn& column) {
   // By file number.
-  std::vector<std::vector<bool>*> file_units{nullptr};
+  std::vector<std::uint64_t> unit_counts{UINT64_MAX};
   for (const std::uint64_t file_id : column.file_ids()) {
-    const auto entry = coverage.find(file_id);
-    file_units.push_back(entry == coverage.end() ? nullptr : &entry->second);
-    if (entry != coverage.end()) files_.at(file_id).group_indexes.push_back(group_index);
+    const auto entry = files_.find(file_id);
+    unit_counts.push_back(entry == files_.end() ? UINT64_MAX : count_units(*entry->second.file));
+    if (entry != files_.end()) entry->second.group_indexes.push_back(group_index);
   }
   for (int row_index = 0; row_index < column.file_numbers_size(); ++row_index) {
-    std::vector<bool>* units = file_units[column.file_numbers(row_index)];
-    if (units == nullptr) continue;
-    if (column.unit_indexes(row_index) >= units->size()) {
-      throw CorruptionError("parity group_index={} has unit_index={} of a file with unit_count={}", group_index,
-                            column.unit_indexes(row_index), units->size());
-    }
-    (*units)[column.unit_indexes(row_index)] = true;
+    const std::uint64_t unit_count = unit_counts[column.file_numbers(row_index)];
+    if (column.unit_indexes(row_index) < unit_count) continue;
+    throw CorruptionError("parity group_index={} has unit_index={} of a file with unit_count={}", group_index,
+                          column.unit_indexes(row_index), unit_count);
   }
+}
+
+std::uint64_t ParityIndex::count_units(const pb::DataFile& file) const {
+  return divide_rounding_up(file.record_count(), manifest_->header().parity_unit_record_count());
 }
 
 std::uint64_t ParityIndex::get_unit_size() const {
@@ -82,12 +75,36 @@ std::span<const int> ParityIndex::get_group_indexes(std::uint64_t file_id) const
   return entry->second.group_indexes;
 }
 
-bool ParityIndex::is_covered(std::uint64_t file_id) const {
-  const auto entry = files_.find(file_id);
-  return entry != files_.end() && entry->second.is_covered;
+std::unordered_map<std::uint64_t, int> ParityIndex::get_file_tolerances(const DomainLookup& find_domain) const {
+  if (files_.empty()) return {};
+  std::unordered_map<std::uint64_t, std::vector<std::int8_t>> unit_tolerances;
+  for (const pb::Partition& partition : manifest_->partitions()) {
+    for (const pb::DataFile& file : partition.files()) unit_tolerances[file.id()].resize(count_units(file), -1);
+  }
+  for (const pb::ParityGroup& group : manifest_->parity_groups()) {
+    const auto tolerance = static_cast<std::int8_t>(get_group_tolerance(group, find_domain));
+    for (const pb::ParityColumn& column : group.columns()) {
+      // By file number.
+      std::vector<std::int8_t*> units{nullptr};
+      for (const std::uint64_t file_id : column.file_ids()) {
+        units.push_back(unit_tolerances.contains(file_id) ? unit_tolerances.at(file_id).data() : nullptr);
+      }
+      for (int row_index = 0; row_index < column.file_numbers_size(); ++row_index) {
+        if (std::int8_t* file_units = units[column.file_numbers(row_index)]) {
+          file_units[column.unit_indexes(row_index)] = std::max(file_units[column.unit_indexes(row_index)], tolerance);
+        }
+      }
+    }
+  }
+  std::unordered_map<std::uint64_t, int> tolerances;
+  for (const auto& [file_id, units] : unit_tolerances) {
+    tolerances[file_id] = units.empty() ? int{kMaxParityCount} : std::ranges::min(units);
+  }
+  return tolerances;
 }
 
-std::optional<UnitPosition> ParityIndex::find_unit(std::uint64_t file_id, std::uint64_t unit_index) const {
+std::vector<UnitPosition> ParityIndex::find_unit(std::uint64_t file_id, std::uint64_t unit_index) const {
+  std::vector<UnitPosition> positions;
   for (const int group_index : get_group_indexes(file_id)) {
     const pb::ParityGroup& group = manifest_->parity_groups(group_index);
     for (int column_index = 0; column_index < group.columns_size(); ++column_index) {
@@ -97,12 +114,12 @@ std::optional<UnitPosition> ParityIndex::find_unit(std::uint64_t file_id, std::u
       const auto file_number = static_cast<std::uint32_t>(position - column.file_ids().begin() + 1);
       for (int row_index = 0; row_index < column.file_numbers_size(); ++row_index) {
         if (column.file_numbers(row_index) == file_number && column.unit_indexes(row_index) == unit_index) {
-          return UnitPosition{&group, column_index, row_index};
+          positions.push_back({&group, column_index, row_index});
         }
       }
     }
   }
-  return std::nullopt;
+  return positions;
 }
 
 pb::Manifest ParityIndex::extract_sources(std::span<const std::uint64_t> file_ids) const {

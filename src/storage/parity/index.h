@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -11,6 +10,9 @@
 #include "proto/dataset.pb.h"
 
 namespace pipesort::storage {
+
+// Returns the failure domain of one usable replica of a data file or a parity file, or null if it has none.
+using DomainLookup = std::function<const std::string*(std::uint64_t file_id)>;
 
 struct UnitPosition {
   const pb::ParityGroup* group = nullptr;
@@ -33,10 +35,11 @@ class ParityIndex {
   // Returns the indexes of the groups that have units of a data file, or that a parity file belongs to.
   std::span<const int> get_group_indexes(std::uint64_t file_id) const;
 
-  // Returns whether each unit of a data file is in a group.
-  bool is_covered(std::uint64_t file_id) const;
+  std::vector<UnitPosition> find_unit(std::uint64_t file_id, std::uint64_t unit_index) const;
 
-  std::optional<UnitPosition> find_unit(std::uint64_t file_id, std::uint64_t unit_index) const;
+  // Returns, by data file, the least tolerance among its units, each of which has that of its best group. It is -1 if
+  // some unit cannot be rebuilt. Empty if the manifest has no group. Takes time linear in the number of units.
+  std::unordered_map<std::uint64_t, int> get_file_tolerances(const DomainLookup& find_domain) const;
 
   // Returns a manifest with the groups of these files, and one partition with the data files of those groups.
   pb::Manifest extract_sources(std::span<const std::uint64_t> file_ids) const;
@@ -45,20 +48,14 @@ class ParityIndex {
   struct FileEntry {
     const pb::DataFile* file = nullptr;
     std::vector<int> group_indexes;
-    bool is_covered = false;
   };
 
-  // Whether each unit is in a group, by file ID.
-  using UnitCoverage = std::unordered_map<std::uint64_t, std::vector<bool>>;
-
-  void add_column(int group_index, const pb::ParityColumn& column, UnitCoverage& coverage);
+  void add_column(int group_index, const pb::ParityColumn& column);
+  std::uint64_t count_units(const pb::DataFile& file) const;
 
   std::shared_ptr<const pb::Manifest> manifest_;
   std::unordered_map<std::uint64_t, FileEntry> files_;
 };
-
-// Returns the failure domain of one usable replica of a data file or a parity file, or null if it has none.
-using DomainLookup = std::function<const std::string*(std::uint64_t file_id)>;
 
 // Returns the number of further failure domains that the group survives the loss of, whichever they are, or -1 if it
 // has more erasures than parity files. A column is an erasure as soon as one of its files is.

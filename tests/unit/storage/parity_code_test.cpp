@@ -82,38 +82,36 @@ class ParityIndexTest : public testing::Test {
   pb::ParityColumn& get_column(int index) { return *manifest_.mutable_parity_groups(0)->mutable_columns(index); }
   ParityIndex make_index() const { return ParityIndex(std::make_shared<pb::Manifest>(manifest_)); }
 
-  int get_tolerance() const {
-    return get_group_tolerance(manifest_.parity_groups(0), [&](std::uint64_t file_id) {
-      return domains_.contains(file_id) ? &domains_.at(file_id) : nullptr;
-    });
-  }
+  int get_tolerance() const { return get_group_tolerance(manifest_.parity_groups(0), find_domain_); }
 
   pb::Manifest manifest_;
   std::map<std::uint64_t, std::string> domains_;
+  const DomainLookup find_domain_ = [this](std::uint64_t file_id) {
+    return domains_.contains(file_id) ? &domains_.at(file_id) : nullptr;
+  };
 };
 
 TEST_F(ParityIndexTest, FindsUnits) {
   const ParityIndex index = make_index();
-  const std::optional<UnitPosition> position = index.find_unit(2, 0);
-  ASSERT_TRUE(position);
-  EXPECT_EQ(position->column_index, 1);
-  EXPECT_EQ(position->row_index, 2);
-  EXPECT_FALSE(index.find_unit(6, 0));
+  EXPECT_THAT(index.find_unit(2, 0), testing::ElementsAre(testing::FieldsAre(testing::NotNull(), 1, 2)));
+  EXPECT_THAT(index.find_unit(6, 0), testing::IsEmpty());
 }
 
-TEST_F(ParityIndexTest, FileIsCoveredOnlyIfEachUnitIs) {
+TEST_F(ParityIndexTest, FileHasTheToleranceOfItsWorstUnitInThatUnitsBestGroup) {
+  *manifest_.add_parity_groups() = manifest_.parity_groups(0);
+  manifest_.mutable_parity_groups(1)->mutable_files()->RemoveLast();
+  manifest_.mutable_parity_groups(1)->mutable_columns(2)->set_unit_indexes(0, 0);
   get_column(1).set_unit_indexes(0, 0);
-  const ParityIndex index = make_index();
-  EXPECT_TRUE(index.is_covered(1));
-  EXPECT_FALSE(index.is_covered(2));
-  EXPECT_FALSE(index.is_covered(6));
+  get_column(2).set_unit_indexes(0, 0);
+  EXPECT_THAT(make_index().get_file_tolerances(find_domain_),
+              testing::UnorderedElementsAre(std::pair(1, 2), std::pair(2, 1), std::pair(3, -1), std::pair(6, -1)));
 }
 
 TEST_F(ParityIndexTest, ExtractHasOnlyWhatRebuildingNeeds) {
   const pb::Manifest extract = make_index().extract_sources(std::array<std::uint64_t, 1>{2});
   EXPECT_EQ(extract.parity_groups_size(), 1);
   EXPECT_EQ(extract.partitions(0).files_size(), 3);
-  EXPECT_TRUE(ParityIndex(std::make_shared<pb::Manifest>(extract)).is_covered(2));
+  EXPECT_EQ(ParityIndex(std::make_shared<pb::Manifest>(extract)).get_file_tolerances(find_domain_).at(2), 2);
 }
 
 TEST_F(ParityIndexTest, RejectsMalformedGroups) {
