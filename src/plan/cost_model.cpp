@@ -26,7 +26,6 @@ struct RoundPrediction {
   ResourceSeconds commit;
   SpillEstimate largest_spill;
   double largest_range_bytes = 0;
-  bool is_deferred = false;
 };
 
 void validate_factor(std::string_view name, double value) {
@@ -78,7 +77,6 @@ RoundPrediction predict_round(std::span<const NodeModel> nodes, const SortShape&
     ResourceSeconds exchange = node.predict_exchange(scan_bytes, sorted_fraction, range_bytes);
     ResourceSeconds merge =
         node.predict_merge(range_bytes, sorted_bytes * (shape.output_replica_count - 1) * rate_share);
-    if (sorted_fraction == 1) round.is_deferred |= node.apply_deferral(range_bytes, exchange, merge);
     round.exchange.raise_to(exchange);
     round.merge.raise_to(merge);
     round.commit.raise_to(node.predict_commit());
@@ -143,12 +141,9 @@ pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortS
   }
   add_phase(prediction, "commit", round.commit, coordination_seconds);
 
-  // Deferral balances the link against the disks, but only the link makes it necessary.
-  prediction.set_bottleneck(
-      round.is_deferred ? "link"
-                        : std::ranges::max_element(prediction.phases(), {}, &pb::PlanPhase::seconds)->bottleneck());
+  prediction.set_bottleneck(std::ranges::max_element(prediction.phases(), {}, &pb::PlanPhase::seconds)->bottleneck());
   prediction.set_two_pass_seconds(4 * shape.get_bytes() / total_disk_rate);
-  prediction.set_exchange_route(round.is_deferred ? pb::ExchangeRoute::deferred : route);
+  prediction.set_exchange_route(route);
   prediction.set_node_count(nodes.size());
   prediction.set_runs_per_node(static_cast<std::uint32_t>(
       std::min<double>(round.largest_spill.run_count, std::numeric_limits<std::uint32_t>::max())));

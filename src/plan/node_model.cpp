@@ -80,9 +80,6 @@ NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, c
                    .min_memory_bytes = hardware.memory_bytes(),
                    .relay = relay},
       settings_(choose_pipeline_settings(hardware, round_shape_)),
-      deferral_(relay || shape.exchange_route == pb::ExchangeRoute::direct
-                    ? DeferralSettings()
-                    : choose_deferral_settings(hardware, round_shape_, settings_)),
       link_rate_(hardware.link_bytes_per_second() > 0
                      ? hardware.link_bytes_per_second() / scenario.network_oversubscription
                      : std::numeric_limits<double>::infinity()),
@@ -183,38 +180,6 @@ ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_byte
           .cpu = std::max({(io_cpu_seconds + merge_seconds + proof_seconds + network_seconds) / get_parallel_speedup(),
                            (merge_seconds + proof_seconds) / static_cast<double>(settings_.merge_thread_count),
                            network_seconds / get_network_parallelism(thread_count_)})};
-}
-
-// Senders defer until their disks are as busy as their link, or the receivers can fetch no more runs.
-bool NodeModel::apply_deferral(double range_bytes, ResourceSeconds& exchange, ResourceSeconds& merge) const {
-  const double pass_seconds = range_bytes / nominal_rate_;
-  const ExchangeForecast forecast{.network_seconds = exchange.link,
-                                  .scan_seconds = pass_seconds,
-                                  .merge_seconds = pass_seconds * shape_.output_replica_count,
-                                  .replica_seconds = merge.link};
-  const double gain_seconds = estimate_deferral_gain(forecast);
-  if (deferral_.memory_bytes == 0 || gain_seconds == 0 || exchange.link < exchange.get_seconds()) return false;
-
-  const auto lost_memory_bytes = static_cast<double>(deferral_.memory_bytes);
-  const double spilled_bytes = estimate_spill(range_bytes).spilled_bytes;
-  // Deferred bytes are written instead of spilled ones, and only those beyond them are additional.
-  const double replaceable_bytes = estimate_spill(range_bytes + lost_memory_bytes).spilled_bytes;
-  const double base_seconds = exchange.disk + (replaceable_bytes - spilled_bytes) / get_write_rate();
-  const double balanced_bytes = std::min(
-      (exchange.link - base_seconds) * link_rate_,
-      (exchange.link - base_seconds + replaceable_bytes / get_write_rate()) / (1 / link_rate_ + 1 / get_write_rate()));
-  const double run_bytes = static_cast<double>(deferral_.held_page_count * settings_.page_bytes) *
-                           std::min(1.0, 2 / static_cast<double>(round_shape_.member_count));
-  const double deferred_bytes = std::min(
-      {balanced_bytes, gain_seconds * link_rate_, run_bytes * static_cast<double>(deferral_.max_fetched_run_count)});
-  if (deferred_bytes <= 0) return false;
-
-  const double added_bytes = std::max(deferred_bytes, replaceable_bytes) - spilled_bytes;
-  exchange.link -= deferred_bytes / link_rate_;
-  exchange.disk += added_bytes / get_write_rate();
-  merge.link += deferred_bytes / link_rate_;
-  merge.disk += added_bytes / get_read_rate(static_cast<double>(deferral_.piece_bytes));
-  return true;
 }
 
 ResourceSeconds NodeModel::predict_commit() const {

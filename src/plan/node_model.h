@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "plan/cost_model.h"
-#include "plan/deferral_settings.h"
+#include "plan/pipeline_settings.h"
 #include "proto/sort_round.pb.h"
 
 namespace pipesort::plan {
@@ -48,8 +48,6 @@ class NodeModel {
   ResourceSeconds predict_exchange(double scan_bytes, double sent_fraction, double range_bytes) const;
   // The node writes `range_bytes` of its own output and `replica_bytes` for its peers.
   ResourceSeconds predict_merge(double range_bytes, double replica_bytes) const;
-  // Moves link time from `exchange` to `merge` if the node would defer runs, and returns whether it would.
-  bool apply_deferral(double range_bytes, ResourceSeconds& exchange, ResourceSeconds& merge) const;
   ResourceSeconds predict_commit() const;
 
   // Returns the total rate of the disks for reads of input chunks.
@@ -71,7 +69,6 @@ class NodeModel {
   std::vector<pb::DiskRates> disks_;
   RoundShape round_shape_;
   PipelineSettings settings_;
-  DeferralSettings deferral_;
   double nominal_rate_ = 0;
   double mean_seek_seconds_ = 0;
   double link_rate_;

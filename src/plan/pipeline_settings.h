@@ -31,6 +31,8 @@ struct RoundShape {
   std::size_t min_memory_bytes = 0;
   // Present in a two-hop exchange.
   std::optional<exchange::RelayShape> relay;
+  // The exchange may continue during the merge.
+  bool may_reread = false;
 };
 
 // How one member divides its memory and threads among the stages of a round.

@@ -69,10 +69,9 @@ pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
 }
 
 // A caller that is paused or cut off holds buffers indefinitely. It may keep them until something else needs the
-// memory, as the other receivers of deferred runs always do.
+// memory.
 void WorkerNode::reclaim_transfer_memory() {
-  if (peer_service_.take_memory_shortage() || arena_->has_waiting_allocation() ||
-      round_service_.is_serving(RoundMethod::kFetchPiece)) {
+  if (peer_service_.take_memory_shortage() || arena_->has_waiting_allocation()) {
     net::close_stalled_callers(transport_, kWorkerHeartbeatsPerTimeout);
   }
 }

@@ -54,9 +54,7 @@ def test_guarantees_hold_under_random_faults(tmp_path, profile):
     operations = [operation for history in histories for operation in history.operations]
     event_counts = sum((Counter(history.event_counts) for history in histories), Counter())
     spilled_sort_count = sum(operation.response.get("has_spilled", False) for operation in operations)
-    jobs = [job for history in histories for job in history.final_jobs.values()]
-    deferred_sort_count = sum(job["counters"].get("bytes_deferred", 0) > 0 for job in jobs)
-    print(f"{seeds} in {tmp_path}: {spilled_sort_count=}, {deferred_sort_count=}")
+    print(f"{seeds} in {tmp_path}: {spilled_sort_count=}")
     print_counts("exit codes", Counter(f"{operation.command}:{operation.exit_code}" for operation in operations))
     print_counts("faults", Counter(fault.kind for history in histories for fault in history.faults))
     print_counts("events", event_counts)
@@ -64,5 +62,4 @@ def test_guarantees_hold_under_random_faults(tmp_path, profile):
     violations = [violation for history in histories for violation in list_violations(history)]
     assert not violations, "\n".join(violations)
     assert spilled_sort_count > 0 or not profile.must_spill
-    assert deferred_sort_count > 0 or not profile.must_defer
     assert (LONG_RUN_EVENTS if JOB_COUNT >= LONG_RUN_JOB_COUNT else SHORT_RUN_EVENTS) <= set(event_counts)

@@ -6,6 +6,7 @@
 #include "coordinator/jobs/task_group.h"
 #include "coordinator/sort/round_spec.h"
 #include "plan/relay_load.h"
+#include "plan/reread_plan.h"
 #include "plan/splitters.h"
 
 namespace pipesort::coordinator {
@@ -83,9 +84,11 @@ pb::TaskSpec& RoundController::build_spec(std::uint32_t index) {
 }
 
 pb::RoundUpdate& RoundController::build_update(std::uint32_t index) {
-  if (update_.ranges().empty()) *update_.mutable_ranges() = plan_.ranges();
+  if (update_.ranges().empty()) {
+    *update_.mutable_ranges() = plan_.ranges();
+    *update_.mutable_reread() = plan_.reread();
+  }
   *update_.mutable_lost_member_indexes() = plan_.lost_member_indexes();
-  if (plan_.has_deferral_grant()) *update_.mutable_deferral_grant() = plan_.deferral_grant();
   update_.clear_adopted_file_ids();
   for (const int file_index : members_.get_file_indexes(index)) {
     const pb::FilePlan& file = plan_.files(file_index);
@@ -108,8 +111,7 @@ void RoundController::handle_report(std::uint32_t index, const pb::TaskReport& r
     return;
   }
   if (report.round_result().is_range_incomplete() && !members_.get_result(index)) {
-    context_.add_event(plan_.has_deferral_grant() ? "deferred_runs_lost" : "relay_lost",
-                       fmt::format("the range of worker {} is redone", members_.get_name(index)));
+    context_.add_event("relay_lost", fmt::format("the range of worker {} is redone", members_.get_name(index)));
   }
   members_.apply_report(index, report);
   if (!has_ranges() && report.has_sample()) handle_summary(index, report.sample());
@@ -163,11 +165,8 @@ void RoundController::issue_ranges() {
     if (needs_direct_exchange_) return;
     plan_.mutable_ranges()->Add(ranges.begin(), ranges.end());
     progress_.set_round_count(progress_.round_count() + 1);
-    if (parameters_.shape.exchange_route == pb::ExchangeRoute::deferred) {
-      try_grant_deferral("the request asks for it");
-    } else if (spec_.round().may_defer()) {
-      deferral_trigger_.emplace(parameters_.shape, summaries);
-    }
+    if (spec_.round().may_reread())
+      *plan_.mutable_reread() = plan::plan_rereading(summaries, ranges, parameters_.shape);
     context_.commit_progress(progress_);
   }
   send_updates();
@@ -183,7 +182,6 @@ bool RoundController::should_abandon_relays(std::span<const pb::SampleSummary> s
 
 void RoundController::handle_tick() {
   if (context_.get_membership().is_awaiting_workers()) return;
-  check_deferral_trigger();
   offer_offloads();
   evict_unreachable_members();
   if (departures_.empty()) return;
@@ -194,32 +192,7 @@ void RoundController::handle_tick() {
   }
 }
 
-void RoundController::check_deferral_trigger() {
-  if (!deferral_trigger_) return;
-  const std::vector<MemberActivity> activities = members_.list_activities();
-  if (!plan_.lost_member_indexes().empty() || !combine_deferral_limits(activities)) {
-    deferral_trigger_.reset();
-    return;
-  }
-  const double gain_seconds = deferral_trigger_->estimate_gain(activities);
-  if (gain_seconds == 0) return;
-  deferral_trigger_.reset();
-  try_grant_deferral(
-      fmt::format("the network limits the exchange, and gain_seconds={:.0f} are expected", gain_seconds));
-  context_.commit_progress(progress_);
-  send_updates();
-}
-
-void RoundController::try_grant_deferral(const std::string& reason) {
-  const std::optional<pb::DeferralLimits> limits = combine_deferral_limits(members_.list_activities());
-  if (!limits) return;
-  *plan_.mutable_deferral_grant() = *limits;
-  context_.add_event("exchange_deferred", "members may keep records until the merge: " + reason);
-}
-
 void RoundController::offer_offloads() {
-  // Offloaded output would compete with deferred runs for a network that is already the bottleneck.
-  if (plan_.has_deferral_grant()) return;
   for (const std::uint32_t index : outputs_.add_offloads(plan_, members_, context_.get_workers())) {
     context_.add_event("output_offloaded",
                        fmt::format("worker {} lags, and may write to its peers' disks", members_.get_name(index)));

@@ -7,7 +7,6 @@
 
 #include "coordinator/core/resumable_job_context.h"
 #include "coordinator/sort/broken_links.h"
-#include "coordinator/sort/deferral_trigger.h"
 #include "coordinator/sort/round_members.h"
 #include "coordinator/sort/round_outputs.h"
 
@@ -52,8 +51,6 @@ class RoundController {
   void issue_ranges();
   bool should_abandon_relays(std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> ranges) const;
 
-  void check_deferral_trigger();
-  void try_grant_deferral(const std::string& reason);
   void offer_offloads();
 
   void evict_unreachable_members();
@@ -76,8 +73,6 @@ class RoundController {
   bool is_aborted_ = false;
   bool needs_direct_exchange_ = false;
 
-  // Present while a deferred exchange may still be granted.
-  std::optional<DeferralTrigger> deferral_trigger_;
   // Empty under a leader that has resumed the round.
   RoundOutputs outputs_;
 

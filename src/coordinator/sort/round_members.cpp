@@ -22,19 +22,12 @@ RoundMembers::RoundMembers(const SortParameters& parameters, const WorkerMap& wo
 
 void RoundMembers::apply_report(std::uint32_t index, const pb::TaskReport& report) {
   Member& member = members_[index];
-  if (report.has_round_progress()) member.activity = {report.round_progress(), report.usage()};
+  if (report.has_round_progress()) member.progress = report.round_progress();
   if (report.state() == pb::TaskReport::succeeded && report.has_round_result()) member.result = report.round_result();
   --stage_counts_[member.stage];
   member.stage =
-      member.result ? kResultStage : std::clamp<int>(member.activity.progress.phase(), member.stage, kResultStage - 1);
+      member.result ? kResultStage : std::clamp<int>(member.progress.phase(), member.stage, kResultStage - 1);
   ++stage_counts_[member.stage];
-}
-
-std::vector<MemberActivity> RoundMembers::list_activities() const {
-  std::vector<MemberActivity> activities;
-  activities.reserve(members_.size());
-  for (const Member& member : members_) activities.push_back(member.activity);
-  return activities;
 }
 
 pb::RoundProgress::Phase RoundMembers::get_phase() const {

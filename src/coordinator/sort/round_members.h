@@ -4,7 +4,6 @@
 #include <optional>
 #include <vector>
 
-#include "coordinator/sort/deferral_trigger.h"
 #include "coordinator/sort/eviction.h"
 #include "coordinator/sort/round_planner.h"
 
@@ -22,8 +21,7 @@ class RoundMembers {
   bool is_active(std::uint32_t index) const { return members_[index].is_active; }
   // Indexes in the plan's files of the files that the member holds.
   const std::vector<int>& get_file_indexes(std::uint32_t index) const { return members_[index].file_indexes; }
-  const pb::RoundProgress& get_progress(std::uint32_t index) const { return members_[index].activity.progress; }
-  std::vector<MemberActivity> list_activities() const;
+  const pb::RoundProgress& get_progress(std::uint32_t index) const { return members_[index].progress; }
   const std::optional<pb::RoundResult>& get_result(std::uint32_t index) const { return members_[index].result; }
 
   // These three take constant time. `report` is not a failure.
@@ -53,7 +51,7 @@ class RoundMembers {
   struct Member {
     bool is_active = true;
     int stage = pb::RoundProgress::sample;
-    MemberActivity activity;
+    pb::RoundProgress progress;
     std::optional<pb::RoundResult> result;
     std::vector<int> file_indexes;
   };

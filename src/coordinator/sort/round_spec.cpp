@@ -33,11 +33,8 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
   if (admission.prediction.exchange_route() == pb::ExchangeRoute::two_hop) {
     const std::vector<std::uint32_t> group_indexes = plan_relay_groups(plan);
     spec.mutable_relay_group_indexes()->Add(group_indexes.begin(), group_indexes.end());
-  } else {
-    // A recovery round does not defer, so that the loss of one more member costs only its range.
-    spec.set_may_defer(parameters.shape.exchange_route != pb::ExchangeRoute::direct && admission.has_deferral_space &&
-                       progress.round_count() == 0);
   }
+  spec.set_may_reread(admission.prediction.exchange_route() == pb::ExchangeRoute::deferred);
   return spec;
 }
 

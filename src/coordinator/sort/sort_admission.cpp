@@ -150,8 +150,6 @@ SortAdmission plan_admission(const plan::SortShape& requested_shape, WorkerList 
   const auto usable_bytes = static_cast<std::uint64_t>(factor * static_cast<double>(reservation.bytes));
   admission.max_output_record_count =
       std::max(reservation.max_output_record_count, plan::get_max_output_record_count(shape, usable_bytes));
-  admission.has_deferral_space = static_cast<double>(usable_bytes) >=
-                                 static_cast<double>(reservation.bytes) + shape.get_bytes() / receivers.size();
   admission.prediction = plan::predict_sort(nodes, shape, scenario);
   admission.prediction.set_reserved_bytes_per_node(reservation.bytes);
   return admission;

@@ -33,8 +33,6 @@ struct SortAdmission {
   SpaceRequirement requirement;
   // As large as the available space allows, so that a poor sample costs time rather than a round.
   std::uint64_t max_output_record_count = 0;
-  // The disks could hold each member's share of the input in deferred runs, beside its range.
-  bool has_deferral_space = false;
   pb::Prediction prediction;
 };
 

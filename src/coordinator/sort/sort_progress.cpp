@@ -54,7 +54,7 @@ void add_round_results(const RoundMembers& members, std::uint64_t record_count, 
     add_statistics(*result, (*progress.mutable_node_statistics())[members.get_name(index)]);
     progress.set_stolen_chunk_count(progress.stolen_chunk_count() + result->stolen_chunk_count());
     progress.set_duplicate_record_count(progress.duplicate_record_count() + result->duplicate_record_count());
-    progress.set_deferred_bytes(progress.deferred_bytes() + result->deferred_bytes());
+    progress.set_reread_bytes(progress.reread_bytes() + result->reread_bytes());
     const pb::KeyRange& range = progress.round().ranges(static_cast<int>(index));
     if (sort::is_empty_range(range) || result->is_range_incomplete()) continue;
     pb::FinishedRange& finished = *progress.add_finished_ranges();
@@ -116,7 +116,7 @@ void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* me
 
   for (const auto& [kind, count] : {std::pair("chunks_stolen", progress.stolen_chunk_count()),
                                     std::pair("duplicates_dropped", progress.duplicate_record_count()),
-                                    std::pair("bytes_deferred", progress.deferred_bytes())}) {
+                                    std::pair("bytes_reread", progress.reread_bytes())}) {
     if (count > 0) (*status.mutable_counters())[kind] = count;
   }
 

@@ -18,19 +18,14 @@ namespace {
 constexpr std::uint64_t kBaseDescriptorCount = 256;
 // Descriptors for the exchange with one other member.
 constexpr std::uint64_t kDescriptorsPerMember = 2;
-// The connections for calls with and without a response payload, in both directions.
-constexpr std::uint64_t kDeferralDescriptorsPerMember = 4;
 // A worker does not know the cluster's size at its start. One that cannot join even a small sort would fail them all.
 constexpr std::uint64_t kMinMemberCount = 128;
 
 std::unique_ptr<Task> create_task(const WorkerContext& context, const pb::TaskSpec& spec) {
   if (spec.has_dataset()) return create_dataset_task(context, spec.dataset());
   if (!spec.has_round()) throw InvalidInputError("the task is of a kind that this version does not support");
-  pb::RoundSpec round = spec.round();
-  const std::uint64_t required_count = kBaseDescriptorCount + kDescriptorsPerMember * round.members_size();
-  const std::uint64_t spare_count = raise_descriptor_limit(required_count) - required_count;
-  if (spare_count < kDeferralDescriptorsPerMember * round.members_size()) round.set_may_defer(false);
-  return create_round_task(context, std::move(round));
+  raise_descriptor_limit(kBaseDescriptorCount + kDescriptorsPerMember * spec.round().members_size());
+  return create_round_task(context, spec.round());
 }
 
 void check_memory_limit(const WorkerConfig& config) {

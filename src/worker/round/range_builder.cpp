@@ -5,15 +5,9 @@
 #include "storage/striped_partition_writer.h"
 #include "util/logging.h"
 #include "util/thread_group.h"
-#include "worker/round/run_fetcher.h"
 
 namespace pipesort::worker {
 namespace {
-
-// The parts of its range after which a member stops offering to defer, and gives the memory for it to the run store.
-// The difference leaves time for a grant that is under way.
-constexpr double kDeferralOfferFraction = 0.15;
-constexpr double kDeferralReleaseFraction = 0.25;
 
 // Connects the merge to the files of the member's partition.
 class PartitionSink final : public sort::OutputSink {
@@ -93,16 +87,7 @@ std::string decode_key(const record::SortKeyFormat& format, std::string sort_key
 
 }  // namespace
 
-RangeBuilder::RangeBuilder(Round& round, exchange::Exchange& exchange)
-    : round_(round),
-      exchange_(exchange),
-      announcement_endpoint_(*round.context.round_service, round.spec.round_id(), RoundMethod::kAnnounceRuns,
-                             [this](const std::shared_ptr<net::RpcCall>& call) {
-                               const auto request = net::parse_message<pb::AnnounceRunsRequest>(call->get_body());
-                               const std::lock_guard lock(announcements_mutex_);
-                               announcements_[request.member_index()] = request;
-                               call->reply(pb::EmptyReply());
-                             }) {}
+RangeBuilder::RangeBuilder(Round& round, exchange::Exchange& exchange) : round_(round), exchange_(exchange) {}
 
 pb::RoundResult RangeBuilder::build(const std::stop_token& stop) {
   enter_phase(pb::RoundProgress::exchange);
@@ -113,11 +98,7 @@ pb::RoundResult RangeBuilder::build(const std::stop_token& stop) {
   }
   threads.join();
   enter_phase(pb::RoundProgress::merge);
-  try {
-    if (!exchange_.has_lost_relay()) return merge_runs(store, stop);
-  } catch (const DeferredRunLostError& error) {
-    spdlog::warn("deferred_run_lost error={}", quote_log_value(error.what()));
-  }
+  if (!exchange_.has_lost_relay()) return merge_runs(store, stop);
   pb::RoundResult result;
   result.set_is_range_incomplete(true);
   return result;
@@ -128,7 +109,7 @@ sort::RunStoreSettings RangeBuilder::make_store_settings() const {
   const io::DiskSet& disks = *round_.context.disks;
   const double disk_rate = disks.get_bytes_per_second() / static_cast<double>(disks.get_disk_count());
   return {
-      .memory_bytes = settings.run_memory_bytes - round_.deferral.memory_bytes,
+      .memory_bytes = settings.run_memory_bytes,
       .batch_bytes = settings.batch_page_count * settings.page_bytes,
       .thread_count = settings.sort_thread_count,
       .merge_thread_count = settings.merge_thread_count,
@@ -141,12 +122,7 @@ sort::RunStoreSettings RangeBuilder::make_store_settings() const {
 
 void RangeBuilder::receive_batches(sort::RunStore& store, const std::stop_token& stop) {
   while (true) {
-    const Stopwatch stopwatch;
     const std::vector<Buffer> pages = exchange_.receive(round_.settings.batch_page_count, stop);
-    receive_wait_seconds_ += stopwatch.get_seconds();
-    if (pages.empty() || get_received_fraction() > kDeferralReleaseFraction) {
-      release_unused_deferral_memory(store, stop);
-    }
     if (pages.empty()) return;
     std::vector<Bytes> contents;
     for (const Buffer& page : pages) {
@@ -157,15 +133,6 @@ void RangeBuilder::receive_batches(sort::RunStore& store, const std::stop_token&
   }
 }
 
-double RangeBuilder::get_received_fraction() const {
-  return static_cast<double>(received_record_count_ * round_.spec.record_size()) /
-         static_cast<double>(round_.get_bytes_per_member() + 1);
-}
-
-bool RangeBuilder::can_accept_deferral() const {
-  return round_.deferral.memory_bytes > 0 && get_received_fraction() < kDeferralOfferFraction && !exchange_.is_sealed();
-}
-
 void RangeBuilder::count_received_records(std::uint64_t record_count) {
   if ((received_record_count_ += record_count) <= round_.spec.max_output_record_count()) return;
   throw TaskError(pb::TaskFailure::range_overflow,
@@ -173,41 +140,9 @@ void RangeBuilder::count_received_records(std::uint64_t record_count) {
                               round_.spec.max_output_record_count()));
 }
 
-void RangeBuilder::release_unused_deferral_memory(sort::RunStore& store, const std::stop_token& stop) {
-  const auto is_decided = [](const RoundState& state) {
-    return state.deferral_grant || state.is_deferral_memory_released;
-  };
-  if (round_.state.read(is_decided)) return;
-  bool is_released = false;
-  round_.state.modify([&](RoundState& state) {
-    if (!is_decided(state)) state.is_deferral_memory_released = is_released = true;
-  });
-  if (is_released) store.add_memory(round_.deferral.memory_bytes, stop);
-}
-
-// The records of members that left before the seal have been sent again, so their runs are not needed.
-std::vector<pb::AnnounceRunsRequest> RangeBuilder::take_announcements(const std::stop_token& stop) {
-  const std::uint32_t sealed_epoch = exchange_.get_sealed_epoch();
-  // An update reaches the exchange and the scanner first, so the seal can overtake it.
-  round_.state.wait(stop, [&](const RoundState& state) { return state.get_epoch() >= sealed_epoch; });
-  const auto lost_indexes =
-      round_.state.read([](const RoundState& state) { return state.update.lost_member_indexes(); });
-  const std::lock_guard lock(announcements_mutex_);
-  for (std::uint32_t epoch = 0; epoch < sealed_epoch; ++epoch) {
-    announcements_.erase(lost_indexes.at(static_cast<int>(epoch)));
-  }
-  std::vector<pb::AnnounceRunsRequest> announcements;
-  for (auto& [member_index, announcement] : std::exchange(announcements_, {})) {
-    for (const pb::DeferredRun& run : announcement.runs()) count_received_records(run.record_count());
-    announcements.push_back(std::move(announcement));
-  }
-  return announcements;
-}
-
 pb::RoundResult RangeBuilder::merge_runs(sort::RunStore& store, const std::stop_token& stop) {
-  RunFetcher fetcher(round_, take_announcements(stop), stop);
   PartitionSink sink(round_, received_record_count_, output_record_count_, stop);
-  const sort::MergeResult merged = store.merge(sink, round_.settings.merge_extra_bytes, stop, fetcher.list_sources());
+  const sort::MergeResult merged = store.merge(sink, round_.settings.merge_extra_bytes, stop);
   enter_phase(pb::RoundProgress::sync);
 
   pb::RoundResult result;

@@ -41,8 +41,6 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
             .min_memory_bytes = spec.min_memory_bytes(),
             .relay = relay_topology ? std::optional(relay_topology->get_shape(spec.member_index())) : std::nullopt},
       settings(plan::choose_pipeline_settings(context.hardware, shape)),
-      deferral(spec.may_defer() ? plan::choose_deferral_settings(context.hardware, shape, settings)
-                                : plan::DeferralSettings()),
       input(*context.storage.store, spec) {}
 
 double Round::get_seek_seconds() const {
@@ -51,24 +49,18 @@ double Round::get_seek_seconds() const {
   return seconds;
 }
 
-net::RpcResponse Round::call_member(std::uint32_t member_index, RoundMethod method,
-                                    const google::protobuf::MessageLite& request, Buffer response_buffer,
-                                    const std::stop_token& stop) const {
-  return net::wait_for_response([&](net::RpcClient::Callback callback) {
-    context.storage.peers->start_call({.address = get_member(member_index).address(),
-                                       .method_id = static_cast<std::uint32_t>(method),
-                                       .body = request.SerializeAsString(),
-                                       .response_buffer = std::move(response_buffer)},
-                                      context.storage.failure_timeout, stop, std::move(callback));
-  });
-}
-
-std::string Round::call_member_or_evict(std::uint32_t member_index, RoundMethod method,
-                                        const google::protobuf::MessageLite& request, const std::stop_token& stop) {
+pb::StealResponse Round::request_steal(std::uint32_t member_index, const pb::StealRequest& request,
+                                       const std::stop_token& stop) {
   const auto is_member_lost = [&](const RoundState& current) { return current.is_lost(member_index); };
   if (state.read(is_member_lost)) return {};
   try {
-    return call_member(member_index, method, request, {}, stop).body;
+    return net::parse_message<pb::StealResponse>(net::wait_for_response([&](net::RpcClient::Callback callback) {
+                                                   context.storage.peers->start_call(
+                                                       {.address = get_member(member_index).address(),
+                                                        .method_id = kStealMethodId,
+                                                        .body = request.SerializeAsString()},
+                                                       context.storage.failure_timeout, stop, std::move(callback));
+                                                 }).body);
   } catch (const UnavailableError& error) {
     spdlog::warn("member_call_failed worker={} error={}", quote_log_value(get_member(member_index).worker()),
                  quote_log_value(error.what()));

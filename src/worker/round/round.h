@@ -2,7 +2,7 @@
 
 #include "exchange/exchange.h"
 #include "net/rpc/rpc_client.h"
-#include "plan/deferral_settings.h"
+#include "plan/pipeline_settings.h"
 #include "record/sort_key.h"
 #include "worker/round/round_input.h"
 #include "worker/round/round_state.h"
@@ -26,16 +26,10 @@ struct Round {
   }
   const pb::RoundMember& get_member(std::uint32_t index) const { return spec.members().at(static_cast<int>(index)); }
 
-  // Waits for the response for as long as the member answers probes. `response_buffer` is optional.
-  // Throws UnavailableError, CancelledError, and the error of the member's handler.
-  net::RpcResponse call_member(std::uint32_t member_index, RoundMethod method,
-                               const google::protobuf::MessageLite& request, Buffer response_buffer,
-                               const std::stop_token& stop) const;
-
   // For a call that the end marker depends on. If the member cannot be reached, it is unknown whether the call had its
   // effect, so this waits until one of the two has left the round. Returns the response's body, or none in that case.
-  std::string call_member_or_evict(std::uint32_t member_index, RoundMethod method,
-                                   const google::protobuf::MessageLite& request, const std::stop_token& stop);
+  pb::StealResponse request_steal(std::uint32_t member_index, const pb::StealRequest& request,
+                                  const std::stop_token& stop);
 
   const WorkerContext context;
   const pb::RoundSpec spec;
@@ -44,7 +38,6 @@ struct Round {
   const std::optional<exchange::RelayTopology> relay_topology;
   const plan::RoundShape shape;
   const plan::PipelineSettings settings;
-  const plan::DeferralSettings deferral;
   const RoundInput input;
   SharedRoundState state;
 };

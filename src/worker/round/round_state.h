@@ -22,9 +22,6 @@ struct RoundState {
   std::set<std::size_t> measured_disk_indexes;
   // Members that did not answer a call.
   std::set<std::uint32_t> silent_member_indexes;
-  // At most one of these two is ever set: the deferral memory serves deferred runs, or has gone to the run store.
-  std::optional<pb::DeferralLimits> deferral_grant;
-  bool is_deferral_memory_released = false;
   // The epoch of the latest end marker that this member sent, and what it had scanned by then.
   std::optional<std::uint32_t> finished_epoch;
   pb::RoundResult scan_result;

@@ -75,11 +75,7 @@ class RoundTask final : public Task {
     pipeline_->exchange.remove_members(
         {update.lost_member_indexes().data(), static_cast<std::size_t>(update.lost_member_indexes().size())});
     pipeline_->queue.apply_update(update);
-    round_.state.modify([&](RoundState& state) {
-      state.update = update;
-      const bool has_memory = round_.deferral.memory_bytes > 0 && !state.is_deferral_memory_released;
-      if (update.has_deferral_grant() && has_memory) state.deferral_grant = update.deferral_grant();
-    });
+    round_.state.modify([&](RoundState& state) { state.update = update; });
   }
 
   void fill_report(pb::TaskReport& report, bool is_first_report) override {
@@ -88,16 +84,10 @@ class RoundTask final : public Task {
     progress.set_scanned_record_count(pipeline_->scanner.get_scanned_record_count());
     progress.set_received_record_count(pipeline_->builder.get_received_record_count());
     progress.set_output_record_count(pipeline_->builder.get_output_record_count());
-    progress.set_elapsed_seconds(stopwatch_.get_seconds());
-    progress.set_send_wait_seconds(pipeline_->scanner.get_send_wait_seconds());
-    progress.set_receive_wait_seconds(pipeline_->builder.get_receive_wait_seconds());
-    if (pipeline_->builder.can_accept_deferral()) {
-      progress.mutable_deferral_offer()->set_piece_bytes(round_.deferral.piece_bytes);
-      progress.mutable_deferral_offer()->set_run_count(round_.deferral.max_fetched_run_count);
-    }
     const std::vector<std::uint32_t> unreachable = pipeline_->exchange.get_unreachable_members();
     round_.state.modify([&](RoundState& state) {
       progress.set_phase(state.phase);
+      progress.set_is_sealed(state.phase >= pb::RoundProgress::merge);
       std::set<std::uint32_t> member_indexes = state.silent_member_indexes;
       member_indexes.insert(unreachable.begin(), unreachable.end());
       for (const std::uint32_t index : member_indexes) {
@@ -133,7 +123,6 @@ class RoundTask final : public Task {
     }
   }
 
-  const Stopwatch stopwatch_;
   Round round_;
   std::optional<Pipeline> pipeline_;
   std::atomic<bool> has_pipeline_ = false;

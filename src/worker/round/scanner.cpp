@@ -28,11 +28,8 @@ Scanner::Scanner(Round& round, ChunkQueue& queue, exchange::Exchange& exchange, 
     : round_(round),
       queue_(queue),
       exchange_(exchange),
-      steal_endpoint_(*round.context.round_service, round.spec.round_id(), RoundMethod::kSteal,
-                      [&queue](const std::shared_ptr<net::RpcCall>& call) {
-                        call->reply(queue.take_for_steal(net::parse_message<pb::StealRequest>(call->get_body())));
-                      }),
-      deferrer_(round, exchange) {
+      steal_endpoint_(*round.context.round_service, round.spec.round_id(),
+                      std::bind_front(&ChunkQueue::take_for_steal, &queue)) {
   allocate_buffers(stop);
   read_time_.set_stage("read");
   partition_time_.set_stage("partition");
@@ -56,7 +53,6 @@ void Scanner::run(const std::stop_token& stop) {
       *state.scan_result.mutable_scan_tally() = tally_.to_message();
       state.scan_result.set_scan_coverage(coverage_);
       state.scan_result.set_stolen_chunk_count(stolen_chunk_count_);
-      state.scan_result.set_deferred_bytes(deferrer_.get_deferred_bytes());
       *state.scan_result.add_stage_times() = read_time_;
       pb::StageTime& partition_time = *state.scan_result.add_stage_times() = partition_time_;
       partition_time.set_busy_seconds(partition_time_.busy_seconds() - send_wait_seconds_);
@@ -79,7 +75,6 @@ void Scanner::allocate_buffers(const std::stop_token& stop) {
 void Scanner::scan_queue(const std::stop_token& stop) {
   LoadedChunks chunks;
   std::atomic<std::size_t> running_reader_count = chunk_pools_.size() * round_.settings.readers_per_disk;
-  std::atomic<std::size_t> running_partitioner_count = round_.settings.partition_thread_count;
   ThreadGroup threads(stop);
   for (std::size_t index = 0, count = running_reader_count; index < count; ++index) {
     threads.spawn("read", [&, disk_index = index % chunk_pools_.size()](const std::stop_token& thread_stop) {
@@ -88,12 +83,8 @@ void Scanner::scan_queue(const std::stop_token& stop) {
     });
   }
   for (std::size_t index = 0; index < round_.settings.partition_thread_count; ++index) {
-    threads.spawn("partition", [&](const std::stop_token& thread_stop) {
-      partition_chunks(chunks, thread_stop);
-      if (--running_partitioner_count == 0) deferrer_.finish_pages();
-    });
+    threads.spawn("partition", [&](const std::stop_token& thread_stop) { partition_chunks(chunks, thread_stop); });
   }
-  if (round_.deferral.memory_bytes > 0) threads.spawn("defer", std::bind_front(&RunDeferrer::write_runs, &deferrer_));
   threads.join();
   exchange_.flush();
   chunk_pools_.clear();
@@ -136,8 +127,7 @@ void Scanner::read_disk(std::size_t disk_index, LoadedChunks& chunks, const std:
 bool Scanner::steal_chunk(std::uint32_t owner_index, pb::StealRequest& request, const std::stop_token& stop) {
   round_.state.wait(stop, &RoundState::has_ranges);
   request.set_epoch(queue_.get_epoch());
-  const auto response = net::parse_message<pb::StealResponse>(
-      round_.call_member_or_evict(owner_index, RoundMethod::kSteal, request, stop));
+  const pb::StealResponse response = round_.request_steal(owner_index, request, stop);
   if (response.record_count() == 0) return false;
   queue_.add_stolen(response);
   const std::lock_guard lock(totals_mutex_);
@@ -147,7 +137,6 @@ bool Scanner::steal_chunk(std::uint32_t owner_index, pb::StealRequest& request, 
 
 Buffer Scanner::acquire_page(const std::stop_token& stop) {
   if (Buffer page = page_pool_->try_acquire()) return page;
-  if (Buffer page = deferrer_.try_acquire_page(stop)) return page;
   const Stopwatch stopwatch;
   Buffer page = page_pool_->acquire(stop);
   send_wait_seconds_ += stopwatch.get_seconds();
@@ -159,7 +148,7 @@ void Scanner::partition_chunks(LoadedChunks& chunks, const std::stop_token& stop
   const sort::RangeTable table(round_.format,
                                round_.state.read([](const RoundState& state) { return state.update.ranges(); }));
   sort::Partitioner partitioner(
-      table, [&] { return acquire_page(stop); }, std::bind_front(&RunDeferrer::add_page, &deferrer_));
+      table, [&] { return acquire_page(stop); }, std::bind_front(&exchange::Exchange::send, &exchange_));
   const Stopwatch total_stopwatch;
   double work_seconds = 0;
   while (const std::optional<LoadedChunk> chunk = chunks.pop(stop)) {

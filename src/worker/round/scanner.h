@@ -2,12 +2,12 @@
 
 #include <atomic>
 
+#include "exchange/exchange.h"
 #include "record/tally.h"
 #include "util/blocking_queue.h"
 #include "util/buffer_pool.h"
 #include "worker/round/chunk_queue.h"
 #include "worker/round/round.h"
-#include "worker/round/run_deferrer.h"
 
 namespace pipesort::worker {
 
@@ -47,7 +47,6 @@ class Scanner {
   ChunkQueue& queue_;
   exchange::Exchange& exchange_;
   const RoundService::Endpoint steal_endpoint_;
-  RunDeferrer deferrer_;
   // One pool per disk, so that a slow disk never waits for the buffers of faster ones. Empty between scans.
   std::vector<std::shared_ptr<BufferPool>> chunk_pools_;
   std::shared_ptr<BufferPool> page_pool_;

@@ -18,12 +18,10 @@ class Profile:
     exchange_routes: tuple = ("deferred", "direct", "two-hop")
     # What some sort of every run must do.
     must_spill: bool = False
-    must_defer: bool = False
 
 
 SMALL_WORKERS = Profile("small_workers", (48,) * 5, "40MB/s", {"threads": 2}, must_spill=True)
 
-# With more memory, the pieces of deferred runs would be too large for inputs this small.
 SLOW_NETWORK = Profile(
     "slow_network",
     (96, 80, 128, 96, 112),
@@ -32,7 +30,6 @@ SLOW_NETWORK = Profile(
     record_size=77,
     keys=(("0:10",), ("0:1",), ("5:5", "50:1:desc"), ("70:7:desc", "0:30")),
     exchange_routes=("deferred", "deferred", "deferred", "auto", "two-hop"),
-    must_defer=True,
 )
 
 # Each stage has several threads, on all workers but one.

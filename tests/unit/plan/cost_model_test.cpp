@@ -103,17 +103,6 @@ TEST(CostModelTest, LostNodeCostsAboutOneScan) {
   }
 }
 
-TEST(CostModelTest, DeferredRunsLetASlowLinkWorkDuringTheMerge) {
-  Cluster cluster("standin", 8);
-  EXPECT_EQ(cluster.predict().exchange_route(), pb::ExchangeRoute::direct);
-  const SortScenario slow_link{.network_oversubscription = 6};
-  const pb::Prediction deferred = cluster.predict(slow_link);
-  cluster.shape.exchange_route = pb::ExchangeRoute::direct;
-  const pb::Prediction direct = cluster.predict(slow_link);
-  EXPECT_EQ(deferred.exchange_route(), pb::ExchangeRoute::deferred);
-  EXPECT_THAT(deferred.seconds(), AllOf(Ge(direct.phases(1).seconds()), Le(0.95 * direct.seconds())));
-}
-
 TEST(CostModelTest, NamesTheBottleneck) {
   Cluster cluster("ledger", 400);
   EXPECT_EQ(cluster.predict().bottleneck(), "disk");
