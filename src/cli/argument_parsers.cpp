@@ -98,6 +98,13 @@ pb::ExchangeRoute parse_exchange_route(const std::string& text) {
   throw InvalidInputError("invalid exchange route \"{}\": expected auto, direct, two-hop or deferred", text);
 }
 
+pb::RecordFormat parse_record_format(const std::string& text) {
+  if (text == "auto") return pb::auto_detect;
+  if (text == "binary") return pb::binary;
+  if (text == "lines") return pb::lines;
+  throw InvalidInputError("invalid record format \"{}\": expected auto, binary or lines", text);
+}
+
 std::string parse_hex_bytes(const std::string& text) {
   const std::optional<std::string> bytes = decode_hex(parse_nonempty_string(text));
   if (!bytes) throw InvalidInputError("expected an even number of hex digits");

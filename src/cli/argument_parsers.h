@@ -29,6 +29,9 @@ pb::KeyField parse_key_field(const std::string& text);
 // Parses auto, direct, two-hop or deferred.
 pb::ExchangeRoute parse_exchange_route(const std::string& text);
 
+// Parses auto, binary or lines.
+pb::RecordFormat parse_record_format(const std::string& text);
+
 // Returns the bytes that the hex digits `text` denote.
 std::string parse_hex_bytes(const std::string& text);
 

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "client/api_client.h"
+#include "storage/input_selection.h"
 #include "util/units.h"
 
 namespace pipesort::cli {
@@ -99,6 +100,7 @@ std::string format_job_result(const pb::JobStatus& status) {
     if (status.record_count() > 0) text += fmt::format(", {} records", status.record_count());
     if (!status.checksum().empty()) text += ", checksum " + status.checksum();
     if (status.recovery_round_count() > 0) text += fmt::format(", recovery rounds: {}", status.recovery_round_count());
+    if (status.skipped().path_count() > 0) text += ", " + storage::describe_skipped_paths(status.skipped());
     if (status.deadline_at_risk()) {
       text += ", DEADLINE MISSED by " + format_seconds(status.elapsed_seconds() - status.request().deadline_seconds());
     }

@@ -6,9 +6,10 @@
 
 #include "client/api_client.h"
 #include "client/transfer.h"
-#include "client/upload_input.h"
+#include "client/upload_reader.h"
 #include "record/sort_key.h"
 #include "storage/file_writer.h"
+#include "storage/input_selection.h"
 #include "storage/peer_protocol.h"
 #include "util/buffer_pool.h"
 #include "util/logging.h"
@@ -37,18 +38,44 @@ std::size_t choose_max_block_bytes(std::uint64_t file_bytes) {
 std::optional<std::uint64_t> get_total_size(const std::vector<UploadInput>& inputs) {
   std::uint64_t total_size = 0;
   for (const UploadInput& input : inputs) {
-    if (!input.size) return std::nullopt;
-    total_size += *input.size;
+    if (!input.status) return std::nullopt;
+    total_size += input.get_size();
   }
   return total_size;
+}
+
+// `record_counts` has an element for each input.
+void validate_counts(const UploadListing& listing, const std::vector<std::uint64_t>& record_counts,
+                     const storage::InputExpectation& expectation) {
+  storage::InputCounts counts;
+  for (std::size_t index = 0; index < record_counts.size(); ++index) {
+    counts.add_file(listing.inputs[index].file.path, record_counts[index]);
+  }
+  storage::validate_input_counts("the input has", counts, expectation, listing.skipped);
+}
+
+// Does nothing if an input is a stream, whose records are counted during the upload.
+void validate_file_counts(const UploadListing& listing, const storage::InputExpectation& expectation) {
+  std::vector<std::uint64_t> record_counts;
+  for (const UploadInput& input : listing.inputs) {
+    if (!input.status) return;
+    record_counts.push_back(input.file.get_record_count());
+  }
+  validate_counts(listing, record_counts, expectation);
 }
 
 // Cuts the concatenated inputs into data files, and writes them to the workers that the put job allocates.
 class Uploader {
  public:
-  Uploader(ApiClient& api, Transfer& transfer, std::string job_id, const std::vector<UploadInput>& inputs,
-           const record::InputLayout& layout)
-      : api_(api), transfer_(transfer), job_id_(std::move(job_id)), inputs_(inputs), layout_(layout) {}
+  Uploader(ApiClient& api, Transfer& transfer, std::string job_id, const UploadListing& listing,
+           const record::InputLayout& layout, const storage::InputExpectation& expectation)
+      : api_(api),
+        transfer_(transfer),
+        job_id_(std::move(job_id)),
+        listing_(listing),
+        inputs_(listing.inputs),
+        layout_(layout),
+        expectation_(expectation) {}
 
   // Returns the files in input order.
   std::vector<pb::DataFile> upload(const std::stop_token& stop) {
@@ -80,11 +107,11 @@ class Uploader {
       allocate_files(request, stop);
     }
     std::vector<std::uint64_t> input_offsets{0};
-    for (const UploadInput& input : inputs_) input_offsets.push_back(input_offsets.back() + *input.size);
+    for (const UploadInput& input : inputs_) input_offsets.push_back(input_offsets.back() + input.get_size());
     const auto upload_file = [&](std::size_t file_index, const std::stop_token& stream_stop) {
       const std::uint64_t offset = file_index * file_record_count * layout_.record_size;
       const std::size_t input_index = std::ranges::upper_bound(input_offsets, offset) - input_offsets.begin() - 1;
-      UploadReader reader(std::span<const UploadInput>(inputs_).subspan(input_index), layout_,
+      UploadReader reader(std::span<const UploadInput>(inputs_).subspan(input_index),
                           offset - input_offsets[input_index]);
       const std::shared_ptr<BufferPool> pool = create_pool(kBuffersPerStream, stream_stop);
       std::unique_ptr<storage::FileWriter> writer = create_writer(files_[file_index]);
@@ -96,7 +123,7 @@ class Uploader {
 
   // A stream is read in order, but earlier files are still being written while later ones are read.
   void upload_sequentially(const std::stop_token& stop) {
-    UploadReader reader(inputs_, layout_);
+    UploadReader reader(inputs_);
     const std::shared_ptr<BufferPool> pool = create_pool(stream_count_ * kBuffersPerStream, stop);
     while (true) {
       const std::uint64_t record_count = preferred_record_count_;
@@ -112,6 +139,7 @@ class Uploader {
       copy_records(reader, *pool, remaining_count, *writer, stop);
       start_finish(files_.size() - 1, std::move(writer), stop);
     }
+    validate_counts(listing_, reader.get_record_counts(), expectation_);
   }
 
   // Starts the commit of a file, and waits for older ones if too many are unfinished.
@@ -185,8 +213,10 @@ class Uploader {
   ApiClient& api_;
   Transfer& transfer_;
   const std::string job_id_;
+  const UploadListing& listing_;
   const std::vector<UploadInput>& inputs_;
   const record::InputLayout layout_;
+  const storage::InputExpectation expectation_;
   std::uint64_t block_record_count_ = 0;
   // The most files that are written at once.
   std::size_t stream_count_ = 0;
@@ -215,20 +245,26 @@ void try_cancel_job(ApiClient& api, const std::string& job_id) {
 pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const UploadOptions& options,
                              const std::stop_token& stop) {
   pb::JobRequest request = options.request;
-  const record::InputLayout layout{request.put().record_size(), options.header_bytes, options.trailer_bytes};
+  const record::InputLayout layout{request.put().record_size(), options.header_bytes, options.trailer_bytes,
+                                   options.record_format};
   record::validate_record_size(layout.record_size);
-  const std::vector<UploadInput> inputs = list_upload_inputs(options.paths, layout);
-  request.mutable_put()->set_expected_bytes(get_total_size(inputs).value_or(0));
+  const storage::InputExpectation expectation{options.expected_file_count, options.expected_record_count,
+                                              request.put().allow_empty()};
+  const UploadListing listing = list_upload_inputs(options.paths, layout);
+  validate_file_counts(listing, expectation);
+  request.mutable_put()->set_expected_bytes(get_total_size(listing.inputs).value_or(0));
   for (const std::string& path : options.paths) request.mutable_put()->add_source_paths(replace_invalid_utf8(path));
   pb::JobStatus status = api.submit_job(request, stop);
   if (is_job_finished(status)) return status;
 
   pb::PutCommitRequest commit;
+  *commit.mutable_skipped() = listing.skipped;
   try {
     Transfer transfer(transport, layout.record_size, options.on_progress);
     transfer.set_total_bytes(request.put().expected_bytes());
     const auto upload = [&](const std::stop_token& upload_stop) {
-      for (pb::DataFile& file : Uploader(api, transfer, status.job_id(), inputs, layout).upload(upload_stop)) {
+      for (pb::DataFile& file :
+           Uploader(api, transfer, status.job_id(), listing, layout, expectation).upload(upload_stop)) {
         *commit.add_files() = std::move(file);
       }
     };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -24,13 +25,16 @@ struct UploadOptions {
   std::vector<std::string> paths;
   std::uint64_t header_bytes = 0;
   std::uint64_t trailer_bytes = 0;
+  pb::RecordFormat record_format = pb::auto_detect;
+  std::optional<std::uint64_t> expected_file_count;
+  std::optional<std::uint64_t> expected_record_count;
   // If set, it is called on one thread at a time. `total_bytes` is 0 if unknown.
   std::function<void(std::uint64_t done_bytes, std::uint64_t total_bytes)> on_progress;
 };
 
 // Submits a put job, writes the records to the workers, asks for the commit, and returns the job's latest status; the
-// caller waits for the job to end. Throws InvalidInputError before submitting if a path is unreadable or a file has a
-// partial record. After any later error, it cancels the job and rethrows.
+// caller waits for the job to end. Throws InvalidInputError before submitting for what the paths, the sizes and the
+// first bytes of the files show. After any later error, it cancels the job and rethrows.
 pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const UploadOptions& options,
                              const std::stop_token& stop);
 

@@ -1,175 +1,111 @@
 #include "client/upload_input.h"
 
-#include <fcntl.h>
-#include <poll.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <map>
 
-#include "client/transfer.h"
-#include "record/partial_record.h"
+#include "storage/input_selection.h"
 #include "util/natural_order.h"
 #include "util/numeric.h"
-#include "util/wait.h"
 
 namespace pipesort::client {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr std::uint64_t kMaxStreamSkipBytes = 64 * kMiB;
-constexpr int kStopPollIntervalMs = 100;
 
-std::vector<std::string> list_directory(const std::string& directory) {
-  std::vector<std::string> paths;
-  try {
-    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-      const char initial = entry.path().filename().native().front();
-      if (initial != '_' && initial != '.') paths.push_back(entry.path());
+class InputLister {
+ public:
+  explicit InputLister(const record::InputLayout& layout) : layout_(layout) {}
+
+  void add_argument(const std::string& argument) {
+    const std::size_t previous_count = listing_.inputs.size();
+    // The next path is last.
+    std::vector<std::string> pending_paths{argument};
+    while (!pending_paths.empty()) {
+      const std::string path = std::move(pending_paths.back());
+      pending_paths.pop_back();
+      const struct stat status = visit_path(path);
+      if (path != "-" && S_ISDIR(status.st_mode)) {
+        const std::vector<std::string> children = list_directory(path);
+        pending_paths.insert(pending_paths.end(), children.rbegin(), children.rend());
+      } else if (path != "-" && S_ISREG(status.st_mode)) {
+        add_file(path, status, argument);
+      } else if (path == argument) {
+        add_stream(path);
+      } else {
+        throw InvalidInputError("input {} is neither a regular file nor a directory", path);
+      }
     }
-  } catch (const std::filesystem::filesystem_error& error) {
-    throw InvalidInputError("cannot list directory {}: {}", directory, error.code().message());
+    if (listing_.inputs.size() == previous_count) {
+      throw InvalidInputError("directory {} has no input file; names that begin with _ or . are skipped", argument);
+    }
   }
-  std::ranges::sort(paths, NaturalLess());
-  return paths;
-}
 
-void add_stream(const std::string& path, const record::InputLayout& layout, std::vector<UploadInput>& inputs) {
-  if (std::max(layout.header_bytes, layout.trailer_bytes) > kMaxStreamSkipBytes) {
-    throw InvalidInputError("input {}: header_bytes={} or trailer_bytes={} exceeds the limit of {} for a stream", path,
-                            layout.header_bytes, layout.trailer_bytes, kMaxStreamSkipBytes);
-  }
-  inputs.push_back({path, std::nullopt});
-}
+  UploadListing take_listing() { return std::move(listing_); }
 
-void add_path(const std::string& root, const record::InputLayout& layout, std::vector<UploadInput>& inputs) {
-  // The next path is last.
-  std::vector<std::string> pending_paths{root};
-  while (!pending_paths.empty()) {
-    const std::string path = std::move(pending_paths.back());
-    pending_paths.pop_back();
+ private:
+  // Throws if an earlier path has led to the same file or directory.
+  struct stat visit_path(const std::string& path) {
     struct stat status {};
-    if (stat(path.c_str(), &status) != 0 || access(path.c_str(), R_OK) != 0) {
+    if (path == "-" ? fstat(STDIN_FILENO, &status) != 0
+                    : stat(path.c_str(), &status) != 0 || access(path.c_str(), R_OK) != 0) {
       throw InvalidInputError("cannot read input {}: {}", path, describe_errno());
     }
-    if (S_ISDIR(status.st_mode)) {
-      const std::vector<std::string> children = list_directory(path);
-      pending_paths.insert(pending_paths.end(), children.rbegin(), children.rend());
-    } else if (S_ISREG(status.st_mode)) {
-      inputs.push_back({path, record::count_input_records(path, status.st_size, layout) * layout.record_size});
-    } else if (path == root) {
-      add_stream(path, layout, inputs);
-    } else {
-      throw InvalidInputError("input {} is neither a regular file nor a directory", path);
+    const auto [entry, is_new] = paths_by_inode_.try_emplace({status.st_dev, status.st_ino}, path);
+    if (!is_new) {
+      throw InvalidInputError("input {} and input {} are the same file, inode={}, which would be read twice",
+                              entry->second, path, status.st_ino);
     }
+    return status;
   }
-}
+
+  std::vector<std::string> list_directory(const std::string& directory) {
+    storage::reject_unfinished_directory(directory);
+    std::vector<std::string> paths;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+      if (storage::is_skipped_name(entry.path().filename().native())) {
+        storage::add_skipped_path(listing_.skipped, entry.path());
+      } else {
+        paths.push_back(entry.path());
+      }
+    }
+    std::ranges::sort(paths, NaturalLess());
+    return paths;
+  }
+
+  void add_file(const std::string& path, const struct stat& status, const std::string& argument) {
+    storage::reject_unfinished_file(path, argument);
+    // A shell may have expanded a pattern in an unfinished directory.
+    if (path == argument) storage::reject_unfinished_directory(fs::absolute(path).parent_path());
+    listing_.inputs.push_back({record::inspect_input_file(path, status.st_size, layout_), io::convert_status(status)});
+  }
+
+  void add_stream(const std::string& path) {
+    if (std::max(layout_.header_bytes, layout_.trailer_bytes) > kMaxStreamSkipBytes) {
+      throw InvalidInputError("input {}: header_bytes={} or trailer_bytes={} exceeds the limit of {} for a stream",
+                              path, layout_.header_bytes, layout_.trailer_bytes, kMaxStreamSkipBytes);
+    }
+    listing_.inputs.push_back({.file = {path, layout_}});
+  }
+
+  const record::InputLayout layout_;
+  UploadListing listing_;
+  std::map<std::pair<dev_t, ino_t>, std::string> paths_by_inode_;
+};
 
 }  // namespace
 
-std::vector<UploadInput> list_upload_inputs(const std::vector<std::string>& paths, const record::InputLayout& layout) {
-  if (std::ranges::count(paths, "-") > 1) throw InvalidInputError("standard input (-) is listed more than once");
-  std::vector<UploadInput> inputs;
-  for (const std::string& path : paths) {
-    const std::size_t previous_count = inputs.size();
-    path == "-" ? add_stream(path, layout, inputs) : add_path(path, layout, inputs);
-    if (inputs.size() == previous_count) {
-      throw InvalidInputError("directory {} has no input file; names that begin with _ or . are skipped", path);
-    }
+UploadListing list_upload_inputs(const std::vector<std::string>& paths, const record::InputLayout& layout) {
+  InputLister lister(layout);
+  try {
+    for (const std::string& path : paths) lister.add_argument(path);
+  } catch (const fs::filesystem_error& error) {
+    throw InvalidInputError("cannot read input {}: {}", error.path1().string(), error.code().message());
   }
-  // A stream has no size, and can be read only once.
-  if (!inputs.empty() && inputs.front().size) record::warn_about_line_size(inputs.front().path, layout);
-  return inputs;
-}
-
-UploadReader::UploadReader(std::span<const UploadInput> inputs, const record::InputLayout& layout, std::uint64_t offset)
-    : inputs_(inputs), layout_(layout), offset_(offset) {}
-
-std::size_t UploadReader::read(MutableBytes destination, const std::stop_token& stop) {
-  std::size_t filled_size = 0;
-  while (filled_size < destination.size() && !inputs_.empty()) {
-    if (!descriptor_) open_input(stop);
-    const MutableBytes rest = destination.subspan(filled_size);
-    const std::size_t size = inputs_.front().size ? read_file(rest, stop) : read_stream(rest, stop);
-    offset_ += size;
-    filled_size += size;
-    if (size < rest.size()) close_input();
-  }
-  return filled_size;
-}
-
-void UploadReader::open_input(const std::stop_token& stop) {
-  const UploadInput& input = inputs_.front();
-  // Without O_NONBLOCK, opening a FIFO would wait for its writer and ignore `stop`.
-  descriptor_ = FileDescriptor(input.path == "-" ? dup(STDIN_FILENO)
-                                                 : open(input.path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  if (!descriptor_) throw InvalidInputError("cannot open input {}: {}", input.path, describe_errno());
-  if (input.size) {
-    const std::uint64_t expected_size = layout_.header_bytes + *input.size + layout_.trailer_bytes;
-    if (const off_t size = lseek(descriptor_.get(), 0, SEEK_END); std::cmp_not_equal(size, expected_size)) {
-      throw IoError("input {} changed from file_size={} to {} during the upload", input.path, expected_size, size);
-    }
-    lseek(descriptor_.get(), static_cast<off_t>(layout_.header_bytes + offset_), SEEK_SET);
-    return;
-  }
-  enlarge_pipe(descriptor_.get());
-  std::vector<std::byte> header(layout_.header_bytes);
-  withheld_bytes_.resize(layout_.trailer_bytes);
-  if (read_descriptor(header, stop) < header.size() || read_descriptor(withheld_bytes_, stop) < layout_.trailer_bytes) {
-    throw InvalidInputError("input {} is shorter than header_bytes={} plus trailer_bytes={}", input.path,
-                            layout_.header_bytes, layout_.trailer_bytes);
-  }
-}
-
-void UploadReader::close_input() {
-  if (offset_ % layout_.record_size != 0) {
-    throw InvalidInputError("input {}: {}", inputs_.front().path,
-                            record::describe_partial_record(offset_, layout_.record_size, head_, tail_));
-  }
-  inputs_ = inputs_.subspan(1);
-  descriptor_ = {};
-  offset_ = 0;
-  head_.clear();
-  tail_.clear();
-}
-
-std::size_t UploadReader::read_file(MutableBytes destination, const std::stop_token& stop) {
-  const UploadInput& input = inputs_.front();
-  const std::size_t size = std::min(destination.size(), *input.size - offset_);
-  if (read_descriptor(destination.first(size), stop) < size) {
-    throw IoError("input {} shrank below size={} during the upload", input.path, *input.size);
-  }
-  return size;
-}
-
-std::size_t UploadReader::read_stream(MutableBytes destination, const std::stop_token& stop) {
-  const MutableBytes bytes = destination.first(read_descriptor(destination, stop));
-  if (!withheld_bytes_.empty()) {
-    // Delays the stream by trailer_bytes.
-    withheld_bytes_.insert(withheld_bytes_.end(), bytes.begin(), bytes.end());
-    std::copy_n(withheld_bytes_.begin(), bytes.size(), bytes.begin());
-    withheld_bytes_.erase(withheld_bytes_.begin(), withheld_bytes_.begin() + std::ssize(bytes));
-  }
-  const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-  head_ += text.substr(0, record::kPartialRecordContextSize - head_.size());
-  tail_ += text.substr(text.size() - std::min(text.size(), record::kPartialRecordContextSize));
-  tail_.erase(0, tail_.size() - std::min(tail_.size(), record::kPartialRecordContextSize));
-  return bytes.size();
-}
-
-std::size_t UploadReader::read_descriptor(MutableBytes destination, const std::stop_token& stop) {
-  std::size_t filled_size = 0;
-  while (filled_size < destination.size()) {
-    throw_if_cancelled(stop);
-    pollfd request{.fd = descriptor_.get(), .events = POLLIN};
-    if (poll(&request, 1, kStopPollIntervalMs) <= 0) continue;
-    const ssize_t size = ::read(descriptor_.get(), destination.data() + filled_size, destination.size() - filled_size);
-    if (size == 0) break;
-    if (size > 0) {
-      filled_size += size;
-    } else if (errno != EINTR && errno != EAGAIN) {
-      throw IoError("cannot read input {}: {}", inputs_.front().path, describe_errno());
-    }
-  }
-  return filled_size;
+  return lister.take_listing();
 }
 
 }  // namespace pipesort::client

@@ -1,59 +1,33 @@
 #pragma once
 
 #include <optional>
-#include <span>
-#include <stop_token>
 #include <string>
 #include <vector>
 
+#include "io/file.h"
 #include "record/input_validation.h"
-#include "util/buffer.h"
-#include "util/file_descriptor.h"
 
 namespace pipesort::client {
 
 // One file or stream to upload.
 struct UploadInput {
-  // "-" for standard input.
-  std::string path;
-  // Bytes of records. Unknown for a pipe or a device.
-  std::optional<std::uint64_t> size;
+  // The path is "-" for standard input. A stream has only path and layout.
+  record::InputFile file;
+  // At the time of the listing. Absent for a stream: a pipe, a device or standard input.
+  std::optional<io::FileStatus> status;
+
+  // Returns the bytes of records. Requires a status.
+  std::uint64_t get_size() const { return file.get_record_count() * file.layout.record_size; }
+};
+
+struct UploadListing {
+  std::vector<UploadInput> inputs;
+  pb::SkippedPaths skipped;
 };
 
 // Expands directories, recursively and in natural order, skipping names that begin with '_' or '.'. Throws
-// InvalidInputError for an unreadable path, a directory without files, and a file with a partial record.
-std::vector<UploadInput> list_upload_inputs(const std::vector<std::string>& paths, const record::InputLayout& layout);
-
-// Reads the records of consecutive inputs as one stream, with one descriptor open. Not thread-safe.
-class UploadReader {
- public:
-  // Starts `offset` bytes into the records of the first input, which must have a size unless `offset` is 0. `inputs`
-  // must outlive the reader.
-  UploadReader(std::span<const UploadInput> inputs, const record::InputLayout& layout, std::uint64_t offset = 0);
-
-  // Fills `destination` and returns its size, or less at the end. Throws InvalidInputError if a stream ends with a
-  // partial record, IoError if a file has changed its size, and CancelledError.
-  std::size_t read(MutableBytes destination, const std::stop_token& stop);
-
- private:
-  void open_input(const std::stop_token& stop);
-  void close_input();
-  // These return less than destination.size() only at the end of the current input.
-  std::size_t read_file(MutableBytes destination, const std::stop_token& stop);
-  std::size_t read_stream(MutableBytes destination, const std::stop_token& stop);
-  std::size_t read_descriptor(MutableBytes destination, const std::stop_token& stop);
-
-  // The first one is the current input.
-  std::span<const UploadInput> inputs_;
-  const record::InputLayout layout_;
-  FileDescriptor descriptor_;
-  // Bytes of records before the next one to read, in the current input.
-  std::uint64_t offset_;
-  // The latest trailer_bytes of a stream, which may turn out to be its trailer.
-  std::vector<std::byte> withheld_bytes_;
-  // The ends of a stream's records, for the description of a partial record.
-  std::string head_;
-  std::string tail_;
-};
+// InvalidInputError for an unreadable path, a directory without files, unfinished input, a file that is reached twice,
+// and a file that does not fit `layout`.
+UploadListing list_upload_inputs(const std::vector<std::string>& paths, const record::InputLayout& layout);
 
 }  // namespace pipesort::client

@@ -65,6 +65,18 @@ std::span<iovec> remove_prefix(std::span<iovec> vectors, std::size_t size) {
 
 }  // namespace
 
+FileStatus convert_status(const struct stat& status) {
+  return {.size = static_cast<std::uint64_t>(status.st_size),
+          .mtime_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec,
+          .ctime_ns = status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec,
+          .inode = status.st_ino,
+          .file_system_id = status.st_dev};
+}
+
+FileStatus read_status(const FileDescriptor& descriptor, const std::filesystem::path& path) {
+  return convert_status(read_stat(descriptor, path));
+}
+
 std::shared_ptr<File> File::open_for_reading(const std::filesystem::path& path) {
   return open_file(path, O_RDONLY, "open");
 }
@@ -166,14 +178,6 @@ void File::sync() {
 void File::link(const std::filesystem::path& path) {
   const std::string source = fmt::format("/proc/self/fd/{}", descriptor_.get());
   if (::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) != 0) throw_errno("create", path);
-}
-
-FileStatus File::get_status() const {
-  const struct stat status = read_stat(descriptor_, path_);
-  return {.size = static_cast<std::uint64_t>(status.st_size),
-          .mtime_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec,
-          .inode = status.st_ino,
-          .file_system_id = status.st_dev};
 }
 
 }  // namespace pipesort::io

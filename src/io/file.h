@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -17,9 +19,18 @@ enum class IoDirection : std::uint8_t { kRead, kWrite };
 struct FileStatus {
   std::uint64_t size = 0;
   std::int64_t mtime_ns = 0;
+  // Unlike mtime_ns, no program can restore it after a write.
+  std::int64_t ctime_ns = 0;
   std::uint64_t inode = 0;
   std::uint64_t file_system_id = 0;
+
+  bool operator==(const FileStatus&) const = default;
 };
+
+FileStatus convert_status(const struct stat& status);
+
+// `path` appears in error messages. Throws as throw_io_error() does.
+FileStatus read_status(const FileDescriptor& descriptor, const std::filesystem::path& path);
 
 // An open file that bypasses the page cache with O_DIRECT. If the file system rejects O_DIRECT with EINVAL, the file
 // uses buffered I/O and evicts what it has transferred, and the process logs one warning. Move data and sync through
@@ -55,7 +66,7 @@ class File {
   // Gives a file from create_anonymous() the name `path`, which must not exist.
   void link(const std::filesystem::path& path);
 
-  FileStatus get_status() const;
+  FileStatus get_status() const { return read_status(descriptor_, path_); }
   const std::filesystem::path& get_path() const { return path_; }
   // Unique among all files that this process ever opens.
   std::uint64_t get_id() const { return id_; }

@@ -1,59 +1,173 @@
 #include "record/input_validation.h"
 
 #include <algorithm>
-#include <fstream>
+#include <numeric>
 
+#include "record/foreign_formats.h"
 #include "record/partial_record.h"
-#include "util/error.h"
-#include "util/logging.h"
+#include "record/text_lines.h"
+#include "util/numeric.h"
+#include "util/small_file.h"
 
 namespace pipesort::record {
 namespace {
 
-// Returns up to `size` bytes at `offset`, or fewer if the file is unreadable.
-std::string read_bytes(const std::filesystem::path& path, std::uint64_t offset, std::size_t size) {
-  std::ifstream file(path, std::ios::binary);
-  file.seekg(static_cast<std::streamoff>(offset));
-  std::string bytes(size, '\0');
-  file.read(bytes.data(), static_cast<std::streamsize>(size));
-  bytes.resize(file.gcount());
-  return bytes;
+constexpr std::size_t kMinHeadSize = 16 * kKiB;
+
+std::string_view view_as_text(Bytes bytes) { return {reinterpret_cast<const char*>(bytes.data()), bytes.size()}; }
+
+std::string_view get_binary_hint(const InputLayout& layout) {
+  return layout.format == pb::auto_detect ? "; if the records are binary, pass --record-format binary" : "";
+}
+
+// `text` starts at the record.
+[[noreturn]] void throw_unterminated_record(std::string_view name, const InputLayout& layout,
+                                            std::uint64_t record_index, std::string_view text) {
+  throw InvalidRecordError(
+      "{}: record {} (record_index={}, offset={}) does not end with a line terminator at record_size={} (likely cause: "
+      "{}){}",
+      name, record_index + 1, record_index, layout.header_bytes + record_index * layout.record_size, layout.record_size,
+      describe_unterminated_line(text, layout.record_size, record_index == 0), get_binary_hint(layout));
+}
+
+// Checks the first bytes of an input, and returns its line terminator, or nothing for binary records. `header_start`
+// and `head` are the first bytes of its header and of its records.
+std::string inspect_head(std::string_view name, const InputLayout& layout, std::string_view header_start,
+                         std::string_view head) {
+  if (layout.format == pb::binary) return {};
+  std::optional<std::string> format = find_container_format(std::string(header_start) += head.substr(0, kMinHeadSize));
+  if (!format) format = find_foreign_encoding(head, layout.record_size);
+  if (format) {
+    throw InvalidRecordError("{} cannot be read from record 1 (record_index=0) on: it holds {}{}", name, *format,
+                             get_binary_hint(layout));
+  }
+  if (layout.format != pb::lines && !is_text_with_lines(head, layout.record_size)) return {};
+  // The end of the first record counts most, since binary fields may precede it.
+  const std::string_view first_record = head.substr(0, layout.record_size);
+  std::string_view terminator = first_record.ends_with("\r\n") ? "\r\n" : "\n";
+  if (!first_record.ends_with('\n')) terminator = find_line_terminator(head);
+  // A single line shows its terminator only by the size that it lacks.
+  if (terminator.empty()) terminator = head.size() + 2 == layout.record_size ? "\r\n" : "\n";
+  if (const auto index = find_unterminated_record(head, 0, layout.record_size, terminator)) {
+    throw_unterminated_record(name, layout, *index, head.substr(*index * layout.record_size));
+  }
+  return std::string(terminator);
+}
+
+// Returns the end of `terminator` that completes the last of `size` bytes of records. Throws for a partial record.
+std::string_view find_missing_terminator(std::string_view name, const InputLayout& layout, std::string_view terminator,
+                                         std::uint64_t size, std::string_view head, std::string_view tail) {
+  const std::size_t missing_size = round_up(size, layout.record_size) - size;
+  if (missing_size == 0) return {};
+  if (missing_size <= terminator.size()) {
+    const std::string_view present_part = terminator.substr(0, terminator.size() - missing_size);
+    // Any of these shows that the last line is short, rather than unterminated.
+    const bool has_other_end = tail.ends_with('\n') || tail.ends_with('\r') || tail.ends_with(kEndOfFileCharacter);
+    if (present_part.empty() ? !has_other_end : tail.ends_with(present_part)) {
+      return terminator.substr(present_part.size());
+    }
+  }
+  throw InvalidRecordError("{}: {}", name, describe_partial_record(size, layout.record_size, head, tail));
+}
+
+std::string describe_file(const InputFile& file) {
+  return fmt::format("input file {} with file_size={}", file.path, file.size);
+}
+
+// Returns up to `size` bytes, starting `offset` bytes after the header.
+std::string read_records(const InputFile& file, std::uint64_t offset, std::size_t size) {
+  const std::uint64_t start = file.layout.header_bytes + offset;
+  return read_file_range(file.path, start, std::min<std::uint64_t>(size, file.get_trailer_offset() - start));
+}
+
+// One line of another size shifts all later ones, and a file is not read in order. Returns a record up to
+// `unterminated_index` that lacks its terminator although its predecessor has one.
+std::uint64_t bisect_unterminated_record(const InputFile& file, std::uint64_t unterminated_index) {
+  const std::size_t record_size = file.layout.record_size;
+  for (std::uint64_t first_index = 0; first_index < unterminated_index;) {
+    const std::uint64_t index = std::midpoint(first_index, unterminated_index);
+    if (read_records(file, (index + 1) * record_size - 1, 1).ends_with(file.line_terminator.back())) {
+      first_index = index + 1;
+    } else {
+      unterminated_index = index;
+    }
+  }
+  return unterminated_index;
 }
 
 }  // namespace
 
-std::uint64_t count_input_records(const std::filesystem::path& path, std::uint64_t file_size,
-                                  const InputLayout& layout) {
-  if (layout.header_bytes > file_size || layout.trailer_bytes > file_size - layout.header_bytes) {
+std::uint64_t InputFile::get_record_count() const {
+  return divide_rounding_up(get_trailer_offset() - layout.header_bytes, layout.record_size);
+}
+
+void InputFile::add_missing_terminator(MutableBytes records, std::uint64_t offset) const {
+  const std::uint64_t end = layout.header_bytes + get_record_count() * layout.record_size;
+  const std::uint64_t start = std::max({offset, get_trailer_offset(), end - std::min(end, line_terminator.size())});
+  for (std::uint64_t position = start; position < std::min(end, offset + records.size()); ++position) {
+    records[position - offset] = static_cast<std::byte>(line_terminator[line_terminator.size() - (end - position)]);
+  }
+}
+
+void InputFile::check_lines(Bytes records, std::uint64_t offset) const {
+  if (line_terminator.empty()) return;
+  const std::optional<std::uint64_t> found_index = find_unterminated_record(
+      view_as_text(records), offset - layout.header_bytes, layout.record_size, line_terminator);
+  if (!found_index) return;
+  const std::uint64_t index = bisect_unterminated_record(*this, *found_index);
+  throw_unterminated_record(
+      describe_file(*this), layout, index,
+      read_records(*this, index * layout.record_size, InputStreamChecker::get_head_size(layout.record_size)));
+}
+
+InputFile inspect_input_file(const std::filesystem::path& path, std::uint64_t size, const InputLayout& layout) {
+  if (layout.header_bytes > size || layout.trailer_bytes > size - layout.header_bytes) {
     throw InvalidInputError("input file {}: file_size={} is less than header_bytes={} plus trailer_bytes={}",
-                            path.string(), file_size, layout.header_bytes, layout.trailer_bytes);
+                            path.string(), size, layout.header_bytes, layout.trailer_bytes);
   }
-  const std::uint64_t body_size = file_size - layout.header_bytes - layout.trailer_bytes;
-  if (body_size % layout.record_size == 0) return body_size / layout.record_size;
-  const std::size_t context_size = std::min<std::uint64_t>(body_size, kPartialRecordContextSize);
-  const std::string head = read_bytes(path, layout.header_bytes, context_size);
-  const std::string tail = read_bytes(path, layout.header_bytes + body_size - context_size, context_size);
-  throw InvalidInputError("input file {} with file_size={}: {}", path.string(), file_size,
-                          describe_partial_record(body_size, layout.record_size, head, tail));
+  InputFile file{path, layout, size};
+  const std::uint64_t records_size = size - layout.header_bytes - layout.trailer_bytes;
+  const bool has_partial_record = records_size % layout.record_size != 0;
+  if (records_size == 0 || (layout.format == pb::binary && !has_partial_record)) return file;
+  const std::string head = read_records(file, 0, InputStreamChecker::get_head_size(layout.record_size));
+  const std::string header_start =
+      layout.header_bytes > 0 ? read_file_range(path, 0, std::min(layout.header_bytes, kMinHeadSize)) : "";
+  file.line_terminator = inspect_head(describe_file(file), layout, header_start, head);
+  if (has_partial_record) {
+    const std::size_t tail_size = std::min(records_size, kPartialRecordContextSize);
+    find_missing_terminator(describe_file(file), layout, file.line_terminator, records_size, head,
+                            read_records(file, records_size - tail_size, tail_size));
+  }
+  return file;
 }
 
-std::optional<std::string> find_line_size_mismatch(const std::filesystem::path& path, const InputLayout& layout) {
-  // With fewer lines, random bytes would match too often.
-  constexpr std::size_t kMinLineCount = 4;
-  const std::string head = read_bytes(path, layout.header_bytes, kPartialRecordContextSize);
-  const std::optional<std::size_t> line_size = find_line_size(head);
-  if (!line_size || head.size() / *line_size < kMinLineCount || layout.record_size % *line_size == 0)
-    return std::nullopt;
-  return fmt::format(
-      "input file {0} has lines of {1} bytes, line end included, but record_size={2}; for one record per "
-      "line, use --record-size {1}",
-      path.string(), *line_size, layout.record_size);
+std::size_t InputStreamChecker::get_head_size(std::size_t record_size) {
+  return round_up(std::max(kMinHeadSize, 3 * record_size), record_size);
 }
 
-void warn_about_line_size(const std::filesystem::path& path, const InputLayout& layout) {
-  if (const std::optional<std::string> mismatch = find_line_size_mismatch(path, layout)) {
-    spdlog::warn("line_size_mismatch message={}", quote_log_value(*mismatch));
+InputStreamChecker::InputStreamChecker(std::string name, const InputLayout& layout, std::string_view header)
+    : name_(std::move(name)), layout_(layout), header_start_(header.substr(0, kMinHeadSize)) {}
+
+void InputStreamChecker::check_bytes(Bytes bytes) {
+  const std::string_view text = view_as_text(bytes);
+  if (text.empty()) return;
+  if (size_ == 0) {
+    head_ = text.substr(0, get_head_size(layout_.record_size));
+    line_terminator_ = inspect_head(name_, layout_, header_start_, head_);
   }
+  if (!line_terminator_.empty()) {
+    if (const auto index = find_unterminated_record(text, size_, layout_.record_size, line_terminator_)) {
+      const std::size_t start = std::max(*index * layout_.record_size, size_) - size_;
+      throw_unterminated_record(name_, layout_, *index, text.substr(start, get_head_size(layout_.record_size)));
+    }
+  }
+  size_ += text.size();
+  tail_ += text.substr(text.size() - std::min(text.size(), kPartialRecordContextSize));
+  tail_.erase(0, tail_.size() - std::min(tail_.size(), kPartialRecordContextSize));
+}
+
+std::string InputStreamChecker::finish() const {
+  return std::string(find_missing_terminator(name_, layout_, line_terminator_, size_, head_, tail_));
 }
 
 }  // namespace pipesort::record

@@ -2,10 +2,22 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <optional>
 #include <string>
+#include <string_view>
 
+#include "proto/dataset.pb.h"
+#include "util/buffer.h"
+#include "util/error.h"
+
+// Checks that a user's file or stream consists of fixed-size records. Errors name the input, the record, the values and
+// the likely cause.
 namespace pipesort::record {
+
+// The content of an input does not fit its layout. Another replica would not help.
+class InvalidRecordError : public InvalidInputError {
+ public:
+  using InvalidInputError::InvalidInputError;
+};
 
 // How records lie in a user's file.
 struct InputLayout {
@@ -13,19 +25,54 @@ struct InputLayout {
   // Bytes to skip at the start and at the end of each file.
   std::uint64_t header_bytes = 0;
   std::uint64_t trailer_bytes = 0;
+  pb::RecordFormat format = pb::auto_detect;
 };
 
-// Returns the number of records in the file at `path`, which has `file_size` bytes. Throws InvalidInputError, naming
-// the path, the values and the likely cause (a trailing newline, CRLF line ends, another record size), if it is not a
-// whole number. Reads the file only in that case.
-std::uint64_t count_input_records(const std::filesystem::path& path, std::uint64_t file_size,
-                                  const InputLayout& layout);
+// A regular file of records. Offsets count from the start of the file. Thread-safe.
+struct InputFile {
+  std::string path;
+  InputLayout layout;
+  std::uint64_t size = 0;
+  // Empty unless the records are lines.
+  std::string line_terminator;
 
-// Returns a warning if the file starts with lines of one size that the records would cut at varying offsets. A round
-// number of such lines passes count_input_records(). Reads at most kPartialRecordContextSize bytes.
-std::optional<std::string> find_line_size_mismatch(const std::filesystem::path& path, const InputLayout& layout);
+  std::uint64_t get_trailer_offset() const { return size - layout.trailer_bytes; }
+  std::uint64_t get_record_count() const;
 
-// Logs the result of find_line_size_mismatch(), if there is one.
-void warn_about_line_size(const std::filesystem::path& path, const InputLayout& layout);
+  // Fills the part of `records` that lies beyond get_trailer_offset(): the terminator that the last line may lack.
+  void add_missing_terminator(MutableBytes records, std::uint64_t offset) const;
+
+  // Throws InvalidRecordError if a line that ends in `records` lacks its terminator. Does nothing for binary records.
+  void check_lines(Bytes records, std::uint64_t offset) const;
+};
+
+// Reads the first bytes of the file at `path`, which has `size` bytes, and chooses its record format. Throws
+// InvalidInputError if they or the size do not fit `layout`, and IoError.
+InputFile inspect_input_file(const std::filesystem::path& path, std::uint64_t size, const InputLayout& layout);
+
+// Applies the same checks to a stream, whose bytes between header and trailer it must be given in order.
+class InputStreamChecker {
+ public:
+  // Returns the number of bytes that the first call of check_bytes() needs, unless the stream is shorter.
+  static std::size_t get_head_size(std::size_t record_size);
+
+  // `name` appears in errors.
+  InputStreamChecker(std::string name, const InputLayout& layout, std::string_view header);
+
+  // Throws InvalidRecordError.
+  void check_bytes(Bytes bytes);
+
+  // Returns the terminator that the last line lacks, if any. Throws InvalidRecordError for a partial record.
+  std::string finish() const;
+
+ private:
+  const std::string name_;
+  const InputLayout layout_;
+  const std::string header_start_;
+  std::string line_terminator_;
+  std::uint64_t size_ = 0;
+  std::string head_;
+  std::string tail_;
+};
 
 }  // namespace pipesort::record

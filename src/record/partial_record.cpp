@@ -5,6 +5,8 @@
 
 #include <vector>
 
+#include "record/text_lines.h"
+
 namespace pipesort::record {
 namespace {
 
@@ -23,16 +25,24 @@ std::vector<std::size_t> find_dividing_sizes(std::uint64_t data_size, std::size_
 
 std::string guess_cause(std::uint64_t data_size, std::size_t record_size, std::string_view head,
                         std::string_view tail) {
-  const std::optional<std::size_t> line_size = find_line_size(head);
-  if (line_size && *line_size != record_size && data_size % *line_size == 0) {
-    const bool has_crlf = head[*line_size - 2] == '\r';
-    return fmt::format("lines of {} bytes with {} line ends; try --record-size {}", *line_size,
-                       has_crlf ? "CRLF" : "LF", *line_size);
+  std::vector<std::string_view> extra_bytes;
+  if (head.starts_with(kUtf8ByteOrderMark)) {
+    extra_bytes.emplace_back("a UTF-8 byte order mark (BOM), which --header-bytes 3 skips");
   }
+  if (head.starts_with("\xFF\xFE") || head.starts_with("\xFE\xFF")) {
+    extra_bytes.emplace_back("a UTF-16 byte order mark (BOM)");
+  }
+  if (tail.ends_with(kEndOfFileCharacter)) {
+    extra_bytes.emplace_back("a final 0x1A (end-of-file character), which --trailer-bytes 1 skips");
+  }
+  if (!extra_bytes.empty()) return fmt::format("{}", fmt::join(extra_bytes, ", and "));
+  const std::optional<std::size_t> line_size = find_line_size(head);
+  if (line_size && *line_size != record_size && data_size % *line_size == 0)
+    return describe_line_size(head, *line_size);
   const std::uint64_t extra_size = data_size % record_size;
   if (extra_size == 1 && tail.ends_with('\n')) return "a trailing newline after the last record";
   if (extra_size == 2 && tail.ends_with("\r\n")) return "a trailing CRLF after the last record";
-  if (line_size == record_size) return "a truncated last line, a missing final newline, or a trailer";
+  if (line_size == record_size) return "a line of another size, a truncated last line, or a trailer";
   const std::vector<std::size_t> sizes = find_dividing_sizes(data_size, record_size);
   if (sizes.empty()) return "a truncated file, or a header or trailer";
   return fmt::format("a truncated file, a header or trailer, or another record size such as {}",
@@ -40,15 +50,6 @@ std::string guess_cause(std::uint64_t data_size, std::size_t record_size, std::s
 }
 
 }  // namespace
-
-std::optional<std::size_t> find_line_size(std::string_view head) {
-  const std::size_t first_end = head.find('\n');
-  if (first_end == std::string_view::npos || first_end == 0 || 2 * (first_end + 1) > head.size()) return std::nullopt;
-  for (std::size_t end = first_end; end < head.size(); end += first_end + 1) {
-    if (head[end] != '\n') return std::nullopt;
-  }
-  return first_end + 1;
-}
 
 std::string describe_partial_record(std::uint64_t data_size, std::size_t record_size, std::string_view head,
                                     std::string_view tail) {

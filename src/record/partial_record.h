@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -10,9 +9,6 @@ namespace pipesort::record {
 
 // The number of bytes from each end of the input that describe_partial_record() makes use of.
 inline constexpr std::size_t kPartialRecordContextSize = 4096;
-
-// Returns the size of the lines of `head`, line end included, if there are several and all have the same size.
-std::optional<std::size_t> find_line_size(std::string_view head);
 
 // Describes why input of `data_size` bytes is not a whole number of records, with the values and the likely cause.
 // `head` and `tail` are its first and last bytes; they may overlap or be empty, and never appear in the result.

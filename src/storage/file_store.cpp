@@ -13,13 +13,16 @@ namespace fs = std::filesystem;
 
 void verify_identity(const io::File& file, const pb::ImportedFile& imported) {
   const io::FileStatus status = file.get_status();
-  if (status.size == imported.size() && status.mtime_ns == imported.mtime_ns() && status.inode == imported.inode()) {
+  const std::int64_t ctime_ns = imported.has_ctime_ns() ? imported.ctime_ns() : status.ctime_ns;
+  if (status.size == imported.size() && status.mtime_ns == imported.mtime_ns() && status.ctime_ns == ctime_ns &&
+      status.inode == imported.inode()) {
     return;
   }
-  throw InputChangedError(
-      "imported file {} has changed: size={} mtime_ns={} inode={}, but at the import size={} mtime_ns={} inode={}",
-      imported.path(), status.size, status.mtime_ns, status.inode, imported.size(), imported.mtime_ns(),
-      imported.inode());
+  throw IoError(
+      "imported file {} has changed: size={} mtime_ns={} ctime_ns={} inode={}, but at the import size={} mtime_ns={} "
+      "ctime_ns={} inode={}",
+      imported.path(), status.size, status.mtime_ns, status.ctime_ns, status.inode, imported.size(),
+      imported.mtime_ns(), ctime_ns, imported.inode());
 }
 
 bool is_within_directory(const fs::path& path, const fs::path& directory) {
@@ -56,11 +59,11 @@ void FileStore::confirm_replica(const DataFileInfo& file, const pb::Replica& rep
     if (!directory.get_disk().is_usable()) {
       throw io::DiskFailedError("the disk has failed: {}", directory.get_disk().get_status().failure());
     }
+    if (directory.is_corrupt(file.file_id)) throw CorruptionError("an earlier read did not match its checksum");
     if (replica.has_imported()) {
       open_imported_file(replica.imported());
       return;
     }
-    if (directory.is_corrupt(file.file_id)) throw CorruptionError("an earlier read did not match its checksum");
     directory.open_data(file.dataset_id, file.file_id, file.record_count * file.record_size);
     directory.open_checksums(file.dataset_id, file.file_id);
   } catch (const Error&) {
@@ -88,6 +91,7 @@ pb::Replica FileStore::describe_imported_file(const fs::path& path, std::uint64_
   imported.set_offset(offset);
   imported.set_size(status.size);
   imported.set_mtime_ns(status.mtime_ns);
+  imported.set_ctime_ns(status.ctime_ns);
   imported.set_inode(status.inode);
   return replica;
 }

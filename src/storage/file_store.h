@@ -12,7 +12,7 @@
 
 namespace pipesort::storage {
 
-// Throws InputChangedError unless `file` has the size, modification time and inode that it had at the import.
+// Throws IoError unless `file` has the size, mtime, ctime and inode that it had at the import.
 void verify_identity(const io::File& file, const pb::ImportedFile& imported);
 
 // Returns whether `path` is `directory` or lies below it. Both must be absolute, with symbolic links resolved.
@@ -35,7 +35,7 @@ class FileStore {
   bool is_published(std::uint64_t dataset_id) const;
 
   // Returns normally if this worker can serve `replica` now: a managed file is complete and has the expected size on a
-  // usable disk; an imported file is unchanged. Reads no records. Throws BadReplicaError and InputChangedError.
+  // usable disk; an imported file is unchanged. Reads no records. Throws BadReplicaError.
   void confirm_replica(const DataFileInfo& file, const pb::Replica& replica) const;
 
   // Returns a replica that refers to the regular file at `path`, with symbolic links resolved, its identity, and the
@@ -53,8 +53,8 @@ class FileStore {
   void apply_command(const pb::DatasetCommand& command, Clock::time_point arrival_time = Clock::now(),
                      const std::stop_token& stop = {});
 
-  // Opens an imported replica read-only. Throws InputChangedError, InvalidInputError if it is not below an import root,
-  // and IoError.
+  // Opens an imported replica read-only. Throws InvalidInputError if it is not below an import root, and IoError, also
+  // if it has changed.
   std::shared_ptr<io::File> open_imported_file(const pb::ImportedFile& imported) const;
 
   // Throws InvalidInputError if `disk_index` is out of range.

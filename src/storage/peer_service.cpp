@@ -5,6 +5,7 @@
 #include <limits>
 #include <map>
 
+#include "record/input_validation.h"
 #include "record/sort_key.h"
 #include "storage/buffers.h"
 #include "storage/peer_protocol.h"
@@ -158,8 +159,8 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     try {
       RecordBlock block = read.wait(stop);
       call->reply(reply, slice_buffer(std::make_shared<Buffer>(std::move(block.buffer)), block.records));
-    } catch (const InputChangedError& error) {
-      reply.set_input_change(error.what());
+    } catch (const record::InvalidRecordError& error) {
+      reply.set_invalid_record(error.what());
       call->reply(reply);
     } catch (const BadReplicaError&) {
       // A reader remembers a bad checksum file, which a repair may replace.

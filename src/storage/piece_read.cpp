@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "record/input_validation.h"
 #include "storage/peer_client.h"
 #include "storage/peer_protocol.h"
 #include "util/wait.h"
@@ -42,7 +43,7 @@ Buffer PieceRead::wait_remote(const std::stop_token& stop) {
     throw UnavailableError("{}", error.what());
   }
   const auto reply = net::parse_message<pb::ReadFileReply>(response.body);
-  if (!reply.input_change().empty()) throw InputChangedError("{}", reply.input_change());
+  if (!reply.invalid_record().empty()) throw record::InvalidRecordError("{}", reply.invalid_record());
   if (response.payload.size() != expected_size_) {
     throw UnavailableError("{} sent size={}, expected {}", address_, response.payload.size(), expected_size_);
   }

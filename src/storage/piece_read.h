@@ -21,7 +21,7 @@ class PieceRead {
   ~PieceRead() { stop_source_.request_stop(); }
 
   // Returns the buffer with the records at its start. Call it once. Throws BadReplicaError for a local replica,
-  // UnavailableError for a remote one, InputChangedError and CancelledError.
+  // UnavailableError for a remote one, InvalidRecordError and CancelledError.
   Buffer wait(const std::stop_token& stop) { return remote_response_.valid() ? wait_remote(stop) : wait_local(stop); }
 
   // Empty for a local replica.

@@ -3,6 +3,7 @@
 #include <mutex>
 #include <optional>
 
+#include "record/input_validation.h"
 #include "storage/block_checksums.h"
 #include "storage/buffers.h"
 #include "storage/file_store.h"
@@ -20,6 +21,12 @@ io::DiskRequest make_read_request(std::shared_ptr<io::File> file, std::uint64_t 
           .offset = offset,
           .spans = {{buffer->data(), round_up(size, kIoAlignment)}},
           .memory_owner = buffer};
+}
+
+record::InputFile describe_lines(const pb::ImportedFile& imported, std::size_t record_size) {
+  const pb::LineLayout& lines = imported.lines();
+  return {
+      imported.path(), {record_size, lines.header_bytes(), lines.trailer_bytes()}, imported.size(), lines.terminator()};
 }
 
 }  // namespace
@@ -85,6 +92,8 @@ struct PendingRead::State {
   void translate_errors(Function function) const {
     try {
       function();
+    } catch (const record::InvalidRecordError& error) {
+      throw record::InvalidRecordError("worker {}: {}", source->replica.worker(), error.what());
     } catch (const CorruptionError&) {
       source->get_directory().mark_corrupt(source->info.file_id);
       rethrow_as_replica_error(source->info, source->replica);
@@ -94,8 +103,12 @@ struct PendingRead::State {
   }
 
   void wait_for_transfer(const std::stop_token& stop) {
-    const std::size_t transferred_size = future.wait(stop);
+    std::size_t transferred_size = future.wait(stop);
     if (source->replica.has_imported()) verify_identity(*file, source->replica.imported());
+    if (lines && read_offset + transferred_size >= lines->get_trailer_offset()) {
+      lines->add_missing_terminator({buffer->data(), read_size}, read_offset);
+      transferred_size = read_size;
+    }
     if (transferred_size < read_size) {
       throw CorruptionError("{} ends at offset={}, expected at least {}", file->get_path().string(),
                             read_offset + transferred_size, read_offset + read_size);
@@ -104,10 +117,21 @@ struct PendingRead::State {
     file.reset();
   }
 
+  void visit_lines(const record::InputFile& input, const std::function<void(Bytes records)>& visit) const {
+    const std::size_t max_size = round_up(kChecksumBlockSize, input.layout.record_size);
+    for (std::size_t start = 0; start < records.size(); start += max_size) {
+      const Bytes piece = records.subspan(start, std::min(max_size, records.size() - start));
+      translate_errors([&] { input.check_lines(piece, read_offset + (piece.data() - buffer->data())); });
+      visit(piece);
+    }
+  }
+
   std::shared_ptr<ReplicaReader::Source> source;
   std::shared_ptr<io::File> file;
   std::shared_ptr<Buffer> buffer;
   bool has_checksums = false;
+  // Present for an imported file of lines.
+  std::optional<record::InputFile> lines;
   // Set by wait_for_transfer(), and owned by `source`.
   const pb::ChecksumFile* checksums = nullptr;
   // The bytes of the file that have to arrive in `buffer`. They enclose `records`.
@@ -131,6 +155,7 @@ void PendingRead::wait_for_disk(const std::stop_token& stop) const {
 
 void PendingRead::visit_records(const std::function<void(Bytes records)>& visit) const {
   const State& state = *state_;
+  if (state.lines) return state.visit_lines(*state.lines, visit);
   if (!state.has_checksums) return visit(state.records);
   Bytes remaining = state.records;
   for (std::size_t start = 0; start < state.read_size; start += kChecksumBlockSize) {
@@ -157,6 +182,8 @@ PendingRead ReplicaReader::read(std::uint64_t first_record, std::uint64_t record
   auto state = std::make_shared<PendingRead::State>();
   state->source = source_;
   state->has_checksums = mode == ReadMode::kVerified && !source_->replica.has_imported();
+  if (source_->replica.imported().has_lines())
+    state->lines = describe_lines(source_->replica.imported(), info.record_size);
   const std::uint64_t start = source_->replica.imported().offset() + first_record * info.record_size;
   const std::uint64_t end = start + record_count * info.record_size;
   state->read_offset = round_down(start, state->has_checksums ? kChecksumBlockSize : kIoAlignment);

@@ -38,15 +38,16 @@ class PendingRead {
   PendingRead() = default;
   explicit PendingRead(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
-  // Waits for the disk, then verifies checksums or the imported file's identity on the calling thread. Call it once.
-  // Throws BadReplicaError, InputChangedError and CancelledError.
+  // Waits for the disk, then verifies checksums, or an imported file's identity and lines, on the calling thread. Call
+  // it once. Throws BadReplicaError, InvalidRecordError and CancelledError.
   RecordBlock wait(const std::stop_token& stop);
 
-  // The first half of wait(): all but the verification of checksums.
+  // The first half of wait(): all but the verification of checksums and lines.
   void wait_for_disk(const std::stop_token& stop) const;
 
   // The second half, for a caller that reads all records: passes them to `visit` in order, each piece directly after
-  // its checksum has been verified, while it is in the CPU cache. Requires wait_for_disk(). Throws BadReplicaError.
+  // its checksum has been verified, while it is in the CPU cache. Requires wait_for_disk(). Throws BadReplicaError and
+  // InvalidRecordError.
   void visit_records(const std::function<void(Bytes records)>& visit) const;
 
  private:

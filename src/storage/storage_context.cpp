@@ -21,8 +21,6 @@ std::vector<ReplicaTarget> get_replica_targets(const pb::DataFile& file, const W
 void rethrow_as_replica_error(const DataFileInfo& file, const pb::Replica& replica) {
   try {
     throw;
-  } catch (const InputChangedError& error) {
-    throw InputChangedError("worker {}: {}", replica.worker(), error.what());
   } catch (const CancelledError&) {
     throw;
   } catch (const Error& error) {

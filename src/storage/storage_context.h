@@ -57,7 +57,7 @@ struct ReplicaTarget {
 // Returns a target for each replica of `file` whose worker is in `addresses`.
 std::vector<ReplicaTarget> get_replica_targets(const pb::DataFile& file, const WorkerAddresses& addresses);
 
-// This worker's replica of a file is missing, corrupt or on a failed disk. Another replica may be usable.
+// This worker's replica of a file is missing, corrupt, changed or on a failed disk. Another replica may be usable.
 class BadReplicaError : public Error {
  public:
   BadReplicaError(std::uint64_t file_id, const std::string& message)
@@ -71,8 +71,5 @@ class BadReplicaError : public Error {
 
 // Rethrows the exception being handled. A failure of the replica becomes a BadReplicaError that names it.
 [[noreturn]] void rethrow_as_replica_error(const DataFileInfo& file, const pb::Replica& replica);
-
-// An imported file was modified or replaced after the import. The job must fail.
-using InputChangedError = CodedError<ErrorCode::kFailed, struct InputChangedErrorTag>;
 
 }  // namespace pipesort::storage

@@ -5,7 +5,6 @@
 #include <array>
 
 #include "util/error.h"
-#include "util/file_descriptor.h"
 #include "util/random_id.h"
 
 namespace pipesort {
@@ -13,15 +12,6 @@ namespace {
 
 [[noreturn]] void throw_io_error(std::string_view operation, const std::filesystem::path& path) {
   throw IoError("cannot {} {}: {}", operation, path.string(), describe_errno());
-}
-
-void write_and_sync(const FileDescriptor& file, const std::filesystem::path& path, std::string_view contents) {
-  while (!contents.empty()) {
-    const ssize_t written_bytes = TEMP_FAILURE_RETRY(::write(file.get(), contents.data(), contents.size()));
-    if (written_bytes < 0) throw_io_error("write", path);
-    contents.remove_prefix(static_cast<std::size_t>(written_bytes));
-  }
-  if (::fsync(file.get()) != 0) throw_io_error("sync", path);
 }
 
 }  // namespace
@@ -39,12 +29,37 @@ std::string read_small_file(const std::filesystem::path& path) {
   }
 }
 
+std::string read_file_range(const std::filesystem::path& path, std::uint64_t offset, std::size_t size) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (!file) throw_io_error("open", path);
+  std::string bytes(size, '\0');
+  std::size_t filled_size = 0;
+  while (filled_size < size) {
+    const ssize_t read_bytes = TEMP_FAILURE_RETRY(
+        ::pread(file.get(), bytes.data() + filled_size, size - filled_size, static_cast<off_t>(offset + filled_size)));
+    if (read_bytes < 0) throw_io_error("read", path);
+    if (read_bytes == 0) break;
+    filled_size += static_cast<std::size_t>(read_bytes);
+  }
+  bytes.resize(filled_size);
+  return bytes;
+}
+
+void write_fully(const FileDescriptor& file, const std::filesystem::path& path, std::string_view contents) {
+  while (!contents.empty()) {
+    const ssize_t written_bytes = TEMP_FAILURE_RETRY(::write(file.get(), contents.data(), contents.size()));
+    if (written_bytes < 0) throw_io_error("write", path);
+    contents.remove_prefix(static_cast<std::size_t>(written_bytes));
+  }
+}
+
 void write_file_atomically(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
   const std::filesystem::path temporary_path = path.parent_path() / ("." + format_id(generate_random_id()) + ".tmp");
   const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!file) throw_io_error("create", path);
   try {
-    write_and_sync(file, path, contents);
+    write_fully(file, path, contents);
+    if (::fsync(file.get()) != 0) throw_io_error("sync", path);
     if (::rename(temporary_path.c_str(), path.c_str()) != 0) throw_io_error("replace", path);
   } catch (const IoError&) {
     ::unlink(temporary_path.c_str());

@@ -8,14 +8,6 @@ from harness.program import EXIT_INVALID_INPUT, EXIT_UNAVAILABLE, run_pipesort
 LINE = b"x" * 99 + b"\r\n"
 
 
-def test_lines_that_divide_into_records_by_chance_give_a_warning(cluster, tmp_path):
-    path = cluster.write_import_file(0, 0, "lines", LINE * 100)
-    for arguments in (["import", "a", "--glob", "lines"], ["put", "b", path], ["sort-file", path, tmp_path / "output"]):
-        assert "use --record-size 101" in cluster.run(*arguments).stderr
-    for arguments in (["import", "c", "--glob", "lines"], ["put", "d", path]):
-        assert "line_size_mismatch" not in cluster.run(*arguments, "--record-size", 101).stderr
-
-
 def test_sort_file_names_the_cause_of_a_partial_record(tmp_path):
     (tmp_path / "input").write_bytes(LINE * 7)
     result = run_pipesort("sort-file", tmp_path / "input", tmp_path / "output", expected_exit_code=EXIT_INVALID_INPUT)

@@ -1,11 +1,12 @@
 """sort-file, the engine without a cluster."""
 
 import os
+import shutil
 import signal
 
 import pytest
 
-from harness.program import EXIT_CANCELLED, EXIT_INVALID_INPUT, Invocation, run_pipesort
+from harness.program import EXIT_CANCELLED, EXIT_INVALID_INPUT, EXIT_REFUSED, Invocation, run_pipesort
 from harness.records import (
     assert_same_records,
     compute_checksum,
@@ -71,3 +72,46 @@ def test_interrupt_leaves_nothing(tmp_path, signal_number, exit_code):
     invocation.process.send_signal(signal_number)
     invocation.wait(expected_exit_code=exit_code)
     assert os.listdir(tmp_path) == ["input"]
+
+
+def test_header_and_trailer_are_skipped(tmp_path):
+    data = make_records_with_ties(50_000)
+    (tmp_path / "input").write_bytes(b"H" * 4099 + data + b"END")
+    run_pipesort("sort-file", tmp_path / "input", tmp_path / "output", "--header-bytes", 4099, "--trailer-bytes", 3)
+    assert_same_records((tmp_path / "output").read_bytes(), sort_records(data))
+
+
+@pytest.mark.parametrize("target_exists", [True, False])
+def test_output_link_keeps_pointing_to_the_result(tmp_path, target_exists):
+    data = make_records(100)
+    (tmp_path / "input").write_bytes(data)
+    target_path = tmp_path / "results" / "today"
+    target_path.parent.mkdir()
+    if target_exists:
+        target_path.write_bytes(b"stale")
+    (tmp_path / "link").symlink_to("results/today")
+    run_pipesort("sort-file", tmp_path / "input", tmp_path / "link")
+    assert (tmp_path / "link").is_symlink()
+    assert target_path.read_bytes() == sort_records(data)
+
+
+@pytest.mark.parametrize("output_name", ["-", "/dev/stdout"])
+def test_output_may_be_stdout(tmp_path, monkeypatch, output_name):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    data = make_records_with_ties(300_000)
+    (tmp_path / "input").write_bytes(data)
+    assert_same_records(run_pipesort("sort-file", "input", output_name, "--memory", "32MiB").stdout, sort_records(data))
+    run_pipesort("sort-file", "input", output_name, "--json", expected_exit_code=EXIT_INVALID_INPUT)
+    with open("input", "ab") as input_file:
+        Invocation(["sort-file", "input", output_name], stdout=input_file).wait(expected_exit_code=EXIT_INVALID_INPUT)
+    assert os.listdir(tmp_path) == ["input"]
+
+
+def test_lack_of_space_for_runs_is_refused_at_the_start(tmp_path):
+    # A sparse input that is larger than the temp directory's file system, with an output that needs no space.
+    input_path = tmp_path / "input"
+    input_path.touch()
+    os.truncate(input_path, shutil.disk_usage("/dev/shm").total * 2 // 100 * 100)
+    arguments = ["sort-file", input_path, "/dev/null", "--temp-directory", "/dev/shm"]
+    assert "temp directory /dev/shm" in run_pipesort(*arguments, expected_exit_code=EXIT_REFUSED).stderr

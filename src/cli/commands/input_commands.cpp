@@ -1,4 +1,5 @@
 #include "cli/commands/commands.h"
+#include "cli/input_options.h"
 #include "cli/job_runner.h"
 #include "cli/progress_line.h"
 #include "client/upload.h"
@@ -11,6 +12,8 @@ namespace pipesort::cli {
 namespace {
 
 constexpr const char* kDefaultReplicaCount = "2, or 1 on a single node";
+constexpr const char* kExpectRecordsHelp = "Fail unless the files hold N records";
+constexpr const char* kExpectFilesHelp = "Fail unless there are N files, none of them empty";
 
 template <typename Request>
 void add_new_dataset_options(Command command, Request& request, const std::string& default_replica_count) {
@@ -55,10 +58,9 @@ void add_put_command(Context& context, Command root) {
   const auto options = std::make_shared<client::UploadOptions>();
   add_new_dataset_options(command, *options->request.mutable_put(), kDefaultReplicaCount);
   command.add_strings("PATH", "", "Files, directories, or - for stdin, in input order", options->paths).require();
-  command.add_option("--header-bytes", "SIZE", "Skip this much at the start of each file", options->header_bytes,
-                     parse_size);
-  command.add_option("--trailer-bytes", "SIZE", "Skip this much at the end of each file", options->trailer_bytes,
-                     parse_size);
+  add_layout_options(command, *options);
+  command.add_option("--expect-records", "N", kExpectRecordsHelp, options->expected_record_count, parse_count);
+  command.add_option("--expect-files", "N", kExpectFilesHelp, options->expected_file_count, parse_count);
   add_job_options(command, options->request);
   command.set_action(
       [&context, options] { report_job(context, follow_job(context, upload_with_progress(context, *options))); });
@@ -73,18 +75,17 @@ void add_import_command(Context& context, Command root) {
   command
       .add_string("--glob", "PATTERN", "A relative pattern is matched under every import root", *request.mutable_glob())
       .require();
-  command.add_option("--expect-records", "N", "Fail unless the files hold N records",
+  command.add_option("--expect-records", "N", kExpectRecordsHelp,
                      [&request](const std::string& value) { request.set_expected_record_count(parse_count(value)); });
-  command.add_option("--expect-files", "N", "Fail unless N files match",
+  command.add_option("--expect-files", "N", kExpectFilesHelp,
                      [&request](const std::string& value) { request.set_expected_file_count(parse_count(value)); });
-  command.add_option("--header-bytes", "SIZE", "Skip this much at the start of each file",
-                     [&request](const std::string& value) { request.set_header_bytes(parse_size(value)); });
-  command.add_option("--trailer-bytes", "SIZE", "Skip this much at the end of each file",
-                     [&request](const std::string& value) { request.set_trailer_bytes(parse_size(value)); });
+  add_layout_options(command, std::bind_front(&pb::ImportRequest::set_header_bytes, &request),
+                     std::bind_front(&pb::ImportRequest::set_trailer_bytes, &request),
+                     std::bind_front(&pb::ImportRequest::set_record_format, &request));
   const Option shared = command.add_flag("--shared", "All workers see the same files, and divide them",
                                          [&request] { request.set_mode(pb::ImportRequest::shared); });
   command
-      .add_flag("--mirrored", "Files with the same path below an import root are copies of each other",
+      .add_flag("--mirrored", "Files with the same path below an import root are copies; reads and compares them",
                 [&request] { request.set_mode(pb::ImportRequest::mirrored); })
       .exclude(shared);
   command

@@ -1,8 +1,10 @@
 #include "cli/commands/commands.h"
+#include "cli/input_options.h"
 #include "cli/job_runner.h"
 #include "cli/progress_line.h"
 #include "cli/text_output.h"
 #include "sort/file/file_sort.h"
+#include "sort/file/file_targets.h"
 #include "util/cpu_count.h"
 #include "util/error.h"
 #include "util/json.h"
@@ -63,7 +65,12 @@ sort::FileSortResult sort_file_with_progress(Context& context, sort::FileSortOpt
 void run_sort_file(Context& context, const SortFileArguments& arguments) {
   sort::FileSortOptions options = arguments.options;
   if (!arguments.key.empty()) options.key = record::SortKeyFormat(options.record_size, arguments.key).get_fields();
+  const bool uses_stdout = sort::is_standard_output(options.output_path);
+  if (uses_stdout && context.is_json()) {
+    throw InvalidInputError("--json and OUTPUT={} both need stdout", options.output_path.string());
+  }
   const sort::FileSortResult result = sort_file_with_progress(context, options);
+  if (uses_stdout) return;
   context.print_result(format_json(Json{{"state", "succeeded"},
                                         {"record_count", result.tally.record_count},
                                         {"checksum", result.tally.format_checksum()},
@@ -84,10 +91,13 @@ void add_sort_file_command(Context& context, Command root) {
   sort::FileSortOptions& options = arguments->options;
   options.thread_count = std::min(get_cpu_count(), kMaxDefaultThreadCount);
   command.add_option("INPUT", "", "File of records", options.input_path, parse_nonempty_string).require();
-  command.add_option("OUTPUT", "", "Appears atomically; must not be INPUT", options.output_path, parse_nonempty_string)
+  command
+      .add_option("OUTPUT", "", "Appears atomically; must not be INPUT; - is stdout", options.output_path,
+                  parse_nonempty_string)
       .require();
   command.add_option("--record-size", "SIZE", "Bytes per record, up to 1MiB (default: 100)", options.record_size,
                      parse_record_size);
+  add_layout_options(command, options);
   add_key_option(command, arguments->key);
   command.add_option("--memory", "SIZE", "Limit for the whole process (default: 256MiB)", options.memory_bytes,
                      parse_size);
@@ -95,7 +105,8 @@ void add_sort_file_command(Context& context, Command root) {
                      parse_thread_count);
   command
       .add_option(
-          "--temp-directory", "DIR", "Directory for runs, one per disk; repeatable (default: that of OUTPUT)",
+          "--temp-directory", "DIR",
+          "Directory for runs, one per disk; repeatable (default: that of OUTPUT, or $TMPDIR)",
           [&options](const std::string& value) { options.temp_directories.emplace_back(parse_nonempty_string(value)); })
       .allow_repeats();
   command.set_action([&context, arguments] { run_sort_file(context, *arguments); });

@@ -2,9 +2,11 @@
 
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/import_layout.h"
+#include "coordinator/jobs/mirror_comparison.h"
 #include "coordinator/jobs/pre_commit.h"
 #include "coordinator/jobs/worker_selection.h"
 #include "record/sort_key.h"
+#include "storage/input_selection.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -21,6 +23,9 @@ class ImportJob final : public Job {
     if (!pb::ImportRequest::Mode_IsValid(request_.mode())) {
       throw InvalidInputError("import has unknown mode={}", static_cast<int>(request_.mode()));
     }
+    if (!pb::RecordFormat_IsValid(request_.record_format())) {
+      throw InvalidInputError("import has unknown record_format={}", static_cast<int>(request_.record_format()));
+    }
   }
 
   void start() override {
@@ -35,6 +40,7 @@ class ImportJob final : public Job {
       task.set_glob(request_.glob());
       task.set_header_bytes(request_.header_bytes());
       task.set_trailer_bytes(request_.trailer_bytes());
+      task.set_record_format(request_.record_format());
     }
     context_.set_phase("list");
     tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) { register_files(outcomes); });
@@ -43,17 +49,21 @@ class ImportJob final : public Job {
   void fill_status(pb::JobStatus& status) const override {
     status.set_progress(pre_commit_.get_copy_progress());
     status.set_record_count(record_count_);
+    *status.mutable_skipped() = skipped_;
   }
 
  private:
-  // A worker that is down is addressed too, because its files would otherwise be left out silently. Only a drained one
-  // is exempt, and none is needed for a shared file system.
+  // A worker that is down is addressed too, because its files would otherwise be left out silently. A drained one may
+  // still have received files, so it is exempt only if a count proves the input complete. A shared file system needs
+  // none.
   std::vector<std::string> list_addressed_workers() const {
     const WorkerMap& workers = context_.get_workers();
     std::vector<std::string> names(request_.workers().begin(), request_.workers().end());
+    const bool has_expected_count = request_.has_expected_file_count() || request_.has_expected_record_count();
     if (names.empty()) {
       for (const auto& [name, worker] : workers) {
-        const bool is_optional = worker.is_draining || request_.mode() == pb::ImportRequest::shared;
+        const bool is_optional =
+            (worker.is_draining && has_expected_count) || request_.mode() == pb::ImportRequest::shared;
         if (worker.is_live || !is_optional) names.push_back(name);
       }
     }
@@ -61,71 +71,85 @@ class ImportJob final : public Job {
     for (const std::string& name : names) {
       if (!workers.contains(name)) throw InvalidInputError("import addresses unknown worker {}", name);
       if (!workers.at(name).is_live) {
-        throw Error(ErrorCode::kFailed,
-                    "import needs an answer from every addressed worker, but worker {0} is down; start it, or run "
-                    "'pipesort nodes drain {0}' to import without its files",
-                    name);
+        throw Error(
+            ErrorCode::kFailed,
+            "import needs an answer from every addressed worker, but worker {0} is down; start it, or to import "
+            "without its files, {1}pass --expect-files or --expect-records",
+            name, workers.at(name).is_draining ? "" : fmt::format("run 'pipesort nodes drain {}' and ", name));
       }
     }
     return names;
   }
 
-  void register_files(const TaskOutcomes& outcomes) {
+  static void require_all_answers(const TaskOutcomes& outcomes) {
     if (const std::string failure = describe_first_failure(outcomes); !failure.empty()) {
       throw Error(ErrorCode::kFailed, "import needs an answer from every addressed worker: {}", failure);
     }
+  }
+
+  void register_files(const TaskOutcomes& outcomes) {
+    require_all_answers(outcomes);
     ImportListings listings;
-    std::string line_size_mismatch;
     for (const auto& [worker, outcome] : outcomes) {
-      const auto& files = outcome.report.dataset_result().listed_files();
-      listings[worker].assign(files.begin(), files.end());
-      if (const std::string& mismatch = outcome.report.dataset_result().line_size_mismatch(); !mismatch.empty()) {
-        line_size_mismatch = fmt::format("worker {}: {}", worker, mismatch);
+      const pb::DatasetTaskResult& result = outcome.report.dataset_result();
+      listings[worker].assign(result.listed_files().begin(), result.listed_files().end());
+      if (request_.mode() != pb::ImportRequest::shared || listings.size() == 1) {
+        storage::merge_skipped_paths(skipped_, result.skipped(), worker + ":");
       }
     }
-    if (!line_size_mismatch.empty()) context_.add_event("line_size_mismatch", line_size_mismatch);
     const std::vector<ImportSource> sources = resolve_import_sources(request_.mode(), listings, context_.get_workers());
     validate_sources(sources, listings.size());
-    pb::Manifest manifest = lay_out_import(request_, sources, listings.size(), context_.get_workers(),
-                                           [this] { return context_.generate_id(); });
-    record_count_ = manifest.header().tally().record_count();
+    manifest_ = lay_out_import(request_, sources, listings.size(), context_.get_workers(),
+                               [this] { return context_.generate_id(); });
+    record_count_ = manifest_.header().tally().record_count();
     context_.add_event("files_listed", fmt::format("file_count={} record_count={}", sources.size(), record_count_));
-    pre_commit_.start(std::move(manifest),
+    if (request_.mode() != pb::ImportRequest::mirrored) return start_commit();
+    context_.set_phase("compare");
+    tasks_.run(plan_mirror_scans(manifest_), [this](const TaskOutcomes& scans) {
+      require_all_answers(scans);
+      compare_mirrors(manifest_, scans);
+      start_commit();
+    });
+  }
+
+  void start_commit() {
+    pre_commit_.start(std::move(manifest_),
                       [this](PreCommitResult result) { publish_or_fail(context_, std::move(result)); });
   }
 
   void validate_sources(const std::vector<ImportSource>& sources, std::size_t worker_count) const {
     if (sources.empty()) {
-      throw InvalidInputError("glob={} matches no file below the import roots of worker_count={} workers",
-                              request_.glob(), worker_count);
+      throw InvalidInputError("glob={} matches no file below the import roots of worker_count={} workers{}",
+                              request_.glob(), worker_count,
+                              skipped_.path_count() > 0 ? "; " + storage::describe_skipped_paths(skipped_) : "");
     }
     if (sources.size() > kMaxDatasetFileCount) {
       throw InvalidInputError("glob={} matches file_count={} files, above max_file_count={}", request_.glob(),
                               sources.size(), kMaxDatasetFileCount);
     }
-    if (request_.has_expected_file_count() && request_.expected_file_count() != sources.size()) {
-      throw InvalidInputError("glob={} matches file_count={} files, but expected_file_count={}", request_.glob(),
-                              sources.size(), request_.expected_file_count());
+    storage::InputCounts counts;
+    for (const ImportSource& source : sources) {
+      const pb::Replica& holder = source.holders.front();
+      counts.add_file(holder.worker() + ":" + holder.imported().path(), source.record_count);
     }
-    Uint128 record_count = 0;
-    for (const ImportSource& source : sources) record_count += source.record_count;
-    if (record_count > record::kMaxRecordCount) {
+    if (counts.record_count > record::kMaxRecordCount) {
       throw InvalidInputError("glob={} matches record_count={} records, above max_record_count={}", request_.glob(),
-                              record_count, record::kMaxRecordCount);
+                              counts.record_count, record::kMaxRecordCount);
     }
-    if (request_.has_expected_record_count() && request_.expected_record_count() != record_count) {
-      throw InvalidInputError(
-          "glob={} matches record_count={} records in file_count={} files, but "
-          "expected_record_count={}",
-          request_.glob(), record_count, sources.size(), request_.expected_record_count());
-    }
+    storage::InputExpectation expectation{.allows_empty_files = request_.allow_empty()};
+    if (request_.has_expected_file_count()) expectation.file_count = request_.expected_file_count();
+    if (request_.has_expected_record_count()) expectation.record_count = request_.expected_record_count();
+    storage::validate_input_counts(fmt::format("glob={} matches", request_.glob()), counts, expectation, skipped_);
   }
 
   pb::ImportRequest request_;
   JobContext& context_;
   TaskGroup tasks_;
   PreCommit pre_commit_;
+  // Until the commit starts.
+  pb::Manifest manifest_;
   std::uint64_t record_count_ = 0;
+  pb::SkippedPaths skipped_;
 };
 
 }  // namespace

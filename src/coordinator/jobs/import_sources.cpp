@@ -23,7 +23,7 @@ class DuplicateDetector {
   // `listed` must outlive the detector. Throws InvalidInputError for a duplicate.
   void add(const std::string& worker, const std::string& host, const pb::ListedFile& listed) {
     const pb::ImportedFile& file = listed.file();
-    std::vector<Entry>& entries = entries_[{file.inode(), file.size(), file.mtime_ns(), listed.ctime_ns()}];
+    std::vector<Entry>& entries = entries_[{file.inode(), file.size(), file.mtime_ns(), file.ctime_ns()}];
     for (const Entry& entry : entries) {
       // Device IDs of a network file system differ between hosts.
       const bool is_same_file = entry.host == host ? entry.listed->device_id() == listed.device_id()

@@ -5,6 +5,7 @@
 #include "coordinator/jobs/pre_commit.h"
 #include "coordinator/jobs/worker_selection.h"
 #include "record/sort_key.h"
+#include "storage/input_selection.h"
 #include "util/numeric.h"
 #include "util/random_id.h"
 
@@ -123,6 +124,7 @@ class PutJob final : public Job {
     if (is_committing_) return;
     validate_commit(request);
     is_committing_ = true;
+    storage::merge_skipped_paths(skipped_, request.skipped(), "");
     *header_.mutable_tally() = request.tally();
     header_.set_has_checksum(true);
     pb::Manifest manifest;
@@ -140,6 +142,7 @@ class PutJob final : public Job {
   void fill_status(pb::JobStatus& status) const override {
     status.set_progress(get_progress(allocated_bytes_, request_.expected_bytes()));
     fill_dataset_status(header_, status);
+    *status.mutable_skipped() = skipped_;
   }
 
  private:
@@ -221,6 +224,7 @@ class PutJob final : public Job {
   pb::DatasetHeader header_;
   DiskIdSet full_disks_;
   UnwrittenSpace unwritten_space_;
+  pb::SkippedPaths skipped_;
   std::uint64_t file_count_ = 0;
   std::uint64_t allocated_bytes_ = 0;
   double last_request_seconds_ = 0;

@@ -32,14 +32,17 @@ record::Tally FileScanner::scan(const std::stop_token& stop) {
 
 std::optional<FileScanner::Chunk> FileScanner::submit_next_read(const std::stop_token& stop) {
   const std::uint64_t first_ordinal = next_ordinal_.fetch_add(options_.chunk_record_count);
-  if (first_ordinal >= options_.record_count) return std::nullopt;
-  const std::uint64_t offset = first_ordinal * options_.record_size;
-  const std::size_t size = std::min<std::uint64_t>(options_.chunk_record_count, options_.record_count - first_ordinal) *
-                           options_.record_size;
+  const std::uint64_t record_count = options_.content.get_record_count();
+  if (first_ordinal >= record_count) return std::nullopt;
+  const record::InputLayout& layout = options_.content.layout;
+  const std::uint64_t offset = layout.header_bytes + first_ordinal * layout.record_size;
+  const std::size_t size =
+      std::min<std::uint64_t>(options_.chunk_record_count, record_count - first_ordinal) * layout.record_size;
   const std::size_t head_size = offset % kIoAlignment;
   const auto buffer = std::make_shared<Buffer>(buffers_->acquire(stop));
   return Chunk{.first_ordinal = first_ordinal,
                .buffer = buffer,
+               .offset = offset,
                .records = buffer->get_bytes().subspan(head_size, size),
                .read = disk_.submit({.file = options_.file,
                                      .offset = offset - head_size,
@@ -49,17 +52,20 @@ std::optional<FileScanner::Chunk> FileScanner::submit_next_read(const std::stop_
 }
 
 record::Tally FileScanner::tag_chunk(const Chunk& chunk, Buffer& tagged_records, const std::stop_token& stop) const {
-  const std::size_t record_size = options_.record_size;
-  if (chunk.buffer->data() + chunk.read.wait(stop) < chunk.records.data() + chunk.records.size()) {
-    throw IoError("input file {} shrank while it was read, near offset={}", options_.file->get_path().string(),
-                  chunk.first_ordinal * record_size);
+  const record::InputFile& content = options_.content;
+  const std::size_t record_size = content.layout.record_size;
+  const std::uint64_t read_end = round_down(chunk.offset, kIoAlignment) + chunk.read.wait(stop);
+  if (read_end < std::min(chunk.offset + chunk.records.size(), content.get_trailer_offset())) {
+    throw IoError("input file {} shrank while it was read, near offset={}", content.path, chunk.offset);
   }
+  content.add_missing_terminator(chunk.records, chunk.offset);
   record::Tally tally;
   std::byte* destination = tagged_records.data();
   for (Bytes records = chunk.records; !records.empty();) {
     const Bytes segment = records.first(std::min<std::size_t>(records.size(), round_up(kSegmentBytes, record_size)));
     const std::uint64_t first_ordinal = chunk.first_ordinal + tally.record_count;
     tally.add_consecutive(segment, record_size, first_ordinal);
+    content.check_lines(segment, chunk.offset + (segment.data() - chunk.records.data()));
     destination = record::tag_records(segment, record_size, first_ordinal, destination);
     records = records.subspan(segment.size());
   }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "io/disk.h"
+#include "record/input_validation.h"
 #include "sort/merge/run_store.h"
 #include "util/buffer_pool.h"
 
@@ -18,8 +19,7 @@ class FileScanner {
 
   struct Options {
     std::shared_ptr<io::File> file;
-    std::size_t record_size = 0;
-    std::uint64_t record_count = 0;
+    record::InputFile content;
     std::size_t chunk_record_count = 0;
     // Called with the number of records in each chunk that has been added, from any thread.
     std::function<void(std::uint64_t)> report_chunk;
@@ -31,14 +31,17 @@ class FileScanner {
       : options_(std::move(options)), disk_(disk), buffers_(std::move(buffers)), store_(store) {}
 
   // Processes chunks until none is left, and returns their tally. Several threads may call it at once, if the pool has
-  // kBuffersPerThread buffers for each. Throws IoError, CancelledError, and the errors of the store.
+  // kBuffersPerThread buffers for each. Throws IoError, InvalidRecordError, CancelledError, and the errors of the
+  // store.
   record::Tally scan(const std::stop_token& stop);
 
  private:
   struct Chunk {
     std::uint64_t first_ordinal = 0;
     std::shared_ptr<Buffer> buffer;
-    Bytes records;
+    // Of `records`, in the file.
+    std::uint64_t offset = 0;
+    MutableBytes records;
     io::DiskFuture read;
   };
 

@@ -5,8 +5,11 @@
 #include "io/disk_set.h"
 #include "record/input_validation.h"
 #include "sort/file/file_scanner.h"
+#include "sort/file/file_targets.h"
 #include "sort/file/output_file.h"
+#include "sort/file/output_stream.h"
 #include "sort/merge/run_store.h"
+#include "sort/runs/block.h"
 #include "util/thread_group.h"
 
 namespace pipesort::sort {
@@ -61,56 +64,33 @@ MemoryPlan plan_memory(const FileSortOptions& options, const record::SortKeyForm
   return plan;
 }
 
-void validate_directory(const fs::path& directory, std::string_view role) {
-  std::error_code error;
-  if (!fs::is_directory(directory, error))
-    throw InvalidInputError("{} {} is not a directory", role, directory.string());
-  io::File::require_anonymous_files(directory);
-}
-
-fs::path get_output_directory(const FileSortOptions& options) {
-  return fs::absolute(options.output_path).parent_path();
-}
-
 void validate_options(const FileSortOptions& options) {
   if (options.thread_count == 0 || options.thread_count > kMaxThreadCount) {
     throw InvalidInputError("thread_count={} is not in [1, {}]", options.thread_count, kMaxThreadCount);
   }
   std::error_code error;
-  if (!fs::is_regular_file(options.input_path, error)) {
+  if (options.input_path == "-" || !fs::is_regular_file(options.input_path, error)) {
     throw InvalidInputError("input {} is not a regular file", options.input_path.string());
   }
-  if (fs::equivalent(options.input_path, options.output_path, error)) {
-    throw InvalidInputError("output {} is the input file", options.output_path.string());
-  }
-  const bool exists = fs::exists(options.output_path, error);
-  if (!options.output_path.has_filename() || (exists && !fs::is_regular_file(options.output_path, error))) {
-    throw InvalidInputError("output {} is not a regular file", options.output_path.string());
-  }
-  validate_directory(get_output_directory(options), "output directory");
-  for (const fs::path& directory : options.temp_directories) validate_directory(directory, "temp directory");
 }
 
-std::uint64_t count_records(const FileSortOptions& options, std::uint64_t file_size) {
-  const record::InputLayout layout{.record_size = options.record_size};
-  const std::uint64_t record_count = record::count_input_records(options.input_path, file_size, layout);
-  record::warn_about_line_size(options.input_path, layout);
-  return record_count;
-}
-
-std::vector<io::DiskOptions> list_run_disks(const FileSortOptions& options) {
+std::vector<io::DiskOptions> list_disks(const std::vector<fs::path>& directories) {
   std::vector<io::DiskOptions> disks;
-  for (const fs::path& directory : options.temp_directories) disks.push_back({.directory = directory});
-  if (disks.empty()) disks.push_back({.directory = get_output_directory(options)});
+  disks.reserve(directories.size());
+  for (const fs::path& directory : directories) disks.push_back({.directory = directory});
   return disks;
 }
 
-// Refuses a sort whose output cannot fit. The size of the runs depends on the data, so they are not counted.
-void validate_free_space(const io::Disk& output_disk, std::uint64_t output_bytes) {
-  const std::uint64_t available_bytes = output_disk.get_available_bytes();
-  if (output_bytes <= available_bytes) return;
-  throw RefusedError("output directory {}: required_bytes={} exceeds available_bytes={}",
-                     output_disk.get_directory().string(), output_bytes, available_bytes);
+// Returns the disk space that the runs need if they do not compress. The store retains at least half of its memory,
+// unless the runs are so many that the merge needs all of it.
+std::uint64_t estimate_run_bytes(const record::SortKeyFormat& format, const RunStoreSettings& settings) {
+  const PageLayout layout = choose_page_layout(format.get_tagged_size(), settings.memory_bytes);
+  const std::uint64_t stored_bytes =
+      divide_rounding_up(settings.expected_bytes, layout.records_per_page * layout.tagged_size) * layout.page_size;
+  const std::uint64_t excess_bytes = stored_bytes - std::min(stored_bytes, settings.memory_bytes / 2);
+  // Partial pages, and those that an intermediate merge has not freed yet.
+  constexpr std::uint64_t kSlackDivisor = 32;
+  return std::min(2 * excess_bytes, stored_bytes + stored_bytes / kSlackDivisor);
 }
 
 // Serializes the calls of the progress callback.
@@ -150,8 +130,7 @@ record::Tally scan_in_parallel(FileScanner& scanner, std::size_t thread_count, c
 }
 
 void validate_input_unchanged(const io::File& input, const io::FileStatus& initial_status) {
-  const io::FileStatus status = input.get_status();
-  if (status.size == initial_status.size && status.mtime_ns == initial_status.mtime_ns) return;
+  if (input.get_status() == initial_status) return;
   throw IoError("input file {} changed while it was read", input.get_path().string());
 }
 
@@ -167,34 +146,47 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   const Stopwatch stopwatch;
   const record::SortKeyFormat format(options.record_size, options.key);
   validate_options(options);
+  FileTargets targets = resolve_file_targets(options.input_path, options.output_path, options.temp_directories);
   const std::shared_ptr<io::File> input = io::File::open_for_reading(options.input_path);
   const io::FileStatus input_status = input->get_status();
-  const std::uint64_t record_count = count_records(options, input_status.size);
+  const record::InputFile content = record::inspect_input_file(
+      options.input_path, input_status.size,
+      {options.record_size, options.header_bytes, options.trailer_bytes, options.record_format});
+  const std::uint64_t record_count = content.get_record_count();
   const MemoryPlan plan = plan_memory(options, format, record_count);
 
   // Input and output have a request queue of their own, which the runs do not share.
-  const io::DiskSet file_disks({{.directory = get_output_directory(options)}});
+  const bool is_stream = static_cast<bool>(targets.output_stream);
+  const io::DiskSet file_disks(
+      list_disks({is_stream ? targets.temp_directories.front() : targets.output_path.parent_path()}));
   io::Disk& file_disk = file_disks.get_disk(0);
-  io::DiskSet run_disks(list_run_disks(options));
-  validate_free_space(file_disk, input_status.size);
+  io::DiskSet run_disks(list_disks(targets.temp_directories));
+  validate_free_space(file_disk, is_stream ? 0 : record_count * options.record_size, run_disks,
+                      estimate_run_bytes(format, plan.store));
 
   const auto arena = std::make_shared<MemoryArena>(plan.store.memory_bytes + plan.buffer_count * plan.buffer_size);
   const auto buffers = std::make_shared<BufferPool>(arena, plan.buffer_size, plan.buffer_count);
   RunStore store(format, arena, run_disks, plan.store, stop);
   ProgressReporter progress(options, record_count);
-  OutputFile output({options.output_path, options.record_size, record_count, plan.chunk_record_count,
-                     std::bind_front(&ProgressReporter::set_written_records, &progress)},
-                    file_disk, buffers);
-  FileScanner scanner({input, options.record_size, record_count, plan.chunk_record_count,
-                       std::bind_front(&ProgressReporter::add_read_records, &progress)},
-                      file_disk, buffers, store);
+  const OutputFile::Options output_options{targets.output_path, options.record_size, record_count,
+                                           plan.chunk_record_count,
+                                           std::bind_front(&ProgressReporter::set_written_records, &progress)};
+  std::optional<OutputFile> output_file;
+  std::optional<OutputStream> output_stream;
+  OutputSink& output =
+      is_stream
+          ? static_cast<OutputSink&>(output_stream.emplace(output_options, std::move(targets.output_stream), buffers))
+          : output_file.emplace(output_options, file_disk, buffers);
+  FileScanner scanner(
+      {input, content, plan.chunk_record_count, std::bind_front(&ProgressReporter::add_read_records, &progress)},
+      file_disk, buffers, store);
 
   const record::Tally input_tally = scan_in_parallel(scanner, plan.thread_count, stop);
   validate_input_unchanged(*input, input_status);
   store.finish_input();
   const MergeResult result = store.merge(output, /*extra_memory_bytes=*/0, stop);
   validate_tallies(input_tally, result.output.tally);
-  output.commit(stop);
+  if (output_file) output_file->commit(stop);
   return {result.output.tally, result.run_count, result.spilled_bytes, stopwatch.get_seconds()};
 }
 

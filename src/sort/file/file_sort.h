@@ -19,15 +19,19 @@ struct FileSortProgress {
 
 struct FileSortOptions {
   std::filesystem::path input_path;
-  // An existing file is replaced atomically, unless it is the input.
+  // An existing file, or the target of a link, is replaced atomically, unless it is the input. "-" is standard output.
   std::filesystem::path output_path;
   std::size_t record_size = 100;
+  // Skipped in the input, and not part of the output.
+  std::uint64_t header_bytes = 0;
+  std::uint64_t trailer_bytes = 0;
+  pb::RecordFormat record_format = pb::auto_detect;
   std::vector<record::KeyField> key = {{.offset = 0, .length = 10}};
   // Limit for the whole process.
   std::size_t memory_bytes = 256 * kMiB;
   // Threads that sort. I/O and spilling have threads of their own.
   std::size_t thread_count = 1;
-  // Directories for runs, one per disk. By default, the directory of the output.
+  // Directories for runs, one per disk. By default, the directory of an output file, or $TMPDIR.
   std::vector<std::filesystem::path> temp_directories;
   // Called every few megabytes, from any thread, one call at a time. May be empty.
   std::function<void(const FileSortProgress&)> report_progress;
@@ -40,9 +44,9 @@ struct FileSortResult {
   double elapsed_seconds = 0;
 };
 
-// Sorts one file stably. The output gets its name only after it is proven and synced; until then it and all runs are
-// anonymous files, so that an interrupt leaves nothing behind. Throws InvalidInputError (bad format, partial record,
-// output is the input), RefusedError (memory or disk space), IoError, ProofError and CancelledError.
+// Sorts one file stably. An output file gets its name only after it is proven and synced; until then it and all runs
+// are anonymous files, so that an interrupt leaves nothing behind. Throws InvalidInputError (bad format, partial
+// record, output is the input), RefusedError (memory or disk space), IoError, ProofError and CancelledError.
 FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& stop = {});
 
 }  // namespace pipesort::sort

@@ -5,7 +5,7 @@
 namespace pipesort::worker {
 
 // Samples the files that this member owns, as often as the coordinator asks, and returns once it has issued the ranges.
-// Throws BadReplicaError, InputChangedError and CancelledError.
+// Throws BadReplicaError, InvalidRecordError and CancelledError.
 void sample_until_ranges_arrive(Round& round, const std::stop_token& stop);
 
 }  // namespace pipesort::worker

@@ -16,8 +16,6 @@ bool check_file(TaskRun& run, const pb::DataFile& file, const std::stop_token& s
     return true;
   } catch (const storage::BadReplicaError& error) {
     run.add_file_failure(file.id(), error);
-  } catch (const storage::InputChangedError& error) {
-    run.add_file_failure(file.id(), error);
   }
   return false;
 }

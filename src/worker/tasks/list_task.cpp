@@ -25,9 +25,15 @@ pb::ListedFile describe_match(const storage::FileStore& store, const GlobMatch& 
   listed.set_disk_index(replica.disk_index());
   listed.set_matched_path(match.path.string());
   listed.set_relative_path(match.relative_path.string());
-  listed.set_record_count(record::count_input_records(match.path, replica.imported().size(), layout));
+  const record::InputFile file = record::inspect_input_file(match.path, replica.imported().size(), layout);
+  listed.set_record_count(file.get_record_count());
+  if (!file.line_terminator.empty()) {
+    pb::LineLayout& lines = *listed.mutable_file()->mutable_lines();
+    lines.set_terminator(file.line_terminator);
+    lines.set_header_bytes(layout.header_bytes);
+    lines.set_trailer_bytes(layout.trailer_bytes);
+  }
   listed.set_device_id(status.st_dev);
-  listed.set_ctime_ns(status.st_ctim.tv_sec * std::nano::den + status.st_ctim.tv_nsec);
   return listed;
 }
 
@@ -35,9 +41,11 @@ pb::ListedFile describe_match(const storage::FileStore& store, const GlobMatch& 
 
 void run_list_task(TaskRun& run, const std::stop_token& stop) {
   const pb::ListTask& task = run.get_spec().list();
-  const record::InputLayout layout{run.get_spec().record_size(), task.header_bytes(), task.trailer_bytes()};
+  const record::InputLayout layout{run.get_spec().record_size(), task.header_bytes(), task.trailer_bytes(),
+                                   task.record_format()};
   pb::DatasetTaskResult result;
-  for (const GlobMatch& match : match_glob(task.glob(), run.get_context().import_roots, stop)) {
+  for (const GlobMatch& match :
+       match_glob(task.glob(), run.get_context().import_roots, *result.mutable_skipped(), stop)) {
     throw_if_cancelled(stop);
     const pb::ListedFile& listed = *result.add_listed_files() =
         describe_match(*run.get_context().storage.store, match, layout);
@@ -46,10 +54,6 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
       throw InvalidInputError("the paths of the first file_count={} matches of glob={} exceed max_listing_bytes={}",
                               result.listed_files_size(), task.glob(), kMaxListingBytes);
     }
-  }
-  if (!result.listed_files().empty()) {
-    result.set_line_size_mismatch(
-        record::find_line_size_mismatch(result.listed_files(0).file().path(), layout).value_or(""));
   }
   run.add_result(result);
 }

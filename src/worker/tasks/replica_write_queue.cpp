@@ -1,5 +1,6 @@
 #include "worker/tasks/replica_write_queue.h"
 
+#include "record/input_validation.h"
 #include "util/wait.h"
 
 namespace pipesort::worker {
@@ -21,6 +22,8 @@ void ReplicaWriteQueue::write_file(const storage::DataFileInfo& file, std::uint3
     produce(*entry.writer, entry.result);
     entry.writer->start_finish();
     syncing_files_.push_back(std::move(entry));
+  } catch (const record::InvalidRecordError&) {
+    throw;
   } catch (const Error& error) {
     throw_if_cancelled(stop_);
     run_.add_file_failure(file.file_id, error);

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "storage/file_store.h"
+#include "storage/input_selection.h"
 #include "util/natural_order.h"
 #include "util/utf8.h"
 #include "util/wait.h"
@@ -52,7 +53,8 @@ bool starts_with_root(Components pattern, Components root) {
 
 class GlobWalker {
  public:
-  GlobWalker(const PathList& roots, std::stop_token stop) : roots_(roots), stop_(std::move(stop)) {}
+  GlobWalker(const std::string& glob, const PathList& roots, pb::SkippedPaths& skipped, std::stop_token stop)
+      : glob_(glob), roots_(roots), skipped_(skipped), stop_(std::move(stop)) {}
 
   void walk_root(const fs::path& root, Components pattern) {
     // A root that has disappeared may be an unmounted disk, whose files would be left out silently.
@@ -81,11 +83,15 @@ class GlobWalker {
     if (depth == kMaxDirectoryDepth) {
       throw InvalidInputError("directory {:?} exceeds max_depth={}", path.string(), kMaxDirectoryDepth);
     }
+    if (pattern.size() <= 1) storage::reject_unfinished_directory(path);
     if (!pattern.empty() && !has_wildcard(pattern.front())) {
       return visit(path / pattern.front(), pattern.subspan(1), depth + 1);
     }
-    for (const std::string& name : list_visible_names(path)) {
-      if (pattern.empty() || is_match(pattern.front(), name)) {
+    for (const std::string& name : list_names(path)) {
+      if (!pattern.empty() && !is_match(pattern.front(), name)) continue;
+      if (storage::is_skipped_name(name)) {
+        storage::add_skipped_path(skipped_, path / name);
+      } else {
         visit(path / name, pattern.subspan(pattern.empty() ? 0 : 1), depth + 1);
       }
     }
@@ -103,17 +109,15 @@ class GlobWalker {
   }
 
   // Returns a list instead of an iterator, so that the walk holds one descriptor at a time.
-  static std::vector<std::string> list_visible_names(const fs::path& directory) {
+  static std::vector<std::string> list_names(const fs::path& directory) {
     std::vector<std::string> names;
-    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-      std::string name = entry.path().filename();
-      if (!name.starts_with('_') && !name.starts_with('.')) names.push_back(std::move(name));
-    }
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) names.push_back(entry.path().filename());
     return names;
   }
 
   void add_match(const fs::path& path, fs::file_status status) {
     if (!fs::is_regular_file(status)) throw InvalidInputError("path {:?} is not a regular file", path.string());
+    storage::reject_unfinished_file(path, glob_);
     for (const std::string& text : {path.string(), fs::canonical(path).string()}) {
       if (replace_invalid_utf8(text) != text) {
         throw InvalidInputError("path {:?} is not valid UTF-8; rename the file", text);
@@ -125,7 +129,9 @@ class GlobWalker {
     matches_.push_back({path, path.lexically_relative(root_)});
   }
 
+  const std::string& glob_;
   const PathList& roots_;
+  pb::SkippedPaths& skipped_;
   const std::stop_token stop_;
   fs::path root_;
   std::vector<GlobMatch> matches_;
@@ -155,8 +161,9 @@ bool is_below_roots(const fs::path& path, const PathList& roots) {
   return std::ranges::any_of(roots, [&](const fs::path& root) { return storage::is_within_directory(resolved, root); });
 }
 
-std::vector<GlobMatch> match_glob(const std::string& pattern, const PathList& roots, const std::stop_token& stop) {
-  GlobWalker walker(roots, stop);
+std::vector<GlobMatch> match_glob(const std::string& pattern, const PathList& roots, pb::SkippedPaths& skipped,
+                                  const std::stop_token& stop) {
+  GlobWalker walker(pattern, roots, skipped, stop);
   try {
     walk_roots(walker, pattern, roots);
   } catch (const fs::filesystem_error& error) {

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "proto/dataset.pb.h"
+
 // Resolves users' paths and patterns below a worker's import and export roots. Roots must be absolute and free of
 // symbolic links. All functions are thread-safe.
 namespace pipesort::worker {
@@ -25,9 +27,11 @@ bool is_below_roots(const std::filesystem::path& path, const PathList& roots);
 
 // Returns the regular files that `pattern` matches below `roots`, in natural order of their paths. A relative pattern
 // is matched below each root; an absolute one matches nothing outside the roots. Components may use *, ? and [...], and
-// a directory stands for all files below it. Wildcards and directories skip names that start with '_' or '.'. Throws
-// InvalidInputError for a match that cannot be read, is neither file nor directory, leaves the roots through a symbolic
-// link or is not UTF-8, and above kMaxMatchCount matches. Throws CancelledError.
-std::vector<GlobMatch> match_glob(const std::string& pattern, const PathList& roots, const std::stop_token& stop);
+// a directory stands for all files below it. Wildcards and directories skip names that start with '_' or '.', and add
+// them to `skipped`. Throws InvalidInputError for a match that cannot be read, is unfinished, is neither file nor
+// directory, leaves the roots through a symbolic link or is not UTF-8, and above kMaxMatchCount matches. Throws
+// CancelledError.
+std::vector<GlobMatch> match_glob(const std::string& pattern, const PathList& roots, pb::SkippedPaths& skipped,
+                                  const std::stop_token& stop);
 
 }  // namespace pipesort::worker

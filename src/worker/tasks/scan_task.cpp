@@ -28,7 +28,11 @@ pb::SegmentResult scan_segment(TaskRun& run, const storage::PartitionReader::Opt
       throw ProofError("partition_index={} is out of order, counting records from record_index={}: {}",
                        segment.partition_index(), segment.first_record(), error.what());
     }
-    tally.add_without_ordinals(buffer.get_bytes(), options.record_size);
+    if (run.get_spec().scan().hashes_order()) {
+      tally.add_consecutive(buffer.get_bytes(), options.record_size, tally.record_count);
+    } else {
+      tally.add_without_ordinals(buffer.get_bytes(), options.record_size);
+    }
     run.add_processed_bytes(buffer.size());
   }
   pb::SegmentResult result;

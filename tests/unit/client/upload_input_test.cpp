@@ -1,4 +1,4 @@
-#include "client/upload_input.h"
+#include "client/upload_reader.h"
 
 #include <gmock/gmock.h>
 
@@ -36,8 +36,8 @@ class UploadInputTest : public testing::Test {
 
   static std::string read_all(const std::vector<std::string>& paths, const record::InputLayout& layout,
                               std::uint64_t offset = 0) {
-    const std::vector<UploadInput> inputs = list_upload_inputs(paths, layout);
-    UploadReader reader(inputs, layout, offset);
+    const std::vector<UploadInput> inputs = list_upload_inputs(paths, layout).inputs;
+    UploadReader reader(inputs, offset);
     std::string records;
     std::array<char, 4> block{};
     while (const std::size_t size = reader.read(std::as_writable_bytes(std::span(block)), {})) {
@@ -74,10 +74,17 @@ TEST_F(UploadInputTest, BadInputIsInvalid) {
 }
 
 TEST_F(UploadInputTest, FileThatChangesItsSizeAfterListingFails) {
-  const std::vector<UploadInput> inputs = list_upload_inputs({create_file("a", "1234")}, {2});
+  const std::vector<UploadInput> inputs = list_upload_inputs({create_file("a", "1234")}, {2}).inputs;
   create_file("a", "123456");
   std::array<std::byte, 4> block{};
-  EXPECT_THROW(UploadReader(inputs, {2}).read(block, {}), IoError);
+  EXPECT_THROW(UploadReader{inputs}.read(block, {}), IoError);
+}
+
+TEST_F(UploadInputTest, MissingLastTerminatorIsAddedAcrossBlocks) {
+  const record::InputLayout layout{.record_size = 5, .trailer_bytes = 1, .format = pb::lines};
+  const std::vector<std::string> paths = {create_file("a", "aaa\r\nbbbT"), create_stream("ccc\r\nddd\rT"),
+                                          create_stream("eeee\nffffT"), create_file("b", "ggggT")};
+  EXPECT_EQ(read_all(paths, layout), "aaa\r\nbbb\r\nccc\r\nddd\r\neeee\nffff\ngggg\n");
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "record/generator.h"
+#include "sort/file/file_targets.h"
 #include "sort/sort_test_support.h"
 #include "temporary_directory.h"
 #include "util/error.h"
@@ -87,6 +88,27 @@ TEST_F(FileSortTest, FailsIfTheInputChanges) {
     EXPECT_THROW(sort_file(options_), IoError) << "new_size=" << new_size;
     EXPECT_THAT(list_names(), UnorderedElementsAre("input"));
   }
+}
+
+TEST_F(FileSortTest, FailsIfTheInputIsRewrittenWithItsModificationTimePreserved) {
+  write_file(options_.input_path, record::generate_records({.record_count = 20'000}));
+  const fs::file_time_type modification_time = fs::last_write_time(options_.input_path);
+  options_.report_progress = [&](const FileSortProgress&) {
+    // Timestamps may advance only once per timer tick.
+    do {
+      std::fstream(options_.input_path) << "rewritten";
+    } while (fs::last_write_time(options_.input_path) == modification_time);
+    fs::last_write_time(options_.input_path, modification_time);
+  };
+  EXPECT_THAT([&] { sort_file(options_); }, ThrowsMessage<IoError>(HasSubstr("changed")));
+}
+
+TEST_F(FileSortTest, RunsDoNotCountTheSpaceOfTheOutput) {
+  const io::DiskSet disks({{.directory = directory_.get_path()}, {.directory = directory_.get_path()}});
+  const std::uint64_t available_bytes = disks.get_disk(0).get_available_bytes();
+  validate_free_space(disks.get_disk(0), available_bytes / 4, disks, available_bytes / 4);
+  EXPECT_THAT([&] { validate_free_space(disks.get_disk(0), available_bytes / 4 * 3, disks, available_bytes / 4 * 3); },
+              ThrowsMessage<RefusedError>(HasSubstr("for runs")));
 }
 
 TEST_F(FileSortTest, RefusesToOverwriteItsInputUnderAnyName) {

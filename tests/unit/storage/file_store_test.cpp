@@ -220,14 +220,14 @@ TEST_F(FileStoreTest, ImportedFileThatChangesDuringAReadFailsIt) {
   PendingRead read =
       ReplicaReader(node->store, {kDatasetId, 1, 100, 3000}, file.replicas(0)).read(0, 10, arena->allocate(kMiB));
   std::ofstream(import_path, std::ios::app) << "more";
-  EXPECT_THROW(read.wait({}), InputChangedError);
+  EXPECT_THROW(read.wait({}), BadReplicaError);
 }
 
-TEST_F(FileStoreTest, ReplacedImportedFileHasChangedButAMissingOneIsABadReplica) {
+TEST_F(FileStoreTest, ReplacedOrMissingImportedFileIsABadReplica) {
   const pb::DataFile file = import_records();
   write_file_atomically(import_path, records);
-  EXPECT_THROW(read_file(*node, file), InputChangedError);
-  EXPECT_THROW(confirm(file), InputChangedError);
+  EXPECT_THROW(read_file(*node, file), BadReplicaError);
+  EXPECT_THROW(confirm(file), BadReplicaError);
   fs::remove(import_path);
   EXPECT_THROW(read_file(*node, file), BadReplicaError);
 }
@@ -247,11 +247,12 @@ TEST_F(FileStoreTest, ImportsStayBelowTheImportRoots) {
 
 TEST_F(FileStoreTest, PartialRecordErrorNamesThePathAndTheCause) {
   write_file_atomically(import_path, std::string(300, 'x') + "\n");
-  EXPECT_THAT([&] { record::count_input_records(import_path, 301, {100}); },
+  EXPECT_THAT([&] { record::inspect_input_file(import_path, 301, {100}); },
               ThrowsMessage<InvalidInputError>(testing::AllOf(HasSubstr(import_path), HasSubstr("newline"))));
-  EXPECT_EQ(
-      record::count_input_records(import_path, 301, {.record_size = 100, .header_bytes = 100, .trailer_bytes = 1}), 2);
-  EXPECT_THROW(record::count_input_records(import_path, 301, {.record_size = 1, .header_bytes = 302}),
+  EXPECT_EQ(record::inspect_input_file(import_path, 301, {.record_size = 100, .header_bytes = 100, .trailer_bytes = 1})
+                .get_record_count(),
+            2);
+  EXPECT_THROW(record::inspect_input_file(import_path, 301, {.record_size = 1, .header_bytes = 302}),
                InvalidInputError);
 }
 

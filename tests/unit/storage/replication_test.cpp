@@ -206,7 +206,7 @@ TEST_F(ReplicationTest, RemoteReadReportsAChangedImportedFile) {
   *file.add_replicas() = first->store.describe_imported_file(path, 4);
   EXPECT_TRUE(read_file(*local, file) == records);
   std::filesystem::resize_file(path, 4);
-  EXPECT_THROW(read_file(*local, file), InputChangedError);
+  EXPECT_THAT([&] { read_file(*local, file); }, testing::ThrowsMessage<Error>(testing::HasSubstr("has changed")));
 }
 
 TEST_F(ReplicationTest, StripedPartitionReadsBackInOrderAndByRange) {

@@ -32,7 +32,8 @@ class MatchGlobTest : public testing::Test {
   // Returns paths relative to base_.
   std::vector<std::string> match(const std::string& pattern) const {
     std::vector<std::string> paths;
-    for (const GlobMatch& entry : match_glob(pattern, roots_, {})) {
+    pb::SkippedPaths skipped;
+    for (const GlobMatch& entry : match_glob(pattern, roots_, skipped, {})) {
       paths.push_back(entry.path.lexically_relative(base_));
     }
     return paths;

@@ -124,7 +124,7 @@ TEST_F(TaskTableTest, ExceptionsMapToCauses) {
       {std::make_exception_ptr(io::NoSpaceError("x")), pb::TaskFailure::transient},
       {std::make_exception_ptr(CorruptionError("x")), pb::TaskFailure::transient},
       {std::make_exception_ptr(UnavailableError("x")), pb::TaskFailure::transient},
-      {std::make_exception_ptr(storage::InputChangedError("x")), pb::TaskFailure::permanent},
+      {std::make_exception_ptr(InvalidInputError("x")), pb::TaskFailure::permanent},
       {std::make_exception_ptr(ProofError("x")), pb::TaskFailure::permanent},
       {std::make_exception_ptr(std::logic_error("x")), pb::TaskFailure::permanent},
       {std::make_exception_ptr(TaskError(pb::TaskFailure::range_overflow, "x")), pb::TaskFailure::range_overflow}};

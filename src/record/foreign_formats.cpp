@@ -1,0 +1,169 @@
+#include "record/foreign_formats.h"
+
+#include <fmt/format.h>
+#include <isa-l/igzip_lib.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <memory>
+#include <numeric>
+#include <vector>
+
+#include "record/text_lines.h"
+#include "util/numeric.h"
+
+namespace pipesort::record {
+namespace {
+
+using namespace std::string_view_literals;
+
+struct Signature {
+  std::string_view name;
+  std::size_t offset = 0;
+  std::string_view bytes;
+  // The bits of the last `mask.size()` bytes that count.
+  std::string_view mask;
+
+  bool matches(std::string_view head) const {
+    if (head.size() < offset + bytes.size()) return false;
+    const std::size_t exact_size = bytes.size() - mask.size();
+    for (std::size_t index = 0; index < mask.size(); ++index) {
+      if ((head[offset + exact_size + index] & mask[index]) != bytes[exact_size + index]) return false;
+    }
+    return head.substr(offset).starts_with(bytes.substr(0, exact_size));
+  }
+};
+
+// Magic numbers, extended by the header bits that are fixed, so that each has at least 36 bits.
+constexpr std::array kSignatures = {
+    Signature{"zstd", 0, "\x28\xB5\x2F\xFD\0"sv, "\x1B"sv},
+    Signature{"lz4", 0, "\x04\x22\x4D\x18\x40\x40"sv, "\xC2\xCF"sv},
+    Signature{"xz", 0, "\xFD\x37zXZ\0"sv},
+    Signature{"bzip2", 0, "BZh0\x31\x41\x59\x26\x53\x59"sv, "\xF0\xFF\xFF\xFF\xFF\xFF\xFF"sv},
+    Signature{"zip", 0, "PK\x03\x04\0\0\0\0\0\0"sv, "\xC0\xFF\0\0\0\xFF"sv},
+    Signature{"7z", 0, "7z\xBC\xAF\x27\x1C"sv},
+    Signature{"tar", 257, "ustar\0\x30\x30"sv},
+    Signature{"tar", 257, "ustar  \0"sv},
+    Signature{"Parquet", 0, "PAR1\x15"sv},
+};
+
+// The magic number of gzip has only 24 bits, so the data has to decompress too.
+bool is_gzip(std::string_view head) {
+  if (!head.starts_with("\x1F\x8B\x08")) return false;
+  std::vector<std::uint8_t> input(head.begin(), head.end());
+  std::vector<std::uint8_t> output(64 * kKiB);
+  const auto state = std::make_unique<inflate_state>();
+  isal_inflate_init(state.get());
+  state->crc_flag = ISAL_GZIP;
+  state->next_in = input.data();
+  state->avail_in = input.size();
+  state->next_out = output.data();
+  state->avail_out = output.size();
+  constexpr std::size_t kMinOutputSize = 256;
+  return isal_inflate(state.get()) == ISAL_DECOMP_OK &&
+         (state->block_state == ISAL_BLOCK_FINISH || state->total_out >= kMinOutputSize);
+}
+
+struct WideEncoding {
+  std::string_view name;
+  // Its size is that of a code unit.
+  std::string_view byte_order_mark;
+  std::size_t low_byte_index = 0;
+};
+
+constexpr std::array kWideEncodings = {
+    WideEncoding{"UTF-32LE", "\xFF\xFE\0\0"sv, 0}, WideEncoding{"UTF-32BE", "\0\0\xFE\xFF"sv, 3},
+    WideEncoding{"UTF-16LE", "\xFF\xFE"sv, 0}, WideEncoding{"UTF-16BE", "\xFE\xFF"sv, 1}};
+
+// Without a byte order mark or line breaks, such text is also a valid array of integers.
+bool is_wide_text(std::string_view head, const WideEncoding& encoding) {
+  const std::size_t unit_size = encoding.byte_order_mark.size();
+  std::string ascii_text;
+  for (std::size_t offset = 0; offset + unit_size <= head.size(); offset += unit_size) {
+    const std::string_view unit = head.substr(offset, unit_size);
+    const auto low_byte = static_cast<unsigned char>(unit[encoding.low_byte_index]);
+    const std::size_t zero_count = std::ranges::count(unit, '\0');
+    if (low_byte < 0x80 && zero_count == unit_size - (low_byte == 0 ? 0 : 1)) ascii_text += static_cast<char>(low_byte);
+  }
+  constexpr std::size_t kMaxUnitsPerAsciiCharacter = 4;
+  if (ascii_text.size() * kMaxUnitsPerAsciiCharacter * unit_size < head.size() || !is_plain_text(ascii_text)) {
+    return false;
+  }
+  return head.starts_with(encoding.byte_order_mark) || std::ranges::count(ascii_text, '\n') >= 2;
+}
+
+constexpr std::size_t kDescriptorSize = 4;
+
+// Returns the length in the record descriptor word at `offset`, or zero if there is none.
+std::size_t read_descriptor_word(std::string_view head, std::size_t offset) {
+  constexpr std::size_t kMaxLength = 32'760;
+  if (head[offset + 2] != 0 || head[offset + 3] != 0) return 0;
+  const std::size_t length =
+      static_cast<unsigned char>(head[offset]) << 8 | static_cast<unsigned char>(head[offset + 1]);
+  return length >= kDescriptorSize && length <= kMaxLength ? length : 0;
+}
+
+// Returns whether descriptor words, to whose length `extra_size` is added, lead from each record of `head` to the next.
+// Fixed-size records with small integers are full of such words, so each step counts only as far as they are rare at
+// the other offsets that it could have reached.
+bool has_descriptor_chain(std::string_view head, std::size_t record_size, std::size_t extra_size) {
+  constexpr std::size_t kMinStepCount = 3;
+  constexpr double kMinEvidenceBits = 24;
+  std::size_t step_count = 0;
+  std::size_t stride = record_size;
+  for (std::size_t offset = 0; offset + kDescriptorSize <= head.size(); ++step_count) {
+    const std::size_t length = read_descriptor_word(head, offset);
+    if (length == 0) return false;
+    stride = std::gcd(stride, length + extra_size);
+    offset += length + extra_size;
+  }
+  if (step_count < kMinStepCount) return false;
+  double offset_count = 0;
+  double word_count = 0;
+  for (std::size_t offset = 0; offset + kDescriptorSize <= head.size(); offset += stride, ++offset_count) {
+    if (read_descriptor_word(head, offset) != 0) ++word_count;
+  }
+  const auto steps = static_cast<double>(step_count);
+  return steps * std::log2((offset_count - steps + 1) / (word_count - steps + 1)) >= kMinEvidenceBits;
+}
+
+std::optional<std::string> find_length_prefixes(std::string_view head, std::size_t record_size) {
+  if (head.size() < kDescriptorSize) return std::nullopt;
+  const std::size_t length = read_descriptor_word(head, 0);
+  if (length == 0) return std::nullopt;
+  // In a blocked file, the first word is the length of a block of records.
+  const std::string_view first_block = head.substr(0, length).substr(kDescriptorSize);
+  if (!has_descriptor_chain(head, record_size, 0) && !has_descriptor_chain(head, record_size, kDescriptorSize) &&
+      !has_descriptor_chain(first_block, record_size, 0)) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "records with length prefixes (RDW), which do not follow each other at record_size={}; convert it to fixed-size "
+      "records",
+      record_size);
+}
+
+}  // namespace
+
+std::optional<std::string> find_container_format(std::string_view file_head) {
+  const auto* const signature =
+      std::ranges::find_if(kSignatures, [&](const Signature& candidate) { return candidate.matches(file_head); });
+  if (signature == kSignatures.end() && !is_gzip(file_head)) return std::nullopt;
+  return fmt::format("data in {} format; extract the records first",
+                     signature != kSignatures.end() ? signature->name : "gzip");
+}
+
+std::optional<std::string> find_foreign_encoding(std::string_view head, std::size_t record_size) {
+  if (head.starts_with(kUtf8ByteOrderMark) && is_plain_text(head)) {
+    return "a UTF-8 byte order mark (BOM) before the first record; skip it with --header-bytes 3";
+  }
+  for (const WideEncoding& encoding : kWideEncodings) {
+    if (!is_wide_text(head, encoding)) continue;
+    return fmt::format("{} text{}; convert it to a single-byte encoding", encoding.name,
+                       head.starts_with(encoding.byte_order_mark) ? " with a byte order mark (BOM)" : "");
+  }
+  return find_length_prefixes(head, record_size);
+}
+
+}  // namespace pipesort::record

@@ -1,0 +1,171 @@
+"""What `put`, `import` and `sort-file` accept as records. Each refused file is a whole number of records long."""
+
+import bz2
+import gzip
+import io
+import lzma
+import random
+import struct
+import tarfile
+import zipfile
+
+import pytest
+
+from harness.program import EXIT_INVALID_INPUT
+from harness.records import assert_same_records, make_records, sort_records
+
+COMMANDS = ["put", "put-stdin", "import", "sort-file"]
+
+
+def make_lines(line_count, line_size=100, terminator=b"\n"):
+    generator = random.Random(line_count)
+    text_size = line_size - len(terminator)
+    return [(b"%010d" % generator.randrange(10**6)).ljust(text_size, b"x") + terminator for _ in range(line_count)]
+
+
+def pad_to_records(data):
+    return data + bytes(-len(data) % 100)
+
+
+def make_archive(open_archive, add_member):
+    buffer = io.BytesIO()
+    with open_archive(buffer) as archive:
+        add_member(archive)
+    return pad_to_records(buffer.getvalue())
+
+
+def replace_lines(lines, replacements):
+    return b"".join(replacements.get(index, line) for index, line in enumerate(lines))
+
+
+def add_length_prefix(record):
+    return struct.pack(">HH", len(record) + 4, 0) + record
+
+
+LINES = make_lines(1000)
+TEXT = b"".join(LINES)
+LONG_LINE = b"x" * 100 + b"\n"
+SHORT_LINE = b"x" * 98 + b"\n"
+MULTI_BYTE_LINE = ("é" + "x" * 98 + "\n").encode()
+# By name: the data, and what the error must say.
+BAD_FILES = {
+    "multi-byte": (
+        replace_lines(LINES, {index: MULTI_BYTE_LINE for index in range(9, 1000, 10)}),
+        ["record_index=9,", "multi-byte"],
+    ),
+    "long-and-short": (replace_lines(LINES, {500: LONG_LINE, 700: SHORT_LINE}), ["record_index=500,", "101 bytes"]),
+    "two-lines": (SHORT_LINE + LONG_LINE, ["record_index=0,", "99 bytes"]),
+    "long-last-line": (TEXT + b"x" * 100, ["record_index=1000,"]),
+    "crlf": (b"".join(make_lines(100, 101, b"\r\n")), ["record_index=0,", "CRLF", "--record-size 101"]),
+    "cr": (b"".join(make_lines(100, 101, b"\r")), ["record_index=0,", " CR ", "--record-size 101"]),
+    "byte-order-mark": (b"\xef\xbb\xbf" + TEXT[:-4] + b"\n", ["byte order mark", "--header-bytes 3"]),
+    "end-of-file-character": (TEXT[:-1] + b"\x1a", ["record_index=999,", "0x1A"]),
+    "utf-16": (TEXT.decode().encode("utf-16")[:-2], ["UTF-16LE", "byte order mark"]),
+    "utf-16-without-mark": (TEXT.decode().encode("utf-16-be"), ["UTF-16BE"]),
+    "utf-32": (TEXT.decode().encode("utf-32-le"), ["UTF-32LE"]),
+    "rdw": (b"".join(add_length_prefix(make_records(1, seed=seed)) for seed in range(25)), ["RDW"]),
+    "variable-rdw": (b"".join(add_length_prefix(b"\xf1" * size) for size in [50, 120, 88, 126] * 30), ["RDW"]),
+    "gzip": (pad_to_records(gzip.compress(TEXT)), ["gzip"]),
+    "gzip-of-random-bytes": (pad_to_records(gzip.compress(make_records(1000))), ["gzip"]),
+    "bzip2": (pad_to_records(bz2.compress(TEXT)), ["bzip2"]),
+    "xz": (pad_to_records(lzma.compress(TEXT)), ["xz"]),
+    "zip": (make_archive(lambda file: zipfile.ZipFile(file, "w"), lambda out: out.writestr("a", TEXT)), ["zip format"]),
+    "tar": (
+        make_archive(lambda file: tarfile.open(fileobj=file, mode="w"), lambda out: out.addfile(tarfile.TarInfo("a"))),
+        ["tar format"],
+    ),
+}
+
+
+def sort_data(cluster, command, data, *options):
+    """Sorts `data` by way of `command`. Returns the first invocation that fails, or else the last, and the output."""
+    path = cluster.write_import_file(1, 0, "feed", data)
+    if command == "sort-file":
+        result = cluster.run("sort-file", path, "-", *options, expected_exit_code=None)
+        return result, result.stdout
+    arguments = {"put": ["put", "input", path], "put-stdin": ["put", "input", "-"]}.get(command)
+    stdin_bytes = data if command == "put-stdin" else None
+    arguments = arguments or ["import", "input", "--glob", "feed"]
+    result = cluster.run(*arguments, *options, "--replace", stdin_bytes=stdin_bytes, expected_exit_code=None)
+    if result.exit_code == 0:
+        result = cluster.run("sort", "input", "output", "--replace", expected_exit_code=None)
+    return result, cluster.get_bytes("output") if result.exit_code == 0 else b""
+
+
+def assert_refused(cluster, command, data, expected_texts, *options):
+    result, output = sort_data(cluster, command, data, *options)
+    assert (result.exit_code, output) == (EXIT_INVALID_INPUT, b""), result.stderr
+    for text in ["stdin" if command == "put-stdin" else "import/feed", *expected_texts]:
+        assert text in result.stderr
+    assert "output" not in cluster.list_datasets()
+
+
+def assert_sorted(cluster, command, data, expected_records, record_size, *options):
+    result, output = sort_data(cluster, command, data, "--record-size", record_size, *options)
+    assert result.exit_code == 0, result.stderr
+    assert_same_records(output, sort_records(expected_records, record_size), record_size)
+
+
+@pytest.mark.parametrize("name", BAD_FILES)
+def test_file_that_divides_into_records_by_chance_is_refused(cluster, name):
+    data, expected_texts = BAD_FILES[name]
+    assert len(data) % 100 == 0
+    for command in COMMANDS:
+        assert_refused(cluster, command, data, expected_texts)
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_error_names_the_line_that_shifts_all_later_ones(cluster, command):
+    data = replace_lines(make_lines(100_000), {31_234: LONG_LINE, 99_990: SHORT_LINE})
+    assert_refused(cluster, command, b"head\n" + data, ["record_index=31234, offset=3123405"], "--header-bytes", 5)
+
+
+@pytest.mark.sanitizer
+def test_every_reader_of_an_import_checks_its_lines(cluster, tmp_path):
+    cluster.write_import_file(0, 0, "feed", BAD_FILES["long-and-short"][0])
+    cluster.run("import", "input", "--glob", "feed")
+    replicated_import = ["import", "copied", "--glob", "feed", "--replicas", 2]
+    for arguments in (["verify", "input"], ["export", "input", "out"], ["get", "input", "-"], replicated_import):
+        assert "record_index=500," in cluster.run(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr
+
+
+def test_each_file_is_checked(cluster):
+    cluster.write_import_file(0, 0, "day/part-1", TEXT)
+    path = cluster.write_import_file(0, 0, "day/part-2", BAD_FILES["crlf"][0])
+    for arguments in (["import", "input", "--glob", "day"], ["put", "input", path.parent]):
+        assert str(path) in cluster.run(*arguments, expected_exit_code=EXIT_INVALID_INPUT).stderr
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_partial_record_error_names_a_byte_order_mark_or_final_0x1a(cluster, command):
+    assert_refused(cluster, command, b"\xef\xbb\xbf" + TEXT, ["byte order mark"])
+    assert_refused(cluster, command, TEXT + b"\x1a", ["0x1A"])
+    options = ["--header-bytes", 3, "--trailer-bytes", 1]
+    assert_sorted(cluster, command, b"\xef\xbb\xbf" + TEXT + b"\x1a", TEXT, 100, *options)
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_record_format_overrides_the_detection(cluster, command):
+    binary_lines = b"".join(make_records(1, 99, seed) + b"\n" for seed in range(300))
+    assert_refused(cluster, command, binary_lines + bytes(100), ["record_index=300,"], "--record-format", "lines")
+    assert_sorted(cluster, command, binary_lines[:-1], binary_lines, 100, "--record-format", "lines")
+    for name in ("gzip", "crlf"):
+        assert_sorted(cluster, command, BAD_FILES[name][0], BAD_FILES[name][0], 100, "--record-format", "binary")
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+@pytest.mark.parametrize("line_count, size, terminator", [(10, 95, b"\n"), (30_001, 96, b"\r\n"), (17, 241, b"\n")])
+def test_missing_last_terminator_is_added(cluster, command, line_count, size, terminator):
+    # 17 lines of 241 bytes end one byte after a page.
+    records = b"".join(make_lines(line_count, size, terminator))
+    assert_sorted(cluster, command, records[: -len(terminator)], records, size)
+
+
+@pytest.mark.sanitizer
+def test_each_file_may_lack_its_last_terminator(cluster):
+    for index in range(3):
+        path = cluster.write_import_file(0, 0, f"day/part-{index}", TEXT[:-1])
+    cluster.run("import", "imported", "--glob", "day", "--replicas", 2, "--expect-records", 3000)
+    cluster.run("put", "uploaded", path.parent, "--expect-records", 3000)
+    for name in ("imported", "uploaded"):
+        assert cluster.get_bytes(name) == 3 * TEXT
