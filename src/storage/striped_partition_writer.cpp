@@ -5,7 +5,9 @@
 #include <optional>
 #include <tuple>
 
+#include "storage/buffers.h"
 #include "storage/file_store.h"
+#include "storage/manifest_layout.h"
 #include "util/random_id.h"
 
 namespace pipesort::storage {
@@ -27,8 +29,20 @@ std::vector<StripeCandidate> get_stripe_candidates(
   return resolved_candidates;
 }
 
+// FileWriter moves the bytes of an unaligned stripe within its buffer, so the buffer also holds a copy for the holders.
+std::size_t get_min_stripe_buffer_bytes(std::size_t unit_bytes) {
+  return unit_bytes % kIoAlignment == 0 ? unit_bytes : 2 * round_up(unit_bytes, kIoAlignment);
+}
+
+std::uint64_t choose_stripe_record_count(std::size_t record_size, std::size_t buffer_bytes,
+                                         std::uint64_t unit_record_count) {
+  if (unit_record_count == 0) return choose_aligned_record_count(record_size, buffer_bytes);
+  return buffer_bytes / get_min_stripe_buffer_bytes(unit_record_count * record_size) * unit_record_count;
+}
+
 struct StripedPartitionWriter::Candidate {
   StripeCandidate targets;
+  std::uint64_t file_id = 0;
   std::unique_ptr<FileWriter> writer;
   std::optional<std::size_t> local_disk_index;
   std::size_t stripe_count = 0;
@@ -41,6 +55,7 @@ StripedPartitionWriter::StripedPartitionWriter(const StorageContext& context, co
                                                const std::vector<StripeCandidate>& candidates)
     : context_(context), options_(options), pool_(std::move(pool)) {
   partition_.set_stripe_record_count(options.stripe_record_count);
+  if (options.parity) parity_sender_.emplace(context, *options.parity);
   add_candidates(candidates);
 }
 
@@ -53,13 +68,46 @@ Buffer StripedPartitionWriter::acquire(const std::stop_token& stop) {
 }
 
 void StripedPartitionWriter::submit(Buffer stripe, KnownCrcs block_crcs) {
+  if (parity_sender_) start_segment_if_due();
   Candidate& candidate = choose_candidate(stripe.size());
+  if (parity_sender_) stripe = send_parity_units(candidate, std::move(stripe));
   if (candidate.stripe_count++ == 0) {
     candidate.file_index = files_.size();
     files_.push_back(candidate.writer.get());
   }
   partition_.add_stripe_file_indexes(candidate.file_index);
   candidate.writer->append(std::move(stripe), block_crcs);
+}
+
+void StripedPartitionWriter::start_segment_if_due() {
+  const pb::ParityPlan& plan = parity_sender_->get_plan();
+  const std::uint64_t record_count = partition_.stripe_file_indexes_size() * options_.stripe_record_count;
+  if (segment_index_ + 1 == plan.segment_count() || record_count < (segment_index_ + 1) * plan.segment_record_count()) {
+    return;
+  }
+  ++segment_index_;
+  const std::lock_guard lock(mutex_);
+  for (auto& candidate : candidates_) {
+    retired_candidates_.push_back(std::exchange(candidate, create_candidate(candidate->targets)));
+  }
+}
+
+// Returns the stripe for the file. Its buffer is released when both the file and the holders have the bytes.
+Buffer StripedPartitionWriter::send_parity_units(const Candidate& candidate, Buffer stripe) {
+  const std::size_t size = stripe.size();
+  const std::size_t capacity = round_up(size, kIoAlignment);
+  const std::uint64_t unit_record_count = parity_sender_->get_plan().unit_record_count();
+  const auto owner = std::make_shared<const Buffer>(std::move(stripe));
+  MutableBytes units = owner->get_bytes();
+  if (unit_record_count * options_.record_size % kIoAlignment != 0) {
+    units = {owner->data() + capacity, size};
+    std::ranges::copy(owner->get_bytes(), units.begin());
+  }
+  parity_sender_->send_units({candidate.file_id, candidate.targets.front().worker, segment_index_},
+                             candidate.stripe_count * options_.stripe_record_count / unit_record_count, owner, units);
+  Buffer file_bytes = slice_buffer(owner, {owner->data(), capacity});
+  file_bytes.resize(size);
+  return file_bytes;
 }
 
 // DiskSet picks the local disk, because it knows the reads that each still has to do. Among that disk's candidates and
@@ -83,26 +131,35 @@ void StripedPartitionWriter::add_candidates(const std::vector<StripeCandidate>& 
   const std::lock_guard lock(mutex_);
   for (const StripeCandidate& targets : candidates) {
     if (std::ranges::any_of(candidates_, [&](const auto& existing) { return existing->targets == targets; })) continue;
-    const DataFileInfo file{
-        .dataset_id = options_.dataset_id, .file_id = generate_random_id(), .record_size = options_.record_size};
-    Candidate candidate{.targets = targets, .writer = std::make_unique<FileWriter>(context_, file, targets)};
-    for (const ReplicaTarget& target : targets) {
-      if (context_.is_local(target.worker)) candidate.local_disk_index = target.disk_index;
-      if (dropped_workers_.contains(target.worker)) candidate.writer->drop_worker(target.worker);
-    }
-    candidates_.push_back(std::make_unique<Candidate>(std::move(candidate)));
+    candidates_.push_back(create_candidate(targets));
   }
+}
+
+std::unique_ptr<StripedPartitionWriter::Candidate> StripedPartitionWriter::create_candidate(
+    const StripeCandidate& targets) const {
+  const DataFileInfo file{
+      .dataset_id = options_.dataset_id, .file_id = generate_random_id(), .record_size = options_.record_size};
+  Candidate candidate{
+      .targets = targets, .file_id = file.file_id, .writer = std::make_unique<FileWriter>(context_, file, targets)};
+  for (const ReplicaTarget& target : targets) {
+    if (context_.is_local(target.worker)) candidate.local_disk_index = target.disk_index;
+    if (dropped_workers_.contains(target.worker)) candidate.writer->drop_worker(target.worker);
+  }
+  return std::make_unique<Candidate>(std::move(candidate));
 }
 
 void StripedPartitionWriter::drop_worker(const std::string& worker) {
   const std::lock_guard lock(mutex_);
   if (!dropped_workers_.insert(worker).second) return;
   for (const auto& candidate : candidates_) candidate->writer->drop_worker(worker);
+  for (const auto& candidate : retired_candidates_) candidate->writer->drop_worker(worker);
+  if (parity_sender_) parity_sender_->drop_worker(worker);
 }
 
 pb::Partition StripedPartitionWriter::finish(const std::stop_token& stop) {
   for (FileWriter* file : files_) file->start_finish();
   for (FileWriter* file : files_) *partition_.add_files() = file->finish(stop);
+  if (parity_sender_) parity_sender_->wait_until_sent(stop);
   return std::move(partition_);
 }
 

@@ -2,12 +2,14 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <stop_token>
 #include <vector>
 
 #include "proto/sort_round.pb.h"
 #include "storage/file_writer.h"
+#include "storage/parity_sender.h"
 #include "util/buffer_pool.h"
 
 namespace pipesort::storage {
@@ -20,6 +22,13 @@ std::vector<StripeCandidate> get_stripe_candidates(
     const google::protobuf::RepeatedPtrField<pb::OutputCandidate>& candidates,
     const google::protobuf::RepeatedPtrField<pb::RoundMember>& members);
 
+// Returns the size of the smallest stripe buffer for parity units of `unit_bytes`.
+std::size_t get_min_stripe_buffer_bytes(std::size_t unit_bytes);
+
+// Returns the records of a stripe for buffers of `buffer_bytes`. `unit_record_count` is 0 without parity.
+std::uint64_t choose_stripe_record_count(std::size_t record_size, std::size_t buffer_bytes,
+                                         std::uint64_t unit_record_count);
+
 // Writes one partition as stripes, each to the candidate whose disks will finish their remaining work first.
 // acquire(), add_candidates() and drop_worker() are thread-safe; submit() and finish() belong to one thread at a time.
 class StripedPartitionWriter {
@@ -27,8 +36,10 @@ class StripedPartitionWriter {
   struct Options {
     std::uint64_t dataset_id = 0;
     std::size_t record_size = 0;
-    // Take it from choose_aligned_record_count().
+    // Take it from choose_stripe_record_count().
     std::uint64_t stripe_record_count = 0;
+    // If set, each stripe is also sent to the parity holders of this plan, whose members need names and addresses.
+    std::optional<pb::ParityPlan> parity;
   };
 
   // The buffers of `pool` must hold one stripe. The caller may grow the pool at any time.
@@ -39,9 +50,9 @@ class StripedPartitionWriter {
   // Waits for a buffer, whose size() is one stripe. Throws CancelledError.
   Buffer acquire(const std::stop_token& stop);
 
-  // Queues the next stripe, without waiting. Only the last one may be shorter, and none may be empty. The buffer may
-  // come from any pool. `block_crcs` is as in FileWriter::append(). Throws IoError once a file has lost all its
-  // replicas.
+  // Queues the next stripe, without waiting. Only the last one may be shorter, and none may be empty. Without parity
+  // the buffer may come from any pool. `block_crcs` is as in FileWriter::append(). Throws IoError once a file has lost
+  // all its replicas.
   void submit(Buffer stripe, KnownCrcs block_crcs = {});
 
   // Adds the candidates that the writer does not have yet.
@@ -50,21 +61,30 @@ class StripedPartitionWriter {
   // Fails the replicas on `worker` at once, instead of after the failure timeout.
   void drop_worker(const std::string& worker);
 
-  // Syncs all files in parallel. Returns the files, with their synced replicas, and the stripe layout; the caller adds
-  // the tally and the keys. Throws like submit(), and CancelledError.
+  // Syncs all files in parallel, and waits until the parity holders have all units. Returns the files, with their
+  // synced replicas, and the stripe layout; the caller adds the tally and the keys. Throws like submit(), and
+  // CancelledError.
   pb::Partition finish(const std::stop_token& stop);
 
  private:
   struct Candidate;
 
+  // Requires mutex_.
+  std::unique_ptr<Candidate> create_candidate(const StripeCandidate& targets) const;
   Candidate& choose_candidate(std::size_t stripe_size);
+  void start_segment_if_due();
+  Buffer send_parity_units(const Candidate& candidate, Buffer stripe);
 
   const StorageContext context_;
   const Options options_;
   const std::shared_ptr<BufferPool> pool_;
   std::mutex mutex_;
   std::vector<std::unique_ptr<Candidate>> candidates_;
+  // Those of earlier segments.
+  std::vector<std::unique_ptr<Candidate>> retired_candidates_;
   std::set<std::string> dropped_workers_;
+  std::optional<ParitySender> parity_sender_;
+  std::uint32_t segment_index_ = 0;
   // The candidates that have stripes, in the order of Partition.files.
   std::vector<FileWriter*> files_;
   pb::Partition partition_;

@@ -14,6 +14,10 @@ namespace pipesort::io {
 class DiskSet;
 }
 
+namespace pipesort::storage {
+class ParityService;
+}
+
 namespace pipesort::worker {
 
 class PeerMemory;
@@ -27,6 +31,7 @@ struct WorkerContext {
   storage::StorageContext storage;
   io::DiskSet* disks = nullptr;
   RoundService* round_service = nullptr;
+  storage::ParityService* parity_service = nullptr;
   PeerMemory* peer_memory = nullptr;
   // As measured when the task was started.
   pb::NodeHardware hardware;

@@ -71,7 +71,7 @@ pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
 // A caller that is paused or cut off holds buffers indefinitely. It may keep them until something else needs the
 // memory.
 void WorkerNode::reclaim_transfer_memory() {
-  if (peer_service_.take_memory_shortage() || arena_->has_waiting_allocation()) {
+  if (peer_service_.take_memory_shortage() || arena_->has_waiting_allocation() || parity_service_.has_holder()) {
     net::close_stalled_callers(transport_, kWorkerHeartbeatsPerTimeout);
   }
 }
@@ -96,6 +96,7 @@ WorkerContext WorkerNode::create_context(Seconds failure_timeout) {
   context.disks = &disks_;
   context.peer_memory = &peer_memory_;
   context.round_service = &round_service_;
+  context.parity_service = &parity_service_;
   context.hardware = hardware_.get_hardware();
   context.import_roots = config_.import_roots;
   context.export_roots = config_.export_roots;

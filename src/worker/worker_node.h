@@ -3,6 +3,7 @@
 #include <mutex>
 #include <vector>
 
+#include "storage/parity_service.h"
 #include "storage/peer_client.h"
 #include "storage/peer_service.h"
 #include "worker/control_link.h"
@@ -45,6 +46,7 @@ class WorkerNode final : private ControlHandler {
   storage::FileStore store_;
   storage::PeerService peer_service_;
   storage::PeerClient peer_client_;
+  storage::ParityService parity_service_{transport_};
   RoundService round_service_;
   HardwareStore hardware_;
   ControlLink link_;

@@ -38,6 +38,7 @@ std::string describe_first_failure(const TaskOutcomes& outcomes) {
 
 TaskGroup::~TaskGroup() {
   for (const auto& [worker, task_id] : running_tasks_) context_.release_task(task_id);
+  for (const TaskId task_id : ended_task_ids_) context_.release_task(task_id);
 }
 
 void TaskGroup::run(TaskSpecs specs, Callback on_done) {
@@ -62,7 +63,8 @@ void TaskGroup::handle_report(const std::string& worker, const pb::TaskReport& r
   if (report.state() == pb::TaskReport::failed && report.failure().cause() == pb::TaskFailure::permanent) {
     throw_task_failure(worker, report);
   }
-  context_.release_task(running_tasks_.extract(worker).mapped());
+  const TaskId task_id = running_tasks_.extract(worker).mapped();
+  release_ == Release::kAtOnce ? context_.release_task(task_id) : ended_task_ids_.push_back(task_id);
   finish_if_done();
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "coordinator/core/job.h"
 
@@ -35,7 +36,10 @@ class TaskGroup {
  public:
   using Callback = std::function<void(const TaskOutcomes&)>;
 
-  explicit TaskGroup(JobContext& context) : context_(context) {}
+  // When a task that has ended is released.
+  enum class Release : std::uint8_t { kAtOnce, kOnDestruction };
+
+  explicit TaskGroup(JobContext& context, Release release = Release::kAtOnce) : context_(context), release_(release) {}
   TaskGroup(const TaskGroup&) = delete;
   TaskGroup& operator=(const TaskGroup&) = delete;
   ~TaskGroup();
@@ -52,7 +56,9 @@ class TaskGroup {
   void finish_if_done();
 
   JobContext& context_;
+  const Release release_;
   std::map<std::string, TaskId> running_tasks_;
+  std::vector<TaskId> ended_task_ids_;
   TaskOutcomes outcomes_;
   Callback on_done_;
   std::uint64_t processed_bytes_ = 0;

@@ -34,6 +34,12 @@ class DatasetTask final : public Task {
         return run_copy_task(run_, stop);
       case pb::DatasetTaskSpec::kConfirm:
         return run_confirm_task(run_, stop);
+      case pb::DatasetTaskSpec::kOpenParity:
+        return run_open_parity_task(run_, stop);
+      case pb::DatasetTaskSpec::kSendParity:
+        return run_send_parity_task(run_, stop);
+      case pb::DatasetTaskSpec::kFinishParity:
+        return run_finish_parity_task(run_, stop);
       case pb::DatasetTaskSpec::kList:
         return run_list_task(run_, stop);
       case pb::DatasetTaskSpec::kScan:

@@ -64,6 +64,9 @@ void process_disk_queues(const DiskQueues<Item>& queues, const std::stop_token& 
 void run_generate_task(TaskRun& run, const std::stop_token& stop);
 void run_copy_task(TaskRun& run, const std::stop_token& stop);
 void run_confirm_task(TaskRun& run, const std::stop_token& stop);
+void run_open_parity_task(TaskRun& run, const std::stop_token& stop);
+void run_send_parity_task(TaskRun& run, const std::stop_token& stop);
+void run_finish_parity_task(TaskRun& run, const std::stop_token& stop);
 void run_list_task(TaskRun& run, const std::stop_token& stop);
 void run_scan_task(TaskRun& run, const std::stop_token& stop);
 void run_export_task(TaskRun& run, const std::stop_token& stop);

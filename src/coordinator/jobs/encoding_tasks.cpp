@@ -1,0 +1,58 @@
+#include "coordinator/jobs/encoding_tasks.h"
+
+#include <algorithm>
+
+#include "storage/parity/codec.h"
+#include "storage/parity/topology.h"
+
+namespace pipesort::coordinator {
+
+pb::ParityPlan make_parity_plan(std::span<const ParityNode> nodes) {
+  pb::ParityPlan plan;
+  plan.set_segment_count(1);
+  std::map<std::string_view, std::uint32_t> domain_indexes;
+  for (const ParityNode& node : nodes) {
+    pb::ParityMember& member = *plan.add_members();
+    member.set_domain_index(domain_indexes.emplace(node.worker->failure_domain, domain_indexes.size()).first->second);
+    member.mutable_disk_indexes()->Add(node.disk_indexes.begin(), node.disk_indexes.end());
+  }
+  return plan;
+}
+
+std::vector<double> estimate_parity_bytes(std::span<const ParityNode> nodes) {
+  std::vector<double> data_bytes(nodes.size());
+  std::ranges::transform(nodes, data_bytes.begin(), &ParityNode::data_bytes);
+  return storage::ParityTopology(make_parity_plan(nodes), 0).estimate_parity_bytes(data_bytes);
+}
+
+TaskSpecs plan_parity_finish(std::uint64_t encoding_id, const std::vector<std::string>& holders,
+                             const WorkerMap& workers) {
+  pb::DatasetTaskSpec spec;
+  spec.mutable_finish_parity()->set_encoding_id(encoding_id);
+  for (const auto& [name, worker] : workers) {
+    if (!worker.is_live) spec.mutable_finish_parity()->add_lost_workers(name);
+  }
+  TaskSpecs specs;
+  for (const std::string& name : holders) {
+    if (workers.contains(name) && workers.at(name).is_live) specs[name] = spec;
+  }
+  return specs;
+}
+
+void add_parity_groups(const TaskOutcomes& outcomes, google::protobuf::RepeatedPtrField<pb::ParityGroup>& groups) {
+  for (const auto& [worker, outcome] : outcomes) groups.MergeFrom(outcome.report.dataset_result().parity_groups());
+}
+
+void validate_parity_request(std::uint32_t requested_replica_count, const WorkerMap& workers) {
+  if (requested_replica_count != 0) {
+    throw InvalidInputError("parity cannot be combined with replica_count={}", requested_replica_count);
+  }
+  std::set<std::string_view> domains;
+  for (const auto& [name, worker] : workers) domains.insert(worker.failure_domain);
+  if (domains.size() <= storage::kMaxParityCount) {
+    throw InvalidInputError("parity needs at least {} failure domains, but failure_domain_count={}",
+                            storage::kMaxParityCount + 1, domains.size());
+  }
+}
+
+}  // namespace pipesort::coordinator

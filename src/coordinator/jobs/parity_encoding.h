@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "coordinator/jobs/replica_tasks.h"
+
+namespace pipesort::coordinator {
+
+struct ParityEncodingResult {
+  pb::Manifest manifest;
+  // Groups were added or removed.
+  bool has_changed = false;
+  // Not empty if some unit of a readable file is left below the required tolerance.
+  std::string failure;
+};
+
+// Computes parity for stored files: for each unit that has a usable replica and is in no group of the required
+// tolerance. New groups have two parity files if three failure domains accept data. It removes the groups that they
+// replace, and records the event parity_encoded. Destruction releases its tasks.
+class ParityEncoding {
+ public:
+  using Callback = std::function<void(ParityEncodingResult)>;
+
+  explicit ParityEncoding(JobContext& context) : context_(context), tasks_(context) {}
+
+  // `manifest` needs dataset_id and record_size, and gets parity_unit_record_count if that is zero. `on_done` may
+  // destroy this object or call start() again, and is called from inside start() if no task is needed. Throws
+  // InsufficientSpaceError, from task callbacks too.
+  void start(pb::Manifest manifest, int required_tolerance, DrainPolicy policy, Callback on_done);
+
+  // Returns the finished fraction of the latest attempt, or 0 if there has been none.
+  double get_progress() const;
+
+ private:
+  void start_attempt();
+  void run_attempt(const pb::ParityPlan& plan, TaskSpecs send_specs);
+  void record_failures(const TaskOutcomes& outcomes, bool are_holders);
+  void finish(const std::string& failure);
+
+  JobContext& context_;
+  // The holders live as long as their tasks.
+  std::optional<TaskGroup> holder_tasks_;
+  TaskGroup tasks_;
+  ParityEncodingResult result_;
+  int required_tolerance_ = 0;
+  DrainPolicy policy_ = DrainPolicy::kKeep;
+  Callback on_done_;
+  int attempt_count_ = 0;
+  // Holders whose task or disk has failed.
+  std::set<std::string> avoided_workers_;
+  std::string last_failure_;
+  std::uint64_t byte_count_ = 0;
+  bool is_sending_ = false;
+};
+
+}  // namespace pipesort::coordinator

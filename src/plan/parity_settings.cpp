@@ -1,0 +1,77 @@
+#include "plan/parity_settings.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "plan/pipeline_settings.h"
+#include "storage/manifest_layout.h"
+#include "storage/parity/codec.h"
+#include "storage/parity/topology.h"
+#include "storage/parity_holder.h"
+
+namespace pipesort::plan {
+namespace {
+
+// A parity write of u bytes costs a seek, and a holder's 19 or so units displace records that are then read again. The
+// sum is near its minimum at u = sqrt(node_bytes * seek_bytes / kUnitBalanceDivisor).
+constexpr double kUnitBalanceDivisor = 120;
+// Smaller units cost noticeable CPU time per request.
+constexpr double kMinEfficientUnitBytes = 512 * kKiB;
+constexpr double kMinUnitBytes = 128 * kKiB;
+constexpr double kMaxUnitBytes = 32 * kMiB;
+constexpr double kMinUnitsPerArena = 128;
+// The last row of each group is incomplete, which costs each node up to two units.
+constexpr double kMinUnitsPerNode = 128;
+constexpr std::uint64_t kMinUnitsPerSegment = 256;
+// A unit takes about three bytes of the manifest.
+constexpr double kMaxUnitsPerDataset = 2e6;
+// The rings of 8 segments spread the rebuilding of a node over about a hundred others.
+constexpr std::uint64_t kMaxSegmentCount = 8;
+// Four open rows let the merges drift apart by about 40 units without a loss of space.
+constexpr std::size_t kHolderRowCount = 6;
+constexpr std::size_t kMaxHolderRowCount = 256;
+constexpr std::size_t kArenaBytesPerHolderByte = 6;
+
+}  // namespace
+
+std::uint64_t choose_parity_unit_record_count(std::span<const pb::NodeHardware> nodes, std::uint64_t record_count,
+                                              std::size_t record_size) {
+  double max_bytes = kMaxUnitBytes;
+  double total_seek_bytes = 0;
+  double disk_count = 0;
+  for (const pb::NodeHardware& node : nodes) {
+    max_bytes = std::min(max_bytes, static_cast<double>(get_arena_bytes(node.memory_bytes())) / kMinUnitsPerArena);
+    for (const pb::DiskRates& disk : node.disks())
+      total_seek_bytes += disk.write_bytes_per_second() * disk.seek_seconds();
+    disk_count += node.disks_size();
+  }
+  const double total_bytes = static_cast<double>(record_count) * static_cast<double>(record_size);
+  const double node_bytes = total_bytes / static_cast<double>(nodes.size());
+  const double balanced_bytes =
+      std::sqrt(node_bytes * total_seek_bytes / std::max(1.0, disk_count) / kUnitBalanceDivisor);
+  const double bytes = std::min({std::max({balanced_bytes, kMinEfficientUnitBytes, total_bytes / kMaxUnitsPerDataset}),
+                                 std::max(node_bytes / kMinUnitsPerNode, kMinUnitBytes), max_bytes});
+  return storage::choose_aligned_record_count(record_size, static_cast<std::size_t>(bytes));
+}
+
+void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan) {
+  const std::uint64_t member_record_count = record_count / plan.members_size();
+  plan.set_segment_count(std::clamp<std::uint64_t>(member_record_count / plan.unit_record_count() / kMinUnitsPerSegment,
+                                                   1, kMaxSegmentCount));
+  plan.set_segment_record_count(member_record_count / plan.segment_count());
+}
+
+std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes) {
+  const std::size_t needed_bytes =
+      std::min(storage::get_holder_memory_bytes(unit_bytes, kHolderRowCount), arena_bytes / kArenaBytesPerHolderByte);
+  return std::min(storage::count_holder_rows(unit_bytes, std::max(needed_bytes, spare_bytes)), kMaxHolderRowCount);
+}
+
+double estimate_parity_fraction(std::size_t node_count) {
+  if (node_count <= storage::kMaxParityCount) return static_cast<double>(node_count) - 1;
+  const double ring_size =
+      static_cast<double>(node_count) / static_cast<double>(storage::count_rings(node_count, node_count));
+  return storage::kMaxParityCount / (ring_size - storage::kMaxParityCount);
+}
+
+}  // namespace pipesort::plan

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "proto/common.pb.h"
+#include "proto/parity.pb.h"
+
+namespace pipesort::plan {
+
+// Returns the size of a dataset's parity units in records. `nodes` write the dataset, and must not be empty.
+std::uint64_t choose_parity_unit_record_count(std::span<const pb::NodeHardware> nodes, std::uint64_t record_count,
+                                              std::size_t record_size);
+
+// Sets the segments of a `plan` that has its members and units, for a round that writes `record_count` records.
+void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan);
+
+// Returns the rows of a holder in a round. `spare_bytes` is memory that the round has no other use for.
+std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes);
+
+// Returns the parity bytes per data byte on `node_count` nodes that are each their own failure domain.
+double estimate_parity_fraction(std::size_t node_count);
+
+}  // namespace pipesort::plan

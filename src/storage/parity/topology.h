@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "proto/parity.pb.h"
+
+namespace pipesort::storage {
+
+// The failure domains of a ring: 14 for the columns of a row, and 2 for its parity.
+inline constexpr std::uint32_t kMaxRingDomainCount = 16;
+// With fewer failure domains parity takes as much space as a second replica, or more.
+inline constexpr std::uint32_t kMinRingDomainCount = 5;
+
+// Returns the number of rings for `member_count` members in `domain_count` failure domains of similar sizes.
+std::size_t count_rings(std::size_t member_count, std::size_t domain_count);
+
+// Returns the one of a member's `disk_indexes` that stores its parity file `parity_index` of a segment.
+std::uint32_t choose_parity_disk(std::span<const std::uint32_t> disk_indexes, std::uint32_t member_index,
+                                 std::uint32_t segment_index, std::size_t parity_index);
+
+// What one member does as the holder of one parity group.
+struct HolderRole {
+  // The member that stores the second parity file. Absent if the ring has holders in fewer than three domains.
+  std::optional<std::uint32_t> partner_index;
+  // The domain of each column: those of the ring, except for the holder's and the partner's. Ascending.
+  std::vector<std::uint32_t> column_domain_indexes;
+};
+
+// Divides the members of a plan into the rings of one segment. A member sends its units to the holders of its own ring
+// in rotation. The result depends only on the arguments. Thread-safe.
+class ParityTopology {
+ public:
+  ParityTopology(const pb::ParityPlan& plan, std::uint32_t segment_index);
+
+  // Returns nothing for a member that holds no parity.
+  std::optional<HolderRole> get_role(std::uint32_t member_index) const;
+
+  // Returns the holders that have a column for the member's domain, in ring order after the member. Members that send
+  // at the same rate therefore send to different holders at all times.
+  std::vector<std::uint32_t> list_holders(std::uint32_t member_index) const;
+
+  // Returns the parity bytes that each member stores, as holder and as partner, for `data_bytes` of each member.
+  std::vector<double> estimate_parity_bytes(std::span<const double> data_bytes) const;
+
+ private:
+  struct Member {
+    std::uint32_t domain_index = 0;
+    bool is_holder = false;
+    std::size_t ring_index = 0;
+    std::optional<std::uint32_t> partner_index;
+  };
+
+  using Ring = std::vector<std::uint32_t>;
+
+  std::vector<Ring> divide_members(const std::vector<std::uint32_t>& member_indexes) const;
+  std::size_t count_domains(std::span<const std::uint32_t> member_indexes, bool only_holders) const;
+  // Returns the members of its ring that follow a member and are holders in another domain.
+  std::vector<std::uint32_t> list_successors(std::uint32_t member_index) const;
+
+  std::vector<Member> members_;
+  std::vector<Ring> rings_;
+};
+
+}  // namespace pipesort::storage

@@ -1,0 +1,356 @@
+#include "storage/parity_holder.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <list>
+
+#include "storage/parity/codec.h"
+#include "storage/parity/row_window.h"
+#include "storage/parity/topology.h"
+#include "storage/parity_group_writer.h"
+#include "storage/parity_service.h"
+#include "util/buffer_pool.h"
+#include "util/random_id.h"
+#include "util/thread_group.h"
+#include "util/wait.h"
+
+namespace pipesort::storage {
+namespace {
+
+// Rows of a merge that disks limit stay open for longer than this, so such a merge never waits. It evens out senders
+// that CPU scheduling makes bursty.
+constexpr Seconds kMaxRowWait{0.5};
+constexpr Seconds kRetryInterval = kMaxRowWait / 10;
+
+std::size_t get_buffer_bytes(std::size_t unit_bytes) { return round_up(get_parity_size(unit_bytes), kIoAlignment); }
+std::size_t count_receive_buffers(std::size_t row_count) { return std::min<std::size_t>(4, row_count); }
+// The others are on their way to the disks.
+std::size_t count_open_rows(std::size_t row_count) { return row_count - std::min<std::size_t>(2, row_count / 2); }
+
+struct Unit {
+  pb::AddUnitRequest request;
+  std::shared_ptr<net::RpcCall> call;
+  RowWindow::RowId row_id = 0;
+  std::size_t column_index = 0;
+  // Empty until it has arrived, and if its connection has broken.
+  Buffer payload;
+};
+
+// What has happened since the encoder's thread last looked.
+struct Events {
+  std::list<Unit> offered_units;
+  std::list<Unit> received_units;
+  // Present once the holder has to finish.
+  std::optional<std::vector<std::string>> lost_workers;
+};
+
+// Passes events from other threads to the encoder's thread, and its result back. It may outlive the encoder.
+class Mailbox final : public ParityEndpoint {
+ public:
+  void add_unit(const pb::AddUnitRequest& request, const std::shared_ptr<net::RpcCall>& call) override {
+    post([&](Events& events) { events.offered_units.push_back({request, call}); });
+  }
+
+  std::vector<pb::ParityGroup> finish(const std::vector<std::string>& lost_workers,
+                                      const std::stop_token& stop) override {
+    post([&](Events& events) { events.lost_workers = lost_workers; });
+    std::unique_lock lock(mutex_);
+    wait_until(changed_, lock, stop, [&] { return is_closed_ && has_ended_; });
+    if (error_) std::rethrow_exception(error_);
+    return groups_;
+  }
+
+  // Does nothing after close(). A call that is dropped this way fails.
+  template <typename Function>
+  void post(Function add_event) {
+    const std::lock_guard lock(mutex_);
+    if (is_closed_) return;
+    add_event(events_);
+    has_events_ = true;
+    changed_.notify_all();
+  }
+
+  Events wait_for_events(bool has_timeout, const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    if (has_timeout) changed_.wait_for(lock, stop, kRetryInterval, [&] { return has_events_; });
+    wait_until(changed_, lock, stop, [&] { return has_events_ || has_timeout; });
+    has_events_ = false;
+    return std::exchange(events_, {});
+  }
+
+  // Returns the last events.
+  Events close() {
+    const std::lock_guard lock(mutex_);
+    is_closed_ = true;
+    return std::exchange(events_, {});
+  }
+
+  void set_result(std::vector<pb::ParityGroup> groups, const std::exception_ptr& error) {
+    const std::lock_guard lock(mutex_);
+    groups_ = std::move(groups);
+    error_ = error;
+    has_ended_ = true;
+    changed_.notify_all();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  Events events_;
+  bool has_events_ = false;
+  bool is_closed_ = false;
+  bool has_ended_ = false;
+  std::vector<pb::ParityGroup> groups_;
+  std::exception_ptr error_;
+};
+
+// Posts a unit when its payload has arrived, or when the connection drops the callback that owns this object.
+struct Reception {
+  Reception(std::shared_ptr<Mailbox> target, Unit pending) : mailbox(std::move(target)), unit(std::move(pending)) {}
+  Reception(const Reception&) = delete;
+  Reception& operator=(const Reception&) = delete;
+  ~Reception() { post(); }
+
+  void post() {
+    if (!mailbox) return;
+    std::exchange(mailbox, nullptr)->post([&](Events& events) { events.received_units.push_back(std::move(unit)); });
+  }
+
+  std::shared_ptr<Mailbox> mailbox;
+  Unit unit;
+};
+
+struct Segment {
+  // Null if this worker holds no parity of the segment.
+  std::unique_ptr<ParityGroupWriter> writer;
+  std::optional<ParityCodec> codec;
+  std::vector<std::uint32_t> column_domain_indexes;
+};
+
+struct Row {
+  std::size_t segment_index = 0;
+  std::vector<Buffer> parity;
+  std::vector<std::optional<UnitId>> units;
+  // Units that have a column, and whose payload is under way.
+  std::size_t pending_count = 0;
+  bool is_closed = false;
+};
+
+ReplicaTarget choose_target(const pb::ParityPlan& plan, std::uint32_t member_index, std::uint32_t segment_index,
+                            std::size_t parity_index) {
+  const pb::ParityMember& member = plan.members(static_cast<int>(member_index));
+  const std::vector disk_indexes(member.disk_indexes().begin(), member.disk_indexes().end());
+  return {member.worker(), member.address(),
+          choose_parity_disk(disk_indexes, member_index, segment_index, parity_index)};
+}
+
+std::vector<Segment> create_segments(const StorageContext& context, const pb::ParityPlan& plan) {
+  const auto self =
+      std::ranges::find_if(plan.members(), [&](const auto& entry) { return context.is_local(entry.worker()); });
+  if (self == plan.members().end()) {
+    throw InvalidInputError("this worker is not a member of encoding_id={}", format_id(plan.encoding_id()));
+  }
+  const auto member_index = static_cast<std::uint32_t>(self - plan.members().begin());
+  std::vector<Segment> segments(plan.segment_count());
+  for (std::uint32_t index = 0; index < segments.size(); ++index) {
+    const std::optional<HolderRole> role = ParityTopology(plan, index).get_role(member_index);
+    if (!role) continue;
+    std::vector<ReplicaTarget> targets = {choose_target(plan, member_index, index, 0)};
+    if (role->partner_index) targets.push_back(choose_target(plan, *role->partner_index, index, 1));
+    const std::size_t column_count = role->column_domain_indexes.size();
+    segments[index] = {
+        std::make_unique<ParityGroupWriter>(context, plan.dataset_id(), plan.record_size(), column_count, targets),
+        ParityCodec(column_count, targets.size()), role->column_domain_indexes};
+  }
+  return segments;
+}
+
+std::vector<std::size_t> list_column_counts(const std::vector<Segment>& segments) {
+  std::vector<std::size_t> counts(segments.size());
+  std::ranges::transform(segments, counts.begin(),
+                         [](const auto& segment) { return segment.column_domain_indexes.size(); });
+  return counts;
+}
+
+}  // namespace
+
+// A unit gets its row before it gets a buffer, so that units that wait for a row never keep others from arriving.
+class ParityHolder::Encoder {
+ public:
+  Encoder(const StorageContext& context, const pb::ParityPlan& plan, std::size_t row_count, const std::stop_token& stop)
+      : unit_bytes_(plan.unit_record_count() * plan.record_size()),
+        segments_(create_segments(context, plan)),
+        window_(list_column_counts(segments_), count_open_rows(row_count), kMaxRowWait),
+        row_pool_(create_pool(context, kMaxParityCount * row_count, stop)),
+        receive_pool_(create_pool(context, count_receive_buffers(row_count), stop)) {
+    thread_.spawn("parity", [this](const std::stop_token& thread_stop) { run(thread_stop); });
+  }
+
+  const std::shared_ptr<Mailbox>& get_mailbox() const { return mailbox_; }
+
+ private:
+  std::shared_ptr<BufferPool> create_pool(const StorageContext& context, std::size_t buffer_count,
+                                          const std::stop_token& stop) const {
+    auto pool = std::make_shared<BufferPool>(context.arena, get_buffer_bytes(unit_bytes_), buffer_count, stop);
+    pool->set_release_callback([mailbox = mailbox_] { mailbox->post([](Events&) {}); });
+    return pool;
+  }
+
+  void run(const std::stop_token& stop) {
+    try {
+      const std::vector<std::string> lost_workers = encode_until_finish(stop);
+      mailbox_->set_result(finish_groups(lost_workers, stop), nullptr);
+    } catch (const std::exception&) {
+      mailbox_->close();
+      mailbox_->set_result({}, std::current_exception());
+    }
+    waiting_units_.clear();
+  }
+
+  std::vector<std::string> encode_until_finish(const std::stop_token& stop) {
+    while (true) {
+      Events events = mailbox_->wait_for_events(/*has_timeout=*/!waiting_units_.empty(), stop);
+      while (!events.received_units.empty()) {
+        add_to_row(events.received_units.front());
+        events.received_units.pop_front();
+      }
+      if (events.lost_workers) return std::move(*events.lost_workers);
+      waiting_units_.splice(waiting_units_.end(), events.offered_units);
+      waiting_units_.remove_if([this](Unit& unit) { return admit_or_refuse(unit); });
+      write_closed_rows();
+    }
+  }
+
+  // Returns false if the unit has to wait.
+  bool admit_or_refuse(Unit& unit) {
+    try {
+      unit.column_index = find_column(unit);
+    } catch (const Error&) {
+      unit.call->fail(std::current_exception());
+      return true;
+    }
+    if (!spare_buffer_) spare_buffer_ = receive_pool_->try_acquire();
+    if (spare_parity_.empty()) spare_parity_ = row_pool_->try_acquire_many(kMaxParityCount, 0);
+    if (!spare_buffer_) return false;
+    const std::size_t segment_index = unit.request.segment_index();
+    const auto row_id = window_.assign_unit(segment_index, unit.column_index, !spare_parity_.empty(), Clock::now());
+    if (!row_id) return false;
+    unit.row_id = *row_id;
+    if (!rows_.contains(*row_id)) rows_[*row_id] = open_row(segment_index);
+    ++rows_[*row_id].pending_count;
+
+    const std::shared_ptr<net::RpcCall> call = std::move(unit.call);
+    call->receive_payload(std::move(spare_buffer_),
+                          [call, reception = std::make_shared<Reception>(mailbox_, std::move(unit))](Buffer payload) {
+                            reception->unit.payload = std::move(payload);
+                            reception->post();
+                            call->reply(pb::EmptyReply());
+                          });
+    return true;
+  }
+
+  std::size_t find_column(const Unit& unit) const {
+    const pb::AddUnitRequest& request = unit.request;
+    if (request.segment_index() < segments_.size() && unit.call->get_payload_size() <= unit_bytes_) {
+      const Segment& segment = segments_[request.segment_index()];
+      const auto column = std::ranges::find(segment.column_domain_indexes, request.domain_index());
+      if (column != segment.column_domain_indexes.end()) {
+        if (segment.writer->has_failed_file()) throw UnavailableError("a parity file of the holder has failed");
+        return column - segment.column_domain_indexes.begin();
+      }
+    }
+    throw InvalidInputError("the holder has no column for segment_index={} domain_index={} size={}",
+                            request.segment_index(), request.domain_index(), unit.call->get_payload_size());
+  }
+
+  Row open_row(std::size_t segment_index) {
+    const Segment& segment = segments_[segment_index];
+    Row row{.segment_index = segment_index, .parity = std::exchange(spare_parity_, {})};
+    row.units.resize(segment.column_domain_indexes.size());
+    row.parity.resize(segment.writer->get_file_count());
+    for (Buffer& buffer : row.parity) {
+      buffer.resize(get_parity_size(unit_bytes_));
+      std::ranges::fill(buffer.get_bytes(), std::byte{0});
+    }
+    return row;
+  }
+
+  void add_to_row(const Unit& unit) {
+    Row& row = rows_.at(unit.row_id);
+    --row.pending_count;
+    if (!unit.payload) return;
+    std::vector<MutableBytes> parity(row.parity.size());
+    std::ranges::transform(row.parity, parity.begin(), &Buffer::get_bytes);
+    segments_[row.segment_index].codec->add_data(unit.column_index, 0, unit.payload.get_bytes(), parity);
+    row.units[unit.column_index] = UnitId{unit.request.file_id(), unit.request.unit_index()};
+  }
+
+  void write_closed_rows() {
+    for (const RowWindow::RowId row_id : window_.take_closed_rows()) rows_.at(row_id).is_closed = true;
+    for (auto entry = rows_.begin(); entry != rows_.end();) {
+      const bool is_ready = entry->second.is_closed && entry->second.pending_count == 0;
+      if (is_ready) write_row(entry->second);
+      entry = is_ready ? rows_.erase(entry) : std::next(entry);
+    }
+  }
+
+  void write_row(Row& row) {
+    if (std::ranges::none_of(row.units, &std::optional<UnitId>::has_value)) return;
+    segments_[row.segment_index].writer->append_row(row.units, std::move(row.parity));
+  }
+
+  // Units that are still under way come from lost senders, and are left out.
+  std::vector<pb::ParityGroup> finish_groups(const std::vector<std::string>& lost_workers,
+                                             const std::stop_token& stop) {
+    for (const Unit& unit : mailbox_->close().received_units) add_to_row(unit);
+    waiting_units_.clear();
+    for (auto& [row_id, row] : std::exchange(rows_, {})) write_row(row);
+    std::erase_if(segments_, [](const Segment& segment) { return !segment.writer; });
+    for (const Segment& segment : segments_) {
+      for (const std::string& worker : lost_workers) segment.writer->drop_worker(worker);
+      segment.writer->start_finish();
+    }
+    std::vector<pb::ParityGroup> groups;
+    for (const Segment& segment : segments_) {
+      if (std::optional<pb::ParityGroup> group = segment.writer->finish(stop)) groups.push_back(std::move(*group));
+    }
+    return groups;
+  }
+
+  const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
+  const std::size_t unit_bytes_;
+  std::vector<Segment> segments_;
+  RowWindow window_;
+  const std::shared_ptr<BufferPool> row_pool_;
+  const std::shared_ptr<BufferPool> receive_pool_;
+  // Taken from the pools for the next row and the next unit.
+  std::vector<Buffer> spare_parity_;
+  Buffer spare_buffer_;
+  std::list<Unit> waiting_units_;
+  std::map<RowWindow::RowId, Row> rows_;
+  ThreadGroup thread_;
+};
+
+std::size_t get_holder_memory_bytes(std::size_t unit_bytes, std::size_t row_count) {
+  const std::size_t forwarded_count = std::min<std::size_t>(3, row_count - kMinHolderRowCount);
+  return (kMaxParityCount * row_count + count_receive_buffers(row_count) + forwarded_count) *
+         get_buffer_bytes(unit_bytes);
+}
+
+std::size_t count_holder_rows(std::size_t unit_bytes, std::size_t memory_bytes) {
+  std::size_t row_count = std::max(kMinHolderRowCount, memory_bytes / (kMaxParityCount * get_buffer_bytes(unit_bytes)));
+  while (row_count > kMinHolderRowCount && get_holder_memory_bytes(unit_bytes, row_count) > memory_bytes) --row_count;
+  return row_count;
+}
+
+ParityHolder::ParityHolder(const StorageContext& context, ParityService& service, const pb::ParityPlan& plan,
+                           std::size_t row_count, const std::stop_token& stop)
+    : service_(service),
+      encoding_id_(plan.encoding_id()),
+      encoder_(std::make_unique<Encoder>(context, plan, row_count, stop)) {
+  service_.add_endpoint(encoding_id_, encoder_->get_mailbox());
+}
+
+ParityHolder::~ParityHolder() { service_.remove_endpoint(encoding_id_); }
+
+}  // namespace pipesort::storage

@@ -1,0 +1,127 @@
+#include "storage/parity_sender.h"
+
+#include <algorithm>
+
+#include "storage/buffers.h"
+#include "storage/parity_service.h"
+#include "util/logging.h"
+#include "util/wait.h"
+
+namespace pipesort::storage {
+namespace {
+
+// A holder with this many more unacknowledged units than another one loses its turn, so that a paused holder cannot
+// take all of the sender's buffers.
+constexpr std::size_t kMaxExcessUnitCount = 2;
+
+void log_failure(const std::string& worker, const std::exception_ptr& error) {
+  try {
+    std::rethrow_exception(error);
+  } catch (const std::exception& exception) {
+    spdlog::warn("parity_holder_dropped worker={} error={}", quote_log_value(worker),
+                 quote_log_value(exception.what()));
+  }
+}
+
+}  // namespace
+
+ParitySender::ParitySender(const StorageContext& context, const pb::ParityPlan& plan)
+    : plan_(plan), failure_timeout_(context.failure_timeout), peers_(*context.transport) {}
+
+ParitySender::~ParitySender() {
+  for (auto& [key, holder] : holders_) holder.failure.request_stop();
+  wait_until_sent({});
+}
+
+void ParitySender::send_units(const Source& source, std::uint32_t first_unit_index,
+                              const std::shared_ptr<const Buffer>& owner, MutableBytes bytes) {
+  const std::size_t unit_bytes = plan_.unit_record_count() * plan_.record_size();
+  std::unique_lock lock(mutex_);
+  Rotation& rotation = find_or_add_rotation(source);
+  pending_unit_count_ += divide_rounding_up(bytes.size(), unit_bytes);
+  lock.unlock();
+  pb::AddUnitRequest request;
+  request.set_encoding_id(plan_.encoding_id());
+  request.set_segment_index(source.segment_index);
+  request.set_domain_index(rotation.domain_index);
+  request.set_file_id(source.file_id);
+  for (std::size_t offset = 0; offset < bytes.size(); offset += unit_bytes) {
+    request.set_unit_index(first_unit_index + offset / unit_bytes);
+    const MutableBytes unit = bytes.subspan(offset, std::min(unit_bytes, bytes.size() - offset));
+    send_unit(rotation, request.SerializeAsString(), std::make_shared<Buffer>(slice_buffer(owner, unit)));
+  }
+}
+
+ParitySender::Rotation& ParitySender::find_or_add_rotation(const Source& source) {
+  const auto [entry, is_new] = rotations_.try_emplace({source.segment_index, source.worker});
+  const auto member = std::ranges::find(plan_.members(), source.worker, &pb::ParityMember::worker);
+  Rotation& rotation = entry->second;
+  if (!is_new || member == plan_.members().end()) return rotation;
+  rotation.domain_index = member->domain_index();
+  const ParityTopology topology(plan_, source.segment_index);
+  for (const std::uint32_t index : topology.list_holders(member - plan_.members().begin())) {
+    Holder& holder = holders_[{source.segment_index, index}];
+    rotation.holders.push_back(&holder);
+    if (!holder.workers.empty()) continue;
+    holder.address = plan_.members(static_cast<int>(index)).address();
+    holder.workers.push_back(plan_.members(static_cast<int>(index)).worker());
+    if (const std::optional<HolderRole> role = topology.get_role(index); role && role->partner_index) {
+      holder.workers.push_back(plan_.members(static_cast<int>(*role->partner_index)).worker());
+    }
+    if (std::ranges::find_first_of(holder.workers, dropped_workers_) != holder.workers.end()) {
+      holder.failure.request_stop();
+    }
+  }
+  return rotation;
+}
+
+ParitySender::Holder* ParitySender::choose_holder(Rotation& rotation) {
+  std::erase_if(rotation.holders, [](const Holder* holder) { return holder->failure.stop_requested(); });
+  if (rotation.holders.empty()) return nullptr;
+  const std::size_t min_count = std::ranges::min(rotation.holders, {}, &Holder::pending_count)->pending_count;
+  while (true) {
+    Holder* holder = rotation.holders[rotation.next_index++ % rotation.holders.size()];
+    if (holder->pending_count < min_count + kMaxExcessUnitCount) return holder;
+  }
+}
+
+void ParitySender::send_unit(Rotation& rotation, const std::string& request,
+                             const std::shared_ptr<const Buffer>& unit) {
+  std::unique_lock lock(mutex_);
+  Holder* holder = choose_holder(rotation);
+  if (holder != nullptr) ++holder->pending_count;
+  lock.unlock();
+  if (holder == nullptr) return finish_unit();
+  auto on_response = [this, &rotation, holder, request, unit](const std::exception_ptr& error,
+                                                              const net::RpcResponse&) {
+    {
+      const std::lock_guard response_lock(mutex_);
+      --holder->pending_count;
+    }
+    if (!error) return finish_unit();
+    if (holder->failure.request_stop()) log_failure(holder->workers.front(), error);
+    send_unit(rotation, request, unit);
+  };
+  peers_.start_call({.address = holder->address, .method_id = kAddUnitMethodId, .body = request, .payload = unit},
+                    failure_timeout_, holder->failure.get_token(), std::move(on_response));
+}
+
+void ParitySender::finish_unit() {
+  const std::lock_guard lock(mutex_);
+  if (--pending_unit_count_ == 0) sent_.notify_all();
+}
+
+void ParitySender::drop_worker(const std::string& worker) {
+  const std::lock_guard lock(mutex_);
+  dropped_workers_.push_back(worker);
+  for (auto& [key, holder] : holders_) {
+    if (std::ranges::find(holder.workers, worker) != holder.workers.end()) holder.failure.request_stop();
+  }
+}
+
+void ParitySender::wait_until_sent(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  wait_until(sent_, lock, stop, [&] { return pending_unit_count_ == 0; });
+}
+
+}  // namespace pipesort::storage

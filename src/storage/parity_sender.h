@@ -1,0 +1,87 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "storage/parity/topology.h"
+#include "storage/peer_client.h"
+#include "storage/storage_context.h"
+
+namespace pipesort::storage {
+
+// Sends the units of data files to the holders of a plan. A holder that fails gets no more units, and its
+// unacknowledged ones go to others. A unit that no holder takes stays unprotected, which the coordinator finds in the
+// holders' groups. Thread-safe.
+class ParitySender {
+ public:
+  // Where units come from.
+  struct Source {
+    std::uint64_t file_id = 0;
+    // The member that stores the file.
+    std::string worker;
+    std::uint32_t segment_index = 0;
+  };
+
+  // The members of `plan` need names and addresses. Does not block.
+  ParitySender(const StorageContext& context, const pb::ParityPlan& plan);
+  ParitySender(const ParitySender&) = delete;
+  ParitySender& operator=(const ParitySender&) = delete;
+  ~ParitySender();
+
+  const pb::ParityPlan& get_plan() const { return plan_; }
+
+  // Queues `bytes`, which lie in `owner`, as consecutive units, without waiting: the caller's buffer pool bounds the
+  // bytes in flight. Only the last unit of a file may be short.
+  void send_units(const Source& source, std::uint32_t first_unit_index, const std::shared_ptr<const Buffer>& owner,
+                  MutableBytes bytes);
+
+  // Stops using the holders that have a parity file on `worker` at once, instead of after the failure timeout.
+  void drop_worker(const std::string& worker);
+
+  // Waits until each queued unit is acknowledged, or has no holder left. Throws CancelledError.
+  void wait_until_sent(const std::stop_token& stop);
+
+ private:
+  struct Holder {
+    std::string address;
+    // The workers with its parity files.
+    std::vector<std::string> workers;
+    std::size_t pending_count = 0;
+    // A stop marks the holder as failed, and cancels its calls.
+    std::stop_source failure;
+  };
+
+  // The holders for the files of one member in one segment.
+  struct Rotation {
+    std::uint32_t domain_index = 0;
+    std::vector<Holder*> holders;
+    std::size_t next_index = 0;
+  };
+
+  // These require mutex_.
+  Rotation& find_or_add_rotation(const Source& source);
+  static Holder* choose_holder(Rotation& rotation);
+
+  void send_unit(Rotation& rotation, const std::string& request, const std::shared_ptr<const Buffer>& unit);
+  void finish_unit();
+
+  const pb::ParityPlan plan_;
+  const Seconds failure_timeout_;
+  std::mutex mutex_;
+  std::condition_variable_any sent_;
+  // By segment index and member index.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Holder> holders_;
+  std::map<std::pair<std::uint32_t, std::string>, Rotation> rotations_;
+  std::vector<std::string> dropped_workers_;
+  std::size_t pending_unit_count_ = 0;
+  // A unit that waits for a row blocks its connection. On the worker's shared connections it would block the parity
+  // writes that free rows, and holders could wait for each other in a cycle.
+  PeerClient peers_;
+};
+
+}  // namespace pipesort::storage

@@ -1,0 +1,131 @@
+#include <deque>
+
+#include "plan/parity_settings.h"
+#include "storage/parity_holder.h"
+#include "storage/parity_sender.h"
+#include "storage/parity_service.h"
+#include "storage/replica_reader.h"
+#include "util/buffer_pool.h"
+#include "util/wait.h"
+#include "worker/tasks/task_run.h"
+
+namespace pipesort::worker {
+namespace {
+
+// The holder and the readers each take this part of the arena.
+constexpr std::size_t kArenaShareDivisor = 4;
+constexpr std::size_t kMaxReadBytes = 4 * kMiB;
+// Of each disk's buffers, two are being read and the others are being sent.
+constexpr std::size_t kBuffersPerDisk = 4;
+constexpr std::size_t kMaxPendingReadCount = 2;
+
+using FileList = std::vector<const pb::SendParityTask::File*>;
+
+// Reads the units of the files of one disk in order.
+class UnitReader {
+ public:
+  UnitReader(TaskRun& run, storage::ParitySender& sender, std::size_t memory_bytes, const std::stop_token& stop)
+      : run_(run),
+        sender_(sender),
+        stop_(stop),
+        unit_record_count_(sender.get_plan().unit_record_count()),
+        unit_bytes_(unit_record_count_ * run.get_spec().record_size()),
+        max_unit_count_(
+            std::max<std::size_t>(1, std::min(kMaxReadBytes, memory_bytes / kBuffersPerDisk) / unit_bytes_)),
+        pool_(std::make_shared<BufferPool>(
+            run.get_context().storage.arena, storage::get_read_capacity(max_unit_count_ * unit_bytes_),
+            std::clamp<std::size_t>(memory_bytes / unit_bytes_, 1, kBuffersPerDisk), stop)) {}
+
+  void send_files(const FileList& files) {
+    for (const pb::SendParityTask::File* file : files) {
+      try {
+        send_file(*file);
+      } catch (const Error& error) {
+        throw_if_cancelled(stop_);
+        run_.add_file_failure(file->file().id(), error);
+      }
+    }
+  }
+
+ private:
+  void send_file(const pb::SendParityTask::File& entry) {
+    const pb::DataFile& file = entry.file();
+    const storage::ReplicaReader reader(*run_.get_context().storage.store,
+                                        run_.get_file_info(file.id(), file.record_count()), file.replicas().at(0));
+    // With the index of their first unit.
+    std::deque<std::pair<std::uint32_t, storage::PendingRead>> reads;
+    std::span<const std::uint32_t> unit_indexes(entry.unit_indexes().data(), entry.unit_indexes_size());
+    while (!unit_indexes.empty() || !reads.empty()) {
+      if (unit_indexes.empty() || reads.size() == std::min(kMaxPendingReadCount, pool_->get_buffer_count())) {
+        send_units(file.id(), reads.front().first, reads.front().second.wait(stop_));
+        reads.pop_front();
+        continue;
+      }
+      std::size_t count = 1;
+      while (count < std::min(max_unit_count_, unit_indexes.size()) && unit_indexes[count] == unit_indexes[0] + count) {
+        ++count;
+      }
+      const std::uint64_t first_record = unit_indexes[0] * unit_record_count_;
+      const std::uint64_t record_count = std::min(count * unit_record_count_, file.record_count() - first_record);
+      reads.emplace_back(unit_indexes[0], reader.read(first_record, record_count, pool_->acquire(stop_)));
+      unit_indexes = unit_indexes.subspan(count);
+    }
+  }
+
+  void send_units(std::uint64_t file_id, std::uint32_t first_unit_index, storage::RecordBlock block) {
+    sender_.send_units({.file_id = file_id, .worker = run_.get_context().name}, first_unit_index,
+                       std::make_shared<const Buffer>(std::move(block.buffer)), block.records);
+    run_.add_processed_bytes(block.records.size());
+  }
+
+  TaskRun& run_;
+  storage::ParitySender& sender_;
+  const std::stop_token stop_;
+  const std::uint64_t unit_record_count_;
+  const std::size_t unit_bytes_;
+  // In one read.
+  const std::size_t max_unit_count_;
+  const std::shared_ptr<BufferPool> pool_;
+};
+
+}  // namespace
+
+void run_open_parity_task(TaskRun& run, const std::stop_token& stop) {
+  const WorkerContext& context = run.get_context();
+  const pb::ParityPlan& plan = run.get_spec().open_parity().plan();
+  const std::size_t arena_bytes = context.storage.arena->get_capacity();
+  const storage::ParityHolder holder(context.storage, *context.parity_service, plan,
+                                     plan::choose_holder_row_count(plan.unit_record_count() * plan.record_size(),
+                                                                   arena_bytes, arena_bytes / kArenaShareDivisor),
+                                     stop);
+  context.report_success();
+  while (sleep_unless_stopped(std::chrono::hours(1), stop)) {
+  }
+}
+
+void run_send_parity_task(TaskRun& run, const std::stop_token& stop) {
+  const pb::SendParityTask& task = run.get_spec().send_parity();
+  const storage::StorageContext& storage = run.get_context().storage;
+  DiskQueues<const pb::SendParityTask::File*> queues;
+  for (const pb::SendParityTask::File& file : task.files()) {
+    queues[file.file().replicas().at(0).disk_index()].push_back(&file);
+  }
+  storage::ParitySender sender(storage, task.plan());
+  process_disk_queues(queues, stop, [&](const FileList& files, const std::stop_token& queue_stop) {
+    const std::size_t memory_bytes = storage.arena->get_capacity() / kArenaShareDivisor / queues.size();
+    UnitReader(run, sender, memory_bytes, queue_stop).send_files(files);
+  });
+  sender.wait_until_sent(stop);
+}
+
+void run_finish_parity_task(TaskRun& run, const std::stop_token& stop) {
+  const pb::FinishParityTask& task = run.get_spec().finish_parity();
+  pb::DatasetTaskResult result;
+  for (pb::ParityGroup& group : run.get_context().parity_service->finish_holder(
+           task.encoding_id(), {task.lost_workers().begin(), task.lost_workers().end()}, stop)) {
+    *result.add_parity_groups() = std::move(group);
+  }
+  run.add_result(result);
+}
+
+}  // namespace pipesort::worker

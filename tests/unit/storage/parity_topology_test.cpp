@@ -1,0 +1,136 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <random>
+#include <set>
+
+#include "storage/parity/row_window.h"
+#include "storage/parity/topology.h"
+
+namespace pipesort::storage {
+namespace {
+
+pb::ParityPlan make_plan(const std::vector<std::size_t>& domain_sizes) {
+  pb::ParityPlan plan;
+  for (std::uint32_t domain_index = 0; domain_index < domain_sizes.size(); ++domain_index) {
+    for (std::size_t count = 0; count < domain_sizes[domain_index]; ++count) {
+      pb::ParityMember& member = *plan.add_members();
+      member.set_domain_index(domain_index);
+      member.add_disk_indexes(0);
+    }
+  }
+  return plan;
+}
+
+double get_parity_fraction(const pb::ParityPlan& plan) {
+  const std::vector<double> bytes =
+      ParityTopology(plan, 0).estimate_parity_bytes(std::vector(plan.members_size(), 1.0));
+  return std::accumulate(bytes.begin(), bytes.end(), 0.0) / plan.members_size();
+}
+
+TEST(ParityTopologyTest, EachMemberHasHoldersWhoseFilesLieInTwoOtherDomains) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    std::vector<std::size_t> domain_sizes(3 + random() % 38);
+    for (std::size_t& size : domain_sizes) size = random() % 8 == 0 ? 1 + random() % 40 : 1 + random() % (1 + seed % 3);
+    const pb::ParityPlan plan = make_plan(domain_sizes);
+    const ParityTopology topology(plan, seed % 8);
+    const auto get_domain = [&](std::uint32_t index) { return plan.members(static_cast<int>(index)).domain_index(); };
+    for (int index = 0; index < plan.members_size(); ++index) {
+      const std::vector<std::uint32_t> holder_indexes = topology.list_holders(index);
+      ASSERT_FALSE(holder_indexes.empty());
+      for (const std::uint32_t holder_index : holder_indexes) {
+        const HolderRole role = topology.get_role(holder_index).value_or(HolderRole());
+        std::set domains(role.column_domain_indexes.begin(), role.column_domain_indexes.end());
+        ASSERT_TRUE(domains.contains(get_domain(index)));
+        ASSERT_TRUE(domains.insert(get_domain(holder_index)).second);
+        ASSERT_TRUE(domains.insert(get_domain(role.partner_index.value_or(holder_index))).second);
+        ASSERT_LE(domains.size(), kMaxRingDomainCount);
+      }
+    }
+  }
+}
+
+TEST(ParityTopologyTest, ParityTakesASeventhOfTheDataFromSixteenDomainsOn) {
+  EXPECT_NEAR(get_parity_fraction(make_plan(std::vector<std::size_t>(16, 1))), 2.0 / 14, 1e-9);
+  EXPECT_NEAR(get_parity_fraction(make_plan(std::vector<std::size_t>(400, 1))), 2.0 / 14, 1e-9);
+  EXPECT_NEAR(get_parity_fraction(make_plan(std::vector<std::size_t>(20, 20))), 2.0 / 14, 1e-9);
+  EXPECT_NEAR(get_parity_fraction(make_plan(std::vector<std::size_t>(5, 8))), 2.0 / 3, 1e-9);
+}
+
+TEST(ParityTopologyTest, TwoDomainsMirrorEachOther) {
+  const ParityTopology topology(make_plan({1, 1}), 0);
+  EXPECT_THAT(topology.list_holders(0), testing::ElementsAre(1));
+  EXPECT_EQ(topology.get_role(1).value_or(HolderRole{0}).partner_index, std::nullopt);
+}
+
+TEST(ParityTopologyTest, SegmentsSpreadAMemberOverAboutAHundredOthers) {
+  const pb::ParityPlan plan = make_plan(std::vector<std::size_t>(400, 1));
+  std::set<std::uint32_t> holder_indexes;
+  for (std::uint32_t segment_index = 0; segment_index < 8; ++segment_index) {
+    for (const std::uint32_t index : ParityTopology(plan, segment_index).list_holders(0)) holder_indexes.insert(index);
+  }
+  EXPECT_GT(holder_indexes.size(), 85);
+}
+
+TEST(ParityTopologyTest, MembersInLockstepSendToDifferentHolders) {
+  const ParityTopology topology(make_plan(std::vector<std::size_t>(16, 1)), 0);
+  for (std::size_t turn = 0; turn < 14; ++turn) {
+    std::set<std::uint32_t> holder_indexes;
+    for (std::uint32_t index = 0; index < 16; ++index) holder_indexes.insert(topology.list_holders(index).at(turn));
+    EXPECT_EQ(holder_indexes.size(), 16);
+  }
+}
+
+class RowWindowTest : public testing::Test {
+ protected:
+  std::optional<RowWindow::RowId> assign(std::size_t column_index, int milliseconds, bool can_open_row = true) {
+    return window.assign_unit(0, column_index, can_open_row,
+                              Clock::time_point() + std::chrono::milliseconds(milliseconds));
+  }
+
+  RowWindow window{{3, 3}, /*max_open_row_count=*/2, /*max_wait=*/Seconds(1)};
+};
+
+TEST_F(RowWindowTest, UnitGoesToTheOldestRowThatLacksItsColumn) {
+  EXPECT_EQ(assign(0, 0), 0);
+  EXPECT_EQ(assign(0, 0), 1);
+  EXPECT_EQ(assign(1, 0), 0);
+  EXPECT_THAT(window.take_closed_rows(), testing::IsEmpty());
+  EXPECT_EQ(assign(2, 0), 0);
+  EXPECT_THAT(window.take_closed_rows(), testing::ElementsAre(0));
+  EXPECT_EQ(assign(2, 0), 1);
+}
+
+TEST_F(RowWindowTest, SegmentsShareNoRow) {
+  EXPECT_EQ(assign(0, 0), 0);
+  EXPECT_EQ(window.assign_unit(1, 1, /*can_open_row=*/true, Clock::time_point()), 1);
+}
+
+TEST_F(RowWindowTest, FullWindowWaitsNoLongerThanMaxWaitForAnActiveColumn) {
+  assign(0, 0);
+  assign(0, 0);
+  assign(1, 900);
+  EXPECT_EQ(assign(0, 999), std::nullopt);
+  EXPECT_EQ(assign(0, 1000), 2);
+  EXPECT_THAT(window.take_closed_rows(), testing::ElementsAre(0));
+}
+
+TEST_F(RowWindowTest, SilentColumnsDelayOnlyOnce) {
+  assign(0, 0);
+  assign(0, 0);
+  for (RowWindow::RowId row_id = 2; row_id < 10; ++row_id) EXPECT_EQ(assign(0, 1000), row_id);
+}
+
+TEST_F(RowWindowTest, OverdueRowClosesEvenWithoutMemoryForANewOne) {
+  assign(0, 0);
+  assign(0, 0);
+  EXPECT_EQ(assign(0, 1000, /*can_open_row=*/false), std::nullopt);
+  EXPECT_THAT(window.take_closed_rows(), testing::ElementsAre(0));
+  EXPECT_EQ(assign(1, 1000, /*can_open_row=*/false), 1);
+}
+
+}  // namespace
+}  // namespace pipesort::storage
