@@ -23,6 +23,7 @@ EMULATION_RELOAD_SECONDS = 1
 COMPRESSION_RATIOS = {"payments": 2.0}
 FAULTS = {
     "destroy": "one worker stops responding permanently",
+    "restart": "one worker is killed and started again",
     "failover": "the leading coordinator is killed",
     "slow-disk": f"one disk becomes {SLOW_FACTOR} x slower",
     "slow-node": f"all disks of one worker become {SLOW_FACTOR} x slower",
@@ -63,6 +64,9 @@ def inject_fault(cluster: LocalCluster, profile: Profile, arguments: argparse.Na
     if fault == "destroy":
         # Unlike SIGKILL, this closes no connection, so detection takes the whole failure timeout.
         cluster.send_signal("worker", 1, signal.SIGSTOP)
+    elif fault == "restart":
+        cluster.kill("worker", 1)
+        cluster.start()
     elif fault == "failover":
         cluster.kill("coordinator", cluster.find_leader_index())
     elif fault == "slow-quarter":
