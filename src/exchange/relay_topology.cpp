@@ -44,4 +44,9 @@ RelayShape RelayTopology::get_shape(std::uint32_t member_index) const {
           .peer_count = (list_first_hop_members(member_index).size() - 1) + (group_size - 1)};
 }
 
+std::optional<RelayTopology> make_relay_topology(const pb::RoundSpec& spec) {
+  if (spec.relay_group_indexes().empty()) return std::nullopt;
+  return RelayTopology(std::vector(spec.relay_group_indexes().begin(), spec.relay_group_indexes().end()));
+}
+
 }  // namespace pipesort::exchange

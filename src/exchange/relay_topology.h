@@ -1,8 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
+
+#include "proto/sort_round.pb.h"
 
 namespace pipesort::exchange {
 
@@ -44,5 +47,8 @@ class RelayTopology {
   // Each member's position in the concatenation of the groups.
   std::vector<std::size_t> ranks_;
 };
+
+// Returns nothing for a round with a direct exchange. Throws like the constructor.
+std::optional<RelayTopology> make_relay_topology(const pb::RoundSpec& spec);
 
 }  // namespace pipesort::exchange

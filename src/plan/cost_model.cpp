@@ -127,7 +127,8 @@ pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortS
   }
   const auto node_count = static_cast<double>(nodes.size());
   const double coordination_seconds = kCoordinationSeconds + kCoordinationSecondsPerNode * node_count;
-  const RoundPrediction round = shape.record_count > 0 ? predict_round(models, shape, 1) : RoundPrediction{};
+  const RoundPrediction round =
+      shape.record_count > 0 ? predict_round(models, shape, shape.sorted_fraction) : RoundPrediction{};
 
   pb::Prediction prediction;
   add_phase(prediction, "sample", round.sample, coordination_seconds);

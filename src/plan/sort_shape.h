@@ -13,6 +13,8 @@ struct SortShape {
   std::uint32_t input_replica_count = 1;
   std::uint32_t output_replica_count = 1;
   pb::ExchangeRoute exchange_route = pb::ExchangeRoute::automatic;
+  // A recovery round scans all records, but sorts only this part of them.
+  double sorted_fraction = 1;
 
   // Size of one replica of the input or output.
   double get_bytes() const { return static_cast<double>(record_count) * record_size; }

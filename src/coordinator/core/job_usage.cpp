@@ -25,7 +25,7 @@ void add_usage(const pb::NodeUsage& usage, pb::JobNodeStatus& node) {
 // Returns a value that changes when the task advances.
 std::uint64_t get_progress_sum(const pb::TaskReport& report) {
   const pb::RoundProgress& round = report.round_progress();
-  return report.state() + report.processed_bytes() + round.phase() + round.scanned_record_count() +
+  return report.state() + report.processed_bytes() + round.phase() + round.work_bytes() + round.scanned_record_count() +
          round.received_record_count() + round.output_record_count();
 }
 

@@ -1,26 +1,35 @@
 #pragma once
 
-#include <map>
 #include <span>
 #include <vector>
 
-#include "proto/sort_round.pb.h"
+#include "coordinator/sort/round_members.h"
 
+// Lets a member that delays the merge write output to its peers' disks. Only progress counts, and no rate estimate.
 namespace pipesort::coordinator {
 
-// What a member that has sealed its runs still has to write, and how fast its disks are now.
-struct MergeBacklog {
+struct MergeProgress {
   std::uint32_t member_index = 0;
-  double output_bytes = 0;
-  double range_bytes = 0;
-  double disk_bytes_per_second = 0;
-  // The member's own candidates.
-  std::span<const pb::OutputCandidate> candidates;
+  // The part of its range that the member has output.
+  double merged_fraction = 0;
+  // Since the start of its merge.
+  double elapsed_seconds = 0;
+  // The same, less its waits for a step. Steps keep all merges at one position, so only this shows which one is slow.
+  double active_seconds = 0;
 };
 
-// Returns, for each member that has fallen behind and whose disks would finish much later than the median member's,
-// candidates of members that are not late. The late member's writer uses them whenever its own disks have the longer
-// backlog.
-std::map<std::uint32_t, std::vector<pb::OutputCandidate>> plan_offloads(std::vector<MergeBacklog> backlogs);
+struct LaggingMember {
+  std::uint32_t member_index = 0;
+  // The active time that the member has needed beyond what the median member needs for the same part of its range.
+  double lag_seconds = 0;
+};
+
+// Returns the members whose lag and whose remaining work are both significant.
+std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> members);
+
+// Adds offload candidates to `plan` for each lagging member that has none, and returns those members. A member's writer
+// uses the candidates whenever its own disks have the longer backlog.
+std::vector<LaggingMember> add_offloads(const RoundMembers& members, const WorkerMap& workers,
+                                        std::uint32_t replica_count, pb::RoundPlan& plan);
 
 }  // namespace pipesort::coordinator

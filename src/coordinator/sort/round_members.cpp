@@ -83,21 +83,23 @@ void RoundMembers::remove_member(std::uint32_t index) {
 std::vector<std::uint32_t> RoundMembers::list_unsealed_members() const {
   std::vector<std::uint32_t> indexes;
   for (std::uint32_t index = 0; index < get_count(); ++index) {
-    if (is_active(index) && members_[index].stage < pb::RoundProgress::merge) indexes.push_back(index);
+    if (is_active(index) && !get_result(index) && !get_progress(index).is_sealed()) indexes.push_back(index);
   }
   return indexes;
 }
 
-std::optional<std::size_t> RoundMembers::adopt_orphaned_files() {
+std::optional<Adoption> RoundMembers::adopt_orphaned_files() {
+  std::uint64_t record_count = 0;
   std::vector<std::size_t> file_indexes;
   std::vector<std::vector<std::uint32_t>> candidates;
   for (int file_index = 0; file_index < plan_.files_size(); ++file_index) {
     if (is_active(plan_.files(file_index).owner_index())) continue;
     file_indexes.push_back(file_index);
+    record_count += parameters_.files[file_index].file->record_count();
     if (candidates.emplace_back(list_other_holders(file_index)).empty()) return std::nullopt;
   }
   assign_owners(parameters_, file_indexes, candidates, plan_);
-  return file_indexes.size();
+  return Adoption{file_indexes.size(), record_count};
 }
 
 }  // namespace pipesort::coordinator

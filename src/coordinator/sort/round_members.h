@@ -9,6 +9,12 @@
 
 namespace pipesort::coordinator {
 
+// The files that have got new owners.
+struct Adoption {
+  std::size_t file_count = 0;
+  std::uint64_t record_count = 0;
+};
+
 // The state of each member of a round, and the rules by which members leave it. It keeps `plan` up to date, and sends
 // nothing. A member is *active* until it leaves.
 class RoundMembers {
@@ -40,9 +46,8 @@ class RoundMembers {
   void remove_member(std::uint32_t index);
   // Returns the active members that still need input.
   std::vector<std::uint32_t> list_unsealed_members() const;
-  // Gives the files of lost members to active holders, and returns their number. Returns nothing, and changes nothing,
-  // if some file has no such holder.
-  std::optional<std::size_t> adopt_orphaned_files();
+  // Gives the files of lost members to active holders. Returns nothing, and changes nothing, if some file has none.
+  std::optional<Adoption> adopt_orphaned_files();
 
  private:
   // A member's stage is its phase, or this once it has reported a result.

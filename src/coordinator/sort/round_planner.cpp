@@ -52,12 +52,12 @@ class MemberChooser {
     for (const pb::Replica& replica : file.replicas()) {
       if (is_replica_usable(workers_, file.id(), replica)) holders.push_back(&replica.worker());
     }
-    const auto is_suspect = [this](const std::string* name) { return get_faults(*name).has_bad_replica(); };
-    if (!std::ranges::all_of(holders, is_suspect)) std::erase_if(holders, is_suspect);
+    const auto has_bad_replica = [this](const std::string* name) { return get_faults(*name).has_bad_replica(); };
+    if (!std::ranges::all_of(holders, has_bad_replica)) std::erase_if(holders, has_bad_replica);
     return holders;
   }
 
-  bool keeps_failing(const std::string& name) const { return has_excess_failures(name, kScanOnlyFailureCount); }
+  bool has_repeated_failures(const std::string& name) const { return has_excess_failures(name, kScanOnlyFailureCount); }
 
  private:
   std::uint32_t find_median_count(std::uint32_t (pb::WorkerFaults::*get_count)() const) const {
@@ -94,12 +94,12 @@ class MemberChooser {
 
 void choose_scan_only_members(const MemberChooser& chooser, const WorkerMap& workers, pb::RoundPlan& plan) {
   const auto accepts_data = [&](const pb::RoundMember& member) { return workers.at(member.worker()).accepts_data(); };
-  const bool has_sound_receiver = std::ranges::any_of(plan.members(), [&](const pb::RoundMember& member) {
-    return accepts_data(member) && !chooser.keeps_failing(member.worker());
+  const bool has_healthy_receiver = std::ranges::any_of(plan.members(), [&](const pb::RoundMember& member) {
+    return accepts_data(member) && !chooser.has_repeated_failures(member.worker());
   });
   for (int index = 0; index < plan.members_size(); ++index) {
     const pb::RoundMember& member = plan.members(index);
-    if (!accepts_data(member) || (has_sound_receiver && chooser.keeps_failing(member.worker()))) {
+    if (!accepts_data(member) || (has_healthy_receiver && chooser.has_repeated_failures(member.worker()))) {
       plan.add_scan_only_member_indexes(index);
     }
   }
@@ -166,11 +166,20 @@ std::vector<std::uint32_t> list_output_disks(const pb::RoundMember& member, cons
 }
 
 std::vector<std::uint32_t> list_receiver_indexes(const pb::RoundPlan& plan) {
+  std::set<std::uint32_t> excluded(plan.scan_only_member_indexes().begin(), plan.scan_only_member_indexes().end());
+  excluded.insert(plan.lost_member_indexes().begin(), plan.lost_member_indexes().end());
   std::vector<std::uint32_t> indexes(plan.members_size());
   std::iota(indexes.begin(), indexes.end(), 0);
-  std::erase_if(
-      indexes, [&](std::uint32_t index) { return std::ranges::binary_search(plan.scan_only_member_indexes(), index); });
+  std::erase_if(indexes, [&](std::uint32_t index) { return excluded.contains(index); });
   return indexes;
+}
+
+std::vector<const WorkerInfo*> list_receivers(const pb::RoundPlan& plan, const WorkerMap& workers) {
+  std::vector<const WorkerInfo*> receivers;
+  for (const std::uint32_t index : list_receiver_indexes(plan)) {
+    receivers.push_back(&workers.at(plan.members(static_cast<int>(index)).worker()));
+  }
+  return receivers;
 }
 
 std::vector<std::uint32_t> plan_relay_groups(const pb::RoundPlan& plan) {
@@ -203,22 +212,17 @@ void assign_owners(const SortParameters& parameters, std::span<const std::size_t
 std::vector<std::vector<pb::OutputCandidate>> plan_output_candidates(const pb::RoundPlan& plan,
                                                                      const WorkerMap& workers,
                                                                      std::uint32_t replica_count) {
-  std::vector<PlacementNode> nodes;
-  std::vector<std::vector<pb::OutputCandidate>> candidates;
-  for (const pb::RoundMember& member : plan.members()) {
-    const WorkerInfo& worker = workers.at(member.worker());
-    // A member without a range writes nothing, but its writer needs a candidate.
-    const DiskLocation local{static_cast<std::uint32_t>(nodes.size()), worker.list_writable_disks({}).front()};
-    candidates.push_back({make_candidate({&local, 1})});
-    nodes.push_back({.name = worker.name, .failure_domain = worker.failure_domain});
-  }
+  std::vector<PlacementNode> nodes(plan.members_size());
   const std::vector<std::uint32_t> receiver_indexes = list_receiver_indexes(plan);
   for (const std::uint32_t index : receiver_indexes) {
-    nodes[index].disk_indexes = list_output_disks(plan.members(static_cast<int>(index)), workers);
+    const pb::RoundMember& member = plan.members(static_cast<int>(index));
+    nodes[index] = {.name = member.worker(),
+                    .failure_domain = workers.at(member.worker()).failure_domain,
+                    .disk_indexes = list_output_disks(member, workers)};
   }
   const ReplicaPlacement placement(std::move(nodes));
+  std::vector<std::vector<pb::OutputCandidate>> candidates(plan.members_size());
   for (const std::uint32_t index : receiver_indexes) {
-    candidates[index].clear();
     for (std::size_t file_index = 0; file_index < placement.get_nodes()[index].disk_indexes.size(); ++file_index) {
       candidates[index].push_back(make_candidate(placement.place_file(index, file_index, replica_count)));
     }

@@ -24,8 +24,9 @@ void exclude_full_disks(const DiskIdSet& full_disks, const WorkerMap& workers, p
 // Returns the usable disks of `member` that have room for output.
 std::vector<std::uint32_t> list_output_disks(const pb::RoundMember& member, const WorkerMap& workers);
 
-// Returns the members that may get a range, in ascending order. Not empty.
+// These return the members that may get a range and have not left, in ascending order. A new plan has at least one.
 std::vector<std::uint32_t> list_receiver_indexes(const pb::RoundPlan& plan);
+std::vector<const WorkerInfo*> list_receivers(const pb::RoundPlan& plan, const WorkerMap& workers);
 
 // Returns the group index of each member in a two-hop exchange.
 std::vector<std::uint32_t> plan_relay_groups(const pb::RoundPlan& plan);
@@ -38,7 +39,8 @@ const pb::Replica& get_replica_on(const pb::DataFile& file, const std::string& w
 void assign_owners(const SortParameters& parameters, std::span<const std::size_t> file_indexes,
                    std::span<const std::vector<std::uint32_t>> candidates, pb::RoundPlan& plan);
 
-// Returns for each member one candidate per output disk, with replicas on receivers in other failure domains.
+// Returns for each receiver, by member index, one candidate per output disk, with replicas on receivers in other
+// failure domains.
 std::vector<std::vector<pb::OutputCandidate>> plan_output_candidates(const pb::RoundPlan& plan,
                                                                      const WorkerMap& workers,
                                                                      std::uint32_t replica_count);

@@ -136,7 +136,12 @@ SortAdmission plan_admission(const plan::SortShape& requested_shape, WorkerList 
   unfinished_shape.record_count -= std::min(finished_record_count, requested_shape.record_count);
   SortAdmission admission{.full_disks = find_full_disks(unfinished_shape, candidates, ledger, job_id)};
   const std::vector<const WorkerInfo*> receivers = list_receivers(candidates, admission.full_disks);
-  const plan::SortShape shape = limit_replica_counts(requested_shape, receivers.size());
+  plan::SortShape shape = limit_replica_counts(requested_shape, receivers.size());
+  if (finished_record_count > 0) {
+    // A round without any unfinished record still has a range.
+    shape.sorted_fraction = static_cast<double>(std::max<std::uint64_t>(1, unfinished_shape.record_count)) /
+                            static_cast<double>(shape.record_count);
+  }
   const plan::SpaceReservation reservation = compute_reservation(shape, receivers.size());
   admission.requirement = spread_reservation(reservation, receivers, admission.full_disks);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/sort/round_estimate.h"
 #include "coordinator/sort/sort_progress.h"
 #include "sort/partition/key_range.h"
 
@@ -11,9 +12,6 @@ namespace {
 
 // A round that is aborted while it samples costs little, so the limit for those is higher by this factor.
 constexpr std::uint32_t kAbortedRoundsPerRound = 4;
-// A recovery round takes about one scan of the input, which is this part of a whole sort.
-constexpr double kScanFraction = 0.3;
-constexpr double kFullyMeasuredProgress = 0.25;
 
 }  // namespace
 
@@ -45,7 +43,6 @@ double SortJob::predict_seconds() const {
 }
 
 void SortJob::create_round() {
-  round_start_seconds_ = context_.get_seconds();
   round_ = std::make_unique<RoundController>(context_, parameters_, progress_, [this] { handle_round_change(); });
 }
 
@@ -155,24 +152,21 @@ void SortJob::start_round() {
                 progress_.round_count(), aborted_round_count_, progress_.last_fault());
   }
   pb::RoundPlan plan = plan_round(parameters_, context_.get_membership(), progress_.worker_faults());
-  std::vector<const WorkerInfo*> receivers;
-  for (const std::uint32_t index : list_receiver_indexes(plan)) {
-    receivers.push_back(&context_.get_workers().at(plan.members(static_cast<int>(index)).worker()));
-  }
-  std::uint64_t finished_record_count = 0;
-  for (const pb::FinishedRange& finished : progress_.finished_ranges()) {
-    finished_record_count += finished.partition().tally().record_count();
+  const std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
+  if (const int range_count = remove_truncated_ranges(receivers.size(), progress_); range_count > 0) {
+    context_.add_event(
+        "truncated_ranges_discarded",
+        fmt::format("range_count={} would leave member_count={} unequal parts", range_count, receivers.size()));
   }
   const SortAdmission admission = plan_admission(parameters_.shape, receivers, context_.get_space_ledger(),
-                                                 context_.get_job_id(), finished_record_count);
+                                                 context_.get_job_id(), count_finished_records(progress_));
   exclude_full_disks(admission.full_disks, context_.get_workers(), plan);
   if (!admission.full_disks.empty()) {
     const auto& [worker, disk_index] = *admission.full_disks.begin();
     context_.add_event("full_disks_skipped", fmt::format("disk_count={} get no output, among them worker {} disk {}",
                                                          admission.full_disks.size(), worker, disk_index));
   }
-  predicted_seconds_ = admission.prediction.seconds();
-  std::vector<pb::KeyRange> unfinished_ranges = list_unfinished_ranges(progress_);
+  const std::vector<pb::KeyRange> unfinished_ranges = list_unfinished_ranges(progress_);
   // The first reservation includes a recovery round.
   if (progress_.round_count() == 0) {
     context_.reserve_space(admission.requirement);
@@ -182,8 +176,9 @@ void SortJob::start_round() {
                                    unfinished_ranges.size(), plan.members_size()));
   }
   *progress_.mutable_round() = std::move(plan);
+  round_start_seconds_ = context_.get_seconds();
   create_round();
-  round_->start(std::move(unfinished_ranges), admission);
+  round_->start(unfinished_ranges, admission);
   context_.record_progress();
   handle_round_change();
 }
@@ -213,20 +208,6 @@ void SortJob::handle_pre_commit(PreCommitResult result) {
   choose_next_step();
 }
 
-double SortJob::estimate_remaining_seconds(double progress) const {
-  if (!round_) return 0;
-  const double round_seconds = context_.get_seconds() - round_start_seconds_;
-  if (progress_.round_count() > (round_->has_ranges() ? 1 : 0)) {
-    return std::max(kScanFraction * predicted_seconds_ - round_seconds, (1 - progress) * predicted_seconds_);
-  }
-  // A leader that has resumed the round does not know when it started.
-  if (predicted_seconds_ == 0) return 0;
-  // The measured rate replaces the prediction as the round advances.
-  const double measured_weight = std::min(1.0, progress / kFullyMeasuredProgress);
-  const double measured_seconds = round_seconds / std::max(progress, kFullyMeasuredProgress);
-  return (1 - progress) * (measured_seconds + (1 - measured_weight) * predicted_seconds_);
-}
-
 void SortJob::fill_status(pb::JobStatus& status) const {
   status.set_record_count(parameters_.shape.record_count);
   if (progress_.has_input_tally())
@@ -234,7 +215,11 @@ void SortJob::fill_status(pb::JobStatus& status) const {
   const std::uint32_t started_count = progress_.round_count() + (round_ && !round_->has_ranges() ? 1 : 0);
   status.set_recovery_round_count(std::max(1U, started_count) - 1);
   fill_sort_progress(progress_, round_ ? &round_->get_members() : nullptr, parameters_.shape.record_count, status);
-  status.set_remaining_seconds(estimate_remaining_seconds(status.progress()));
+  if (round_ && round_start_seconds_) {
+    status.set_remaining_seconds(estimate_remaining_seconds(progress_, round_->get_members(),
+                                                            parameters_.shape.record_count,
+                                                            context_.get_seconds() - *round_start_seconds_));
+  }
 }
 
 }  // namespace pipesort::coordinator

@@ -33,7 +33,6 @@ class SortJob final : public Job {
 
   void start_commit();
   void handle_pre_commit(PreCommitResult result);
-  double estimate_remaining_seconds(double progress) const;
 
   ResumableJobContext& context_;
   const pb::SortRequest request_;
@@ -44,9 +43,8 @@ class SortJob final : public Job {
   std::unique_ptr<PreCommit> pre_commit_;
   std::uint32_t aborted_round_count_ = 0;
   std::optional<double> wait_start_seconds_;
-  // For a whole fault-free sort. Zero under a leader that has not planned a round.
-  double predicted_seconds_ = 0;
-  double round_start_seconds_ = 0;
+  // Unknown for a round that an earlier leader has started.
+  std::optional<double> round_start_seconds_;
 };
 
 }  // namespace pipesort::coordinator

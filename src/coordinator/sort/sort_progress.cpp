@@ -26,7 +26,7 @@ void add_statistics(const pb::RoundResult& result, pb::JobNodeStatus& node) {
   }
 }
 
-// The scans of lost members complete the coverage if their files were not adopted, and spoil it if they were.
+// The scans of lost members complete the coverage if their files were not adopted, and exceed it if they were.
 void update_input_tally(const RoundMembers& members, std::uint64_t record_count, pb::SortProgress& progress) {
   for (const bool includes_lost_members : {false, true}) {
     std::vector<const pb::RoundResult*> results;
@@ -48,18 +48,25 @@ void update_input_tally(const RoundMembers& members, std::uint64_t record_count,
 
 void add_round_results(const RoundMembers& members, std::uint64_t record_count, pb::SortProgress& progress) {
   update_input_tally(members, record_count, progress);
+  progress.clear_unfinished_member_count();
   for (std::uint32_t index = 0; index < members.get_count(); ++index) {
     const std::optional<pb::RoundResult>& result = members.get_result(index);
+    pb::KeyRange range = progress.round().ranges(static_cast<int>(index));
+    const bool is_whole = result && !result->is_range_incomplete() && result->range_upper_bound().empty();
+    if (!is_whole && !sort::is_empty_range(range)) {
+      progress.set_unfinished_member_count(progress.unfinished_member_count() + 1);
+    }
     if (!result) continue;
     add_statistics(*result, (*progress.mutable_node_statistics())[members.get_name(index)]);
     progress.set_stolen_chunk_count(progress.stolen_chunk_count() + result->stolen_chunk_count());
     progress.set_duplicate_record_count(progress.duplicate_record_count() + result->duplicate_record_count());
     progress.set_reread_bytes(progress.reread_bytes() + result->reread_bytes());
-    const pb::KeyRange& range = progress.round().ranges(static_cast<int>(index));
+    if (!result->range_upper_bound().empty()) range.set_upper(result->range_upper_bound());
     if (sort::is_empty_range(range) || result->is_range_incomplete()) continue;
     pb::FinishedRange& finished = *progress.add_finished_ranges();
     finished.set_worker(members.get_name(index));
-    *finished.mutable_range() = range;
+    *finished.mutable_range() = std::move(range);
+    finished.set_is_truncated(!is_whole);
     *finished.mutable_partition() = result->partition();
     finished.set_first_sort_key(result->first_sort_key());
     finished.set_last_sort_key(result->last_sort_key());
@@ -84,6 +91,26 @@ int remove_finished_ranges(pb::SortProgress& progress, const std::function<bool(
   return previous_count - ranges.size();
 }
 
+int remove_truncated_ranges(std::size_t receiver_count, pb::SortProgress& progress) {
+  if (receiver_count >= progress.unfinished_member_count()) return 0;
+  FinishedRanges& ranges = *progress.mutable_finished_ranges();
+  const int previous_count = ranges.size();
+  for (int index = previous_count - 1; index >= 0; --index) {
+    const bool is_rest_finished =
+        index + 1 < ranges.size() && ranges[index + 1].range().lower() == ranges[index].range().upper();
+    if (ranges[index].is_truncated() && !is_rest_finished) ranges.DeleteSubrange(index, 1);
+  }
+  return previous_count - ranges.size();
+}
+
+std::uint64_t count_finished_records(const pb::SortProgress& progress) {
+  std::uint64_t record_count = 0;
+  for (const pb::FinishedRange& finished : progress.finished_ranges()) {
+    record_count += finished.partition().tally().record_count();
+  }
+  return record_count;
+}
+
 std::vector<pb::KeyRange> list_unfinished_ranges(const pb::SortProgress& progress) {
   std::vector<pb::KeyRange> ranges;
   for (const pb::FinishedRange& finished : progress.finished_ranges()) ranges.push_back(finished.range());
@@ -93,10 +120,8 @@ std::vector<pb::KeyRange> list_unfinished_ranges(const pb::SortProgress& progres
 void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* members, std::uint64_t record_count,
                         pb::JobStatus& status) {
   std::map<std::string, std::uint64_t> output_counts;
-  std::uint64_t finished_count = 0;
   for (const pb::FinishedRange& finished : progress.finished_ranges()) {
     output_counts[finished.worker()] += finished.partition().tally().record_count();
-    finished_count += finished.partition().tally().record_count();
   }
   std::uint64_t scanned_count = 0;
   std::uint64_t merged_count = 0;
@@ -109,7 +134,7 @@ void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* me
   const auto get_fraction = [&](std::uint64_t count) {
     return std::min(1.0, static_cast<double>(count) / static_cast<double>(std::max<std::uint64_t>(1, record_count)));
   };
-  const double finished_fraction = get_fraction(finished_count);
+  const double finished_fraction = get_fraction(count_finished_records(progress));
   status.set_progress(std::min(kMaxProgress, finished_fraction +
                                                  kScanWeight * get_fraction(scanned_count) * (1 - finished_fraction) +
                                                  (1 - kScanWeight) * get_fraction(merged_count)));

@@ -18,7 +18,12 @@ bool is_range_unreachable(const pb::FinishedRange& finished, const WorkerMap& wo
 // Removes the finished ranges for which `is_lost` holds, and returns their number.
 int remove_finished_ranges(pb::SortProgress& progress, const std::function<bool(const pb::FinishedRange&)>& is_lost);
 
+// A member's range lies inside one unfinished range, so the rest of each truncated range needs a member of its own. If
+// `receiver_count` is too small for that, removes the truncated ranges whose rest is unfinished. Returns their number.
+int remove_truncated_ranges(std::size_t receiver_count, pb::SortProgress& progress);
+
 std::vector<pb::KeyRange> list_unfinished_ranges(const pb::SortProgress& progress);
+std::uint64_t count_finished_records(const pb::SortProgress& progress);
 
 // Sets progress, the counters of stolen chunks and duplicates, and the output counts and statistics of `status.nodes`.
 // `members` is null between rounds.

@@ -5,33 +5,41 @@
 namespace pipesort::coordinator {
 namespace {
 
-// Returns the members whose disks member 0 may use, if members have equal ranges and the given disk rates.
-std::vector<std::uint32_t> list_targets_of_first_member(const std::vector<double>& disk_rates,
-                                                        double merge_seconds = 10) {
-  std::vector<pb::OutputCandidate> candidates(disk_rates.size());
-  std::vector<MergeBacklog> backlogs;
-  for (std::uint32_t index = 0; index < disk_rates.size(); ++index) {
-    candidates[index].add_targets()->set_member_index(index);
-    backlogs.push_back(
-        {index, 2e9 - merge_seconds * disk_rates[index] / 2, 2e9, disk_rates[index], {&candidates[index], 1}});
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Each pair is a member's merged fraction and active seconds, after `elapsed_seconds` of the merge.
+std::vector<std::uint32_t> list_lagging_indexes(double elapsed_seconds,
+                                                const std::vector<std::pair<double, double>>& members) {
+  std::vector<MergeProgress> merges;
+  for (const auto& [fraction, active_seconds] : members) {
+    merges.push_back({static_cast<std::uint32_t>(merges.size()), fraction, elapsed_seconds, active_seconds});
   }
-  auto offloads = plan_offloads(backlogs);
-  std::vector<std::uint32_t> target_indexes;
-  for (const pb::OutputCandidate& candidate : offloads[0])
-    target_indexes.push_back(candidate.targets(0).member_index());
-  return target_indexes;
+  std::vector<std::uint32_t> indexes;
+  for (const LaggingMember& member : find_lagging_members(merges)) indexes.push_back(member.member_index);
+  return indexes;
 }
 
-TEST(OffloadTest, LateMemberGetsOnlyDisksOfMembersThatAreNotLate) {
-  EXPECT_THAT(list_targets_of_first_member({30e6, 80e6, 40e6, 80e6, 78e6}), testing::UnorderedElementsAre(1, 3, 4));
+TEST(OffloadTest, MemberThatIsBehindLags) {
+  EXPECT_THAT(list_lagging_indexes(10, {{0.1, 10}, {0.2, 10}, {0, 10}, {0.21, 10}, {0.19, 10}}), ElementsAre(0, 2));
 }
 
-TEST(OffloadTest, LowRateEstimateAloneCausesNoOffload) {
-  EXPECT_THAT(list_targets_of_first_member({30e6, 80e6, 80e6}, /*merge_seconds=*/0), testing::IsEmpty());
+TEST(OffloadTest, MemberThatTheOthersWaitForLagsAtEqualProgress) {
+  EXPECT_THAT(list_lagging_indexes(10, {{0.2, 4}, {0.2, 10}, {0.2, 4.5}}), ElementsAre(1));
 }
 
-TEST(OffloadTest, SmallDifferencesCauseNoOffload) {
-  EXPECT_THAT(list_targets_of_first_member({74e6, 80e6, 80e6}, /*merge_seconds=*/30), testing::IsEmpty());
+TEST(OffloadTest, MemberThatIsBehindBecauseItWaitsForInputDoesNotLag) {
+  EXPECT_THAT(list_lagging_indexes(10, {{0.1, 5}, {0.2, 10}, {0.2, 10}}), IsEmpty());
+}
+
+TEST(OffloadTest, SmallOrEarlyDifferencesAreNoLag) {
+  EXPECT_THAT(list_lagging_indexes(30, {{0.57, 30}, {0.6, 30}, {0.6, 30}}), IsEmpty());
+  EXPECT_THAT(list_lagging_indexes(1, {{0.002, 1}, {0.02, 1}, {0.02, 1}}), IsEmpty());
+  EXPECT_THAT(list_lagging_indexes(5, {{0, 5}, {0, 5}, {0, 5}}), IsEmpty());
+}
+
+TEST(OffloadTest, MemberThatIsAboutToFinishDoesNotLag) {
+  EXPECT_THAT(list_lagging_indexes(60, {{0.99, 60}, {1, 50}, {1, 50}}), IsEmpty());
 }
 
 }  // namespace

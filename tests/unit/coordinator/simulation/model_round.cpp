@@ -224,6 +224,7 @@ bool ModelRound::advance() {
 void ModelRound::fill_report(bool is_first_report, pb::TaskReport& report) {
   pb::RoundProgress& progress = *report.mutable_round_progress();
   progress.set_phase(phase_);
+  progress.set_is_sealed(phase_ >= pb::RoundProgress::merge);
   progress.set_scanned_record_count(scan_tally_.record_count);
   progress.set_output_record_count(result_.partition().tally().record_count());
   progress.mutable_unreachable_member_indexes()->Add(unreachable_indexes_.begin(), unreachable_indexes_.end());

@@ -1,0 +1,84 @@
+#include "coordinator/sort/fault_detector.h"
+
+#include "coordinator/jobs/task_group.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// The part of the failure timeout for which reports of broken links are collected before an eviction, so that one
+// isolated member is evicted rather than each peer that happens to report it first.
+constexpr double kEvictionDelayFraction = 0.2;
+
+}  // namespace
+
+void FaultDetector::handle_failure(std::uint32_t member_index, const pb::TaskReport& report) {
+  const pb::TaskFailure& failure = report.failure();
+  const std::string& reason = failure.error().message();
+  if (failure.is_loss()) {
+    add_fault(member_index, "member_lost", reason);
+    return;
+  }
+  switch (failure.cause()) {
+    case pb::TaskFailure::bad_replica:
+      get_worker_faults(member_index).set_has_bad_replica(true);
+      add_fault(member_index, "bad_replica", reason);
+      break;
+    case pb::TaskFailure::range_overflow:
+      has_range_overflow_ = true;
+      add_fault(member_index, "range_overflow", reason);
+      break;
+    case pb::TaskFailure::transient: {
+      pb::WorkerFaults& faults = get_worker_faults(member_index);
+      faults.set_failed_task_count(faults.failed_task_count() + 1);
+      add_fault(member_index, "task_failed", reason);
+      break;
+    }
+    default:
+      throw_task_failure(members_.get_name(member_index), report);
+  }
+}
+
+void FaultDetector::check_links() {
+  const Membership& membership = context_.get_membership();
+  const double timeout_seconds = context_.get_options().failure_timeout_seconds;
+  std::vector<BrokenLink> links = link_history_.confirm_links(
+      members_.list_broken_links(), context_.get_seconds(),
+      [&](std::uint32_t index) { return membership.get_timeout_seconds(members_.get_name(index)) - timeout_seconds; });
+  // A member that neither a peer nor the coordinator can reach has crashed. Its failure timeout would add nothing.
+  for (const auto& [reporter, peer] : links) {
+    if (membership.is_connected(members_.get_name(peer))) continue;
+    add_fault(peer, "member_lost",
+              fmt::format("it has lost its connections to the coordinator and to {}", members_.get_name(reporter)));
+  }
+  std::erase_if(links, [this](const BrokenLink& link) {
+    return faulty_indexes_.contains(link.first) || faulty_indexes_.contains(link.second);
+  });
+  if (links.empty()) {
+    broken_link_seconds_.reset();
+    return;
+  }
+  broken_link_seconds_ = broken_link_seconds_.value_or(context_.get_seconds());
+  if (context_.get_seconds() - *broken_link_seconds_ < kEvictionDelayFraction * timeout_seconds) return;
+  broken_link_seconds_.reset();
+  for (const std::uint32_t index :
+       choose_evictions(links, [this](std::uint32_t member) { return members_.get_departure_cost(member); })) {
+    get_worker_faults(index).set_evicted_incarnation(progress_.round().members(static_cast<int>(index)).incarnation());
+    add_fault(index, "member_evicted", "it cannot exchange data with all other members");
+  }
+}
+
+void FaultDetector::add_fault(std::uint32_t index, const std::string& event_kind, const std::string& reason) {
+  if (!faulty_indexes_.insert(index).second) return;
+  if (event_kind == "member_lost" || event_kind == "member_evicted") {
+    pb::WorkerFaults& faults = get_worker_faults(index);
+    faults.set_lost_count(faults.lost_count() + 1);
+  }
+  progress_.set_last_fault(fmt::format("worker {} leaves the round: {}", members_.get_name(index), reason));
+  context_.add_event(event_kind, progress_.last_fault());
+}
+
+pb::WorkerFaults& FaultDetector::get_worker_faults(std::uint32_t index) {
+  return (*progress_.mutable_worker_faults())[members_.get_name(index)];
+}
+
+}  // namespace pipesort::coordinator

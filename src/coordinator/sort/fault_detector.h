@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "coordinator/core/resumable_job_context.h"
+#include "coordinator/sort/broken_links.h"
+#include "coordinator/sort/round_members.h"
+
+namespace pipesort::coordinator {
+
+// Finds the members that have to leave a round, from failed tasks and broken links. It records each one's fault as an
+// event and in `progress`.
+class FaultDetector {
+ public:
+  // The arguments must outlive the object.
+  FaultDetector(ResumableJobContext& context, pb::SortProgress& progress, const RoundMembers& members)
+      : context_(context), progress_(progress), members_(members) {}
+
+  // Takes the report of a failed task. Throws Error if another attempt cannot help.
+  void handle_failure(std::uint32_t member_index, const pb::TaskReport& report);
+  // Call it on each tick.
+  void check_links();
+
+  bool has_faulty_members() const { return !faulty_indexes_.empty(); }
+  // A round that starts again may give a member the same range, whereas a recovery round divides it.
+  bool has_range_overflow() const { return has_range_overflow_; }
+  // Returns the active members that were found since the previous call.
+  std::set<std::uint32_t> take_faulty_members() { return std::exchange(faulty_indexes_, {}); }
+
+ private:
+  void add_fault(std::uint32_t index, const std::string& event_kind, const std::string& reason);
+  pb::WorkerFaults& get_worker_faults(std::uint32_t index);
+
+  ResumableJobContext& context_;
+  pb::SortProgress& progress_;
+  const RoundMembers& members_;
+  std::set<std::uint32_t> faulty_indexes_;
+  bool has_range_overflow_ = false;
+  BrokenLinkHistory link_history_;
+  // Since when some link between members without another fault has been broken.
+  std::optional<double> broken_link_seconds_;
+};
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "plan/sort_shape.h"
+#include "proto/catalog.pb.h"
+
+namespace pipesort::coordinator {
+
+// Collects the sample summaries of a round's members, and chooses the ranges and their cuts from them.
+class RangeSelector {
+ public:
+  enum class Outcome {
+    // The members have to send the summaries of get_stage(), from get_block_count() blocks.
+    kSampleExtended,
+    // The round should start again with a direct exchange.
+    kRelayOverloaded,
+    // The plan has its ranges.
+    kSelected,
+  };
+
+  // The arguments must outlive the object.
+  RangeSelector(const plan::SortShape& shape, pb::RoundPlan& plan) : shape_(shape), plan_(plan) {}
+
+  // Ignores a summary of an earlier stage.
+  void add_summary(std::uint32_t member_index, const pb::SampleSummary& summary);
+  bool has_all_summaries() const { return std::cmp_equal(summaries_.size(), plan_.members_size()); }
+  // Consumes the summaries, which must be complete.
+  Outcome select_ranges(const pb::RoundSpec& spec);
+
+  std::uint32_t get_stage() const { return stage_; }
+  std::uint32_t get_block_count() const { return block_count_; }
+
+ private:
+  const plan::SortShape& shape_;
+  pb::RoundPlan& plan_;
+  std::map<std::uint32_t, pb::SampleSummary> summaries_;
+  std::uint32_t stage_ = 0;
+  std::uint32_t block_count_ = 0;
+};
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,79 @@
+#include "coordinator/sort/round_recovery.h"
+
+#include <algorithm>
+
+#include "coordinator/sort/round_estimate.h"
+#include "coordinator/sort/sort_progress.h"
+#include "plan/recovery_choice.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+plan::RoundLoss describe_loss(const SortParameters& parameters, const RoundMembers& members,
+                              const pb::SortProgress& progress, std::uint64_t adopted_record_count) {
+  const auto record_count = static_cast<double>(parameters.shape.record_count);
+  const double sorted_fraction = 1 - static_cast<double>(count_finished_records(progress)) / record_count;
+  return {.remaining_seconds = predict_remaining_seconds(progress, members, parameters.shape.record_count),
+          .sorted_fraction = sorted_fraction,
+          .lost_fraction = sorted_fraction * progress.round().lost_member_indexes_size() / members.get_count(),
+          .adopted_fraction = static_cast<double>(adopted_record_count) / record_count};
+}
+
+// Returns zeros if no remaining member could take a range.
+plan::RecoveryPrediction predict_recovery(const ResumableJobContext& context, const SortParameters& parameters,
+                                          const pb::RoundPlan& plan, const plan::RoundLoss& loss) {
+  std::vector<const WorkerInfo*> receivers = list_receivers(plan, context.get_workers());
+  std::erase_if(receivers, [](const WorkerInfo* worker) { return !worker->accepts_data(); });
+  if (receivers.empty()) return {};
+  return plan::predict_recovery(loss, [&](double sorted_fraction) {
+    const auto finished_count =
+        static_cast<std::uint64_t>((1 - sorted_fraction) * static_cast<double>(parameters.shape.record_count));
+    return plan_admission(parameters.shape, receivers, context.get_space_ledger(), context.get_job_id(), finished_count)
+        .prediction;
+  });
+}
+
+void abandon_round(JobContext& context, const plan::RecoveryPrediction& prediction, RoundMembers& members) {
+  for (std::uint32_t index = 0; index < members.get_count(); ++index) {
+    if (members.is_active(index) && !members.get_result(index)) members.remove_member(index);
+  }
+  context.add_event("round_abandoned", fmt::format("a new round should take {:.0f} s, and going on {:.0f} s",
+                                                   prediction.restart_seconds, prediction.continue_seconds));
+}
+
+void handle_lost_input(JobContext& context, std::span<const std::uint32_t> unsealed_indexes, RoundMembers& members,
+                       pb::RoundPlan& plan) {
+  const std::string cause = fmt::format("member_count={} need input that no member can scan", unsealed_indexes.size());
+  if (std::ranges::any_of(unsealed_indexes, [&](std::uint32_t index) {
+        return members.get_progress(index).phase() >= pb::RoundProgress::merge;
+      })) {
+    plan.set_is_input_lost(true);
+    context.add_event("round_truncated", cause + ", and keep what they can merge without it");
+  } else {
+    for (const std::uint32_t index : unsealed_indexes) members.remove_member(index);
+    context.add_event("unsealed_members_removed", cause);
+  }
+}
+
+}  // namespace
+
+void recover_round(ResumableJobContext& context, const SortParameters& parameters, bool may_abandon,
+                   RoundMembers& members, pb::SortProgress& progress) {
+  pb::RoundPlan& plan = *progress.mutable_round();
+  if (plan.is_input_lost()) return;
+  const std::vector<std::uint32_t> unsealed_indexes = members.list_unsealed_members();
+  const std::optional<Adoption> adoption = unsealed_indexes.empty() ? Adoption() : members.adopt_orphaned_files();
+  const plan::RoundLoss loss = describe_loss(parameters, members, progress, adoption ? adoption->record_count : 0);
+  const plan::RecoveryPrediction prediction = predict_recovery(context, parameters, plan, loss);
+  plan.set_predicted_recovery_seconds(std::max(0.0, prediction.continue_seconds - loss.remaining_seconds));
+  if (unsealed_indexes.empty()) return;
+  if (!adoption) {
+    handle_lost_input(context, unsealed_indexes, members, plan);
+  } else if (may_abandon && prediction.should_restart()) {
+    abandon_round(context, prediction, members);
+  } else {
+    context.add_event("files_adopted", fmt::format("other members scan file_count={} again", adoption->file_count));
+  }
+}
+
+}  // namespace pipesort::coordinator

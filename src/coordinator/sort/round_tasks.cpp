@@ -1,0 +1,92 @@
+#include "coordinator/sort/round_tasks.h"
+
+#include <utility>
+
+#include "coordinator/sort/round_spec.h"
+
+namespace pipesort::coordinator {
+
+RoundTasks::RoundTasks(ResumableJobContext& context, const SortParameters& parameters, const pb::RoundPlan& plan,
+                       const RoundMembers& members, ReportCallback on_report)
+    : context_(context), parameters_(parameters), plan_(plan), members_(members), on_report_(std::move(on_report)) {}
+
+void RoundTasks::start(pb::RoundSpec spec) {
+  spec_.set_job_id(context_.get_job_id());
+  *spec_.mutable_round() = std::move(spec);
+  output_candidates_ = plan_output_candidates(plan_, context_.get_workers(), parameters_.shape.output_replica_count);
+  for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
+    add_task(index, [this, index]() -> pb::TaskSpec& { return build_spec(index); });
+  }
+}
+
+void RoundTasks::resume() {
+  for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
+    if (members_.is_active(index)) add_task(index, nullptr);
+  }
+}
+
+void RoundTasks::add_task(std::uint32_t index, std::function<pb::TaskSpec&()> build_spec) {
+  context_.add_task({.task_id = get_task_id(index),
+                     .worker = members_.get_name(index),
+                     .incarnation = plan_.members(static_cast<int>(index)).incarnation(),
+                     .build_spec = std::move(build_spec),
+                     .build_update = [this, index]() -> pb::RoundUpdate& { return build_update(index); },
+                     .callback = std::bind_front(on_report_, index)});
+}
+
+pb::TaskSpec& RoundTasks::build_spec(std::uint32_t index) {
+  pb::RoundSpec& spec = *spec_.mutable_round();
+  spec.set_member_index(index);
+  spec.clear_input_files();
+  for (const int file_index : members_.get_file_indexes(index)) {
+    *spec.add_input_files() =
+        make_input_file(parameters_.files[file_index], plan_.files(file_index), members_.get_name(index));
+  }
+  spec.mutable_output_candidates()->Assign(output_candidates_[index].begin(), output_candidates_[index].end());
+  // A member without a range writes nothing, but its writer needs a candidate.
+  if (spec.output_candidates().empty()) spec.add_output_candidates()->add_targets()->set_member_index(index);
+  return spec_;
+}
+
+pb::RoundUpdate& RoundTasks::build_update(std::uint32_t index) {
+  if (update_.ranges().empty()) {
+    *update_.mutable_ranges() = plan_.ranges();
+    *update_.mutable_reread() = plan_.reread();
+  }
+  *update_.mutable_lost_member_indexes() = plan_.lost_member_indexes();
+  update_.set_is_input_lost(plan_.is_input_lost());
+  update_.clear_adopted_file_ids();
+  for (const int file_index : members_.get_file_indexes(index)) {
+    const pb::FilePlan& file = plan_.files(file_index);
+    if (file.owner_index() == index && file.initial_owner_index() != index) {
+      update_.add_adopted_file_ids(parameters_.files[file_index].file->id());
+    }
+  }
+  update_.clear_offload_candidates();
+  if (const auto offload = plan_.offloads().find(index); offload != plan_.offloads().end()) {
+    *update_.mutable_offload_candidates() = offload->second.candidates();
+  }
+  return update_;
+}
+
+void RoundTasks::request_sample(std::uint32_t stage, std::uint32_t block_count) {
+  update_.set_sample_stage(stage);
+  update_.set_sample_block_count(block_count);
+  send_updates();
+}
+
+void RoundTasks::send_updates() {
+  for (std::uint32_t index = 0; index < members_.get_count(); ++index) send_update(index);
+}
+
+void RoundTasks::release_tasks_of_lost_members() {
+  for (const std::uint32_t index : plan_.lost_member_indexes()) context_.release_task(get_task_id(index));
+}
+
+std::vector<TaskId> RoundTasks::list_task_ids() const {
+  std::vector<TaskId> task_ids(members_.get_count());
+  for (std::uint32_t index = 0; index < task_ids.size(); ++index) task_ids[index] = get_task_id(index);
+  return task_ids;
+}
+
+}  // namespace pipesort::coordinator

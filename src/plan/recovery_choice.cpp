@@ -1,0 +1,36 @@
+#include "plan/recovery_choice.h"
+
+#include <algorithm>
+
+#include "plan/replica_peers.h"
+
+namespace pipesort::plan {
+namespace {
+
+// A smaller gain is within the error of the model's fixed costs, and no reason to discard work.
+constexpr double kMinRestartGainSeconds = 1;
+
+}  // namespace
+
+double get_scan_seconds(const pb::Prediction& prediction) {
+  double seconds = 0;
+  for (const pb::PlanPhase& phase : prediction.phases()) {
+    if (phase.name() == "sample" || phase.name() == "exchange") seconds += phase.seconds();
+  }
+  return seconds;
+}
+
+bool RecoveryPrediction::should_restart() const { return restart_seconds + kMinRestartGainSeconds < continue_seconds; }
+
+RecoveryPrediction predict_recovery(const RoundLoss& loss,
+                                    const std::function<pb::Prediction(double sorted_fraction)>& predict_round) {
+  const pb::Prediction recovery = predict_round(loss.lost_fraction);
+  // All nodes share the scan of a recovery round, but only a lost node's replica peers share its files.
+  const double node_count = recovery.node_count();
+  const double adoption_seconds = get_scan_seconds(recovery) * loss.adopted_fraction * node_count /
+                                  std::min<double>(kMaxReplicaPeerCount, node_count);
+  return {.continue_seconds = loss.remaining_seconds + adoption_seconds + recovery.seconds(),
+          .restart_seconds = predict_round(loss.sorted_fraction).seconds()};
+}
+
+}  // namespace pipesort::plan
