@@ -123,9 +123,10 @@ class Member {
     ExchangeOptions options = settings_.exchange;
     options.round_id = ++settings_.exchange.round_id;
     std::atomic<Exchange*> current_exchange = nullptr;
-    options.on_change = [&] {
+    options.on_change = [&](const ExchangeStatus& /*status*/) {
       const Exchange* const exchange = current_exchange;
-      if (exchange && !exchange->get_unreachable_members().empty()) result_.has_reported_unreachable = true;
+      if (exchange && !exchange->get_status().unreachable_member_indexes.empty())
+        result_.has_reported_unreachable = true;
     };
     const Stopwatch stopwatch;
     Exchange exchange(transport, arena_, options);
@@ -157,7 +158,7 @@ class Member {
       tag_sum += tag;
       exchange.send(settings_.is_incast ? 0 : tag % settings_.member_count, std::move(page));
     }
-    exchange.finish_sending(0);
+    exchange.send_marker({0, kAllSteps});
     return tag_sum;
   }
 

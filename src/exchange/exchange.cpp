@@ -182,9 +182,9 @@ void Exchange::send(std::uint32_t member_index, Buffer page) {
 
 void Exchange::flush() { state_->flush(); }
 
-void Exchange::finish_sending(std::uint32_t epoch) {
+void Exchange::send_marker(Marker marker) {
   flush();
-  state_->run_command([epoch](ExchangeHops& hops) { hops.finish_sending(epoch); });
+  state_->run_command([marker](ExchangeHops& hops) { hops.send_marker(marker); });
 }
 
 std::vector<Buffer> Exchange::receive(std::size_t max_page_count, const std::stop_token& stop) {
@@ -197,22 +197,10 @@ void Exchange::remove_members(std::span<const std::uint32_t> lost_member_indexes
                           ExchangeHops& hops) { hops.remove_members(indexes); });
 }
 
-bool Exchange::is_sealed() const { return state_->mailbox.get_status().is_sealed; }
-
-std::uint32_t Exchange::get_sealed_epoch() const { return state_->mailbox.get_status().sealed_epoch; }
-
-bool Exchange::has_lost_relay() const { return state_->mailbox.get_status().has_lost_relay; }
-
-bool Exchange::is_delivered(std::uint32_t epoch) const {
-  return state_->mailbox.get_status().delivered_marker_number > epoch;
-}
+ExchangeStatus Exchange::get_status() const { return state_->mailbox.get_status(); }
 
 void Exchange::wait_until_delivered(std::uint32_t epoch, const std::stop_token& stop) {
   state_->mailbox.wait_until_delivered(epoch, stop);
-}
-
-std::vector<std::uint32_t> Exchange::get_unreachable_members() const {
-  return state_->mailbox.get_status().unreachable_member_indexes;
 }
 
 }  // namespace pipesort::exchange

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "exchange/exchange_status.h"
 #include "exchange/relay_topology.h"
 #include "net/transport/transport.h"
 #include "util/memory_arena.h"
@@ -48,15 +49,16 @@ struct ExchangeOptions {
   std::size_t max_granted_bytes = 4 * kMiB;
   // Further senders are admitted only while less than 256 KiB is granted.
   std::size_t max_grantee_count = 4;
-  // Optional. Runs on the event loop thread when is_sealed(), is_delivered() or get_unreachable_members() changes.
-  std::function<void()> on_change;
+  // Optional. Runs on the event loop thread when the status changes.
+  std::function<void(const ExchangeStatus&)> on_change;
 };
 
 // One member's end of the all-to-all page transfer of a round. Every member must construct its Exchange before any
 // member sends, and keep it until all have finished. Thread-safe.
 //
-// The epoch is the number of members that have left the round. The receiver seals when the latest end marker of every
-// remaining member has exactly its epoch, and all pages that those markers count have arrived. After that it
+// The epoch is the number of members that have left the round. The receiver completes a step when the latest marker of
+// every remaining member has exactly its epoch, one that covers the step has arrived, and so have all pages that it
+// counts. With the last step it seals. After that it
 // acknowledges further markers at once, and their pages are dropped. The receive pages return to the arena as soon as
 // the exchange is sealed or destroyed and the last page is released.
 //
@@ -79,11 +81,11 @@ class Exchange {
   // Queues the pages that send() holds back.
   void flush();
 
-  // Flushes, and sends an end marker that counts all pages passed to send() so far. `epoch` must not decrease.
-  void finish_sending(std::uint32_t epoch);
+  // Flushes, and sends a marker that counts all pages passed to send() so far.
+  void send_marker(Marker marker);
 
   // Waits for `max_page_count` pages and returns them, from any senders. Returns fewer if all receive pages are in use,
-  // so that no more can arrive, or if the exchange is sealed. Returns none only when sealed and drained.
+  // so that no more can arrive, or if they complete a step. Returns none only when sealed and drained.
   // Destroying a page lets the next one arrive. Throws CancelledError.
   std::vector<Buffer> receive(std::size_t max_page_count, const std::stop_token& stop);
 
@@ -91,27 +93,10 @@ class Exchange {
   // have already arrived from them are still returned by receive().
   void remove_members(std::span<const std::uint32_t> lost_member_indexes);
 
-  // Once true, it stays true. receive() may still have pages.
-  bool is_sealed() const;
+  ExchangeStatus get_status() const;
 
-  // Returns the epoch in which the exchange has sealed, which it must have.
-  std::uint32_t get_sealed_epoch() const;
-
-  // Returns whether a member of this member's group left before the seal, so that pages of remaining senders may be
-  // missing. Final once the exchange is sealed.
-  bool has_lost_relay() const;
-
-  // Returns whether every remaining member of the first hop has acknowledged this member's end marker of `epoch`, or a
-  // later one.
-  bool is_delivered(std::uint32_t epoch) const;
-
-  // Waits for is_delivered(epoch). Throws CancelledError.
+  // Waits for ExchangeStatus::is_delivered(epoch). Throws CancelledError.
   void wait_until_delivered(std::uint32_t epoch, const std::stop_token& stop);
-
-  // Returns, ascending, the remaining members with which pages were lost or corrupted, or that have been silent for
-  // `failure_timeout` while an answer was due. Back-pressure is not silence. A silent member that answers again leaves
-  // the list.
-  std::vector<std::uint32_t> get_unreachable_members() const;
 
  private:
   class State;

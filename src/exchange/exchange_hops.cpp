@@ -105,19 +105,22 @@ void ExchangeHops::forward_pages(std::vector<ExchangePage> pages) {
 }
 
 void ExchangeHops::forward_marker() {
-  const std::uint32_t marker_number = get_first_hop().session->get_status().completed_marker_number;
-  if (marker_number == 0) return;
+  const Marker marker = get_first_hop().session->get_status().completed_marker;
+  if (marker == Marker()) return;
   relay_batcher_->flush();
-  get_last_session().finish_sending(marker_number - 1);
+  get_last_session().send_marker(marker);
   get_last_session().update();
 }
 
 void ExchangeHops::publish_status() {
   const HopStatus& last_status = get_last_session().get_status();
-  ExchangeStatus status{.is_sealed = last_status.is_sealed,
-                        .sealed_epoch = last_status.is_sealed ? last_status.completed_marker_number - 1 : 0,
-                        .has_lost_relay = has_lost_relay_,
-                        .delivered_marker_number = get_first_hop().session->get_status().delivered_marker_number};
+  ExchangeStatus status{
+      .completed_step_count = std::max(status_.completed_step_count, last_status.completed_marker.step_count),
+      .completed_page_count = status_.completed_page_count,
+      .has_lost_relay = has_lost_relay_,
+      .delivered_marker = get_first_hop().session->get_status().delivered_marker};
+  if (status.completed_step_count != status_.completed_step_count)
+    status.completed_page_count = mailbox_.get_published_page_count();
   for (const Hop& hop : hops_) {
     for (const std::uint32_t index : hop.session->get_status().unreachable_member_indexes) {
       status.unreachable_member_indexes.push_back(hop.member_indexes[index]);
@@ -127,7 +130,7 @@ void ExchangeHops::publish_status() {
   if (status == status_) return;
   status_ = status;
   mailbox_.publish_status(std::move(status));
-  if (on_change_) on_change_();
+  if (on_change_) on_change_(status_);
 }
 
 }  // namespace pipesort::exchange

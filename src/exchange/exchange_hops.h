@@ -22,7 +22,7 @@ class ExchangeHops {
 
   // `member_index` is the page's receiver, or its relay if there are two hops. Call update() after each of these.
   void send(std::uint32_t member_index, ExchangePage page);
-  void finish_sending(std::uint32_t epoch) { get_first_hop().session->finish_sending(epoch); }
+  void send_marker(Marker marker) { get_first_hop().session->send_marker(marker); }
   void remove_members(const std::vector<std::uint32_t>& lost_member_indexes);
 
   void update();
@@ -47,7 +47,7 @@ class ExchangeHops {
   void publish_status();
 
   ExchangeMailbox& mailbox_;
-  const std::function<void()> on_change_;
+  const std::function<void(const ExchangeStatus&)> on_change_;
   // The hop to the receivers, followed by the hop to the relays if there is one.
   std::vector<Hop> hops_;
   std::optional<PageBatcher> relay_batcher_;

@@ -30,17 +30,23 @@ std::vector<Buffer> ExchangeMailbox::receive(std::size_t max_page_count, const s
   const auto end = pages_.begin() + std::min(max_page_count, pages_.size());
   std::vector<Buffer> batch(std::make_move_iterator(pages_.begin()), std::make_move_iterator(end));
   pages_.erase(pages_.begin(), end);
+  taken_page_count_ += batch.size();
   return batch;
 }
 
 void ExchangeMailbox::wait_until_delivered(std::uint32_t epoch, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  wait_until(status_changed_, lock, stop, [&] { return status_.delivered_marker_number > epoch; });
+  wait_until(status_changed_, lock, stop, [&] { return status_.is_delivered(epoch); });
 }
 
 ExchangeStatus ExchangeMailbox::get_status() const {
   const std::lock_guard lock(mutex_);
   return status_;
+}
+
+std::uint64_t ExchangeMailbox::get_published_page_count() const {
+  const std::lock_guard lock(mutex_);
+  return taken_page_count_ + pages_.size();
 }
 
 void ExchangeMailbox::drop_pages() {
@@ -50,7 +56,8 @@ void ExchangeMailbox::drop_pages() {
 }
 
 bool ExchangeMailbox::is_batch_ready(std::size_t page_count) const {
-  return status_.is_sealed || pages_.size() >= page_count || (is_exhausted_ && !pages_.empty());
+  return status_.is_sealed() || taken_page_count_ < status_.completed_page_count || pages_.size() >= page_count ||
+         (is_exhausted_ && !pages_.empty());
 }
 
 }  // namespace pipesort::exchange

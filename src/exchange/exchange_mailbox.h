@@ -4,20 +4,10 @@
 #include <vector>
 
 #include "exchange/exchange_page.h"
+#include "exchange/exchange_status.h"
 #include "util/wait.h"
 
 namespace pipesort::exchange {
-
-struct ExchangeStatus {
-  bool is_sealed = false;
-  std::uint32_t sealed_epoch = 0;
-  bool has_lost_relay = false;
-  // The epoch plus one of the latest marker that all remaining members have acknowledged, or zero.
-  std::uint32_t delivered_marker_number = 0;
-  std::vector<std::uint32_t> unreachable_member_indexes;
-
-  bool operator==(const ExchangeStatus&) const = default;
-};
 
 // What the event loop hands to the threads that use an Exchange: received pages and the status. Thread-safe.
 class ExchangeMailbox {
@@ -31,6 +21,7 @@ class ExchangeMailbox {
   void wait_until_delivered(std::uint32_t epoch, const std::stop_token& stop);
   ExchangeStatus get_status() const;
 
+  std::uint64_t get_published_page_count() const;
   void drop_pages();
 
  private:
@@ -40,6 +31,7 @@ class ExchangeMailbox {
   std::condition_variable_any pages_changed_;
   std::condition_variable_any status_changed_;
   std::deque<Buffer> pages_;
+  std::uint64_t taken_page_count_ = 0;
   // The smallest batch that a thread has waited for since the last notification. Smaller batches wake nobody.
   std::size_t awaited_page_count_ = SIZE_MAX;
   bool is_exhausted_ = false;

@@ -39,7 +39,8 @@ bool ExchangeReceiver::apply_header(std::uint32_t sender_index, const pb::Exchan
   if (!is_accepting(sender_index)) return false;
   if (header.marker_number() > sender.marker_number) {
     sender.marker_number = header.marker_number();
-    sender.marker_page_count = header.marker_page_count();
+    if (sender.pending_markers.size() > kAllSteps) sender.pending_markers.pop_back();
+    sender.pending_markers.push_back({header.marker_number(), header.marker_page_count()});
   }
   grants_.announce(sender_index, header.announced_page_count());
   return try_acknowledge(sender_index);
@@ -88,14 +89,17 @@ void ExchangeReceiver::set_epoch(std::uint32_t epoch) {
   may_complete_ = true;
 }
 
-bool ExchangeReceiver::try_complete_epoch() {
-  if (!std::exchange(may_complete_, false) || is_sealed() || completed_marker_number_ > epoch_) return false;
-  const auto has_finished = [this](const Sender& sender) {
-    return sender.state == State::kRemoved ||
-           (sender.marker_number == epoch_ + 1 && sender.acknowledged_marker_number == sender.marker_number);
-  };
-  if (!std::ranges::all_of(senders_, has_finished)) return false;
-  completed_marker_number_ = epoch_ + 1;
+bool ExchangeReceiver::try_complete_steps() {
+  if (!std::exchange(may_complete_, false) || is_sealed()) return false;
+  Marker marker{epoch_, kAllSteps};
+  for (const Sender& sender : senders_) {
+    if (sender.state == State::kRemoved) continue;
+    const Marker acknowledged = Marker::from_number(sender.acknowledged_marker_number);
+    if (acknowledged.epoch != epoch_ || Marker::from_number(sender.marker_number).epoch != epoch_) return false;
+    marker = std::min(marker, acknowledged);
+  }
+  if (marker.step_count == 0 || marker <= completed_marker_) return false;
+  completed_marker_ = marker;
   return true;
 }
 
@@ -118,11 +122,12 @@ bool ExchangeReceiver::is_sender_waiting(std::uint32_t sender_index) const {
 
 bool ExchangeReceiver::try_acknowledge(std::uint32_t sender_index) {
   Sender& sender = senders_[sender_index];
-  if (sender.acknowledged_marker_number == sender.marker_number ||
-      grants_.get_received_count(sender_index) < sender.marker_page_count) {
-    return false;
-  }
-  sender.acknowledged_marker_number = sender.marker_number;
+  const auto end = std::ranges::find_if(sender.pending_markers, [&](const PendingMarker& marker) {
+    return marker.page_count > grants_.get_received_count(sender_index);
+  });
+  if (end == sender.pending_markers.begin()) return false;
+  sender.acknowledged_marker_number = std::prev(end)->number;
+  sender.pending_markers.erase(sender.pending_markers.begin(), end);
   may_complete_ = true;
   return true;
 }

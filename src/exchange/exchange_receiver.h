@@ -36,10 +36,10 @@ class ExchangeReceiver {
   // Call it after the senders that have left are removed.
   void set_epoch(std::uint32_t epoch);
 
-  // Returns true, once per epoch, if every remaining sender has finished in this epoch.
-  bool try_complete_epoch();
-  // The epoch plus one for which try_complete_epoch() last returned true, or zero.
-  std::uint32_t get_completed_marker_number() const { return completed_marker_number_; }
+  // Returns whether the completed marker has risen: the lowest of the remaining senders' markers whose pages have
+  // arrived, if all of them are of this epoch.
+  bool try_complete_steps();
+  Marker get_completed_marker() const { return completed_marker_; }
   // Releases the pool, and accepts no more pages.
   void seal() { pool_.reset(); }
 
@@ -54,13 +54,18 @@ class ExchangeReceiver {
 
  private:
   enum class State : std::uint8_t { kAccepted, kBroken, kRemoved };
+  struct PendingMarker {
+    std::uint32_t number;
+    std::uint64_t page_count;
+  };
   struct Sender {
     State state = State::kAccepted;
     // A header from the sender has been answered since the seal.
     bool is_seal_reported = false;
     std::uint32_t marker_number = 0;
     std::uint32_t acknowledged_marker_number = 0;
-    std::uint64_t marker_page_count = 0;
+    // Markers whose pages have not all arrived, ascending.
+    std::vector<PendingMarker> pending_markers;
   };
 
   bool try_acknowledge(std::uint32_t sender_index);
@@ -71,8 +76,8 @@ class ExchangeReceiver {
   GrantScheduler grants_;
   std::vector<Sender> senders_;
   std::uint32_t epoch_ = 0;
-  std::uint32_t completed_marker_number_ = 0;
-  // A marker was acknowledged or the epoch changed since the last try_complete_epoch().
+  Marker completed_marker_;
+  // A marker was acknowledged or the epoch changed since the last try_complete_steps().
   bool may_complete_ = false;
 };
 

@@ -56,11 +56,11 @@ void ExchangeSession::send(std::uint32_t member_index, ExchangePage page) {
   if (peers_[member_index].sender.add_page(std::move(page))) request_header(member_index);
 }
 
-void ExchangeSession::finish_sending(std::uint32_t epoch) {
-  if (epoch < marker_number_) return;
-  marker_number_ = epoch + 1;
+void ExchangeSession::send_marker(Marker marker) {
+  if (marker <= marker_) return;
+  marker_ = marker;
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
-    if (peers_[index].sender.add_marker(marker_number_)) request_header(index);
+    if (peers_[index].sender.add_marker(marker.to_number())) request_header(index);
   }
   may_status_differ_ = true;
 }
@@ -71,7 +71,7 @@ void ExchangeSession::remove_member(std::uint32_t member_index) {
   peer.connection = nullptr;
   peer.sender.close();
   receiver_.remove_sender(member_index);
-  std::erase(late_frame_indexes_, member_index);
+  std::erase(blocked_frame_indexes_, member_index);
   router_.disconnect(peer.pair);
   may_status_differ_ = true;
 }
@@ -83,11 +83,11 @@ void ExchangeSession::update() {
       peers_[index].is_header_due = false;
       send_header(index, make_header(index));
     }
-    if (receiver_.try_complete_epoch()) complete_epoch();
+    if (receiver_.try_complete_steps()) complete_steps();
     issue_grants();
   } while (!due_header_indexes_.empty());
 
-  const bool lacks_pages = !receiver_.has_free_pages() || !late_frame_indexes_.empty();
+  const bool lacks_pages = !receiver_.has_free_pages() || !blocked_frame_indexes_.empty();
   consumer_.on_pages(std::exchange(unpublished_pages_, {}), lacks_pages && !receiver_.has_pages_in_flight());
   if (std::exchange(may_status_differ_, false)) publish_status();
 }
@@ -115,7 +115,7 @@ void ExchangeSession::on_disconnected(std::uint64_t remote, bool is_corrupt) {
   peer.sender.forget_grant();
   receiver_.forget_grant(*index);
   if (is_corrupt) receiver_.mark_broken(*index);
-  std::erase(late_frame_indexes_, *index);
+  std::erase(blocked_frame_indexes_, *index);
   may_status_differ_ = true;
   update();
 }
@@ -137,8 +137,8 @@ bool ExchangeSession::on_header(std::uint64_t remote, const pb::ExchangeHeader& 
     if (std::vector<Buffer> pages = receiver_.try_start_frame(*index, page_sizes); !pages.empty()) {
       peers_[*index].connection->receive_payload(std::move(pages));
     } else {
-      peers_[*index].late_page_sizes.assign(page_sizes.begin(), page_sizes.end());
-      late_frame_indexes_.push_back(*index);
+      peers_[*index].blocked_page_sizes.assign(page_sizes.begin(), page_sizes.end());
+      blocked_frame_indexes_.push_back(*index);
     }
   }
   update();
@@ -236,42 +236,41 @@ void ExchangeSession::accept_pages(std::uint32_t index, std::vector<Buffer> page
   }
 }
 
-void ExchangeSession::complete_epoch() {
+void ExchangeSession::complete_steps() {
   may_status_differ_ = true;
-  if (consumer_.is_relay) return;
+  if (consumer_.is_relay || receiver_.get_completed_marker().step_count != kAllSteps) return;
   receiver_.seal();
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
     if (receiver_.is_sender_waiting(index)) request_header(index);
   }
 }
 
-void ExchangeSession::resume_late_frames() {
-  for (; !late_frame_indexes_.empty(); late_frame_indexes_.pop_front()) {
-    const std::uint32_t index = late_frame_indexes_.front();
+void ExchangeSession::resume_blocked_frames() {
+  for (; !blocked_frame_indexes_.empty(); blocked_frame_indexes_.pop_front()) {
+    const std::uint32_t index = blocked_frame_indexes_.front();
     std::vector<Buffer> pages;
     if (receiver_.is_accepting(index)) {
-      pages = receiver_.try_start_frame(index, peers_[index].late_page_sizes);
+      pages = receiver_.try_start_frame(index, peers_[index].blocked_page_sizes);
       if (pages.empty()) return;
     }
     peers_[index].connection->receive_payload(std::move(pages));
   }
 }
 
-// Late frames get free pages first, because they block their connections.
+// Blocked frames get free pages first, because they block their connections.
 void ExchangeSession::issue_grants() {
-  resume_late_frames();
-  if (!late_frame_indexes_.empty()) return;
+  resume_blocked_frames();
+  if (!blocked_frame_indexes_.empty()) return;
   while (const std::optional<std::uint32_t> index = receiver_.issue_grant()) request_header(*index);
 }
 
 void ExchangeSession::publish_status() {
   HopStatus status{.is_sealed = receiver_.is_sealed(),
-                   .delivered_marker_number = marker_number_,
-                   .completed_marker_number = receiver_.get_completed_marker_number()};
+                   .delivered_marker = marker_,
+                   .completed_marker = receiver_.get_completed_marker()};
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
     if (peers_[index].is_lost) continue;
-    if (!peers_[index].sender.is_marker_acknowledged())
-      status.delivered_marker_number = status_.delivered_marker_number;
+    if (!peers_[index].sender.is_marker_acknowledged()) status.delivered_marker = status_.delivered_marker;
     if (receiver_.is_broken(index) || silence_detector_.is_unreachable(index)) {
       status.unreachable_member_indexes.push_back(index);
       if (!std::ranges::binary_search(status_.unreachable_member_indexes, index)) log_unreachable_peer(index);
@@ -285,8 +284,9 @@ void ExchangeSession::publish_status() {
 void ExchangeSession::log_unreachable_peer(std::uint32_t index) const {
   const Peer& peer = peers_[index];
   spdlog::warn(
-      "exchange_peer_unreachable address={} is_connected={} was_connected={} is_client={} lost_pages={} owes_answer={} "
-      "owes_pages={}",
+      "exchange_peer_unreachable address={} is_connected={} was_connected={} is_client={} lost_pages={} "
+      "is_sender_waiting={} "
+      "has_open_grant={}",
       net::format_address(peer.address), peer.connection != nullptr, peer.was_connected, peer.pair.is_local_client(),
       receiver_.is_broken(index), peer.sender.is_waiting(), receiver_.has_open_grant(index));
 }
@@ -305,7 +305,7 @@ void ExchangeSession::start_tick_timer() {
       send_header(index, header);
     }
     // The probes of these peers are not being read.
-    for (const std::uint32_t index : late_frame_indexes_) request_header(index);
+    for (const std::uint32_t index : blocked_frame_indexes_) request_header(index);
     may_status_differ_ = true;
     start_tick_timer();
     update();
@@ -326,7 +326,7 @@ void ExchangeSession::check_peer(std::uint32_t index) {
 // Until the first connection only the client can tell a failure from a long queue of connection attempts.
 bool ExchangeSession::is_answer_due(std::uint32_t index) const {
   const Peer& peer = peers_[index];
-  if (peer.is_lost || std::ranges::count(late_frame_indexes_, index) != 0) return false;
+  if (peer.is_lost || std::ranges::count(blocked_frame_indexes_, index) != 0) return false;
   if (!peer.was_connected) return peer.pair.is_local_client();
   return peer.sender.is_waiting() || receiver_.has_open_grant(index);
 }

@@ -11,10 +11,10 @@ namespace pipesort::exchange {
 
 struct HopStatus {
   bool is_sealed = false;
-  // The epoch plus one, or zero, of the latest marker that all remaining members have acknowledged, and of the latest
-  // that they have all sent and whose pages have arrived.
-  std::uint32_t delivered_marker_number = 0;
-  std::uint32_t completed_marker_number = 0;
+  // The latest marker that all remaining members have acknowledged, and the latest that they have all sent and whose
+  // pages have arrived.
+  Marker delivered_marker;
+  Marker completed_marker;
   std::vector<std::uint32_t> unreachable_member_indexes;
 
   bool operator==(const HopStatus&) const = default;
@@ -46,7 +46,7 @@ class ExchangeSession final : public RoundHandler, public std::enable_shared_fro
 
   // See the functions of Exchange. Call update() afterwards.
   void send(std::uint32_t member_index, ExchangePage page);
-  void finish_sending(std::uint32_t epoch);
+  void send_marker(Marker marker);
   void remove_member(std::uint32_t member_index);
   void set_epoch(std::uint32_t epoch) { receiver_.set_epoch(epoch); }
 
@@ -65,7 +65,7 @@ class ExchangeSession final : public RoundHandler, public std::enable_shared_fro
     // The connection's received byte count at the previous tick.
     std::uint64_t tick_byte_count = 0;
     // The page sizes of a frame that arrived after its grant had expired, and waits for free pages.
-    std::vector<std::uint32_t> late_page_sizes;
+    std::vector<std::uint32_t> blocked_page_sizes;
     // Of the frame that is arriving.
     std::vector<std::uint32_t> page_target_indexes;
     bool had_grant_at_tick = false;
@@ -91,8 +91,8 @@ class ExchangeSession final : public RoundHandler, public std::enable_shared_fro
   void send_frame(std::uint32_t index, std::vector<ExchangePage> pages);
   void store_page_targets(std::uint32_t index, const pb::ExchangeHeader& header);
   void accept_pages(std::uint32_t index, std::vector<Buffer> pages);
-  void complete_epoch();
-  void resume_late_frames();
+  void complete_steps();
+  void resume_blocked_frames();
   void issue_grants();
   void publish_status();
 
@@ -110,9 +110,9 @@ class ExchangeSession final : public RoundHandler, public std::enable_shared_fro
   SilenceDetector silence_detector_;
   asio::steady_timer tick_timer_;
   std::vector<std::uint32_t> due_header_indexes_;
-  std::deque<std::uint32_t> late_frame_indexes_;
+  std::deque<std::uint32_t> blocked_frame_indexes_;
   std::vector<ExchangePage> unpublished_pages_;
-  std::uint32_t marker_number_ = 0;
+  Marker marker_;
   // Sent to other members.
   std::uint64_t data_frame_count_ = 0;
   std::uint64_t control_frame_count_ = 0;

@@ -11,7 +11,10 @@ namespace {
 
 // Code, stacks and heap of a worker, and the kernel's page tables.
 constexpr std::size_t kProcessOverheadBytes = 20 * kMiB;
+// Beyond the memory of a small worker, mainly the page tables grow, by 1/512.
+constexpr std::size_t kSmallMemoryBytes = 256 * kMiB;
 constexpr std::size_t kMemoryPerOverheadByte = 32;
+constexpr std::size_t kLargeMemoryPerOverheadByte = 192;
 // A member's entries in the round's plan.
 constexpr std::size_t kMemberOverheadBytes = 1 * kKiB;
 // One connection, with its kernel and TLS state.
@@ -81,7 +84,10 @@ std::size_t get_arena_bytes(std::size_t memory_bytes) {
   if (memory_bytes < kMinWorkerMemoryBytes) {
     throw InvalidInputError("memory={} bytes is below the minimum of {} bytes", memory_bytes, kMinWorkerMemoryBytes);
   }
-  return round_down(memory_bytes - kProcessOverheadBytes - memory_bytes / kMemoryPerOverheadByte, kMiB);
+  const std::size_t small_bytes = std::min(memory_bytes, kSmallMemoryBytes);
+  return round_down(memory_bytes - kProcessOverheadBytes - small_bytes / kMemoryPerOverheadByte -
+                        (memory_bytes - small_bytes) / kLargeMemoryPerOverheadByte,
+                    kMiB);
 }
 
 PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, const RoundShape& shape) {
@@ -106,6 +112,8 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   // With uniform keys the open pages fill at about the same time.
   settings.send_page_count = open_page_count + std::max(open_page_count / 2, settings.held_page_count) +
                              count_pages(2 * settings.request_bytes);
+  settings.min_send_page_count = open_page_count / settings.partition_thread_count + settings.held_page_count +
+                                 count_pages(2 * kExchangeBatchBytes);
   settings.batch_page_count = count_pages(std::clamp(arena_bytes / 64, kMiB, 32 * kMiB));
   settings.receive_page_count = settings.batch_page_count * (settings.sort_thread_count + 1);
   if (shape.relay) {
@@ -114,19 +122,24 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
         choose_held_page_count(shape.relay->group_size, settings.page_bytes, arena_bytes / 4);
   }
 
+  settings.seek_bytes = static_cast<std::size_t>(disks.seek_bytes);
   settings.queued_write_count = disks.count * settings.readers_per_disk + 2;
   // A replicated stripe is held until it has also crossed the link and passed the queue of a peer's disk.
   settings.stripe_buffer_count =
       std::max(settings.queued_write_count, std::min(settings.queued_write_count * (2 * shape.output_replica_count - 1),
                                                      arena_bytes / 4 / settings.request_bytes));
 
-  const std::size_t exchange_bytes = disks.count * settings.chunk_buffers_per_disk *
-                                         round_up(settings.request_bytes + kRequestGranularity, kRequestGranularity) +
-                                     (settings.send_page_count + settings.receive_page_count) * settings.page_bytes;
+  const std::size_t chunk_pool_bytes =
+      settings.chunk_buffers_per_disk * round_up(settings.request_bytes + kRequestGranularity, kRequestGranularity);
+  const std::size_t exchange_bytes =
+      disks.count * chunk_pool_bytes + (settings.send_page_count + settings.receive_page_count) * settings.page_bytes;
   const std::size_t replica_bytes = (shape.output_replica_count - 1) * disks.count * settings.request_bytes;
   const std::size_t output_bytes =
       settings.stripe_buffer_count * settings.request_bytes + std::min(replica_bytes, arena_bytes / 8);
-  const std::size_t stage_bytes = std::max(exchange_bytes, output_bytes);
+  const std::size_t merge_bytes =
+      output_bytes +
+      (shape.may_reread ? exchange_bytes : chunk_pool_bytes + settings.min_send_page_count * settings.page_bytes);
+  const std::size_t stage_bytes = std::max(exchange_bytes, merge_bytes);
   const record::SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
   settings.peer_heap_bytes =
       round_up(shape.member_count * kMemberOverheadBytes +
@@ -134,7 +147,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
                kIoAlignment);
   const std::size_t index_bytes = std::min(shape.bytes_per_member / kDataBytesPerIndexByte, arena_bytes / 3);
   settings.sort_heap_bytes =
-      round_up(index_bytes + (settings.sort_thread_count + 1) *
+      round_up(index_bytes + (settings.sort_thread_count + (shape.may_reread ? settings.merge_thread_count : 1)) *
                                  sort::get_sort_heap_bytes(format, settings.batch_page_count * settings.page_bytes),
                kIoAlignment);
   const std::size_t relay_bytes =
@@ -148,8 +161,26 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
                        hardware.memory_bytes() + 2 * (reserved_bytes + min_run_memory_bytes - arena_bytes));
   }
   settings.run_memory_bytes = arena_bytes - reserved_bytes;
-  settings.merge_extra_bytes = stage_bytes - output_bytes;
+  settings.merge_extra_bytes = stage_bytes - merge_bytes;
   return settings;
+}
+
+sort::RunStoreSettings make_run_store_settings(const PipelineSettings& settings, const RoundShape& shape) {
+  return {.memory_bytes = settings.run_memory_bytes,
+          .batch_bytes = settings.batch_page_count * settings.page_bytes,
+          .thread_count = settings.sort_thread_count,
+          .merge_thread_count = settings.merge_thread_count,
+          .spill_request_bytes = settings.request_bytes,
+          .spill_queue_bytes = settings.queued_write_count * settings.request_bytes,
+          .read_request_bytes = 2 * settings.request_bytes,
+          .seek_bytes = settings.seek_bytes,
+          .expected_bytes = shape.bytes_per_member / shape.record_size * (shape.record_size + record::kOrdinalSize),
+          .input_record_count = shape.bytes_per_member / shape.record_size * shape.member_count};
+}
+
+std::uint64_t estimate_retained_bytes(const record::SortKeyFormat& format, const PipelineSettings& settings,
+                                      const RoundShape& shape) {
+  return sort::estimate_record_capacity(format, make_run_store_settings(settings, shape)) * shape.record_size;
 }
 
 }  // namespace pipesort::plan

@@ -6,6 +6,7 @@
 
 #include "exchange/relay_topology.h"
 #include "proto/common.pb.h"
+#include "sort/runs/run_settings.h"
 #include "util/numeric.h"
 
 namespace pipesort::plan {
@@ -48,6 +49,8 @@ struct PipelineSettings {
   // Includes the partitioners' open pages, and the pages that wait to be sent in batches.
   std::size_t send_page_count = 0;
   std::size_t held_page_count = 0;
+  // For a scan beside the merge of a round that does not reread. It has one partitioner and one disk's chunk buffers.
+  std::size_t min_send_page_count = 0;
   std::size_t receive_page_count = 0;
   // Zero in a direct exchange. The merge cannot use these pages, because the relay may serve an unsealed member.
   std::size_t relay_receive_page_count = 0;
@@ -62,6 +65,8 @@ struct PipelineSettings {
   std::size_t sort_heap_bytes = 0;
   std::size_t peer_heap_bytes = 0;
 
+  // Bytes that a disk transfers in the time of one seek.
+  std::size_t seek_bytes = 0;
   // Writes that keep all disks busy.
   std::size_t queued_write_count = 0;
   std::size_t stripe_buffer_count = 0;
@@ -72,5 +77,11 @@ struct PipelineSettings {
 
 // Throws RefusedError, with the memory needed, if the stages do not fit in hardware.memory_bytes().
 PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, const RoundShape& shape);
+
+sort::RunStoreSettings make_run_store_settings(const PipelineSettings& settings, const RoundShape& shape);
+
+// Returns the bytes of incompressible records that a member holds in memory when its merge starts.
+std::uint64_t estimate_retained_bytes(const record::SortKeyFormat& format, const PipelineSettings& settings,
+                                      const RoundShape& shape);
 
 }  // namespace pipesort::plan

@@ -1,5 +1,6 @@
 #include "sort/partition/partitioner.h"
 
+#include <algorithm>
 #include <array>
 
 #include "record/record_copy.h"
@@ -17,30 +18,34 @@ constexpr std::size_t kMaxLookaheadBytes = 4 * kKiB;
 
 }  // namespace
 
-Partitioner::Partitioner(const RangeTable& table, AcquirePage acquire_page, SendPage send_page)
-    : table_(table),
-      acquire_page_(std::move(acquire_page)),
+Partitioner::Partitioner(std::size_t range_count, AcquirePage acquire_page, SendPage send_page)
+    : acquire_page_(std::move(acquire_page)),
       send_page_(std::move(send_page)),
-      lookahead_bytes_(std::clamp(kTotalLookaheadBytes / std::max<std::size_t>(table.get_range_count(), 1),
-                                  kMinLookaheadBytes, kMaxLookaheadBytes)),
-      cursors_(table.get_range_count()),
-      pages_(table.get_range_count()) {}
+      lookahead_bytes_(std::clamp(kTotalLookaheadBytes / std::max<std::size_t>(range_count, 1), kMinLookaheadBytes,
+                                  kMaxLookaheadBytes)),
+      cursors_(range_count),
+      pages_(range_count) {}
 
-void Partitioner::add_records(Bytes records, std::uint64_t first_ordinal) {
-  const std::size_t record_size = table_.get_format().get_record_size();
+std::size_t Partitioner::add_records(const RangeTable& table, Bytes records, std::uint64_t first_ordinal,
+                                     record::Tally* tally) {
+  tagged_size_ = table.get_format().get_tagged_size();
+  std::size_t added_count = 0;
+  const std::size_t record_size = table.get_format().get_record_size();
   const std::size_t group_bytes =
       std::clamp<std::size_t>(kGroupBytes / record_size, 1, RangeTable::kMaxGroupRecordCount) * record_size;
   std::array<std::uint32_t, RangeTable::kMaxGroupRecordCount> storage;
   while (!records.empty()) {
     const Bytes group = records.first(std::min(group_bytes, records.size()));
     const std::span range_indexes = std::span(storage).first(group.size() / record_size);
-    tally_.add_consecutive(group, record_size, first_ordinal);
-    table_.find_ranges(group.data(), first_ordinal, range_indexes);
+    if (tally != nullptr) tally->add_consecutive(group, record_size, first_ordinal);
+    table.find_ranges(group.data(), first_ordinal, range_indexes);
     record::run_with_record_copier(
         record_size, [&](auto copy_record) { scatter(group.data(), copy_record, first_ordinal, range_indexes); });
+    added_count += range_indexes.size() - std::ranges::count(range_indexes, RangeTable::kNoRange);
     first_ordinal += range_indexes.size();
     records = records.subspan(group.size());
   }
+  return added_count;
 }
 
 void Partitioner::flush() {
@@ -76,7 +81,7 @@ void Partitioner::scatter(const std::byte* record, Copier copy_record, std::uint
 
 void Partitioner::open_page(std::uint32_t range_index) {
   const Buffer& page = pages_[range_index] = acquire_page_();
-  cursors_[range_index] = {page.data(), page.data() + round_down(page.size(), table_.get_format().get_tagged_size())};
+  cursors_[range_index] = {page.data(), page.data() + round_down(page.size(), tagged_size_)};
 }
 
 void Partitioner::close_page(std::uint32_t range_index) {

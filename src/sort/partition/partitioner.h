@@ -9,22 +9,21 @@
 
 namespace pipesort::sort {
 
-// Tallies records, tags them with their ordinals and packs them into one open page per range. Not thread-safe.
+// Tags records with their ordinals and packs them into one open page per range. Not thread-safe.
 class Partitioner {
  public:
   using AcquirePage = std::function<Buffer()>;
   using SendPage = std::function<void(std::uint32_t range_index, Buffer page)>;
 
-  // `table` must outlive the partitioner. Pages must have room for one tagged record.
-  Partitioner(const RangeTable& table, AcquirePage acquire_page, SendPage send_page);
+  // Pages must have room for one tagged record.
+  Partitioner(std::size_t range_count, AcquirePage acquire_page, SendPage send_page);
 
-  // Adds raw records with consecutive ordinals. Records in no range are only tallied.
-  void add_records(Bytes records, std::uint64_t first_ordinal);
+  // Adds the raw records that lie in a range of `table`, and returns their number. `records` have consecutive ordinals.
+  // All of them are added to `tally`, unless it is null. Every call has the same record size and range count.
+  std::size_t add_records(const RangeTable& table, Bytes records, std::uint64_t first_ordinal, record::Tally* tally);
 
   // Sends the pages that are partly filled.
   void flush();
-
-  const record::Tally& get_tally() const { return tally_; }
 
  private:
   struct Cursor {
@@ -38,13 +37,12 @@ class Partitioner {
   [[gnu::noinline]] void open_page(std::uint32_t range_index);
   [[gnu::noinline]] void close_page(std::uint32_t range_index);
 
-  const RangeTable& table_;
   AcquirePage acquire_page_;
   SendPage send_page_;
   std::size_t lookahead_bytes_;
+  std::size_t tagged_size_ = 0;
   std::vector<Cursor> cursors_;
   std::vector<Buffer> pages_;
-  record::Tally tally_;
 };
 
 }  // namespace pipesort::sort

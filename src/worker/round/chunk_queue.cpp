@@ -1,8 +1,10 @@
 #include "worker/round/chunk_queue.h"
 
+#include <cmath>
 #include <numbers>
 #include <numeric>
 
+#include "util/error.h"
 #include "util/random_id.h"
 
 namespace pipesort::worker {
@@ -10,60 +12,105 @@ namespace {
 
 // A thief must be this much sooner than the owner, so that members that finish together do not trade chunks.
 constexpr double kMinStealGain = 1.5;
+// A disk is behind if it has more left than this multiple of the others' mean, plus a part of a disk's input.
+constexpr double kBehindFactor = 2;
+constexpr double kBehindFraction = 0.08;
 
 }  // namespace
 
-ChunkQueue::ChunkQueue(const RoundInput& input, io::DiskSet& disks, std::uint64_t chunk_record_count)
-    : input_(input), disks_(disks), chunk_record_count_(chunk_record_count), queues_(disks.get_disk_count()) {
-  for (std::size_t index = 0; index < queues_.size(); ++index) {
-    queues_[index].declared_reads = disks.get_disk(index).declare_reads(0);
-  }
+ChunkQueue::ChunkQueue(const InputLayout& input, std::size_t disk_count, std::uint64_t chunk_record_count)
+    : input_(input), chunk_record_count_(chunk_record_count), queues_(disk_count) {
   for (std::size_t index = 0; index < input.get_file_count(); ++index) {
-    if (input.is_owned(index)) add_records(index, 0, input.get_file(index).record_count());
+    if (input.is_owned(index)) add_file(index);
   }
-  for (DiskQueue& queue : queues_) scatter_chunks(queue.chunks);
+  for (std::size_t index = 0; index < disk_count; ++index) {
+    owned_bytes_ += get_first_read_bytes(index);
+    if (!queues_[index].empty()) order_first_reads(index);
+  }
 }
 
-std::optional<Chunk> ChunkQueue::take(std::size_t disk_index) {
-  const std::lock_guard lock(mutex_);
-  DiskQueue& queue = queues_.at(disk_index);
-  if (queue.chunks.empty()) return std::nullopt;
-  return remove_chunk(queue, queue.chunks.begin());
+std::optional<std::uint32_t> ChunkQueue::find_first_step(std::size_t disk_index) const {
+  const DiskQueue& queue = queues_[disk_index];
+  return queue.empty() ? std::nullopt : std::optional(queue.begin()->first);
 }
 
-pb::StealResponse ChunkQueue::take_for_steal(const pb::StealRequest& request) {
+std::uint64_t ChunkQueue::get_queued_bytes(std::size_t disk_index) const {
+  std::uint64_t bytes = 0;
+  for (const auto& [step, queue] : queues_[disk_index]) bytes += queue.bytes;
+  return bytes;
+}
+
+std::uint64_t ChunkQueue::get_first_read_bytes(std::size_t disk_index) const {
+  return find_first_step(disk_index) == 0U ? queues_[disk_index].at(0).bytes : 0;
+}
+
+std::uint64_t ChunkQueue::get_second_read_bytes() const {
+  std::uint64_t bytes = 0;
+  for (std::size_t index = 0; index < queues_.size(); ++index)
+    bytes += get_queued_bytes(index) - get_first_read_bytes(index);
+  return bytes;
+}
+
+bool ChunkQueue::is_disk_behind(std::size_t disk_index) const {
+  if (queues_.size() == 1) return false;
+  double other_bytes = 0;
+  for (std::size_t index = 0; index < queues_.size(); ++index) {
+    if (index != disk_index) other_bytes += static_cast<double>(get_first_read_bytes(index));
+  }
+  const auto disk_count = static_cast<double>(queues_.size());
+  const auto chunk_bytes = static_cast<double>(chunk_record_count_ * input_.get_spec().record_size());
+  return static_cast<double>(get_first_read_bytes(disk_index)) >
+         kBehindFactor * (other_bytes / (disk_count - 1) + chunk_bytes) +
+             kBehindFraction * static_cast<double>(owned_bytes_) / disk_count;
+}
+
+ChunkRead ChunkQueue::take(std::size_t disk_index) {
+  return remove(queues_[disk_index], queues_[disk_index].begin()->first, 0);
+}
+
+void ChunkQueue::add(const ChunkRead& read) {
+  StepQueue& queue = queues_.at(input_.get_disk_index(read.chunk.file_index))[read.step];
+  queue.reads.push_back(read);
+  queue.bytes += input_.get_size(read.chunk);
+}
+
+pb::StealResponse ChunkQueue::take_for_steal(const pb::StealRequest& request, std::span<const double> disk_rates) {
   const std::set<std::uint64_t> file_ids(request.file_ids().begin(), request.file_ids().end());
-  const auto get_file_id = [&](const Chunk& chunk) { return input_.get_file(chunk.file_index).file_id(); };
-  const std::lock_guard lock(mutex_);
-  if (request.epoch() != epoch_) return {};
-
+  const auto get_file_id = [&](const ChunkRead& read) { return input_.get_file(read.chunk.file_index).file_id(); };
   double longest_seconds = 0;
   DiskQueue* best_queue = nullptr;
-  std::deque<Chunk>::iterator best_position;
+  std::size_t best_position = 0;
   for (std::size_t index = 0; index < queues_.size(); ++index) {
-    DiskQueue& queue = queues_[index];
+    const auto entry = queues_[index].find(request.step());
+    // In a later step a thief asks all owners at once, so only slow disks may give.
+    const bool is_slow = kMinStealGain * disk_rates[index] < request.disk_bytes_per_second();
+    if (entry == queues_[index].end() || (request.step() > 0 && !is_slow)) continue;
+    const std::deque<ChunkRead>& reads = entry->second.reads;
     const auto position =
-        std::ranges::find_if(queue.chunks, [&](const Chunk& chunk) { return file_ids.contains(get_file_id(chunk)); });
-    if (position == queue.chunks.end()) continue;
-    const double seconds = static_cast<double>(queue.bytes) / disks_.get_disk(index).get_bytes_per_second();
-    const double thief_seconds = static_cast<double>(input_.get_size(*position)) / request.disk_bytes_per_second();
+        std::ranges::find_if(reads, [&](const ChunkRead& read) { return file_ids.contains(get_file_id(read)); });
+    if (position == reads.end()) continue;
+    const double seconds = static_cast<double>(entry->second.bytes) / disk_rates[index];
+    const double thief_seconds =
+        static_cast<double>(input_.get_size(position->chunk)) / request.disk_bytes_per_second();
     if (seconds <= std::max(longest_seconds, kMinStealGain * thief_seconds)) continue;
     longest_seconds = seconds;
-    best_queue = &queue;
-    best_position = position;
+    best_queue = &queues_[index];
+    best_position = position - reads.begin();
   }
   if (best_queue == nullptr) return {};
 
-  const Chunk chunk = remove_chunk(*best_queue, best_position);
-  given_chunks_by_member_[request.member_index()].push_back(chunk);
+  const ChunkRead read = remove(*best_queue, request.step(), best_position);
+  given_reads_by_member_[request.member_index()].push_back(read);
   pb::StealResponse response;
-  response.set_file_id(get_file_id(chunk));
-  response.set_first_record_index(chunk.first_record);
-  response.set_record_count(chunk.record_count);
+  response.set_file_id(get_file_id(read));
+  response.set_first_record_index(read.chunk.first_record);
+  response.set_record_count(read.chunk.record_count);
+  response.set_tail_fraction(read.tail_fraction);
+  if (read.crc) response.set_crc(*read.crc);
   return response;
 }
 
-void ChunkQueue::add_stolen(const pb::StealResponse& response) {
+void ChunkQueue::add_stolen(const pb::StealResponse& response, std::uint32_t step) {
   const std::size_t file_index = input_.find_file_index(response.file_id());
   const std::uint64_t file_record_count = input_.get_file(file_index).record_count();
   if (response.first_record_index() > file_record_count ||
@@ -71,66 +118,65 @@ void ChunkQueue::add_stolen(const pb::StealResponse& response) {
     throw CorruptionError("stolen chunk with first_record={} and record_count={} exceeds file {}",
                           response.first_record_index(), response.record_count(), format_id(response.file_id()));
   }
-  const std::lock_guard lock(mutex_);
-  add_records(file_index, response.first_record_index(), response.record_count());
+  const std::uint64_t end = response.first_record_index() + response.record_count();
+  for (std::uint64_t first = response.first_record_index(); first < end;) {
+    const Chunk chunk = input_.make_chunk(file_index, first, std::min(end - first, chunk_record_count_));
+    ChunkRead read{.chunk = chunk, .step = step, .tail_fraction = response.tail_fraction()};
+    if (response.has_crc() && chunk.record_count == response.record_count()) read.crc = response.crc();
+    add(read);
+    first += chunk.record_count;
+  }
 }
 
 void ChunkQueue::apply_update(const pb::RoundUpdate& update) {
-  const std::lock_guard lock(mutex_);
   for (const std::uint64_t file_id : update.adopted_file_ids()) {
-    const std::size_t file_index = input_.find_file_index(file_id);
-    if (adopted_file_ids_.insert(file_id).second)
-      add_records(file_index, 0, input_.get_file(file_index).record_count());
+    if (adopted_file_ids_.insert(file_id).second) add_file(input_.find_file_index(file_id));
   }
   for (const std::uint32_t member_index : update.lost_member_indexes()) {
-    const auto given = given_chunks_by_member_.extract(member_index);
+    const auto given = given_reads_by_member_.extract(member_index);
     if (given.empty()) continue;
-    for (const Chunk& chunk : given.mapped()) add_records(chunk.file_index, chunk.first_record, chunk.record_count);
-  }
-  epoch_ = update.lost_member_indexes().size();
-}
-
-std::uint32_t ChunkQueue::get_epoch() const {
-  const std::lock_guard lock(mutex_);
-  return epoch_;
-}
-
-std::optional<std::uint32_t> ChunkQueue::get_drained_epoch() const {
-  const std::lock_guard lock(mutex_);
-  const bool is_drained = std::ranges::all_of(queues_, [](const DiskQueue& queue) { return queue.chunks.empty(); });
-  return is_drained ? std::optional(epoch_) : std::nullopt;
-}
-
-void ChunkQueue::add_records(std::size_t file_index, std::uint64_t first_record, std::uint64_t record_count) {
-  DiskQueue& queue = queues_.at(input_.get_disk_index(file_index));
-  while (record_count > 0) {
-    const Chunk chunk = input_.make_chunk(file_index, first_record, std::min(record_count, chunk_record_count_));
-    queue.chunks.push_back(chunk);
-    queue.bytes += input_.get_size(chunk);
-    queue.declared_reads.add(input_.get_size(chunk));
-    first_record += chunk.record_count;
-    record_count -= chunk.record_count;
+    for (const ChunkRead& read : given.mapped()) add({.chunk = read.chunk, .step = read.step, .crc = read.crc});
   }
 }
 
-Chunk ChunkQueue::remove_chunk(DiskQueue& queue, const std::deque<Chunk>::iterator& position) {
-  const Chunk chunk = *position;
-  queue.chunks.erase(position);
-  queue.bytes -= input_.get_size(chunk);
-  queue.declared_reads.subtract(input_.get_size(chunk));
-  return chunk;
+void ChunkQueue::add_file(std::size_t file_index) {
+  for (std::uint64_t first = 0; first < input_.get_file(file_index).record_count();) {
+    const Chunk chunk = input_.make_chunk(file_index, first, chunk_record_count_);
+    add({.chunk = chunk});
+    first += chunk.record_count;
+  }
+}
+
+ChunkRead ChunkQueue::remove(DiskQueue& queue, std::uint32_t step, std::size_t position) {
+  StepQueue& step_queue = queue.at(step);
+  const ChunkRead read = step_queue.reads[position];
+  step_queue.reads.erase(step_queue.reads.begin() + static_cast<std::ptrdiff_t>(position));
+  step_queue.bytes -= input_.get_size(read.chunk);
+  if (step_queue.reads.empty()) queue.erase(step);
+  return read;
 }
 
 // Orders the chunks by golden-ratio steps from an offset that differs for each member. If each file sweeps the key
 // space, the members then send to different receivers at all times; a random order would collide.
-void ChunkQueue::scatter_chunks(std::deque<Chunk>& chunks) const {
-  const std::size_t count = chunks.size();
+void ChunkQueue::order_first_reads(std::size_t disk_index) {
+  StepQueue& queue = queues_[disk_index].at(0);
+  const std::size_t count = queue.reads.size();
   auto stride = static_cast<std::size_t>(static_cast<double>(count) / std::numbers::phi);
   while (std::gcd(stride, count) > 1) ++stride;
-  const std::size_t offset = count * input_.get_spec().member_index() / input_.get_spec().members().size();
-  std::deque<Chunk> scattered;
-  for (std::size_t index = 0; index < count; ++index) scattered.push_back(chunks[(offset + index * stride) % count]);
-  chunks.swap(scattered);
+  const pb::RoundSpec& spec = input_.get_spec();
+  const std::size_t offset = count * spec.member_index() / spec.members().size();
+  // The point of a chunk that selects its step differs for each disk, so that the disks' rounding errors cancel.
+  const double point =
+      std::fmod(static_cast<double>(spec.member_index() * queues_.size() + disk_index + 1) * std::numbers::phi, 1);
+  auto tail_bytes = static_cast<double>(queue.bytes);
+  std::deque<ChunkRead> reads;
+  for (std::size_t index = 0; index < count; ++index) {
+    ChunkRead& read = reads.emplace_back(queue.reads[(offset + index * stride) % count]);
+    const auto size = static_cast<double>(input_.get_size(read.chunk));
+    tail_bytes -= size;
+    read.tail_fraction = (tail_bytes + point * size) / static_cast<double>(queue.bytes);
+  }
+  queue.reads.swap(reads);
 }
 
 }  // namespace pipesort::worker

@@ -2,60 +2,76 @@
 
 #include <deque>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <set>
+#include <span>
+#include <vector>
 
-#include "io/disk_set.h"
-#include "worker/round/round_input.h"
+#include "worker/round/input_layout.h"
 
 namespace pipesort::worker {
 
-// The chunks that this member still has to scan, by disk. Thread-safe.
+// A chunk that has to be read.
+struct ChunkRead {
+  Chunk chunk;
+  // Zero for a first read. A second read sends the records from the cut of its step on.
+  std::uint32_t step = 0;
+  // Of a first read: the part of its disk's input that the owner reads later. It selects `cut_step`; 1 selects none.
+  double tail_fraction = 1;
+  // Of a first read that has been taken: it withholds the records from the cut of this step on, or none if zero.
+  std::uint32_t cut_step = 0;
+  // Of a second read: the CRC-32 of the first. A thief with smaller buffers divides a chunk, and has none; the tallies
+  // of the job's input and output still have to agree.
+  std::optional<std::uint32_t> crc;
+};
+
+// The reads that this member still has to start, by disk and step. It does no I/O. Not thread-safe.
 //
-// Every chunk of an owned or adopted file is either taken here, or given to a member with the same epoch. A chunk that
-// was given away returns to the queue when its thief leaves the round.
+// Every chunk of an owned or adopted file is either taken here, or given to a thief. A chunk that was given away
+// returns to the queue when its thief leaves the round.
 class ChunkQueue {
  public:
-  // Queues the files that the member owns. `input` and `disks` must outlive the queue.
-  ChunkQueue(const RoundInput& input, io::DiskSet& disks, std::uint64_t chunk_record_count);
+  // Queues the files that the member owns. `input` must outlive the queue.
+  ChunkQueue(const InputLayout& input, std::size_t disk_count, std::uint64_t chunk_record_count);
 
-  // Returns the next chunk on a disk, if there is one.
-  std::optional<Chunk> take(std::size_t disk_index);
+  // Returns the earliest step of a disk's reads.
+  std::optional<std::uint32_t> find_first_step(std::size_t disk_index) const;
+  std::uint64_t get_queued_bytes(std::size_t disk_index) const;
+  std::uint64_t get_second_read_bytes() const;
+  // Returns whether the disk's first reads will end long after those of the member's other disks.
+  bool is_disk_behind(std::size_t disk_index) const;
 
-  // Serves a thief, from the disk that has the most work left.
-  pb::StealResponse take_for_steal(const pb::StealRequest& request);
+  // Removes a read of the disk's earliest step. The disk must have one.
+  ChunkRead take(std::size_t disk_index);
+  void add(const ChunkRead& read);
 
+  // Serves a thief, from the disk that needs the longest to reach the end of the thief's step.
+  pb::StealResponse take_for_steal(const pb::StealRequest& request, std::span<const double> disk_rates);
   // Queues what another member's take_for_steal() returned. Throws CorruptionError if the records do not exist.
-  void add_stolen(const pb::StealResponse& response);
+  void add_stolen(const pb::StealResponse& response, std::uint32_t step);
 
-  // Moves to the update's epoch, and queues the work of the members that have left.
+  // Queues the work of the members that have left. These reads withhold nothing, because receivers may be merging.
   void apply_update(const pb::RoundUpdate& update);
 
-  std::uint32_t get_epoch() const;
-
-  // Returns the epoch if no chunk is queued in it.
-  std::optional<std::uint32_t> get_drained_epoch() const;
-
  private:
-  struct DiskQueue {
-    std::deque<Chunk> chunks;
+  struct StepQueue {
+    std::deque<ChunkRead> reads;
     std::uint64_t bytes = 0;
-    io::DeclaredBytes declared_reads;
   };
+  // By step. No entry is empty.
+  using DiskQueue = std::map<std::uint32_t, StepQueue>;
 
-  void add_records(std::size_t file_index, std::uint64_t first_record, std::uint64_t record_count);
-  Chunk remove_chunk(DiskQueue& queue, const std::deque<Chunk>::iterator& position);
-  void scatter_chunks(std::deque<Chunk>& chunks) const;
+  void add_file(std::size_t file_index);
+  ChunkRead remove(DiskQueue& queue, std::uint32_t step, std::size_t position);
+  void order_first_reads(std::size_t disk_index);
+  std::uint64_t get_first_read_bytes(std::size_t disk_index) const;
 
-  const RoundInput& input_;
-  io::DiskSet& disks_;
+  const InputLayout& input_;
   const std::uint64_t chunk_record_count_;
-  mutable std::mutex mutex_;
   std::vector<DiskQueue> queues_;
-  std::uint32_t epoch_ = 0;
+  std::uint64_t owned_bytes_ = 0;
   std::set<std::uint64_t> adopted_file_ids_;
-  std::map<std::uint32_t, std::vector<Chunk>> given_chunks_by_member_;
+  std::map<std::uint32_t, std::vector<ChunkRead>> given_reads_by_member_;
 };
 
 }  // namespace pipesort::worker

@@ -1,77 +1,14 @@
 #include "worker/round/range_builder.h"
 
 #include "io/disk_set.h"
-#include "storage/manifest_layout.h"
-#include "storage/striped_partition_writer.h"
-#include "util/logging.h"
-#include "util/thread_group.h"
+#include "plan/reread_plan.h"
 
 namespace pipesort::worker {
 namespace {
 
-// Connects the merge to the files of the member's partition.
-class PartitionSink final : public sort::OutputSink {
- public:
-  PartitionSink(const Round& round, std::uint64_t expected_record_count, std::atomic<std::uint64_t>& record_count,
-                const std::stop_token& stop)
-      : round_(round),
-        record_count_(record_count),
-        declared_writes_(round.context.disks->declare_writes(expected_record_count * round.spec.record_size())),
-        stripe_record_count_(
-            storage::choose_aligned_record_count(round.spec.record_size(), round.settings.request_bytes)),
-        writer_(round.context.storage,
-                {.dataset_id = round.spec.output_dataset_id(),
-                 .record_size = round.spec.record_size(),
-                 .stripe_record_count = stripe_record_count_},
-                std::make_shared<BufferPool>(round.context.storage.arena, round.settings.request_bytes,
-                                             round.settings.stripe_buffer_count, stop),
-                storage::get_stripe_candidates(round.spec.output_candidates(), round.spec.members())),
-        updater_(stop) {
-    updater_.spawn("output-targets", [this](const std::stop_token& thread_stop) { follow_updates(thread_stop); });
-  }
-
-  std::size_t get_stripe_record_count() const override { return stripe_record_count_; }
-  std::size_t get_checksum_block_size() const override {
-    // Otherwise the blocks of a stripe are not those of its file.
-    return stripe_record_count_ * round_.spec.record_size() % storage::kChecksumBlockSize == 0
-               ? storage::kChecksumBlockSize
-               : 0;
-  }
-
-  Buffer acquire(const std::stop_token& stop) override { return writer_.acquire(stop); }
-
-  void submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& /*stop*/) override {
-    record_count_ += stripe.size() / round_.spec.record_size();
-    declared_writes_.subtract(stripe.size());
-    writer_.submit(std::move(stripe), block_crcs);
-  }
-
-  pb::Partition finish(const std::stop_token& stop) { return writer_.finish(stop); }
-
- private:
-  // Stops writing to members that have left, and starts using the disks that the coordinator offers.
-  void follow_updates(const std::stop_token& stop) {
-    pb::RoundUpdate applied;
-    while (true) {
-      round_.state.wait(stop, [&](const RoundState& state) {
-        return state.update.lost_member_indexes().size() != applied.lost_member_indexes().size() ||
-               state.update.offload_candidates().size() != applied.offload_candidates().size();
-      });
-      applied = round_.state.read([](const RoundState& state) { return state.update; });
-      writer_.add_candidates(storage::get_stripe_candidates(applied.offload_candidates(), round_.spec.members()));
-      for (const std::uint32_t index : applied.lost_member_indexes()) {
-        writer_.drop_worker(round_.spec.members().at(static_cast<int>(index)).worker());
-      }
-    }
-  }
-
-  const Round& round_;
-  std::atomic<std::uint64_t>& record_count_;
-  io::DeclaredBytes declared_writes_;
-  const std::size_t stripe_record_count_;
-  storage::StripedPartitionWriter writer_;
-  ThreadGroup updater_;
-};
+// A smaller change of the memory's capacity does not change the schedule.
+constexpr double kCapacityTolerance = 0.002;
+constexpr Seconds kProgressInterval{0.2};
 
 // Returns the key fields as they are in the record.
 std::string decode_key(const record::SortKeyFormat& format, std::string sort_key) {
@@ -87,49 +24,68 @@ std::string decode_key(const record::SortKeyFormat& format, std::string sort_key
 
 }  // namespace
 
-RangeBuilder::RangeBuilder(Round& round, exchange::Exchange& exchange) : round_(round), exchange_(exchange) {}
-
 pb::RoundResult RangeBuilder::build(const std::stop_token& stop) {
-  enter_phase(pb::RoundProgress::exchange);
-  sort::RunStore store(round_.format, round_.context.storage.arena, *round_.context.disks, make_store_settings(), stop);
-  ThreadGroup threads(stop);
+  const sort::RunStoreSettings settings = plan::make_run_store_settings(round_.settings, round_.shape);
+  sort::RunStore store(round_.format, round_.context.storage.arena, *round_.context.disks, settings, stop);
+  plan_ = round_.state.read([](const RoundState& state) { return state.machine.get_update().reread(); });
+  planned_record_capacity_ = sort::estimate_record_capacity(round_.format, settings);
+  update_schedule(store);
+
+  std::optional<pb::RoundResult> result;
+  // After a truncation the other threads wait for records that never come.
+  std::stop_source merged;
+  const std::stop_callback forward_stop(stop, [&] { merged.request_stop(); });
+  ThreadGroup threads(merged.get_token());
   for (std::size_t index = 0; index < round_.settings.sort_thread_count; ++index) {
-    threads.spawn("sort", [&](const std::stop_token& thread_stop) { receive_batches(store, thread_stop); });
+    threads.spawn("sort", std::bind_front(&RangeBuilder::receive_batches, this, std::ref(store)));
   }
-  threads.join();
-  enter_phase(pb::RoundProgress::merge);
-  if (!exchange_.has_lost_relay()) return merge_runs(store, stop);
-  pb::RoundResult result;
-  result.set_is_range_incomplete(true);
-  return result;
+  threads.spawn("progress", std::bind_front(&RangeBuilder::follow_progress, this, std::ref(store)));
+  threads.spawn("merge-limit", std::bind_front(&RangeBuilder::follow_merge_limit, this, std::ref(store)));
+  threads.spawn("merge", [&](const std::stop_token& thread_stop) {
+    result = merge_runs(store, thread_stop);
+    merged.request_stop();
+  });
+  try {
+    threads.join();
+  } catch (const CancelledError&) {
+    if (!result) throw;
+  }
+  return std::move(result).value();
 }
 
-sort::RunStoreSettings RangeBuilder::make_store_settings() const {
-  const plan::PipelineSettings& settings = round_.settings;
-  const io::DiskSet& disks = *round_.context.disks;
-  const double disk_rate = disks.get_bytes_per_second() / static_cast<double>(disks.get_disk_count());
-  return {
-      .memory_bytes = settings.run_memory_bytes,
-      .batch_bytes = settings.batch_page_count * settings.page_bytes,
-      .thread_count = settings.sort_thread_count,
-      .merge_thread_count = settings.merge_thread_count,
-      .spill_request_bytes = settings.request_bytes,
-      .spill_queue_bytes = settings.queued_write_count * settings.request_bytes,
-      .read_request_bytes = 2 * settings.request_bytes,
-      .seek_bytes = static_cast<std::size_t>(disk_rate * round_.get_seek_seconds()),
-      .expected_bytes = round_.get_bytes_per_member() / round_.spec.record_size() * round_.format.get_tagged_size()};
+void RangeBuilder::fill_progress(pb::RoundProgress& progress) const {
+  progress.set_received_record_count(received_record_count_);
+  progress.set_output_record_count(output_progress_.record_count);
+  progress.set_output_wait_seconds(output_progress_.wait_seconds);
+  const std::lock_guard lock(mutex_);
+  progress.MergeFrom(store_progress_);
+}
+
+// The store exists only during build(), so the control thread gets a copy of its counters.
+void RangeBuilder::follow_progress(const sort::RunStore& store, const std::stop_token& stop) {
+  while (sleep_unless_stopped(kProgressInterval, stop)) {
+    const std::lock_guard lock(mutex_);
+    store_progress_.set_work_bytes(store.get_progress_bytes());
+    store_progress_.set_merge_seconds(merge_stopwatch_ ? merge_stopwatch_->get_seconds() : 0);
+  }
 }
 
 void RangeBuilder::receive_batches(sort::RunStore& store, const std::stop_token& stop) {
   while (true) {
+    std::unique_lock lock(receive_mutex_);
     const std::vector<Buffer> pages = exchange_.receive(round_.settings.batch_page_count, stop);
     if (pages.empty()) return;
+    const std::uint64_t batch =
+        round_.state.modify([&](RoundState& state) { return state.machine.start_batch(pages.size()); });
+    lock.unlock();
     std::vector<Bytes> contents;
     for (const Buffer& page : pages) {
       contents.emplace_back(page.get_bytes());
       count_received_records(page.size() / round_.format.get_tagged_size());
     }
     store.add_batch(contents, stop);
+    round_.state.modify([&](RoundState& state) { state.machine.finish_batch(batch); });
+    update_schedule(store);
   }
 }
 
@@ -140,10 +96,54 @@ void RangeBuilder::count_received_records(std::uint64_t record_count) {
                               round_.spec.max_output_record_count()));
 }
 
+// The member's own range shows its sender how well the records compress.
+void RangeBuilder::update_schedule(sort::RunStore& store) {
+  const std::lock_guard lock(mutex_);
+  if (plan_.step_count() == 0 || merge_stopwatch_) return;
+  const double factor =
+      static_cast<double>(store.estimate_record_capacity()) / static_cast<double>(planned_record_capacity_);
+  if (std::abs(factor - capacity_factor_) < kCapacityTolerance * factor) return;
+  capacity_factor_ = factor;
+  const plan::RereadSchedule schedule = plan::choose_reread_schedule(plan_, factor);
+  store.set_expected_record_count(static_cast<std::uint64_t>(static_cast<double>(get_planned_record_count()) *
+                                                             (1 - schedule.get_withheld_fraction())));
+  round_.state.modify([&](RoundState& state) { state.machine.get_sender().set_schedule(schedule); });
+}
+
+std::uint64_t RangeBuilder::get_planned_record_count() const {
+  return plan_.step_count() == 0 ? 0 : plan_.ranges(static_cast<int>(round_.spec.member_index())).record_count();
+}
+
+void RangeBuilder::follow_merge_limit(sort::RunStore& store, const std::stop_token& stop) {
+  MergeLimit limit;
+  while (limit.kind == MergeLimit::Kind::kOpen) {
+    limit = round_.state.wait_and_modify(
+        stop, [&](const RoundState& state) { return state.machine.get_merge_limit() != limit; },
+        [](const RoundState& state) { return state.machine.get_merge_limit(); });
+    if (!limit.sort_key.empty()) store.raise_merge_limit(limit.sort_key);
+  }
+  if (limit.kind == MergeLimit::Kind::kComplete) {
+    store.finish_input();
+  } else {
+    store.abandon_input();
+  }
+}
+
 pb::RoundResult RangeBuilder::merge_runs(sort::RunStore& store, const std::stop_token& stop) {
-  PartitionSink sink(round_, received_record_count_, output_record_count_, stop);
+  const bool has_output = round_.state.wait_and_modify(
+      stop, [](const RoundState& state) { return state.machine.can_start_merge(); },
+      [](RoundState& state) { return state.machine.start_merge(); });
+  round_.context.notify();
+  if (!has_output) return {};
+  {
+    const std::lock_guard lock(mutex_);
+    merge_stopwatch_.emplace();
+  }
+  PartitionSink sink(round_, std::max(received_record_count_.load(), get_planned_record_count()), output_progress_,
+                     stop);
   const sort::MergeResult merged = store.merge(sink, round_.settings.merge_extra_bytes, stop);
-  enter_phase(pb::RoundProgress::sync);
+  round_.state.modify([](RoundState& state) { state.machine.start_sync(); });
+  round_.context.notify();
 
   pb::RoundResult result;
   pb::Partition& partition = *result.mutable_partition() = sink.finish(stop);
@@ -157,11 +157,6 @@ pb::RoundResult RangeBuilder::merge_runs(sort::RunStore& store, const std::stop_
   result.set_duplicate_record_count(merged.duplicate_record_count);
   result.mutable_stage_times()->Add(merged.stage_times.begin(), merged.stage_times.end());
   return result;
-}
-
-void RangeBuilder::enter_phase(pb::RoundProgress::Phase phase) {
-  round_.state.modify([&](RoundState& state) { state.phase = phase; });
-  round_.context.notify();
 }
 
 }  // namespace pipesort::worker

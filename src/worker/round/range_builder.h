@@ -2,36 +2,49 @@
 
 #include <atomic>
 
+#include "exchange/exchange.h"
 #include "sort/merge/run_store.h"
-#include "worker/round/round.h"
+#include "worker/round/partition_sink.h"
 
 namespace pipesort::worker {
 
-// The receiving half of a round: sorts the member's range into runs, and merges them into a synced partition.
+// The threads of a member's receiving half: sorts its range into runs, and merges them into a synced partition.
 class RangeBuilder {
  public:
   // The arguments must outlive the builder.
-  RangeBuilder(Round& round, exchange::Exchange& exchange);
+  RangeBuilder(Round& round, exchange::Exchange& exchange) : round_(round), exchange_(exchange) {}
 
-  // Returns the fields of the result that describe the output. Call it once, after the ranges have arrived.
+  // Returns the argument of RoundMachine::finish_merge(). Call it once, after the ranges have arrived.
   // Throws TaskError if the range outgrows its reserved space, and the errors of RunStore and of the output's writer.
   pb::RoundResult build(const std::stop_token& stop);
 
   // Thread-safe.
-  std::uint64_t get_received_record_count() const { return received_record_count_; }
-  std::uint64_t get_output_record_count() const { return output_record_count_; }
+  void fill_progress(pb::RoundProgress& progress) const;
 
  private:
-  sort::RunStoreSettings make_store_settings() const;
   void receive_batches(sort::RunStore& store, const std::stop_token& stop);
   void count_received_records(std::uint64_t record_count);
+  void update_schedule(sort::RunStore& store);
+  std::uint64_t get_planned_record_count() const;
+  void follow_progress(const sort::RunStore& store, const std::stop_token& stop);
+  void follow_merge_limit(sort::RunStore& store, const std::stop_token& stop);
   pb::RoundResult merge_runs(sort::RunStore& store, const std::stop_token& stop);
-  void enter_phase(pb::RoundProgress::Phase phase);
 
   Round& round_;
   exchange::Exchange& exchange_;
   std::atomic<std::uint64_t> received_record_count_ = 0;
-  std::atomic<std::uint64_t> output_record_count_ = 0;
+  OutputProgress output_progress_;
+  // Held while a thread takes a batch, so that the machine learns the batches in the exchange's order.
+  std::mutex receive_mutex_;
+
+  pb::RereadPlan plan_;
+  std::uint64_t planned_record_capacity_ = 0;
+
+  mutable std::mutex mutex_;
+  pb::RoundProgress store_progress_;
+  std::optional<Stopwatch> merge_stopwatch_;
+  // For which the sender's schedule was chosen.
+  double capacity_factor_ = 0;
 };
 
 }  // namespace pipesort::worker

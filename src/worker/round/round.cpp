@@ -1,7 +1,7 @@
 #include "worker/round/round.h"
 
-#include "storage/peer_client.h"
-#include "util/logging.h"
+#include "io/disk_set.h"
+#include "storage/manifest_layout.h"
 
 namespace pipesort::worker {
 namespace {
@@ -39,36 +39,18 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
             .bytes_per_member = get_bytes_per_member(),
             .output_replica_count = get_output_replica_count(spec),
             .min_memory_bytes = spec.min_memory_bytes(),
-            .relay = relay_topology ? std::optional(relay_topology->get_shape(spec.member_index())) : std::nullopt},
+            .relay = relay_topology ? std::optional(relay_topology->get_shape(spec.member_index())) : std::nullopt,
+            .may_reread = spec.may_reread()},
       settings(plan::choose_pipeline_settings(context.hardware, shape)),
-      input(*context.storage.store, spec) {}
+      input(*context.storage.store, spec),
+      state({.machine =
+                 RoundMachine(input, context.disks->get_disk_count(),
+                              storage::choose_aligned_record_count(spec.record_size(), settings.request_bytes))}) {}
 
 double Round::get_seek_seconds() const {
   double seconds = 0;
   for (const pb::DiskRates& disk : context.hardware.disks()) seconds = std::max(seconds, disk.seek_seconds());
   return seconds;
-}
-
-pb::StealResponse Round::request_steal(std::uint32_t member_index, const pb::StealRequest& request,
-                                       const std::stop_token& stop) {
-  const auto is_member_lost = [&](const RoundState& current) { return current.is_lost(member_index); };
-  if (state.read(is_member_lost)) return {};
-  try {
-    return net::parse_message<pb::StealResponse>(net::wait_for_response([&](net::RpcClient::Callback callback) {
-                                                   context.storage.peers->start_call(
-                                                       {.address = get_member(member_index).address(),
-                                                        .method_id = kStealMethodId,
-                                                        .body = request.SerializeAsString()},
-                                                       context.storage.failure_timeout, stop, std::move(callback));
-                                                 }).body);
-  } catch (const UnavailableError& error) {
-    spdlog::warn("member_call_failed worker={} error={}", quote_log_value(get_member(member_index).worker()),
-                 quote_log_value(error.what()));
-  }
-  state.modify([&](RoundState& current) { current.silent_member_indexes.insert(member_index); });
-  context.notify();
-  state.wait(stop, is_member_lost);
-  return {};
 }
 
 }  // namespace pipesort::worker

@@ -1,12 +1,10 @@
 #pragma once
 
-#include "exchange/exchange.h"
-#include "net/rpc/rpc_client.h"
+#include "exchange/relay_topology.h"
 #include "plan/pipeline_settings.h"
 #include "record/sort_key.h"
 #include "worker/round/round_input.h"
 #include "worker/round/round_state.h"
-#include "worker/round_service.h"
 #include "worker/task.h"
 
 namespace pipesort::worker {
@@ -25,11 +23,6 @@ struct Round {
     return std::chrono::duration_cast<std::chrono::milliseconds>(context.storage.failure_timeout);
   }
   const pb::RoundMember& get_member(std::uint32_t index) const { return spec.members().at(static_cast<int>(index)); }
-
-  // For a call that the end marker depends on. If the member cannot be reached, it is unknown whether the call had its
-  // effect, so this waits until one of the two has left the round. Returns the response's body, or none in that case.
-  pb::StealResponse request_steal(std::uint32_t member_index, const pb::StealRequest& request,
-                                  const std::stop_token& stop);
 
   const WorkerContext context;
   const pb::RoundSpec spec;

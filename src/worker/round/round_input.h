@@ -1,50 +1,24 @@
 #pragma once
 
-#include <unordered_map>
 #include <vector>
 
-#include "proto/sort_round.pb.h"
 #include "storage/replica_reader.h"
+#include "worker/round/input_layout.h"
 
 namespace pipesort::worker {
 
-// Records of one input file that have consecutive ordinals.
-struct Chunk {
-  // Index in RoundSpec.input_files.
-  std::size_t file_index = 0;
-  std::uint64_t first_record = 0;
-  std::uint64_t record_count = 0;
-};
-
-// The input files of which this member holds a replica. Thread-safe.
-class RoundInput {
+// Reads the input files of which this member holds a replica. Thread-safe.
+class RoundInput : public InputLayout {
  public:
-  // `spec` must outlive this object. Throws CorruptionError if a file's stripes do not cover its records.
+  // `spec` must outlive this object. Throws as InputLayout does.
   RoundInput(storage::FileStore& store, const pb::RoundSpec& spec);
-
-  const pb::RoundSpec& get_spec() const { return spec_; }
-  std::size_t get_file_count() const { return readers_.size(); }
-  const pb::InputFile& get_file(std::size_t file_index) const {
-    return spec_.input_files(static_cast<int>(file_index));
-  }
-  std::size_t get_disk_index(std::size_t file_index) const { return get_file(file_index).replica().disk_index(); }
-  bool is_owned(std::size_t file_index) const { return get_file(file_index).owner_index() == spec_.member_index(); }
-  // Throws CorruptionError if the member has no such file.
-  std::size_t find_file_index(std::uint64_t file_id) const;
-
-  // Returns the longest chunk of at most `max_record_count` records that starts at `first_record`, which must exist.
-  Chunk make_chunk(std::size_t file_index, std::uint64_t first_record, std::uint64_t max_record_count) const;
-  std::uint64_t get_first_ordinal(const Chunk& chunk) const;
-  std::uint64_t get_size(const Chunk& chunk) const { return chunk.record_count * spec_.record_size(); }
 
   storage::PendingRead read(const Chunk& chunk, Buffer buffer, storage::ReadMode mode) const {
     return readers_[chunk.file_index].read(chunk.first_record, chunk.record_count, std::move(buffer), mode);
   }
 
  private:
-  const pb::RoundSpec& spec_;
   std::vector<storage::ReplicaReader> readers_;
-  std::unordered_map<std::uint64_t, std::size_t> file_indexes_;
 };
 
 }  // namespace pipesort::worker

@@ -33,7 +33,7 @@ constexpr double kFirstReadsNoiseFactor = 1.7;
 
 class Sampler {
  public:
-  explicit Sampler(const Round& round) : round_(round), member_count_(round.spec.members().size()) {
+  explicit Sampler(Round& round) : round_(round), member_count_(round.spec.members().size()) {
     for (std::size_t index = 0; index < round.input.get_file_count(); ++index) {
       if (!round.input.is_owned(index) || round.input.get_file(index).record_count() == 0) continue;
       file_indexes_by_first_record_.emplace(record_count_, index);
@@ -157,7 +157,7 @@ class Sampler {
     pb::MemberCapacity capacity;
     capacity.set_disk_bytes_per_second(estimate_node_rate());
     capacity.set_link_bytes_per_second(round_.context.hardware.link_bytes_per_second());
-    capacity.set_retained_bytes(round_.settings.run_memory_bytes);
+    capacity.set_retained_bytes(plan::estimate_retained_bytes(round_.format, round_.settings, round_.shape));
     capacity.set_scan_bytes(record_count_ * round_.spec.record_size());
     std::vector<double> scan_seconds(disks.get_disk_count());
     for (std::size_t index = 0; index < round_.input.get_file_count(); ++index) {
@@ -175,7 +175,7 @@ class Sampler {
     return capacity;
   }
 
-  const Round& round_;
+  Round& round_;
   const std::size_t member_count_;
   // The owned files, as one sequence of record_count_ records.
   std::map<std::uint64_t, std::size_t> file_indexes_by_first_record_;
@@ -197,9 +197,9 @@ void sample_until_ranges_arrive(Round& round, const std::stop_token& stop) {
     });
     round.context.notify();
     round.state.wait(stop, [&](const RoundState& state) {
-      return state.has_ranges() || state.update.sample_stage() != update.sample_stage();
+      return state.machine.has_ranges() || state.machine.get_update().sample_stage() != update.sample_stage();
     });
-    update = round.state.read([](const RoundState& state) { return state.update; });
+    update = round.state.read([](const RoundState& state) { return state.machine.get_update(); });
   }
   round.state.modify([](RoundState& state) { state.sample.reset(); });
 }

@@ -1,173 +1,220 @@
 #include "worker/round/scanner.h"
 
-#include "sort/partition/partitioner.h"
+#include "io/disk_set.h"
+#include "sort/partition/cut_ranges.h"
+#include "util/crc32.h"
+#include "util/random_id.h"
 #include "util/thread_group.h"
+#include "worker/round/steal_client.h"
 
 namespace pipesort::worker {
 namespace {
 
-// Returns, by owner, a request for the other members' files of which a replica lies on a disk.
-std::map<std::uint32_t, pb::StealRequest> make_steal_requests(const Round& round, std::size_t disk_index) {
-  std::map<std::uint32_t, pb::StealRequest> requests;
-  const io::Disk& disk = round.context.disks->get_disk(disk_index);
-  for (std::size_t index = 0; index < round.input.get_file_count(); ++index) {
-    if (round.input.is_owned(index) || round.input.get_disk_index(index) != disk_index || !disk.is_usable()) continue;
-    const pb::InputFile& file = round.input.get_file(index);
-    pb::StealRequest& request = requests[file.owner_index()];
-    request.set_round_id(round.spec.round_id());
-    request.set_member_index(round.spec.member_index());
-    request.set_disk_bytes_per_second(disk.get_bytes_per_second());
-    request.add_file_ids(file.file_id());
-  }
-  return requests;
+// Returns the ranges to which `read` sends records.
+sort::KeyRangeMessages select_ranges(const pb::RoundUpdate& update, const ChunkRead& read) {
+  if (read.step > 0) return sort::cut_ranges(update.ranges(), update.reread(), read.step, sort::CutSide::kAbove);
+  if (read.cut_step == 0) return update.ranges();
+  return sort::cut_ranges(update.ranges(), update.reread(), read.cut_step, sort::CutSide::kBelow);
 }
 
 }  // namespace
 
-Scanner::Scanner(Round& round, ChunkQueue& queue, exchange::Exchange& exchange, const std::stop_token& stop)
+Scanner::Scanner(Round& round, exchange::Exchange& exchange, const std::stop_token& stop)
     : round_(round),
-      queue_(queue),
       exchange_(exchange),
+      declared_reads_(round.context.disks->get_disk_count()),
       steal_endpoint_(*round.context.round_service, round.spec.round_id(),
-                      std::bind_front(&ChunkQueue::take_for_steal, &queue)) {
-  allocate_buffers(stop);
-  read_time_.set_stage("read");
-  partition_time_.set_stage("partition");
+                      std::bind_front(&Scanner::serve_steal, this)) {
+  allocate_buffers(ScanMemory::kFull, stop);
 }
 
 void Scanner::run(const std::stop_token& stop) {
-  scan_queue(stop);
   while (true) {
-    const std::optional<std::uint32_t> epoch = queue_.get_drained_epoch();
-    if (!epoch) {
-      // A sealed member has given the scan's memory to its merge. One that is not sealed stays so until this scan ends.
-      if (exchange_.is_sealed()) round_.state.wait(stop, &RoundState::is_merged);
-      allocate_buffers(stop);
-      scan_queue(stop);
-      continue;
-    }
-    exchange_.finish_sending(*epoch);
-    round_.state.modify([&](RoundState& state) {
-      state.finished_epoch = epoch;
-      state.scan_result.Clear();
-      *state.scan_result.mutable_scan_tally() = tally_.to_message();
-      state.scan_result.set_scan_coverage(coverage_);
-      state.scan_result.set_stolen_chunk_count(stolen_chunk_count_);
-      *state.scan_result.add_stage_times() = read_time_;
-      pb::StageTime& partition_time = *state.scan_result.add_stage_times() = partition_time_;
-      partition_time.set_busy_seconds(partition_time_.busy_seconds() - send_wait_seconds_);
-      partition_time.set_output_wait_seconds(send_wait_seconds_);
-    });
-    round_.state.wait(stop, [&](const RoundState& state) { return state.get_epoch() > *epoch; });
+    const ScanMemory memory = round_.state.wait_and_modify(
+        stop, [](const RoundState& state) { return state.machine.needs_scan(); },
+        [](RoundState& state) { return state.machine.start_scan(); });
+    if (page_pool_ == nullptr) allocate_buffers(memory, stop);
+    scan(memory == ScanMemory::kFull ? round_.settings.partition_thread_count : 1, stop);
+    chunk_pools_.clear();
+    page_pool_.reset();
   }
 }
 
-void Scanner::allocate_buffers(const std::stop_token& stop) {
+void Scanner::add_stage_times(pb::RoundResult& result) const {
+  pb::StageTime& read = *result.add_stage_times();
+  read.set_stage("read");
+  read.set_input_wait_seconds(read_seconds_);
+  read.set_memory_wait_seconds(buffer_wait_seconds_);
+  pb::StageTime& partition = *result.add_stage_times();
+  partition.set_stage("partition");
+  partition.set_busy_seconds(std::max(0.0, partition_seconds_ - page_wait_seconds_));
+  partition.set_input_wait_seconds(chunk_wait_seconds_);
+  partition.set_output_wait_seconds(page_wait_seconds_);
+}
+
+void Scanner::allocate_buffers(ScanMemory memory, const std::stop_token& stop) {
   const std::shared_ptr<MemoryArena>& arena = round_.context.storage.arena;
   const plan::PipelineSettings& settings = round_.settings;
-  for (std::size_t index = 0; index < round_.context.disks->get_disk_count(); ++index) {
-    chunk_pools_.push_back(std::make_shared<BufferPool>(arena, storage::get_read_capacity(settings.request_bytes),
-                                                        settings.chunk_buffers_per_disk, stop));
-  }
-  page_pool_ = std::make_shared<BufferPool>(arena, settings.page_bytes, settings.send_page_count, stop);
-}
-
-void Scanner::scan_queue(const std::stop_token& stop) {
-  LoadedChunks chunks;
-  std::atomic<std::size_t> running_reader_count = chunk_pools_.size() * round_.settings.readers_per_disk;
-  ThreadGroup threads(stop);
-  for (std::size_t index = 0, count = running_reader_count; index < count; ++index) {
-    threads.spawn("read", [&, disk_index = index % chunk_pools_.size()](const std::stop_token& thread_stop) {
-      read_disk(disk_index, chunks, thread_stop);
-      if (--running_reader_count == 0) chunks.close();
-    });
-  }
-  for (std::size_t index = 0; index < round_.settings.partition_thread_count; ++index) {
-    threads.spawn("partition", [&](const std::stop_token& thread_stop) { partition_chunks(chunks, thread_stop); });
-  }
-  threads.join();
-  exchange_.flush();
-  chunk_pools_.clear();
-  page_pool_.reset();
-}
-
-void Scanner::read_disk(std::size_t disk_index, LoadedChunks& chunks, const std::stop_token& stop) {
-  std::map<std::uint32_t, pb::StealRequest> steal_requests = make_steal_requests(round_, disk_index);
-  const auto mark_measured = [&] {
-    round_.state.modify([&](RoundState& state) { state.measured_disk_indexes.insert(disk_index); });
+  const auto create_chunk_pool = [&] {
+    return std::make_shared<BufferPool>(arena, storage::get_read_capacity(settings.request_bytes),
+                                        settings.chunk_buffers_per_disk, stop);
   };
-  for (bool is_first_chunk = true;; is_first_chunk = false) {
+  const bool is_full = memory == ScanMemory::kFull;
+  for (std::size_t index = 0; index < declared_reads_.size(); ++index) {
+    chunk_pools_.push_back(is_full || index == 0 ? create_chunk_pool() : chunk_pools_.front());
+  }
+  page_pool_ = std::make_shared<BufferPool>(arena, settings.page_bytes,
+                                            is_full ? settings.send_page_count : settings.min_send_page_count, stop);
+}
+
+void Scanner::scan(std::size_t lane_count, const std::stop_token& stop) {
+  std::vector<PartitionLane> lanes(lane_count);
+  ThreadGroup threads(stop);
+  for (std::size_t index = 0; index < chunk_pools_.size() * round_.settings.readers_per_disk; ++index) {
+    threads.spawn("read", std::bind_front(&Scanner::read_disk, this, index % chunk_pools_.size()));
+  }
+  for (PartitionLane& lane : lanes) {
+    lane.partitioner.emplace(round_.spec.members().size(),
+                             std::bind_front(&Scanner::acquire_page, this, threads.get_stop_token()),
+                             std::bind_front(&exchange::Exchange::send, &exchange_));
+    threads.spawn("partition", std::bind_front(&Scanner::partition_chunks, this, std::ref(lane)));
+  }
+  threads.spawn("markers", std::bind_front(&Scanner::send_markers, this, std::span(lanes)));
+  threads.join();
+}
+
+void Scanner::read_disk(std::size_t disk_index, const std::stop_token& stop) {
+  round_.state.modify([&](RoundState& state) {
+    if (state.machine.get_sender().get_queue().get_queued_bytes(disk_index) == 0)
+      state.measured_disk_indexes.insert(disk_index);
+  });
+  const auto is_ready = [&](const RoundState& state) {
+    return !state.machine.is_scanning() || state.machine.get_sender().has_disk_work(disk_index);
+  };
+  while (round_.state.wait_and_modify(stop, is_ready,
+                                      [](const RoundState& state) { return state.machine.is_scanning(); })) {
     Stopwatch stopwatch;
     Buffer buffer = chunk_pools_[disk_index]->acquire(stop);
-    const double memory_wait_seconds = stopwatch.restart();
-    std::optional<Chunk> chunk = queue_.take(disk_index);
-    if (!chunk) mark_measured();
-    while (!chunk && !steal_requests.empty()) {
-      // Members start at different owners.
-      auto owner = steal_requests.upper_bound(round_.spec.member_index());
-      if (owner == steal_requests.end()) owner = steal_requests.begin();
-      if (!steal_chunk(owner->first, owner->second, stop)) steal_requests.erase(owner);
-      chunk = queue_.take(disk_index);
+    buffer_wait_seconds_ += stopwatch.restart();
+    std::optional<ChunkRead> read;
+    std::vector<OwnerRequest> requests;
+    round_.state.modify([&](RoundState& state) {
+      if (!state.machine.is_scanning()) return;
+      read = state.machine.get_sender().take_read(disk_index);
+      if (!read) requests = state.machine.get_sender().take_steal_requests(disk_index);
+      declare_reads(state);
+    });
+    if (!read) {
+      buffer = {};
+      steal_chunks(round_, disk_index, std::move(requests), stop);
+      continue;
     }
-    if (!chunk) return;
-    const std::uint64_t first_ordinal = round_.input.get_first_ordinal(*chunk);
-    storage::PendingRead read = round_.input.read(*chunk, std::move(buffer), storage::ReadMode::kVerified);
-    read.wait_for_disk(stop);
-    chunks.push({std::move(read), first_ordinal});
-    if (is_first_chunk) mark_measured();
-
-    const std::lock_guard lock(totals_mutex_);
-    coverage_ += record::get_ordinal_coverage(first_ordinal, chunk->record_count);
-    read_time_.set_memory_wait_seconds(read_time_.memory_wait_seconds() + memory_wait_seconds);
-    read_time_.set_input_wait_seconds(read_time_.input_wait_seconds() + stopwatch.get_seconds());
+    storage::PendingRead records = round_.input.read(read->chunk, std::move(buffer), storage::ReadMode::kVerified);
+    records.wait_for_disk(stop);
+    read_seconds_ += stopwatch.get_seconds();
+    round_.state.modify([&](RoundState& state) {
+      loaded_chunks_.push_back({*read, std::move(records)});
+      state.measured_disk_indexes.insert(disk_index);
+    });
   }
 }
 
-// Returns whether a chunk was added to the queue.
-bool Scanner::steal_chunk(std::uint32_t owner_index, pb::StealRequest& request, const std::stop_token& stop) {
-  round_.state.wait(stop, &RoundState::has_ranges);
-  request.set_epoch(queue_.get_epoch());
-  const pb::StealResponse response = round_.request_steal(owner_index, request, stop);
-  if (response.record_count() == 0) return false;
-  queue_.add_stolen(response);
-  const std::lock_guard lock(totals_mutex_);
-  ++stolen_chunk_count_;
-  return true;
+void Scanner::partition_chunks(PartitionLane& lane, const std::stop_token& stop) {
+  const auto find_chunk = [&](const RoundState& state) {
+    return std::ranges::find_if(
+        loaded_chunks_, [&](const LoadedChunk& chunk) { return state.machine.get_sender().may_send(chunk.read); });
+  };
+  std::optional<sort::RangeTable> table;
+  std::optional<std::pair<std::uint32_t, std::uint32_t>> table_steps;
+  while (true) {
+    Stopwatch stopwatch;
+    std::list<LoadedChunk> taken;
+    sort::KeyRangeMessages new_ranges;
+    round_.state.wait_and_modify(
+        stop,
+        [&](const RoundState& state) {
+          return !state.machine.is_scanning() || find_chunk(state) != loaded_chunks_.end();
+        },
+        [&](const RoundState& state) {
+          if (!state.machine.is_scanning()) return;
+          taken.splice(taken.end(), loaded_chunks_, find_chunk(state));
+          const ChunkRead& read = taken.front().read;
+          const std::pair steps(read.step, read.cut_step);
+          if (std::exchange(table_steps, steps) != steps) new_ranges = select_ranges(state.machine.get_update(), read);
+        });
+    chunk_wait_seconds_ += stopwatch.restart();
+    if (taken.empty()) return;
+    if (!new_ranges.empty()) table.emplace(round_.format, new_ranges);
+    const ChunkOutcome outcome = partition_chunk(taken.front(), table.value(), lane);
+    partition_seconds_ += stopwatch.get_seconds();
+    round_.state.modify(
+        [&](RoundState& state) { state.machine.get_sender().finish_read(taken.front().read, outcome); });
+  }
+}
+
+ChunkOutcome Scanner::partition_chunk(const LoadedChunk& chunk, const sort::RangeTable& table,
+                                      PartitionLane& lane) const {
+  const ChunkRead& read = chunk.read;
+  ChunkOutcome outcome;
+  std::uint64_t ordinal = round_.input.get_first_ordinal(read.chunk);
+  const std::lock_guard lock(lane.mutex);
+  chunk.records.visit_records([&](Bytes records) {
+    if (read.cut_step != 0 || read.crc) outcome.crc = compute_crc32(records, outcome.crc);
+    outcome.sent_record_count +=
+        lane.partitioner->add_records(table, records, ordinal, read.step == 0 ? &outcome.tally : nullptr);
+    ordinal += records.size() / round_.spec.record_size();
+  });
+  if (read.crc && outcome.crc != *read.crc) {
+    // Its records may already be in pages, so no other replica can correct this round.
+    const pb::InputFile& file = round_.input.get_file(read.chunk.file_index);
+    throw ProofError(
+        "input file {}: record_count={} from record_index={} on differ between their first and second read",
+        file.replica().has_imported() ? file.replica().imported().path() : format_id(file.file_id()),
+        read.chunk.record_count, read.chunk.first_record);
+  }
+  return outcome;
+}
+
+void Scanner::send_markers(std::span<PartitionLane> lanes, const std::stop_token& stop) {
+  for (exchange::Marker marker; marker.step_count != exchange::kAllSteps;) {
+    // The lanes are locked first, because taking the marker opens the next step, whose pages could block the flush.
+    const auto has_marker = [](const RoundState& state) { return state.machine.get_sender().has_marker(); };
+    round_.state.wait(stop, has_marker);
+    std::vector<std::unique_lock<std::mutex>> locks;
+    for (PartitionLane& lane : lanes) locks.emplace_back(lane.mutex);
+    const std::optional<exchange::Marker> taken = round_.state.modify([&](RoundState& state) {
+      return has_marker(state) ? std::optional(state.machine.take_marker()) : std::nullopt;
+    });
+    if (!taken) continue;
+    for (PartitionLane& lane : lanes) lane.partitioner->flush();
+    exchange_.send_marker(marker = *taken);
+  }
 }
 
 Buffer Scanner::acquire_page(const std::stop_token& stop) {
   if (Buffer page = page_pool_->try_acquire()) return page;
   const Stopwatch stopwatch;
   Buffer page = page_pool_->acquire(stop);
-  send_wait_seconds_ += stopwatch.get_seconds();
+  page_wait_seconds_ += stopwatch.get_seconds();
   return page;
 }
 
-void Scanner::partition_chunks(LoadedChunks& chunks, const std::stop_token& stop) {
-  round_.state.wait(stop, &RoundState::has_ranges);
-  const sort::RangeTable table(round_.format,
-                               round_.state.read([](const RoundState& state) { return state.update.ranges(); }));
-  sort::Partitioner partitioner(
-      table, [&] { return acquire_page(stop); }, std::bind_front(&exchange::Exchange::send, &exchange_));
-  const Stopwatch total_stopwatch;
-  double work_seconds = 0;
-  while (const std::optional<LoadedChunk> chunk = chunks.pop(stop)) {
-    const Stopwatch stopwatch;
-    std::uint64_t ordinal = chunk->first_ordinal;
-    chunk->read.visit_records([&](Bytes records) {
-      partitioner.add_records(records, ordinal);
-      ordinal += records.size() / round_.spec.record_size();
-    });
-    scanned_record_count_ += ordinal - chunk->first_ordinal;
-    work_seconds += stopwatch.get_seconds();
-  }
-  partitioner.flush();
+pb::StealResponse Scanner::serve_steal(const pb::StealRequest& request) {
+  std::vector<double> disk_rates(declared_reads_.size());
+  for (std::size_t index = 0; index < disk_rates.size(); ++index)
+    disk_rates[index] = round_.context.disks->get_disk(index).get_bytes_per_second();
+  return round_.state.modify([&](RoundState& state) {
+    pb::StealResponse response = state.machine.get_sender().serve_steal(request, disk_rates);
+    declare_reads(state);
+    return response;
+  });
+}
 
-  const std::lock_guard lock(totals_mutex_);
-  tally_ += partitioner.get_tally();
-  partition_time_.set_busy_seconds(partition_time_.busy_seconds() + work_seconds);
-  partition_time_.set_input_wait_seconds(partition_time_.input_wait_seconds() + total_stopwatch.get_seconds() -
-                                         work_seconds);
+void Scanner::declare_reads(const RoundState& state) {
+  for (std::size_t index = 0; index < declared_reads_.size(); ++index) {
+    declared_reads_[index] = round_.context.disks->get_disk(index).declare_reads(
+        state.machine.get_sender().get_queue().get_queued_bytes(index));
+  }
 }
 
 }  // namespace pipesort::worker

@@ -1,65 +1,72 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 
 #include "exchange/exchange.h"
-#include "record/tally.h"
-#include "util/blocking_queue.h"
+#include "io/declared_bytes.h"
+#include "sort/partition/partitioner.h"
 #include "util/buffer_pool.h"
-#include "worker/round/chunk_queue.h"
 #include "worker/round/round.h"
+#include "worker/round_service.h"
 
 namespace pipesort::worker {
 
-// The sending half of a round: reads chunks, partitions their records and passes the pages to the exchange.
+// The threads and buffers of a member's SendMachine: reads chunks, partitions their records, and passes the pages and
+// markers to the exchange.
 class Scanner {
  public:
   // Waits for the memory of the first scan. The arguments must outlive the scanner.
-  Scanner(Round& round, ChunkQueue& queue, exchange::Exchange& exchange, const std::stop_token& stop);
+  Scanner(Round& round, exchange::Exchange& exchange, const std::stop_token& stop);
 
-  // Scans the queue and sends the end marker, and does so again in each later epoch. Reading starts at once, and
-  // sending when the ranges have arrived. Ends only by an exception: CancelledError, or a fault of a replica.
+  // Runs the scans of all epochs. Reading starts at once, and sending when the ranges have arrived. Ends only by an
+  // exception: CancelledError, or a fault of a replica.
   void run(const std::stop_token& stop);
 
-  // Thread-safe.
-  std::uint64_t get_scanned_record_count() const { return scanned_record_count_; }
-  // The time for which the average partition thread has waited for pages. Thread-safe.
-  double get_send_wait_seconds() const {
-    return send_wait_seconds_ / static_cast<double>(round_.settings.partition_thread_count);
-  }
+  // Adds the stages "read" and "partition". Thread-safe.
+  void add_stage_times(pb::RoundResult& result) const;
 
  private:
   struct LoadedChunk {
+    ChunkRead read;
     // Its checksums are verified by the thread that partitions it.
-    storage::PendingRead read;
-    std::uint64_t first_ordinal;
+    storage::PendingRead records;
   };
-  using LoadedChunks = BlockingQueue<LoadedChunk>;
 
-  void allocate_buffers(const std::stop_token& stop);
-  void scan_queue(const std::stop_token& stop);
-  void read_disk(std::size_t disk_index, LoadedChunks& chunks, const std::stop_token& stop);
-  bool steal_chunk(std::uint32_t owner_index, pb::StealRequest& request, const std::stop_token& stop);
+  // The open pages of one thread. The mutex lets the thread that sends markers flush them.
+  struct PartitionLane {
+    std::mutex mutex;
+    std::optional<sort::Partitioner> partitioner;
+  };
+
+  void allocate_buffers(ScanMemory memory, const std::stop_token& stop);
+  void scan(std::size_t lane_count, const std::stop_token& stop);
+  void read_disk(std::size_t disk_index, const std::stop_token& stop);
+  void partition_chunks(PartitionLane& lane, const std::stop_token& stop);
+  ChunkOutcome partition_chunk(const LoadedChunk& chunk, const sort::RangeTable& table, PartitionLane& lane) const;
+  void send_markers(std::span<PartitionLane> lanes, const std::stop_token& stop);
   Buffer acquire_page(const std::stop_token& stop);
-  void partition_chunks(LoadedChunks& chunks, const std::stop_token& stop);
+  pb::StealResponse serve_steal(const pb::StealRequest& request);
+  void declare_reads(const RoundState& state);
 
   Round& round_;
-  ChunkQueue& queue_;
   exchange::Exchange& exchange_;
-  const RoundService::Endpoint steal_endpoint_;
-  // One pool per disk, so that a slow disk never waits for the buffers of faster ones. Empty between scans.
+  // By disk, so that a slow disk never waits for the buffers of faster ones. Empty between scans.
   std::vector<std::shared_ptr<BufferPool>> chunk_pools_;
   std::shared_ptr<BufferPool> page_pool_;
-  std::atomic<std::uint64_t> scanned_record_count_ = 0;
-  std::atomic<double> send_wait_seconds_ = 0;
 
-  std::mutex totals_mutex_;
-  record::Tally tally_;
-  std::uint64_t coverage_ = 0;
-  std::uint64_t stolen_chunk_count_ = 0;
-  pb::StageTime read_time_;
-  // Its busy time includes send_wait_seconds_.
-  pb::StageTime partition_time_;
+  // Guarded by the round's state.
+  std::list<LoadedChunk> loaded_chunks_;
+  std::vector<io::DeclaredBytes> declared_reads_;
+
+  std::atomic<double> read_seconds_ = 0;
+  std::atomic<double> buffer_wait_seconds_ = 0;
+  // Includes page_wait_seconds_.
+  std::atomic<double> partition_seconds_ = 0;
+  std::atomic<double> chunk_wait_seconds_ = 0;
+  std::atomic<double> page_wait_seconds_ = 0;
+
+  const RoundService::Endpoint steal_endpoint_;
 };
 
 }  // namespace pipesort::worker

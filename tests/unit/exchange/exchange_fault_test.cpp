@@ -34,8 +34,9 @@ class ExchangeFaultTest : public ExchangeTest {
   }
 
   bool wait_until_unreachable(std::uint32_t reporter_index, std::uint32_t member_index) {
-    return net::poll_until(
-        [&] { return exchanges[reporter_index]->get_unreachable_members() == std::vector{member_index}; });
+    return net::poll_until([&] {
+      return exchanges[reporter_index]->get_status().unreachable_member_indexes == std::vector{member_index};
+    });
   }
 
   void remove_member(std::uint32_t lost_index) {
@@ -74,8 +75,8 @@ TEST_F(ExchangeFaultTest, LostPagesAreReportedAndPreventTheSeal) {
   exchanges[1]->send(0, create_random_buffer(options.page_size, 1));
   finish_sending(0);
   EXPECT_TRUE(wait_until_unreachable(0, 1));
-  EXPECT_FALSE(exchanges[0]->is_sealed());
-  EXPECT_FALSE(exchanges[1]->is_delivered(0));
+  EXPECT_FALSE(exchanges[0]->get_status().is_sealed());
+  EXPECT_FALSE(exchanges[1]->get_status().is_delivered(0));
 }
 
 TEST_F(ExchangeFaultTest, CorruptPageIsReportedAndNeverDelivered) {
@@ -84,11 +85,11 @@ TEST_F(ExchangeFaultTest, CorruptPageIsReportedAndNeverDelivered) {
   exchanges[1]->send(0, create_random_buffer(kPageSize, 1));
   finish_sending(0);
   EXPECT_TRUE(wait_until_unreachable(0, 1));
-  EXPECT_FALSE(exchanges[0]->is_sealed());
+  EXPECT_FALSE(exchanges[0]->get_status().is_sealed());
   remove_member(1);
   finish_sending(1);
   EXPECT_THAT(exchanges[0]->receive(1, {}), IsEmpty());
-  EXPECT_THAT(exchanges[0]->get_unreachable_members(), IsEmpty());
+  EXPECT_THAT(exchanges[0]->get_status().unreachable_member_indexes, IsEmpty());
 }
 
 TEST_F(ExchangeFaultTest, PartitionIsReportedUntilItHeals) {
@@ -99,10 +100,10 @@ TEST_F(ExchangeFaultTest, PartitionIsReportedUntilItHeals) {
   finish_sending(0);
   EXPECT_TRUE(wait_until_unreachable(1, 0));
   EXPECT_TRUE(wait_until_unreachable(0, 1));
-  EXPECT_THAT(exchanges[2]->get_unreachable_members(), IsEmpty());
+  EXPECT_THAT(exchanges[2]->get_status().unreachable_member_indexes, IsEmpty());
   proxy->is_paused = false;
   EXPECT_TRUE(start_receiving(0).get() == expected_pages);
-  EXPECT_TRUE(net::poll_until([&] { return exchanges[1]->get_unreachable_members().empty(); }));
+  EXPECT_TRUE(net::poll_until([&] { return exchanges[1]->get_status().unreachable_member_indexes.empty(); }));
 }
 
 TEST_F(ExchangeFaultTest, MemberThatNeverAnswersIsReported) {
@@ -123,7 +124,8 @@ TEST_F(ExchangeFaultTest, SilentMembersAreReportedIfTheyExceedTheHandshakeWindow
     options.members.push_back({.address = proxy->get_address(), .incarnation = incarnation});
   }
   const Exchange exchange(*transports.back(), arena, options);
-  EXPECT_TRUE(net::poll_until([&] { return exchange.get_unreachable_members().size() == kSilentMemberCount; }));
+  EXPECT_TRUE(
+      net::poll_until([&] { return exchange.get_status().unreachable_member_indexes.size() == kSilentMemberCount; }));
 }
 
 // The partition of members 0 and 1 shows when the failure timeout has passed.
@@ -134,8 +136,8 @@ TEST_F(ExchangeFaultTest, BackPressureIsNotReported) {
   const std::vector<Buffer> held_pages = exchanges[2]->receive(options.receive_page_count, {});
   proxy->is_paused = true;
   send_pages(1, 0, 1);
-  ASSERT_TRUE(net::poll_until([&] { return !exchanges[1]->get_unreachable_members().empty(); }));
-  EXPECT_THAT(exchanges[1]->get_unreachable_members(), ElementsAre(0));
+  ASSERT_TRUE(net::poll_until([&] { return !exchanges[1]->get_status().unreachable_member_indexes.empty(); }));
+  EXPECT_THAT(exchanges[1]->get_status().unreachable_member_indexes, ElementsAre(0));
 }
 
 TEST_F(ExchangeFaultTest, StalledGranteeDoesNotBlockOtherSenders) {
@@ -168,29 +170,29 @@ TEST_F(ExchangeFaultTest, StalledGranteeDoesNotBlockOtherSenders) {
 TEST_F(ExchangeFaultTest, ReceiverSealsOnlyAtItsOwnEpoch) {
   start_round();
   Pages expected_pages = send_pages(2, 0, 3);
-  exchanges[0]->finish_sending(0);
-  exchanges[2]->finish_sending(0);
+  exchanges[0]->send_marker({0, kAllSteps});
+  exchanges[2]->send_marker({0, kAllSteps});
   remove_member(1);
-  exchanges[0]->finish_sending(1);
+  exchanges[0]->send_marker({1, kAllSteps});
   exchanges[0]->wait_until_delivered(1, {});
   exchanges[2]->wait_until_delivered(0, {});
-  EXPECT_FALSE(exchanges[0]->is_sealed());
+  EXPECT_FALSE(exchanges[0]->get_status().is_sealed());
 
   expected_pages.merge(send_pages(2, 0, 40));
-  exchanges[2]->finish_sending(1);
+  exchanges[2]->send_marker({1, kAllSteps});
   EXPECT_TRUE(start_receiving(0).get() == expected_pages);
 }
 
 TEST_F(ExchangeFaultTest, MarkerOfALaterEpochWaitsForTheRemoval) {
   start_round();
   exchanges[2]->remove_members(std::vector<std::uint32_t>{1});
-  exchanges[2]->finish_sending(1);
-  exchanges[0]->finish_sending(0);
-  exchanges[1]->finish_sending(0);
+  exchanges[2]->send_marker({1, kAllSteps});
+  exchanges[0]->send_marker({0, kAllSteps});
+  exchanges[1]->send_marker({0, kAllSteps});
   exchanges[2]->wait_until_delivered(1, {});
-  EXPECT_FALSE(exchanges[0]->is_sealed());
+  EXPECT_FALSE(exchanges[0]->get_status().is_sealed());
   remove_member(1);
-  exchanges[0]->finish_sending(1);
+  exchanges[0]->send_marker({1, kAllSteps});
   EXPECT_THAT(exchanges[0]->receive(1, {}), IsEmpty());
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "exchange/exchange.h"
+#include "exchange/exchange_router.h"
 #include "net/network_fixture.h"
 
 namespace pipesort::exchange {
@@ -17,6 +18,7 @@ class ExchangeTest : public net::NetworkTest {
   void add_members(std::size_t member_count, const net::TransportOptions& transport_options = {}) {
     for (std::size_t index = 0; index < member_count; ++index) {
       transports.push_back(create_transport(transport_options));
+      accept_exchange_connections(*transports.back());
       options.members.push_back({.address = get_address(*transports.back()), .incarnation = transports.size()});
     }
   }
@@ -46,7 +48,7 @@ class ExchangeTest : public net::NetworkTest {
 
   void finish_sending(std::uint32_t epoch) {
     for (const std::unique_ptr<Exchange>& exchange : exchanges) {
-      if (exchange) exchange->finish_sending(epoch);
+      if (exchange) exchange->send_marker({epoch, kAllSteps});
     }
   }
 
@@ -75,7 +77,7 @@ class ExchangeTest : public net::NetworkTest {
     for (std::uint32_t index = 0; index < exchanges.size(); ++index) {
       EXPECT_TRUE(received_pages[index].get() == expected_pages[index]) << "member_index=" << index;
       exchanges[index]->wait_until_delivered(0, {});
-      EXPECT_THAT(exchanges[index]->get_unreachable_members(), testing::IsEmpty());
+      EXPECT_THAT(exchanges[index]->get_status().unreachable_member_indexes, testing::IsEmpty());
     }
   }
 

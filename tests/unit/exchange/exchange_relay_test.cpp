@@ -50,7 +50,7 @@ TEST_F(ExchangeRelayTest, DeliversEveryPageOnceWithUnequalGroups) {
   add_groups({1, 0, 2, 0, 1, 0}, {.force_tls = true});
   start_round();
   check_all_to_all(/*page_count=*/40);
-  for (const std::unique_ptr<Exchange>& exchange : exchanges) EXPECT_FALSE(exchange->has_lost_relay());
+  for (const std::unique_ptr<Exchange>& exchange : exchanges) EXPECT_FALSE(exchange->get_status().has_lost_relay);
 }
 
 TEST_F(ExchangeRelayTest, RoundsMayChangeTheirRoute) {
@@ -86,7 +86,7 @@ TEST_F(ExchangeRelayTest, StalledReceiverBoundsItsRelaysAndStillRelays) {
   Pages pages;
   while (pages.size() < relayed_pages.size()) pages.insert(net::convert_to_string(exchanges[3]->receive(1, {}).at(0)));
   EXPECT_TRUE(pages == relayed_pages);
-  EXPECT_FALSE(exchanges[1]->is_delivered(0));
+  EXPECT_FALSE(exchanges[1]->get_status().is_delivered(0));
   EXPECT_TRUE(start_receiving(2).get() == expected_pages);
   EXPECT_THAT(exchanges[3]->receive(1, {}), IsEmpty());
 }
@@ -101,9 +101,9 @@ TEST_F(ExchangeRelayTest, LostRelayIsReportedOnlyInItsOwnGroup) {
   finish_sending(1);
   std::future<Pages> received_pages = start_receiving(1);
   EXPECT_TRUE(start_receiving(2).get() == relayed_pages);
-  EXPECT_TRUE(exchanges[2]->has_lost_relay());
+  EXPECT_TRUE(exchanges[2]->get_status().has_lost_relay);
   EXPECT_TRUE(received_pages.get() == expected_pages);
-  EXPECT_FALSE(exchanges[1]->has_lost_relay());
+  EXPECT_FALSE(exchanges[1]->get_status().has_lost_relay);
 }
 
 TEST_F(ExchangeRelayTest, RelayThatLeavesAfterTheSealIsNotReported) {
@@ -114,7 +114,7 @@ TEST_F(ExchangeRelayTest, RelayThatLeavesAfterTheSealIsNotReported) {
   send_pages(0, 2, 100);
   finish_sending(1);
   for (const std::uint32_t index : {0, 1, 2}) exchanges[index]->wait_until_delivered(1, {});
-  EXPECT_FALSE(exchanges[2]->has_lost_relay());
+  EXPECT_FALSE(exchanges[2]->get_status().has_lost_relay);
   EXPECT_THAT(exchanges[2]->receive(1, {}), IsEmpty());
 }
 
@@ -124,13 +124,13 @@ TEST_F(ExchangeRelayTest, RelayForwardsResendsAfterItHasCompletedAnEpoch) {
   add_groups({0, 0, 1, 1});
   start_round();
   Pages expected_pages = send_pages(0, 3, 3);
-  for (const std::uint32_t index : {0, 2, 3}) exchanges[index]->finish_sending(0);
+  for (const std::uint32_t index : {0, 2, 3}) exchanges[index]->send_marker({0, kAllSteps});
   for (const std::uint32_t index : {0, 2}) exchanges[index]->wait_until_delivered(0, {});
   remove_member(1);
   expected_pages.merge(send_pages(0, 3, 40));
   finish_sending(1);
   EXPECT_TRUE(start_receiving(3).get() == expected_pages);
-  EXPECT_FALSE(exchanges[3]->has_lost_relay());
+  EXPECT_FALSE(exchanges[3]->get_status().has_lost_relay);
 }
 
 TEST_F(ExchangeRelayTest, CorruptPageOnEitherHopIsReportedAndPreventsTheSeal) {
@@ -146,8 +146,8 @@ TEST_F(ExchangeRelayTest, CorruptPageOnEitherHopIsReportedAndPreventsTheSeal) {
     finish_sending(0);
     const Exchange& reporter = *exchanges[server_index];
     const std::vector expected_indexes{client_index};
-    EXPECT_TRUE(net::poll_until([&] { return reporter.get_unreachable_members() == expected_indexes; }));
-    EXPECT_FALSE(exchanges[3]->is_sealed());
+    EXPECT_TRUE(net::poll_until([&] { return reporter.get_status().unreachable_member_indexes == expected_indexes; }));
+    EXPECT_FALSE(exchanges[3]->get_status().is_sealed());
   }
 }
 
@@ -159,7 +159,8 @@ TEST_F(ExchangeRelayTest, PageForAReceiverOutsideTheGroupIsCorrupt) {
   exchanges.push_back(create_exchange(2));
   exchanges[0]->send(2, create_random_buffer(kPageSize, 1));
   exchanges[0]->flush();
-  EXPECT_TRUE(net::poll_until([&] { return std::ranges::count(exchanges[1]->get_unreachable_members(), 0) == 1; }));
+  EXPECT_TRUE(net::poll_until(
+      [&] { return std::ranges::count(exchanges[1]->get_status().unreachable_member_indexes, 0) == 1; }));
 }
 
 TEST_F(ExchangeRelayTest, DestroyedExchangeHoldsNoMemory) {

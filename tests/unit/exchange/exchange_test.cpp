@@ -86,15 +86,15 @@ TEST_F(ExchangeTest, SealedAndDrainedExchangeHoldsNoMemory) {
 TEST_F(ExchangeTest, ReportsSealAndDelivery) {
   add_members(1);
   std::atomic<int> change_count = 0;
-  options.on_change = [&] { ++change_count; };
+  options.on_change = [&](const ExchangeStatus& /*status*/) { ++change_count; };
   start_round();
-  EXPECT_FALSE(exchanges[0]->is_sealed());
-  EXPECT_FALSE(exchanges[0]->is_delivered(0));
+  EXPECT_FALSE(exchanges[0]->get_status().is_sealed());
+  EXPECT_FALSE(exchanges[0]->get_status().is_delivered(0));
   finish_sending(0);
   EXPECT_TRUE(net::poll_until([&] { return change_count != 0; }));
-  EXPECT_TRUE(exchanges[0]->is_sealed());
-  EXPECT_TRUE(exchanges[0]->is_delivered(0));
-  EXPECT_FALSE(exchanges[0]->is_delivered(1));
+  EXPECT_TRUE(exchanges[0]->get_status().is_sealed());
+  EXPECT_TRUE(exchanges[0]->get_status().is_delivered(0));
+  EXPECT_FALSE(exchanges[0]->get_status().is_delivered(1));
   exchanges.clear();
 }
 

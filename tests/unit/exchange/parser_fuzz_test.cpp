@@ -195,7 +195,7 @@ TEST_F(ParserFuzzTest, ArbitraryExchangeHeadersNeverOverdrawThePool) {
       const std::uint32_t sender = random() % options.members.size();
       pb::ExchangeHeader header;
       header.set_announced_page_count(random() >> random() % 64);
-      header.set_marker_number(random() % 3);
+      header.set_marker_number(random() % 3 * kAllSteps);
       header.set_marker_page_count(random() >> random() % 64);
       receiver.apply_header(sender, header);
       receiver.issue_grant();

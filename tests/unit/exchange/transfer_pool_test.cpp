@@ -108,9 +108,10 @@ TEST_P(PooledExchangeTest, CorruptPageIsReportedAndNeverDelivered) {
   exchanges[sender_index]->send(receiver_index, create_random_buffer(kLargeSize, 1));
   finish_sending(0);
   Exchange& receiver = *exchanges[receiver_index];
-  ASSERT_TRUE(net::poll_until([&] { return receiver.get_unreachable_members() == std::vector{sender_index}; }));
+  ASSERT_TRUE(
+      net::poll_until([&] { return receiver.get_status().unreachable_member_indexes == std::vector{sender_index}; }));
   receiver.remove_members(std::vector{sender_index});
-  receiver.finish_sending(1);
+  receiver.send_marker({1, kAllSteps});
   EXPECT_THAT(receiver.receive(1, {}), testing::IsEmpty());
 }
 

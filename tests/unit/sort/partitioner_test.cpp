@@ -66,11 +66,12 @@ void check_partitioning(const record::SortKeyFormat& format, const std::vector<s
     }
   };
   Partitioner partitioner(
-      table, [&] { return pool->acquire(); }, receive_page);
-  partitioner.add_records(records, first_ordinal);
+      ranges.size(), [&] { return pool->acquire(); }, receive_page);
+  record::Tally tally;
+  EXPECT_EQ(partitioner.add_records(table, records, first_ordinal, &tally), expected.size());
   partitioner.flush();
   ASSERT_EQ(actual, expected);
-  EXPECT_EQ(partitioner.get_tally().record_count, record_count);
+  EXPECT_EQ(tally.record_count, record_count);
 }
 
 TEST(PartitionerTest, SendsEachRecordToTheRangeThatContainsItsSortKey) {

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <vector>
+
+#include "exchange/marker.h"
+
+namespace pipesort::exchange {
+
+struct ExchangeStatus {
+  // Every page of these steps is among the first `completed_page_count` that the member receives. Neither decreases.
+  std::uint32_t completed_step_count = 0;
+  std::uint64_t completed_page_count = 0;
+  // A member of this member's group left before the seal, so that pages of remaining senders may be missing. Final
+  // once the exchange is sealed.
+  bool has_lost_relay = false;
+  // This member's latest marker that every remaining member of the first hop has acknowledged.
+  Marker delivered_marker;
+  // Ascending. The remaining members with which pages were lost or corrupted, or that have been silent for the failure
+  // timeout while an answer was due. Back-pressure is not silence. A silent member that answers again leaves the list.
+  std::vector<std::uint32_t> unreachable_member_indexes;
+
+  bool operator==(const ExchangeStatus&) const = default;
+
+  bool is_sealed() const { return completed_step_count == kAllSteps; }
+  // Returns whether the last marker of `epoch`, or a later marker, is delivered.
+  bool is_delivered(std::uint32_t epoch) const { return delivered_marker >= Marker{epoch, kAllSteps}; }
+};
+
+}  // namespace pipesort::exchange

@@ -1,0 +1,40 @@
+#include "worker/round/input_layout.h"
+
+#include "util/error.h"
+#include "util/numeric.h"
+#include "util/random_id.h"
+
+namespace pipesort::worker {
+
+InputLayout::InputLayout(const pb::RoundSpec& spec) : spec_(spec) {
+  for (const pb::InputFile& file : spec.input_files()) {
+    const std::uint64_t stripe_count = file.stripe_first_ordinals().size();
+    if (file.stripe_record_count() * stripe_count < file.record_count()) {
+      throw CorruptionError("input file {}: stripe_count={} does not cover record_count={}", format_id(file.file_id()),
+                            stripe_count, file.record_count());
+    }
+    file_indexes_.emplace(file.file_id(), file_indexes_.size());
+  }
+}
+
+std::size_t InputLayout::find_file_index(std::uint64_t file_id) const {
+  const auto entry = file_indexes_.find(file_id);
+  if (entry == file_indexes_.end()) throw CorruptionError("file {} is not an input of the round", format_id(file_id));
+  return entry->second;
+}
+
+Chunk InputLayout::make_chunk(std::size_t file_index, std::uint64_t first_record,
+                              std::uint64_t max_record_count) const {
+  const pb::InputFile& file = get_file(file_index);
+  const std::uint64_t end_record =
+      std::min(file.record_count(), round_up(first_record + 1, file.stripe_record_count()));
+  return {file_index, first_record, std::min(max_record_count, end_record - first_record)};
+}
+
+std::uint64_t InputLayout::get_first_ordinal(const Chunk& chunk) const {
+  const pb::InputFile& file = get_file(chunk.file_index);
+  return file.stripe_first_ordinals(static_cast<int>(chunk.first_record / file.stripe_record_count())) +
+         chunk.first_record % file.stripe_record_count();
+}
+
+}  // namespace pipesort::worker

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "proto/sort_round.pb.h"
+
+namespace pipesort::worker {
+
+// Records of one input file that have consecutive ordinals.
+struct Chunk {
+  // Index in RoundSpec.input_files.
+  std::size_t file_index = 0;
+  std::uint64_t first_record = 0;
+  std::uint64_t record_count = 0;
+};
+
+// The input files of which this member holds a replica, and their ordinals. Immutable.
+class InputLayout {
+ public:
+  // `spec` must outlive this object. Throws CorruptionError if a file's stripes do not cover its records.
+  explicit InputLayout(const pb::RoundSpec& spec);
+
+  const pb::RoundSpec& get_spec() const { return spec_; }
+  std::size_t get_file_count() const { return spec_.input_files().size(); }
+  const pb::InputFile& get_file(std::size_t file_index) const {
+    return spec_.input_files(static_cast<int>(file_index));
+  }
+  std::size_t get_disk_index(std::size_t file_index) const { return get_file(file_index).replica().disk_index(); }
+  bool is_owned(std::size_t file_index) const { return get_file(file_index).owner_index() == spec_.member_index(); }
+  // Throws CorruptionError if the member has no such file.
+  std::size_t find_file_index(std::uint64_t file_id) const;
+
+  // Returns the longest chunk of at most `max_record_count` records that starts at `first_record`, which must exist.
+  Chunk make_chunk(std::size_t file_index, std::uint64_t first_record, std::uint64_t max_record_count) const;
+  std::uint64_t get_first_ordinal(const Chunk& chunk) const;
+  std::uint64_t get_size(const Chunk& chunk) const { return chunk.record_count * spec_.record_size(); }
+
+ private:
+  const pb::RoundSpec& spec_;
+  std::unordered_map<std::uint64_t, std::size_t> file_indexes_;
+};
+
+}  // namespace pipesort::worker

@@ -1,0 +1,145 @@
+#include "worker/round/round_machine.h"
+
+#include <algorithm>
+#include <cassert>
+
+#include "util/error.h"
+
+namespace pipesort::worker {
+namespace {
+
+void validate_update(const pb::RoundUpdate& update, const pb::RoundSpec& spec) {
+  if (!update.ranges().empty() && update.ranges().size() != spec.members().size()) {
+    throw CorruptionError("range_count={} differs from member_count={}", update.ranges().size(), spec.members().size());
+  }
+  const pb::RereadPlan& plan = update.reread();
+  if (plan.step_count() == 0) return;
+  const auto has_all_cuts = [&](const pb::RangeCuts& cuts) {
+    return std::cmp_equal(cuts.keys().size(), plan.step_count());
+  };
+  if (!spec.may_reread() || plan.step_count() >= exchange::kAllSteps - 1 ||
+      plan.ranges().size() != update.ranges().size() || !std::ranges::all_of(plan.ranges(), has_all_cuts)) {
+    throw CorruptionError("the cuts for step_count={} do not match the round", plan.step_count());
+  }
+}
+
+}  // namespace
+
+RoundMachine::RoundMachine(const InputLayout& input, std::size_t disk_count, std::uint64_t chunk_record_count)
+    : spec_(input.get_spec()), sender_(input, disk_count, chunk_record_count) {}
+
+void RoundMachine::apply_update(const pb::RoundUpdate& update) {
+  validate_update(update, spec_);
+  update_ = update;
+  if (has_ranges()) phase_ = std::max(phase_, pb::RoundProgress::exchange);
+  is_truncated_ |= update.is_input_lost() && !status_.is_sealed();
+  sender_.apply_update(update, /*may_steal=*/has_scan_memory());
+}
+
+void RoundMachine::apply_exchange_status(const exchange::ExchangeStatus& status) {
+  assert(status.completed_step_count >= status_.completed_step_count);
+  if (status.completed_step_count > status_.completed_step_count) {
+    unsorted_steps_.emplace_back(status.completed_step_count, status.completed_page_count);
+  }
+  status_ = status;
+  sender_.set_completed_step_count(status.completed_step_count);
+  count_sorted_steps();
+}
+
+bool RoundMachine::is_lost(std::uint32_t member_index) const {
+  return std::ranges::count(update_.lost_member_indexes(), member_index) > 0;
+}
+
+ScanMemory RoundMachine::start_scan() {
+  assert(needs_scan());
+  is_scanning_ = true;
+  return has_scan_memory() ? ScanMemory::kFull : ScanMemory::kMinimal;
+}
+
+exchange::Marker RoundMachine::take_marker() {
+  assert(is_scanning_);
+  const exchange::Marker marker = sender_.take_marker();
+  is_scanning_ = !sender_.is_finished();
+  return marker;
+}
+
+std::uint64_t RoundMachine::start_batch(std::size_t page_count) {
+  assert(page_count > 0);
+  running_batches_.insert(taken_page_count_);
+  return std::exchange(taken_page_count_, taken_page_count_ + page_count);
+}
+
+void RoundMachine::finish_batch(std::uint64_t first_page_index) {
+  running_batches_.erase(first_page_index);
+  count_sorted_steps();
+}
+
+void RoundMachine::count_sorted_steps() {
+  const std::uint64_t sorted_page_count = running_batches_.empty() ? taken_page_count_ : *running_batches_.begin();
+  for (; !is_truncated_ && !unsorted_steps_.empty() && unsorted_steps_.front().second <= sorted_page_count;
+       unsorted_steps_.pop_front()) {
+    sorted_step_count_ = unsorted_steps_.front().first;
+  }
+}
+
+MergeLimit RoundMachine::get_merge_limit() const {
+  if (sorted_step_count_ == exchange::kAllSteps) return {.kind = MergeLimit::Kind::kComplete};
+  MergeLimit limit{.kind = is_truncated_ ? MergeLimit::Kind::kTruncated : MergeLimit::Kind::kOpen};
+  if (sorted_step_count_ == 0) return limit;
+  const auto member_index = static_cast<int>(spec_.member_index());
+  const std::string& cut = update_.reread().ranges(member_index).keys().at(static_cast<int>(sorted_step_count_) - 1);
+  if (cut != update_.ranges(member_index).lower()) limit.sort_key = cut;
+  return limit;
+}
+
+bool RoundMachine::has_output() const {
+  return !status_.has_lost_relay && (!is_truncated_ || !get_merge_limit().sort_key.empty());
+}
+
+// A scan that started with all its memory keeps it until it ends. Only a round that may reread has room for both.
+bool RoundMachine::can_start_merge() const {
+  if (phase_ != pb::RoundProgress::exchange) return false;
+  if (is_truncated_) return true;
+  return sorted_step_count_ > 0 && (spec_.may_reread() || !is_scanning_);
+}
+
+bool RoundMachine::start_merge() {
+  assert(can_start_merge());
+  phase_ = pb::RoundProgress::merge;
+  return has_output();
+}
+
+void RoundMachine::finish_merge(pb::RoundResult output) {
+  assert(get_merge_limit().kind != MergeLimit::Kind::kOpen);
+  if (!has_output()) {
+    output.Clear();
+    output.set_is_range_incomplete(true);
+  } else if (is_truncated_) {
+    output.set_range_upper_bound(get_merge_limit().sort_key);
+  }
+  output_ = std::move(output);
+}
+
+bool RoundMachine::has_result() const {
+  return output_ && (update_.is_input_lost() || (sender_.is_finished() && status_.is_delivered(get_epoch())));
+}
+
+pb::RoundResult RoundMachine::get_result() const {
+  pb::RoundResult result = output_.value();
+  sender_.fill_result(result);
+  return result;
+}
+
+void RoundMachine::fill_progress(pb::RoundProgress& progress) const {
+  progress.set_phase(phase_);
+  progress.set_is_sealed(status_.is_sealed());
+  progress.set_completed_step_count(std::min(status_.completed_step_count, update_.reread().step_count() + 1));
+  sender_.fill_progress(progress);
+  std::set<std::uint32_t> member_indexes = silent_member_indexes_;
+  member_indexes.insert(status_.unreachable_member_indexes.begin(), status_.unreachable_member_indexes.end());
+  for (const std::uint32_t index : member_indexes) {
+    if (!is_lost(index)) progress.add_unreachable_member_indexes(index);
+  }
+}
+
+}  // namespace pipesort::worker

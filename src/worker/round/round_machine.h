@@ -1,0 +1,105 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "exchange/exchange_status.h"
+#include "worker/round/send_machine.h"
+
+namespace pipesort::worker {
+
+// How far the merge may go.
+struct MergeLimit {
+  enum class Kind : std::uint8_t {
+    // More input will arrive.
+    kOpen,
+    // All records have been sorted, and there is no limit.
+    kComplete,
+    // Input was lost. The output ends at `sort_key`, or there is none if that is empty.
+    kTruncated,
+  };
+
+  Kind kind = Kind::kOpen;
+  // All records below it have been sorted. Empty if that is not known of any.
+  std::string sort_key;
+
+  bool operator==(const MergeLimit&) const = default;
+};
+
+enum class ScanMemory : std::uint8_t {
+  kFull,
+  // The merge has taken the rest.
+  kMinimal,
+};
+
+// One member's round after the sample: its scans, the completion of steps, the merge and the result. It does no I/O, so
+// that a simulation can drive it. Not thread-safe.
+//
+// A scan lasts until the sender has taken the last marker of the current epoch. Each later epoch starts another.
+class RoundMachine {
+ public:
+  // `input` must outlive the machine.
+  RoundMachine(const InputLayout& input, std::size_t disk_count, std::uint64_t chunk_record_count);
+
+  // Throws CorruptionError if the ranges or cuts do not match the members.
+  void apply_update(const pb::RoundUpdate& update);
+  void apply_exchange_status(const exchange::ExchangeStatus& status);
+  // A member did not answer a steal request.
+  void add_silent_member(std::uint32_t member_index) { silent_member_indexes_.insert(member_index); }
+
+  const pb::RoundUpdate& get_update() const { return update_; }
+  bool has_ranges() const { return !update_.ranges().empty(); }
+  std::uint32_t get_epoch() const { return update_.lost_member_indexes().size(); }
+  bool is_lost(std::uint32_t member_index) const;
+
+  bool needs_scan() const { return !is_scanning_ && !sender_.is_finished(); }
+  ScanMemory start_scan();
+  bool is_scanning() const { return is_scanning_; }
+  SendMachine& get_sender() { return sender_; }
+  const SendMachine& get_sender() const { return sender_; }
+  // Like SendMachine::take_marker(). The last marker ends the scan.
+  exchange::Marker take_marker();
+
+  // The next `page_count` pages of the exchange are being sorted. Returns the argument for finish_batch().
+  std::uint64_t start_batch(std::size_t page_count);
+  void finish_batch(std::uint64_t first_page_index);
+  MergeLimit get_merge_limit() const;
+
+  bool can_start_merge() const;
+  // Returns false if the range gets no output in this round. Then finish_merge() follows at once.
+  bool start_merge();
+  void start_sync() { phase_ = pb::RoundProgress::sync; }
+  // `output` has the fields that describe the synced partition.
+  void finish_merge(pb::RoundResult output);
+
+  // The result is due once the output is synced, and the other members have all that this one has to send.
+  bool has_result() const;
+  pb::RoundResult get_result() const;
+  void fill_progress(pb::RoundProgress& progress) const;
+
+ private:
+  bool has_scan_memory() const { return spec_.may_reread() || phase_ < pb::RoundProgress::merge; }
+  bool has_output() const;
+  void count_sorted_steps();
+
+  const pb::RoundSpec& spec_;
+  SendMachine sender_;
+  pb::RoundUpdate update_;
+  exchange::ExchangeStatus status_;
+  std::set<std::uint32_t> silent_member_indexes_;
+  pb::RoundProgress::Phase phase_ = pb::RoundProgress::sample;
+  bool is_scanning_ = false;
+  bool is_truncated_ = false;
+
+  // The completed step count and page count of each status whose pages are not all sorted yet.
+  std::deque<std::pair<std::uint32_t, std::uint64_t>> unsorted_steps_;
+  std::uint32_t sorted_step_count_ = 0;
+  std::uint64_t taken_page_count_ = 0;
+  // The first page index of each batch that is being sorted.
+  std::set<std::uint64_t> running_batches_;
+  std::optional<pb::RoundResult> output_;
+};
+
+}  // namespace pipesort::worker

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <set>
+
+#include "exchange/marker.h"
+#include "plan/reread_schedule.h"
+#include "record/tally.h"
+#include "worker/round/chunk_queue.h"
+
+namespace pipesort::worker {
+
+// What the partitioning of one read has found.
+struct ChunkOutcome {
+  // Of a first read: the tally of all its records, and their CRC-32 if it has a cut.
+  record::Tally tally;
+  std::uint32_t crc = 0;
+  std::uint64_t sent_record_count = 0;
+};
+
+struct OwnerRequest {
+  std::uint32_t owner_index = 0;
+  // Complete but for the disk's rate.
+  pb::StealRequest request;
+};
+
+// The sending half of a member's round: which chunk to read, steal or partition next, and which marker to send. It does
+// no I/O. Not thread-safe.
+//
+// Each disk works through the steps in order. In each it takes its own reads, and then steals until all owners refuse.
+// A marker covers a step once every disk is past it and its reads are finished. A stolen chunk is covered by its
+// thief's marker, which is not sent yet and has the owner's epoch.
+class SendMachine {
+ public:
+  // `input` must outlive the machine.
+  SendMachine(const InputLayout& input, std::size_t disk_count, std::uint64_t chunk_record_count);
+
+  // `may_steal` says whether the disks steal again if the update starts a new epoch.
+  void apply_update(const pb::RoundUpdate& update, bool may_steal);
+  // The steps that the member's own receiver has completed. They pace the second reads.
+  void set_completed_step_count(std::uint32_t count);
+  // Applies to the first reads that are taken from now on.
+  void set_schedule(const plan::RereadSchedule& schedule) { schedule_ = schedule; }
+
+  // Returns whether take_read() or take_steal_requests() has something for the disk.
+  bool has_disk_work(std::size_t disk_index) const;
+  std::optional<ChunkRead> take_read(std::size_t disk_index);
+  // Returns whether the records of a read that was taken may be sent now.
+  bool may_send(const ChunkRead& read) const { return has_ranges_ && read.step <= open_step_; }
+  // The read's records are in pages. Call it before the read's buffer is used again.
+  void finish_read(const ChunkRead& read, const ChunkOutcome& outcome);
+
+  // Each request must be answered by finish_steal(). An empty response stands for an owner that has left the round.
+  std::vector<OwnerRequest> take_steal_requests(std::size_t disk_index);
+  void finish_steal(std::size_t disk_index, const OwnerRequest& request, const pb::StealResponse& response);
+  pb::StealResponse serve_steal(const pb::StealRequest& request, std::span<const double> disk_rates);
+
+  // The caller sends the partly filled pages, and then the marker.
+  bool has_marker() const { return find_marker() > marker_ && find_marker().step_count > 0; }
+  exchange::Marker take_marker();
+  // The last marker of the current epoch has been taken.
+  bool is_finished() const { return marker_ == exchange::Marker{epoch_, exchange::kAllSteps}; }
+
+  const ChunkQueue& get_queue() const { return queue_; }
+  void fill_progress(pb::RoundProgress& progress) const;
+  void fill_result(pb::RoundResult& result) const;
+
+ private:
+  struct DiskState {
+    // The disk steals for no earlier step. It takes its own reads up to this one.
+    std::uint32_t step = 0;
+    // The IDs of the other members' files of which a replica lies on the disk, by owner.
+    std::map<std::uint32_t, std::vector<std::uint64_t>> file_ids_by_owner;
+    // Owners that may have a chunk for `step`, and are not being asked.
+    std::set<std::uint32_t> candidate_indexes;
+    std::size_t request_count = 0;
+    // Steps of the reads that are taken and not finished.
+    std::multiset<std::uint32_t> running_steps;
+  };
+
+  static void enter_step(DiskState& disk, std::uint32_t step);
+  bool has_read(std::size_t disk_index) const;
+  void advance_steps();
+  exchange::Marker find_marker() const;
+
+  const InputLayout& input_;
+  ChunkQueue queue_;
+  std::vector<DiskState> disks_;
+  plan::RereadSchedule schedule_;
+  bool has_ranges_ = false;
+  std::uint32_t last_step_ = 0;
+  std::uint32_t epoch_ = 0;
+  std::uint32_t completed_step_count_ = 0;
+  // The latest step whose records may be sent. It never decreases.
+  std::uint32_t open_step_ = 0;
+  exchange::Marker marker_;
+
+  record::Tally tally_;
+  std::uint64_t coverage_ = 0;
+  std::uint64_t stolen_chunk_count_ = 0;
+  std::uint64_t reread_record_count_ = 0;
+};
+
+}  // namespace pipesort::worker
