@@ -720,6 +720,8 @@ components:
           $ref: "#/components/schemas/Id"
           description: "Disks with equal values, on one host, share their available bytes."
         current_bytes_per_second: {type: number, description: "The scheduler's running estimate of the transfer rate."}
+        total_bytes: {type: integer, format: int64, minimum: 0, description: "The size of the file system."}
+        write_failure: {type: string, description: "Not empty if the disk is read-only because a write has failed."}
     NodeUsage:
       description: >-
         Cumulative counters of one worker: since process start in a heartbeat, since task start in a task report.

@@ -43,13 +43,23 @@ std::string format_job_subject(const pb::JobRequest& request) {
   return kAbsent;
 }
 
+std::string format_disk_usage(const pb::DiskStatus& disk) {
+  if (!disk.failure().empty()) return "failed";
+  if (!disk.write_failure().empty()) return "read-only";
+  if (disk.total_bytes() == 0) return kAbsent;
+  return format_percentage(1 - static_cast<double>(disk.available_bytes()) / static_cast<double>(disk.total_bytes()));
+}
+
 TableRow make_node_row(const pb::NodeStatus& node) {
   int usable_disk_count = 0;
   std::map<std::uint64_t, std::uint64_t> available_bytes_by_file_system;
+  std::vector<std::string> disk_usages;
   for (const pb::DiskStatus& disk : node.disks()) {
+    disk_usages.push_back(format_disk_usage(disk));
     if (!disk.failure().empty()) continue;
     ++usable_disk_count;
-    available_bytes_by_file_system[disk.file_system_id()] = disk.available_bytes();
+    std::uint64_t& bytes = available_bytes_by_file_system[disk.file_system_id()];
+    bytes = std::max(bytes, disk.available_bytes());
   }
   std::uint64_t available_bytes = 0;
   for (const auto& [file_system_id, bytes] : available_bytes_by_file_system) available_bytes += bytes;
@@ -59,7 +69,8 @@ TableRow make_node_row(const pb::NodeStatus& node) {
           node.failure_domain(),
           fmt::format("{}/{}", usable_disk_count, node.disks_size()),
           format_size(available_bytes),
-          format_size(node.hardware().memory_bytes())};
+          format_size(node.hardware().memory_bytes()),
+          fmt::format("{}", fmt::join(disk_usages, ","))};
 }
 
 }  // namespace
@@ -160,13 +171,16 @@ std::string format_dataset_list(const pb::DatasetList& list) {
 }
 
 std::string format_node_list(const pb::NodeList& list) {
-  std::vector<TableRow> rows = {{"NAME", "STATE", "ADDRESS", "DOMAIN", "DISKS", "AVAILABLE", "MEMORY"}};
+  std::vector<TableRow> rows = {{"NAME", "STATE", "ADDRESS", "DOMAIN", "DISKS", "AVAILABLE", "MEMORY", "USED"}};
   std::vector<TableRow> failure_rows;
   for (const pb::NodeStatus& node : list.nodes()) {
     rows.push_back(make_node_row(node));
     for (const pb::DiskStatus& disk : node.disks()) {
-      if (!disk.failure().empty())
+      if (!disk.failure().empty()) {
         failure_rows.push_back({"failed disk:", node.name(), disk.directory(), disk.failure()});
+      } else if (!disk.write_failure().empty()) {
+        failure_rows.push_back({"read-only disk:", node.name(), disk.directory(), disk.write_failure()});
+      }
     }
   }
   return format_table(rows) + format_table(failure_rows);

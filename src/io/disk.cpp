@@ -11,6 +11,10 @@ namespace {
 
 std::unique_ptr<Device> create_device(const DiskOptions& options) {
   if (options.emulation_file.empty()) return std::make_unique<RealDevice>();
+  // An emulation file on the disk itself is missing while the disk is not mounted.
+  if (options.emulation_file.parent_path() != options.directory || std::filesystem::exists(options.emulation_file)) {
+    read_disk_emulation(options.emulation_file);
+  }
   return std::make_unique<EmulatedDevice>(options.emulation_file);
 }
 
@@ -22,12 +26,43 @@ Disk::Disk(const DiskOptions& options) : Disk(options, create_device(options)) {
 
 Disk::Disk(const DiskOptions& options, std::unique_ptr<Device> device)
     : directory_(options.directory),
-      dispatcher_(std::make_shared<DiskDispatcher>(options.directory, options.io_timeout, std::move(device))) {}
+      io_timeout_(options.io_timeout),
+      device_(std::move(device)),
+      dispatcher_(std::make_shared<DiskDispatcher>(directory_, io_timeout_, device_, FileSystemRole::kOwn)) {
+  try {
+    try_recover();
+  } catch (const IoError& error) {
+    mark_failed(error.what());
+  }
+}
 
-Disk::~Disk() { dispatcher_->shut_down(); }
+Disk::~Disk() {
+  dispatcher_->shut_down();
+  for (const auto& dispatcher : list_external_dispatchers()) dispatcher->shut_down();
+}
+
+DiskDispatcher& Disk::choose_dispatcher(const File& file) {
+  if (file.get_file_system_id() == file_system_id_ || file_system_id_ == 0) return *dispatcher_;
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<DiskDispatcher>& dispatcher = external_dispatchers_[file.get_file_system_id()];
+  if (!dispatcher) {
+    dispatcher = std::make_shared<DiskDispatcher>(directory_, io_timeout_, device_, FileSystemRole::kExternal);
+    dispatcher->set_rates(get_rates());
+  }
+  return *dispatcher;
+}
+
+std::vector<std::shared_ptr<DiskDispatcher>> Disk::list_external_dispatchers() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<DiskDispatcher>> dispatchers;
+  dispatchers.reserve(external_dispatchers_.size());
+  for (const auto& [file_system_id, dispatcher] : external_dispatchers_) dispatchers.push_back(dispatcher);
+  return dispatchers;
+}
 
 void Disk::submit(DiskRequest request, DiskCallback callback) {
-  dispatcher_->submit({.request = std::move(request), .callback = std::move(callback)});
+  DiskDispatcher& dispatcher = choose_dispatcher(*request.file);
+  dispatcher.submit({.request = std::move(request), .callback = std::move(callback)});
 }
 
 DiskFuture Disk::submit(DiskRequest request) {
@@ -37,7 +72,8 @@ DiskFuture Disk::submit(DiskRequest request) {
 }
 
 void Disk::submit_sync(std::shared_ptr<File> file, DiskCallback callback) {
-  dispatcher_->submit({.request = {.file = std::move(file)}, .is_sync = true, .callback = std::move(callback)});
+  DiskDispatcher& dispatcher = choose_dispatcher(*file);
+  dispatcher.submit({.request = {.file = std::move(file)}, .is_sync = true, .callback = std::move(callback)});
 }
 
 DiskFuture Disk::submit_sync(std::shared_ptr<File> file) {
@@ -71,7 +107,7 @@ std::shared_ptr<File> Disk::create_scratch_file() {
   try {
     return File::create_anonymous(directory_);
   } catch (const DiskFailedError& error) {
-    mark_failed(error.what());
+    handle_device_error(IoDirection::kWrite, error.what());
     throw;
   }
 }
@@ -93,10 +129,18 @@ pb::DiskRates Disk::get_rates() const { return dispatcher_->get_statistics().cal
 
 double Disk::get_bytes_per_second() const { return dispatcher_->get_statistics().bytes_per_second; }
 
-pb::DiskUsage Disk::get_usage() const { return dispatcher_->get_statistics().usage; }
+pb::DiskUsage Disk::get_usage() const {
+  pb::DiskUsage usage = dispatcher_->get_statistics().usage;
+  for (const auto& dispatcher : list_external_dispatchers()) {
+    const pb::DiskUsage external = dispatcher->get_statistics().usage;
+    usage.set_bytes_read(usage.bytes_read() + external.bytes_read());
+    usage.set_bytes_written(usage.bytes_written() + external.bytes_written());
+  }
+  return usage;
+}
 
 std::uint64_t Disk::get_available_bytes() const {
-  return is_usable() ? dispatcher_->get_device().get_available_bytes(directory_) : 0;
+  return is_usable() && dispatcher_->get_write_failure().empty() ? device_->get_available_bytes(directory_) : 0;
 }
 
 pb::DiskStatus Disk::get_status() const {
@@ -104,7 +148,13 @@ pb::DiskStatus Disk::get_status() const {
   status.set_directory(directory_.string());
   status.set_failure(dispatcher_->get_failure());
   status.set_available_bytes(get_available_bytes());
-  status.set_file_system_id(dispatcher_->get_file_system_id());
+  status.set_write_failure(dispatcher_->get_write_failure());
+  if (status.failure().empty()) {
+    std::error_code error;
+    const std::filesystem::space_info space = std::filesystem::space(directory_, error);
+    status.set_total_bytes(error ? 0 : space.capacity);
+  }
+  status.set_file_system_id(file_system_id_);
   status.set_current_bytes_per_second(get_bytes_per_second());
   return status;
 }
@@ -113,6 +163,20 @@ bool Disk::is_usable() const { return dispatcher_->get_failure().empty(); }
 
 void Disk::mark_failed(const std::string& reason) { dispatcher_->mark_failed(reason); }
 
-void Disk::enforce_deadline() { dispatcher_->enforce_deadline(); }
+void Disk::handle_device_error(IoDirection direction, const std::string& message) {
+  dispatcher_->handle_device_error(direction, message);
+}
+
+bool Disk::has_resumed() const { return dispatcher_->has_resumed(); }
+
+bool Disk::try_recover() {
+  file_system_id_ = File::open_directory(directory_)->get_file_system_id();
+  return dispatcher_->try_recover();
+}
+
+void Disk::enforce_deadline() {
+  dispatcher_->enforce_deadline();
+  for (const auto& dispatcher : list_external_dispatchers()) dispatcher->enforce_deadline();
+}
 
 }  // namespace pipesort::io

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "io/declared_bytes.h"
@@ -23,11 +25,14 @@ struct DiskOptions {
 };
 
 // One disk directory with its request queue. Requests complete in any order: the scheduler prefers the request that
-// continues the previous one, within a time slice. Requests may name files outside the directory, such as imported
-// ones.
+// continues the previous one, within a time slice. Thread-safe.
 //
-// A device error on the directory's file system, or a missed deadline, marks the disk failed until the process
-// restarts: all pending and later requests fail with DiskFailedError. Thread-safe.
+// After a device error the disk reads its marker. If that works, a failed read was a bad sector and fails alone, and a
+// failed write makes the disk read-only: it reports no available bytes. Otherwise, and after a missed deadline, the
+// disk has failed: all pending and later requests fail with DiskFailedError until try_recover().
+//
+// Requests may name files on other file systems, such as imported ones on NFS. Each of those has its own queue, whose
+// errors and hangs do not affect the disk. After a missed deadline its requests fail until the hung ones return.
 class Disk {
  public:
   // A directory that cannot be accessed gives a failed disk. Throws InvalidInputError for a bad emulation file.
@@ -72,7 +77,7 @@ class Disk {
   // Cumulative since construction. seek_count counts the requests that did not continue the previous one.
   pb::DiskUsage get_usage() const;
 
-  // Free space of the file system. Zero if the disk has failed.
+  // Free space of the file system. Zero if the disk has failed or is read-only.
   std::uint64_t get_available_bytes() const;
   // All fields except disk_id, which comes from io/disk_marker.h.
   pb::DiskStatus get_status() const;
@@ -81,14 +86,30 @@ class Disk {
   bool is_usable() const;
   // Only the first `reason` is kept.
   void mark_failed(const std::string& reason);
+  // Takes a DiskFailedError of a system call on the directory's file system that was not a request. Blocks.
+  void handle_device_error(IoDirection direction, const std::string& message);
+  // Returns whether the disk has failed by a missed deadline, and has answered since.
+  bool has_resumed() const;
+  // Makes a failed disk usable, on the file system that its directory has now. Returns false while an earlier request
+  // is still running. Throws IoError if the directory cannot be opened.
+  bool try_recover();
   // Marks the disk failed if a running request has missed the deadline. DiskSet calls this
   // kChecksPerIoTimeout times per deadline.
   void enforce_deadline();
 
  private:
+  DiskDispatcher& choose_dispatcher(const File& file);
+  std::vector<std::shared_ptr<DiskDispatcher>> list_external_dispatchers() const;
+
   const std::filesystem::path directory_;
+  const Seconds io_timeout_;
+  const std::shared_ptr<Device> device_;
+  std::atomic<std::uint64_t> file_system_id_ = 0;
   const std::shared_ptr<DeclaredBytes::Counter> declared_read_bytes_ = std::make_shared<DeclaredBytes::Counter>(0);
   const std::shared_ptr<DiskDispatcher> dispatcher_;
+  mutable std::mutex mutex_;
+  // By file system ID. Entries are never removed.
+  std::map<std::uint64_t, std::shared_ptr<DiskDispatcher>> external_dispatchers_;
 };
 
 }  // namespace pipesort::io

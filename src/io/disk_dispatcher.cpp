@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <thread>
 
+#include "io/disk_marker.h"
 #include "util/logging.h"
+#include "util/numeric.h"
 #include "util/wait.h"
 
 namespace pipesort::io {
@@ -27,14 +29,10 @@ void complete_operation(DiskOperation operation, const DiskResult& result) {
 
 }  // namespace
 
-DiskDispatcher::DiskDispatcher(std::filesystem::path directory, Seconds io_timeout, std::unique_ptr<Device> device)
-    : directory_(std::move(directory)), io_timeout_(io_timeout), device_(std::move(device)) {
+DiskDispatcher::DiskDispatcher(std::filesystem::path directory, Seconds io_timeout, std::shared_ptr<Device> device,
+                               FileSystemRole role)
+    : directory_(std::move(directory)), io_timeout_(io_timeout), device_(std::move(device)), role_(role) {
   set_rates({});
-  try {
-    file_system_id_ = File::open_directory(directory_)->get_file_system_id();
-  } catch (const IoError& error) {
-    mark_failed(error.what());
-  }
 }
 
 void DiskDispatcher::submit(DiskOperation operation) {
@@ -75,12 +73,15 @@ void DiskDispatcher::run_next_operation(std::unique_lock<std::mutex>& lock) {
   RequestQueue::Selection selection = queue_.pop(now);
   const auto running = running_.insert(running_.end(), {std::move(selection.operation), selection.needs_seek});
   ++busy_thread_count_;
+  const std::stop_token failure_stop = stop_source_.get_token();
   lock.unlock();
-  const DiskResult result = execute(running->operation);
+  const DiskResult result = execute(running->operation, failure_stop);
   lock.lock();
   record_completion(*running, result);
   DiskOperation operation = std::move(running->operation);
   running_.erase(running);
+  const bool has_hang_ended = running_.empty() && std::exchange(is_hung_, false);
+  if (has_hang_ended && role_ == FileSystemRole::kExternal) clear_failure();
   ++active_callback_count_;
   lock.unlock();
   complete_operation(std::move(operation), result);
@@ -88,18 +89,54 @@ void DiskDispatcher::run_next_operation(std::unique_lock<std::mutex>& lock) {
   --active_callback_count_;
   --busy_thread_count_;
   operation_finished_.notify_all();
+  if (!has_hang_ended || role_ == FileSystemRole::kExternal) return;
+  lock.unlock();
+  const bool has_answered = probe_device();
+  lock.lock();
+  has_resumed_ = has_answered && !failure_.empty();
 }
 
-DiskResult DiskDispatcher::execute(const DiskOperation& operation) {
+DiskResult DiskDispatcher::execute(const DiskOperation& operation, const std::stop_token& failure_stop) {
   try {
     throw_if_cancelled(operation.request.stop);
-    return {.transferred_bytes = device_->execute(operation, stop_source_.get_token())};
+    return {.transferred_bytes = device_->execute(operation, failure_stop)};
   } catch (const DiskFailedError& error) {
-    // An imported file on another file system says nothing about this disk.
-    if (operation.request.file->get_file_system_id() == file_system_id_) mark_failed(error.what());
-    return {.error = std::current_exception()};
+    return classify_device_error(operation, error);
   } catch (...) {
     return {.error = std::current_exception()};
+  }
+}
+
+DiskResult DiskDispatcher::classify_device_error(const DiskOperation& operation, const DiskFailedError& error) {
+  if (role_ == FileSystemRole::kExternal) return {.error = std::make_exception_ptr(IoError("{}", error.what()))};
+  const IoDirection direction = operation.is_sync ? IoDirection::kWrite : operation.request.direction;
+  handle_device_error(direction, error.what());
+  const bool is_bad_sector = direction == IoDirection::kRead && get_failure().empty();
+  return {.error = is_bad_sector ? std::make_exception_ptr(CorruptionError("{}", error.what()))
+                                 : std::make_exception_ptr(error)};
+}
+
+void DiskDispatcher::handle_device_error(IoDirection direction, const std::string& message) {
+  if (!get_failure().empty()) return;
+  if (!probe_device()) return mark_failed(message);
+  const bool is_read = direction == IoDirection::kRead;
+  const std::lock_guard lock(mutex_);
+  if (!is_read && !write_failure_.empty()) return;
+  if (!is_read) write_failure_ = message;
+  spdlog::error("{} directory={} reason={}", is_read ? "disk_read_failed" : "disk_read_only",
+                quote_log_value(directory_.string()), quote_log_value(message));
+}
+
+bool DiskDispatcher::probe_device() const {
+  alignas(kIoAlignment) std::array<std::byte, kIoAlignment> block;
+  try {
+    const DiskOperation probe{
+        .request = {.file = File::open_for_reading(get_disk_marker_path(directory_)), .spans = {MutableBytes(block)}},
+        .size = block.size(),
+        .submit_time = Clock::now()};
+    return device_->execute(probe, shutdown_source_.get_token()) > 0;
+  } catch (const Error&) {
+    return false;
   }
 }
 
@@ -140,6 +177,7 @@ void DiskDispatcher::fail_operations(std::unique_lock<std::mutex>& lock, const s
 }
 
 void DiskDispatcher::shut_down() {
+  shutdown_source_.request_stop();
   std::unique_lock lock(mutex_);
   fail_operations(lock, make_failure_error(), /*includes_running=*/false);
   const bool is_idle =
@@ -150,22 +188,59 @@ void DiskDispatcher::shut_down() {
 
 void DiskDispatcher::mark_failed(const std::string& reason) {
   std::unique_lock lock(mutex_);
+  mark_failed(lock, reason);
+}
+
+void DiskDispatcher::mark_failed(std::unique_lock<std::mutex>& lock, const std::string& reason) {
   if (!failure_.empty()) return;
   failure_ = reason.empty() ? "unspecified failure" : reason;
-  spdlog::error("disk_failed directory={} reason={}", quote_log_value(directory_.string()), quote_log_value(failure_));
+  if (role_ == FileSystemRole::kExternal) {
+    spdlog::error("file_system_hung reason={}", quote_log_value(failure_));
+  } else {
+    spdlog::error("disk_failed directory={} reason={}", quote_log_value(directory_.string()),
+                  quote_log_value(failure_));
+  }
   fail_operations(lock, make_failure_error(), /*includes_running=*/true);
 }
 
 void DiskDispatcher::enforce_deadline() {
   std::unique_lock lock(mutex_);
+  if (!failure_.empty()) return;
   for (RunningOperation& running : running_) ++running.deadline_check_count;
   if (running_.empty() || running_.front().deadline_check_count <= kChecksPerIoTimeout) return;
   const DiskOperation& operation = running_.front().operation;
   const std::string reason = fmt::format("request for {} with offset={} and size={} exceeded io_timeout={} s",
                                          operation.request.file->get_path().string(), operation.request.offset,
                                          operation.size, io_timeout_.count());
-  lock.unlock();
-  mark_failed(reason);
+  is_hung_ = role_ == FileSystemRole::kExternal || ++timeout_count_ < kMaxTimeoutCount;
+  mark_failed(lock, reason);
+}
+
+bool DiskDispatcher::has_resumed() const {
+  const std::lock_guard lock(mutex_);
+  return has_resumed_;
+}
+
+bool DiskDispatcher::try_recover() {
+  const std::lock_guard lock(mutex_);
+  if (!running_.empty()) return false;
+  clear_failure();
+  return true;
+}
+
+void DiskDispatcher::clear_failure() {
+  if (shutdown_source_.stop_requested()) return;
+  failure_.clear();
+  write_failure_.clear();
+  has_resumed_ = false;
+  stop_source_ = {};
+  // The time for which the device hung says nothing about its rate.
+  rate_estimator_.reset(statistics_.calibrated_rates);
+}
+
+std::string DiskDispatcher::get_write_failure() const {
+  const std::lock_guard lock(mutex_);
+  return write_failure_;
 }
 
 std::string DiskDispatcher::get_failure() const {
@@ -180,6 +255,7 @@ void DiskDispatcher::check_usable() const {
 
 std::exception_ptr DiskDispatcher::make_failure_error() const {
   if (failure_.empty()) return std::make_exception_ptr(CancelledError("disk {} is closing", directory_.string()));
+  if (role_ == FileSystemRole::kExternal) return std::make_exception_ptr(IoError("{}", failure_));
   return std::make_exception_ptr(DiskFailedError("disk {} has failed: {}", directory_.string(), failure_));
 }
 

@@ -12,7 +12,13 @@ namespace pipesort::io {
 // The deadline is counted in calls of enforce_deadline(), so the time for which a process is paused does not count.
 inline constexpr int kChecksPerIoTimeout = 8;
 
-// The part of Disk that its threads share. Threads start on demand, up to the device's queue depth, and exit when idle.
+// A disk that misses the deadline this often stays failed, because each time costs a job io_timeout.
+inline constexpr int kMaxTimeoutCount = 3;
+
+// Whether a dispatcher serves the file system of its disk directory, or another one such as an NFS mount.
+enum class FileSystemRole : std::uint8_t { kOwn, kExternal };
+
+// One request queue of a Disk. Threads start on demand, up to the device's queue depth, and exit when idle.
 // Each holds a reference to the dispatcher, so one that hangs in the kernel can outlive the Disk. Thread-safe.
 class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
  public:
@@ -24,23 +30,30 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
     std::array<std::uint64_t, 2> queued_bytes{};
   };
 
-  DiskDispatcher(std::filesystem::path directory, Seconds io_timeout, std::unique_ptr<Device> device);
+  DiskDispatcher(std::filesystem::path directory, Seconds io_timeout, std::shared_ptr<Device> device,
+                 FileSystemRole role);
 
   void submit(DiskOperation operation);
   // Cancels queued operations, and waits for the running ones and their callbacks, at most until the I/O deadline.
   void shut_down();
 
   void mark_failed(const std::string& reason);
+  // Blocks. See Disk::handle_device_error().
+  void handle_device_error(IoDirection direction, const std::string& message);
   void enforce_deadline();
+  // Returns whether the failure was a missed deadline, and the device has answered since.
+  bool has_resumed() const;
+  // Clears the failure. Returns false, and changes nothing, while a request from before it is still running.
+  bool try_recover();
   // Empty while the disk is usable.
   std::string get_failure() const;
+  // Empty unless a write has failed.
+  std::string get_write_failure() const;
   // Throws DiskFailedError if the disk has failed.
   void check_usable() const;
 
   void set_rates(const pb::DiskRates& rates);
   Statistics get_statistics() const;
-  Device& get_device() const { return *device_; }
-  std::uint64_t get_file_system_id() const { return file_system_id_; }
 
  private:
   struct RunningOperation {
@@ -52,7 +65,12 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
 
   void run_thread();
   void run_next_operation(std::unique_lock<std::mutex>& lock);
-  DiskResult execute(const DiskOperation& operation);
+  DiskResult execute(const DiskOperation& operation, const std::stop_token& failure_stop);
+  DiskResult classify_device_error(const DiskOperation& operation, const DiskFailedError& error);
+  // Blocks. Returns whether the disk marker can be read from the device.
+  bool probe_device() const;
+  void clear_failure();
+  void mark_failed(std::unique_lock<std::mutex>& lock, const std::string& reason);
   void record_completion(const RunningOperation& running, const DiskResult& result);
   // Takes the callbacks of all queued operations, and of running ones if `includes_running`, and fails them.
   void fail_operations(std::unique_lock<std::mutex>& lock, const std::exception_ptr& error, bool includes_running);
@@ -63,12 +81,13 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
 
   const std::filesystem::path directory_;
   const Seconds io_timeout_;
-  const std::unique_ptr<Device> device_;
-  std::uint64_t file_system_id_ = 0;
-  // Requested on failure and shutdown.
-  std::stop_source stop_source_;
+  const std::shared_ptr<Device> device_;
+  const FileSystemRole role_;
+  std::stop_source shutdown_source_;
 
   mutable std::mutex mutex_;
+  // Requested on failure and shutdown, and replaced on recovery.
+  std::stop_source stop_source_;
   std::condition_variable work_available_;
   std::condition_variable operation_finished_;
   RequestQueue queue_;
@@ -78,6 +97,11 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   std::size_t busy_thread_count_ = 0;
   std::size_t active_callback_count_ = 0;
   std::string failure_;
+  std::string write_failure_;
+  int timeout_count_ = 0;
+  // The failure is a missed deadline, and a request from before it is still running.
+  bool is_hung_ = false;
+  bool has_resumed_ = false;
   RateEstimator rate_estimator_;
   Statistics statistics_;
   // While operations run: the time up to which statistics_ includes their busy time.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <sstream>
 
 #include "util/error.h"
 #include "util/small_file.h"
@@ -12,7 +13,7 @@ namespace pipesort::io {
 namespace {
 
 // Indexed by DiskFault.
-constexpr std::array<std::string_view, 4> kFaultNames = {"none", "io_error", "no_space", "hang"};
+constexpr std::array<std::string_view, 5> kFaultNames = {"none", "io_error", "no_space", "hang", "write_error"};
 
 double parse_number(const toml::node& node, std::string_view key, double maximum, const std::filesystem::path& path) {
   const std::optional<double> value = node.value<double>();
@@ -46,6 +47,9 @@ DiskEmulation parse_disk_emulation(std::string_view text, const std::filesystem:
       emulation.seek_seconds = parse_number(node, key, 3600, path);
     } else if (key == "fault") {
       emulation.fault = parse_fault(node, path);
+    } else if (key == "unreadable_file") {
+      if (!node.is_string()) throw InvalidInputError("{}: unreadable_file must be a string", path.string());
+      emulation.unreadable_file = node.value_or(std::string());
     } else {
       throw InvalidInputError("{}: unknown key {}", path.string(), key.str());
     }
@@ -62,9 +66,11 @@ DiskEmulation read_disk_emulation(const std::filesystem::path& path) {
 }
 
 void write_disk_emulation(const std::filesystem::path& path, const DiskEmulation& emulation) {
-  write_file_atomically(
-      path, fmt::format("bytes_per_second = {}\nseek_seconds = {}\nfault = \"{}\"\n", emulation.bytes_per_second,
-                        emulation.seek_seconds, kFaultNames.at(static_cast<std::size_t>(emulation.fault))));
+  std::ostringstream text;
+  text << fmt::format("bytes_per_second = {}\nseek_seconds = {}\nfault = \"{}\"\n", emulation.bytes_per_second,
+                      emulation.seek_seconds, kFaultNames.at(static_cast<std::size_t>(emulation.fault)));
+  if (!emulation.unreadable_file.empty()) text << toml::table{{"unreadable_file", emulation.unreadable_file}} << '\n';
+  write_file_atomically(path, text.str());
 }
 
 }  // namespace pipesort::io

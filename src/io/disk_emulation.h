@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string>
 #include <string_view>
 
 namespace pipesort::io {
@@ -14,17 +15,21 @@ enum class DiskFault : std::uint8_t {
   kNoSpace,
   // Requests block until the fault is cleared.
   kHang,
+  // Writes fail with EIO.
+  kWriteError,
 };
 
 // The contents of an emulation file, which a running disk rereads when it changes. All keys are optional:
 //
 //   bytes_per_second = 20000000  # 0: unlimited
 //   seek_seconds = 0.008
-//   fault = "none"               # or "io_error", "no_space", "hang"
+//   fault = "none"               # or "io_error", "no_space", "hang", "write_error"
+//   unreadable_file = "part-3"   # reads of files with this name fail with EIO
 struct DiskEmulation {
   double bytes_per_second = 0;
   double seek_seconds = 0;
   DiskFault fault = DiskFault::kNone;
+  std::string unreadable_file;
 
   bool operator==(const DiskEmulation&) const = default;
 };

@@ -9,15 +9,18 @@
 namespace pipesort::io {
 namespace {
 
-constexpr std::string_view kMarkerName = "pipesort-disk";
 constexpr std::string_view kMarkerPrefix = "format_version=1\ndisk_id=";
 
 std::string format_marker(std::uint64_t disk_id) { return fmt::format("{}{}\n", kMarkerPrefix, format_id(disk_id)); }
 
 }  // namespace
 
+std::filesystem::path get_disk_marker_path(const std::filesystem::path& directory) {
+  return directory / "pipesort-disk";
+}
+
 std::optional<std::uint64_t> read_disk_marker(const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / kMarkerName;
+  const std::filesystem::path path = get_disk_marker_path(directory);
   std::error_code error;
   if (!std::filesystem::exists(path, error) && !error) return std::nullopt;
   const std::string text = read_small_file(path);
@@ -33,7 +36,7 @@ std::optional<std::uint64_t> read_disk_marker(const std::filesystem::path& direc
 
 std::uint64_t create_disk_marker(const std::filesystem::path& directory) {
   const std::uint64_t disk_id = generate_random_id();
-  write_file_atomically(directory / kMarkerName, format_marker(disk_id));
+  write_file_atomically(get_disk_marker_path(directory), format_marker(disk_id));
   return disk_id;
 }
 

@@ -35,7 +35,8 @@ struct DiskRequest {
 struct DiskResult {
   // Less than requested only for a read at the end of the file.
   std::size_t transferred_bytes = 0;
-  // Null on success. Otherwise NoSpaceError, DiskFailedError, another IoError, or CancelledError.
+  // Null on success. Otherwise NoSpaceError, DiskFailedError, another IoError, CancelledError, or CorruptionError for a
+  // bad sector.
   std::exception_ptr error;
 };
 

@@ -1,9 +1,16 @@
 #include "io/disk_set.h"
 
 #include "io/disk_dispatcher.h"
+#include "util/numeric.h"
 #include "util/wait.h"
 
 namespace pipesort::io {
+namespace {
+
+// Other writers, checksum files and metadata need room too, so a disk gives up its last bytes only if all others have.
+constexpr std::uint64_t kHeadroomBytes = 4 * kMiB;
+
+}  // namespace
 
 DiskSet::DiskSet(const std::vector<DiskOptions>& disks, DiskPolicy policy) : policy_(policy) {
   if (disks.empty()) throw InvalidInputError("at least one disk directory is required");
@@ -33,6 +40,7 @@ Disk& DiskSet::get_disk(std::size_t disk_index) const {
 
 std::size_t DiskSet::choose_write_disk(std::uint64_t bytes) {
   std::vector<DiskLoad> loads;
+  std::vector<DiskLoad> nearly_full_loads;
   std::uint64_t declared_read_bytes = 0;
   bool has_usable_disk = false;
   const std::size_t first_index = choice_count_++;
@@ -45,8 +53,12 @@ std::size_t DiskSet::choose_write_disk(std::uint64_t bytes) {
     const DiskLoad load{disk_index, disk.get_bytes_per_second(),
                         disk.get_declared_read_bytes() + disk.get_queued_bytes(IoDirection::kRead),
                         disk.get_queued_bytes(IoDirection::kWrite)};
-    if (disk.get_available_bytes() >= load.queued_write_bytes + bytes) loads.push_back(load);
+    const std::uint64_t available_bytes = disk.get_available_bytes();
+    const std::uint64_t required_bytes = load.queued_write_bytes + bytes;
+    if (available_bytes < required_bytes) continue;
+    (available_bytes < required_bytes + kHeadroomBytes ? nearly_full_loads : loads).push_back(load);
   }
+  if (loads.empty()) loads = std::move(nearly_full_loads);
   if (!has_usable_disk) {
     throw DiskFailedError("all {} disks have failed; {}: {}", disks_.size(), disks_.front()->get_directory().string(),
                           disks_.front()->get_status().failure());

@@ -22,10 +22,8 @@ void TimeSource::sleep_until(Clock::time_point time, const std::stop_token& stop
 }
 
 EmulatedDevice::EmulatedDevice(std::filesystem::path emulation_file, std::shared_ptr<TimeSource> time_source)
-    : emulation_file_(std::move(emulation_file)),
-      time_source_(std::move(time_source)),
-      emulation_(read_disk_emulation(emulation_file_)) {
-  is_throttled_ = is_throttled(emulation_);
+    : emulation_file_(std::move(emulation_file)), time_source_(std::move(time_source)) {
+  reload_emulation();
 }
 
 std::size_t EmulatedDevice::execute(const DiskOperation& operation, const std::stop_token& stop) {
@@ -68,8 +66,13 @@ DiskEmulation EmulatedDevice::apply_fault(const DiskOperation& operation, const 
     emulation = reload_emulation();
   }
   const bool is_write = !operation.is_sync && operation.request.direction == IoDirection::kWrite;
-  if (emulation.fault == DiskFault::kIoError || (emulation.fault == DiskFault::kNoSpace && is_write)) {
-    throw_io_error(emulation.fault == DiskFault::kIoError ? EIO : ENOSPC,
+  const bool is_read = !operation.is_sync && !is_write;
+  const bool has_io_error = emulation.fault == DiskFault::kIoError ||
+                            (emulation.fault == DiskFault::kWriteError && is_write) ||
+                            (is_read && !emulation.unreadable_file.empty() &&
+                             operation.request.file->get_path().filename() == emulation.unreadable_file);
+  if (has_io_error || (emulation.fault == DiskFault::kNoSpace && is_write)) {
+    throw_io_error(has_io_error ? EIO : ENOSPC,
                    fmt::format("emulated fault on {} at offset={}", operation.request.file->get_path().string(),
                                operation.request.offset));
   }

@@ -28,7 +28,7 @@ class EmulatedDevice final : public Device {
   // A thread that wakes later than this, as in a paused process, loses the excess.
   static constexpr std::chrono::milliseconds kMaxCatchUp{50};
 
-  // Throws InvalidInputError if `emulation_file` is invalid. If it becomes invalid later, the last settings stay.
+  // While `emulation_file` is missing or invalid, the last settings stay.
   explicit EmulatedDevice(std::filesystem::path emulation_file,
                           std::shared_ptr<TimeSource> time_source = std::make_shared<TimeSource>());
 

@@ -112,7 +112,7 @@ void FileStore::apply_command(const pb::DatasetCommand& command, Clock::time_poi
       }
       if (command.action() == pb::DatasetCommand::discard) directory->discard_files(dataset_id, file_ids, arrival_time);
     } catch (const io::DiskFailedError& error) {
-      directory->get_disk().mark_failed(error.what());
+      directory->get_disk().handle_device_error(io::IoDirection::kWrite, error.what());
     } catch (const IoError&) {
       if (!first_error) first_error = std::current_exception();
     }

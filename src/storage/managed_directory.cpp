@@ -7,6 +7,7 @@
 
 #include "storage/manifest_layout.h"
 #include "util/hex.h"
+#include "util/logging.h"
 #include "util/random_id.h"
 
 namespace pipesort::storage {
@@ -69,28 +70,39 @@ class TemporaryLink {
 }  // namespace
 
 ManagedDirectory::ManagedDirectory(io::Disk& disk) : disk_(disk) {
-  if (!disk_.is_usable()) return;
-  const fs::path root = get_directory(0).parent_path();
   try {
-    create_private_directory(root);
-    for (const fs::path& path : list_entries(root)) {
-      if (const auto dataset_id = parse_id(path.filename())) scan_dataset(*dataset_id);
-    }
-    // The previous process may have ended before it synced these entries.
-    io::File::open_directory(root)->sync();
-    io::File::open_directory(disk_.get_directory())->sync();
+    if (disk_.is_usable()) scan();
   } catch (const IoError& error) {
     disk_.mark_failed(error.what());
   }
 }
 
-void ManagedDirectory::scan_dataset(std::uint64_t dataset_id) {
+void ManagedDirectory::scan() {
+  const std::lock_guard directory_lock(directory_mutex_);
+  const fs::path root = get_directory(0).parent_path();
+  create_private_directory(root);
+  std::map<std::uint64_t, Dataset> datasets;
+  for (const fs::path& path : list_entries(root)) {
+    try {
+      if (const auto dataset_id = parse_id(path.filename())) datasets[*dataset_id] = scan_dataset(*dataset_id);
+    } catch (const IoError& error) {
+      spdlog::error("dataset_directory_unreadable error={}", quote_log_value(error.what()));
+    }
+  }
+  // The previous process may have ended before it synced these entries.
+  io::File::open_directory(root)->sync();
+  io::File::open_directory(disk_.get_directory())->sync();
+  const std::lock_guard lock(mutex_);
+  datasets_ = std::move(datasets);
+}
+
+ManagedDirectory::Dataset ManagedDirectory::scan_dataset(std::uint64_t dataset_id) const {
   const std::vector<fs::path> entries = list_entries(get_directory(dataset_id));
   const std::set<fs::path> paths(entries.begin(), entries.end());
-  Dataset& dataset = datasets_[dataset_id];
-  dataset.is_published = paths.contains(get_directory(dataset_id) / kPublishedMarker);
+  Dataset dataset{.is_published = paths.contains(get_directory(dataset_id) / kPublishedMarker)};
   for (const fs::path& path : paths) {
-    if (path.extension() == ".tmp" && is_service_file(path)) remove_file(path);
+    // This fails on a read-only file system, whose files are of use all the same.
+    if (path.extension() == ".tmp" && is_service_file(path)) unlink(path.c_str());
     const auto file_id = parse_id(path.stem());
     if (file_id && path == get_data_path(dataset_id, *file_id) &&
         paths.contains(get_checksum_path(dataset_id, *file_id))) {
@@ -98,6 +110,7 @@ void ManagedDirectory::scan_dataset(std::uint64_t dataset_id) {
     }
   }
   io::File::open_directory(get_directory(dataset_id))->sync();
+  return dataset;
 }
 
 std::vector<pb::StoredDataset> ManagedDirectory::list_datasets() const {

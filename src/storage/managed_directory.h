@@ -17,8 +17,12 @@ namespace pipesort::storage {
 // The managed files on one disk, below DISK/data. docs/storage-format.md describes the layout. Thread-safe.
 class ManagedDirectory {
  public:
-  // Scans the directory and deletes the temporary files of an earlier process. An error marks the disk failed.
+  // Calls scan() if the disk is usable. An error marks the disk failed.
   explicit ManagedDirectory(io::Disk& disk);
+
+  // Replaces the list of files by those on the disk, and deletes temporary files. It leaves out a dataset whose
+  // directory cannot be read. The disk must not be in use. Blocks. Throws IoError.
+  void scan();
 
   io::Disk& get_disk() const { return disk_; }
   // Threads for calls of commit_file().
@@ -63,7 +67,7 @@ class ManagedDirectory {
     bool is_published = false;
   };
 
-  void scan_dataset(std::uint64_t dataset_id);
+  Dataset scan_dataset(std::uint64_t dataset_id) const;
   // Deletes the selected files that were complete at `decision_time`. Requires directory_mutex_ and a known dataset.
   void delete_files(std::uint64_t dataset_id, Clock::time_point decision_time,
                     const std::function<bool(std::uint64_t)>& is_selected);

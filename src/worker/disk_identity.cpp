@@ -2,15 +2,17 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
-
-#include <algorithm>
 
 #include "io/disk_marker.h"
 #include "util/logging.h"
+#include "util/wait.h"
 
 namespace pipesort::worker {
 namespace {
+
+constexpr Seconds kMountPollInterval{0.25};
 
 FileDescriptor lock_directory(const std::filesystem::path& directory) {
   FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -19,51 +21,123 @@ FileDescriptor lock_directory(const std::filesystem::path& directory) {
   io::throw_io_error(errno, "cannot lock " + directory.string());
 }
 
-// Calls `function` with the index and directory of each usable disk. An error of the disk marks it failed.
-void visit_usable_disks(io::DiskSet& disks,
-                        const std::function<void(std::size_t, const std::filesystem::path&)>& function) {
-  for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
-    io::Disk& disk = disks.get_disk(index);
-    try {
-      if (disk.is_usable()) function(index, disk.get_directory());
-    } catch (const IoError& error) {
-      disk.mark_failed(error.what());
-    } catch (const CorruptionError& error) {
-      disk.mark_failed(error.what());
-    }
-  }
-}
-
-void require_usable_disk(const io::DiskSet& disks) {
-  std::vector<std::string> failures;
-  for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
-    if (disks.get_disk(index).is_usable()) return;
-    failures.push_back(disks.get_disk(index).get_status().failure());
-  }
-  throw InvalidInputError("no disk is usable: {}", fmt::join(failures, "; "));
+bool is_same_file(const FileDescriptor& descriptor, const std::filesystem::path& path) {
+  struct stat open_status {};
+  struct stat path_status {};
+  return fstat(descriptor.get(), &open_status) == 0 && stat(path.c_str(), &path_status) == 0 &&
+         open_status.st_dev == path_status.st_dev && open_status.st_ino == path_status.st_ino;
 }
 
 }  // namespace
 
-DiskIdentities::DiskIdentities(io::DiskSet& disks) : disk_ids_(disks.get_disk_count()) {
-  visit_usable_disks(disks, [&](std::size_t index, const std::filesystem::path& directory) {
-    io::File::require_anonymous_files(directory);
-    locks_.push_back(lock_directory(directory));
-    disk_ids_[index] = io::read_disk_marker(directory).value_or(0);
-  });
-  const bool is_new_worker = std::ranges::all_of(disk_ids_, [](std::uint64_t id) { return id == 0; });
-  visit_usable_disks(disks, [&](std::size_t index, const std::filesystem::path& directory) {
-    if (disk_ids_[index] != 0) return;
-    const std::filesystem::path request_path = directory / "initialize";
-    const bool is_requested = unlink(request_path.c_str()) == 0;
-    if (!is_new_worker && !is_requested) {
-      throw IoError("{} has no disk marker, so it may not be mounted; for a new disk, create {} and restart the worker",
-                    directory.string(), request_path.string());
+DiskIdentities::DiskIdentities(io::DiskSet& disks, const std::stop_token& stop)
+    : disks_(disks), attachments_(disks.get_disk_count()) {
+  for (std::size_t index = 0; index < attachments_.size(); ++index) new_disk_indexes_.insert(index);
+  if (try_attach_all_disks()) return;
+  spdlog::error("waiting_for_disks disk_count={}", attachments_.size());
+  do {
+    sleep_for(kMountPollInterval, stop);
+  } while (!try_attach_all_disks());
+}
+
+bool DiskIdentities::try_attach_all_disks() {
+  for (std::size_t index = 0; index < attachments_.size(); ++index) {
+    std::error_code error;
+    const std::filesystem::path marker_path = io::get_disk_marker_path(disks_.get_disk(index).get_directory());
+    if (std::filesystem::exists(marker_path, error)) new_disk_indexes_.clear();
+  }
+  bool has_usable_disk = false;
+  for (std::size_t index = 0; index < attachments_.size(); ++index) {
+    try {
+      attach_disk(index);
+      has_usable_disk |= disks_.get_disk(index).try_recover();
+    } catch (const IoError& error) {
+      detach_disk(index, error.what());
+    } catch (const CorruptionError& error) {
+      detach_disk(index, error.what());
     }
-    disk_ids_[index] = io::create_disk_marker(directory);
-    spdlog::info("disk_initialized directory={}", quote_log_value(directory.string()));
-  });
-  require_usable_disk(disks);
+  }
+  return has_usable_disk;
+}
+
+void DiskIdentities::attach_disk(std::size_t disk_index) {
+  const std::filesystem::path& directory = disks_.get_disk(disk_index).get_directory();
+  io::File::require_anonymous_files(directory);
+  Attachment attachment{.lock = lock_directory(directory)};
+  attachment.disk_id = read_or_create_marker(disk_index);
+  const std::filesystem::path marker_path = io::get_disk_marker_path(directory);
+  attachment.marker = FileDescriptor(open(marker_path.c_str(), O_PATH | O_CLOEXEC));
+  if (!attachment.marker) io::throw_io_error(errno, "cannot open " + marker_path.string());
+  const std::lock_guard lock(mutex_);
+  attachments_[disk_index] = std::move(attachment);
+}
+
+std::uint64_t DiskIdentities::read_or_create_marker(std::size_t disk_index) {
+  const std::filesystem::path& directory = disks_.get_disk(disk_index).get_directory();
+  if (const std::optional<std::uint64_t> disk_id = io::read_disk_marker(directory)) {
+    if (new_disk_indexes_.contains(disk_index)) new_disk_indexes_.clear();
+    return *disk_id;
+  }
+  const std::filesystem::path request_path = directory / "initialize";
+  const bool is_requested = unlink(request_path.c_str()) == 0;
+  if (!new_disk_indexes_.contains(disk_index) && !is_requested) {
+    throw IoError("{} has no disk marker, so it may not be mounted; for a new disk, create {}", directory.string(),
+                  request_path.string());
+  }
+  const std::uint64_t disk_id = io::create_disk_marker(directory);
+  new_disk_indexes_.erase(disk_index);
+  spdlog::info("disk_initialized directory={}", quote_log_value(directory.string()));
+  return disk_id;
+}
+
+void DiskIdentities::detach_disk(std::size_t disk_index, const std::string& failure) {
+  {
+    const std::lock_guard lock(mutex_);
+    attachments_[disk_index] = {.failure = failure};
+  }
+  disks_.get_disk(disk_index).mark_failed(failure);
+}
+
+pb::DiskStatus DiskIdentities::get_disk_status(std::size_t disk_index) const {
+  pb::DiskStatus status = disks_.get_disk(disk_index).get_status();
+  const std::lock_guard lock(mutex_);
+  const Attachment& attachment = attachments_[disk_index];
+  status.set_disk_id(attachment.disk_id);
+  if (!attachment.failure.empty()) status.set_failure(attachment.failure);
+  return status;
+}
+
+void DiskIdentities::detect_unmounted_disks() {
+  for (std::size_t index = 0; index < attachments_.size(); ++index) {
+    const io::Disk& disk = disks_.get_disk(index);
+    std::unique_lock lock(mutex_);
+    if (!disk.is_usable()) continue;
+    if (is_same_file(attachments_[index].marker, io::get_disk_marker_path(disk.get_directory()))) continue;
+    lock.unlock();
+    detach_disk(index,
+                fmt::format("{} has lost its disk marker, so it may not be mounted", disk.get_directory().string()));
+  }
+}
+
+bool DiskIdentities::may_disk_return(std::size_t disk_index) const {
+  const std::lock_guard lock(mutex_);
+  return !attachments_[disk_index].failure.empty() || disks_.get_disk(disk_index).has_resumed();
+}
+
+bool DiskIdentities::try_attach_disk(std::size_t disk_index, const std::function<void()>& scan_files) {
+  io::Disk& disk = disks_.get_disk(disk_index);
+  // A disk that has resumed after a missed deadline still holds its lock.
+  detach_disk(disk_index, get_disk_status(disk_index).failure());
+  try {
+    attach_disk(disk_index);
+    scan_files();
+    if (!disk.try_recover()) throw IoError("a request to {} has not returned", disk.get_directory().string());
+  } catch (const Error& error) {
+    detach_disk(disk_index, error.what());
+    return false;
+  }
+  spdlog::info("disk_attached directory={}", quote_log_value(disk.get_directory().string()));
+  return true;
 }
 
 }  // namespace pipesort::worker

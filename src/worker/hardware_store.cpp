@@ -1,5 +1,7 @@
 #include "worker/hardware_store.h"
 
+#include <algorithm>
+
 #include "io/calibration.h"
 #include "net/rpc/link_calibration.h"
 #include "proto/storage.pb.h"
@@ -61,6 +63,17 @@ bool HardwareStore::load_calibration() {
   return true;
 }
 
+// A measurement would compete with a running job for the disk and for memory.
+void HardwareStore::add_disk(std::size_t disk_index) {
+  io::Disk& disk = disks_.get_disk(disk_index);
+  const std::optional<pb::StoredCalibration> stored = read_calibration(disk);
+  const std::lock_guard lock(mutex_);
+  pb::DiskRates& rates = *hardware_.mutable_disks(static_cast<int>(disk_index));
+  if (rates.read_bytes_per_second() > 0) return;
+  rates = stored ? stored->disk() : std::ranges::max(hardware_.disks(), {}, &pb::DiskRates::read_bytes_per_second);
+  disk.set_rates(rates);
+}
+
 pb::NodeHardware HardwareStore::get_hardware() const {
   const std::lock_guard lock(mutex_);
   return hardware_;
@@ -74,7 +87,7 @@ void HardwareStore::store_hardware(const pb::NodeHardware& measured) {
   }
   for (int index = 0; index < measured.disks_size(); ++index) {
     const io::Disk& disk = disks_.get_disk(index);
-    if (!disk.is_usable() || measured.disks(index).read_bytes_per_second() == 0) continue;
+    if (disk.get_available_bytes() == 0 || measured.disks(index).read_bytes_per_second() == 0) continue;
     pb::StoredCalibration stored;
     stored.set_format_version(kFormatVersion);
     *stored.mutable_disk() = measured.disks(index);

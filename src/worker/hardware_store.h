@@ -23,6 +23,9 @@ class HardwareStore {
   // Adopts and stores the disk and link rates of `measured`. Throws IoError.
   void store_hardware(const pb::NodeHardware& measured);
 
+  // Gives rates to a disk that was not usable at the start: its stored ones, or else those of another disk.
+  void add_disk(std::size_t disk_index);
+
  private:
   bool load_calibration();
 

@@ -20,7 +20,7 @@ WorkerNode::WorkerNode(WorkerConfig config, TaskFactory factory, const std::stop
                   .link_bytes_per_second = config_.link_bytes_per_second,
                   .cpu_count = config_.thread_count}),
       disks_(config_.disks),
-      identities_(disks_),
+      identities_(disks_, stop),
       store_(config_.name, disks_, config_.import_roots),
       peer_service_(transport_, store_, arena_),
       peer_client_(transport_),
@@ -39,17 +39,21 @@ pb::Registration WorkerNode::create_registration() {
   net::Address address = config_.advertised_address;
   if (address.port == 0) address.port = transport_.get_listen_address().port;
   pb::Registration registration;
-  registration.set_worker(config_.name);
   registration.set_incarnation(incarnation_);
   registration.set_process_id(getpid());
   registration.set_address(net::format_address(address));
   registration.set_failure_domain(config_.failure_domain);
   registration.set_host(config_.host_name);
   *registration.mutable_hardware() = hardware_.get_hardware();
-  list_disk_statuses(*registration.mutable_disks());
-  for (pb::StoredDataset& dataset : store_.list_datasets()) *registration.add_datasets() = std::move(dataset);
+  fill_inventory(registration);
   tasks_.collect_reports(TaskTable::ReportScope::kAll, *registration.mutable_tasks());
   return registration;
+}
+
+void WorkerNode::fill_inventory(pb::Registration& registration) {
+  registration.set_worker(config_.name);
+  list_disk_statuses(*registration.mutable_disks());
+  for (pb::StoredDataset& dataset : store_.list_datasets()) *registration.add_datasets() = std::move(dataset);
 }
 
 pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
@@ -61,11 +65,36 @@ pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
     const std::lock_guard lock(mutex_);
     for (const std::uint64_t id : std::exchange(settled_dataset_ids_, {})) heartbeat.add_settled_dataset_ids(id);
     if (std::exchange(has_new_hardware_, false)) *heartbeat.mutable_hardware() = hardware_.get_hardware();
+    if (std::exchange(has_new_disk_, false)) fill_inventory(*heartbeat.mutable_inventory());
   }
   list_disk_statuses(*heartbeat.mutable_disks());
   *heartbeat.mutable_usage() = measure_usage(disks_, transport_);
   if (is_periodic) reclaim_transfer_memory();
+  if (is_periodic) start_attaching_disks();
   return heartbeat;
+}
+
+// It runs on the thread of the commands, so that none is applied between the scan of a disk and its return.
+void WorkerNode::start_attaching_disks() {
+  std::vector<std::size_t> disk_indexes;
+  if (is_attaching_disks_) return;
+  for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
+    if (identities_.may_disk_return(index)) disk_indexes.push_back(index);
+  }
+  if (disk_indexes.empty()) return;
+  is_attaching_disks_ = true;
+  command_thread_.post([this, disk_indexes](const std::stop_token&) {
+    for (const std::size_t index : disk_indexes) attach_disk(index);
+    is_attaching_disks_ = false;
+  });
+}
+
+void WorkerNode::attach_disk(std::size_t disk_index) {
+  if (!identities_.try_attach_disk(disk_index, [&] { store_.get_directory(disk_index).scan(); })) return;
+  hardware_.add_disk(disk_index);
+  const std::lock_guard lock(mutex_);
+  has_new_disk_ = has_new_hardware_ = true;
+  link_.request_heartbeat();
 }
 
 // A caller that is paused or cut off holds buffers indefinitely. It may keep them until something else needs the
@@ -135,11 +164,10 @@ void WorkerNode::apply_command(const pb::DatasetCommand& command, Clock::time_po
   link_.request_heartbeat();
 }
 
-void WorkerNode::list_disk_statuses(google::protobuf::RepeatedPtrField<pb::DiskStatus>& statuses) const {
+void WorkerNode::list_disk_statuses(google::protobuf::RepeatedPtrField<pb::DiskStatus>& statuses) {
+  identities_.detect_unmounted_disks();
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
-    pb::DiskStatus& status = *statuses.Add();
-    status = disks_.get_disk(index).get_status();
-    status.set_disk_id(identities_.get_disk_id(index));
+    *statuses.Add() = identities_.get_disk_status(index);
   }
 }
 

@@ -33,8 +33,11 @@ class WorkerNode final : private ControlHandler {
 
   WorkerContext create_context(Seconds failure_timeout);
   void apply_command(const pb::DatasetCommand& command, Clock::time_point arrival_time, const std::stop_token& stop);
+  void start_attaching_disks();
+  void attach_disk(std::size_t disk_index);
+  void fill_inventory(pb::Registration& registration);
   void reclaim_transfer_memory();
-  void list_disk_statuses(google::protobuf::RepeatedPtrField<pb::DiskStatus>& statuses) const;
+  void list_disk_statuses(google::protobuf::RepeatedPtrField<pb::DiskStatus>& statuses);
 
   const WorkerConfig config_;
   const std::uint64_t incarnation_;
@@ -42,7 +45,7 @@ class WorkerNode final : private ControlHandler {
   PeerMemory peer_memory_{arena_};
   net::Transport transport_;
   io::DiskSet disks_;
-  const DiskIdentities identities_;
+  DiskIdentities identities_;
   storage::FileStore store_;
   storage::PeerService peer_service_;
   storage::PeerClient peer_client_;
@@ -54,6 +57,8 @@ class WorkerNode final : private ControlHandler {
   // What the next heartbeat has to report.
   std::vector<std::uint64_t> settled_dataset_ids_;
   bool has_new_hardware_ = false;
+  bool has_new_disk_ = false;
+  std::atomic<bool> is_attaching_disks_ = false;
   // One thread, so that commands apply in order.
   ThreadPool command_thread_{1};
   TaskTable tasks_;

@@ -150,6 +150,8 @@ void DatasetRegistry::reconcile_inventory(const pb::Registration& registration) 
     for (const Dataset::HeldReplica& held : dataset->get_replicas(worker)) {
       if (const std::optional<std::uint32_t> disk_index = inventory.find_disk_index(held.file_id, *held.replica)) {
         has_moved_file |= *disk_index != held.replica->disk_index();
+        // Its disk may have been unmounted. An inventory does not list corrupt files.
+        if (!held.replica->has_imported()) membership_.set_replica_bad(worker, held.file_id, false);
       } else {
         membership_.set_replica_bad(worker, held.file_id, true);
         ++missing_count;

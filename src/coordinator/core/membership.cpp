@@ -141,7 +141,12 @@ void Membership::update_disks(WorkerInfo& worker, const google::protobuf::Repeat
   worker.disks.resize(std::min(disks.size(), io::kMaxDiskCount));
   for (std::size_t index = 0; index < worker.disks.size(); ++index) {
     const bool was_usable = worker.is_disk_usable(index);
+    const bool was_writable = worker.disks[index].write_failure().empty();
     const pb::DiskStatus& disk = worker.disks[index] = disks[static_cast<int>(index)];
+    if (was_writable && !disk.write_failure().empty()) {
+      term_.record_event("", "disk_read_only",
+                         fmt::format("worker {} disk {}: {}", worker.name, index, disk.write_failure()));
+    }
     if (was_usable == worker.is_disk_usable(index)) continue;
     ++version_;
     if (was_usable) {

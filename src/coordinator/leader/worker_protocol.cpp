@@ -33,6 +33,9 @@ void apply_registration(ClusterState& cluster, ConnectionId connection, const pb
 void apply_heartbeat(ClusterState& cluster, ConnectionId connection, const WorkerInfo& worker,
                      const pb::Heartbeat& heartbeat) {
   cluster.membership.apply_heartbeat(connection, heartbeat);
+  if (heartbeat.has_inventory() && heartbeat.inventory().worker() == worker.name) {
+    cluster.datasets.reconcile_inventory(heartbeat.inventory());
+  }
   cluster.utilization.add_heartbeat(worker.name, cluster.term.get_seconds(), heartbeat, worker.hardware);
   for (const std::uint64_t dataset_id : heartbeat.settled_dataset_ids()) {
     cluster.collector.mark_settled(worker.name, dataset_id);

@@ -4,6 +4,7 @@
 #include <semaphore>
 
 #include "io/disk_dispatcher.h"
+#include "io/disk_marker.h"
 #include "io_fixture.h"
 #include "util/thread_group.h"
 
@@ -157,6 +158,50 @@ TEST_F(DiskTest, ErrorOnAnotherFileSystemLeavesTheDiskUsable) {
   Disk disk(emulate_disk({.fault = DiskFault::kIoError}));
   EXPECT_THROW(disk.read(File::open_for_reading("/proc/self/comm"), 0, make_buffer(1)), IoError);
   EXPECT_TRUE(disk.is_usable());
+}
+
+TEST_F(DiskTest, BadSectorFailsOnlyItsRead) {
+  create_disk_marker(directory);
+  Disk disk(emulate_disk({.unreadable_file = "damaged"}));
+  EXPECT_THROW(disk.read(File::create(directory / "damaged"), 0, make_buffer(1)), CorruptionError);
+  EXPECT_NO_THROW(submit_write(disk).wait());
+  EXPECT_GT(disk.get_available_bytes(), 0);
+}
+
+TEST_F(DiskTest, FailedWriteMakesTheDiskReadOnly) {
+  create_disk_marker(directory);
+  Disk disk(emulate_disk({.fault = DiskFault::kWriteError}));
+  EXPECT_THROW(submit_write(disk).wait(), IoError);
+  EXPECT_NO_THROW(disk.read(file, 0, make_buffer(1)));
+  EXPECT_EQ(disk.get_available_bytes(), 0);
+  EXPECT_THAT(disk.get_status().write_failure(), testing::HasSubstr("Input/output error"));
+}
+
+TEST_F(DiskTest, DiskThatCannotReadItsMarkerHasFailed) {
+  create_disk_marker(directory);
+  Disk disk(emulate_disk({.fault = DiskFault::kIoError}));
+  EXPECT_THROW(disk.read(file, 0, make_buffer(1)), DiskFailedError);
+  EXPECT_FALSE(disk.is_usable());
+}
+
+TEST_F(DiskTest, HungRequestOnAnotherFileSystemFailsOnlyThatFileSystemUntilItReturns) {
+  const auto disk = make_blocking_disk();
+  const auto submit_external_read = [&] {
+    return disk->submit(make_request(IoDirection::kRead, File::open_for_reading("/proc/self/comm"), 0));
+  };
+  const DiskFuture hung = submit_external_read();
+  gate->started.acquire();
+  for (int index = 0; index <= kChecksPerIoTimeout; ++index) disk->enforce_deadline();
+  EXPECT_THAT([&] { hung.wait(); }, testing::ThrowsMessage<IoError>(testing::HasSubstr("io_timeout")));
+  EXPECT_THROW(submit_external_read().wait(), IoError);
+
+  const DiskFuture write = submit_write(*disk);
+  ASSERT_TRUE(disk->is_usable());
+  gate->started.acquire();
+  gate->release.set_value();
+  EXPECT_NO_THROW(write.wait());
+  wait_until_buffers_are_free();
+  EXPECT_NO_THROW(submit_external_read().wait());
 }
 
 TEST_F(DiskTest, EmulatedDiskIsNeverFasterThanItsSettings) {

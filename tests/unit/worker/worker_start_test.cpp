@@ -70,26 +70,55 @@ TEST_F(WorkerStartTest, DiskWithoutAMarkerFailsUntilTheOperatorInitializesIt) {
   const std::uint64_t first_id = io::create_disk_marker(root / "a");
   {
     io::DiskSet disks(load_config().disks);
-    EXPECT_EQ(DiskIdentities(disks).get_disk_id(0), first_id);
+    EXPECT_EQ(DiskIdentities(disks).get_disk_status(0).disk_id(), first_id);
     EXPECT_THAT(disks.get_disk(1).get_status().failure(), HasSubstr("may not be mounted"));
     EXPECT_TRUE(fs::is_empty(root / "b"));
   }
   write_file_atomically(root / "b/initialize", "");
   io::DiskSet disks(load_config().disks);
-  EXPECT_NE(DiskIdentities(disks).get_disk_id(1), 0);
+  EXPECT_NE(DiskIdentities(disks).get_disk_status(1).disk_id(), 0);
   EXPECT_FALSE(fs::exists(root / "b/initialize"));
 }
 
 TEST_F(WorkerStartTest, SecondWorkerOnADiskIsRefused) {
   io::DiskSet disks(load_config().disks);
   const DiskIdentities identities(disks);
-  EXPECT_NE(identities.get_disk_id(0), identities.get_disk_id(1));
+  EXPECT_NE(identities.get_disk_status(0).disk_id(), identities.get_disk_status(1).disk_id());
   EXPECT_THROW(DiskIdentities{disks}, RefusedError);
 }
 
-TEST_F(WorkerStartTest, WorkerWithoutAUsableDiskIsRefused) {
+TEST_F(WorkerStartTest, WorkerWithoutAUsableDiskWaitsUntilItIsStopped) {
   io::DiskSet disks(load_config({{"disks", R"(["missing"])"}}).disks);
-  EXPECT_THAT([&] { DiskIdentities{disks}; }, ThrowsMessage<InvalidInputError>(HasSubstr("missing")));
+  const std::stop_source stop;
+  stop.request_stop();
+  EXPECT_THROW(DiskIdentities(disks, stop.get_token()), CancelledError);
+}
+
+TEST_F(WorkerStartTest, LateDiskOfANewWorkerIsInitialized) {
+  io::DiskSet disks(load_config({{"disks", R"(["a", "late"])"}}).disks);
+  DiskIdentities identities(disks);
+  EXPECT_FALSE(identities.try_attach_disk(1, [] {}));
+  fs::create_directory(root / "late");
+  EXPECT_TRUE(identities.try_attach_disk(1, [] {}));
+  EXPECT_TRUE(disks.get_disk(1).is_usable());
+}
+
+TEST_F(WorkerStartTest, MountPointOfAnUnmountedDiskIsNotInitialized) {
+  io::DiskSet disks(load_config().disks);
+  DiskIdentities identities(disks);
+  const std::uint64_t disk_id = identities.get_disk_status(1).disk_id();
+  fs::rename(root / "b", root / "unmounted");
+  fs::create_directory(root / "b");
+  identities.detect_unmounted_disks();
+  EXPECT_TRUE(disks.get_disk(0).is_usable());
+  EXPECT_FALSE(disks.get_disk(1).is_usable());
+  EXPECT_FALSE(identities.try_attach_disk(1, [] {}));
+
+  fs::rename(root / "unmounted", root / "b");
+  ASSERT_TRUE(identities.may_disk_return(1));
+  EXPECT_TRUE(identities.try_attach_disk(1, [] {}));
+  EXPECT_EQ(identities.get_disk_status(1).disk_id(), disk_id);
+  EXPECT_FALSE(identities.may_disk_return(1));
 }
 
 TEST_F(WorkerStartTest, StoredCalibrationReplacesTheQuickOne) {
