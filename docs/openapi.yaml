@@ -436,6 +436,7 @@ components:
         key: {type: array, items: {$ref: "#/components/schemas/KeyField"}, description: "Default: offset 0, length 10."}
         replica_count: {type: integer, minimum: 0, description: "Default: the input's replica count."}
         replace: {type: boolean}
+        parity: {type: boolean, description: "One copy with Reed-Solomon parity. Excludes replica_count."}
         exchange_route: {type: string, enum: [automatic, direct, two_hop, deferred], description: "Default: automatic."}
         allow_empty: {type: boolean, description: "Accepts a result without records under replace."}
     GenerateRequest:
@@ -449,6 +450,7 @@ components:
         seed: {type: integer, format: int64, minimum: 0}
         replica_count: {type: integer, minimum: 0}
         replace: {type: boolean}
+        parity: {type: boolean, description: "One copy with Reed-Solomon parity. Excludes replica_count."}
         allow_empty: {type: boolean, description: "Accepts a result without records under replace."}
     PutRequest:
       description: >-
@@ -460,6 +462,7 @@ components:
         record_size: {type: integer, minimum: 0}
         replica_count: {type: integer, minimum: 0}
         replace: {type: boolean}
+        parity: {type: boolean, description: "One copy with Reed-Solomon parity. Excludes replica_count."}
         expected_bytes: {type: integer, format: int64, minimum: 0, description: "Zero if unknown."}
         source_paths: {type: array, items: {type: string}, description: "The client's paths in input order."}
         allow_empty: {type: boolean, description: "Accepts a result without records under replace."}

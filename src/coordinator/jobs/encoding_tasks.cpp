@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/jobs/worker_selection.h"
 #include "storage/parity/codec.h"
 #include "storage/parity/topology.h"
 
@@ -53,6 +54,14 @@ void validate_parity_request(std::uint32_t requested_replica_count, const Worker
     throw InvalidInputError("parity needs at least {} failure domains, but failure_domain_count={}",
                             storage::kMaxParityCount + 1, domains.size());
   }
+}
+
+void resolve_protection(std::uint32_t requested_replica_count, bool has_parity, const WorkerMap& workers,
+                        pb::DatasetHeader& header) {
+  if (has_parity) validate_parity_request(requested_replica_count, workers);
+  header.set_parity_count(has_parity ? storage::kMaxParityCount : 0);
+  header.set_replica_count(
+      make_nonempty_placement(workers).resolve_replica_count(has_parity ? 1 : requested_replica_count));
 }
 
 }  // namespace pipesort::coordinator

@@ -34,4 +34,9 @@ void add_parity_groups(const TaskOutcomes& outcomes, google::protobuf::RepeatedP
 // Throws InvalidInputError if a request for parity also asks for replicas, or the cluster has too few failure domains.
 void validate_parity_request(std::uint32_t requested_replica_count, const WorkerMap& workers);
 
+// Sets replica_count and parity_count for a put or generate request. Throws InvalidInputError, and RefusedError if no
+// worker accepts data.
+void resolve_protection(std::uint32_t requested_replica_count, bool has_parity, const WorkerMap& workers,
+                        pb::DatasetHeader& header);
+
 }  // namespace pipesort::coordinator

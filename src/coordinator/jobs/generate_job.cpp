@@ -1,6 +1,7 @@
 #include <unordered_map>
 
 #include "coordinator/jobs/create_job.h"
+#include "coordinator/jobs/encoding_tasks.h"
 #include "coordinator/jobs/file_replicas.h"
 #include "coordinator/jobs/pre_commit.h"
 #include "coordinator/jobs/retry_budget.h"
@@ -30,8 +31,7 @@ class GenerateJob final : public Job {
     pb::DatasetHeader& header = *manifest_.mutable_header();
     header.set_dataset_id(context_.get_output_dataset_id());
     header.set_record_size(request_.record_size());
-    header.set_replica_count(
-        make_nonempty_placement(context_.get_workers()).resolve_replica_count(request_.replica_count()));
+    resolve_protection(request_.replica_count(), request_.parity(), context_.get_workers(), header);
     header.mutable_tally()->set_record_count(request_.record_count());
     generate_files([this](const ReplicaPlacement& placement) {
       manifest_.clear_partitions();
@@ -176,6 +176,7 @@ class GenerateJob final : public Job {
     pre_commit_.start(std::move(manifest_), [this](PreCommitResult result) {
       if (result.lost_file_ids.empty()) return context_.publish(std::move(result.manifest));
       manifest_ = std::move(result.manifest);
+      manifest_.clear_parity_groups();
       continue_generation(result.loss_description);
     });
   }

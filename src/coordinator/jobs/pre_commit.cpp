@@ -12,6 +12,14 @@ namespace {
 
 // A target that keeps restarting or cannot reach the holders must not fail a job whose files are all synced.
 constexpr int kMaxPartitionedAttemptCount = 3;
+// Repair restores the rest after the commit.
+constexpr int kRequiredParityTolerance = 1;
+
+bool is_parity_file(const pb::Manifest& manifest, std::uint64_t file_id) {
+  return std::ranges::any_of(manifest.parity_groups(), [&](const pb::ParityGroup& group) {
+    return std::ranges::find(group.files(), file_id, &pb::DataFile::id) != group.files().end();
+  });
+}
 
 }  // namespace
 
@@ -29,6 +37,7 @@ double PreCommit::get_copy_progress() const {
 void PreCommit::start_attempt() {
   remove_unusable_replicas();
   if (!result_.lost_file_ids.empty()) return finish();
+  if (result_.manifest.header().parity_count() > 0) return encode_parity();
   copy_failure_.clear();
   CopyPlan plan = plan_copies(result_.manifest, context_.get_workers(), DrainPolicy::kKeep, avoided_workers_);
   if (!plan.space_shortage.empty()) throw InsufficientSpaceError("{}", plan.space_shortage);
@@ -38,6 +47,17 @@ void PreCommit::start_attempt() {
   copy_byte_count_ = plan.byte_count;
   is_copying_ = true;
   tasks_.run(std::move(plan.specs), [this](const TaskOutcomes& outcomes) { handle_copies(outcomes); });
+}
+
+void PreCommit::encode_parity() {
+  encoding_.start(std::move(result_.manifest), kRequiredParityTolerance, DrainPolicy::kKeep,
+                  [this](ParityEncodingResult result) {
+                    result_.manifest = std::move(result.manifest);
+                    encoding_failure_ = std::move(result.failure);
+                    // A holder may have been lost during the encoding. The confirmation finds unreadable files.
+                    remove_unusable_replicas();
+                    result_.lost_file_ids.empty() ? confirm_replicas() : finish();
+                  });
 }
 
 void PreCommit::handle_copies(const TaskOutcomes& outcomes) {
@@ -96,7 +116,7 @@ bool PreCommit::remove_unusable_replicas() {
 }
 
 void PreCommit::remove_replica(pb::DataFile& file, const std::string& worker, const std::string& reason) {
-  if (file.replicas_size() == 1) {
+  if (file.replicas_size() == 1 && !is_parity_file(result_.manifest, file.id())) {
     if (result_.lost_file_ids.empty()) result_.loss_description = fmt::format("{}: {}", describe_file(file), reason);
     result_.lost_file_ids.push_back(file.id());
   }
@@ -108,7 +128,9 @@ void PreCommit::finish() {
   const auto degraded_count = std::ranges::count_if(list_files(result_.manifest), [&](const pb::DataFile* file) {
     return list_holder_domains(*file, context_.get_workers(), DrainPolicy::kKeep).size() < replica_count;
   });
-  if (degraded_count > 0 && result_.lost_file_ids.empty()) {
+  if (result_.lost_file_ids.empty() && !encoding_failure_.empty()) {
+    context_.add_event("dataset_degraded", "some units have no parity: " + encoding_failure_);
+  } else if (result_.lost_file_ids.empty() && degraded_count > 0 && result_.manifest.header().parity_count() == 0) {
     context_.add_event(
         "dataset_degraded",
         fmt::format("file_count={} files have fewer than replica_count={} replicas: {}", degraded_count, replica_count,

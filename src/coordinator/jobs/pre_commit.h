@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coordinator/jobs/job_support.h"
+#include "coordinator/jobs/parity_encoding.h"
 #include "coordinator/jobs/retry_budget.h"
 #include "coordinator/jobs/task_group.h"
 
@@ -15,21 +16,22 @@ namespace pipesort::coordinator {
 struct PreCommitResult {
   // Lists only confirmed replicas on live workers, unless files are lost.
   pb::Manifest manifest;
-  // Files without any replica left. If there are none, publish `manifest` from inside the callback.
+  // Data files without any replica left. If there are none, publish `manifest` from inside the callback.
   std::vector<std::uint64_t> lost_file_ids;
   // Names the first lost file, its holders and the cause.
   std::string loss_description;
 };
 
-// The step before every commit: copies the files that have too few usable replicas, and then has all holders confirm
-// their files. It takes one round trip if nothing is missing. It repeats the confirmation if a holder is lost or
-// restarts meanwhile. With fewer live failure domains than replicas, or targets that cannot reach the holders, it
-// accepts fewer replicas, and records the event dataset_degraded. Destruction releases its tasks.
+// The step before every commit: copies the files that have too few usable replicas, or encodes the units whose parity
+// would not survive one more lost domain, and then has all holders confirm their files. It takes one round trip if
+// nothing is missing. It repeats the confirmation if a holder is lost or restarts meanwhile. With too few live failure
+// domains, or targets that cannot reach the holders, it accepts less protection, and records the event
+// dataset_degraded. Destruction releases its tasks.
 class PreCommit {
  public:
   using Callback = std::function<void(PreCommitResult)>;
 
-  explicit PreCommit(JobContext& context) : context_(context), tasks_(context), retries_(context) {}
+  explicit PreCommit(JobContext& context) : context_(context), tasks_(context), encoding_(context), retries_(context) {}
 
   // `manifest` is the job's output, with record_size and replica_count set. `on_done` may destroy this object or call
   // start() again, and is called from inside start() if no task is needed. Repeated failures are thrown as an Error.
@@ -40,6 +42,7 @@ class PreCommit {
 
  private:
   void start_attempt();
+  void encode_parity();
   void handle_copies(const TaskOutcomes& outcomes);
   void confirm_replicas();
   void handle_confirmations(const TaskOutcomes& outcomes);
@@ -50,6 +53,7 @@ class PreCommit {
 
   JobContext& context_;
   TaskGroup tasks_;
+  ParityEncoding encoding_;
   RetryBudget retries_;
   PreCommitResult result_;
   Callback on_done_;
@@ -58,6 +62,8 @@ class PreCommit {
   std::map<std::string, std::uint64_t> incarnations_;
   // Why the latest copies are incomplete, or empty.
   std::string copy_failure_;
+  // Why some unit has no parity, or empty.
+  std::string encoding_failure_;
   // Consecutive attempts whose copies failed only because of unavailable sources or lost targets.
   int partitioned_attempt_count_ = 0;
   std::uint64_t copy_byte_count_ = 0;

@@ -2,6 +2,7 @@
 #include <unordered_set>
 
 #include "coordinator/jobs/create_job.h"
+#include "coordinator/jobs/encoding_tasks.h"
 #include "coordinator/jobs/pre_commit.h"
 #include "coordinator/jobs/worker_selection.h"
 #include "record/sort_key.h"
@@ -74,8 +75,7 @@ class PutJob final : public Job {
 
   void start() override {
     header_.set_record_size(request_.record_size());
-    header_.set_replica_count(
-        make_nonempty_placement(context_.get_workers()).resolve_replica_count(request_.replica_count()));
+    resolve_protection(request_.replica_count(), request_.parity(), context_.get_workers(), header_);
     full_disks_ =
         find_full_disks(context_, header_.replica_count(), std::bind_front(&PutJob::plan_expected_space, this));
     context_.reserve_space(plan_expected_space(make_nonempty_placement(context_.get_workers(), {}, full_disks_)));
