@@ -17,12 +17,6 @@ pb::RoundSpec validate_spec(pb::RoundSpec spec) {
   return spec;
 }
 
-std::optional<exchange::RelayTopology> make_relay_topology(const pb::RoundSpec& spec) {
-  if (spec.relay_group_indexes().empty()) return std::nullopt;
-  return exchange::RelayTopology(
-      {spec.relay_group_indexes().data(), static_cast<std::size_t>(spec.relay_group_indexes().size())});
-}
-
 std::size_t get_output_replica_count(const pb::RoundSpec& spec) {
   return spec.output_candidates().empty() ? 1 : std::max(1, spec.output_candidates(0).targets().size());
 }
@@ -33,7 +27,7 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
     : context(std::move(worker_context)),
       spec(validate_spec(std::move(round_spec))),
       format(spec.record_size(), spec.key()),
-      relay_topology(make_relay_topology(spec)),
+      relay_topology(exchange::make_relay_topology(spec)),
       shape{.record_size = spec.record_size(),
             .member_count = static_cast<std::size_t>(spec.members().size()),
             .bytes_per_member = get_bytes_per_member(),

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cassert>
 
+#include "sort/partition/cut_ranges.h"
 #include "util/error.h"
 
 namespace pipesort::worker {
@@ -54,6 +55,12 @@ ScanMemory RoundMachine::start_scan() {
   assert(needs_scan());
   is_scanning_ = true;
   return has_scan_memory() ? ScanMemory::kFull : ScanMemory::kMinimal;
+}
+
+sort::KeyRangeMessages RoundMachine::get_target_ranges(const ChunkRead& read) const {
+  if (read.step > 0) return sort::cut_ranges(update_.ranges(), update_.reread(), read.step, sort::CutSide::kAbove);
+  if (read.cut_step == 0) return update_.ranges();
+  return sort::cut_ranges(update_.ranges(), update_.reread(), read.cut_step, sort::CutSide::kBelow);
 }
 
 exchange::Marker RoundMachine::take_marker() {

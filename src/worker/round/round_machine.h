@@ -6,6 +6,7 @@
 #include <string>
 
 #include "exchange/exchange_status.h"
+#include "sort/partition/key_range.h"
 #include "worker/round/send_machine.h"
 
 namespace pipesort::worker {
@@ -59,6 +60,8 @@ class RoundMachine {
   bool is_scanning() const { return is_scanning_; }
   SendMachine& get_sender() { return sender_; }
   const SendMachine& get_sender() const { return sender_; }
+  // Returns the ranges to which `read` sends records, by member index.
+  sort::KeyRangeMessages get_target_ranges(const ChunkRead& read) const;
   // Like SendMachine::take_marker(). The last marker ends the scan.
   exchange::Marker take_marker();
 

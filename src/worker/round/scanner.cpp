@@ -1,23 +1,12 @@
 #include "worker/round/scanner.h"
 
 #include "io/disk_set.h"
-#include "sort/partition/cut_ranges.h"
 #include "util/crc32.h"
 #include "util/random_id.h"
 #include "util/thread_group.h"
 #include "worker/round/steal_client.h"
 
 namespace pipesort::worker {
-namespace {
-
-// Returns the ranges to which `read` sends records.
-sort::KeyRangeMessages select_ranges(const pb::RoundUpdate& update, const ChunkRead& read) {
-  if (read.step > 0) return sort::cut_ranges(update.ranges(), update.reread(), read.step, sort::CutSide::kAbove);
-  if (read.cut_step == 0) return update.ranges();
-  return sort::cut_ranges(update.ranges(), update.reread(), read.cut_step, sort::CutSide::kBelow);
-}
-
-}  // namespace
 
 Scanner::Scanner(Round& round, exchange::Exchange& exchange, const std::stop_token& stop)
     : round_(round),
@@ -140,7 +129,7 @@ void Scanner::partition_chunks(PartitionLane& lane, const std::stop_token& stop)
           taken.splice(taken.end(), loaded_chunks_, find_chunk(state));
           const ChunkRead& read = taken.front().read;
           const std::pair steps(read.step, read.cut_step);
-          if (std::exchange(table_steps, steps) != steps) new_ranges = select_ranges(state.machine.get_update(), read);
+          if (std::exchange(table_steps, steps) != steps) new_ranges = state.machine.get_target_ranges(read);
         });
     chunk_wait_seconds_ += stopwatch.restart();
     if (taken.empty()) return;
