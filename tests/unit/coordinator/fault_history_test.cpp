@@ -42,7 +42,8 @@ Outcome run_histories(std::uint64_t first_seed, std::uint64_t end_seed, std::uin
 class FaultHistoryTest : public testing::TestWithParam<pb::ExchangeRoute> {};
 
 INSTANTIATE_TEST_SUITE_P(FaultHistory, FaultHistoryTest,
-                         testing::Values(pb::ExchangeRoute::automatic, pb::ExchangeRoute::two_hop),
+                         testing::Values(pb::ExchangeRoute::direct, pb::ExchangeRoute::two_hop,
+                                         pb::ExchangeRoute::deferred),
                          [](const auto& info) { return pb::ExchangeRoute_Name(info.param); });
 
 // To see one history, set PIPESORT_SIMULATION_FIRST_SEED, PIPESORT_SIMULATION_SEED_COUNT=1 and PIPESORT_SIMULATION_LOG.
@@ -67,6 +68,10 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
   // Fewer histories need not reach the rare paths.
   if (seed_count < kDefaultSeedCount) return;
   EXPECT_EQ(counters["relay_lost"] > 0, GetParam() == pb::ExchangeRoute::two_hop);
+  for (const char* kind : {"range_truncated", "record_below_limit_dropped", "round_truncated", "second_read_stolen",
+                           "truncated_ranges_discarded"}) {
+    EXPECT_TRUE(counters[kind] > 0 || GetParam() != pb::ExchangeRoute::deferred) << kind;
+  }
   for (const char* kind : {"bad_replica",
                            "commit_interrupted",
                            "coordinator_failover",
@@ -75,6 +80,7 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
                            "disk_failed",
                            "files_adopted",
                            "finished_ranges_lost",
+                           "first_read_stolen",
                            "input_wait",
                            "job_cancelled",
                            "lease_expired",
@@ -84,6 +90,7 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
                            "member_lost",
                            "no_progress_timeout",
                            "one_faulty_worker_main_succeeded",
+                           "output_offloaded",
                            "proof_failed",
                            "range_overflow",
                            "recovery_round",
@@ -91,9 +98,12 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
                            "replicas_copied",
                            "replicas_missing",
                            "replicas_restored",
+                           "round_abandoned",
                            "round_restarted",
                            "round_resumed",
                            "sample_extended",
+                           "scan_during_merge",
+                           "steal_call_failed",
                            "tally_rescan",
                            "task_failed",
                            "unsealed_members_removed",

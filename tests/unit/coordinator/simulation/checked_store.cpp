@@ -53,23 +53,23 @@ void CheckedStore::apply_job(const pb::JobRecord& record) {
 void CheckedStore::apply_manifest(const pb::Manifest& manifest) {
   const std::uint64_t dataset_id = manifest.header().dataset_id();
   const Records content = world_.read_dataset(manifest);
-  if (dataset_contents_.emplace(dataset_id, content).second) {
+  if (world_.dataset_contents.emplace(dataset_id, content).second) {
     const pb::JobRecord& job = jobs_.at(manifest.header().job_id());
     require(job.status().state() == pb::JobStatus::succeeded, "P3: a manifest appeared before its job succeeded");
     check_content(manifest, job);
     check_new_replicas(manifest);
   }
-  require(content == dataset_contents_.at(dataset_id), "P4: the content of a dataset has changed");
+  require(content == world_.dataset_contents.at(dataset_id), "P4: the content of a dataset has changed");
   world_.manifests[dataset_id] = manifest;
 }
 
 void CheckedStore::check_content(const pb::Manifest& manifest, const pb::JobRecord& job) const {
-  const Records& content = dataset_contents_.at(manifest.header().dataset_id());
+  const Records& content = world_.dataset_contents.at(manifest.header().dataset_id());
   const record::Tally tally = record::Tally::from_message(manifest.header().tally());
   require(tally == get_file_tally(content), "P1: the manifest's count or checksum is wrong");
   const pb::JobRequest& request = job.status().request();
   if (request.has_sort()) {
-    const Records& input = dataset_contents_.at(job.input_dataset_ids().at(request.sort().input()));
+    const Records& input = world_.dataset_contents.at(job.input_dataset_ids().at(request.sort().input()));
     require(content == sort_stably(input), "P1, P2: the output is not the stable sort of the input");
   } else if (request.has_generate()) {
     require(content.size() == request.generate().record_count(), "a generated dataset is incomplete");

@@ -39,7 +39,6 @@ class CheckedStore final : public catalog::CatalogStore {
   World& world_;
   std::function<bool(const ModelWorker&)> is_registered_;
   std::map<std::string, pb::JobRecord> jobs_;
-  std::map<std::uint64_t, Records> dataset_contents_;
 };
 
 }  // namespace pipesort::coordinator::simulation

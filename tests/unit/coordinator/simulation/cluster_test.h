@@ -15,8 +15,9 @@ class ClusterTest : public testing::Test {
   static constexpr std::size_t kWorkerCount = 4;
   static constexpr std::uint64_t kRecordCount = 96;
 
-  explicit ClusterTest(const CoordinatorOptions& options = make_short_timeouts())
-      : cluster_(/*seed=*/1, kWorkerCount, options) {}
+  explicit ClusterTest(const CoordinatorOptions& options = make_short_timeouts(),
+                       double disk_bytes_per_second = kFastDiskBytesPerSecond)
+      : cluster_(/*seed=*/1, kWorkerCount, options, disk_bytes_per_second) {}
 
   Coordinator& get_leader() { return cluster_.get_leader(); }
 

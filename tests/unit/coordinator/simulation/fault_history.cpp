@@ -16,7 +16,8 @@ class FaultHistory {
  public:
   FaultHistory(std::uint64_t seed, pb::ExchangeRoute route)
       : main_request_(make_sort_request(kMainJobId, "input", "output")),
-        cluster_(seed, 1 + mix_bits(seed) % 6),
+        cluster_(seed, 1 + mix_bits(seed) % 6, make_short_timeouts(),
+                 seed % 3 == 0 ? kSlowDiskBytesPerSecond : kFastDiskBytesPerSecond),
         world_(cluster_.world),
         replica_count_(std::min(world_.workers.size(), 1 + world_.choose(3))),
         has_one_faulty_worker_(replica_count_ > 1 && world_.choose_percent(40)),
@@ -32,6 +33,7 @@ class FaultHistory {
     injector_.heal_all();
     check_outcomes();
     check_cleanup();
+    cluster_.counters.merge(world_.path_counts);
     return cluster_.counters;
   }
 

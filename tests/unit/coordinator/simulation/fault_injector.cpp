@@ -31,7 +31,7 @@ void FaultInjector::record_fault(const std::string& kind, std::function<void()> 
 void FaultInjector::inject_fault() {
   const std::size_t index = only_faulty_index_.value_or(world_.choose(world_.workers.size()));
   ModelWorker& worker = cluster_.get_worker(index);
-  switch (world_.choose(13)) {
+  switch (world_.choose(14)) {
     case 0:
     case 1:
       return crash_worker(index);
@@ -59,6 +59,9 @@ void FaultInjector::inject_fault() {
     case 11:
       cluster_.store.commits_until_failure = world_.choose(3);
       return record_fault("lost_commit");
+    case 12:
+      worker.is_merge_slow = true;
+      return record_fault("slow_merge", [&worker] { worker.is_merge_slow = false; });
     default:
       if (!only_faulty_index_ && world_.choose_percent(25)) inject_fatal_fault(index);
   }

@@ -62,8 +62,8 @@ pb::WorkerMessage ModelWorker::make_registration() {
   fill_disks(*registration.mutable_disks());
   for (std::uint32_t disk_index = 0; disk_index < disks.size(); ++disk_index) {
     pb::DiskRates& rates = *registration.mutable_hardware()->add_disks();
-    rates.set_read_bytes_per_second(2e7);
-    rates.set_write_bytes_per_second(2e7);
+    rates.set_read_bytes_per_second(world_.disk_bytes_per_second);
+    rates.set_write_bytes_per_second(world_.disk_bytes_per_second);
     if (disks[disk_index].has_failed) continue;
     for (const auto& [dataset_id, directory] : disks[disk_index].datasets) {
       pb::StoredDataset& stored = *registration.add_datasets();
@@ -90,7 +90,8 @@ std::optional<pb::WorkerMessage> ModelWorker::make_heartbeat() {
     heartbeat.add_settled_dataset_ids(dataset_id);
   }
   for (auto& [task_id, task] : tasks_) {
-    if (task.has_changed) fill_report(task, /*is_first_report=*/false, *heartbeat.add_tasks());
+    const bool is_running_round = task.round && task.report.state() == pb::TaskReport::running;
+    if (task.has_changed || is_running_round) fill_report(task, /*is_first_report=*/false, *heartbeat.add_tasks());
   }
   return message;
 }
@@ -164,23 +165,27 @@ void ModelWorker::apply_command(const pb::DatasetCommand& command) {
   }
 }
 
-void ModelWorker::run_tasks() {
-  if (is_hung) return;
+void ModelWorker::run_rounds() {
+  if (!is_executing() || is_hung) return;
   for (auto& [task_id, task] : tasks_) {
-    if (task.report.state() == pb::TaskReport::failed || world_.choose_percent(15)) continue;
-    if (task.round) {
-      try {
-        task.has_changed |= task.round->advance();
-        if (task.round->has_result()) task.report.set_state(pb::TaskReport::succeeded);
-      } catch (const pb::TaskFailure& failure) {
-        set_failure(task.report, failure);
-        task.has_changed = true;
-      }
-    } else if (task.report.state() == pb::TaskReport::running) {
-      run_dataset_task(task.spec.dataset(), *task.report.mutable_dataset_result());
-      task.report.set_state(pb::TaskReport::succeeded);
+    if (!task.round || task.report.state() == pb::TaskReport::failed) continue;
+    try {
+      task.has_changed |= task.round->advance();
+      if (task.round->has_result()) task.report.set_state(pb::TaskReport::succeeded);
+    } catch (const pb::TaskFailure& failure) {
+      set_failure(task.report, failure);
       task.has_changed = true;
     }
+  }
+}
+
+void ModelWorker::run_dataset_tasks() {
+  if (is_hung) return;
+  for (auto& [task_id, task] : tasks_) {
+    if (task.round || task.report.state() != pb::TaskReport::running || world_.choose_percent(15)) continue;
+    run_dataset_task(task.spec.dataset(), *task.report.mutable_dataset_result());
+    task.report.set_state(pb::TaskReport::succeeded);
+    task.has_changed = true;
   }
 }
 
@@ -256,10 +261,10 @@ std::size_t ModelWorker::count_files() const {
   return file_count;
 }
 
-const ModelRound* ModelWorker::find_round(std::uint64_t round_id) const {
+ModelMember* ModelWorker::find_member(std::uint64_t round_id) const {
   for (const auto& [task_id, task] : tasks_) {
     if (task.round && task.spec.round().round_id() == round_id && task.report.state() != pb::TaskReport::failed) {
-      return task.round.get();
+      return &task.round->get_member();
     }
   }
   return nullptr;
@@ -268,9 +273,16 @@ const ModelRound* ModelWorker::find_round(std::uint64_t round_id) const {
 std::optional<pb::RoundProgress::Phase> ModelWorker::get_round_phase() const {
   std::optional<pb::RoundProgress::Phase> phase;
   for (const auto& [task_id, task] : tasks_) {
-    if (task.round) phase = std::max(phase, std::optional(task.round->get_phase()));
+    if (task.round) phase = std::max(phase, std::optional(task.round->get_progress().phase()));
   }
   return phase;
+}
+
+pb::RoundProgress ModelWorker::get_round_progress() const {
+  for (const auto& [task_id, task] : tasks_) {
+    if (task.round) return task.round->get_progress();
+  }
+  return {};
 }
 
 }  // namespace pipesort::coordinator::simulation

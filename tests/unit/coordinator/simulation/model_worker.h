@@ -35,7 +35,9 @@ class ModelWorker {
   // Returns nothing if no heartbeat is due.
   std::optional<pb::WorkerMessage> make_heartbeat();
   void handle_message(const pb::CoordinatorMessage& message);
-  void run_tasks();
+  // Does the work of one substep.
+  void run_rounds();
+  void run_dataset_tasks();
   // Fails a task that has not failed yet, if there is any. A dataset task fails only while it runs.
   void fail_task(pb::TaskFailure::Cause cause);
 
@@ -46,9 +48,11 @@ class ModelWorker {
   std::size_t count_files() const;
   std::size_t count_tasks() const { return tasks_.size(); }
   // Returns null unless the round's task exists and has not failed.
-  const ModelRound* find_round(std::uint64_t round_id) const;
+  ModelMember* find_member(std::uint64_t round_id) const;
   // Returns the latest phase of a round, or nothing without a round.
   std::optional<pb::RoundProgress::Phase> get_round_phase() const;
+  // Returns that of any round, or an empty message.
+  pb::RoundProgress get_round_progress() const;
 
   const std::size_t index;
   const std::string name;
@@ -60,6 +64,7 @@ class ModelWorker {
   double delay_seconds = 0;
   // Heartbeats continue, but tasks do not advance.
   bool is_hung = false;
+  bool is_merge_slow = false;
   // Writes fail, although no disk reports a failure.
   bool are_writes_failing = false;
   // The next merge loses one record without noticing.

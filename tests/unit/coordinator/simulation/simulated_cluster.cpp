@@ -41,7 +41,8 @@ pb::JobRequest make_sort_request(const std::string& job_id, const std::string& i
   return request;
 }
 
-SimulatedCluster::SimulatedCluster(std::uint64_t seed, std::size_t worker_count, const CoordinatorOptions& options)
+SimulatedCluster::SimulatedCluster(std::uint64_t seed, std::size_t worker_count, const CoordinatorOptions& options,
+                                   double disk_bytes_per_second)
     : world(seed),
       store(world,
             [this](const ModelWorker& worker) {
@@ -49,6 +50,7 @@ SimulatedCluster::SimulatedCluster(std::uint64_t seed, std::size_t worker_count,
             }),
       options_(options),
       links_(worker_count) {
+  world.disk_bytes_per_second = disk_bytes_per_second;
   for (std::size_t index = 0; index < worker_count; ++index) {
     world.workers.emplace_back(std::make_unique<ModelWorker>(world, index, kDiskCount))->start_process();
   }
@@ -64,6 +66,9 @@ void SimulatedCluster::step() {
       ++counters["commit_interrupted"];
     }
   }
+  for (int substep = 0; substep < kSubstepCount; ++substep) {
+    for (const std::unique_ptr<ModelWorker>& worker : world.workers) worker->run_rounds();
+  }
   for (std::size_t index = 0; index < links_.size(); ++index) step_worker(get_worker(index), links_[index]);
   call_leader([this](Coordinator& leader) {
     leader.update_cluster_delay(leader_delay_seconds);
@@ -78,7 +83,7 @@ void SimulatedCluster::step_worker(ModelWorker& worker, Link& link) {
     for (; !is_delayed && !link.to_worker.empty(); link.to_worker.pop_front())
       worker.handle_message(link.to_worker.front());
     if (link.is_closed && link.to_worker.empty()) break_connection(worker.index, /*is_reset=*/false);
-    worker.run_tasks();
+    worker.run_dataset_tasks();
     if (link.connection == 0 && leader_ && !link.is_partitioned) {
       link.connection = ++last_connection_;
       link.to_leader.push_back(worker.make_registration());

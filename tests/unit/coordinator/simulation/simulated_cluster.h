@@ -9,7 +9,9 @@
 
 namespace pipesort::coordinator::simulation {
 
-using Counters = std::map<std::string, std::uint64_t>;
+// With the first, a round of a hundred records is predicted to take less than a second, so that none is abandoned.
+inline constexpr double kFastDiskBytesPerSecond = 2e8;
+inline constexpr double kSlowDiskBytesPerSecond = 5e5;
 
 // Timeouts of a few steps, which keep histories short.
 CoordinatorOptions make_short_timeouts();
@@ -23,7 +25,8 @@ class SimulatedCluster final : public CoordinatorEnvironment {
  public:
   // Returns once all workers have registered.
   SimulatedCluster(std::uint64_t seed, std::size_t worker_count,
-                   const CoordinatorOptions& options = make_short_timeouts());
+                   const CoordinatorOptions& options = make_short_timeouts(),
+                   double disk_bytes_per_second = kFastDiskBytesPerSecond);
 
   // Advances time by kStepSeconds.
   void step();

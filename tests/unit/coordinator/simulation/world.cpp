@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "coordinator/simulation/model_worker.h"
+#include "record/sort_key.h"
+#include "sort/partition/key_range.h"
 #include "storage/manifest_layout.h"
 
 namespace pipesort::coordinator::simulation {
 namespace {
 
 constexpr int kKeyShift = 60;
+constexpr std::size_t kArenaBytes = 64 * kMiB;
 
 }  // namespace
 
@@ -16,11 +19,18 @@ Record make_record(std::uint64_t seed, std::uint64_t ordinal) { return mix_bits(
 
 std::uint64_t get_sort_key(Record record, std::uint64_t ordinal) { return (record >> kKeyShift << 56) | ordinal; }
 
+std::uint64_t get_ordinal(std::uint64_t sort_key) { return sort_key % record::kMaxRecordCount; }
+
 std::string encode_sort_key(std::uint64_t sort_key) {
   std::string bytes(sizeof sort_key, '\0');
   for (std::size_t index = 0; index < bytes.size(); ++index)
     bytes[index] = static_cast<char>(sort_key >> (56 - 8 * index));
   return bytes;
+}
+
+bool contains_key(const pb::KeyRange& range, std::uint64_t sort_key) {
+  const std::string key = encode_sort_key(sort_key);
+  return key >= range.lower() && sort::is_below_upper_bound(key, range);
 }
 
 record::Tally get_record_tally(Record record, std::uint64_t ordinal) {
@@ -38,7 +48,7 @@ Records sort_stably(Records records) {
   return records;
 }
 
-World::World(std::uint64_t seed) : random(seed) {}
+World::World(std::uint64_t seed) : random(seed), arena(std::make_shared<MemoryArena>(kArenaBytes)) {}
 
 World::~World() = default;
 

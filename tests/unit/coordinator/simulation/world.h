@@ -10,11 +10,16 @@
 #include <vector>
 
 #include "proto/dataset.pb.h"
+#include "proto/sort_round.pb.h"
 #include "record/tally.h"
+#include "util/memory_arena.h"
 
 namespace pipesort::coordinator::simulation {
 
 inline constexpr double kStepSeconds = 0.25;
+// The members of a round act and exchange messages this often in each step.
+inline constexpr int kSubstepCount = 6;
+inline constexpr double kSubstepSeconds = kStepSeconds / kSubstepCount;
 inline constexpr double kFailureTimeoutSeconds = 2;
 // Records are nominally this large, so that a hundred of them are cut into several files per worker.
 inline constexpr std::uint32_t kRecordSize = 256 * 1024;
@@ -28,11 +33,16 @@ class InvariantViolation : public std::logic_error {
 // Stands for a record's bytes. The top bits are its key, of which there are few, so that stability matters.
 using Record = std::uint64_t;
 using Records = std::vector<Record>;
+// Pairs of sort key and record.
+using TaggedRecords = std::vector<std::pair<std::uint64_t, Record>>;
+using Counters = std::map<std::string, std::uint64_t>;
 
 Record make_record(std::uint64_t seed, std::uint64_t ordinal);
 // The big-endian bytes of the result are the sort key.
 std::uint64_t get_sort_key(Record record, std::uint64_t ordinal);
+std::uint64_t get_ordinal(std::uint64_t sort_key);
 std::string encode_sort_key(std::uint64_t sort_key);
+bool contains_key(const pb::KeyRange& range, std::uint64_t sort_key);
 record::Tally get_record_tally(Record record, std::uint64_t ordinal);
 record::Tally get_file_tally(const Records& records);
 Records sort_stably(Records records);
@@ -56,12 +66,20 @@ struct World {
 
   std::mt19937_64 random;
   double seconds = 0;
+  // What the workers report as their calibration.
+  double disk_bytes_per_second = 0;
+  // For the receive pages of all exchanges.
+  const std::shared_ptr<MemoryArena> arena;
   std::vector<std::unique_ptr<ModelWorker>> workers;
   // Pairs of worker indexes, the lower one first.
   std::set<std::pair<std::size_t, std::size_t>> broken_links;
   std::map<std::uint64_t, Records> file_contents;
   // The manifests in the catalog, by dataset ID.
   std::map<std::uint64_t, pb::Manifest> manifests;
+  // Of every dataset that has ever been in the catalog.
+  std::map<std::uint64_t, Records> dataset_contents;
+  // How often the members of rounds have taken paths of which the coordinator records no event.
+  Counters path_counts;
 };
 
 }  // namespace pipesort::coordinator::simulation

@@ -1,0 +1,105 @@
+#include "coordinator/simulation/cluster_test.h"
+
+namespace pipesort::coordinator::simulation {
+namespace {
+
+constexpr std::size_t kFaultyIndex = 2;
+
+// Each way in which a rereading round goes on after a loss. The parameter says whether the leader fails over as soon as
+// it has decided. The checked catalog compares every published output with the stable sort of its input.
+class RoundRecoveryTest : public ClusterTest, public testing::WithParamInterface<bool> {
+ protected:
+  RoundRecoveryTest() : ClusterTest(make_short_timeouts(), kSlowDiskBytesPerSecond) {}
+
+  void submit_sort(std::uint32_t input_replica_count, std::uint32_t output_replica_count = 1) {
+    generate_input(input_replica_count);
+    pb::JobRequest request = make_sort_request("sort", "input", "output");
+    request.mutable_sort()->set_exchange_route(pb::ExchangeRoute::deferred);
+    request.mutable_sort()->set_replica_count(output_replica_count);
+    get_leader().submit_job(request);
+  }
+
+  void run_until_all(const std::function<bool(const pb::RoundProgress&)>& predicate) {
+    cluster_.run_until("all members have got there", [&] {
+      return std::ranges::all_of(cluster_.world.workers, predicate, &ModelWorker::get_round_progress);
+    });
+  }
+
+  void run_until_second_pass() {
+    run_until_all([](const pb::RoundProgress& progress) { return progress.completed_step_count() >= 5; });
+  }
+
+  void run_until_event(const std::string& kind) {
+    cluster_.run_until("event " + kind, [&] { return cluster_.counters[kind] > 0; });
+    if (GetParam()) cluster_.stop_leader(/*outage_seconds=*/1);
+  }
+
+  pb::JobStatus expect_success(std::uint32_t recovery_round_count) {
+    pb::JobStatus status = cluster_.wait_for_job("sort");
+    EXPECT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
+    EXPECT_EQ(status.recovery_round_count(), recovery_round_count);
+    return status;
+  }
+
+  int count_partitions() { return get_leader().get_manifest("output").partitions_size(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(RoundRecovery, RoundRecoveryTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Failover" : "OneLeader"; });
+
+TEST_P(RoundRecoveryTest, LossEarlyInTheFirstPassRestartsTheRound) {
+  submit_sort(/*input_replica_count=*/2);
+  run_until_all([](const pb::RoundProgress& progress) { return progress.phase() == pb::RoundProgress::exchange; });
+  cluster_.stop_worker(kFaultyIndex);
+  run_until_event("round_abandoned");
+  const pb::JobStatus status = expect_success(/*recovery_round_count=*/1);
+  EXPECT_EQ(get_counter(status, "round_abandoned"), 1);
+  EXPECT_EQ(count_partitions(), kWorkerCount - 1);
+}
+
+TEST_P(RoundRecoveryTest, LossInTheSecondPassCostsOnlyTheLostRange) {
+  submit_sort(/*input_replica_count=*/2, /*output_replica_count=*/2);
+  run_until_second_pass();
+  cluster_.stop_worker(kFaultyIndex);
+  run_until_event("files_adopted");
+  const pb::JobStatus status = expect_success(/*recovery_round_count=*/1);
+  EXPECT_EQ(get_counter(status, "files_adopted"), 1);
+  EXPECT_GT(get_counter(status, "bytes_reread"), 0);
+  EXPECT_GT(cluster_.world.path_counts["record_below_limit_dropped"], 0);
+  EXPECT_EQ(count_partitions(), 2 * (kWorkerCount - 1));
+}
+
+TEST_P(RoundRecoveryTest, LossOfTheOnlyHolderKeepsWhatIsMerged) {
+  submit_sort(/*input_replica_count=*/1, /*output_replica_count=*/2);
+  run_until_second_pass();
+  cluster_.restart_worker(kFaultyIndex);
+  run_until_event("round_truncated");
+  const pb::JobStatus status = expect_success(/*recovery_round_count=*/1);
+  EXPECT_EQ(cluster_.world.path_counts["range_truncated"], kWorkerCount - 1);
+  EXPECT_EQ(get_counter(status, "truncated_ranges_discarded"), 0);
+  EXPECT_GT(count_partitions(), kWorkerCount);
+}
+
+TEST_P(RoundRecoveryTest, TruncatedRangesAreDiscardedIfTheirRestsLackMembers) {
+  submit_sort(/*input_replica_count=*/1);
+  run_until_second_pass();
+  get_leader().set_node_draining(cluster_.get_worker(kFaultyIndex).name, true);
+  cluster_.restart_worker(kFaultyIndex);
+  run_until_event("round_truncated");
+  EXPECT_EQ(get_counter(expect_success(/*recovery_round_count=*/1), "truncated_ranges_discarded"), 1);
+  EXPECT_EQ(count_partitions(), kWorkerCount - 1);
+}
+
+TEST_P(RoundRecoveryTest, OnlyTheSlowMemberOffloadsAndOnlyOnce) {
+  submit_sort(/*input_replica_count=*/1);
+  cluster_.get_worker(kFaultyIndex).is_merge_slow = true;
+  run_until_all([](const pb::RoundProgress& progress) { return progress.phase() == pb::RoundProgress::exchange; });
+  if (GetParam()) cluster_.stop_leader(/*outage_seconds=*/0);
+  run_until_event("output_offloaded");
+  EXPECT_EQ(get_counter(expect_success(/*recovery_round_count=*/0), "output_offloaded"), 1);
+  const pb::Manifest manifest = get_leader().get_manifest("output");
+  EXPECT_NE(manifest.partitions(kFaultyIndex).files(0).replicas(0).worker(), cluster_.get_worker(kFaultyIndex).name);
+}
+
+}  // namespace
+}  // namespace pipesort::coordinator::simulation

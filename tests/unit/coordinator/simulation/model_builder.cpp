@@ -1,0 +1,169 @@
+#include "coordinator/simulation/model_builder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/simulation/model_worker.h"
+
+namespace pipesort::coordinator::simulation {
+namespace {
+
+using LimitKind = worker::MergeLimit::Kind;
+
+constexpr std::uint64_t kStripeRecordCount = 3;
+constexpr std::size_t kSortThreadCount = 2;
+
+}  // namespace
+
+ModelBuilder::ModelBuilder(ModelMember& member) : member_(member), is_slowest_(member.world.choose_percent(30)) {}
+
+bool ModelBuilder::advance() {
+  const Stage previous_stage = stage_;
+  World& world = member_.world;
+  if (stage_ <= Stage::kMerge) sort_batches();
+  if (limit_.kind == LimitKind::kOpen && world.choose_percent(70)) {
+    const std::string previous_key = std::exchange(limit_, member_.machine.get_merge_limit()).sort_key;
+    if (limit_.kind != LimitKind::kComplete && limit_.sort_key < previous_key) {
+      throw InvariantViolation("the merge limit has fallen");
+    }
+  }
+  if (stage_ == Stage::kBeforeMerge && member_.machine.can_start_merge() && world.choose_percent(70)) {
+    start_merge();
+  } else if (stage_ == Stage::kMerge) {
+    merge_records();
+  } else if (stage_ == Stage::kSync && world.choose_percent(20)) {
+    member_.machine.finish_merge(std::move(result_));
+    member_.has_running_merge = false;
+    stage_ = Stage::kFinished;
+  }
+  return stage_ != previous_stage;
+}
+
+void ModelBuilder::sort_batches() {
+  World& world = member_.world;
+  std::erase_if(batches_, [&](const Batch& batch) {
+    const bool is_sorted = world.choose_percent(60);
+    if (is_sorted) add_batch(batch);
+    return is_sorted;
+  });
+  if (batches_.size() == kSortThreadCount) return;
+  std::vector<ModelPage> pages = member_.exchange.receive(1 + world.choose(8));
+  if (!pages.empty()) batches_.push_back({member_.machine.start_batch(pages.size()), std::move(pages)});
+}
+
+void ModelBuilder::add_batch(const Batch& batch) {
+  for (const ModelPage& page : batch.pages) {
+    received_record_count_ += page.records.size();
+    for (const auto& [sort_key, record] : page.records) {
+      if (is_below_limit(sort_key)) {
+        ++member_.world.path_counts["record_below_limit_dropped"];
+      } else if (limit_.kind == LimitKind::kOpen) {
+        store_.emplace(sort_key, record);
+      }
+    }
+  }
+  member_.machine.finish_batch(batch.first_page_index);
+}
+
+bool ModelBuilder::is_below_limit(std::uint64_t sort_key) const {
+  return limit_.kind == LimitKind::kComplete || encode_sort_key(sort_key) < limit_.sort_key;
+}
+
+void ModelBuilder::start_merge() {
+  if (!member_.machine.start_merge()) {
+    member_.machine.finish_merge({});
+    stage_ = Stage::kFinished;
+    return;
+  }
+  stage_ = Stage::kMerge;
+  member_.has_running_merge = true;
+  const pb::KeyRange& range = member_.machine.get_update().ranges(static_cast<int>(member_.spec.member_index()));
+  const Records& input = member_.world.dataset_contents.at(member_.spec.input_dataset_id());
+  for (std::uint64_t ordinal = 0; ordinal < input.size(); ++ordinal) {
+    const std::uint64_t sort_key = get_sort_key(input[ordinal], ordinal);
+    if (contains_key(range, sort_key)) expected_output_.emplace_back(sort_key, input[ordinal]);
+  }
+  std::ranges::sort(expected_output_);
+}
+
+bool ModelBuilder::is_merge_held() const {
+  if (member_.worker.is_merge_slow && !member_.world.choose_percent(3)) return true;
+  if (!is_slowest_ || limit_.kind != LimitKind::kComplete || member_.machine.get_update().is_input_lost()) return false;
+  for (std::uint32_t index = 0; std::cmp_less(index, member_.spec.members_size()); ++index) {
+    const ModelMember* peer = member_.find_peer(index);
+    if (peer != nullptr && !member_.machine.is_lost(index) && !peer->exchange.get_status().is_sealed()) return true;
+  }
+  return false;
+}
+
+void ModelBuilder::merge_records() {
+  const auto can_output = [this] { return !store_.empty() && is_below_limit(store_.begin()->first); };
+  merge_seconds_ += kSubstepSeconds;
+  if (!can_output() && limit_.kind == LimitKind::kOpen) step_wait_seconds_ += kSubstepSeconds;
+  if (is_merge_held()) return;
+  for (std::size_t count = member_.world.choose(4); count > 0 && can_output(); --count) {
+    const auto& [sort_key, record] = output_.emplace_back(*store_.begin());
+    store_.erase(store_.begin());
+    if (output_.size() > expected_output_.size() || expected_output_[output_.size() - 1].first != sort_key) {
+      throw InvariantViolation("a merge has passed a record that had not arrived, or got one of another range");
+    }
+  }
+  if (can_output() || limit_.kind == LimitKind::kOpen) return;
+  if (output_.size() < expected_output_.size() && is_below_limit(expected_output_[output_.size()].first)) {
+    throw InvariantViolation("a merge has ended before all its records had arrived");
+  }
+  result_ = write_output();
+  member_.machine.start_sync();
+  stage_ = Stage::kSync;
+}
+
+pb::RoundResult ModelBuilder::write_output() {
+  pb::RoundResult result;
+  if (!output_.empty() && std::exchange(member_.worker.drops_record, false)) output_.erase(output_.begin());
+  if (output_.empty()) return result;
+  result.set_first_sort_key(encode_sort_key(output_.front().first));
+  result.set_last_sort_key(encode_sort_key(output_.back().first));
+
+  auto candidates = member_.machine.get_update().offload_candidates();
+  candidates.MergeFrom(member_.spec.output_candidates());
+  pb::Partition& partition = *result.mutable_partition();
+  partition.set_stripe_record_count(kStripeRecordCount);
+  record::Tally tally;
+  for (const auto& [sort_key, record] : output_) {
+    const auto file_index = static_cast<int>(tally.record_count / kStripeRecordCount % candidates.size());
+    if (file_index == partition.files_size()) partition.add_files()->set_id(member_.world.generate_id());
+    if (tally.record_count % kStripeRecordCount == 0) partition.add_stripe_file_indexes(file_index);
+    pb::DataFile& file = *partition.mutable_files(file_index);
+    file.set_record_count(file.record_count() + 1);
+    member_.world.file_contents[file.id()].push_back(record);
+    tally += get_record_tally(record, get_ordinal(sort_key));
+  }
+  *partition.mutable_tally() = tally.to_message();
+  for (int index = 0; index < partition.files_size(); ++index) {
+    write_replicas(candidates[index], *partition.mutable_files(index));
+  }
+  return result;
+}
+
+void ModelBuilder::write_replicas(const pb::OutputCandidate& candidate, pb::DataFile& file) const {
+  for (const pb::OutputTarget& target : candidate.targets()) {
+    ModelWorker& holder = member_.get_worker(target.member_index());
+    if (member_.machine.is_lost(target.member_index()) || !member_.can_reach(target.member_index()) ||
+        !holder.write_file(target.disk_index(), member_.spec.output_dataset_id(), file.id())) {
+      continue;
+    }
+    pb::Replica& replica = *file.add_replicas();
+    replica.set_worker(holder.name);
+    replica.set_disk_index(target.disk_index());
+  }
+  if (file.replicas().empty()) throw make_failure(pb::TaskFailure::transient, "no replica could be written");
+}
+
+void ModelBuilder::fill_progress(pb::RoundProgress& progress) const {
+  progress.set_received_record_count(received_record_count_);
+  progress.set_output_record_count(output_.size());
+  progress.set_merge_seconds(merge_seconds_);
+  progress.set_merge_input_wait_seconds(step_wait_seconds_);
+}
+
+}  // namespace pipesort::coordinator::simulation

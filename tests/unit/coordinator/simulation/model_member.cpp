@@ -1,0 +1,53 @@
+#include "coordinator/simulation/model_member.h"
+
+#include "coordinator/simulation/model_worker.h"
+
+namespace pipesort::coordinator::simulation {
+
+pb::TaskFailure make_failure(pb::TaskFailure::Cause cause, const std::string& message, std::uint64_t file_id) {
+  pb::TaskFailure failure;
+  failure.set_cause(cause);
+  failure.set_file_id(file_id);
+  failure.mutable_error()->set_code(1);
+  failure.mutable_error()->set_message(message);
+  return failure;
+}
+
+ModelMember::ModelMember(World& member_world, ModelWorker& member_worker, const pb::RoundSpec& round_spec)
+    : world(member_world),
+      worker(member_worker),
+      spec(round_spec),
+      input(spec),
+      machine(input, worker.disks.size(), /*chunk_record_count=*/1 + world.choose(3)),
+      exchange(world, spec, [this](std::uint32_t member_index) {
+        ModelMember* peer = find_peer(member_index);
+        return peer != nullptr ? &peer->exchange : nullptr;
+      }) {
+  for (const pb::RoundMember& member : spec.members()) workers.push_back(&world.get_worker(member.worker()));
+  while (disk_rates.size() < worker.disks.size()) disk_rates.push_back(world.choose_percent(25) ? 20 : 90);
+}
+
+bool ModelMember::can_reach(std::uint32_t member_index) const {
+  return world.can_communicate(worker, get_worker(member_index));
+}
+
+ModelMember* ModelMember::find_peer(std::uint32_t member_index) const {
+  return can_reach(member_index) ? get_worker(member_index).find_member(spec.round_id()) : nullptr;
+}
+
+TaggedRecords ModelMember::read_records(const pb::InputFile& file, std::uint64_t first_record,
+                                        std::uint64_t record_count) const {
+  if (!worker.can_read(file.replica().disk_index(), spec.input_dataset_id(), file.file_id())) {
+    throw make_failure(pb::TaskFailure::bad_replica, "the replica is unreadable", file.file_id());
+  }
+  TaggedRecords records;
+  const Records& content = world.file_contents.at(file.file_id());
+  for (std::uint64_t index = first_record; index < first_record + record_count; ++index) {
+    const std::uint64_t ordinal = file.stripe_first_ordinals(static_cast<int>(index / file.stripe_record_count())) +
+                                  index % file.stripe_record_count();
+    records.emplace_back(get_sort_key(content.at(index), ordinal), content[index]);
+  }
+  return records;
+}
+
+}  // namespace pipesort::coordinator::simulation
