@@ -41,6 +41,8 @@ def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--key", default="0:10")
     parser.add_argument("--input-replicas", type=int, default=1)
     parser.add_argument("--output-replicas", type=int, default=1)
+    parser.add_argument("--parity", action="store_true", help="protect the output by parity instead of replicas")
+    parser.add_argument("--input-parity", action="store_true", help="the same for the input")
     parser.add_argument("--exchange", choices=["direct", "two-hop", "deferred"], help="default: the planner's choice")
     parser.add_argument("--fault", choices=FAULTS, help="; ".join(f"{name}: {text}" for name, text in FAULTS.items()))
     parser.add_argument("--fault-seconds", type=float, default=0, help="time after submission; default: before")
@@ -79,12 +81,14 @@ def inject_fault(cluster: LocalCluster, profile: Profile, arguments: argparse.Na
 
 def generate_input(client: Client, profile: Profile, arguments: argparse.Namespace, seed: int) -> None:
     record_count = int(profile.input_bytes * arguments.nodes) // arguments.record_size
-    shape = ["--records", record_count, "--record-size", arguments.record_size, "--replicas", arguments.input_replicas]
+    shape = ["--records", record_count, "--record-size", arguments.record_size]
+    shape += ["--parity"] if arguments.input_parity else ["--replicas", arguments.input_replicas]
     client.run("generate", "input", *shape, "--distribution", arguments.distribution, "--seed", seed)
 
 
 def sort_input(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace) -> Document:
-    options = ["--key", arguments.key, "--replicas", arguments.output_replicas, "--json"]
+    options = ["--key", arguments.key, "--json"]
+    options += ["--parity"] if arguments.parity else ["--replicas", arguments.output_replicas]
     options += ["--exchange", arguments.exchange] if arguments.exchange else []
     if arguments.fault and not arguments.fault_seconds:
         inject_fault(cluster, profile, arguments)
@@ -153,6 +157,7 @@ def summarize(status: Document, profile: Profile, arguments: argparse.Namespace)
     summary |= {
         "disk_utilization": statistics.fmean(disk["busy_seconds"] for disk in disks) / seconds,
         "disk_bytes_per_input_byte": sum(disk["bytes_read"] + disk["bytes_written"] for disk in disks) / total_bytes,
+        "parity_bytes_per_byte": status["counters"].get("parity_bytes", 0) / total_bytes,
         "seeks_per_disk": statistics.fmean(disk["seek_count"] for disk in disks),
         "cpu_seconds_per_gb": sum(node["cpu_seconds"] for node in nodes) / (total_bytes / 1e9),
         "peak_rss_mib": max(node["peak_rss_bytes"] for node in nodes) / MIB,

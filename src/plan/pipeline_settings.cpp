@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <cmath>
 
+#include "plan/parity_settings.h"
 #include "sort/merge/run_store.h"
+#include "storage/parity_holder.h"
+#include "storage/striped_partition_writer.h"
 #include "util/error.h"
 
 namespace pipesort::plan {
@@ -56,7 +59,8 @@ std::size_t choose_request_bytes(const DiskSummary& disks, std::size_t usable_by
       static_cast<std::size_t>(std::sqrt(io_bytes * disks.seek_bytes / static_cast<double>(8 * disks.count)));
   const std::size_t max_bytes = std::min(32 * kMiB, usable_bytes / (11 * std::max<std::size_t>(disks.count, 4)));
   const std::size_t bytes = std::min(std::max(balanced_bytes, kMiB), max_bytes);
-  return std::max(round_up(shape.record_size, kIoAlignment), round_down(bytes, kRequestGranularity));
+  return std::max({round_up(shape.record_size, kIoAlignment), round_down(bytes, kRequestGranularity),
+                   storage::get_min_stripe_buffer_bytes(shape.parity_unit_bytes)});
 }
 
 // A partitioner keeps one open page per member, so pages shrink as the cluster grows. Small pages cost more CPU time.
@@ -76,6 +80,16 @@ std::size_t choose_held_page_count(std::size_t queue_count, std::size_t page_byt
 std::size_t choose_thread_count(double disk_rate, double thread_rate, std::size_t max_count) {
   return std::clamp<std::size_t>(static_cast<std::size_t>(std::ceil(disk_rate / thread_rate)), 1,
                                  std::max<std::size_t>(1, max_count));
+}
+
+// Returns the memory of the holder. It also gets what the records leave of `free_bytes`, because a larger window keeps
+// rows complete where merges are short, and so do not run at the same time.
+std::size_t choose_parity_rows(const RoundShape& shape, std::size_t arena_bytes, std::size_t free_bytes,
+                               PipelineSettings& settings) {
+  if (shape.parity_unit_bytes == 0) return 0;
+  const std::size_t spare_bytes = free_bytes - std::min(free_bytes, 2 * shape.bytes_per_member);
+  settings.parity_row_count = choose_holder_row_count(shape.parity_unit_bytes, arena_bytes, spare_bytes / 2);
+  return storage::get_holder_memory_bytes(shape.parity_unit_bytes, settings.parity_row_count);
 }
 
 }  // namespace
@@ -152,9 +166,11 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
                kIoAlignment);
   const std::size_t relay_bytes =
       (settings.relay_receive_page_count + settings.relay_held_page_count) * settings.page_bytes;
-  const std::size_t reserved_bytes =
+  std::size_t reserved_bytes =
       stage_bytes + relay_bytes + settings.peer_heap_bytes + settings.sort_heap_bytes + kServiceReserveBytes;
   const std::size_t min_run_memory_bytes = sort::get_min_run_store_bytes(format);
+  reserved_bytes += choose_parity_rows(
+      shape, arena_bytes, arena_bytes - std::min(arena_bytes, reserved_bytes + min_run_memory_bytes), settings);
   if (reserved_bytes + min_run_memory_bytes > arena_bytes) {
     throw RefusedError("memory={} bytes is too small for record_size={} on {} nodes; at least {} bytes are needed",
                        hardware.memory_bytes(), shape.record_size, shape.member_count,

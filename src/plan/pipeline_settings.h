@@ -28,6 +28,8 @@ struct RoundShape {
   // Input bytes divided by member_count.
   std::uint64_t bytes_per_member = 0;
   std::size_t output_replica_count = 1;
+  // Zero if the output has no parity.
+  std::size_t parity_unit_bytes = 0;
   // Of the member with the least.
   std::size_t min_memory_bytes = 0;
   // Present in a two-hop exchange.
@@ -70,6 +72,8 @@ struct PipelineSettings {
   // Writes that keep all disks busy.
   std::size_t queued_write_count = 0;
   std::size_t stripe_buffer_count = 0;
+  // Of the parity holder.
+  std::size_t parity_row_count = 0;
   std::size_t merge_thread_count = 0;
   // Memory of the exchange stages that the merge may add to run_memory_bytes.
   std::size_t merge_extra_bytes = 0;

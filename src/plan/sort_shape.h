@@ -12,6 +12,9 @@ struct SortShape {
   std::uint32_t record_size = 100;
   std::uint32_t input_replica_count = 1;
   std::uint32_t output_replica_count = 1;
+  bool has_output_parity = false;
+  // Parity bytes per output byte on the node that stores the most, which depends on the failure domains.
+  double output_parity_fraction = 0;
   pb::ExchangeRoute exchange_route = pb::ExchangeRoute::automatic;
   // A recovery round scans all records, but sorts only this part of them.
   double sorted_fraction = 1;

@@ -18,9 +18,9 @@ constexpr std::uint64_t kFixedOverheadBytes = 8 * kMiB;
 // Small jobs are not worth an exact split: any node may receive this much.
 constexpr double kMinRangeBytes = 8 * kMiB;
 
-// A record occupies a run or, after the merge, the local output. Peers add their replicas of about as many records.
+// A record occupies a run or, after the merge, the local output. Peers add their replicas or parity.
 double get_disk_bytes_per_record(const SortShape& shape) {
-  return (static_cast<double>(shape.record_size) * shape.output_replica_count + record::kOrdinalSize) *
+  return (shape.record_size * (shape.output_replica_count + shape.output_parity_fraction) + record::kOrdinalSize) *
          kFormatOverheadFactor;
 }
 

@@ -10,7 +10,6 @@
 #include "storage/parity_group_writer.h"
 #include "storage/parity_service.h"
 #include "util/buffer_pool.h"
-#include "util/random_id.h"
 #include "util/thread_group.h"
 #include "util/wait.h"
 
@@ -144,13 +143,8 @@ ReplicaTarget choose_target(const pb::ParityPlan& plan, std::uint32_t member_ind
           choose_parity_disk(disk_indexes, member_index, segment_index, parity_index)};
 }
 
-std::vector<Segment> create_segments(const StorageContext& context, const pb::ParityPlan& plan) {
-  const auto self =
-      std::ranges::find_if(plan.members(), [&](const auto& entry) { return context.is_local(entry.worker()); });
-  if (self == plan.members().end()) {
-    throw InvalidInputError("this worker is not a member of encoding_id={}", format_id(plan.encoding_id()));
-  }
-  const auto member_index = static_cast<std::uint32_t>(self - plan.members().begin());
+std::vector<Segment> create_segments(const StorageContext& context, const pb::ParityPlan& plan,
+                                     std::uint32_t member_index) {
   std::vector<Segment> segments(plan.segment_count());
   for (std::uint32_t index = 0; index < segments.size(); ++index) {
     const std::optional<HolderRole> role = ParityTopology(plan, index).get_role(member_index);
@@ -177,9 +171,10 @@ std::vector<std::size_t> list_column_counts(const std::vector<Segment>& segments
 // A unit gets its row before it gets a buffer, so that units that wait for a row never keep others from arriving.
 class ParityHolder::Encoder {
  public:
-  Encoder(const StorageContext& context, const pb::ParityPlan& plan, std::size_t row_count, const std::stop_token& stop)
+  Encoder(const StorageContext& context, const pb::ParityPlan& plan, std::uint32_t member_index, std::size_t row_count,
+          const std::stop_token& stop)
       : unit_bytes_(plan.unit_record_count() * plan.record_size()),
-        segments_(create_segments(context, plan)),
+        segments_(create_segments(context, plan, member_index)),
         window_(list_column_counts(segments_), count_open_rows(row_count), kMaxRowWait),
         row_pool_(create_pool(context, kMaxParityCount * row_count, stop)),
         receive_pool_(create_pool(context, count_receive_buffers(row_count), stop)) {
@@ -345,9 +340,11 @@ std::size_t count_holder_rows(std::size_t unit_bytes, std::size_t memory_bytes) 
 
 ParityHolder::ParityHolder(const StorageContext& context, ParityService& service, const pb::ParityPlan& plan,
                            std::size_t row_count, const std::stop_token& stop)
-    : service_(service),
-      encoding_id_(plan.encoding_id()),
-      encoder_(std::make_unique<Encoder>(context, plan, row_count, stop)) {
+    : service_(service), encoding_id_(plan.encoding_id()) {
+  const auto self =
+      std::ranges::find_if(plan.members(), [&](const auto& member) { return context.is_local(member.worker()); });
+  if (self == plan.members().end()) return;
+  encoder_ = std::make_unique<Encoder>(context, plan, self - plan.members().begin(), row_count, stop);
   service_.add_endpoint(encoding_id_, encoder_->get_mailbox());
 }
 

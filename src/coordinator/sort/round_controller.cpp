@@ -23,7 +23,8 @@ RoundController::RoundController(ResumableJobContext& context, const SortParamet
                on_change();
              }),
       range_selector_(parameters.shape, plan_),
-      fault_detector_(context, progress, members_) {}
+      fault_detector_(context, progress, members_),
+      parity_(context, progress, members_, on_change) {}
 
 void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission) {
   plan_.set_round_id(context_.generate_id());
@@ -31,6 +32,7 @@ void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, 
   plan_.set_predicted_merge_seconds(admission.prediction.seconds() - plan_.predicted_scan_seconds());
   pb::RoundSpec spec = make_round_spec(context_, parameters_, progress_, admission);
   spec.mutable_unfinished_ranges()->Add(unfinished_ranges.begin(), unfinished_ranges.end());
+  parity_.plan_parity(parameters_.shape, spec);
   if (const auto& group_indexes = spec.relay_group_indexes(); !group_indexes.empty()) {
     context_.add_event("two_hop_exchange", fmt::format("member_count={} exchange records through group_count={}",
                                                        group_indexes.size(), std::ranges::max(group_indexes) + 1));
@@ -47,6 +49,7 @@ void RoundController::handle_report(std::uint32_t index, const pb::TaskReport& r
     context_.add_event("relay_lost", fmt::format("the range of worker {} is redone", members_.get_name(index)));
   }
   members_.apply_report(index, report);
+  parity_.collect_if_due();
   if (has_ranges() || !report.has_sample()) return;
   range_selector_.add_summary(index, report.sample());
   if (range_selector_.has_all_summaries() && !fault_detector_.has_faulty_members()) select_ranges();
@@ -80,6 +83,7 @@ void RoundController::handle_tick() {
   } else {
     is_aborted_ = true;
   }
+  parity_.collect_if_due();
 }
 
 void RoundController::offload_output() {

@@ -5,6 +5,7 @@
 
 #include "coordinator/sort/fault_detector.h"
 #include "coordinator/sort/range_selector.h"
+#include "coordinator/sort/round_parity.h"
 #include "coordinator/sort/round_tasks.h"
 
 namespace pipesort::coordinator {
@@ -29,8 +30,8 @@ class RoundController {
   // The round ends before its ranges are chosen, because a member was lost or a relay would be overloaded.
   bool is_aborted() const { return is_aborted_ || needs_direct_exchange_; }
   bool needs_direct_exchange() const { return needs_direct_exchange_; }
-  // Every active member has reported its result.
-  bool is_finished() const { return has_ranges() && members_.has_all_results(); }
+  // Every active member has reported its result, and its parity.
+  bool is_finished() const { return has_ranges() && members_.has_all_results() && parity_.is_finished(); }
   bool has_ranges() const { return !plan_.ranges().empty(); }
   const RoundMembers& get_members() const { return members_; }
 
@@ -48,6 +49,7 @@ class RoundController {
   RoundTasks tasks_;
   RangeSelector range_selector_;
   FaultDetector fault_detector_;
+  RoundParity parity_;
   bool is_aborted_ = false;
   bool needs_direct_exchange_ = false;
 };

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <set>
 
+#include "coordinator/jobs/encoding_tasks.h"
 #include "net/transport/address.h"
 #include "plan/cost_model.h"
 #include "plan/space.h"
+#include "storage/parity/codec.h"
 #include "util/random_id.h"
 
 namespace pipesort::coordinator {
@@ -28,6 +30,13 @@ std::uint32_t resolve_replica_count(std::uint32_t requested_count, const pb::Dat
   return requested_count;
 }
 
+bool resolve_parity(const pb::SortRequest& request, const WorkerMap& workers, const pb::SortProgress& progress) {
+  if (progress.parity_unit_record_count() > 0 || progress.round_count() > 0)
+    return progress.parity_unit_record_count() > 0;
+  if (request.parity()) validate_parity_request(request.replica_count(), workers);
+  return request.parity();
+}
+
 pb::NodeHardware get_usable_hardware(const WorkerInfo& worker) {
   pb::NodeHardware hardware = worker.hardware;
   hardware.clear_disks();
@@ -38,14 +47,21 @@ pb::NodeHardware get_usable_hardware(const WorkerInfo& worker) {
   return hardware;
 }
 
-plan::SortShape limit_replica_counts(plan::SortShape shape, std::uint32_t node_count) {
+// Returns the shape with the replicas and the parity that `receivers` can have.
+plan::SortShape fit_protection(plan::SortShape shape, WorkerList receivers) {
+  const auto node_count = static_cast<std::uint32_t>(receivers.size());
   shape.input_replica_count = std::min(shape.input_replica_count, node_count);
   shape.output_replica_count = std::min(shape.output_replica_count, node_count);
+  if (!shape.has_output_parity) return shape;
+  std::vector<ParityNode> nodes;
+  for (const WorkerInfo* worker : receivers) nodes.push_back({worker, worker->list_writable_disks({}), 1});
+  shape.output_parity_fraction = std::ranges::max(estimate_parity_bytes(nodes));
   return shape;
 }
 
-plan::SpaceReservation compute_reservation(const plan::SortShape& shape, std::uint32_t node_count) {
-  return plan::compute_space_reservation(limit_replica_counts(shape, node_count), node_count, 1.0 / node_count);
+plan::SpaceReservation compute_reservation(const plan::SortShape& shape, WorkerList receivers) {
+  const auto node_count = static_cast<std::uint32_t>(receivers.size());
+  return plan::compute_space_reservation(fit_protection(shape, receivers), node_count, 1.0 / node_count);
 }
 
 std::vector<const WorkerInfo*> list_receivers(WorkerList candidates, const DiskIdSet& full_disks) {
@@ -74,15 +90,16 @@ std::size_t count_failure_domains(WorkerList workers) {
   return domains.size();
 }
 
-// Full disks may cost receivers, but not replicas.
+// Full disks may cost receivers, but not protection.
 DiskIdSet find_full_disks(const plan::SortShape& shape, WorkerList candidates, const SpaceLedger& ledger,
                           const std::string& job_id) {
   const std::size_t min_domain_count =
-      std::clamp<std::size_t>(shape.output_replica_count, 1, count_failure_domains(candidates));
+      std::clamp<std::size_t>(shape.has_output_parity ? storage::kMaxParityCount + 1 : shape.output_replica_count, 1,
+                              count_failure_domains(candidates));
   return ledger.find_full_disks(job_id, [&](const DiskIdSet& full_disks) -> std::optional<SpaceRequirement> {
     const std::vector<const WorkerInfo*> receivers = list_receivers(candidates, full_disks);
     if (count_failure_domains(receivers) < min_domain_count) return std::nullopt;
-    return spread_reservation(compute_reservation(shape, receivers.size()), receivers, full_disks);
+    return spread_reservation(compute_reservation(shape, receivers), receivers, full_disks);
   });
 }
 
@@ -114,19 +131,22 @@ bool may_replica_return(const WorkerMap& workers, const pb::Replica& replica) {
 
 }  // namespace
 
-SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestPointer input,
-                                       const WorkerMap& workers) {
+SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestPointer input, const WorkerMap& workers,
+                                       const pb::SortProgress& progress) {
   const pb::DatasetHeader& header = input->header();
+  const bool has_parity = resolve_parity(request, workers, progress);
   SortParameters parameters{.input = std::move(input), .key = request.key()};
   if (parameters.key.empty()) parameters.key.Add()->set_length(kDefaultKeyLength);
   const record::SortKeyFormat format(header.record_size(), parameters.key);
   parameters.files = storage::list_file_ordinals(*parameters.input);
   std::erase_if(parameters.files, [](const storage::FileOrdinals& entry) { return entry.file->record_count() == 0; });
-  parameters.shape = {.record_count = header.tally().record_count(),
-                      .record_size = static_cast<std::uint32_t>(format.get_record_size()),
-                      .input_replica_count = std::max(1U, header.replica_count()),
-                      .output_replica_count = resolve_replica_count(request.replica_count(), header, workers),
-                      .exchange_route = request.exchange_route()};
+  parameters.shape = {
+      .record_count = header.tally().record_count(),
+      .record_size = static_cast<std::uint32_t>(format.get_record_size()),
+      .input_replica_count = std::max(1U, header.replica_count()),
+      .output_replica_count = has_parity ? 1 : resolve_replica_count(request.replica_count(), header, workers),
+      .has_output_parity = has_parity,
+      .exchange_route = request.exchange_route()};
   return parameters;
 }
 
@@ -136,13 +156,13 @@ SortAdmission plan_admission(const plan::SortShape& requested_shape, WorkerList 
   unfinished_shape.record_count -= std::min(finished_record_count, requested_shape.record_count);
   SortAdmission admission{.full_disks = find_full_disks(unfinished_shape, candidates, ledger, job_id)};
   const std::vector<const WorkerInfo*> receivers = list_receivers(candidates, admission.full_disks);
-  plan::SortShape shape = limit_replica_counts(requested_shape, receivers.size());
+  plan::SortShape shape = fit_protection(requested_shape, receivers);
   if (finished_record_count > 0) {
     // A round without any unfinished record still has a range.
     shape.sorted_fraction = static_cast<double>(std::max<std::uint64_t>(1, unfinished_shape.record_count)) /
                             static_cast<double>(shape.record_count);
   }
-  const plan::SpaceReservation reservation = compute_reservation(shape, receivers.size());
+  const plan::SpaceReservation reservation = compute_reservation(shape, receivers);
   admission.requirement = spread_reservation(reservation, receivers, admission.full_disks);
 
   std::vector<pb::NodeHardware> nodes;

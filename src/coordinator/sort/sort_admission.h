@@ -8,6 +8,7 @@
 #include "coordinator/core/job.h"
 #include "coordinator/core/space_ledger.h"
 #include "plan/sort_shape.h"
+#include "proto/catalog.pb.h"
 #include "record/sort_key.h"
 #include "storage/manifest_layout.h"
 
@@ -23,8 +24,9 @@ struct SortParameters {
 };
 
 // Throws InvalidInputError if the key does not fit the records, or the request asks for more replicas than the known
-// workers have failure domains.
-SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestPointer input, const WorkerMap& workers);
+// workers have failure domains. A sort that has `progress` keeps its kind of protection.
+SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestPointer input, const WorkerMap& workers,
+                                       const pb::SortProgress& progress = {});
 
 // What a sort needs from the workers that receive its ranges.
 struct SortAdmission {

@@ -6,6 +6,7 @@
 #include "coordinator/sort/round_estimate.h"
 #include "coordinator/sort/sort_progress.h"
 #include "sort/partition/key_range.h"
+#include "storage/parity/codec.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -18,7 +19,8 @@ constexpr std::uint32_t kAbortedRoundsPerRound = 4;
 SortJob::SortJob(const pb::SortRequest& request, ResumableJobContext& context, pb::SortProgress progress)
     : context_(context),
       request_(request),
-      parameters_(resolve_sort_parameters(request, context.get_input(request.input()), context.get_workers())),
+      parameters_(
+          resolve_sort_parameters(request, context.get_input(request.input()), context.get_workers(), progress)),
       progress_(std::move(progress)) {}
 
 void SortJob::start() {
@@ -100,7 +102,7 @@ void SortJob::choose_next_step() {
   if (context_.get_membership().is_awaiting_workers()) return;
   // A worker that restarts with another disk list changes the placement.
   if (ManifestPointer input = context_.get_input(request_.input()); input != parameters_.input) {
-    parameters_ = resolve_sort_parameters(request_, std::move(input), context_.get_workers());
+    parameters_ = resolve_sort_parameters(request_, std::move(input), context_.get_workers(), progress_);
   }
   if (is_output_complete()) {
     wait_start_seconds_.reset();
@@ -186,12 +188,18 @@ void SortJob::start_round() {
 void SortJob::start_commit() {
   pb::Manifest manifest =
       prove_output(parameters_, progress_.finished_ranges(), record::Tally::from_message(progress_.input_tally()));
+  if (parameters_.shape.has_output_parity) {
+    manifest.mutable_header()->set_parity_count(storage::kMaxParityCount);
+    manifest.mutable_header()->set_parity_unit_record_count(progress_.parity_unit_record_count());
+    *manifest.mutable_parity_groups() = progress_.parity_groups();
+  }
   context_.reserve_space({});
   pre_commit_ = std::make_unique<PreCommit>(context_);
   pre_commit_->start(std::move(manifest), [this](PreCommitResult result) { handle_pre_commit(std::move(result)); });
 }
 
 void SortJob::handle_pre_commit(PreCommitResult result) {
+  *progress_.mutable_parity_groups() = result.manifest.parity_groups();
   if (result.lost_file_ids.empty()) {
     context_.publish(std::move(result.manifest));
     return;
@@ -215,6 +223,12 @@ void SortJob::fill_status(pb::JobStatus& status) const {
   const std::uint32_t started_count = progress_.round_count() + (round_ && !round_->has_ranges() ? 1 : 0);
   status.set_recovery_round_count(std::max(1U, started_count) - 1);
   fill_sort_progress(progress_, round_ ? &round_->get_members() : nullptr, parameters_.shape.record_count, status);
+  for (const pb::ParityGroup& group : progress_.parity_groups()) {
+    for (const pb::DataFile& file : group.files()) {
+      (*status.mutable_counters())["parity_bytes"] +=
+          file.replicas_size() * file.record_count() * parameters_.shape.record_size;
+    }
+  }
   if (round_ && round_start_seconds_) {
     status.set_remaining_seconds(estimate_remaining_seconds(progress_, round_->get_members(),
                                                             parameters_.shape.record_count,

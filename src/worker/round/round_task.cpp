@@ -1,5 +1,6 @@
 #include "worker/round/round_task.h"
 
+#include "storage/parity_holder.h"
 #include "util/thread_group.h"
 #include "worker/peer_memory.h"
 #include "worker/round/range_builder.h"
@@ -37,11 +38,14 @@ struct Pipeline {
   Pipeline(Round& round, const std::stop_token& stop)
       : heap_allowance(round.context.storage.arena->withhold(round.settings.sort_heap_bytes, stop)),
         exchange(*round.context.storage.transport, round.context.storage.arena, make_exchange_options(round), stop),
+        parity_holder(round.context.storage, *round.context.parity_service, round.spec.parity(),
+                      round.settings.parity_row_count, stop),
         scanner(round, exchange, stop),
         builder(round, exchange) {}
 
   Buffer heap_allowance;
   exchange::Exchange exchange;
+  storage::ParityHolder parity_holder;
   Scanner scanner;
   RangeBuilder builder;
 };
