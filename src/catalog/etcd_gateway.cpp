@@ -6,6 +6,7 @@
 #include <csignal>
 #include <sstream>
 
+#include "net/transport/host_resolver.h"
 #include "util/error.h"
 
 namespace pipesort::catalog {
@@ -66,7 +67,9 @@ EtcdGateway::EtcdGateway(const EtcdOptions& options, Seconds timeout)
   // OpenSSL writes to the socket without MSG_NOSIGNAL.
   std::signal(SIGPIPE, SIG_IGN);
   for (const net::Address& address : options.endpoints) {
-    endpoints_.push_back({net::format_address(address), create_client(address, options.credentials)});
+    endpoints_.push_back({net::format_address(address), address.host, create_client(address, options.credentials)});
+    // A failover to this member has no time for a slow lookup.
+    net::get_system_resolver().start_lookup(address.host);
   }
   set_timeout(timeout);
 }
@@ -106,7 +109,8 @@ Json EtcdGateway::post(const std::string& method, const Json& request) {
 
 Json EtcdGateway::post_to_endpoint(Endpoint& endpoint, const std::string& method, const std::string& body) {
   const auto send = [&endpoint](const std::string& name, const std::string& content) {
-    return parse_response(endpoint.client->Post("/v3/" + name, content, "application/json"),
+    const auto post_request = [&] { return endpoint.client->Post("/v3/" + name, content, "application/json"); };
+    return parse_response(net::send_to_resolved_host(*endpoint.client, endpoint.host, post_request),
                           fmt::format("etcd endpoint={} method={}", endpoint.address, name));
   };
   if (endpoint.request_count == 0)

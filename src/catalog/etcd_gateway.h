@@ -43,6 +43,7 @@ class EtcdGateway {
  private:
   struct Endpoint {
     std::string address;
+    std::string host;
     std::unique_ptr<httplib::SSLClient> client;
     // Zero until the member's version has been checked.
     std::size_t request_count = 0;

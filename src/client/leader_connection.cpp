@@ -2,6 +2,7 @@
 
 #include <httplib.h>
 
+#include "net/transport/host_resolver.h"
 #include "proto/common.pb.h"
 #include "util/error.h"
 #include "util/json.h"
@@ -94,7 +95,12 @@ LeaderConnection::Response LeaderConnection::send_once(const net::Address& addre
   http_request.path = request.path;
   http_request.body = request.json_body;
   http_request.set_header("Content-Type", "application/json");
-  httplib::Result result = client->send(http_request);
+  httplib::Result result(nullptr, httplib::Error::Unknown);
+  try {
+    result = net::send_to_resolved_host(*client, address.host, [&] { return client->send(http_request); });
+  } catch (const UnavailableError& error) {
+    return {.failure = error.what()};
+  }
   if (!result) return {.failure = describe_transport_error(result.error())};
   has_reached_coordinator_ = true;
   if (result->status == kHttpUnavailable) {

@@ -31,6 +31,10 @@ WorkerNode::WorkerNode(WorkerConfig config, TaskFactory factory, const std::stop
           std::move(factory), [this] { return measure_usage(disks_, transport_); },
           [this] { link_.request_heartbeat(); }) {
   exchange::accept_exchange_connections(transport_);
+  // A failover has no time for a slow lookup.
+  for (const std::string& address : config_.coordinators) {
+    net::get_system_resolver().start_lookup(net::parse_address(address).host);
+  }
   spdlog::info("worker_started incarnation={} address={}", format_id(incarnation_),
                net::format_address(transport_.get_listen_address()));
 }

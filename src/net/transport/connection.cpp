@@ -1,6 +1,7 @@
 #include "net/transport/connection.h"
 
 #include <asio/connect.hpp>
+#include <asio/steady_timer.hpp>
 
 #include "net/transport/failure_timer.h"
 #include "net/transport/socket_options.h"
@@ -14,6 +15,8 @@ using asio::ip::tcp;
 // After this many bytes, or transfers, a step yields to the other connections.
 constexpr std::size_t kMaxStepSize = 512 * kKiB;
 constexpr int kMaxStepTransferCount = 16;
+constexpr std::chrono::milliseconds kMinLookupPollInterval{1};
+constexpr std::chrono::milliseconds kMaxLookupPollInterval{50};
 
 }  // namespace
 
@@ -27,10 +30,10 @@ ConnectionContext::ConnectionContext(EventLoop& event_loop, TransportOptions tra
       transfer_pool(loop, options.cpu_count, options.transfer_pool_activation_load) {}
 
 struct Connection::Setup {
-  explicit Setup(asio::io_context& context) : resolver(context) {}
+  explicit Setup(asio::io_context& context) : lookup_timer(context) {}
 
   std::optional<FailureTimer> timer;
-  tcp::resolver resolver;
+  asio::steady_timer lookup_timer;
   std::optional<Handshake> handshake;
 };
 
@@ -55,16 +58,28 @@ void Connection::connect(const Address& address, const ServiceRequest& request) 
   request_ = request;
   peer_name_ = format_address(address);
   start_setup();
-  // Resolving starts a thread, which a numeric address does not need.
-  std::error_code parse_error;
-  const asio::ip::address numeric_address = asio::ip::make_address(address.host, parse_error);
-  if (!parse_error) return connect_to({tcp::endpoint(numeric_address, address.port)});
-  setup_->resolver.async_resolve(
-      address.host, std::to_string(address.port), tcp::resolver::numeric_service,
-      [this, self = shared_from_this()](std::error_code error, const tcp::resolver::results_type& results) {
-        if (error) return fail("resolve: " + error.message());
-        if (handler_) connect_to({results.begin(), results.end()});
-      });
+  connect_when_resolved(context_.options.resolver->start_lookup(address.host), address.port, kMinLookupPollInterval);
+}
+
+// It polls, because a lookup may outlive the event loop to which a callback would have to be posted.
+void Connection::connect_when_resolved(const HostLookup& lookup, std::uint16_t port,
+                                       std::chrono::milliseconds poll_interval) {
+  if (!lookup.is_ready()) {
+    setup_->lookup_timer.expires_after(poll_interval);
+    setup_->lookup_timer.async_wait([this, self = shared_from_this(), lookup, port, poll_interval](std::error_code) {
+      if (handler_) connect_when_resolved(lookup, port, std::min(2 * poll_interval, kMaxLookupPollInterval));
+    });
+    return;
+  }
+  try {
+    std::vector<tcp::endpoint> endpoints;
+    for (const std::string& address : lookup.wait_for_addresses()) {
+      endpoints.emplace_back(asio::ip::make_address(address), port);
+    }
+    connect_to(endpoints);
+  } catch (const UnavailableError& error) {
+    context_.loop.post([this, self = shared_from_this(), reason = std::string(error.what())] { fail(reason); });
+  }
 }
 
 void Connection::accept(tcp::socket socket, const tcp::endpoint& peer) {

@@ -7,6 +7,7 @@
 
 #include "net/security/credentials.h"
 #include "net/transport/address.h"
+#include "net/transport/host_resolver.h"
 #include "util/cpu_count.h"
 
 namespace pipesort::net {
@@ -25,6 +26,8 @@ struct TransportOptions {
   // uses this fraction of a CPU.
   std::size_t cpu_count = get_cpu_count();
   double transfer_pool_activation_load = 0.9;
+  // Must outlive the transport.
+  HostResolver* resolver = &get_system_resolver();
 };
 
 // Frame bytes since construction, without TCP and TLS overhead.
