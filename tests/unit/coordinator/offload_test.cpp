@@ -12,6 +12,7 @@ using testing::IsEmpty;
 std::vector<std::uint32_t> list_lagging_indexes(double elapsed_seconds,
                                                 const std::vector<std::pair<double, double>>& members) {
   std::vector<MergeProgress> merges;
+  merges.reserve(members.size());
   for (const auto& [fraction, active_seconds] : members) {
     merges.push_back({static_cast<std::uint32_t>(merges.size()), fraction, elapsed_seconds, active_seconds});
   }

@@ -58,7 +58,9 @@ void ModelScanner::read_disk(std::size_t disk_index) {
     return;
   }
   for (worker::OwnerRequest& request : sender_.take_steal_requests(disk_index)) {
-    request.request.set_disk_bytes_per_second(member_.disk_rates[disk_index]);
+    // An owner that has refused a thief may serve it in the next epoch, because rate estimates change.
+    request.request.set_disk_bytes_per_second(member_.disk_rates[disk_index] *
+                                              (member_.world.choose_percent(50) ? 0.01 : 10));
     calls_.push_back(
         {.disk_index = disk_index, .request = std::move(request), .contact_seconds = member_.world.seconds});
   }
