@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "storage/peer_client.h"
 #include "storage/peer_protocol.h"
-#include "storage/piece_read.h"
+#include "storage/piece_rebuild.h"
 #include "util/buffer_pool.h"
 #include "util/logging.h"
 #include "util/random_id.h"
@@ -16,13 +17,19 @@ namespace {
 
 // Memory is divided into at least this many buffers, so that several disks work at once.
 constexpr std::size_t kTargetBufferCount = 8;
+// A rebuilt piece takes a buffer for each column of its row.
+constexpr std::size_t kRebuildBufferCount = 32;
 // Each pending read of a small file holds a descriptor on its worker.
 constexpr std::size_t kMaxBufferCount = 64;
+constexpr const char* kParityAddress = "parity";
 
 // Cuts the part of `extents` that `options` selects at multiples of `block_record_count` in each file, so that
-// consecutive pieces share no checksum block and the disk reads them without a seek.
+// consecutive pieces share no checksum block and the disk reads them without a seek. In a dataset with parity, those
+// multiples count from the start of each unit.
 std::vector<Extent> list_pieces(const std::vector<Extent>& extents, const PartitionReader::Options& options,
                                 std::uint64_t block_record_count) {
+  const std::uint64_t unit_record_count =
+      options.parity ? options.parity->get_index().get_manifest().header().parity_unit_record_count() : UINT64_MAX;
   std::vector<Extent> pieces;
   std::uint64_t skip_count = options.first_record;
   std::uint64_t remaining_count = options.record_count;
@@ -31,8 +38,9 @@ std::vector<Extent> list_pieces(const std::vector<Extent>& extents, const Partit
     std::uint64_t record = extent.first_record + std::min(skip_count, extent.record_count);
     skip_count -= record - extent.first_record;
     while (record < end && remaining_count > 0) {
-      const std::uint64_t count =
-          std::min({end - record, remaining_count, block_record_count - record % block_record_count});
+      const std::uint64_t unit_offset = record % unit_record_count;
+      const std::uint64_t count = std::min({end - record, remaining_count, unit_record_count - unit_offset,
+                                            block_record_count - unit_offset % block_record_count});
       pieces.push_back({extent.file_index, record, count});
       record += count;
       remaining_count -= count;
@@ -46,8 +54,14 @@ std::vector<Extent> list_pieces(const std::vector<Extent>& extents, const Partit
 struct PartitionReader::State {
   struct Source {
     pb::Replica replica;
-    // Empty for the local replica.
+    // Empty for the local replica, and kParityAddress for rebuilding.
     std::string address;
+  };
+
+  // One of the two is set.
+  struct PendingPiece {
+    std::optional<PieceRead> read;
+    std::optional<PieceRebuild> rebuild;
   };
 
   struct FileSources {
@@ -55,6 +69,8 @@ struct PartitionReader::State {
     // In order of preference. A source that fails moves to the end.
     std::vector<Source> sources;
     std::optional<ReplicaReader> local_reader;
+    // The file in the parity index, if it is in a group.
+    const pb::DataFile* protected_file = nullptr;
   };
 
   void add_file(const pb::DataFile& file, const Options& options, const WorkerAddresses& addresses) {
@@ -68,6 +84,9 @@ struct PartitionReader::State {
         entry.sources.push_back({replica, addresses.at(replica.worker())});
       }
     }
+    if (!parity || parity->get_index().get_group_indexes(file.id()).empty()) return;
+    entry.protected_file = parity->get_index().find_file(file.id());
+    entry.sources.push_back({{}, kParityAddress});
   }
 
   // Throws UnavailableError if a piece has no replica on a live worker.
@@ -88,30 +107,38 @@ struct PartitionReader::State {
     // During a failover, fail_over() alone orders the sources of that file, so that each is tried.
     if (failure_count == 0 || piece.file_index != pieces[next_piece_index].file_index) {
       std::stable_partition(file.sources.begin(), file.sources.end(), [&](const Source& source) {
+        // A worker stays unreachable until a call succeeds, and rebuilding costs too much to go on without trying one.
+        if (file.protected_file != nullptr && !failed_addresses.contains(source.address)) return true;
         return source.address.empty() || !context.peers->is_unreachable(source.address);
       });
     }
     const Source& source = file.sources.front();
-    if (source.address.empty()) {
-      reads.emplace_back(file.local_reader->read(piece.first_record, piece.record_count, std::move(buffer)));
+    if (source.address == kParityAddress) {
+      const std::size_t record_size = file.info.record_size;
+      const FileRange range{file.protected_file, piece.first_record * record_size, piece.record_count * record_size};
+      reads.emplace_back().rebuild.emplace(*parity, range, std::move(buffer));
       return;
     }
-    pb::ReadFileRequest request;
-    request.set_dataset_id(file.info.dataset_id);
-    request.set_file_id(file.info.file_id);
-    request.set_record_size(file.info.record_size);
-    request.set_file_record_count(file.info.record_count);
-    *request.mutable_replica() = source.replica;
-    request.set_first_record(piece.first_record);
-    request.set_record_count(piece.record_count);
-    reads.emplace_back(context, source.address, request, std::move(buffer));
+    if (source.address.empty()) {
+      reads.emplace_back().read.emplace(
+          file.local_reader->read(piece.first_record, piece.record_count, std::move(buffer)));
+      return;
+    }
+    reads.emplace_back().read.emplace(
+        context, source.address, make_read_request(file.info, source.replica, piece.first_record, piece.record_count),
+        std::move(buffer));
   }
 
+  // Buffers are handed out in the order of the pieces, so the next piece never waits for a later one.
   void read_ahead() {
+    for (PendingPiece& pending : reads) {
+      if (pending.rebuild && !pending.rebuild->start_reads(*pool)) return;
+    }
     while (next_piece_index + reads.size() < pieces.size()) {
       Buffer buffer = pool->try_acquire();
       if (!buffer) return;
       start_next_read(std::move(buffer));
+      if (reads.back().rebuild && !reads.back().rebuild->start_reads(*pool)) return;
     }
   }
 
@@ -119,7 +146,9 @@ struct PartitionReader::State {
   void fail_over(const Error& error) {
     FileSources& file = files[pieces[next_piece_index].file_index];
     // It need not be the first source, because a later read may have changed their order.
-    const auto source = std::ranges::find(file.sources, reads.front().get_address(), &Source::address);
+    const std::string address = reads.front().read ? reads.front().read->get_address() : kParityAddress;
+    const auto source = std::ranges::find(file.sources, address, &Source::address);
+    failed_addresses.insert(address);
     // The later reads hold the buffers, and may be waiting for the same source.
     reads.clear();
     if (++failure_count > file.sources.size() || file.sources.size() == 1) throw;
@@ -128,6 +157,8 @@ struct PartitionReader::State {
   }
 
   StorageContext context;
+  std::shared_ptr<ParitySources> parity;
+  std::set<std::string> failed_addresses;
   std::vector<FileSources> files;
   std::vector<Extent> pieces;
   std::shared_ptr<BufferPool> pool;
@@ -136,7 +167,7 @@ struct PartitionReader::State {
   // may have failed long ago, on a source that has recovered.
   std::size_t failure_count = 0;
   // Of the pieces from next_piece_index on.
-  std::deque<PieceRead> reads;
+  std::deque<PendingPiece> reads;
 };
 
 pb::Partition make_single_file_partition(const pb::DataFile& file) {
@@ -149,16 +180,25 @@ PartitionReader::PartitionReader(const StorageContext& context, const Options& o
                                  const WorkerAddresses& addresses, const std::stop_token& stop)
     : state_(std::make_unique<State>()) {
   state_->context = context;
+  state_->parity = options.parity;
   for (const pb::DataFile& file : partition.files()) state_->add_file(file, options, addresses);
-  const std::size_t max_piece_size = std::min(options.memory_bytes / kTargetBufferCount, kMaxTransferSize);
+  const bool is_degraded = std::ranges::any_of(state_->files, [](const State::FileSources& file) {
+    return file.protected_file != nullptr && file.sources.size() == 1;
+  });
+  const std::size_t max_piece_size =
+      std::min(options.memory_bytes / (is_degraded ? kRebuildBufferCount : kTargetBufferCount),
+               options.parity ? kMaxRebuildSize : kMaxTransferSize);
   state_->pieces =
       list_pieces(list_extents(partition), options, choose_aligned_record_count(options.record_size, max_piece_size));
   if (state_->pieces.empty()) return;
   state_->check_sources(partition);
-  const Extent& largest_piece = *std::ranges::max_element(state_->pieces, {}, &Extent::record_count);
-  const std::size_t buffer_size = get_read_capacity(largest_piece.record_count * options.record_size);
-  const std::size_t buffer_count =
-      std::clamp<std::size_t>(std::min(options.memory_bytes / buffer_size, state_->pieces.size()), 2, kMaxBufferCount);
+  const std::size_t piece_size =
+      std::ranges::max(state_->pieces, {}, &Extent::record_count).record_count * options.record_size;
+  const std::size_t buffer_size = options.parity ? get_rebuild_capacity(piece_size) : get_read_capacity(piece_size);
+  const std::size_t useful_count = state_->pieces.size() * (options.parity ? kMaxColumnCount : 1);
+  // The caller holds one buffer, the next piece one, and a column that is added to it one.
+  const std::size_t buffer_count = std::clamp<std::size_t>(std::min(options.memory_bytes / buffer_size, useful_count),
+                                                           options.parity ? 3 : 2, kMaxBufferCount);
   state_->pool = std::make_shared<BufferPool>(context.arena, buffer_size, buffer_count, stop);
   state_->read_ahead();
 }
@@ -171,7 +211,9 @@ Buffer PartitionReader::read_next(const std::stop_token& stop) {
     if (state.reads.empty()) state.start_next_read(state.pool->acquire(stop));
     state.read_ahead();
     try {
-      Buffer buffer = state.reads.front().wait(stop);
+      State::PendingPiece& pending = state.reads.front();
+      Buffer buffer = pending.read ? pending.read->wait(stop) : pending.rebuild->advance(*state.pool, stop);
+      if (!buffer) continue;
       state.reads.pop_front();
       ++state.next_piece_index;
       state.failure_count = 0;

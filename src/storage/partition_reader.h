@@ -9,11 +9,14 @@
 
 namespace pipesort::storage {
 
+class ParitySources;
+
 // Returns a partition that consists of `file`, for reading one file.
 pb::Partition make_single_file_partition(const pb::DataFile& file);
 
 // Reads a record range of a partition in order, with checksums verified and with read-ahead across disks and workers.
-// It prefers a local replica, and fails over to the others. Not thread-safe.
+// It prefers a local replica, fails over to the others, and rebuilds from parity what none of them delivers. Not
+// thread-safe.
 class PartitionReader {
  public:
   struct Options {
@@ -22,8 +25,10 @@ class PartitionReader {
     // The range to read, clamped to the partition.
     std::uint64_t first_record = 0;
     std::uint64_t record_count = std::numeric_limits<std::uint64_t>::max();
-    // Taken from the arena until the reader and its buffers are destroyed. Raised to two records if it is smaller.
+    // Taken from the arena until the reader and its buffers are destroyed. Raised to a few records if it is smaller.
     std::size_t memory_bytes = 32 * kMiB;
+    // Null unless the dataset has parity groups.
+    std::shared_ptr<ParitySources> parity;
   };
 
   // Replicas on workers that are neither local nor in `addresses` are skipped, so an empty map means local reads only.

@@ -9,6 +9,19 @@
 
 namespace pipesort::storage {
 
+pb::ReadFileRequest make_read_request(const DataFileInfo& file, const pb::Replica& replica, std::uint64_t first_record,
+                                      std::uint64_t record_count) {
+  pb::ReadFileRequest request;
+  request.set_dataset_id(file.dataset_id);
+  request.set_file_id(file.file_id);
+  request.set_record_size(file.record_size);
+  request.set_file_record_count(file.record_count);
+  *request.mutable_replica() = replica;
+  request.set_first_record(first_record);
+  request.set_record_count(record_count);
+  return request;
+}
+
 PieceRead::PieceRead(const StorageContext& context, const std::string& address, const pb::ReadFileRequest& request,
                      Buffer buffer)
     : address_(address), expected_size_(request.record_count() * request.record_size()) {

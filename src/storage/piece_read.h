@@ -9,6 +9,9 @@
 
 namespace pipesort::storage {
 
+pb::ReadFileRequest make_read_request(const DataFileInfo& file, const pb::Replica& replica, std::uint64_t first_record,
+                                      std::uint64_t record_count);
+
 // A pending read of consecutive records from a local or a remote replica. Destruction cancels it. Not thread-safe.
 class PieceRead {
  public:

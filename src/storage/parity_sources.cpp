@@ -1,0 +1,84 @@
+#include "storage/parity_sources.h"
+
+#include <algorithm>
+
+#include "storage/parity/codec.h"
+#include "storage/peer_client.h"
+
+namespace pipesort::storage {
+
+static_assert(kCellSize == kChecksumBlockSize, "the checksums of a file's blocks serve as those of its cells");
+
+ParitySources::ParitySources(StorageContext context, std::shared_ptr<const pb::Manifest> manifest,
+                             WorkerAddresses addresses)
+    : context_(std::move(context)), index_(std::move(manifest)), addresses_(std::move(addresses)) {}
+
+FileRange ParitySources::locate(const pb::ParityGroup& group, int column_index, int row_index, std::uint64_t offset,
+                                std::size_t size) const {
+  const std::uint64_t unit_size = index_.get_unit_size();
+  const std::uint64_t record_size = index_.get_manifest().header().record_size();
+  if (column_index >= group.columns_size()) {
+    const pb::DataFile& file = group.files(column_index - group.columns_size());
+    const FileRange range{&file, row_index * get_parity_size(unit_size) + get_parity_size(offset),
+                          get_parity_size(size)};
+    return range.offset + range.size <= file.record_count() * record_size ? range : FileRange{.size = range.size};
+  }
+  const pb::ParityColumn& column = group.columns(column_index);
+  const auto file_number = static_cast<int>(column.file_numbers(row_index));
+  if (file_number == 0) return {};
+  const pb::DataFile* file = index_.find_file(column.file_ids(file_number - 1));
+  if (file == nullptr) return {.size = size};
+  const std::uint64_t unit_offset = column.unit_indexes(row_index) * unit_size;
+  const std::uint64_t stored_size = std::min(unit_size, file->record_count() * record_size - unit_offset);
+  return {file, unit_offset + offset, std::min<std::uint64_t>(size, stored_size - std::min(stored_size, offset))};
+}
+
+std::vector<const pb::Replica*> ParitySources::list_replicas(const pb::DataFile* file) const {
+  if (file == nullptr) return {};
+  std::vector<const pb::Replica*> replicas;
+  for (const pb::Replica& replica : file->replicas()) {
+    if (context_.is_local(replica.worker()) || addresses_.contains(replica.worker())) replicas.push_back(&replica);
+  }
+  std::ranges::stable_partition(replicas, [&](const pb::Replica* replica) { return !is_suspect(*replica); });
+  return replicas;
+}
+
+bool ParitySources::is_suspect(const pb::Replica& replica) const {
+  if (!context_.is_local(replica.worker()) && context_.peers->is_unreachable(addresses_.at(replica.worker())))
+    return true;
+  const std::lock_guard lock(mutex_);
+  return suspect_replicas_.contains(&replica);
+}
+
+void ParitySources::set_suspect(const pb::Replica& replica, bool is_suspect) {
+  const std::lock_guard lock(mutex_);
+  if (is_suspect) {
+    suspect_replicas_.insert(&replica);
+  } else {
+    suspect_replicas_.erase(&replica);
+  }
+}
+
+// Cells are not whole records, so each file is read as one of single bytes.
+std::unique_ptr<PieceRead> ParitySources::start_read(const FileRange& range, const pb::Replica& replica,
+                                                     Buffer buffer) {
+  const pb::DatasetHeader& header = index_.get_manifest().header();
+  const DataFileInfo file{header.dataset_id(), range.file->id(), 1, range.file->record_count() * header.record_size()};
+  if (!context_.is_local(replica.worker())) {
+    return std::make_unique<PieceRead>(context_, addresses_.at(replica.worker()),
+                                       make_read_request(file, replica, range.offset, range.size), std::move(buffer));
+  }
+  const ReplicaReader reader = [&] {
+    const std::lock_guard lock(mutex_);
+    return local_readers_.try_emplace(&replica, *context_.store, file, replica).first->second;
+  }();
+  return std::make_unique<PieceRead>(reader.read(range.offset, range.size, std::move(buffer)));
+}
+
+std::shared_ptr<ParitySources> create_parity_sources(const StorageContext& context, const pb::Manifest& manifest,
+                                                     const WorkerAddresses& addresses) {
+  if (manifest.parity_groups().empty()) return nullptr;
+  return std::make_shared<ParitySources>(context, std::make_shared<pb::Manifest>(manifest), addresses);
+}
+
+}  // namespace pipesort::storage

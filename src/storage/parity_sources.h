@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+
+#include "storage/parity/index.h"
+#include "storage/piece_read.h"
+
+namespace pipesort::storage {
+
+// Bytes of a data file or a parity file.
+struct FileRange {
+  // Null for a file of an abandoned range.
+  const pb::DataFile* file = nullptr;
+  std::uint64_t offset = 0;
+  std::size_t size = 0;
+};
+
+// Reads the files of a dataset's parity groups, wherever they are. Thread-safe.
+class ParitySources {
+ public:
+  // Replicas on workers that are neither local nor in `addresses` are skipped. Throws like ParityIndex.
+  ParitySources(StorageContext context, std::shared_ptr<const pb::Manifest> manifest, WorkerAddresses addresses);
+
+  const ParityIndex& get_index() const { return index_; }
+
+  // Returns what a column has of the `size` bytes at `offset` in a row; `offset` is a multiple of kCellSize. For a
+  // parity file, whose column index follows those of the data, that is whole parity cells. An empty result counts as
+  // zeros.
+  FileRange locate(const pb::ParityGroup& group, int column_index, int row_index, std::uint64_t offset,
+                   std::size_t size) const;
+
+  // Returns the replicas on live workers, suspect ones last. `file` may be null.
+  std::vector<const pb::Replica*> list_replicas(const pb::DataFile* file) const;
+
+  // Returns whether the latest read of the replica failed, or the latest call of its worker.
+  bool is_suspect(const pb::Replica& replica) const;
+  void set_suspect(const pb::Replica& replica, bool is_suspect);
+
+  // `replica` is from list_replicas(), and `buffer` needs get_read_capacity(range.size).
+  std::unique_ptr<PieceRead> start_read(const FileRange& range, const pb::Replica& replica, Buffer buffer);
+
+ private:
+  const StorageContext context_;
+  const ParityIndex index_;
+  const WorkerAddresses addresses_;
+  mutable std::mutex mutex_;
+  std::set<const pb::Replica*> suspect_replicas_;
+  std::map<const pb::Replica*, ReplicaReader> local_readers_;
+};
+
+// Returns null if `manifest` has no parity group.
+std::shared_ptr<ParitySources> create_parity_sources(const StorageContext& context, const pb::Manifest& manifest,
+                                                     const WorkerAddresses& addresses);
+
+}  // namespace pipesort::storage
