@@ -377,6 +377,21 @@ components:
       properties:
         header: {$ref: "#/components/schemas/DatasetHeader"}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
+        parity_groups: {type: array, items: {$ref: "#/components/schemas/ParityGroup"}}
+    ParityGroup:
+      description: "Rows of a Reed-Solomon code that share their parity files; see storage-format.md."
+      type: object
+      additionalProperties: false
+      properties:
+        columns: {type: array, items: {$ref: "#/components/schemas/ParityColumn"}}
+        files: {type: array, items: {$ref: "#/components/schemas/DataFile"}}
+    ParityColumn:
+      type: object
+      additionalProperties: false
+      properties:
+        file_ids: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        file_numbers: {type: array, items: {type: integer, minimum: 0}}
+        unit_indexes: {type: array, items: {type: integer, minimum: 0}}
     DatasetLayout:
       description: "A manifest for other programs: hosts and paths in place of worker names and file IDs."
       type: object
@@ -583,6 +598,11 @@ components:
         partition_count: {type: integer, minimum: 0}
         created_unix_ms: {type: integer, format: int64}
         dataset_id: {$ref: "#/components/schemas/Id"}
+        parity_count: {type: integer, minimum: 0, description: "Zero if the dataset has only replicas."}
+        tolerated_loss_count:
+          type: integer
+          minimum: 0
+          description: "The number of further failure domains that can be lost without losing a record."
     DatasetHeader:
       type: object
       additionalProperties: false
@@ -601,6 +621,8 @@ components:
         replica_count: {type: integer, minimum: 0}
         created_unix_ms: {type: integer, format: int64}
         job_id: {type: string}
+        parity_count: {type: integer, minimum: 0}
+        parity_unit_record_count: {type: integer, format: int64, minimum: 0}
     Partition:
       description: "An ordered list of extents. In a sorted dataset it is one sort-key range."
       type: object

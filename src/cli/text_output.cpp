@@ -160,11 +160,13 @@ std::string format_job_list(const pb::JobList& list) {
 }
 
 std::string format_dataset_list(const pb::DatasetList& list) {
-  std::vector<TableRow> rows = {{"NAME", "HEALTH", "RECORDS", "SIZE", "KEY", "REPLICAS", "PARTITIONS", "CREATED"}};
+  std::vector<TableRow> rows = {
+      {"NAME", "HEALTH", "RECORDS", "SIZE", "KEY", "REPLICAS", "PARITY", "SURVIVES", "PARTITIONS", "CREATED"}};
   for (const pb::DatasetStatus& dataset : list.datasets()) {
     rows.push_back({dataset.name(), pb::DatasetStatus::Health_Name(dataset.health()),
                     std::to_string(dataset.record_count()), format_size(dataset.record_count() * dataset.record_size()),
                     format_key(dataset.key()), std::to_string(dataset.replica_count()),
+                    std::to_string(dataset.parity_count()), std::to_string(dataset.tolerated_loss_count()),
                     std::to_string(dataset.partition_count()), format_time(dataset.created_unix_ms())});
   }
   return format_table(rows);

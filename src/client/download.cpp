@@ -11,6 +11,7 @@
 #include "client/reorder_buffer.h"
 #include "client/transfer.h"
 #include "storage/manifest_layout.h"
+#include "storage/parity_sources.h"
 #include "storage/partition_reader.h"
 #include "util/logging.h"
 
@@ -226,8 +227,12 @@ class Downloader {
   std::unique_ptr<storage::PartitionReader> create_reader(const pb::Partition& partition, std::uint64_t first_record,
                                                           std::uint64_t record_count, std::size_t memory_bytes,
                                                           const std::stop_token& stop) const {
-    const storage::PartitionReader::Options options{manifest_.header().dataset_id(), manifest_.header().record_size(),
-                                                    first_record, record_count, memory_bytes};
+    const storage::PartitionReader::Options options{manifest_.header().dataset_id(),
+                                                    manifest_.header().record_size(),
+                                                    first_record,
+                                                    record_count,
+                                                    memory_bytes,
+                                                    parity_};
     return std::make_unique<storage::PartitionReader>(transfer_.get_context(), options, partition,
                                                       lease_.worker_addresses(), stop);
   }
@@ -236,6 +241,8 @@ class Downloader {
   const pb::ReadLease& lease_;
   const pb::Manifest& manifest_;
   const DownloadOutput& output_;
+  const std::shared_ptr<storage::ParitySources> parity_ =
+      storage::create_parity_sources(transfer_.get_context(), manifest_, lease_.worker_addresses());
   std::vector<RecordRange> ranges_;
   // Where each range starts in the output, and then the output's size.
   std::vector<std::uint64_t> output_offsets_{0};

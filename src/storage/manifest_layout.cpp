@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "util/error.h"
 #include "util/random_id.h"
@@ -42,6 +43,23 @@ std::vector<Extent> list_stripes(const pb::Partition& partition) {
 }
 
 }  // namespace
+
+std::vector<pb::DataFile*> list_files(pb::Manifest& manifest) {
+  std::vector<pb::DataFile*> files;
+  for (const pb::DataFile* file : list_files(std::as_const(manifest))) files.push_back(const_cast<pb::DataFile*>(file));
+  return files;
+}
+
+std::vector<const pb::DataFile*> list_files(const pb::Manifest& manifest) {
+  std::vector<const pb::DataFile*> files;
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const pb::DataFile& file : partition.files()) files.push_back(&file);
+  }
+  for (const pb::ParityGroup& group : manifest.parity_groups()) {
+    for (const pb::DataFile& file : group.files()) files.push_back(&file);
+  }
+  return files;
+}
 
 std::uint64_t count_records(const pb::Partition& partition) {
   std::uint64_t record_count = 0;

@@ -9,6 +9,9 @@
 
 namespace pipesort::storage {
 
+// Version 1 has no parity groups, and is read as it is.
+inline constexpr std::uint32_t kManifestFormatVersion = 2;
+
 // Managed files have one checksum per block of this size.
 inline constexpr std::size_t kChecksumBlockSize = 16 * kKiB;
 
@@ -31,6 +34,10 @@ struct FileOrdinals {
   std::uint64_t stripe_record_count = 0;
   std::vector<std::uint64_t> stripe_first_ordinals;
 };
+
+// Returns the data files of all partitions in order, and then the parity files.
+std::vector<pb::DataFile*> list_files(pb::Manifest& manifest);
+std::vector<const pb::DataFile*> list_files(const pb::Manifest& manifest);
 
 // Returns the sum of the record counts of the partition's files.
 std::uint64_t count_records(const pb::Partition& partition);

@@ -2,19 +2,25 @@
 
 #include <algorithm>
 
+#include "coordinator/core/protection.h"
 #include "record/tally.h"
+#include "storage/manifest_layout.h"
 
 namespace pipesort::coordinator {
 namespace {
 
+// A failover alone must not make datasets look unavailable.
+bool is_replica_present(const Membership& membership, std::uint64_t file_id, const pb::Replica& replica) {
+  return is_replica_usable(membership.get_workers(), file_id, replica) || membership.is_awaited(replica.worker());
+}
+
 void add_file_condition(const pb::DataFile& file, std::uint32_t replica_count, std::uint32_t domain_count,
-                        const Membership& membership, DatasetCondition& condition) {
+                        const Membership& membership, const Protection& protection, DatasetCondition& condition) {
   const WorkerMap& workers = membership.get_workers();
   std::uint32_t staying_count = 0;
   std::vector<std::string> draining_workers;
   for (const pb::Replica& replica : file.replicas()) {
-    // A failover alone must not make datasets look unavailable.
-    if (!is_replica_usable(workers, file.id(), replica) && !membership.is_awaited(replica.worker())) continue;
+    if (!is_replica_present(membership, file.id(), replica)) continue;
     if (workers.at(replica.worker()).is_draining) {
       draining_workers.push_back(replica.worker());
     } else {
@@ -24,7 +30,7 @@ void add_file_condition(const pb::DataFile& file, std::uint32_t replica_count, s
   if (staying_count >= replica_count) return;
   condition.needed_draining_workers.insert(draining_workers.begin(), draining_workers.end());
   const std::size_t usable_count = staying_count + draining_workers.size();
-  if (usable_count == 0) {
+  if (usable_count == 0 && !protection.can_rebuild(file.id())) {
     condition.health = pb::DatasetStatus::unavailable;
     return;
   }
@@ -32,19 +38,39 @@ void add_file_condition(const pb::DataFile& file, std::uint32_t replica_count, s
   if (staying_count < domain_count) condition.is_repairable = true;
 }
 
+void add_parity_condition(const storage::ParityIndex& index, const Membership& membership,
+                          DatasetCondition& condition) {
+  const pb::DatasetHeader& header = index.get_manifest().header();
+  const WorkerMap& workers = membership.get_workers();
+  if (std::cmp_less(condition.tolerance, header.parity_count())) condition.health = pb::DatasetStatus::degraded;
+  std::set<std::string> draining_workers;
+  const Protection staying(index, workers, [&](std::uint64_t file_id, const pb::Replica& replica) {
+    if (!is_replica_present(membership, file_id, replica)) return false;
+    if (workers.at(replica.worker()).is_draining) draining_workers.insert(replica.worker());
+    return !workers.at(replica.worker()).is_draining;
+  });
+  if (staying.get_dataset_tolerance() >= get_reachable_tolerance(header, workers)) return;
+  condition.is_repairable |= count_writable_failure_domains(workers) > 0;
+  condition.needed_draining_workers.merge(draining_workers);
+}
+
 }  // namespace
 
 void Dataset::set_manifest(pb::Manifest manifest) {
-  manifest_ = std::make_shared<const pb::Manifest>(std::move(manifest));
-  files_.clear();
+  if (manifest.header().format_version() > storage::kManifestFormatVersion) {
+    throw CorruptionError("dataset {} has format_version={}, but this program supports up to format_version={}",
+                          manifest.header().name(), manifest.header().format_version(),
+                          storage::kManifestFormatVersion);
+  }
+  auto pointer = std::make_shared<const pb::Manifest>(std::move(manifest));
+  parity_index_ = std::make_shared<const storage::ParityIndex>(pointer);
+  manifest_ = std::move(pointer);
+  files_ = storage::list_files(*manifest_);
   replicas_by_worker_.clear();
   condition_version_ = 0;
-  for (const pb::Partition& partition : manifest_->partitions()) {
-    for (const pb::DataFile& file : partition.files()) {
-      files_.push_back(&file);
-      for (const pb::Replica& replica : file.replicas()) {
-        replicas_by_worker_[replica.worker()].push_back({file.id(), &replica});
-      }
+  for (const pb::DataFile* file : files_) {
+    for (const pb::Replica& replica : file->replicas()) {
+      replicas_by_worker_[replica.worker()].push_back({file->id(), &replica});
     }
   }
   std::ranges::sort(files_, {}, &pb::DataFile::id);
@@ -67,12 +93,17 @@ const DatasetCondition& Dataset::get_condition(const Membership& membership) con
   condition_ = {};
   const std::uint32_t domain_count = count_writable_failure_domains(membership.get_workers());
   const std::uint32_t replica_count = std::max(1U, get_header().replica_count());
+  const Protection protection(*parity_index_, membership.get_workers(),
+                              std::bind_front(is_replica_present, std::cref(membership)));
+  condition_.tolerance = protection.get_dataset_tolerance();
   for (const pb::Partition& partition : manifest_->partitions()) {
     for (const pb::DataFile& file : partition.files()) {
       if (file.record_count() == 0) continue;
-      add_file_condition(file, replica_count, domain_count, membership, condition_);
+      add_file_condition(file, replica_count, domain_count, membership, protection, condition_);
     }
   }
+  if (get_header().parity_count() > 0 && condition_.tolerance >= 0)
+    add_parity_condition(*parity_index_, membership, condition_);
   return condition_;
 }
 
@@ -87,6 +118,8 @@ pb::DatasetStatus Dataset::get_status(const Membership& membership) const {
   if (header.has_checksum()) status.set_checksum(record::Tally::from_message(header.tally()).format_checksum());
   *status.mutable_key() = header.key();
   status.set_replica_count(header.replica_count());
+  status.set_parity_count(header.parity_count());
+  status.set_tolerated_loss_count(std::max(0, get_condition(membership).tolerance));
   status.set_partition_count(manifest_->partitions_size());
   status.set_created_unix_ms(header.created_unix_ms());
   return status;

@@ -7,12 +7,15 @@
 
 #include "coordinator/core/job.h"
 #include "coordinator/core/membership.h"
+#include "storage/parity/index.h"
 
 namespace pipesort::coordinator {
 
 struct DatasetCondition {
   pb::DatasetStatus::Health health = pb::DatasetStatus::healthy;
-  // Some file has a usable replica, and fewer replicas outside draining workers than the live workers could hold.
+  // The number of further failure domains that the dataset survives the loss of, or -1 if it is unavailable.
+  int tolerance = 0;
+  // Some readable file has fewer replicas or less parity outside draining workers than the live workers could hold.
   bool is_repairable = false;
   // Draining workers with a replica that has not been replaced yet.
   std::set<std::string> needed_draining_workers;
@@ -28,6 +31,7 @@ class Dataset {
 
   explicit Dataset(pb::Manifest manifest) { set_manifest(std::move(manifest)); }
 
+  // Throws CorruptionError if its version is unknown or a parity group is malformed.
   void set_manifest(pb::Manifest manifest);
   const ManifestPointer& get_manifest() const { return manifest_; }
   const pb::DatasetHeader& get_header() const { return manifest_->header(); }
@@ -43,6 +47,7 @@ class Dataset {
 
  private:
   ManifestPointer manifest_;
+  std::shared_ptr<const storage::ParityIndex> parity_index_;
   // By ascending ID.
   std::vector<const pb::DataFile*> files_;
   std::map<std::string, std::vector<HeldReplica>> replicas_by_worker_;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "storage/manifest_layout.h"
 #include "util/random_id.h"
 
 namespace pipesort::coordinator {
@@ -54,7 +55,10 @@ void DatasetRegistry::stage_publication(pb::Manifest manifest) {
 void DatasetRegistry::stage_placement(pb::Manifest manifest) {
   const std::shared_ptr<Dataset>& dataset = datasets_.at(manifest.header().dataset_id());
   const Dataset previous = *dataset;
+  // A dataset that was published without groups gets its unit size with the first ones.
+  const std::uint64_t unit_record_count = manifest.header().parity_unit_record_count();
   *manifest.mutable_header() = previous.get_header();
+  manifest.mutable_header()->set_parity_unit_record_count(unit_record_count);
   manifest.mutable_header()->set_placement_version(previous.get_header().placement_version() + 1);
   dataset->set_manifest(std::move(manifest));
   for (const auto& entry : membership_.get_workers()) {
@@ -125,12 +129,10 @@ void DatasetRegistry::stage_surplus_deletions() {
 
 void DatasetRegistry::stage_disk_indexes(Dataset& dataset, const Inventory& inventory) {
   pb::Manifest manifest = *dataset.get_manifest();
-  for (pb::Partition& partition : *manifest.mutable_partitions()) {
-    for (pb::DataFile& file : *partition.mutable_files()) {
-      for (pb::Replica& replica : *file.mutable_replicas()) {
-        if (replica.worker() != inventory.get_worker()) continue;
-        replica.set_disk_index(inventory.find_disk_index(file.id(), replica).value_or(replica.disk_index()));
-      }
+  for (pb::DataFile* file : storage::list_files(manifest)) {
+    for (pb::Replica& replica : *file->mutable_replicas()) {
+      if (replica.worker() != inventory.get_worker()) continue;
+      replica.set_disk_index(inventory.find_disk_index(file->id(), replica).value_or(replica.disk_index()));
     }
   }
   manifest.mutable_header()->set_placement_version(manifest.header().placement_version() + 1);

@@ -24,7 +24,7 @@ void DatasetScan::scan_pending_segments() {
   std::erase_if(pending, [&](const pb::Segment& segment) { return results_.contains(segment.index()); });
   const WorkerMap& workers = context_.get_workers();
   TaskSpecs specs;
-  for (const auto& [worker, segments] : assign_segments(manifest_->header(), std::move(pending), workers)) {
+  for (const auto& [worker, segments] : assign_segments(manifest_, std::move(pending), workers)) {
     pb::DatasetTaskSpec& spec = get_or_add_spec(specs, worker, manifest_->header());
     *spec.mutable_scan()->mutable_key() = key_;
     add_segments(spec, *spec.mutable_scan()->mutable_segments(), segments, workers);

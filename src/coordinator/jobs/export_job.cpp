@@ -25,7 +25,7 @@ class ExportJob final : public Job {
   }
 
   void start() override {
-    assignment_ = assign_segments(dataset_->header(), list_segments(*dataset_), context_.get_workers());
+    assignment_ = assign_segments(dataset_, list_segments(*dataset_), context_.get_workers());
     participants_ = list_live_workers(context_.get_workers());
     run_step("prepare", make_specs(pb::ExportTask::prepare), [this](const TaskOutcomes&) { write_files(); });
   }

@@ -7,22 +7,6 @@
 
 namespace pipesort::coordinator {
 
-std::vector<pb::DataFile*> list_files(pb::Manifest& manifest) {
-  std::vector<pb::DataFile*> files;
-  for (pb::Partition& partition : *manifest.mutable_partitions()) {
-    for (pb::DataFile& file : *partition.mutable_files()) files.push_back(&file);
-  }
-  return files;
-}
-
-std::vector<const pb::DataFile*> list_files(const pb::Manifest& manifest) {
-  std::vector<const pb::DataFile*> files;
-  for (const pb::Partition& partition : manifest.partitions()) {
-    for (const pb::DataFile& file : partition.files()) files.push_back(&file);
-  }
-  return files;
-}
-
 std::vector<pb::Replica> list_usable_replicas(const WorkerMap& workers, const pb::DataFile& file) {
   std::vector<pb::Replica> replicas;
   for (const pb::Replica& replica : file.replicas()) {

@@ -5,13 +5,12 @@
 
 #include "coordinator/core/cluster_view.h"
 #include "proto/dataset_tasks.pb.h"
+#include "storage/manifest_layout.h"
 
 // The files of a manifest, and the replicas from which they can be read.
 namespace pipesort::coordinator {
 
-// Returns the files of all partitions in order.
-std::vector<pb::DataFile*> list_files(pb::Manifest& manifest);
-std::vector<const pb::DataFile*> list_files(const pb::Manifest& manifest);
+using storage::list_files;
 
 // Returns the usable replicas of `file`, in the manifest's order.
 std::vector<pb::Replica> list_usable_replicas(const WorkerMap& workers, const pb::DataFile& file);

@@ -1,16 +1,19 @@
 #include <algorithm>
+#include <utility>
 
+#include "coordinator/core/protection.h"
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/file_replicas.h"
 #include "coordinator/jobs/job_support.h"
-#include "coordinator/jobs/replica_tasks.h"
+#include "coordinator/jobs/parity_tasks.h"
 #include "coordinator/jobs/retry_budget.h"
 
 namespace pipesort::coordinator {
 namespace {
 
-// Restores the replica count of one dataset after another, and moves replicas off draining workers. A replica leaves
-// the manifest only when its file has enough others, so that a worker that returns can still contribute its copy.
+// Restores the replicas or the parity of one dataset after another, and moves replicas off draining workers. A replica
+// leaves the manifest only when its file has enough others, so that a worker that returns can still contribute its
+// copy.
 class RepairJob final : public Job {
  public:
   RepairJob(const pb::RepairRequest& request, JobContext& context)
@@ -33,6 +36,7 @@ class RepairJob final : public Job {
     for (; dataset_index_ < datasets_.size(); ++dataset_index_) {
       manifest_ = *datasets_[dataset_index_];
       attempt_count_ = 0;
+      is_parity_scrub_due_ = should_scrub_;
       avoided_workers_.clear();
       failure_ = "too few failure domains accept data";
       if (confirm_replicas(should_scrub_)) return;
@@ -59,14 +63,16 @@ class RepairJob final : public Job {
   }
 
   void copy_replicas() {
-    CopyPlan plan = plan_copies(manifest_, context_.get_workers(), DrainPolicy::kVacate, avoided_workers_);
+    const WorkerMap& workers = context_.get_workers();
+    CopyPlan plan = has_parity() ? plan_rebuilds(make_index(), workers, avoided_workers_)
+                                 : plan_copies(manifest_, workers, DrainPolicy::kVacate, avoided_workers_);
     if (!plan.space_shortage.empty()) failure_ = plan.space_shortage;
-    if (plan.specs.empty()) return finish_dataset();
+    if (plan.specs.empty()) return restore_parity();
     try {
       context_.reserve_space(plan.space);
     } catch (const InsufficientSpaceError& error) {
       failure_ = error.what();
-      return finish_dataset();
+      return restore_parity();
     }
     context_.set_phase("replicate");
     copy_byte_count_ = plan.byte_count;
@@ -84,7 +90,44 @@ class RepairJob final : public Job {
     avoided_workers_ = copies.failed_workers;
     if (!copies.failure.empty()) failure_ = copies.failure;
     // A second confirmation finds the bad sources behind failed copies.
-    if (++attempt_count_ == kMaxAttemptCount || !confirm_replicas(/*should_scrub=*/false)) finish_dataset();
+    if (++attempt_count_ == kMaxAttemptCount || !confirm_replicas(/*should_scrub=*/false)) restore_parity();
+  }
+
+  bool has_parity() const { return manifest_.header().parity_count() > 0; }
+  storage::ParityIndex make_index() const { return storage::ParityIndex(std::make_shared<pb::Manifest>(manifest_)); }
+
+  // Counts no replica on a draining worker.
+  int get_tolerance() const {
+    const WorkerMap& workers = context_.get_workers();
+    const auto is_staying = [&](std::uint64_t file_id, const pb::Replica& replica) {
+      return is_replica_usable(workers, file_id, replica) && !workers.at(replica.worker()).is_draining;
+    };
+    return Protection(make_index(), workers, is_staying).get_dataset_tolerance();
+  }
+
+  void restore_parity() {
+    if (has_parity() && std::exchange(is_parity_scrub_due_, false)) return scrub_parity();
+    finish_dataset();
+  }
+
+  void scrub_parity() {
+    ScrubPlan plan = plan_parity_scrubs(make_index(), context_.get_workers());
+    context_.set_phase("check");
+    copy_byte_count_ = plan.byte_count;
+    tasks_.run(std::move(plan.specs), [this](const TaskOutcomes& outcomes) {
+      const storage::ParityIndex index = make_index();
+      for (const ReplicaFailure& failure : list_replica_failures(outcomes)) {
+        context_.add_event("wrong_parity_found", failure.message);
+        for (const pb::Replica& replica : index.find_file(failure.file_id)->replicas()) {
+          context_.mark_replica_bad(replica.worker(), failure.file_id);
+        }
+      }
+      if (const std::string failure = describe_first_failure(outcomes); !failure.empty()) {
+        add_problem(
+            fmt::format("the parity of dataset {} could not be checked: {}", manifest_.header().name(), failure));
+      }
+      restore_parity();
+    });
   }
 
   // Removes the unusable and draining replicas of the files that have enough others.
@@ -118,16 +161,29 @@ class RepairJob final : public Job {
   }
 
   void record_remaining_damage() {
-    std::vector<pb::DataFile*> files = list_files(manifest_);
-    std::erase_if(files, [&](const pb::DataFile* file) { return !is_degraded(*file); });
-    if (files.empty()) return;
-    const auto unavailable = std::ranges::find_if(
-        files, [&](const pb::DataFile* file) { return list_usable_replicas(context_.get_workers(), *file).empty(); });
-    problems_.push_back(
-        fmt::format("dataset {} has file_count={} files with fewer than replica_count={} replicas: {}",
-                    manifest_.header().name(), files.size(), manifest_.header().replica_count(),
-                    unavailable == files.end() ? failure_ : describe_file(**unavailable) + " has no usable replica"));
-    context_.add_event("repair_incomplete", problems_.back());
+    const pb::DatasetHeader& header = manifest_.header();
+    const storage::ParityIndex index = make_index();
+    const Protection protection(index, context_.get_workers());
+    std::size_t degraded_count = 0;
+    std::string cause = failure_;
+    for (const pb::Partition& partition : manifest_.partitions()) {
+      for (const pb::DataFile& file : partition.files()) {
+        degraded_count += is_degraded(file) ? 1 : 0;
+        if (protection.get_file_tolerance(file) < 0) cause = describe_file(file) + " has no usable replica";
+      }
+    }
+    if (degraded_count > 0) {
+      add_problem(fmt::format("dataset {} has file_count={} files with fewer than replica_count={} replicas: {}",
+                              header.name(), degraded_count, header.replica_count(), cause));
+    } else if (has_parity() && std::cmp_less(get_tolerance(), header.parity_count())) {
+      add_problem(fmt::format("dataset {} has tolerated_loss_count={}, but parity_count={}: {}", header.name(),
+                              get_tolerance(), header.parity_count(), cause));
+    }
+  }
+
+  void add_problem(std::string description) {
+    context_.add_event("repair_incomplete", description);
+    problems_.push_back(std::move(description));
   }
 
   JobContext& context_;
@@ -140,6 +196,7 @@ class RepairJob final : public Job {
   std::size_t dataset_index_ = 0;
   pb::Manifest manifest_;
   int attempt_count_ = 0;
+  bool is_parity_scrub_due_ = false;
   std::set<std::string> avoided_workers_;
   // The reason to report if replicas remain missing.
   std::string failure_;

@@ -14,44 +14,27 @@ namespace {
 class TargetChooser {
  public:
   TargetChooser(const WorkerMap& workers, const std::set<std::string>& avoided_workers)
-      : workers_(workers), placements_{make_placement(workers, avoided_workers), make_placement(workers)} {}
+      : space_(workers), placements_{make_placement(workers, avoided_workers), make_placement(workers)} {}
 
   // Returns nothing if no disk outside `used_domains` has room. If there is such a disk, it then sets `shortage`.
   std::optional<pb::Replica> choose_target(const CopySource& source, const std::vector<std::string>& used_domains,
                                            std::string& shortage) {
-    std::optional<DiskId> full_disk;
     for (ReplicaPlacement& placement : placements_) {
       const auto location = placement.place_additional_replica(source, used_domains, [&](DiskLocation candidate) {
-        const DiskId disk{placement.get_nodes()[candidate.node_index].name, candidate.disk_index};
-        const bool has_room = get_planned_bytes(disk) + source.byte_count < get_status(disk).available_bytes();
-        if (!has_room) full_disk = disk;
-        return has_room;
+        return space_.has_room({placement.get_nodes()[candidate.node_index].name, candidate.disk_index},
+                               source.byte_count);
       });
       if (!location) continue;
       pb::Replica target = make_replica(placement, *location);
-      get_planned_bytes({target.worker(), target.disk_index()}) += source.byte_count;
+      space_.add_file({target.worker(), target.disk_index()}, source.byte_count);
       return target;
     }
-    if (full_disk) {
-      shortage = fmt::format(
-          "not enough disk space for a replica in another failure domain, as on worker {} disk {} ({}): "
-          "required_bytes={} available_bytes={}",
-          full_disk->first, full_disk->second, get_status(*full_disk).directory(),
-          get_planned_bytes(*full_disk) + source.byte_count, get_status(*full_disk).available_bytes());
-    }
+    if (std::string description = space_.describe_shortage(); !description.empty()) shortage = std::move(description);
     return std::nullopt;
   }
 
  private:
-  const pb::DiskStatus& get_status(const DiskId& disk) const { return workers_.at(disk.first).disks[disk.second]; }
-
-  std::uint64_t& get_planned_bytes(const DiskId& disk) {
-    return planned_bytes_[{workers_.at(disk.first).host, get_status(disk).file_system_id()}];
-  }
-
-  const WorkerMap& workers_;
-  // By host and file system ID.
-  std::map<std::pair<std::string, std::uint64_t>, std::uint64_t> planned_bytes_;
+  PlannedSpace space_;
   // In order of preference.
   std::array<ReplicaPlacement, 2> placements_;
 };
@@ -93,6 +76,31 @@ std::vector<PendingCopy> schedule_copies(const std::vector<const pb::DataFile*>&
 }
 
 }  // namespace
+
+bool PlannedSpace::has_room(const DiskId& disk, std::uint64_t byte_count) {
+  const std::uint64_t required_bytes = get_planned_bytes(disk) + byte_count;
+  if (required_bytes < get_status(disk).available_bytes()) return true;
+  shortage_.emplace(disk, required_bytes);
+  return false;
+}
+
+void PlannedSpace::add_file(const DiskId& disk, std::uint64_t byte_count) {
+  get_planned_bytes(disk) += byte_count;
+  shortage_.reset();
+}
+
+std::string PlannedSpace::describe_shortage() const {
+  if (!shortage_) return {};
+  const auto& [disk, required_bytes] = *shortage_;
+  return fmt::format(
+      "not enough disk space for a replica in another failure domain, as on worker {} disk {} ({}): "
+      "required_bytes={} available_bytes={}",
+      disk.first, disk.second, get_status(disk).directory(), required_bytes, get_status(disk).available_bytes());
+}
+
+std::uint64_t& PlannedSpace::get_planned_bytes(const DiskId& disk) {
+  return planned_bytes_[{workers_.at(disk.first).host, get_status(disk).file_system_id()}];
+}
 
 TaskSpecs plan_confirmations(const pb::Manifest& manifest, const WorkerMap& workers, bool scrub) {
   TaskSpecs specs;
@@ -179,16 +187,17 @@ CopyResult apply_copies(pb::Manifest& manifest, const TaskOutcomes& outcomes) {
       }
     }
     for (const pb::CopyTask::File& copy : outcome.spec.copy().files()) {
+      const std::string& target = copy.target_worker().empty() ? worker : copy.target_worker();
       if (!copied_file_ids.contains(copy.source().id())) {
-        result.failed_workers.insert(worker);
+        result.failed_workers.insert({worker, target});
         continue;
       }
       pb::DataFile& file = *files_by_id.at(copy.source().id());
-      remove_replicas(file, [&](const pb::Replica& replica) { return replica.worker() == worker; });
+      remove_replicas(file, [&](const pb::Replica& replica) { return replica.worker() == target; });
       pb::Replica& replica = *file.add_replicas();
-      replica.set_worker(worker);
+      replica.set_worker(target);
       replica.set_disk_index(copy.disk_index());
-      result.new_replicas.emplace_back(worker, file.id());
+      result.new_replicas.emplace_back(target, file.id());
     }
   }
   return result;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -27,6 +28,28 @@ std::vector<ReplicaFailure> list_replica_failures(const TaskOutcomes& outcomes);
 
 // Returns the failure domains of the usable replicas of `file` that count under `policy`.
 std::vector<std::string> list_holder_domains(const pb::DataFile& file, const WorkerMap& workers, DrainPolicy policy);
+
+// The bytes that one plan adds to each file system.
+class PlannedSpace {
+ public:
+  explicit PlannedSpace(const WorkerMap& workers) : workers_(workers) {}
+
+  bool has_room(const DiskId& disk, std::uint64_t byte_count);
+  void add_file(const DiskId& disk, std::uint64_t byte_count);
+
+  // Describes a disk without room that was tried after the latest add_file(). Empty if there is none.
+  std::string describe_shortage() const;
+
+ private:
+  const pb::DiskStatus& get_status(const DiskId& disk) const { return workers_.at(disk.first).disks[disk.second]; }
+  std::uint64_t& get_planned_bytes(const DiskId& disk);
+
+  const WorkerMap& workers_;
+  // By host and file system ID.
+  std::map<std::pair<std::string, std::uint64_t>, std::uint64_t> planned_bytes_;
+  // With the required bytes.
+  std::optional<std::pair<DiskId, std::uint64_t>> shortage_;
+};
 
 struct CopyPlan {
   TaskSpecs specs;

@@ -2,34 +2,55 @@
 
 #include <algorithm>
 
+#include "coordinator/core/protection.h"
 #include "coordinator/jobs/file_replicas.h"
-#include "coordinator/jobs/replica_tasks.h"
+#include "coordinator/jobs/parity_tasks.h"
 #include "coordinator/jobs/retry_budget.h"
+#include "coordinator/jobs/worker_selection.h"
 
 namespace pipesort::coordinator {
 namespace {
 
-void validate_availability(const pb::DatasetHeader& header, const std::vector<const pb::DataFile*>& files,
-                           const WorkerMap& workers) {
-  const auto is_unavailable = [&](const pb::DataFile* file) { return list_usable_replicas(workers, *file).empty(); };
-  const auto first = std::ranges::find_if(files, is_unavailable);
-  if (first == files.end()) return;
-  throw Error(ErrorCode::kFailed,
-              "dataset {} has file_count={} files whose replicas are all corrupt, missing or on workers that are down, "
-              "among them {}",
-              header.name(), std::ranges::count_if(files, is_unavailable), describe_file(**first));
+// Returns the IDs of the files that have no usable replica. Throws Error unless parity can rebuild them.
+std::set<std::uint64_t> list_lost_files(const storage::ParityIndex& index, const std::vector<pb::Segment>& segments,
+                                        const WorkerMap& workers) {
+  const Protection protection(index, workers);
+  std::set<std::uint64_t> file_ids;
+  std::vector<const pb::DataFile*> unavailable_files;
+  for (const pb::Segment& segment : segments) {
+    for (const pb::DataFile& file : segment.content().files()) {
+      if (!list_usable_replicas(workers, file).empty()) continue;
+      file_ids.insert(file.id());
+      if (!protection.can_rebuild(file.id())) unavailable_files.push_back(&file);
+    }
+  }
+  if (unavailable_files.empty()) return file_ids;
+  const pb::DatasetHeader& header = index.get_manifest().header();
+  throw Error(
+      ErrorCode::kFailed,
+      "dataset {} has file_count={} files whose replicas are all corrupt, missing or on workers that are down{}, "
+      "among them {}",
+      header.name(), unavailable_files.size(), header.parity_count() > 0 ? ", and that parity cannot rebuild" : "",
+      describe_file(*unavailable_files.front()));
 }
 
-// Returns the worker that holds most of the records of `content`. Ties go to the first replica.
-std::string choose_reader(const pb::Partition& content) {
+// Returns the worker that holds most of the records of `content`. Ties go to the first replica. Without any replica it
+// is the live worker that has rebuilt the fewest records so far.
+std::string choose_reader(const pb::Partition& content, const WorkerMap& workers,
+                          std::map<std::string, std::uint64_t>& rebuilt_counts) {
+  std::string reader;
   std::map<std::string, std::uint64_t> record_counts;
   for (const pb::DataFile& file : content.files()) {
     for (const pb::Replica& replica : file.replicas()) record_counts[replica.worker()] += file.record_count();
+    if (reader.empty() && !file.replicas().empty()) reader = file.replicas(0).worker();
   }
-  std::string reader = content.files(0).replicas(0).worker();
   for (const auto& [worker, record_count] : record_counts) {
     if (record_count > record_counts.at(reader)) reader = worker;
   }
+  if (!reader.empty()) return reader;
+  reader =
+      std::ranges::min(list_live_workers(workers), {}, [&](const std::string& name) { return rebuilt_counts[name]; });
+  rebuilt_counts[reader] += storage::count_records(content);
   return reader;
 }
 
@@ -59,24 +80,35 @@ std::vector<pb::Segment> list_segments(const pb::Manifest& manifest) {
   return segments;
 }
 
-std::map<std::string, std::vector<pb::Segment>> assign_segments(const pb::DatasetHeader& header,
+std::map<std::string, std::vector<pb::Segment>> assign_segments(const ManifestPointer& manifest,
                                                                 std::vector<pb::Segment> segments,
                                                                 const WorkerMap& workers) {
+  const storage::ParityIndex index(manifest);
+  const std::set<std::uint64_t> lost_file_ids = list_lost_files(index, segments, workers);
   std::vector<const pb::DataFile*> files;
   for (const pb::Segment& segment : segments) {
-    for (const pb::DataFile& file : segment.content().files()) files.push_back(&file);
+    for (const pb::DataFile& file : segment.content().files()) {
+      if (!lost_file_ids.contains(file.id())) files.push_back(&file);
+    }
   }
-  validate_availability(header, files, workers);
   const std::vector<std::vector<pb::Replica>> replica_lists = order_read_replicas(workers, files);
 
   std::map<std::string, std::vector<pb::Segment>> assignment;
+  std::map<std::string, std::uint64_t> rebuilt_counts;
   auto replicas = replica_lists.begin();
   for (pb::Segment& segment : segments) {
+    std::vector<std::uint64_t> rebuilt_file_ids;
     for (pb::DataFile& file : *segment.mutable_content()->mutable_files()) {
-      file.mutable_replicas()->Assign(replicas->begin(), replicas->end());
-      ++replicas;
+      if (lost_file_ids.contains(file.id())) {
+        file.clear_replicas();
+        rebuilt_file_ids.push_back(file.id());
+      } else {
+        file.mutable_replicas()->Assign(replicas->begin(), replicas->end());
+        ++replicas;
+      }
     }
-    const std::string reader = choose_reader(segment.content());
+    if (!rebuilt_file_ids.empty()) *segment.mutable_parity_sources() = index.extract_sources(rebuilt_file_ids);
+    const std::string reader = choose_reader(segment.content(), workers, rebuilt_counts);
     const auto is_remote = [&](const pb::Replica& replica) { return replica.worker() != reader; };
     for (pb::DataFile& file : *segment.mutable_content()->mutable_files()) {
       if (!std::ranges::all_of(file.replicas(), is_remote)) remove_replicas(file, is_remote);
@@ -91,6 +123,7 @@ void add_segments(pb::DatasetTaskSpec& spec, google::protobuf::RepeatedPtrField<
   for (const pb::Segment& segment : segments) {
     *destination.Add() = segment;
     for (const pb::DataFile& file : segment.content().files()) add_holder_addresses(spec, workers, file);
+    add_source_addresses(spec, workers, segment.parity_sources());
   }
 }
 

@@ -16,9 +16,9 @@ namespace pipesort::coordinator {
 std::vector<pb::Segment> list_segments(const pb::Manifest& manifest);
 
 // Returns, by worker, the segments that it should read. A file that the worker holds lists only that replica, so that a
-// bad replica fails the task and gets recorded instead of being hidden by failover. Throws Error if a file has no
-// usable replica.
-std::map<std::string, std::vector<pb::Segment>> assign_segments(const pb::DatasetHeader& header,
+// bad replica fails the task and gets recorded instead of being hidden by failover. A file without a usable replica
+// lists none, and is rebuilt from parity. Throws Error if that is impossible.
+std::map<std::string, std::vector<pb::Segment>> assign_segments(const ManifestPointer& manifest,
                                                                 std::vector<pb::Segment> segments,
                                                                 const WorkerMap& workers);
 

@@ -5,11 +5,11 @@
 
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/sort/sort_job.h"
+#include "storage/manifest_layout.h"
 
 namespace pipesort::coordinator {
 namespace {
 
-constexpr std::uint32_t kManifestFormatVersion = 1;
 constexpr int kMaxEventCount = 100;
 // Below this progress, the time so far says little about the remaining time.
 constexpr double kMinExtrapolatedProgress = 0.02;
@@ -274,7 +274,7 @@ void JobRunner::publish(pb::Manifest manifest) {
   const RequestNames names = get_request_names(get_request());
   check_output_name(cluster_.datasets, names);
   pb::DatasetHeader& header = *manifest.mutable_header();
-  header.set_format_version(kManifestFormatVersion);
+  header.set_format_version(storage::kManifestFormatVersion);
   header.set_name(names.output);
   header.set_dataset_id(record_.output_dataset_id());
   header.set_created_unix_ms(term_.environment.get_unix_ms());

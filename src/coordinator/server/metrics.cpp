@@ -104,7 +104,10 @@ void add_dataset_metrics(const pb::DatasetList& datasets, std::vector<prometheus
   SnapshotMetric(families, "datasets", "Published datasets.")
       .add_counts("health", pb::DatasetStatus::Health_descriptor(), datasets.datasets(), &pb::DatasetStatus::health);
   const SnapshotMetric unhealthy(families, "dataset_unhealthy", "1 for each dataset that is degraded or unavailable.");
+  const SnapshotMetric tolerated_losses(families, "dataset_tolerated_losses",
+                                        "Further failure domains that each dataset survives the loss of.");
   for (const pb::DatasetStatus& dataset : datasets.datasets()) {
+    tolerated_losses.add({{"dataset", dataset.name()}}, dataset.tolerated_loss_count());
     if (dataset.health() == pb::DatasetStatus::healthy) continue;
     unhealthy.add({{"dataset", dataset.name()}, {"health", pb::DatasetStatus::Health_Name(dataset.health())}}, 1);
   }

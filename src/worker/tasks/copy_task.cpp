@@ -30,7 +30,7 @@ void copy_files(TaskRun& run, const storage::PartitionReader::Options& options, 
   ReplicaWriteQueue writes(run, stop);
   for (const pb::CopyTask::File* file : files) {
     const pb::DataFile& source = file->source();
-    writes.write_file(run.get_file_info(source.id(), source.record_count()), file->disk_index(),
+    writes.write_file(run.get_file_info(source.id(), source.record_count()), file->target_worker(), file->disk_index(),
                       [&](storage::FileWriter& writer, pb::FileResult&) {
                         copy_records(run, options, source, addresses, writer, stop);
                       });
@@ -45,7 +45,8 @@ void run_copy_task(TaskRun& run, const std::stop_token& stop) {
   for (const pb::CopyTask::File& file : run.get_spec().copy().files()) queues[file.disk_index()].push_back(&file);
   process_disk_queues(queues, stop, [&](const FileList& files, const std::stop_token& queue_stop) {
     // A file's last buffers are still being written when the next file's reader starts.
-    copy_files(run, run.get_reader_options(2 * queues.size()), files, queue_stop);
+    copy_files(run, run.get_reader_options(2 * queues.size(), run.get_spec().copy().parity_sources()), files,
+               queue_stop);
   });
 }
 

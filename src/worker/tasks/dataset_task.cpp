@@ -40,6 +40,8 @@ class DatasetTask final : public Task {
         return run_send_parity_task(run_, stop);
       case pb::DatasetTaskSpec::kFinishParity:
         return run_finish_parity_task(run_, stop);
+      case pb::DatasetTaskSpec::kScrubParity:
+        return run_parity_scrub_task(run_, stop);
       case pb::DatasetTaskSpec::kList:
         return run_list_task(run_, stop);
       case pb::DatasetTaskSpec::kScan:

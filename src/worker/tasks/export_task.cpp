@@ -6,6 +6,7 @@
 #include "record/tally.h"
 #include "storage/file_store.h"
 #include "storage/manifest_layout.h"
+#include "storage/parity_sources.h"
 #include "util/logging.h"
 #include "util/small_file.h"
 #include "worker/tasks/export_directory.h"
@@ -66,7 +67,7 @@ DiskQueues<Piece> plan_pieces(const pb::DatasetTaskSpec& spec, const std::vector
   for (const pb::Segment& segment : spec.export_().segments()) {
     if (destinations.empty()) throw IoError("each of the export_roots is missing, or lies on a failed disk");
     for (const pb::DataFile& file : segment.content().files()) {
-      record_counts[file.replicas(0).disk_index()] += file.record_count();
+      if (!file.replicas().empty()) record_counts[file.replicas(0).disk_index()] += file.record_count();
     }
   }
   DiskQueues<Piece> queues;
@@ -94,6 +95,8 @@ void write_piece(TaskRun& run, storage::PartitionReader::Options options, const 
   const std::filesystem::path& directory = piece.destination->directory;
   const std::string name =
       make_export_file_name(piece.segment->partition_index(), piece.segment->first_record() + piece.first_record);
+  options.parity = storage::create_parity_sources(context.storage, piece.segment->parity_sources(),
+                                                  run.get_spec().worker_addresses());
   options.first_record = piece.first_record;
   options.record_count = piece.record_count;
   storage::PartitionReader reader(context.storage, options, piece.segment->content(), run.get_spec().worker_addresses(),

@@ -36,7 +36,8 @@ void generate_files(TaskRun& run, const record::RecordGenerator& generator, cons
       }
       *result.mutable_tally() = tally.to_message();
     };
-    writes.write_file(run.get_file_info(file->file_id(), file->record_count()), file->disk_index(), produce);
+    writes.write_file(run.get_file_info(file->file_id(), file->record_count()), /*worker=*/"", file->disk_index(),
+                      produce);
   }
   writes.finish();
 }

@@ -9,7 +9,7 @@
 
 namespace pipesort::worker {
 
-// Writes local replicas one after another, and lets each sync while the next ones are written. Adds a FileResult per
+// Writes replicas one after another, and lets each sync while the next ones are written. Adds a FileResult per
 // file to the task's result; one file's failure does not affect the others. Not thread-safe.
 class ReplicaWriteQueue {
  public:
@@ -18,8 +18,9 @@ class ReplicaWriteQueue {
 
   ReplicaWriteQueue(TaskRun& run, std::stop_token stop) : run_(run), stop_(std::move(stop)) {}
 
-  // Throws CancelledError.
-  void write_file(const storage::DataFileInfo& file, std::uint32_t disk_index, const Producer& produce);
+  // `worker` is empty for this one. Throws CancelledError.
+  void write_file(const storage::DataFileInfo& file, const std::string& worker, std::uint32_t disk_index,
+                  const Producer& produce);
 
   // Waits for all syncs. Throws CancelledError.
   void finish();

@@ -8,7 +8,7 @@
 namespace pipesort::worker {
 namespace {
 
-// Striped segments read all disks at once, so they share one queue.
+// Striped and rebuilt segments read many disks at once, so they share one queue.
 constexpr std::uint32_t kStripedQueueIndex = std::numeric_limits<std::uint32_t>::max();
 
 using SegmentList = std::vector<const pb::Segment*>;
@@ -51,13 +51,15 @@ void run_scan_task(TaskRun& run, const std::stop_token& stop) {
   DiskQueues<const pb::Segment*> queues;
   for (const pb::Segment& segment : run.get_spec().scan().segments()) {
     const pb::Partition& content = segment.content();
-    queues[content.files_size() > 1 ? kStripedQueueIndex : content.files(0).replicas(0).disk_index()].push_back(
-        &segment);
+    queues[content.files_size() > 1 || segment.has_parity_sources() ? kStripedQueueIndex
+                                                                    : content.files(0).replicas(0).disk_index()]
+        .push_back(&segment);
   }
   process_disk_queues(queues, stop, [&](const SegmentList& segments, const std::stop_token& queue_stop) {
     for (const pb::Segment* segment : segments) {
       pb::DatasetTaskResult result;
-      *result.add_segments() = scan_segment(run, run.get_reader_options(queues.size()), *segment, queue_stop);
+      *result.add_segments() =
+          scan_segment(run, run.get_reader_options(queues.size(), segment->parity_sources()), *segment, queue_stop);
       run.add_result(result);
     }
   });

@@ -2,20 +2,27 @@
 
 #include <algorithm>
 
+#include "storage/parity_sources.h"
 #include "util/utf8.h"
 
 namespace pipesort::worker {
 
-std::size_t TaskRun::get_stream_memory_bytes(std::size_t stream_count) const {
+std::size_t TaskRun::get_stream_memory_bytes(std::size_t stream_count, std::size_t max_bytes) const {
   // The rest of the arena serves peers and clients.
   const std::size_t task_bytes = context_.storage.arena->get_capacity() / 2;
-  return std::min(task_bytes / stream_count, 32 * kMiB);
+  return std::min(task_bytes / stream_count, max_bytes);
 }
 
-storage::PartitionReader::Options TaskRun::get_reader_options(std::size_t stream_count) const {
+storage::PartitionReader::Options TaskRun::get_reader_options(std::size_t stream_count,
+                                                              const pb::Manifest& parity_sources) const {
+  // The largest requests for the columns of two rows.
+  constexpr std::size_t kMaxRebuildMemoryBytes = 128 * kMiB;
+  const auto parity = storage::create_parity_sources(context_.storage, parity_sources, spec_.worker_addresses());
   return {.dataset_id = spec_.dataset_id(),
           .record_size = spec_.record_size(),
-          .memory_bytes = get_stream_memory_bytes(stream_count)};
+          .memory_bytes = parity ? get_stream_memory_bytes(stream_count, kMaxRebuildMemoryBytes)
+                                 : get_stream_memory_bytes(stream_count),
+          .parity = parity};
 }
 
 void TaskRun::add_result(const pb::DatasetTaskResult& result) {

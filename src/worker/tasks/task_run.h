@@ -24,10 +24,12 @@ class TaskRun {
   }
 
   // Returns the buffer memory for each of `stream_count` concurrent readers or writers.
-  std::size_t get_stream_memory_bytes(std::size_t stream_count) const;
+  std::size_t get_stream_memory_bytes(std::size_t stream_count, std::size_t max_bytes = 32 * kMiB) const;
 
-  // Returns options for one of `stream_count` concurrent readers of the task's dataset.
-  storage::PartitionReader::Options get_reader_options(std::size_t stream_count) const;
+  // Returns options for one of `stream_count` concurrent readers of the task's dataset. They can rebuild the files that
+  // have a group in `parity_sources`.
+  storage::PartitionReader::Options get_reader_options(std::size_t stream_count,
+                                                       const pb::Manifest& parity_sources = {}) const;
 
   void add_processed_bytes(std::uint64_t byte_count) { processed_bytes_ += byte_count; }
   std::uint64_t get_processed_bytes() const { return processed_bytes_; }
@@ -67,6 +69,7 @@ void run_confirm_task(TaskRun& run, const std::stop_token& stop);
 void run_open_parity_task(TaskRun& run, const std::stop_token& stop);
 void run_send_parity_task(TaskRun& run, const std::stop_token& stop);
 void run_finish_parity_task(TaskRun& run, const std::stop_token& stop);
+void run_parity_scrub_task(TaskRun& run, const std::stop_token& stop);
 void run_list_task(TaskRun& run, const std::stop_token& stop);
 void run_scan_task(TaskRun& run, const std::stop_token& stop);
 void run_export_task(TaskRun& run, const std::stop_token& stop);

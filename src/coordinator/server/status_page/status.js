@@ -92,9 +92,11 @@ function showJobLists(jobs) {
 function showDatasets(datasets) {
   const unhealthyFirst = [...datasets].sort((first, second) =>
     (first.health === 'healthy') - (second.health === 'healthy'));
-  fillTable('datasets', ['Name', 'Health', 'Size', 'Replicas', 'Sorted', 'Created'], unhealthyFirst.map((dataset) => [
+  const columns = ['Name', 'Health', 'Size', 'Replicas', 'Parity', 'Survives', 'Sorted', 'Created'];
+  fillTable('datasets', columns, unhealthyFirst.map((dataset) => [
     dataset.name, createBadge(dataset.health), formatSize(dataset.record_count * dataset.record_size),
-    dataset.replica_count, dataset.key.length > 0 ? 'yes' : 'no', formatTime(dataset.created_unix_ms)]));
+    dataset.replica_count, dataset.parity_count, dataset.tolerated_loss_count,
+    dataset.key.length > 0 ? 'yes' : 'no', formatTime(dataset.created_unix_ms)]));
 }
 
 function showSelectedNode() {

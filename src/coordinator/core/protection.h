@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <unordered_map>
+
+#include "coordinator/core/cluster_view.h"
+#include "storage/parity/index.h"
+
+namespace pipesort::coordinator {
+
+// The number of further failure domains that the files of a dataset survive the loss of, by replicas or by parity.
+// A tolerance of -1 means unreadable.
+class Protection {
+ public:
+  // Selects the replicas that count. Their workers must be in the WorkerMap.
+  using ReplicaFilter = std::function<bool(std::uint64_t file_id, const pb::Replica& replica)>;
+
+  // `index` and `workers` must outlive the object, which does not follow their changes.
+  Protection(const storage::ParityIndex& index, const WorkerMap& workers, ReplicaFilter is_counted);
+  // Counts the usable replicas.
+  Protection(const storage::ParityIndex& index, const WorkerMap& workers);
+
+  // Returns whether a data file can be rebuilt without its own replicas, if it has none that counts.
+  bool can_rebuild(std::uint64_t file_id) const { return get_parity_tolerance(file_id) >= 0; }
+
+  int get_file_tolerance(const pb::DataFile& file) const;
+
+  // Returns the minimum over the nonempty data files, or what the header asks for if there is none.
+  int get_dataset_tolerance() const;
+
+ private:
+  int get_parity_tolerance(std::uint64_t file_id) const;
+
+  const storage::ParityIndex& index_;
+  const WorkerMap& workers_;
+  const ReplicaFilter is_counted_;
+  std::unordered_map<std::uint64_t, int> parity_tolerances_;
+};
+
+// Returns the tolerance that parity can reach for a dataset on the workers that accept data.
+int get_reachable_tolerance(const pb::DatasetHeader& header, const WorkerMap& workers);
+
+}  // namespace pipesort::coordinator

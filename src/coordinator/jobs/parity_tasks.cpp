@@ -1,0 +1,198 @@
+#include "coordinator/jobs/parity_tasks.h"
+
+#include <algorithm>
+#include <optional>
+#include <ranges>
+#include <tuple>
+
+#include "coordinator/core/protection.h"
+#include "coordinator/jobs/file_replicas.h"
+#include "coordinator/jobs/worker_selection.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// The file IDs of each data column and each parity file.
+std::vector<std::vector<std::uint64_t>> list_columns(const pb::ParityGroup& group) {
+  std::vector<std::vector<std::uint64_t>> columns;
+  for (const pb::ParityColumn& column : group.columns()) {
+    columns.emplace_back(column.file_ids().begin(), column.file_ids().end());
+  }
+  for (const pb::DataFile& file : group.files()) columns.push_back({file.id()});
+  return columns;
+}
+
+class RebuildPlanner {
+ public:
+  RebuildPlanner(const storage::ParityIndex& index, const WorkerMap& workers,
+                 const std::set<std::string>& avoided_workers)
+      : index_(index), header_(index.get_manifest().header()), workers_(workers), avoided_workers_(avoided_workers) {}
+
+  CopyPlan plan() && {
+    const Protection protection(index_, workers_);
+    std::vector<const pb::DataFile*> files;
+    for (const pb::DataFile* file : list_files(index_.get_manifest())) {
+      const std::vector<pb::Replica> replicas = list_usable_replicas(workers_, *file);
+      for (const pb::Replica& replica : replicas) {
+        if (!workers_.at(replica.worker()).is_draining) holders_[file->id()] = &workers_.at(replica.worker());
+      }
+      if (holders_.contains(file->id())) continue;
+      if (!replicas.empty() || protection.can_rebuild(file->id())) files.push_back(file);
+    }
+    std::ranges::stable_sort(files, std::greater(), &pb::DataFile::record_count);
+    std::vector<std::pair<const pb::DataFile*, pb::Replica>> targets;
+    for (const pb::DataFile* file : files) {
+      if (const std::optional<pb::Replica> target = choose_target(*file)) targets.emplace_back(file, *target);
+    }
+    for (const auto& [file, target] : targets) add_copy(*file, target);
+    for (const auto& [worker, file_ids] : rebuilt_file_ids_) {
+      pb::DatasetTaskSpec& spec = plan_.specs.at(worker);
+      add_source_addresses(spec, workers_,
+                           *spec.mutable_copy()->mutable_parity_sources() = index_.extract_sources(file_ids));
+    }
+    return std::move(plan_);
+  }
+
+ private:
+  // Where the files of a file's groups are, or will be.
+  struct Neighbors {
+    // The most other columns of one group in each failure domain.
+    std::map<std::string_view, int> column_counts;
+    // The holders of the other files of its own columns.
+    std::set<const WorkerInfo*> column_holders;
+    std::size_t max_column_count = 0;
+  };
+
+  Neighbors find_neighbors(std::uint64_t file_id) const {
+    Neighbors neighbors;
+    for (const int group_index : index_.get_group_indexes(file_id)) {
+      const pb::ParityGroup& group = index_.get_manifest().parity_groups(group_index);
+      neighbors.max_column_count = std::max<std::size_t>(neighbors.max_column_count, group.columns_size());
+      std::map<std::string_view, int> counts;
+      for (const std::vector<std::uint64_t>& column : list_columns(group)) {
+        const bool is_own_column = std::ranges::count(column, file_id) > 0;
+        std::set<std::string_view> domains;
+        for (const std::uint64_t other_id : column) {
+          const auto holder = holders_.find(other_id);
+          if (holder == holders_.end()) continue;
+          if (is_own_column) neighbors.column_holders.insert(holder->second);
+          if (!is_own_column) domains.insert(holder->second->failure_domain);
+        }
+        for (const std::string_view domain : domains) {
+          neighbors.column_counts[domain] = std::max(neighbors.column_counts[domain], ++counts[domain]);
+        }
+      }
+    }
+    return neighbors;
+  }
+
+  // Keeping a column on one worker leaves the other free domains to other columns.
+  std::optional<pb::Replica> choose_target(const pb::DataFile& file) {
+    const std::uint64_t byte_count = file.record_count() * header_.record_size();
+    Neighbors neighbors = find_neighbors(file.id());
+    std::optional<std::pair<std::tuple<int, bool, bool, std::uint64_t, std::uint64_t>, DiskId>> best;
+    for (const WorkerInfo* worker : list_writable_workers(workers_)) {
+      const int column_count = neighbors.column_counts[worker->failure_domain];
+      const bool is_apart = column_count > 0 || !neighbors.column_holders.contains(worker);
+      for (const std::uint32_t disk_index : worker->list_writable_disks({})) {
+        const DiskId disk{worker->name, disk_index};
+        if (!space_.has_room(disk, byte_count)) continue;
+        const std::tuple cost{column_count, avoided_workers_.contains(worker->name), is_apart,
+                              received_bytes_[worker->name], written_bytes_[disk]};
+        if (!best || cost < best->first) best.emplace(cost, disk);
+      }
+    }
+    if (!best) {
+      plan_.space_shortage = space_.describe_shortage();
+      return std::nullopt;
+    }
+    const DiskId& disk = best->second;
+    space_.add_file(disk, byte_count);
+    received_bytes_[disk.first] += byte_count;
+    written_bytes_[disk] += byte_count;
+    holders_[file.id()] = &workers_.at(disk.first);
+    pb::Replica target;
+    target.set_worker(disk.first);
+    target.set_disk_index(disk.second);
+    return target;
+  }
+
+  // Rebuilding a byte means receiving one of each column, so the links of the rebuilding workers are the limit.
+  const std::string& choose_rebuilder(const pb::DataFile& file, const std::string& target) {
+    const WorkerInfo* worker = std::ranges::min(list_writable_workers(workers_), {}, [&](const WorkerInfo* candidate) {
+      return std::tuple(avoided_workers_.contains(candidate->name), received_bytes_[candidate->name],
+                        candidate->name != target);
+    });
+    received_bytes_[worker->name] +=
+        file.record_count() * header_.record_size() * find_neighbors(file.id()).max_column_count;
+    rebuilt_file_ids_[worker->name].push_back(file.id());
+    return worker->name;
+  }
+
+  void add_copy(const pb::DataFile& file, const pb::Replica& target) {
+    const std::vector<pb::Replica> replicas = list_usable_replicas(workers_, file);
+    const std::string& worker = replicas.empty() ? choose_rebuilder(file, target.worker()) : target.worker();
+    pb::DatasetTaskSpec& spec = get_or_add_spec(plan_.specs, worker, header_);
+    pb::CopyTask::File& copy = *spec.mutable_copy()->add_files();
+    *copy.mutable_source() = file;
+    copy.mutable_source()->mutable_replicas()->Assign(replicas.begin(), replicas.end());
+    copy.set_disk_index(target.disk_index());
+    if (worker != target.worker()) copy.set_target_worker(target.worker());
+    add_holder_addresses(spec, workers_, copy.source());
+    (*spec.mutable_worker_addresses())[target.worker()] = workers_.at(target.worker()).address;
+    add_required_space(plan_.space, target, file.record_count() * header_.record_size());
+    plan_.byte_count += file.record_count() * header_.record_size();
+  }
+
+  const storage::ParityIndex& index_;
+  const pb::DatasetHeader& header_;
+  const WorkerMap& workers_;
+  const std::set<std::string>& avoided_workers_;
+  PlannedSpace space_{workers_};
+  // By file ID: a worker that has a usable replica and is not draining, or the planned target.
+  std::unordered_map<std::uint64_t, const WorkerInfo*> holders_;
+  std::map<std::string, std::uint64_t> received_bytes_;
+  std::map<DiskId, std::uint64_t> written_bytes_;
+  std::map<std::string, std::vector<std::uint64_t>> rebuilt_file_ids_;
+  CopyPlan plan_;
+};
+
+}  // namespace
+
+void add_source_addresses(pb::DatasetTaskSpec& spec, const WorkerMap& workers, const pb::Manifest& sources) {
+  for (const pb::DataFile* file : list_files(sources)) {
+    for (const pb::Replica& replica : file->replicas()) {
+      const auto worker = workers.find(replica.worker());
+      if (worker == workers.end() || !worker->second.is_live) continue;
+      (*spec.mutable_worker_addresses())[replica.worker()] = worker->second.address;
+    }
+  }
+}
+
+CopyPlan plan_rebuilds(const storage::ParityIndex& index, const WorkerMap& workers,
+                       const std::set<std::string>& avoided_workers) {
+  return RebuildPlanner(index, workers, avoided_workers).plan();
+}
+
+ScrubPlan plan_parity_scrubs(const storage::ParityIndex& index, const WorkerMap& workers) {
+  const pb::DatasetHeader& header = index.get_manifest().header();
+  const auto is_usable = [&](std::uint64_t file_id) {
+    const pb::DataFile* file = index.find_file(file_id);
+    return file != nullptr && !list_usable_replicas(workers, *file).empty();
+  };
+  ScrubPlan plan;
+  std::map<std::string, std::vector<std::uint64_t>> file_ids_by_worker;
+  for (const pb::ParityGroup& group : index.get_manifest().parity_groups()) {
+    if (group.files().empty() || !std::ranges::all_of(list_columns(group) | std::views::join, is_usable)) continue;
+    const pb::DataFile& file = group.files(0);
+    file_ids_by_worker[list_usable_replicas(workers, file).front().worker()].push_back(file.id());
+    plan.byte_count += file.record_count() * header.record_size() * (group.columns_size() + group.files_size());
+  }
+  for (const auto& [worker, file_ids] : file_ids_by_worker) {
+    pb::DatasetTaskSpec& spec = get_or_add_spec(plan.specs, worker, header);
+    add_source_addresses(spec, workers, *spec.mutable_scrub_parity() = index.extract_sources(file_ids));
+  }
+  return plan;
+}
+
+}  // namespace pipesort::coordinator

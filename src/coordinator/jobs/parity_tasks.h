@@ -1,0 +1,27 @@
+#pragma once
+
+#include "coordinator/jobs/replica_tasks.h"
+#include "storage/parity/index.h"
+
+// Plans the tasks that read the parity groups of a published dataset.
+namespace pipesort::coordinator {
+
+// Adds the addresses of the live workers that hold files of `sources` to `spec`.
+void add_source_addresses(pb::DatasetTaskSpec& spec, const WorkerMap& workers, const pb::Manifest& sources);
+
+// Like plan_copies() with DrainPolicy::kVacate, for a dataset with parity: rebuilds the data files that have no usable
+// replica, and copies the data files and parity files that are only on draining workers. A file goes to a failure
+// domain that holds no other column of its groups, if there is one. All workers share the rebuilding, whichever the
+// targets are.
+CopyPlan plan_rebuilds(const storage::ParityIndex& index, const WorkerMap& workers,
+                       const std::set<std::string>& avoided_workers);
+
+struct ScrubPlan {
+  TaskSpecs specs;
+  std::uint64_t byte_count = 0;
+};
+
+// Compares each group whose files are all usable with its data, on the holder of its first parity file.
+ScrubPlan plan_parity_scrubs(const storage::ParityIndex& index, const WorkerMap& workers);
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,250 @@
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <numeric>
+#include <random>
+
+#include "storage/parity/codec.h"
+#include "storage/parity_scrub.h"
+#include "storage/storage_fixture.h"
+
+namespace pipesort::storage {
+namespace {
+
+struct Layout {
+  std::size_t node_count;
+  std::size_t record_size;
+  std::uint64_t unit_record_count;
+  std::uint64_t seed;
+};
+
+// A dataset with one partition of a random size per node, and groups with holes and short units.
+class DegradedReadTest : public StorageTest {
+ protected:
+  void write_dataset(const Layout& layout) {
+    random_.seed(layout.seed);
+    pb::DatasetHeader& header = *manifest_.mutable_header();
+    header.set_dataset_id(kDatasetId);
+    header.set_record_size(layout.record_size);
+    header.set_parity_unit_record_count(layout.unit_record_count);
+    std::vector<UnitQueue> queues(layout.node_count);
+    for (UnitQueue& queue : queues) {
+      nodes_.push_back(start_node(fmt::format("w{}", nodes_.size())));
+      pb::Partition& partition = *manifest_.add_partitions();
+      for (std::uint64_t count = 1 + random_() % 2; count > 0; --count) {
+        const std::uint64_t record_count = 1 + random_() % (3 * layout.unit_record_count);
+        const pb::DataFile& file = *partition.add_files() =
+            store_file(*nodes_.back(), contents_.size() + 1, make_records(layout.record_size, record_count, random_()));
+        for (std::uint32_t index = 0; index * layout.unit_record_count < record_count; ++index) {
+          queue.emplace_back(file.id(), index);
+        }
+      }
+    }
+    for (std::size_t holder = 0; !std::ranges::all_of(queues, &UnitQueue::empty); holder += 3) {
+      add_group(holder += random_() % 2, queues);
+    }
+  }
+
+  pb::DataFile store_file(const StorageNode& node, std::uint64_t file_id, const std::string& content) {
+    contents_[file_id] = content;
+    return write_file(node, file_id, content, {node.get_target(0)}, manifest_.header().record_size());
+  }
+
+  StorageNode& get_holder(const pb::DataFile& file) { return *nodes_[std::stoul(file.replicas(0).worker().substr(1))]; }
+
+  // Flips one byte in each block of each file of the node. A second call restores them.
+  void corrupt_node(std::size_t node_index) {
+    const StorageNode& node = *nodes_[node_index];
+    for (const pb::DataFile* file : list_files(manifest_)) {
+      if (&get_holder(*file) != &node) continue;
+      const std::uint64_t file_id = file->id();
+      for (std::size_t offset = 0; offset < contents_.at(file_id).size(); offset += kChecksumBlockSize) {
+        flip_byte(node.get_data_path(file_id), static_cast<std::streamoff>(offset));
+      }
+    }
+  }
+
+  // Writes a parity file again with one wrong byte, and with block checksums that match it.
+  void falsify_parity(const pb::DataFile& file, std::size_t offset) {
+    std::string content = contents_.at(file.id());
+    content[offset] ^= 1;
+    store_file(get_holder(file), file.id(), content);
+  }
+
+  // Reads a random range with a random amount of memory, on a worker or in a client. Throws if the reader does.
+  void expect_exact_read(int partition_index, bool is_whole = true) {
+    const pb::Partition& partition = manifest_.partitions(partition_index);
+    const std::size_t record_size = manifest_.header().record_size();
+    const std::uint64_t first_record = is_whole ? 0 : random_() % count_records(partition);
+    const std::uint64_t record_count = is_whole ? count_records(partition) : 1 + random_() % count_records(partition);
+    StorageContext context = nodes_[random_() % nodes_.size()]->context;
+    if (!addresses.contains(context.store->get_worker_name())) context.store = nullptr;
+    context.arena = arena;
+    PartitionReader reader(
+        context,
+        {kDatasetId, record_size, first_record, record_count, (random_() % 3) * (random_() % 2000) * kKiB + 200 * kKiB,
+         create_parity_sources(context, manifest_, addresses)},
+        partition, addresses, {});
+    std::string expected;
+    for (const pb::DataFile& file : partition.files()) expected += contents_.at(file.id());
+    expected = expected.substr(first_record * record_size, record_count * record_size);
+    std::size_t offset = 0;
+    while (const Buffer buffer = reader.read_next({})) {
+      EXPECT_TRUE(net::convert_to_string(buffer) == expected.substr(offset, buffer.size())) << "offset=" << offset;
+      offset += buffer.size();
+    }
+    EXPECT_EQ(offset, expected.size());
+  }
+
+  // Destroys or corrupts `count` nodes that are close enough to share groups, and calls `check` with each.
+  void inject_faults(std::size_t count, const std::function<void(int node_index)>& check) {
+    std::vector<int> victims(std::min<std::size_t>(nodes_.size(), kMaxColumnCount / 2));
+    std::iota(victims.begin(), victims.end(), random_() % (nodes_.size() - victims.size() + 1));
+    std::ranges::shuffle(victims, random_);
+    victims.resize(count);
+    const WorkerAddresses all_addresses = addresses;
+    std::vector<int> corrupt_indexes;
+    for (const int index : victims) {
+      if (random_() % 2 == 0) {
+        addresses.erase(fmt::format("w{}", index));
+      } else {
+        corrupt_node(corrupt_indexes.emplace_back(index));
+      }
+    }
+    for (const int index : victims) check(index);
+    for (const int index : corrupt_indexes) corrupt_node(index);
+    addresses = all_addresses;
+  }
+
+  std::map<std::uint64_t, std::string> scrub_groups() {
+    ParitySources sources(nodes_[0]->context, std::make_shared<pb::Manifest>(manifest_), addresses);
+    std::map<std::uint64_t, std::string> differences;
+    for (const pb::ParityGroup& group : sources.get_index().get_manifest().parity_groups()) {
+      differences.merge(scrub_parity_group(sources, group, arena, random_() % (2 * kMiB), [](std::size_t) {}, {}));
+    }
+    return differences;
+  }
+
+  pb::Manifest manifest_;
+  std::mt19937_64 random_;
+  std::map<std::uint64_t, std::string> contents_;
+
+ private:
+  // File IDs and unit indexes.
+  using UnitQueue = std::deque<std::pair<std::uint64_t, std::uint32_t>>;
+
+  // The columns are the nodes after the two holders.
+  void add_group(std::size_t holder, std::vector<UnitQueue>& queues) {
+    constexpr std::size_t kRowCount = 2;
+    const std::size_t record_size = manifest_.header().record_size();
+    const std::size_t unit_size = manifest_.header().parity_unit_record_count() * record_size;
+    const std::size_t data_count = std::min<std::size_t>(nodes_.size() - 2, 14);
+    const std::size_t row_size = get_parity_size(unit_size);
+    std::vector<std::string> parity(2, std::string(round_up(kRowCount * row_size, record_size), '\0'));
+    const ParityCodec codec(data_count, 2);
+    pb::ParityGroup& group = *manifest_.add_parity_groups();
+    for (std::uint32_t column_index = 0; column_index < data_count; ++column_index) {
+      pb::ParityColumn& column = *group.add_columns();
+      UnitQueue& queue = queues[(holder + 2 + column_index) % nodes_.size()];
+      for (std::size_t row_index = 0; row_index < kRowCount; ++row_index) {
+        const bool is_hole = queue.empty() || random_() % 5 == 0;
+        const auto [file_id, unit_index] = is_hole ? UnitQueue::value_type() : queue.front();
+        if (!is_hole && std::ranges::count(column.file_ids(), file_id) == 0) column.add_file_ids(file_id);
+        column.add_file_numbers(is_hole ? 0 : column.file_ids_size());
+        column.add_unit_indexes(unit_index);
+        if (is_hole) continue;
+        queue.pop_front();
+        const std::string unit = contents_.at(file_id).substr(unit_index * unit_size, unit_size);
+        const auto get_row = [&](std::string& file) {
+          return std::as_writable_bytes(std::span(file)).subspan(row_index * row_size);
+        };
+        codec.add_data(column_index, 0, std::as_bytes(std::span(unit)),
+                       std::array{get_row(parity[0]), get_row(parity[1])});
+      }
+    }
+    for (const std::string& content : parity) {
+      *group.add_files() = store_file(*nodes_[holder++ % nodes_.size()], contents_.size() + 1, content);
+    }
+  }
+
+  std::vector<std::unique_ptr<StorageNode>> nodes_;
+};
+
+class SeededLayoutTest : public DegradedReadTest, public testing::WithParamInterface<Layout> {};
+
+TEST_P(SeededLayoutTest, TwoFaultsLeaveEveryReadExactAndThreeGiveNoWrongByte) {
+  constexpr int kTrialCount = 12;
+  write_dataset(GetParam());
+  EXPECT_THAT(scrub_groups(), testing::IsEmpty());
+  int error_count = 0;
+  for (int trial = 0; trial < kTrialCount; ++trial) {
+    inject_faults(2, [&](int index) {
+      expect_exact_read(index);
+      expect_exact_read(index, /*is_whole=*/false);
+    });
+    inject_faults(3, [&](int index) {
+      try {
+        expect_exact_read(index);
+      } catch (const Error&) {
+        ++error_count;
+      }
+    });
+  }
+  EXPECT_GT(error_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, SeededLayoutTest,
+                         testing::Values(Layout{5, 100, 1024, 1}, Layout{6, 7, 5000, 2}, Layout{9, 20'000, 2, 3},
+                                         Layout{16, 128, 256, 4}, Layout{17, 100, 30, 5}, Layout{40, 100, 400, 6}),
+                         [](const auto& info) { return fmt::format("{}Nodes", info.param.node_count); });
+
+// Finds the partition that has the first unit of the first group.
+class WrongParityTest : public DegradedReadTest {
+ protected:
+  void SetUp() override {
+    write_dataset({6, 100, 400, 7});
+    const pb::ParityColumn& column = get_group().columns(0);
+    ASSERT_EQ(column.file_numbers(0), 1);
+    while (manifest_.partitions(partition_index_).files(0).id() != column.file_ids(0)) ++partition_index_;
+  }
+
+  const pb::ParityGroup& get_group() const { return manifest_.parity_groups(0); }
+  void lose_partition() { addresses.erase(fmt::format("w{}", partition_index_)); }
+
+  int partition_index_ = 0;
+};
+
+TEST_F(WrongParityTest, ReaderUsesTheOtherParityFile) {
+  falsify_parity(get_group().files(0), 1);
+  lose_partition();
+  expect_exact_read(partition_index_);
+}
+
+TEST_F(WrongParityTest, ReaderFailsIfBothParityFilesAreWrong) {
+  falsify_parity(get_group().files(0), 1);
+  falsify_parity(get_group().files(1), 1);
+  lose_partition();
+  EXPECT_THAT([&] { expect_exact_read(partition_index_); },
+              testing::ThrowsMessage<UnavailableError>(testing::HasSubstr("does not match the checksums")));
+}
+
+TEST_F(WrongParityTest, ScrubNamesTheFileWithAWrongByteOrChecksum) {
+  const pb::DataFile& other_file = manifest_.parity_groups(1).files(0);
+  falsify_parity(get_group().files(1), 1);
+  falsify_parity(other_file, kCellSize);
+  EXPECT_THAT(scrub_groups(),
+              testing::UnorderedElementsAre(testing::Pair(get_group().files(1).id(), testing::EndsWith("offset=1")),
+                                            testing::Pair(other_file.id(), testing::EndsWith("offset=16384"))));
+}
+
+TEST_F(WrongParityTest, UnitOfAbandonedRangeIsAnErasure) {
+  manifest_.mutable_partitions(partition_index_ + 1)->clear_files();
+  ASSERT_EQ(get_group().columns(1).file_numbers(0), 1);
+  lose_partition();
+  expect_exact_read(partition_index_);
+  addresses.erase(get_group().files(0).replicas(0).worker());
+  EXPECT_THROW(expect_exact_read(partition_index_), UnavailableError);
+}
+
+}  // namespace
+}  // namespace pipesort::storage
