@@ -31,7 +31,7 @@ bool ModelBuilder::advance() {
     start_merge();
   } else if (stage_ == Stage::kMerge) {
     merge_records();
-  } else if (stage_ == Stage::kSync && world.choose_percent(20)) {
+  } else if (stage_ == Stage::kSync && ++sync_substep_count_ > kSubstepCount && world.choose_percent(30)) {
     member_.machine.finish_merge(std::move(result_));
     member_.has_running_merge = false;
     stage_ = Stage::kFinished;

@@ -45,6 +45,8 @@ class ModelBuilder {
   TaggedRecords output_;
   pb::RoundResult result_;
   std::uint64_t received_record_count_ = 0;
+  // The sync lasts at least one step, so that a test can stop in it.
+  int sync_substep_count_ = 0;
   double merge_seconds_ = 0;
   double step_wait_seconds_ = 0;
 };
