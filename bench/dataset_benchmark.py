@@ -138,7 +138,7 @@ def run_jobs(benchmark: Benchmark, arguments: argparse.Namespace) -> None:
     cluster.run("rm", "replicated")
     benchmark.time_job("generate", 1, 0, "generate", "input", *options, "--replicas", 1)
 
-    cluster.run("sort", "input", "sorted")
+    cluster.run("sort", "input", "sorted", "--replicas", 1)
     with tempfile.TemporaryDirectory(prefix="pipesort-", dir=arguments.client_directory) as client_directory:
         run_transfers(benchmark, Path(client_directory) / "records")
     cluster.run("rm", "input")

@@ -134,7 +134,7 @@ def measure_sort(cluster: LocalCluster, distribution: str, record_count: int, ex
                 "--replicas", 1)
     before = read_counters(cluster)
     log_sizes = [Path(worker["log"]).stat().st_size for worker in workers]
-    status = cluster.run_json("sort", "input", "output", "--exchange", exchange)
+    status = cluster.run_json("sort", "input", "output", "--exchange", exchange, "--replicas", 1)
     after = read_counters(cluster)
     cluster.run("verify", "output", "--input", "input")
     check_no_failure_detected(cluster)

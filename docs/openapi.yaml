@@ -160,10 +160,22 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/imported-files/lookup:
+    post:
+      operationId: find_importing_datasets
+      summary: Lists the datasets that have imported a file with this inode, size and mtime_ns.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ImportedFile"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/DatasetList"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/expire:
     post:
       operationId: expire_datasets
-      summary: Removes old datasets. older_than_seconds or keep_count must be positive.
+      summary: Removes old datasets. prefix must not be empty, and older_than_seconds or keep_count must be positive.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ExpireRequest"}}}
@@ -449,7 +461,7 @@ components:
         input: {type: string}
         output: {type: string}
         key: {type: array, items: {$ref: "#/components/schemas/KeyField"}, description: "Default: offset 0, length 10."}
-        replica_count: {type: integer, minimum: 0, description: "Default: the input's replica count."}
+        replica_count: {type: integer, minimum: 0, description: "Default: 2, or the input's count if that is higher."}
         replace: {type: boolean}
         parity: {type: boolean, description: "One copy with Reed-Solomon parity. Excludes replica_count."}
         exchange_route: {type: string, enum: [automatic, direct, two_hop, deferred], description: "Default: automatic."}

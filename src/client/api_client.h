@@ -41,6 +41,7 @@ class ApiClient {
                            const std::stop_token& stop = {});
 
   pb::DatasetList list_datasets(const std::stop_token& stop = {});
+  pb::DatasetList find_importing_datasets(const pb::ImportedFile& file, const std::stop_token& stop = {});
   pb::DatasetLayout get_layout(const std::string& name, const std::stop_token& stop = {});
   // A retry cannot remove a dataset that took the name after the one with `dataset_id`.
   void remove_dataset(const std::string& name, std::uint64_t dataset_id, const std::stop_token& stop = {});

@@ -1,5 +1,7 @@
 #include "client/download.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <mutex>
 #include <set>
@@ -10,6 +12,7 @@
 #include "client/read_schedule.h"
 #include "client/reorder_buffer.h"
 #include "client/transfer.h"
+#include "io/file.h"
 #include "storage/manifest_layout.h"
 #include "storage/parity_sources.h"
 #include "storage/partition_reader.h"
@@ -70,6 +73,18 @@ void verify_checksum(const std::string& subject, const record::Tally& actual, co
                         expected.format_checksum());
 }
 
+void refuse_imported_output(ApiClient& api, const std::string& path, const std::stop_token& stop) {
+  struct stat status {};
+  if (path == "-" || stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return;
+  pb::ImportedFile file;
+  file.set_inode(status.st_ino);
+  file.set_size(status.st_size);
+  file.set_mtime_ns(io::convert_status(status).mtime_ns);
+  const pb::DatasetList list = api.find_importing_datasets(file, stop);
+  if (list.datasets().empty()) return;
+  throw RefusedError("output {} is an imported file of dataset {}", path, list.datasets(0).name());
+}
+
 class Downloader {
  public:
   Downloader(Transfer& transfer, const pb::ReadLease& lease, const DownloadOutput& output)
@@ -104,6 +119,7 @@ class Downloader {
       throw InvalidInputError("partition={} does not exist: dataset {} has partition_count={}",
                               *options.partition_index, options.name, manifest_.partitions_size());
     }
+    validate_key_range(manifest_.header(), options.start_key, options.end_key);
     const auto fetch_record = [&](const pb::Partition& partition, std::uint64_t record_index) {
       const Buffer record = create_reader(partition, record_index, 1, /*memory_bytes=*/0, stop)->read_next(stop);
       return std::string(reinterpret_cast<const char*>(record.data()), record.size());
@@ -252,6 +268,7 @@ class Downloader {
 
 record::Tally download_dataset(ApiClient& api, net::Transport& transport, const DownloadOptions& options,
                                const std::stop_token& stop) {
+  refuse_imported_output(api, options.output_path, stop);
   const Lease lease(api, options.name, stop);
   const pb::ReadLease& message = lease.get_message();
   DownloadOutput output(options.output_path);

@@ -30,8 +30,8 @@ struct DownloadOptions {
 };
 
 // Reads one generation of a dataset from the workers under a read lease, and returns the count and checksum of what it
-// wrote. Throws NotFoundError, InvalidInputError, UnavailableError if a file has no readable replica, CorruptionError
-// if a checksum differs from the manifest's, IoError and CancelledError.
+// wrote. Throws NotFoundError, InvalidInputError, RefusedError if the output is an imported file, UnavailableError if a
+// file has no readable replica, CorruptionError if a checksum differs from the manifest's, IoError and CancelledError.
 record::Tally download_dataset(ApiClient& api, net::Transport& transport, const DownloadOptions& options,
                                const std::stop_token& stop);
 

@@ -1,5 +1,7 @@
 #include "client/key_range.h"
 
+#include <algorithm>
+
 #include "storage/manifest_layout.h"
 #include "util/error.h"
 
@@ -50,6 +52,14 @@ std::uint64_t count_preceding_records(const pb::DatasetHeader& header, const pb:
 }
 
 }  // namespace
+
+void validate_key_range(const pb::DatasetHeader& header, const std::string& start_key, const std::string& end_key) {
+  const bool is_reversed = normalize_key(header, end_key) < normalize_key(header, start_key);
+  if (!is_reversed || end_key.empty()) return;
+  const bool is_descending = std::ranges::any_of(header.key(), &pb::KeyField::descending);
+  throw InvalidInputError("the key range is empty: --to-key precedes --from-key in the order of dataset {}{}",
+                          header.name(), is_descending ? "; in a :desc key field, the higher value comes first" : "");
+}
 
 RecordRange find_key_range(const pb::Manifest& manifest, int partition_index, const std::string& start_key,
                            const std::string& end_key, const RecordFetcher& fetch_record) {

@@ -1,5 +1,7 @@
 #include "plan/sort_shape.h"
 
+#include <algorithm>
+
 #include "record/sort_key.h"
 #include "util/error.h"
 
@@ -26,6 +28,10 @@ void SortShape::validate() const {
         "bytes",
         record_count, record_size, output_replica_count, record::kMaxRecordCount, kMaxOutputBytes);
   }
+}
+
+std::uint32_t choose_default_replica_count(std::uint32_t input_replica_count, std::size_t failure_domain_count) {
+  return std::max(input_replica_count, failure_domain_count > 1 ? 2U : 1U);
 }
 
 }  // namespace pipesort::plan

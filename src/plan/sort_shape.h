@@ -26,4 +26,7 @@ struct SortShape {
   void validate() const;
 };
 
+// Returns the replica count with which an output survives the loss of a machine, and is as safe as its input.
+std::uint32_t choose_default_replica_count(std::uint32_t input_replica_count, std::size_t failure_domain_count);
+
 }  // namespace pipesort::plan

@@ -146,7 +146,7 @@ def test_default_replica_counts(cluster):
     for name in ("imported", "generated"):
         cluster.run("sort", name, f"{name}-sorted")
     replica_counts = {name: dataset["replica_count"] for name, dataset in cluster.list_datasets().items()}
-    assert replica_counts == {"imported": 1, "imported-sorted": 1, "generated": 2, "generated-sorted": 2}
+    assert replica_counts == {"imported": 1, "imported-sorted": 2, "generated": 2, "generated-sorted": 2}
 
 
 def test_get_by_partition_and_key_range(cluster, tmp_path):

@@ -77,12 +77,14 @@ def test_every_json_response_matches_its_schema(cluster, api):
     for name in ["input", "output"]:
         call("GET", "/v1/datasets/{name}/manifest", name)
         call("GET", "/v1/datasets/{name}/layout", name)
+    assert call("POST", "/v1/imported-files/lookup", document={"inode": 1, "size": 1}) == {"datasets": []}
     lease_id = call("POST", "/v1/datasets/{name}/leases", "output")["lease_id"]
     call("POST", "/v1/leases/{lease_id}/renew", lease_id)
     call("DELETE", "/v1/leases/{lease_id}", lease_id)
     call("POST", "/v1/leases/{lease_id}/renew", lease_id, expected_status=404)
     call("DELETE", "/v1/datasets/{name}", "input")
-    assert call("POST", "/v1/expire", document={"keep_count": 1}) == {"removed": ["output"]}
+    expire_request = {"prefix": "out", "older_than_seconds": 0.001}
+    assert call("POST", "/v1/expire", document=expire_request) == {"removed": ["output"]}
     call("POST", "/v1/nodes/{name}/drain", "worker-2")
     call("POST", "/v1/nodes/{name}/undrain", "worker-2")
     call("DELETE", "/v1/nodes/{name}", "worker-2", expected_status=409)
@@ -104,6 +106,7 @@ def test_token_is_required_wherever_the_specification_says_so(api):
         ("POST", "/v1/jobs", None, "invalid JSON"),
         ("POST", "/v1/plan", {"repair": {}}, "only a sort"),
         ("POST", "/v1/expire", {}, "at least one must be positive"),
+        ("POST", "/v1/expire", {"keep_count": 1}, "prefix is empty"),
         ("GET", "/v1/jobs/a?wait_seconds=61", None, "wait_seconds=61"),
         ("GET", "/v1/jobs/a?wait_seconds=nan", None, "wait_seconds=nan"),
         ("GET", "/v1/jobs/a?view=short", None, "view=short"),

@@ -26,7 +26,7 @@ def sort_imported_records(cluster):
     """Creates the datasets input and output, and returns the output's files in key order."""
     cluster.write_import_file(0, 0, "part", make_records(RECORD_COUNT))
     cluster.run("import", "input", "--glob", "part")
-    cluster.run("sort", "input", "output")
+    cluster.run("sort", "input", "output", "--replicas", 1)
     dataset_id = cluster.run_json("manifest", "output")["dataset_id"]
     paths = cluster.directory.glob(f"worker-*/disk-*/data/{dataset_id}/*.dat")
     return sorted(paths, key=lambda path: path.read_bytes())

@@ -102,7 +102,7 @@ void add_expire_command(Context& context, Command root) {
           "--older-than", "DURATION", "Only datasets of at least this age",
           [request](const std::string& value) { request->set_older_than_seconds(parse_duration(value).count()); })
       .require();
-  command.add_string("--prefix", "PREFIX", "Only names that start with it (default: all)", *request->mutable_prefix());
+  command.add_string("--prefix", "PREFIX", "Only names that start with it", *request->mutable_prefix()).require();
   command.add_option(
       "--keep", "N", "Keep the N newest datasets with the prefix, whatever their age",
       [request](const std::string& value) { request->set_keep_count(make_range_parser(0, kMaxUint32)(value)); });

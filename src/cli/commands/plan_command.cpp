@@ -102,8 +102,10 @@ void run_plan(Context& context, const PlanArguments& arguments) {
     throw InvalidInputError("record_count={} exceeds the limit of {}", shape.record_count, record::kMaxRecordCount);
   }
   shape.exchange_route = arguments.shape.exchange_route;
-  shape.output_replica_count = arguments.output_replica_count.value_or(shape.input_replica_count);
-  const pb::Prediction prediction = plan::predict_sort(select_hardware(context, arguments), shape, arguments.scenario);
+  const std::vector<pb::NodeHardware> nodes = select_hardware(context, arguments);
+  shape.output_replica_count = arguments.output_replica_count.value_or(
+      plan::choose_default_replica_count(shape.input_replica_count, nodes.size()));
+  const pb::Prediction prediction = plan::predict_sort(nodes, shape, arguments.scenario);
   context.print_result(prediction, format_prediction(prediction));
 }
 
@@ -118,7 +120,7 @@ void add_input_options(Command command, PlanArguments& arguments) {
       .exclude(input);
   command.add_option("--input-replicas", "R", "Default: 1", arguments.shape.input_replica_count, parse_replica_count)
       .exclude(input);
-  command.add_option("--replicas", "R", "Of the output (default: the input's)", arguments.output_replica_count,
+  command.add_option("--replicas", "R", "Of the output (default: as for sort)", arguments.output_replica_count,
                      parse_replica_count);
   command.add_option("--exchange", "ROUTE", "auto, direct, two-hop or deferred (default: auto)",
                      arguments.shape.exchange_route, parse_exchange_route);

@@ -7,7 +7,10 @@ namespace {
 
 template <typename Request>
 RequestNames get_output_name(const Request& request) {
-  return {.has_output = true, .output = request.name(), .replaces_output = request.replace()};
+  return {.has_output = true,
+          .output = request.name(),
+          .replaces_output = request.replace(),
+          .allows_empty_output = request.allow_empty()};
 }
 
 }  // namespace
@@ -18,7 +21,8 @@ RequestNames get_request_names(const pb::JobRequest& request) {
       return {.inputs = {request.sort().input()},
               .has_output = true,
               .output = request.sort().output(),
-              .replaces_output = request.sort().replace()};
+              .replaces_output = request.sort().replace(),
+              .allows_empty_output = request.sort().allow_empty()};
     case pb::JobRequest::kGenerate:
       return get_output_name(request.generate());
     case pb::JobRequest::kPut:

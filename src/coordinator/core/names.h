@@ -13,6 +13,7 @@ struct RequestNames {
   bool has_output = false;
   std::string output;
   bool replaces_output = false;
+  bool allows_empty_output = false;
 };
 
 RequestNames get_request_names(const pb::JobRequest& request);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/core/imported_file_set.h"
 #include "coordinator/core/lease_table.h"
 #include "coordinator/leader/job_queue.h"
 #include "coordinator/leader/repair_trigger.h"
@@ -194,6 +195,16 @@ pb::JobStatus Coordinator::commit_put(const std::string& job_id, const pb::PutCo
 pb::DatasetList Coordinator::list_datasets() const {
   pb::DatasetList list;
   for (const DatasetPin& dataset : state_->cluster.datasets.list_named()) {
+    *list.add_datasets() = dataset->get_status(state_->cluster.membership);
+  }
+  return list;
+}
+
+pb::DatasetList Coordinator::find_importing_datasets(const pb::ImportedFile& file) const {
+  const ImportedFileSet files({&file, 1});
+  pb::DatasetList list;
+  for (const DatasetPin& dataset : state_->cluster.datasets.list_named()) {
+    if (files.find_replica(*dataset->get_manifest()) == nullptr) continue;
     *list.add_datasets() = dataset->get_status(state_->cluster.membership);
   }
   return list;

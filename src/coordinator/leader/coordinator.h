@@ -51,6 +51,8 @@ class Coordinator {
   pb::JobStatus commit_put(const std::string& job_id, const pb::PutCommitRequest& request);
 
   pb::DatasetList list_datasets() const;
+  // Returns the datasets that have imported a file with the inode, size and modification time of `file`.
+  pb::DatasetList find_importing_datasets(const pb::ImportedFile& file) const;
   pb::Manifest get_manifest(const std::string& name) const;
   // Frees the name at once. The files are deleted when no job or lease pins them. Does nothing if `dataset_id` is
   // given and the name refers to another dataset.

@@ -274,6 +274,14 @@ void JobRunner::publish(pb::Manifest manifest) {
   const RequestNames names = get_request_names(get_request());
   check_output_name(cluster_.datasets, names);
   pb::DatasetHeader& header = *manifest.mutable_header();
+  if (header.tally().record_count() == 0 && !names.allows_empty_output && cluster_.datasets.has_name(names.output)) {
+    const std::uint64_t record_count = cluster_.datasets.get_by_name(names.output)->get_header().tally().record_count();
+    if (record_count > 0) {
+      throw InvalidInputError(
+          "the input is empty, and would replace dataset {} with record_count={}; --allow-empty accepts that",
+          names.output, record_count);
+    }
+  }
   header.set_format_version(storage::kManifestFormatVersion);
   header.set_name(names.output);
   header.set_dataset_id(record_.output_dataset_id());

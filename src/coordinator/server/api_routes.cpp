@@ -130,6 +130,7 @@ HttpResponse expire_datasets(LeaderState& state, const pb::ExpireRequest& reques
     throw InvalidInputError("older_than_seconds={} and keep_count={}: at least one must be positive, and none negative",
                             request.older_than_seconds(), request.keep_count());
   }
+  if (request.prefix().empty()) throw InvalidInputError("prefix is empty, and would match every dataset");
   const pb::DatasetList removed = state.call(&Coordinator::expire_datasets, request.prefix(),
                                              request.older_than_seconds(), request.keep_count(), request.dry_run());
   pb::ExpireResult result;
@@ -155,6 +156,10 @@ std::vector<Route> create_dataset_routes(LeaderState& state) {
          return respond(state, &Coordinator::remove_dataset, request.path_parameter, dataset_id);
        },
        {"dataset_id"}},
+      {"POST", "/v1/imported-files/lookup",
+       [&](const HttpRequest& request) {
+         return respond(state, &Coordinator::find_importing_datasets, parse_json<pb::ImportedFile>(request.body));
+       }},
       {"POST", "/v1/expire",
        [&](const HttpRequest& request) { return expire_datasets(state, parse_json<pb::ExpireRequest>(request.body)); }},
       {"POST", "/v1/datasets/{name}/leases",

@@ -21,9 +21,9 @@ constexpr double kMaxSpaceFactor = 1024;
 
 std::uint32_t resolve_replica_count(std::uint32_t requested_count, const pb::DatasetHeader& input,
                                     const WorkerMap& workers) {
-  if (requested_count == 0) return std::max(1U, input.replica_count());
   std::set<std::string_view> domains;
   for (const auto& [name, worker] : workers) domains.insert(worker.failure_domain);
+  if (requested_count == 0) return plan::choose_default_replica_count(input.replica_count(), domains.size());
   if (requested_count > std::max<std::size_t>({1, domains.size(), input.replica_count()})) {
     throw InvalidInputError("replica_count={} exceeds failure_domain_count={}", requested_count, domains.size());
   }

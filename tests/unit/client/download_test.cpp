@@ -29,6 +29,7 @@ class KeyRangeTest : public testing::Test {
   }
 
   RecordRange find_range(const std::string& start_key, const std::string& end_key) {
+    validate_key_range(manifest.header(), start_key, end_key);
     return find_key_range(manifest, 0, start_key, end_key, [&](const pb::Partition&, std::uint64_t index) {
       ++fetch_count;
       return records.at(index);
@@ -44,7 +45,14 @@ TEST_F(KeyRangeTest, StartIsInclusiveAndEndIsExclusiveInTheDatasetsOrder) {
   EXPECT_EQ(find_range("bb", "b\x01"), (RecordRange{0, 5, 2}));
   EXPECT_EQ(find_range("b", "c"), (RecordRange{0, 4, 4}));
   EXPECT_EQ(find_range("\xfe\x01", ""), (RecordRange{0, 11, 1}));
-  EXPECT_EQ(find_range("c", "a").record_count, 0);
+  EXPECT_EQ(find_range("b", "b").record_count, 0);
+}
+
+TEST_F(KeyRangeTest, EndMustNotPrecedeStartInTheDatasetsOrder) {
+  EXPECT_THROW(find_range("c", "a"), InvalidInputError);
+  EXPECT_THROW(find_range("ba", "bc"), InvalidInputError);
+  EXPECT_THROW(find_range("bb", "b"), InvalidInputError);
+  EXPECT_EQ(find_range("bc", "ba"), (RecordRange{0, 5, 2}));
 }
 
 TEST_F(KeyRangeTest, PartitionInsideOrOutsideTheRangeIsNotRead) {

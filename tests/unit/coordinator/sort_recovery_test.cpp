@@ -101,7 +101,9 @@ TEST_F(SortRecoveryTest, WorkerWithManyCorruptReplicasCostsOneAttempt) {
 
 TEST_F(SortRecoveryTest, WorkerThatCannotMergeStillServesItsInput) {
   generate_input(1);
-  get_leader().submit_job(make_sort_request("sort", "input", "output"));
+  pb::JobRequest request = make_sort_request("sort", "input", "output");
+  request.mutable_sort()->set_replica_count(1);
+  get_leader().submit_job(request);
   ModelWorker& worker = cluster_.get_worker(1);
   worker.are_writes_failing = true;
   const pb::JobStatus status = expect_success();
