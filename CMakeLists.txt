@@ -48,7 +48,8 @@ include_directories(src)
 set_source_files_properties(src/cli/command.cpp PROPERTIES COMPILE_DEFINITIONS PIPESORT_VERSION="${PROJECT_VERSION}")
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   # Without this flag a prefetch for writing is compiled as one for reading. Older CPUs execute it as a no-op.
-  set_source_files_properties(src/sort/partition/partitioner.cpp src/sort/runs/record_sorter.cpp PROPERTIES COMPILE_OPTIONS -mprfchw)
+  set_source_files_properties(src/sort/partition/partitioner.cpp src/sort/runs/packed_block.cpp
+                              src/sort/runs/record_sorter.cpp PROPERTIES COMPILE_OPTIONS -mprfchw)
 endif()
 # At -O2, GCC 12 otherwise vectorizes only loops whose iteration count it knows.
 set_property(SOURCE src/record/tally.cpp src/sort/runs/record_sorter.cpp APPEND PROPERTY COMPILE_OPTIONS -ftree-vectorize)

@@ -80,10 +80,8 @@ class RunFactory final : private BlockSink {
  private:
   static constexpr std::size_t kMemoryBytes = 230 * kMiB;
 
-  Buffer acquire_page() override { return context_.pool->acquire(); }
-  void add_block(Block block, const std::byte* /*first_record*/) override {
-    runs_.back().blocks.push_back(std::move(block));
-  }
+  Buffer acquire_page(const std::byte* /*first_record*/) override { return context_.pool->acquire(); }
+  void add_block(Block block) override { runs_.back().blocks.push_back(std::move(block)); }
 
   const Workload& workload_;
   io::DiskSet disks_;
@@ -171,8 +169,11 @@ void merge_slices(benchmark::State& state, const char* distribution, std::uint32
     state.PauseTiming();
     std::vector<MemoryRun> runs = factory.make_runs(state.range(0));
     state.ResumeTiming();
-    RunMerger merger(factory.get_context(), std::move(runs), nullptr, {});
-    while (!merger.is_finished()) gather_records(merger.merge_slice(), kRecordSize, output.data());
+    RunMerger merger(factory.get_context(), runs, nullptr, MergeLimit::make_infinite(workload.format), {});
+    for (MergeSlice slice(factory.get_context(), 0); !merger.is_finished();) {
+      merger.cut_slice(slice);
+      gather_records(slice.sort(), kRecordSize, output.data());
+    }
   }
   report_time_per_record(state, kRecordCount);
 }

@@ -25,6 +25,11 @@ constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t multiple) {
 
 constexpr std::uint64_t round_down(std::uint64_t value, std::uint64_t multiple) { return value - value % multiple; }
 
+// Returns `value` - `subtrahend`, or zero if that is negative.
+constexpr std::uint64_t subtract_saturating(std::uint64_t value, std::uint64_t subtrahend) {
+  return value > subtrahend ? value - subtrahend : 0;
+}
+
 // A bijection in which each input bit affects all output bits (the SplitMix64 finalizer).
 constexpr std::uint64_t mix_bits(std::uint64_t value) {
   value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;

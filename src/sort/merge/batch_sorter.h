@@ -2,9 +2,9 @@
 
 #include <vector>
 
+#include "sort/merge/shared_merge_limit.h"
 #include "sort/merge/spiller.h"
 #include "sort/runs/block_builder.h"
-#include "sort/runs/merge_limit.h"
 
 namespace pipesort::sort {
 
@@ -16,19 +16,25 @@ struct BatchReport {
 // Turns batches of tagged records into runs in memory. Not thread-safe.
 class BatchSorter final : private BlockSink {
  public:
-  // `context` and `spiller` must outlive the sorter.
-  BatchSorter(const SortContext& context, Spiller& spiller)
-      : context_(context), spiller_(spiller), sorter_(context.format), builder_(context, context.thread_count) {}
+  // The arguments must outlive the sorter.
+  BatchSorter(const SortContext& context, Spiller& spiller, const SharedMergeLimit& limit)
+      : context_(context),
+        spiller_(spiller),
+        limit_(limit),
+        sorter_(context.format),
+        builder_(context, context.thread_count) {}
 
   // Implements RunStore::add_batch(). The sorter must not be used again after an exception.
-  BatchReport sort_batch(std::span<const Bytes> pages, const MergeLimit& limit, const std::stop_token& stop);
+  BatchReport sort_batch(std::span<const Bytes> pages, const std::stop_token& stop);
 
  private:
-  Buffer acquire_page() override;
-  void add_block(Block block, const std::byte* first_record) override;
+  RecordPointers drop_late_records(RecordPointers records, BatchReport& report) const;
+  Buffer acquire_page(const std::byte* first_record) override;
+  void add_block(Block block) override;
 
   const SortContext& context_;
   Spiller& spiller_;
+  const SharedMergeLimit& limit_;
   RecordSorter sorter_;
   BlockBuilder builder_;
   std::vector<Buffer> free_pages_;

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "sort/runs/record_sorter.h"
+#include "sort/runs/sort_context.h"
 
 namespace pipesort::sort {
 
@@ -11,13 +11,16 @@ namespace pipesort::sort {
 // one merger may be used on different threads, and released in any order.
 class MergeSlice {
  public:
-  // `format` must outlive the slice.
-  explicit MergeSlice(const record::SortKeyFormat& format) : sorter_(format) {}
+  // `context` must outlive the slice. Slices that exist at the same time need different thread indexes.
+  MergeSlice(const SortContext& context, std::size_t thread_index)
+      : packing_(context.packing), buffer_(context.get_slice_buffer(thread_index)), sorter_(context.format) {}
 
   // Returns the records in order, one for each sort key. They are valid until release_pages() or the next cut. Throws
   // ProofError if two records with one sort key differ.
   RecordPointers sort() {
-    for (const Bytes part : parts_) sorter_.add(part);
+    for (const Bytes range : raw_ranges_) sorter_.add(range);
+    if (!packed_ranges_.empty()) sorter_.add({buffer_.data(), unpack_ranges(packing_, packed_ranges_, buffer_.data())});
+    if (raw_ranges_.empty()) release_pages();
     return sorter_.sort();
   }
 
@@ -35,8 +38,11 @@ class MergeSlice {
     std::shared_ptr<UsedPages> next;
   };
 
+  const RecordPacking& packing_;
+  const MutableBytes buffer_;
   RecordSorter sorter_;
-  std::vector<Bytes> parts_;
+  std::vector<Bytes> raw_ranges_;
+  std::vector<PackedRange> packed_ranges_;
   std::size_t record_count_ = 0;
   std::shared_ptr<UsedPages> used_pages_;
 };

@@ -12,7 +12,7 @@ namespace pipesort::sort {
 
 // Receives the sorted output as stripes of raw records. The merge needs only one buffer to make progress. It makes one
 // acquire() and one submit() call at a time, possibly both at once, from any thread. Their `stop` is requested when the
-// merge ends, even successfully, so work that outlasts a call must not depend on it.
+// merge ends or reaches its limit, so work that outlasts a call must not depend on it.
 class OutputSink {
  public:
   virtual ~OutputSink() = default;

@@ -2,7 +2,6 @@
 
 #include "sort/merge/output_writer.h"
 #include "sort/merge/spiller.h"
-#include "sort/runs/merge_limit.h"
 
 namespace pipesort::sort {
 
@@ -17,11 +16,41 @@ struct MergeReport {
   double sink_wait_seconds = 0;
 };
 
-// Merges `runs` into `sink` on `thread_count` threads. They take turns to cut the next slice from one RunMerger, so the
-// reads are those of a single merge. Each then sorts, copies and checks its slice; see
-// journal/merge-cpu-and-threads.md. Throws ProofError, CorruptionError, IoError, CancelledError, and the errors of the
-// sink.
-MergeReport merge_in_parallel(const SortContext& context, ScratchSpace& scratch, RunSet runs, const MergeLimit& limit,
-                              OutputSink& sink, std::size_t thread_count, const std::stop_token& stop);
+// Merges the runs of a spiller into a sink, on StoreGeometry::merge_thread_count threads. They take turns to cut the
+// next slice from one RunMerger, so the reads are those of a single merge. Each then sorts, copies and checks its
+// slice; see journal/merge-cpu-and-threads.md. Its functions throw ProofError, CorruptionError, IoError,
+// CancelledError, and the errors of the sink. Not thread-safe.
+class ParallelMerge {
+ public:
+  // The arguments must outlive the merge.
+  ParallelMerge(const SortContext& context, Spiller& spiller, OutputSink& sink)
+      : context_(context), spiller_(spiller), writer_(context.format, sink) {}
+
+  // Borrows all runs, moves their records below `limit` to the output, and returns the rest to the spiller.
+  void merge_below(const MergeLimit& limit, const std::stop_token& stop);
+
+  // Submits the last stripe. Call it once.
+  MergeReport finish(const std::stop_token& stop);
+
+ private:
+  void merge_slices(RunMerger& merger, const Prefetcher& prefetcher, std::size_t thread_index,
+                    const std::stop_token& stop);
+  std::optional<std::uint64_t> cut_slice(RunMerger& merger, MergeSlice& slice);
+  std::uint64_t reserve_output(std::uint64_t slice_index, std::size_t record_count, const std::stop_token& stop);
+
+  const SortContext& context_;
+  Spiller& spiller_;
+  OutputWriter writer_;
+
+  std::mutex cut_mutex_;
+  bool has_ended_ = false;
+  std::uint64_t cut_slice_count_ = 0;
+  MergeReport report_;
+
+  std::mutex output_mutex_;
+  std::condition_variable_any output_reserved_;
+  std::uint64_t reserved_slice_count_ = 0;
+  std::uint64_t reserved_record_count_ = 0;
+};
 
 }  // namespace pipesort::sort

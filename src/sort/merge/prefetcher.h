@@ -1,60 +1,65 @@
 #pragma once
 
-#include <deque>
-#include <optional>
+#include <atomic>
 #include <vector>
 
-#include "sort/runs/run_writer.h"
+#include "sort/runs/disk_run.h"
+#include "sort/runs/sort_context.h"
 
 namespace pipesort::sort {
 
+// Limits on reads ahead of demand.
+struct PrefetchBudget {
+  // Pages of the pool that they leave free.
+  std::size_t reserved_page_count = 0;
+  // Pages that they may hold.
+  std::size_t max_page_count = SIZE_MAX;
+};
+
 // Reads runs into the shared page pool, in the order in which a merge will need them. The runs are refilled at
 // different times, so that the average run holds half a read, and reads can be almost twice memory / run count.
-// It has no thread: the merge calls it whenever pages have become free. Not thread-safe.
+// It has no thread: the merge calls it whenever pages have become free. Its reads belong to the runs, so a later
+// prefetcher can continue with them. Not thread-safe.
 class Prefetcher {
  public:
-  // Submits the first read of every run. Reads ahead of demand leave `reserved_page_count` pages of the pool free; the
-  // pool needs one more free page for each run. Waits throw CancelledError once `stop` is requested.
-  Prefetcher(const SortContext& context, ScratchSpace& scratch, std::vector<DiskRun> runs,
-             std::size_t reserved_page_count, std::stop_token stop);
+  // Submits a read for every run that has no block in memory; the pool needs a free page for each. `runs` must not be
+  // empty runs, and must outlive the prefetcher. Waits throw CancelledError once `stop` is requested.
+  Prefetcher(const SortContext& context, ScratchSpace& scratch, std::span<DiskRun> runs, const PrefetchBudget& budget,
+             std::stop_token stop);
 
-  std::size_t get_run_count() const { return streams_.size(); }
+  std::span<DiskRun> get_runs() const { return runs_; }
 
-  // Submits the most urgent reads for which the pool has room.
+  // Submits the most urgent reads for which there is room.
   void submit_reads();
 
-  // Waits for the next block of a run, and returns nothing at its end. Releases the disk space of consumed blocks.
-  // Throws IoError and CorruptionError.
-  std::optional<Block> take_block(std::size_t run_index);
+  // Waits for the next block of a run, if it has one, and appends it to the run's blocks. Throws IoError and
+  // CorruptionError.
+  void load_block(std::size_t run_index);
+
+  // Returns the pages of reads that load_block() has not reached yet. Thread-safe.
+  std::size_t get_held_page_count() const { return held_page_count_; }
 
   double get_wait_seconds() const { return wait_seconds_; }
 
  private:
-  struct Stream {
-    std::deque<ScratchExtent> unread_extents;
-    std::size_t next_block_index = 0;
-    // Rank of the next block to read. Infinite if there is none.
-    double next_rank = 0;
-    std::deque<PendingScratchRead> reads;
-    // Blocks taken from the first of `reads`.
-    std::size_t taken_count = 0;
-  };
-
+  void submit_first_reads(std::span<const std::size_t> run_indexes);
   std::size_t count_spare_pages() const;
   double get_read_horizon() const;
   std::size_t plan_read(std::size_t run_index, double end_rank) const;
   void submit_read(std::size_t run_index, std::size_t page_count, bool is_urgent = false);
+  void update_next_rank(std::size_t run_index);
 
   const SortContext& context_;
   ScratchSpace& scratch_;
-  const std::size_t reserved_page_count_;
+  const std::span<DiskRun> runs_;
+  const PrefetchBudget budget_;
   const std::stop_token stop_;
   const BlockForecast forecast_;
-  std::vector<Stream> streams_;
+  // The rank of each run's first unread block. Infinite if there is none.
+  std::vector<double> next_ranks_;
   // By disk index.
   std::vector<io::DeclaredBytes> declared_reads_;
-  // Pages of reads that the merge has not taken yet.
-  std::size_t held_page_count_ = 0;
+  std::atomic<std::size_t> held_page_count_ = 0;
   double wait_seconds_ = 0;
 };
 

@@ -1,29 +1,31 @@
 #include "sort/merge/run_merger.h"
 
+#include "record/record_copy.h"
 #include "util/wait.h"
 
 namespace pipesort::sort {
 namespace {
 
+// Returns the record count of an average slice. No slice has more than one and a half times as many, plus one.
 // A slice should fit in the L2 cache, unless it then has too few records of each run to amortize the run's search.
 std::size_t choose_slice_record_count(const SortContext& context, std::size_t run_count) {
   constexpr std::size_t kCachedSliceBytes = kMiB;
-  constexpr std::size_t kMinRecordsPerRun = 160;
+  constexpr std::size_t kMinRecordsPerRun = 64;
   return std::min(std::max(kCachedSliceBytes / context.layout.tagged_size, kMinRecordsPerRun * run_count),
-                  context.max_slice_record_count);
+                  (context.max_slice_record_count - 1) * 2 / 3);
 }
 
 }  // namespace
 
-RunMerger::RunMerger(const SortContext& context, std::vector<MemoryRun> memory_runs, Prefetcher* prefetcher,
-                     std::stop_token stop, std::span<RunSource* const> sources)
+RunMerger::RunMerger(const SortContext& context, std::span<MemoryRun> memory_runs, Prefetcher* prefetcher,
+                     MergeLimit limit, std::stop_token stop)
     : context_(context),
       prefetcher_(prefetcher),
+      limit_(std::move(limit)),
       stop_(std::move(stop)),
       prefetch_key_(context.format),
       codec_(context.layout.tagged_size),
-      slice_(context.format),
-      cursors_(make_cursors(std::move(memory_runs), prefetcher, sources)),
+      cursors_(make_cursors(memory_runs, prefetcher)),
       slice_record_count_(choose_slice_record_count(context, cursors_.size())),
       // The records between the last fences and the bound then make up the second half of an average slice.
       fence_stride_(std::max<std::size_t>(1, slice_record_count_ / (cursors_.size() + 1))),
@@ -33,53 +35,66 @@ void RunMerger::cut_slice(MergeSlice& slice) {
   throw_if_cancelled(stop_);
   begin_slice(slice);
   if (prefetcher_ != nullptr) prefetcher_->submit_reads();
-  drop_repeats_of_last_bound(slice);
   const std::byte* bound = nullptr;
   while (can_extend(slice)) {
-    bound = tree_.get_winner();
-    Cursor& cursor = cursors_[tree_.get_winner_index()];
-    take_records(cursor.run.blocks.front(), cursor.fence_index + 1, slice);
+    const Cursor& cursor = cursors_[tree_.get_winner_index()];
+    // A fence equal to the bound of the last slice was left for this one. Every record before it has been taken.
+    if (bound == nullptr && !last_bound_.empty() &&
+        context_.format.compare_tagged(tree_.get_winner(), last_bound_.data()) == 0) {
+      slice.sorter_.drop_duplicate(last_bound_.data(), tree_.get_winner());
+      cursor.block->position = cursor.fence_end;
+    } else {
+      bound = tree_.get_winner();
+      take_records(*cursor.block, cursor.fence_end, slice);
+    }
     advance_winner(slice);
   }
-  if (bound == nullptr) return;
-  take_records_through(bound, slice);
-  last_bound_.assign(bound, bound + context_.layout.tagged_size);
-}
-
-RecordPointers RunMerger::merge_slice() {
-  cut_slice(slice_);
-  return slice_.sort();
+  if (!is_winner_below_limit()) {
+    take_records_before_fences(
+        limit_.get_window(), [this](const std::byte* record) { return limit_.admits(record); }, slice);
+    is_finished_ = true;
+  } else if (bound != nullptr) {
+    last_bound_.assign(bound, bound + context_.layout.tagged_size);
+    const record::SortKeyFormat& format = context_.format;
+    const Uint128 bound_window = format.load_tagged_window(bound);
+    const auto is_taken = [&](const std::byte* record) {
+      const Uint128 window = format.load_tagged_window(record);
+      return window == bound_window ? format.compare_tagged(record, bound) <= 0 : window < bound_window;
+    };
+    take_records_before_fences(bound_window, is_taken, slice);
+  }
 }
 
 void RunMerger::begin_slice(MergeSlice& slice) {
-  slice.parts_.clear();
+  slice.raw_ranges_.clear();
+  slice.packed_ranges_.clear();
   slice.record_count_ = 0;
   slice.used_pages_ = std::make_shared<MergeSlice::UsedPages>();
   if (const auto previous_pages = last_used_pages_.lock()) previous_pages->next = slice.used_pages_;
   last_used_pages_ = slice.used_pages_;
 }
 
+bool RunMerger::is_winner_below_limit() const {
+  return tree_.get_winner() != nullptr && limit_.admits(tree_.get_winner());
+}
+
 bool RunMerger::can_extend(const MergeSlice& slice) const {
-  return !is_finished() && 2 * slice.record_count_ < slice_record_count_ &&
-         slice.used_pages_->pages.size() < context_.max_slice_page_count;
+  if (2 * slice.record_count_ >= slice_record_count_ || !is_winner_below_limit()) return false;
+  // A slice that holds pages must not wait for more.
+  const Cursor& cursor = cursors_[tree_.get_winner_index()];
+  const bool may_acquire_pages = cursor.fence_end.index == cursor.block->record_count &&
+                                 (cursor.disk_run_index || cursor.run->decode_page_count > 0);
+  return !may_acquire_pages || slice.used_pages_->pages.empty() ||
+         context_.pool->get_free_count() >= kMergeStepPageCount;
 }
 
-std::vector<MemoryRun> RunMerger::take_remaining_runs() {
-  std::vector<MemoryRun> runs;
-  for (Cursor& cursor : cursors_) {
-    if (!cursor.run.blocks.empty()) runs.push_back(std::move(cursor.run));
-  }
-  return runs;
-}
-
-std::vector<RunMerger::Cursor> RunMerger::make_cursors(std::vector<MemoryRun> memory_runs, const Prefetcher* prefetcher,
-                                                       std::span<RunSource* const> sources) {
-  const std::size_t disk_run_count = prefetcher != nullptr ? prefetcher->get_run_count() : 0;
+std::vector<RunMerger::Cursor> RunMerger::make_cursors(std::span<MemoryRun> memory_runs, const Prefetcher* prefetcher) {
+  const std::span<DiskRun> disk_runs = prefetcher != nullptr ? prefetcher->get_runs() : std::span<DiskRun>();
   std::vector<Cursor> cursors;
-  cursors.reserve(memory_runs.size() + disk_run_count + sources.size());
-  for (MemoryRun& run : memory_runs) cursors.push_back({.run = std::move(run)});
-  for (std::size_t index = 0; index < disk_run_count; ++index) cursors.push_back({.disk_run_index = index});
-  for (RunSource* const source : sources) cursors.push_back({.source = source});
+  cursors.reserve(memory_runs.size() + disk_runs.size());
+  for (MemoryRun& run : memory_runs) cursors.push_back({.run = &run});
+  for (std::size_t index = 0; index < disk_runs.size(); ++index)
+    cursors.push_back({.run = &disk_runs[index], .disk_run_index = index});
   return cursors;
 }
 
@@ -90,104 +105,139 @@ std::vector<const std::byte*> RunMerger::load_first_fences() {
   return fences;
 }
 
-const std::byte* RunMerger::get_record(const Block& block, std::size_t index) const {
+const std::byte* RunMerger::get_raw_record(const Block& block, std::size_t index) const {
   return block.get_payload() + index * context_.layout.tagged_size;
+}
+
+inline void RunMerger::prefetch_record(const Block& block, std::size_t index) const {
+  if (block.encoding == BlockEncoding::kRaw) return prefetch_key_(get_raw_record(block, index));
+  const PackedBlockView view(context_.packing, block);
+  __builtin_prefetch(view.get_bit_fields(index));
+  __builtin_prefetch(view.get_body(context_.packing, index));
+  __builtin_prefetch(view.get_body(context_.packing, index + 1));
 }
 
 void RunMerger::advance_winner(MergeSlice& slice) {
   Cursor& cursor = cursors_[tree_.get_winner_index()];
-  Block& block = cursor.run.blocks.front();
-  if (block.consumed_count == block.record_count) {
-    slice.used_pages_->pages.push_back(std::move(block.page));
-    cursor.run.blocks.pop_front();
+  if (cursor.block->position.index == cursor.block->record_count) {
+    slice.used_pages_->pages.push_back(std::move(cursor.block->page));
+    cursor.run->blocks.pop_front();
   }
+  cursor.unpacked_fence.swap(previous_unpacked_fence_);
   tree_.replace_winner(load_fence(cursor));
 }
 
 // Returns the run's next fence, or null at its end.
 const std::byte* RunMerger::load_fence(Cursor& cursor) {
-  auto& blocks = cursor.run.blocks;
-  if (blocks.empty() && cursor.disk_run_index) {
-    if (std::optional<Block> block = prefetcher_->take_block(*cursor.disk_run_index)) {
-      blocks.push_back(std::move(*block));
-    }
+  auto& blocks = cursor.run->blocks;
+  if (blocks.empty() && cursor.disk_run_index) prefetcher_->load_block(*cursor.disk_run_index);
+  if (!blocks.empty() && blocks.front().encoding == BlockEncoding::kCompressed) decompress_first_block(*cursor.run);
+  cursor.block = blocks.empty() ? nullptr : &blocks.front();
+  if (cursor.block == nullptr) return nullptr;
+  const Block& block = *cursor.block;
+  const std::size_t end_index = std::min<std::size_t>(block.position.index + fence_stride_, block.record_count);
+  prefetch_record(block, std::min<std::size_t>(end_index + fence_stride_, block.record_count) - 1);
+  if (block.encoding == BlockEncoding::kRaw) {
+    cursor.fence_end = {.index = end_index};
+    return get_raw_record(block, end_index - 1);
   }
-  if (blocks.empty() && cursor.source != nullptr) copy_next_block(*cursor.source, cursor.run);
-  if (blocks.empty()) return nullptr;
-  if (blocks.front().compressed_size != 0) decompress_first_block(cursor.run);
-  const Block& block = blocks.front();
-  cursor.fence_index = std::min<std::size_t>(block.consumed_count + fence_stride_, block.record_count) - 1;
-  const std::size_t next_fence_index =
-      std::min<std::size_t>(cursor.fence_index + fence_stride_, block.record_count - 1);
-  prefetch_key_(get_record(block, next_fence_index));
-  return get_record(block, cursor.fence_index);
-}
-
-void RunMerger::copy_next_block(RunSource& source, MemoryRun& run) {
-  const PageLayout& layout = context_.layout;
-  const Bytes records = source.read_records(layout.records_per_page * layout.tagged_size, stop_);
-  if (records.empty()) return;
-  run.blocks.push_back({.page = context_.pool->acquire(stop_),
-                        .record_count = static_cast<std::uint32_t>(records.size() / layout.tagged_size)});
-  std::memcpy(run.blocks.back().get_payload(), records.data(), records.size());
+  const PackedBlockView view(context_.packing, block);
+  BlockPosition end = block.position;
+  while (end.index < end_index) end = view.advance(end);
+  cursor.fence_end = end;
+  cursor.unpacked_fence.resize(context_.layout.tagged_size);
+  view.unpack_record(context_.packing, end_index - 1, view.get_previous_prefix(end), cursor.unpacked_fence.data());
+  return cursor.unpacked_fence.data();
 }
 
 void RunMerger::decompress_first_block(MemoryRun& run) {
   const PageLayout& layout = context_.layout;
-  std::size_t end_index = run.blocks.front().record_count;
-  codec_.decompress({run.blocks.front().get_payload(), run.blocks.front().compressed_size}, end_index);
+  const BlockDescriptor compressed = run.blocks.front();
+  codec_.decompress({run.blocks.front().get_payload(), compressed.compressed_size}, compressed.record_count);
+  // The last records reuse the page, which a batch could otherwise take.
+  Buffer page = std::move(run.blocks.front().page);
   run.blocks.pop_front();
-  while (end_index > 0) {
+  for (std::size_t end_index = compressed.record_count; end_index > 0;) {
     const std::size_t count = std::min(end_index, layout.records_per_page);
     end_index -= count;
-    run.blocks.push_front({.page = context_.pool->acquire(stop_), .record_count = static_cast<std::uint32_t>(count)});
-    codec_.copy_records(end_index, {run.blocks.front().get_payload(), count * layout.tagged_size});
+    if (!page) page = context_.pool->acquire(stop_);
+    codec_.copy_records(end_index, {page.data(), count * layout.tagged_size});
+    run.blocks.push_front({{.first_prefix = compressed.first_prefix, .record_count = static_cast<std::uint32_t>(count)},
+                           std::exchange(page, {})});
   }
 }
 
-void RunMerger::take_records(Block& block, std::size_t end_index, MergeSlice& slice) const {
-  slice.parts_.emplace_back(get_record(block, block.consumed_count), get_record(block, end_index));
-  slice.record_count_ += end_index - block.consumed_count;
-  block.consumed_count = end_index;
+void RunMerger::take_records(Block& block, BlockPosition end, MergeSlice& slice) const {
+  const std::size_t count = end.index - block.position.index;
+  if (count == 0) return;
+  if (block.encoding == BlockEncoding::kRaw) {
+    slice.raw_ranges_.emplace_back(get_raw_record(block, block.position.index), get_raw_record(block, end.index));
+  } else {
+    slice.packed_ranges_.push_back({{context_.packing, block}, block.position, count});
+  }
+  slice.record_count_ += count;
+  block.position = end;
 }
 
-// Takes the records that precede their run's fence and do not exceed `bound`. The binary searches of all runs advance
-// together, so that their cache misses overlap.
-void RunMerger::take_records_through(const std::byte* bound, MergeSlice& slice) {
-  const record::SortKeyFormat& format = context_.format;
-  const Uint128 bound_window = format.load_tagged_window(bound);
+// In a packed block, the gaps alone decide for all records whose prefix is not `bound_prefix`.
+RunMerger::Search RunMerger::begin_search(const Cursor& cursor, std::uint64_t bound_prefix) const {
+  Block& block = *cursor.block;
+  const std::size_t fence_index = cursor.fence_end.index - 1;
+  if (block.encoding == BlockEncoding::kRaw) return {&block, block.position, fence_index - block.position.index};
+  const PackedBlockView view(context_.packing, block);
+  // The fence is not below the bound, and so ends this loop.
+  BlockPosition first = block.position;
+  BlockPosition next = view.advance(first);
+  for (; view.get_previous_prefix(next) < bound_prefix; next = view.advance(next)) first = next;
+  Search search{.block = &block, .first = first, .tie_gap_sum = next.gap_sum};
+  if (view.get_previous_prefix(cursor.fence_end) == bound_prefix) {
+    search.count = fence_index - first.index;
+  } else {
+    for (; view.get_previous_prefix(next) == bound_prefix; next = view.advance(next)) ++search.count;
+  }
+  return search;
+}
+
+// Takes the records that precede their run's fence and satisfy `is_taken`, which compares them with a bound that no
+// fence is below. The binary searches of all runs advance together, so that their cache misses overlap.
+template <typename IsTaken>
+void RunMerger::take_records_before_fences(Uint128 bound_window, IsTaken is_taken, MergeSlice& slice) {
+  constexpr std::size_t kPrefetchDistance = 8;
+  const std::uint64_t bound_prefix = context_.packing.get_prefix(bound_window);
   searches_.clear();
-  for (Cursor& cursor : cursors_) {
-    if (cursor.run.blocks.empty()) continue;
-    Block& block = cursor.run.blocks.front();
-    searches_.push_back({&block, block.consumed_count, cursor.fence_index - block.consumed_count});
-  }
-  for (std::size_t max_count = fence_stride_ - 1; max_count > 0; max_count /= 2) {
-    for (const Search& search : searches_) {
-      prefetch_key_(get_record(*search.block, search.first_index + search.count / 2));
+  for (std::size_t index = 0; index < cursors_.size(); ++index) {
+    __builtin_prefetch(cursors_[std::min(index + 2 * kPrefetchDistance, cursors_.size() - 1)].block);
+    const Block* later_block = cursors_[std::min(index + kPrefetchDistance, cursors_.size() - 1)].block;
+    if (later_block != nullptr && later_block->encoding == BlockEncoding::kPacked) {
+      record::prefetch_lines<3>(
+          PackedBlockView(context_.packing, *later_block).get_bit_fields(later_block->position.index));
     }
+    if (cursors_[index].block == nullptr) continue;
+    const Search search = begin_search(cursors_[index], bound_prefix);
+    if (search.count > 0) {
+      searches_.push_back(search);
+    } else {
+      take_records(*search.block, search.first, slice);
+    }
+  }
+  std::vector<std::byte> unpacked_record(context_.packing.is_enabled ? context_.layout.tagged_size : 0);
+  for (std::size_t max_count = fence_stride_ - 1; max_count > 0; max_count /= 2) {
+    for (const Search& search : searches_) prefetch_record(*search.block, search.first.index + search.count / 2);
     for (Search& search : searches_) {
       if (search.count == 0) continue;
       const std::size_t half_count = search.count / 2;
-      const std::byte* record = get_record(*search.block, search.first_index + half_count);
-      const Uint128 window = format.load_tagged_window(record);
-      bool is_taken = window < bound_window;
-      if (window == bound_window) is_taken = format.compare_tagged(record, bound) <= 0;
-      search.first_index += static_cast<std::size_t>(is_taken) * (search.count - half_count);
+      const std::size_t index = search.first.index + half_count;
+      const bool is_raw = search.block->encoding == BlockEncoding::kRaw;
+      if (!is_raw)
+        PackedBlockView(context_.packing, *search.block)
+            .unpack_record(context_.packing, index, bound_prefix, unpacked_record.data());
+      const bool is_record_taken = is_taken(is_raw ? get_raw_record(*search.block, index) : unpacked_record.data());
+      search.first.index += static_cast<std::size_t>(is_record_taken) * (search.count - half_count);
+      search.first.gap_sum = is_record_taken ? search.tie_gap_sum : search.first.gap_sum;
       search.count = half_count;
     }
   }
-  for (const Search& search : searches_) take_records(*search.block, search.first_index, slice);
-}
-
-// A fence equal to the bound of a slice is left for the next slice. Every record before that fence has been taken.
-void RunMerger::drop_repeats_of_last_bound(MergeSlice& slice) {
-  if (last_bound_.empty()) return;
-  while (can_extend(slice) && context_.format.compare_tagged(tree_.get_winner(), last_bound_.data()) == 0) {
-    slice.sorter_.drop_duplicate(last_bound_.data(), tree_.get_winner());
-    ++cursors_[tree_.get_winner_index()].run.blocks.front().consumed_count;
-    advance_winner(slice);
-  }
+  for (const Search& search : searches_) take_records(*search.block, search.first, slice);
 }
 
 }  // namespace pipesort::sort

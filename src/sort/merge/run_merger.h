@@ -6,85 +6,84 @@
 #include "sort/merge/loser_tree.h"
 #include "sort/merge/merge_slice.h"
 #include "sort/merge/prefetcher.h"
-#include "sort/merge/run_source.h"
 #include "sort/runs/block_codec.h"
-#include "sort/runs/sort_context.h"
+#include "sort/runs/merge_limit.h"
 
 namespace pipesort::sort {
 
 // Merges runs in slices: consecutive key ranges that fit in the CPU cache. A loser tree over every n-th record of each
-// run finds the end of a slice, and the vectorized sorter orders its records; see journal/merge-kernel.md.
-// Repeated sort keys are dropped. Not thread-safe.
+// run, its fence, finds the end of a slice, and the vectorized sorter orders its records; see journal/merge-kernel.md.
+// Repeated sort keys are dropped. The merger removes records from the runs, and what it leaves can be merged later.
+// Not thread-safe.
 //
-// The pool must have SortContext::get_merge_reserve() free pages, plus the decode_page_count of every run, and
-// one page for each source.
+// The pool must have StoreGeometry::get_merge_reserve() free pages.
 class RunMerger {
  public:
-  // Merges `memory_runs` with the runs of `prefetcher`, which may be null, and `sources`. Waits for the first block of
-  // each run. The merger throws CancelledError once `stop` is requested, and passes on the errors of its inputs.
-  RunMerger(const SortContext& context, std::vector<MemoryRun> memory_runs, Prefetcher* prefetcher,
-            std::stop_token stop, std::span<RunSource* const> sources = {});
+  // Merges the records below `limit` of `memory_runs` and of the runs of `prefetcher`, which may be null. Both must
+  // outlive the merger. Waits for the first block of each run. The merger throws CancelledError once `stop` is
+  // requested, and passes on the errors of the prefetcher.
+  RunMerger(const SortContext& context, std::span<MemoryRun> memory_runs, Prefetcher* prefetcher, MergeLimit limit,
+            std::stop_token stop);
 
   // Replaces `slice` by the next one, which may be empty. It may wait for the pages of earlier slices that other
   // threads have not released yet. Throws ProofError if two records with one sort key differ.
   void cut_slice(MergeSlice& slice);
 
-  // For a merge on one thread: releases the previous slice, and returns the sorted records of the next one.
-  RecordPointers merge_slice();
-
-  // Frees the pages that the last slice has used up, which invalidates it.
-  void release_slice() { slice_.release_pages(); }
-
-  bool is_finished() const { return tree_.get_winner() == nullptr; }
-  std::uint64_t take_duplicate_count() { return slice_.take_duplicate_count(); }
-
-  // Returns the nonempty remainders of the memory runs. The merger must not be used afterwards.
-  std::vector<MemoryRun> take_remaining_runs();
+  bool is_finished() const { return is_finished_; }
 
  private:
   struct Cursor {
-    MemoryRun run;
+    MemoryRun* run = nullptr;
+    // The run's first block, or null at its end.
+    Block* block = nullptr;
+    // The position after the record that represents the run in the tree.
+    BlockPosition fence_end;
     // The run's index in the prefetcher, if it is on disk.
     std::optional<std::size_t> disk_run_index;
-    RunSource* source = nullptr;
-    // Index, in the first block, of the record that represents the run in the tree.
-    std::size_t fence_index = 0;
+    // That record, if the block is packed.
+    std::vector<std::byte> unpacked_fence;
   };
 
-  // A binary search among `count` records of a block.
+  // A binary search among the `count` records of a block that follow `first`. In a packed block, all of them have the
+  // prefix of the bound, and their gaps sum to `tie_gap_sum`.
   struct Search {
     Block* block = nullptr;
-    std::size_t first_index = 0;
+    BlockPosition first;
     std::size_t count = 0;
+    std::uint64_t tie_gap_sum = 0;
   };
 
-  static std::vector<Cursor> make_cursors(std::vector<MemoryRun> memory_runs, const Prefetcher* prefetcher,
-                                          std::span<RunSource* const> sources);
+  static std::vector<Cursor> make_cursors(std::span<MemoryRun> memory_runs, const Prefetcher* prefetcher);
   std::vector<const std::byte*> load_first_fences();
-  const std::byte* get_record(const Block& block, std::size_t index) const;
+  const std::byte* get_raw_record(const Block& block, std::size_t index) const;
+  void prefetch_record(const Block& block, std::size_t index) const;
   const std::byte* load_fence(Cursor& cursor);
-  void copy_next_block(RunSource& source, MemoryRun& run);
   void advance_winner(MergeSlice& slice);
   void decompress_first_block(MemoryRun& run);
   void begin_slice(MergeSlice& slice);
+  bool is_winner_below_limit() const;
   bool can_extend(const MergeSlice& slice) const;
-  void take_records(Block& block, std::size_t end_index, MergeSlice& slice) const;
-  void take_records_through(const std::byte* bound, MergeSlice& slice);
-  void drop_repeats_of_last_bound(MergeSlice& slice);
+  void take_records(Block& block, BlockPosition end, MergeSlice& slice) const;
+  Search begin_search(const Cursor& cursor, std::uint64_t bound_prefix) const;
+  template <typename IsTaken>
+  void take_records_before_fences(Uint128 bound_window, IsTaken is_taken, MergeSlice& slice);
 
   const SortContext& context_;
   Prefetcher* const prefetcher_;
+  const MergeLimit limit_;
   const std::stop_token stop_;
   const KeyPrefetcher prefetch_key_;
   BlockCodec codec_;
-  MergeSlice slice_;
   std::vector<Cursor> cursors_;
   const std::size_t slice_record_count_;
   const std::size_t fence_stride_;
   std::vector<Search> searches_;
   std::weak_ptr<MergeSlice::UsedPages> last_used_pages_;
+  // Keeps the previous winner valid after its cursor has advanced.
+  std::vector<std::byte> previous_unpacked_fence_;
   // Copy of the last tagged record of the previous slice.
   std::vector<std::byte> last_bound_;
+  bool is_finished_ = false;
   LoserTree tree_;
 };
 

@@ -10,7 +10,6 @@
 #include "proto/sort_round.pb.h"
 #include "record/sort_key.h"
 #include "sort/merge/output_sink.h"
-#include "sort/merge/run_source.h"
 #include "sort/runs/run_settings.h"
 #include "util/memory_arena.h"
 
@@ -36,8 +35,9 @@ struct MergeResult {
 // that calls add_batch(), and once more for the thread that spills and merges.
 std::size_t get_sort_heap_bytes(const record::SortKeyFormat& format, std::size_t batch_bytes);
 
-// Returns how many incompressible records with uniform keys a store holds when its merge starts, if they arrive in
-// batches of settings.batch_bytes and it is not to spill them. All reserves are deducted. Throws RefusedError as
+// Returns how many incompressible records with uniform keys a store holds without spilling, if they arrive in
+// batches of settings.batch_bytes. All reserves are deducted. If settings.expected_bytes exceeds that, so are the pages
+// that the merge of the whole range needs while later batches arrive. Throws RefusedError as
 // RunStore's constructor does.
 std::uint64_t estimate_record_capacity(const record::SortKeyFormat& format, const RunStoreSettings& settings);
 
@@ -48,17 +48,14 @@ class RunStore {
  public:
   // Waits until `arena` has settings.memory_bytes free. `disks` must outlive the store.
   // Throws RefusedError if memory_bytes is below the minimum.
-  RunStore(const record::SortKeyFormat& format, std::shared_ptr<MemoryArena> arena, io::DiskSet& disks,
+  RunStore(const record::SortKeyFormat& format, const std::shared_ptr<MemoryArena>& arena, io::DiskSet& disks,
            const RunStoreSettings& settings, const std::stop_token& stop = {});
   ~RunStore();
 
   // Sorts and copies the records on the calling thread. Each page holds whole tagged records, and is not used after the
   // call. Records below the merge limit are dropped as duplicates. Blocks only for memory. Throws CancelledError,
-  // ProofError, or the error of a failed spill.
+  // ProofError, or the error of a failed spill or merge.
   void add_batch(std::span<const Bytes> pages, const std::stop_token& stop);
-
-  // Takes `bytes` more from the arena for runs, waiting until they are free.
-  void add_memory(std::size_t bytes, const std::stop_token& stop);
 
   // Replaces the estimate of all records that are added before merge() starts, those already added included. It is
   // initially that of settings.expected_bytes. An error costs time only.
@@ -81,12 +78,11 @@ class RunStore {
   // of order, CorruptionError if a run fails its checksum, IoError, and CancelledError.
   MergeResult merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop);
 
-  // Calls finish_input(), and merges `sources` too.
-  MergeResult merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop,
-                    std::vector<RunSource*> sources);
-
   // Like the free function, but for records that are as dense in memory as those added so far.
   std::uint64_t estimate_record_capacity() const;
+
+  // Returns the time that merge() has waited at its limit, including a wait in progress.
+  double get_limit_wait_seconds() const;
 
   // Returns the bytes written by spills and intermediate merges so far.
   std::uint64_t get_progress_bytes() const;

@@ -1,14 +1,17 @@
 #include "sort/merge/spiller.h"
 
-#include "sort/merge/merge_plan.h"
 #include "util/wait.h"
 
 namespace pipesort::sort {
 namespace {
 
-// Limits the pages held back for decompression to a fraction of the pool, and with it the fan-in of a spill.
-std::size_t get_max_decode_page_count(const SortContext& context) {
-  return std::max(context.pool->get_buffer_count() / 32, 2 * kMaxBlockExpansion);
+// A write of this many seek times spends a ninth of its time on the seek.
+constexpr double kMinSeeksPerExtent = 8;
+
+// Divides a small spill among the disks.
+std::size_t choose_extent_page_count(const SortContext& context, std::size_t page_count) {
+  const auto min_page_count = static_cast<std::size_t>(kMinSeeksPerExtent * context.seek_page_count) + 1;
+  return std::min(context.extent_page_count, std::max(page_count / context.disks.get_disk_count(), min_page_count));
 }
 
 }  // namespace
@@ -16,7 +19,7 @@ std::size_t get_max_decode_page_count(const SortContext& context) {
 void Spiller::Monitor::end_write(std::size_t page_count, const std::exception_ptr& write_error) {
   if (write_error) fail(write_error);
   const std::lock_guard lock(mutex);
-  writing_page_count -= page_count;
+  state.writing_page_count -= page_count;
   spiller_wakeup.notify_one();
   sorter_wakeup.notify_one();
 }
@@ -26,6 +29,7 @@ void Spiller::Monitor::fail(const std::exception_ptr& new_error) {
   if (!error) error = new_error;
   spiller_wakeup.notify_one();
   sorter_wakeup.notify_all();
+  merge_wakeup.notify_one();
 }
 
 void Spiller::Monitor::rethrow_error() const {
@@ -35,212 +39,245 @@ void Spiller::Monitor::rethrow_error() const {
 Spiller::Spiller(const SortContext& context)
     : context_(context),
       scratch_(context.disks, context.layout.page_size, std::bind_front(&Monitor::end_write, monitor_)) {
-  threads_.spawn("spill", [this](const std::stop_token& stop) {
+  state_.expected_record_count = context.expected_record_count;
+  thread_->spawn("spill", [this](const std::stop_token& stop) {
     try {
-      spill_on_demand(stop);
+      run_actions(stop);
     } catch (...) {
-      monitor_->fail(std::current_exception());
+      if (!stop.stop_requested()) monitor_->fail(std::current_exception());
     }
   });
 }
 
-std::vector<Buffer> Spiller::acquire_pages(std::size_t page_count, const std::stop_token& stop) {
-  std::unique_lock lock(monitor_->mutex);
+Spiller::~Spiller() { finish(); }
+
+std::vector<Buffer> Spiller::acquire_pages(std::size_t record_count, const std::stop_token& stop) {
+  const std::size_t page_count = divide_rounding_up(record_count, context_.layout.records_per_page);
+  Lock lock(monitor_->mutex);
+  throw_if_cancelled(stop);
   // All pages are taken at once, so that no two callers can each hold a part of what they need.
   std::vector<Buffer> pages;
   const auto try_acquire = [&] {
-    if (pages.empty()) pages = context_.pool->try_acquire_many(page_count, count_reserved_pages());
-    return !pages.empty() || monitor_->error;
+    if (monitor_->error || is_input_closed_) return true;
+    pages = context_.pool->try_acquire_many(page_count, make_policy().count_reserved_pages());
+    return !pages.empty();
   };
   if (!try_acquire()) {
-    ++waiting_thread_count_;
+    const auto request = state_.waiting_page_counts.insert(page_count);
     notify_runnable_threads();
     monitor_->sorter_wakeup.wait(lock, stop, try_acquire);
-    --waiting_thread_count_;
+    state_.waiting_page_counts.erase(request);
   }
-  raw_page_count_ += pages.size();
+  if (!pages.empty()) {
+    state_.admitted_record_count += record_count;
+    ++state_.building_batch_count;
+  }
   notify_runnable_threads();
-  throw_if_cancelled(stop);
+  if (pages.empty()) throw_if_cancelled(stop);
   monitor_->rethrow_error();
   return pages;
 }
 
-void Spiller::add_run(MemoryRun run) {
+void Spiller::add_run(MemoryRun run, std::size_t record_count) {
   const std::lock_guard lock(monitor_->mutex);
-  decode_page_count_ += run.decode_page_count;
-  stored_page_count_ += run.blocks.size();
-  memory_runs_.push_back(std::move(run));
+  --state_.building_batch_count;
+  if (record_count > 0 && !is_finished_) {
+    state_.decode_page_count += run.decode_page_count;
+    state_.stored_record_count += record_count;
+    state_.stored_page_count += run.blocks.size();
+    state_.stored_decode_page_count += run.decode_page_count;
+    ++state_.stored_run_count;
+    state_.runs.memory_runs.push_back(std::move(run));
+  }
   notify_runnable_threads();
 }
 
-void Spiller::add_pages(std::size_t page_count, const std::stop_token& stop) {
-  context_.pool->grow(page_count, stop);
+void Spiller::close_input() {
   const std::lock_guard lock(monitor_->mutex);
-  notify_runnable_threads();
+  is_input_closed_ = true;
+  monitor_->sorter_wakeup.notify_all();
 }
 
 void Spiller::set_expected_record_count(std::uint64_t record_count) {
   const std::lock_guard lock(monitor_->mutex);
-  expected_page_count_ = static_cast<double>(record_count) / static_cast<double>(context_.layout.records_per_page);
+  state_.expected_record_count = record_count;
   notify_runnable_threads();
 }
 
-RunSet Spiller::finish(const std::stop_token& stop) {
-  const std::stop_callback forward_stop(stop, [this] { stop_source_.request_stop(); });
-  std::unique_lock lock(monitor_->mutex);
-  is_finishing_ = true;
-  monitor_->spiller_wakeup.notify_one();
-  lock.unlock();
-  threads_.join();
-  if (merger_) end_run();
-  declared_writes_ = {};
-  wait_for_writes(/*max_page_count=*/0, stop);
-
-  const std::size_t max_fan_in = get_max_fan_in(context_);
-  while (disk_runs_.size() > max_fan_in) {
-    merge_disk_runs(std::min(max_fan_in, disk_runs_.size() - max_fan_in + 1), stop);
-  }
-  RunSet runs{.disk_runs = std::move(disk_runs_)};
-  std::ranges::move(memory_runs_, std::back_inserter(runs.memory_runs));
-  return runs;
-}
-
-void Spiller::spill_on_demand(const std::stop_token& stop) {
-  while (true) {
-    std::unique_lock lock(monitor_->mutex);
-    notify_runnable_threads();
-    bool should_spill = false;
-    // The available pages are exact only between writes, because a write frees its pages before it reports its end.
-    wait_until(monitor_->spiller_wakeup, lock, stop, [&] {
-      should_spill = has_spillable_records() && is_short_of_pages();
-      return monitor_->error || should_spill || (is_finishing_ && monitor_->writing_page_count == 0);
-    });
-    if (monitor_->error || !should_spill) return;
-    lock.unlock();
-    spill_slice(stop);
-  }
-}
-
-// While any thread waits, the spill frees the pages of a whole batch. The thread that takes them wakes the next one.
-void Spiller::notify_runnable_threads() {
-  if (is_short_of_pages()) monitor_->spiller_wakeup.notify_one();
-  if (context_.pool->get_free_count() >= count_reserved_pages() + context_.batch_page_count) {
-    monitor_->sorter_wakeup.notify_one();
-  }
-}
-
-std::size_t Spiller::count_reserved_pages() const {
-  return context_.get_spill_reserve() + std::min(decode_page_count_, get_max_decode_page_count(context_));
-}
-
-std::size_t Spiller::count_available_pages() const {
-  return context_.pool->get_free_count() + monitor_->writing_page_count;
-}
-
-std::size_t Spiller::count_required_pages() const {
-  if (is_finishing_) {
-    const std::size_t run_count = disk_runs_.size() + (merger_ ? 1 : 0);
-    if (run_count > get_max_fan_in(context_)) return SIZE_MAX;
-    return context_.get_merge_reserve() + decode_page_count_ +
-           choose_prefetch_page_count(context_, run_count, scratch_.get_written_page_count());
-  }
-  // Writes are queued ahead of demand, but not for more input than is still expected.
-  std::size_t demand = context_.batch_page_count + context_.spill_queue_page_count;
-  const double overrun = static_cast<double>(raw_page_count_) - expected_page_count_;
-  if (overrun < static_cast<double>(demand)) demand = std::min(demand, estimate_remaining_pages());
-  return count_reserved_pages() + std::max(demand, waiting_thread_count_ > 0 ? context_.batch_page_count : 0);
-}
-
-// Returns the pages that the rest of the expected input will fill.
-std::size_t Spiller::estimate_remaining_pages() const {
-  const double raw_count = std::max(expected_page_count_ - static_cast<double>(raw_page_count_), 0.0);
-  return static_cast<std::size_t>(raw_count * static_cast<double>(stored_page_count_ + 1) /
-                                  static_cast<double>(raw_page_count_ + 1));
-}
-
-// Takes the oldest runs that can be decompressed together. The spill reserve covers the first one.
-std::vector<MemoryRun> Spiller::select_runs() {
-  const std::size_t free_count = context_.pool->get_free_count();
-  const std::size_t spare_count = free_count - std::min(free_count, context_.get_spill_reserve());
-  const std::size_t limit = std::min(spare_count, get_max_decode_page_count(context_)) + kMaxBlockExpansion;
-  std::vector<MemoryRun> runs;
-  merger_decode_page_count_ = 0;
-  while (!memory_runs_.empty() && merger_decode_page_count_ + memory_runs_.front().decode_page_count <= limit) {
-    merger_decode_page_count_ += memory_runs_.front().decode_page_count;
-    runs.push_back(std::move(memory_runs_.front()));
-    memory_runs_.pop_front();
-  }
-  return runs;
-}
-
-void Spiller::spill_slice(const std::stop_token& stop) {
-  const Stopwatch stopwatch;
-  if (!merger_) {
-    std::unique_lock lock(monitor_->mutex);
-    std::vector<MemoryRun> runs = select_runs();
-    declared_writes_ = context_.disks.declare_writes(estimate_remaining_pages() * context_.layout.page_size);
-    lock.unlock();
-    merger_.emplace(context_, std::move(runs), nullptr, stop);
-    begin_run(stop);
-  }
-  writer_->append(merger_->merge_slice());
-  merger_->release_slice();
-  if (merger_->is_finished()) end_run();
-  statistics_.busy_seconds += stopwatch.get_seconds();
-}
-
-void Spiller::begin_run(const std::stop_token& stop) {
-  writer_.emplace(context_, std::bind_front(&Spiller::write_extent, this), statistics_.run_count++, stop);
-}
-
-// Ends the run that is being written. What the merger has not reached stays in memory.
-void Spiller::end_run() {
-  disk_runs_.push_back(writer_->finish());
-  writer_.reset();
-  statistics_.duplicate_record_count += merger_->take_duplicate_count();
-  std::vector<MemoryRun> remaining_runs = merger_->take_remaining_runs();
-  merger_.reset();
+RunDensity Spiller::measure_density() const {
   const std::lock_guard lock(monitor_->mutex);
-  decode_page_count_ -= std::exchange(merger_decode_page_count_, 0) - sum_decode_pages(remaining_runs);
-  std::ranges::move(remaining_runs, std::back_inserter(memory_runs_));
+  return make_policy().measure_density();
+}
+
+void Spiller::report_merge_waiting() {
+  const std::lock_guard lock(monitor_->mutex);
+  state_.merge_state = MergeState::kIdle;
+  mark_merge_started();
+  notify_runnable_threads();
+}
+
+BorrowedRuns Spiller::borrow_runs(const std::stop_token& stop) {
+  Lock lock(monitor_->mutex);
+  state_.merge_state = MergeState::kPreparing;
+  state_.expected_record_count = state_.admitted_record_count;
+  monitor_->spiller_wakeup.notify_one();
+  wait_until(monitor_->merge_wakeup, lock, stop, [&] { return monitor_->error || lent_runs_; });
+  monitor_->rethrow_error();
+  return *std::exchange(lent_runs_, std::nullopt);
+}
+
+void Spiller::report_merge_progress(std::size_t prefetched_page_count) {
+  const std::lock_guard lock(monitor_->mutex);
+  state_.merge_reserve =
+      lent_budget_.reserved_page_count + subtract_saturating(lent_budget_.max_page_count, prefetched_page_count);
+  notify_runnable_threads();
+}
+
+void Spiller::return_runs(RunSet runs) {
+  const std::lock_guard lock(monitor_->mutex);
+  take_back_runs(std::move(runs));
+}
+
+SpillStatistics Spiller::finish() {
+  thread_.reset();
+  spill_.reset();
+  declared_writes_ = {};
+  const std::lock_guard lock(monitor_->mutex);
+  is_finished_ = true;
+  state_.runs = {};
+  return statistics_;
+}
+
+// While any batch waits, the spill frees the pages of the largest. The thread that takes pages wakes the next one.
+void Spiller::notify_runnable_threads() {
+  const SpillPolicy policy = make_policy();
+  if (policy.choose_action() != SpillAction::kNone) monitor_->spiller_wakeup.notify_one();
+  if (policy.can_admit_batch()) monitor_->sorter_wakeup.notify_one();
+}
+
+void Spiller::mark_merge_started() {
+  if (!std::exchange(state_.has_merge_started, true)) state_.spilled_page_count = 0;
+}
+
+void Spiller::run_actions(const std::stop_token& stop) {
+  Lock lock(monitor_->mutex);
+  while (true) {
+    notify_runnable_threads();
+    SpillAction action = SpillAction::kNone;
+    wait_until(monitor_->spiller_wakeup, lock, stop, [&] {
+      action = make_policy().choose_action();
+      return monitor_->error || action != SpillAction::kNone;
+    });
+    monitor_->rethrow_error();
+    const Stopwatch stopwatch;
+    if (action == SpillAction::kBeginSpill) begin_spill(lock, stop);
+    if (action == SpillAction::kWriteSlice) write_slice(lock);
+    if (action == SpillAction::kEndSpill) end_spill(lock);
+    if (action == SpillAction::kUnloadDiskRuns) unload_disk_runs(lock, stop);
+    if (action == SpillAction::kMergeDiskRuns) merge_disk_runs(lock, stop);
+    if (action == SpillAction::kLendRuns) lend_runs();
+    statistics_.busy_seconds += stopwatch.get_seconds();
+  }
+}
+
+void Spiller::lend_runs() {
+  lent_budget_ = make_policy().choose_prefetch_budget();
+  lent_runs_ = {std::exchange(state_.runs, {}), lent_budget_};
+  if (is_input_closed_) lent_runs_->budget.max_page_count = SIZE_MAX;
+  state_.merge_state = MergeState::kRunning;
+  state_.merge_reserve = context_.pool->get_buffer_count();
+  mark_merge_started();
+  monitor_->merge_wakeup.notify_one();
+}
+
+void Spiller::begin_spill(Lock& lock, const std::stop_token& stop) {
+  const SpillPolicy policy = make_policy();
+  const SpillSelection selection = policy.select_spill();
+  declared_writes_ = context_.disks.declare_writes(policy.estimate_remaining_pages() * context_.layout.page_size);
+  const auto take_runs = selection.takes_oldest_runs ? &RunSet::take_oldest_runs : &RunSet::take_highest_blocks;
+  RunSet inputs{.memory_runs = (state_.runs.*take_runs)(selection.page_count, selection.max_decode_page_count)};
+  state_.decode_page_count = sum_decode_pages(state_.runs.memory_runs) + inputs.count_decode_pages();
+  open_spill(lock, std::move(inputs), choose_extent_page_count(context_, selection.page_count), stop);
+}
+
+void Spiller::open_spill(Lock& lock, RunSet inputs, std::size_t extent_page_count, const std::stop_token& stop) {
+  state_.has_open_spill = true;
+  lock.unlock();
+  spill_.emplace(
+      context_, scratch_, std::move(inputs),
+      Spill::Options{std::bind_front(&Spiller::write_extent, this), extent_page_count, statistics_.run_count++}, stop);
+  lock.lock();
+  write_slice(lock);
+}
+
+void Spiller::write_slice(Lock& lock) {
+  lock.unlock();
+  spill_->write_slice();
+  lock.lock();
+  if (spill_->is_finished()) end_spill(lock);
+}
+
+// What the spill has not reached stays in memory.
+void Spiller::end_spill(Lock& lock) {
+  lock.unlock();
+  RunSet runs = spill_->finish();
+  statistics_.duplicate_record_count += spill_->take_duplicate_count();
+  statistics_.busy_seconds -= spill_->get_read_wait_seconds();
+  spill_.reset();
+  declared_writes_ = {};
+  lock.lock();
+  state_.has_open_spill = false;
+  state_.open_spill_page_count = 0;
+  take_back_runs(std::move(runs));
+}
+
+// `runs` are older than the others.
+void Spiller::take_back_runs(RunSet runs) {
+  RunSet newer_runs = std::exchange(state_.runs, {});
+  state_.runs.append(std::move(runs));
+  state_.runs.append(std::move(newer_runs));
+  state_.decode_page_count = sum_decode_pages(state_.runs.memory_runs);
+}
+
+void Spiller::unload_disk_runs(Lock& lock, const std::stop_token& stop) {
+  RunSet runs{.disk_runs = std::exchange(state_.runs.disk_runs, {})};
+  lock.unlock();
+  for (DiskRun& run : runs.disk_runs) {
+    while (!run.reads.empty()) run.load_block(scratch_, stop);
+    MemoryRun& loaded_run = runs.memory_runs.emplace_back();
+    loaded_run.blocks.swap(run.blocks);
+    loaded_run.decode_page_count = run.decode_page_count;
+  }
+  lock.lock();
+  take_back_runs(std::move(runs));
+}
+
+// Replaces the shortest runs by one. No blocks may be in memory.
+void Spiller::merge_disk_runs(Lock& lock, const std::stop_token& stop) {
+  const std::size_t run_count = make_policy().choose_intermediate_fan_in();
+  std::vector<DiskRun>& runs = state_.runs.disk_runs;
+  std::ranges::sort(runs, std::greater(), &DiskRun::count_unread_pages);
+  RunSet inputs;
+  for (; inputs.disk_runs.size() < run_count; runs.pop_back()) inputs.disk_runs.push_back(std::move(runs.back()));
+  open_spill(lock, std::move(inputs), context_.extent_page_count, stop);
+  while (spill_) {
+    // A longer queue would take the pages of the prefetcher, and make its reads small.
+    wait_until(monitor_->spiller_wakeup, lock, stop,
+               [&] { return monitor_->error || state_.writing_page_count <= context_.spill_queue_page_count; });
+    monitor_->rethrow_error();
+    write_slice(lock);
+  }
 }
 
 ScratchExtent Spiller::write_extent(std::vector<Block> blocks) {
-  std::unique_lock lock(monitor_->mutex);
+  Lock lock(monitor_->mutex);
   monitor_->rethrow_error();
-  monitor_->writing_page_count += blocks.size();
+  state_.writing_page_count += blocks.size();
+  state_.open_spill_page_count += blocks.size();
+  state_.spilled_page_count += blocks.size();
   lock.unlock();
   declared_writes_.subtract(blocks.size() * context_.layout.page_size);
   return scratch_.write(std::move(blocks));
-}
-
-// Waits until the pending writes hold at most `max_page_count` pages.
-void Spiller::wait_for_writes(std::size_t max_page_count, const std::stop_token& stop) {
-  std::unique_lock lock(monitor_->mutex);
-  wait_until(monitor_->spiller_wakeup, lock, stop,
-             [&] { return monitor_->error || monitor_->writing_page_count <= max_page_count; });
-  monitor_->rethrow_error();
-}
-
-// Replaces the `run_count` shortest runs by one. No runs may be in memory.
-void Spiller::merge_disk_runs(std::size_t run_count, const std::stop_token& stop) {
-  const Stopwatch stopwatch;
-  std::ranges::sort(disk_runs_, std::greater(), [](const DiskRun& run) { return run.index.get_block_count(); });
-  std::vector<DiskRun> inputs;
-  for (; inputs.size() < run_count; disk_runs_.pop_back()) inputs.push_back(std::move(disk_runs_.back()));
-  const std::size_t reserved_page_count =
-      context_.get_spill_reserve() + context_.spill_queue_page_count + sum_decode_pages(inputs);
-  Prefetcher prefetcher(context_, scratch_, std::move(inputs), reserved_page_count, stop);
-  merger_.emplace(context_, std::vector<MemoryRun>(), &prefetcher, stop);
-  begin_run(stop);
-  while (!merger_->is_finished()) {
-    writer_->append(merger_->merge_slice());
-    // A longer queue would take the pages of the prefetcher, and make its reads small.
-    wait_for_writes(context_.spill_queue_page_count, stop);
-  }
-  end_run();
-  wait_for_writes(/*max_page_count=*/0, stop);
-  statistics_.busy_seconds += stopwatch.get_seconds() - prefetcher.get_wait_seconds();
 }
 
 }  // namespace pipesort::sort

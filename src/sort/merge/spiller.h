@@ -1,23 +1,14 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
 
-#include "sort/merge/run_merger.h"
-#include "sort/runs/run_writer.h"
+#include "sort/merge/spill.h"
+#include "sort/merge/spill_policy.h"
 #include "util/thread_group.h"
 
 namespace pipesort::sort {
-
-// The input of the final merge.
-struct RunSet {
-  std::vector<MemoryRun> memory_runs;
-  std::vector<DiskRun> disk_runs;
-  // Each needs one page of the pool.
-  std::vector<RunSource*> sources;
-};
 
 struct SpillStatistics {
   std::uint32_t run_count = 0;
@@ -25,32 +16,47 @@ struct SpillStatistics {
   double busy_seconds = 0;
 };
 
-// Owns the runs of a store, and keeps enough pages free for new ones. Its thread merges the runs in memory into a run
-// on disk, one slice at a time and only while free pages are short. Everything else is retained.
+// Runs that the final merge has borrowed, and the budget for reading those on disk.
+struct BorrowedRuns {
+  RunSet runs;
+  PrefetchBudget budget;
+};
+
+// Owns the runs of a store, and divides the pool between new batches and the final merge. Its thread writes runs to
+// disk, one slice at a time and only as SpillPolicy decides. Thread-safe.
 class Spiller {
  public:
   // `context` must outlive the spiller.
   explicit Spiller(const SortContext& context);
+  ~Spiller();
 
-  // Waits for `page_count` pages, at most SortContext::batch_page_count, which must then be passed to add_run() or
-  // freed. Thread-safe. Throws CancelledError, or the error of a failed spill.
-  std::vector<Buffer> acquire_pages(std::size_t page_count, const std::stop_token& stop);
+  // Waits for the pages of `record_count` raw records, at most StoreGeometry::batch_page_count. The caller must then
+  // call add_run() without blocking. Returns no pages after close_input(). Throws CancelledError, or the error of a
+  // failed spill or merge.
+  std::vector<Buffer> acquire_pages(std::size_t record_count, const std::stop_token& stop);
+  // `run` has `record_count` records, and may be empty.
+  void add_run(MemoryRun run, std::size_t record_count);
+  void close_input();
 
-  // Thread-safe.
-  void add_run(MemoryRun run);
-
-  // Adds pages to the pool, waiting until the arena has room. Thread-safe.
-  void add_pages(std::size_t page_count, const std::stop_token& stop);
-
-  // Thread-safe.
   void set_expected_record_count(std::uint64_t record_count);
+  RunDensity measure_density() const;
 
-  // Spills and merges until the pool has room to merge all runs at once, and returns them. Call it once, after the last
-  // add_run() and before the two accessors below.
-  RunSet finish(const std::stop_token& stop);
+  // Allows spills until the next borrow_runs().
+  void report_merge_waiting();
+  // Spills and merges until the pool has room to merge all runs at once, and returns them. They include the runs of all
+  // batches that had pages before the call. No batch gets pages until report_merge_progress(). Throws as
+  // acquire_pages() does.
+  BorrowedRuns borrow_runs(const std::stop_token& stop);
+  // Lets batches take the pages that the merge has freed. Its prefetcher holds `prefetched_page_count` pages.
+  void report_merge_progress(std::size_t prefetched_page_count);
+  void return_runs(RunSet runs);
+  void report_merge_error(const std::exception_ptr& error) { monitor_->fail(error); }
 
+  // Stops the thread and frees all runs. Only add_run() may follow.
+  SpillStatistics finish();
+
+  // Only the borrower of the runs may use more than its page count.
   ScratchSpace& get_scratch_space() { return scratch_; }
-  const SpillStatistics& get_statistics() const { return statistics_; }
 
  private:
   // Shared with the callbacks of writes, which may outlive the spiller.
@@ -59,57 +65,49 @@ class Spiller {
     // Separate, because a wake-up costs as much as sorting hundreds of records.
     std::condition_variable_any spiller_wakeup;
     std::condition_variable_any sorter_wakeup;
-    std::size_t writing_page_count = 0;
+    std::condition_variable_any merge_wakeup;
+    SpillState state;
     std::exception_ptr error;
 
     void end_write(std::size_t page_count, const std::exception_ptr& write_error);
     void fail(const std::exception_ptr& new_error);
     void rethrow_error() const;
   };
+  using Lock = std::unique_lock<std::mutex>;
 
-  void spill_on_demand(const std::stop_token& stop);
-  // The functions in this paragraph need the monitor's mutex.
-  std::size_t count_reserved_pages() const;
-  std::size_t count_available_pages() const;
-  std::size_t count_required_pages() const;
-  std::size_t estimate_remaining_pages() const;
-  bool is_short_of_pages() const { return count_available_pages() < count_required_pages(); }
-  bool has_spillable_records() const { return merger_ || !memory_runs_.empty(); }
+  // The functions in this paragraph need the monitor's mutex. Those that take `lock` release it while they work.
+  SpillPolicy make_policy() const { return {context_, state_}; }
   void notify_runnable_threads();
-  std::vector<MemoryRun> select_runs();
+  void mark_merge_started();
+  void lend_runs();
+  void begin_spill(Lock& lock, const std::stop_token& stop);
+  void write_slice(Lock& lock);
+  void end_spill(Lock& lock);
+  void unload_disk_runs(Lock& lock, const std::stop_token& stop);
+  void merge_disk_runs(Lock& lock, const std::stop_token& stop);
+  void open_spill(Lock& lock, RunSet inputs, std::size_t extent_page_count, const std::stop_token& stop);
+  void take_back_runs(RunSet runs);
 
-  void spill_slice(const std::stop_token& stop);
-  void begin_run(const std::stop_token& stop);
-  void end_run();
+  void run_actions(const std::stop_token& stop);
   ScratchExtent write_extent(std::vector<Block> blocks);
-  void wait_for_writes(std::size_t max_page_count, const std::stop_token& stop);
-  void merge_disk_runs(std::size_t run_count, const std::stop_token& stop);
 
   const SortContext& context_;
   const std::shared_ptr<Monitor> monitor_ = std::make_shared<Monitor>();
 
   // Guarded by the monitor's mutex.
-  std::deque<MemoryRun> memory_runs_;
-  // Sum over the runs in memory, including those that are being spilled.
-  std::size_t decode_page_count_ = 0;
-  // Pages that the batches so far would fill without compression, and pages that they did fill.
-  std::size_t raw_page_count_ = 0;
-  std::size_t stored_page_count_ = 0;
-  double expected_page_count_ = context_.expected_page_count;
-  std::size_t waiting_thread_count_ = 0;
-  bool is_finishing_ = false;
+  SpillState& state_ = monitor_->state;
+  bool is_input_closed_ = false;
+  bool is_finished_ = false;
+  std::optional<BorrowedRuns> lent_runs_;
+  PrefetchBudget lent_budget_;
 
   // Used by the spill thread until it ends.
   ScratchSpace scratch_;
-  std::optional<RunMerger> merger_;
-  std::optional<RunWriter> writer_;
-  std::size_t merger_decode_page_count_ = 0;
-  std::vector<DiskRun> disk_runs_;
+  std::optional<Spill> spill_;
   io::DeclaredBytes declared_writes_;
   SpillStatistics statistics_;
 
-  std::stop_source stop_source_;
-  ThreadGroup threads_{stop_source_.get_token()};
+  std::optional<ThreadGroup> thread_{std::in_place};
 };
 
 }  // namespace pipesort::sort

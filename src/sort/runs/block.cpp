@@ -10,70 +10,90 @@
 namespace pipesort::sort {
 namespace {
 
-constexpr std::uint32_t kRunFormatVersion = 1;
+constexpr std::uint8_t kRunFormatVersion = 2;
 // Every run in memory wastes about one page, and every page costs a pool operation and an I/O vector entry.
 constexpr std::size_t kTargetPageCount = 12'000;
 constexpr std::size_t kMinPageSize = 16 * kKiB;
 constexpr std::size_t kMaxBasePageSize = 64 * kKiB;
+constexpr double kTypicalRunCount = 100;
+constexpr std::size_t kMinPagesOfLargerSize = 64;
 constexpr double kNegligibleWasteFraction = 0.002;
 
-struct BlockHeader {
-  std::uint32_t checksum = 0;
-  std::uint32_t version = kRunFormatVersion;
+struct BlockTrailer {
+  std::uint64_t first_prefix = 0;
+  std::uint64_t min_ordinal = 0;
   std::uint32_t record_count = 0;
   std::uint32_t compressed_size = 0;
+  BlockEncoding encoding = BlockEncoding::kRaw;
+  std::uint8_t gap_bit_count = 0;
+  std::uint8_t ordinal_bit_count = 0;
+  std::uint8_t version = kRunFormatVersion;
+  std::uint32_t checksum = 0;
 };
-static_assert(sizeof(BlockHeader) == kBlockHeaderSize);
+static_assert(sizeof(BlockTrailer) == kBlockTrailerSize);
 
-Bytes get_checksummed_bytes(const Buffer& page) { return page.get_bytes().subspan(sizeof(BlockHeader::checksum)); }
+std::byte* get_trailer(const Buffer& page) { return page.get_bytes().last(kBlockTrailerSize).data(); }
+std::byte* get_checksum(const Buffer& page) { return get_trailer(page) + offsetof(BlockTrailer, checksum); }
+Bytes get_checksummed_bytes(const Buffer& page) { return {page.data(), get_checksum(page)}; }
 
 std::uint32_t hash_block_id(std::uint64_t block_id) { return static_cast<std::uint32_t>(mix_bits(block_id)); }
 
-double get_waste_fraction(const PageLayout& layout) {
-  return 1 - static_cast<double>(layout.records_per_page * layout.tagged_size) / static_cast<double>(layout.page_size);
+double estimate_waste_fraction(const PageLayout& layout, std::size_t memory_bytes) {
+  const auto page_size = static_cast<double>(layout.page_size);
+  return 1 - static_cast<double>(layout.records_per_page * layout.tagged_size) / page_size +
+         kTypicalRunCount * page_size / static_cast<double>(memory_bytes + 1);
 }
 
 }  // namespace
 
 PageLayout choose_page_layout(std::size_t tagged_size, std::size_t memory_bytes) {
   const std::size_t base_size = std::clamp(memory_bytes / kTargetPageCount, kMinPageSize, kMaxBasePageSize);
-  const std::size_t min_size = round_up(std::max(base_size, kBlockHeaderSize + tagged_size), kIoAlignment);
-  const std::size_t max_size = std::max(min_size, 5 * kMaxBasePageSize);
-  PageLayout best{tagged_size, min_size, 0};
-  for (std::size_t page_size = min_size; page_size <= std::min(4 * min_size, max_size); page_size += kIoAlignment) {
-    const PageLayout layout{tagged_size, page_size, (page_size - kBlockHeaderSize) / tagged_size};
-    if (get_waste_fraction(layout) < get_waste_fraction(best) - kNegligibleWasteFraction) best = layout;
+  const std::size_t min_size = round_up(std::max(base_size, kBlockTrailerSize + tagged_size), kIoAlignment);
+  const std::size_t max_size = std::min({4 * min_size, 5 * kMaxBasePageSize, memory_bytes / kMinPagesOfLargerSize});
+  const auto make_layout = [&](std::size_t page_size) {
+    return PageLayout{tagged_size, page_size, (page_size - kBlockTrailerSize) / tagged_size};
+  };
+  PageLayout best = make_layout(min_size);
+  for (std::size_t page_size = min_size; page_size <= max_size; page_size += kIoAlignment) {
+    const PageLayout layout = make_layout(page_size);
+    if (estimate_waste_fraction(layout, memory_bytes) <
+        estimate_waste_fraction(best, memory_bytes) - kNegligibleWasteFraction)
+      best = layout;
   }
   return best;
 }
 
 std::size_t count_decode_pages(const Block& block, const PageLayout& layout) {
+  if (block.encoding != BlockEncoding::kCompressed) return 0;
   return divide_rounding_up(block.record_count, layout.records_per_page) - 1;
 }
 
 void seal_block(const Block& block) {
-  const BlockHeader header{.record_count = block.record_count, .compressed_size = block.compressed_size};
-  std::memcpy(block.page.data(), &header, sizeof header);
+  const BlockTrailer trailer{block.first_prefix, block.min_ordinal,   block.record_count,     block.compressed_size,
+                             block.encoding,     block.gap_bit_count, block.ordinal_bit_count};
+  std::memcpy(get_trailer(block.page), &trailer, sizeof trailer);
   const std::uint32_t crc = compute_crc32(get_checksummed_bytes(block.page));
-  std::memcpy(block.page.data(), &crc, sizeof crc);
+  std::memcpy(get_checksum(block.page), &crc, sizeof crc);
 }
 
 void bind_block_id(const Block& block, std::uint64_t block_id) {
   std::uint32_t checksum = 0;
-  std::memcpy(&checksum, block.page.data(), sizeof checksum);
+  std::memcpy(&checksum, get_checksum(block.page), sizeof checksum);
   checksum ^= hash_block_id(block_id);
-  std::memcpy(block.page.data(), &checksum, sizeof checksum);
+  std::memcpy(get_checksum(block.page), &checksum, sizeof checksum);
 }
 
 Block parse_block(Buffer page, std::uint64_t block_id) {
-  BlockHeader header;
-  std::memcpy(&header, page.data(), sizeof header);
   const std::uint32_t checksum = compute_uncached_crc32(get_checksummed_bytes(page)) ^ hash_block_id(block_id);
-  if (header.checksum != checksum || header.version != kRunFormatVersion) {
+  BlockTrailer trailer;
+  std::memcpy(&trailer, get_trailer(page), sizeof trailer);
+  if (trailer.checksum != checksum || trailer.version != kRunFormatVersion) {
     throw CorruptionError("run block has checksum={:08x} and version={}, expected checksum={:08x} and version={}",
-                          header.checksum, header.version, checksum, kRunFormatVersion);
+                          trailer.checksum, trailer.version, checksum, kRunFormatVersion);
   }
-  return {.page = std::move(page), .record_count = header.record_count, .compressed_size = header.compressed_size};
+  return {{trailer.first_prefix, trailer.min_ordinal, trailer.record_count, trailer.compressed_size, trailer.encoding,
+           trailer.gap_bit_count, trailer.ordinal_bit_count},
+          std::move(page)};
 }
 
 }  // namespace pipesort::sort

@@ -7,31 +7,54 @@
 
 namespace pipesort::sort {
 
-// Pages start with a header, which is filled only for pages that go to disk. See docs/run-format.md.
-inline constexpr std::size_t kBlockHeaderSize = 16;
-// A compressed block holds at most the records of this many raw blocks.
+// Pages end with a trailer, which is filled only for pages that go to disk. See docs/run-format.md.
+inline constexpr std::size_t kBlockTrailerSize = 32;
+// A block holds at most the records of this many raw blocks.
 inline constexpr std::size_t kMaxBlockExpansion = 4;
 
 // The size of a run store's pages, and how many tagged records a raw block holds.
 struct PageLayout {
+  std::size_t get_payload_capacity() const { return page_size - kBlockTrailerSize; }
+
   std::size_t tagged_size = 0;
   std::size_t page_size = 0;
   std::size_t records_per_page = 0;
 };
 
-// Returns the layout that wastes the least of a page, among page sizes that are small relative to `memory_bytes`.
+// Returns the layout that wastes the least of `memory_bytes`, at the ends of pages and of runs.
 PageLayout choose_page_layout(std::size_t tagged_size, std::size_t memory_bytes);
 
-// Ascending tagged records in one page.
-struct Block {
-  Buffer page;
-  std::uint32_t record_count = 0;
-  // Zero for a raw block.
-  std::uint32_t compressed_size = 0;
-  // Leading records of a raw block that a merge has already taken.
-  std::uint32_t consumed_count = 0;
+enum class BlockEncoding : std::uint8_t { kRaw, kPacked, kCompressed };
 
-  std::byte* get_payload() const { return page.data() + kBlockHeaderSize; }
+// Describes the payload of a page.
+struct BlockDescriptor {
+  // The start of the first sort key; see RecordPacking.
+  std::uint64_t first_prefix = 0;
+  // Of a packed block.
+  std::uint64_t min_ordinal = 0;
+  std::uint32_t record_count = 0;
+  // Of a compressed block.
+  std::uint32_t compressed_size = 0;
+  BlockEncoding encoding = BlockEncoding::kRaw;
+  // Of a packed block.
+  std::uint8_t gap_bit_count = 0;
+  std::uint8_t ordinal_bit_count = 0;
+};
+
+// The position before one record of a block.
+struct BlockPosition {
+  std::size_t index = 0;
+  // In a packed block, the sum of the gaps of the records before `index`.
+  std::uint64_t gap_sum = 0;
+};
+
+// Ascending tagged records in one page.
+struct Block : BlockDescriptor {
+  std::byte* get_payload() const { return page.data(); }
+
+  Buffer page;
+  // A merge has taken the records before it.
+  BlockPosition position;
 };
 
 // Returns the pages that `block` occupies after decompression, beyond the one that it has now.
@@ -49,7 +72,7 @@ struct MemoryRun {
   std::size_t decode_page_count = 0;
 };
 
-// Fills the page's header, with a checksum that covers the page. Call it while the page is in the CPU cache.
+// Fills the page's trailer, with a checksum that covers the page. Call it while the page is in the CPU cache.
 void seal_block(const Block& block);
 
 // Extends the checksum of a sealed block to `block_id`, so that it also detects a misplaced page. Call it once.

@@ -13,81 +13,108 @@ BlockBuilder::BlockBuilder(const SortContext& context, std::size_t builder_count
       layout_(context.layout),
       builder_count_(builder_count),
       policy_(context.compression),
-      codec_(context.layout.tagged_size) {}
+      codec_(context.layout.tagged_size),
+      packer_(context.packing, context.layout),
+      uncompressed_record_count_(static_cast<std::size_t>(context.expected_block_record_count)) {}
 
 void BlockBuilder::append(RecordPointers records, BlockSink& sink) {
   while (!records.empty()) {
-    if (pending_count_ == 0) begin_block(sink);
-    const std::size_t count = std::min(records.size(), target_count_ - pending_count_);
-    std::byte* pending_records = raw_page_ ? raw_page_.data() + kBlockHeaderSize : staging_.data();
-    gather_records(records, layout_.tagged_size, pending_records + pending_count_ * layout_.tagged_size, count);
-    records = records.subspan(count);
-    pending_count_ += count;
-    while (pending_count_ >= target_count_) emit_block(sink);
+    const bool should_stage = !page_ && (staged_count_ > 0 || policy_.should_compress_block());
+    records = records.subspan(should_stage ? stage_records(records, sink) : fill_page(records, sink));
   }
 }
 
 void BlockBuilder::flush(BlockSink& sink) {
-  while (pending_count_ > 0) emit_block(sink);
+  while (staged_count_ > 0) emit_staged_records(sink);
+  if (page_) emit_page(sink);
 }
 
-void BlockBuilder::begin_block(BlockSink& sink) {
-  if (policy_.should_compress_block()) {
-    staging_.resize(kMaxBlockExpansion * layout_.page_size);
-    target_count_ = estimate_block_record_count();
+std::size_t BlockBuilder::fill_page(RecordPointers records, BlockSink& sink) {
+  if (!page_) page_ = sink.acquire_page(records.front());
+  std::size_t count = 0;
+  if (context_.packing.is_enabled) {
+    count = packer_.append(records, page_.data());
   } else {
-    raw_page_ = sink.acquire_page();
-    target_count_ = layout_.records_per_page;
+    count = std::min(records.size(), layout_.records_per_page - page_record_count_);
+    gather_records(records, layout_.tagged_size, page_.data() + page_record_count_ * layout_.tagged_size, count);
   }
+  page_record_count_ += count;
+  if (count < records.size()) {
+    uncompressed_record_count_ = page_record_count_;
+    emit_page(sink);
+  }
+  return count;
 }
 
-std::size_t BlockBuilder::estimate_block_record_count() const {
-  const double count = static_cast<double>(layout_.records_per_page) * policy_.get_expected_ratio() * kTargetPageFill;
+void BlockBuilder::emit_page(BlockSink& sink) {
+  const auto record_count = static_cast<std::uint32_t>(std::exchange(page_record_count_, 0));
+  const BlockDescriptor descriptor =
+      context_.packing.is_enabled
+          ? packer_.finish(page_.data())
+          : BlockDescriptor{.first_prefix = load_prefix(page_.data()), .record_count = record_count};
+  sink.add_block({descriptor, std::move(page_)});
+}
+
+std::size_t BlockBuilder::stage_records(RecordPointers records, BlockSink& sink) {
+  if (staged_count_ == 0) {
+    staging_.resize(kMaxBlockExpansion * layout_.page_size);
+    target_count_ = choose_staged_record_count();
+  }
+  const std::size_t count = std::min(records.size(), target_count_ - staged_count_);
+  gather_records(records, layout_.tagged_size, &staging_[staged_count_ * layout_.tagged_size], count);
+  staged_count_ += count;
+  while (staged_count_ >= target_count_) emit_staged_records(sink);
+  return count;
+}
+
+// Returns the number of records that are expected to fill a compressed block.
+std::size_t BlockBuilder::choose_staged_record_count() const {
+  const double count = static_cast<double>(uncompressed_record_count_) * policy_.get_expected_ratio() * kTargetPageFill;
   return std::clamp(static_cast<std::size_t>(count), layout_.records_per_page,
                     kMaxBlockExpansion * layout_.records_per_page);
 }
 
-void BlockBuilder::emit_block(BlockSink& sink) {
-  if (raw_page_) {
-    Block block{.page = std::move(raw_page_), .record_count = static_cast<std::uint32_t>(pending_count_)};
-    pending_count_ = 0;
-    const std::byte* first_record = block.get_payload();
-    sink.add_block(std::move(block), first_record);
-    return;
+void BlockBuilder::emit_staged_records(BlockSink& sink) {
+  if (!try_emit_compressed_block(sink)) {
+    std::vector<const std::byte*> pointers(std::exchange(staged_count_, 0));
+    for (std::size_t index = 0; index < pointers.size(); ++index)
+      pointers[index] = &staging_[index * layout_.tagged_size];
+    for (RecordPointers records = pointers; !records.empty();) records = records.subspan(fill_page(records, sink));
   }
-  Block block = encode_staged_records(sink.acquire_page());
-  const std::size_t encoded_size = block.record_count * layout_.tagged_size;
-  pending_count_ -= block.record_count;
-  sink.add_block(std::move(block), staging_.data());
-  std::memmove(staging_.data(), staging_.data() + encoded_size, pending_count_ * layout_.tagged_size);
-  target_count_ = estimate_block_record_count();
+  target_count_ = choose_staged_record_count();
 }
 
-// Returns a block with as many of the staged records as fit.
-Block BlockBuilder::encode_staged_records(Buffer page) {
-  Block block{.page = std::move(page)};
-  const std::size_t payload_capacity = layout_.page_size - kBlockHeaderSize;
-  std::size_t count = std::min(pending_count_, target_count_);
-  while (count >= layout_.records_per_page) {
-    const Bytes records = Bytes(staging_).first(count * layout_.tagged_size);
+// The block gets as many of the staged records as fit.
+bool BlockBuilder::try_emit_compressed_block(BlockSink& sink) {
+  const std::size_t capacity = layout_.get_payload_capacity();
+  for (std::size_t count = std::min(staged_count_, target_count_); count >= layout_.records_per_page;) {
+    const std::size_t size = count * layout_.tagged_size;
     const Stopwatch stopwatch;
-    const Bytes compressed = codec_.compress(records);
-    policy_.record_block(records.size(), compressed.size(), stopwatch.get_seconds(),
+    const Bytes compressed = codec_.compress(Bytes(staging_).first(size));
+    policy_.record_block(size * layout_.records_per_page / uncompressed_record_count_, compressed.size(),
+                         stopwatch.get_seconds(),
                          context_.disks.get_bytes_per_second() / static_cast<double>(builder_count_));
-    // Records that fit in a raw block were only a probe.
-    if (count == layout_.records_per_page) break;
-    if (compressed.size() <= payload_capacity) {
+    // Records that fit in a block without compression were only a probe.
+    if (count <= uncompressed_record_count_) return false;
+    if (compressed.size() <= capacity) {
+      Block block{{.first_prefix = load_prefix(staging_.data()),
+                   .record_count = static_cast<std::uint32_t>(count),
+                   .compressed_size = static_cast<std::uint32_t>(compressed.size()),
+                   .encoding = BlockEncoding::kCompressed},
+                  sink.acquire_page(staging_.data())};
       std::memcpy(block.get_payload(), compressed.data(), compressed.size());
-      block.record_count = count;
-      block.compressed_size = compressed.size();
-      return block;
+      sink.add_block(std::move(block));
+      staged_count_ -= count;
+      std::memmove(staging_.data(), staging_.data() + size, staged_count_ * layout_.tagged_size);
+      return true;
     }
-    count =
-        static_cast<std::size_t>(static_cast<double>(count * payload_capacity) * kTargetPageFill) / compressed.size();
+    count = static_cast<std::size_t>(static_cast<double>(count * capacity) * kTargetPageFill) / compressed.size();
   }
-  block.record_count = std::min(pending_count_, layout_.records_per_page);
-  std::memcpy(block.get_payload(), staging_.data(), block.record_count * layout_.tagged_size);
-  return block;
+  return false;
+}
+
+std::uint64_t BlockBuilder::load_prefix(const std::byte* record) const {
+  return context_.packing.get_prefix(context_.format.load_tagged_window(record));
 }
 
 }  // namespace pipesort::sort

@@ -38,11 +38,12 @@ double CompressionPolicy::get_expected_ratio() const {
   return is_affordable && ratio_ >= kMinRatio ? ratio_ : 1;
 }
 
-void CompressionPolicy::record_block(std::size_t raw_size, std::size_t compressed_size, double seconds,
+void CompressionPolicy::record_block(std::size_t uncompressed_size, std::size_t compressed_size, double seconds,
                                      double disk_bytes_per_second) {
-  const double ratio = static_cast<double>(raw_size) / static_cast<double>(compressed_size);
+  const double ratio = static_cast<double>(uncompressed_size) / static_cast<double>(compressed_size);
   ratio_ = std::abs(ratio / ratio_ - 1) > kRatioNoise ? ratio : std::lerp(ratio_, ratio, kRatioSmoothing);
-  const double cost = std::min(seconds, kMaxBlockSeconds) * disk_bytes_per_second / static_cast<double>(raw_size);
+  const double cost =
+      std::min(seconds, kMaxBlockSeconds) * disk_bytes_per_second / static_cast<double>(uncompressed_size);
   relative_cost_ = std::lerp(relative_cost_, cost, kCostSmoothing);
 }
 

@@ -25,9 +25,11 @@ class CompressionPolicy {
   // Returns the ratio expected for the next block, or 1 if compression does not pay.
   double get_expected_ratio() const;
 
+  // `uncompressed_size` is what the records would take in a block that is not compressed.
   // `seconds` is wall time, so that competition for the CPU counts against compression.
   // `disk_bytes_per_second` is the calling thread's share of the disks' rate.
-  void record_block(std::size_t raw_size, std::size_t compressed_size, double seconds, double disk_bytes_per_second);
+  void record_block(std::size_t uncompressed_size, std::size_t compressed_size, double seconds,
+                    double disk_bytes_per_second);
 
  private:
   const CompressionMode mode_;

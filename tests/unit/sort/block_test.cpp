@@ -12,16 +12,16 @@ namespace pipesort::sort {
 namespace {
 
 Buffer make_sealed_page(std::uint64_t block_id) {
-  Block block{.page = std::make_shared<MemoryArena>(kIoAlignment)->allocate(kIoAlignment), .record_count = 7};
+  Block block{{.record_count = 7}, std::make_shared<MemoryArena>(kIoAlignment)->allocate(kIoAlignment)};
   seal_block(block);
   bind_block_id(block, block_id);
   return std::move(block.page);
 }
 
-TEST(BlockTest, ChecksumCoversHeaderPayloadAndLocation) {
+TEST(BlockTest, ChecksumCoversPayloadTrailerAndLocation) {
   EXPECT_EQ(parse_block(make_sealed_page(5), 5).record_count, 7);
   EXPECT_THROW(parse_block(make_sealed_page(5), 6), CorruptionError);
-  for (const std::size_t offset : {0, 4, 8, 12, 16, 4095}) {
+  for (const std::size_t offset : {0, 4063, 4064, 4072, 4080, 4084, 4088, 4089, 4090, 4091, 4095}) {
     Buffer page = make_sealed_page(5);
     page.data()[offset] ^= std::byte{1};
     EXPECT_THROW(parse_block(std::move(page), 5), CorruptionError) << "offset=" << offset;
@@ -33,7 +33,7 @@ TEST(BlockTest, PagesWasteLittleForAnyRecordSize) {
        tagged_size += 1 + tagged_size / 50) {
     const PageLayout layout = choose_page_layout(tagged_size, 200 * kMiB);
     EXPECT_EQ(layout.page_size % kIoAlignment, 0);
-    EXPECT_LE(kBlockHeaderSize + layout.records_per_page * tagged_size, layout.page_size);
+    EXPECT_LE(kBlockTrailerSize + layout.records_per_page * tagged_size, layout.page_size);
     EXPECT_GE(layout.records_per_page * tagged_size, layout.page_size * 94 / 100) << "tagged_size=" << tagged_size;
   }
 }

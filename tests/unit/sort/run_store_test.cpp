@@ -3,16 +3,10 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
-#include <atomic>
-#include <deque>
 #include <fstream>
 
-#include "io/disk_emulation.h"
-#include "io/disk_set.h"
 #include "record/generator.h"
-#include "sort/sort_test_support.h"
-#include "temporary_directory.h"
-#include "util/thread_group.h"
+#include "sort/run_store_fixture.h"
 
 namespace pipesort::sort {
 namespace {
@@ -23,131 +17,6 @@ std::uint64_t get_allocated_bytes(const fs::path& path) {
   struct stat status {};
   EXPECT_EQ(stat(path.c_str(), &status), 0);
   return status.st_blocks * 512;
-}
-
-class MemorySource final : public RunSource {
- public:
-  explicit MemorySource(ByteVector records) : records_(std::move(records)) {}
-
-  Bytes read_records(std::size_t max_size, const std::stop_token& /*stop*/) override {
-    const Bytes records = Bytes(records_).subspan(offset_, std::min(max_size, records_.size() - offset_));
-    offset_ += records.size();
-    return records;
-  }
-
- private:
-  const ByteVector records_;
-  std::size_t offset_ = 0;
-};
-
-class RunStoreTest : public testing::Test {
- protected:
-  void open_store(const RunStoreSettings& settings, std::size_t disk_count = 2, const fs::path& emulation_file = {}) {
-    store_.reset();
-    settings_ = settings;
-    disks_.emplace(std::vector<io::DiskOptions>(disk_count, {directory_.get_path(), emulation_file}));
-    arena_ = std::make_shared<MemoryArena>(settings.memory_bytes + kExtraMemoryBytes);
-    store_.emplace(format_, arena_, *disks_, settings);
-  }
-
-  void add_records(Bytes tagged, std::size_t thread_count = 1, const std::stop_token& stop = {}) {
-    const std::size_t batch_size = round_up(settings_.batch_bytes, format_.get_tagged_size());
-    std::atomic<std::size_t> next_offset = 0;
-    ThreadGroup threads(stop);
-    for (std::size_t index = 0; index < thread_count; ++index) {
-      threads.spawn("add", [&](const std::stop_token& thread_stop) {
-        for (std::size_t offset = 0; (offset = next_offset.fetch_add(batch_size)) < tagged.size();) {
-          const Bytes batch = tagged.subspan(offset, std::min(batch_size, tagged.size() - offset));
-          const std::size_t split = round_down(batch.size() / 3, format_.get_tagged_size());
-          store_->add_batch(std::array{batch.subspan(split), batch.first(split)}, thread_stop);
-        }
-      });
-    }
-    threads.join();
-  }
-
-  // Merges, and compares the output and its tally with those of `records`.
-  MergeResult merge_and_compare(const ByteVector& records, std::size_t extra_memory_bytes = 0,
-                                std::vector<RunSource*> sources = {}) {
-    CollectingSink sink(format_.get_record_size(), 1 + 100'000 / format_.get_record_size());
-    MergeResult result = store_->merge(sink, extra_memory_bytes, {}, std::move(sources));
-    EXPECT_TRUE(sink.get_records() == sort_stably(records, format_));
-    record::Tally expected_tally;
-    expected_tally.add_consecutive(records, format_.get_record_size(), 0);
-    EXPECT_EQ(result.output.tally, expected_tally);
-    return result;
-  }
-
-  MergeResult sort_and_compare(const ByteVector& records, RunStoreSettings settings) {
-    const ByteVector tagged = tag_records(records, format_.get_record_size());
-    settings.expected_bytes = tagged.size();
-    open_store(settings);
-    add_records(tagged);
-    return merge_and_compare(records);
-  }
-
-  void merge_and_discard() {
-    CollectingSink sink(format_.get_record_size(), 1000);
-    store_->finish_input();
-    store_->merge(sink, 0, {});
-  }
-
-  // Returns paths through which the store's anonymous files can be opened.
-  std::vector<fs::path> list_scratch_files() const {
-    std::vector<fs::path> paths;
-    for (const fs::directory_entry& entry : fs::directory_iterator("/proc/self/fd")) {
-      std::error_code error;
-      const fs::path target = fs::read_symlink(entry.path(), error);
-      if (target.parent_path() == fs::canonical(directory_.get_path())) paths.push_back(entry.path());
-    }
-    return paths;
-  }
-
-  void open_store_with_disk_fault(io::DiskFault fault) {
-    io::write_disk_emulation(directory_.get_path() / "emulation", {.fault = fault});
-    open_store(kSmallSettings, 1, directory_.get_path() / "emulation");
-  }
-
-  static constexpr std::size_t kExtraMemoryBytes = 2 * kMiB;
-  static constexpr RunStoreSettings kSmallSettings{.memory_bytes = 4 * kMiB,
-                                                   .batch_bytes = 128 * kKiB,
-                                                   .thread_count = 2,
-                                                   .merge_thread_count = 3,
-                                                   .spill_request_bytes = 128 * kKiB,
-                                                   .spill_queue_bytes = 256 * kKiB,
-                                                   .seek_bytes = 0,
-                                                   .compression = CompressionMode::kOff};
-
-  const TemporaryDirectory directory_;
-  record::SortKeyFormat format_{100, {{.offset = 0, .length = 10}}};
-  RunStoreSettings settings_;
-  std::shared_ptr<MemoryArena> arena_;
-  std::optional<io::DiskSet> disks_;
-  std::optional<RunStore> store_;
-};
-
-TEST_F(RunStoreTest, MergesSourcesWithSpilledRunsAndDropsTheirRepeats) {
-  constexpr std::size_t kSourceCount = 20;
-  constexpr std::size_t kSourceRecordCount = 2000;
-  constexpr std::size_t kRepeatCount = 500;
-  Random random(11);
-  const ByteVector records = draw_records(random, format_.get_record_size(), 80'000, 40, 256);
-  const ByteVector tagged = tag_records(records, format_.get_record_size());
-  const std::size_t tagged_size = format_.get_tagged_size();
-  std::deque<MemorySource> sources;
-  std::vector<RunSource*> pointers{&sources.emplace_back(ByteVector())};
-  for (std::size_t index = 0; index < kSourceCount; ++index) {
-    const Bytes part =
-        Bytes(tagged).subspan(index * kSourceRecordCount * tagged_size, kSourceRecordCount * tagged_size);
-    pointers.push_back(
-        &sources.emplace_back(sort_stably(part, record::SortKeyFormat(tagged_size, format_.get_fields()))));
-  }
-  open_store({.memory_bytes = kMiB, .batch_bytes = 64 * kKiB, .merge_thread_count = 2});
-  store_->add_memory(kExtraMemoryBytes / 4, {});
-  add_records(Bytes(tagged).subspan((kSourceCount * kSourceRecordCount - kRepeatCount) * tagged_size));
-  const MergeResult result = merge_and_compare(records, 0, pointers);
-  EXPECT_GT(result.run_count, 0);
-  EXPECT_EQ(result.duplicate_record_count, kRepeatCount);
 }
 
 TEST_F(RunStoreTest, MatchesStableSortForRandomFormatsAndSettings) {
@@ -208,7 +77,7 @@ TEST_F(RunStoreTest, SpillsOnlyWhatMemoryCannotRetain) {
   settings.batch_bytes = 512 * kKiB;
   EXPECT_EQ(sort_and_compare(record::generate_records({.record_count = 140'000}), settings).spilled_bytes, 0);
   const MergeResult result = sort_and_compare(record::generate_records({.record_count = 220'000}), settings);
-  const std::size_t excess_bytes = 220'000 * format_.get_tagged_size() - settings.memory_bytes;
+  const std::size_t excess_bytes = 220'000 * format_.get_record_size() - settings.memory_bytes;
   EXPECT_GE(result.spilled_bytes, excess_bytes);
   EXPECT_LE(result.spilled_bytes, excess_bytes + settings.memory_bytes / 4);
   EXPECT_EQ(result.run_count, 1);

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+
+#include "sort/runs/merge_limit.h"
+#include "util/wait.h"
+
+namespace pipesort::sort {
+
+// The current merge limit of a store. Thread-safe.
+class SharedMergeLimit {
+ public:
+  // `format` must outlive the object.
+  explicit SharedMergeLimit(const record::SortKeyFormat& format) : limit_(format, {}) {}
+
+  MergeLimit get() const {
+    const std::lock_guard lock(mutex_);
+    return limit_;
+  }
+
+  // Has no effect if the limit is final or not below `limit`. An infinite limit is final.
+  void raise(MergeLimit limit) {
+    const std::lock_guard lock(mutex_);
+    if (is_final_ || !limit.is_above(limit_)) return;
+    limit_ = std::move(limit);
+    is_final_ = limit_.is_infinite();
+    changed_.notify_all();
+  }
+
+  void make_final() {
+    const std::lock_guard lock(mutex_);
+    is_final_ = true;
+    changed_.notify_all();
+  }
+
+  // Returns the limit once it is above `reached`, or nothing if it never will be. Calls `on_wait` if it has to wait.
+  // Throws CancelledError.
+  std::optional<MergeLimit> wait_until_above(const MergeLimit& reached, const std::function<void()>& on_wait,
+                                             const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    const auto is_decided = [&] { return is_final_ || limit_.is_above(reached); };
+    if (!is_decided()) {
+      on_wait();
+      current_wait_.emplace();
+      changed_.wait(lock, stop, is_decided);
+      wait_seconds_ += std::exchange(current_wait_, std::nullopt)->get_seconds();
+    }
+    throw_if_cancelled(stop);
+    return limit_.is_above(reached) ? std::optional(limit_) : std::nullopt;
+  }
+
+  // Includes a wait that is in progress.
+  double get_wait_seconds() const {
+    const std::lock_guard lock(mutex_);
+    return wait_seconds_ + (current_wait_ ? current_wait_->get_seconds() : 0);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::condition_variable_any changed_;
+  MergeLimit limit_;
+  bool is_final_ = false;
+  std::optional<Stopwatch> current_wait_;
+  double wait_seconds_ = 0;
+};
+
+}  // namespace pipesort::sort

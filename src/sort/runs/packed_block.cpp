@@ -1,0 +1,179 @@
+#include "sort/runs/packed_block.h"
+
+#include <bit>
+#include <cmath>
+#include <numbers>
+
+#include "record/record_copy.h"
+
+namespace pipesort::sort {
+namespace {
+
+// A bit field of this size lies within one unaligned 64-bit word.
+constexpr std::size_t kMaxPrefixSize = 7;
+// Longer records would shrink by less than 1%.
+constexpr std::size_t kMaxPackedRecordSize = 512;
+// They cover the latency of an access to DRAM.
+constexpr std::size_t kRecordPrefetchDistance = 32;
+constexpr std::size_t kLookaheadBytes = 1536;
+
+std::size_t get_suffix_size(const RecordPacking& packing) { return packing.body_size - packing.field.offset; }
+
+std::uint64_t load_prefix(const RecordPacking& packing, const std::byte* record) {
+  return packing.field.load_word(record, 0) >> (64 - 8 * packing.prefix_size);
+}
+
+// `copy_suffix` copies the bytes that follow the prefix.
+template <typename Copier>
+void store_record(const RecordPacking& packing, Copier copy_suffix, const std::byte* body, std::uint64_t prefix,
+                  std::uint64_t ordinal, std::byte* destination) {
+  const std::size_t offset = packing.field.offset;
+  if (offset > 0) std::memcpy(destination, body, offset);
+  const std::uint64_t word = __builtin_bswap64(prefix << (64 - 8 * packing.prefix_size)) ^
+                             -static_cast<std::uint64_t>(packing.field.descending);
+  std::memcpy(destination + offset, &word, sizeof word);
+  copy_suffix(destination + offset + packing.prefix_size, body + offset);
+  record::store_ordinal(destination + packing.record_size, ordinal);
+}
+
+// Appends little-endian bit fields of at most 56 bits. It overwrites up to 8 bytes past their end.
+class BitWriter {
+ public:
+  explicit BitWriter(std::byte* destination) : destination_(destination) {}
+
+  void append(std::uint64_t value, unsigned bit_count) {
+    word_ |= value << bit_count_;
+    std::memcpy(destination_, &word_, sizeof word_);
+    bit_count_ += bit_count;
+    destination_ += bit_count_ / 8;
+    word_ >>= bit_count_ / 8 * 8;
+    bit_count_ %= 8;
+  }
+
+ private:
+  std::byte* destination_;
+  std::uint64_t word_ = 0;
+  unsigned bit_count_ = 0;
+};
+
+}  // namespace
+
+RecordPacking::RecordPacking(const record::SortKeyFormat& format)
+    : field(format.get_fields().front()),
+      record_size(format.get_record_size()),
+      prefix_size(std::min<std::size_t>(field.length, kMaxPrefixSize)),
+      body_size(record_size - prefix_size) {
+  // The prefix is loaded and stored as a 64-bit word.
+  is_enabled = record_size <= kMaxPackedRecordSize && field.offset + sizeof(std::uint64_t) <= format.get_tagged_size();
+}
+
+double RecordPacking::estimate_block_record_count(const PageLayout& layout, double record_count, double key_fraction,
+                                                  std::uint64_t ordinal_count) const {
+  const auto raw_count = static_cast<double>(layout.records_per_page);
+  if (!is_enabled) return raw_count;
+  // The gaps are distributed exponentially. Rounding adds half a bit to the largest, and takes half a record.
+  const double mean_gap = std::exp2(8.0 * static_cast<double>(prefix_size)) * key_fraction / record_count;
+  const double gap_bit_count = std::max(1.0, std::log2(mean_gap * (std::log(raw_count) + std::numbers::egamma)) + 0.5);
+  const double bit_count = static_cast<double>(8 * body_size + std::bit_width(ordinal_count)) + gap_bit_count;
+  return std::clamp(8.0 * static_cast<double>(layout.get_payload_capacity()) / bit_count - 0.5, raw_count,
+                    kMaxBlockExpansion * raw_count);
+}
+
+void PackedBlockView::unpack_record(const RecordPacking& packing, std::size_t index, std::uint64_t prefix,
+                                    std::byte* destination) const {
+  store_record(packing, record::GeneralRecordCopier{get_suffix_size(packing)}, get_body(packing, index), prefix,
+               get_ordinal(index), destination);
+}
+
+std::byte* unpack_ranges(const RecordPacking& packing, std::span<const PackedRange> ranges, std::byte* destination) {
+  constexpr std::size_t kRangePrefetchDistance = 4;
+  std::byte** const end = &destination;
+  record::run_with_record_copier(get_suffix_size(packing), [=]<typename Copier>(Copier copy_suffix) {
+    std::byte* next = destination;
+    for (std::size_t range_index = 0; range_index < ranges.size(); ++range_index) {
+      const PackedRange& later_range = ranges[std::min(range_index + kRangePrefetchDistance, ranges.size() - 1)];
+      record::prefetch_lines<4>(later_range.block.get_bit_fields(later_range.first.index));
+      record::prefetch_lines<4>(later_range.block.get_body(packing, later_range.first.index));
+      const PackedRange range = ranges[range_index];
+      const PackedRange& next_range = ranges[std::min(range_index + 1, ranges.size() - 1)];
+      const std::size_t end_index = range.first.index + range.record_count;
+      const std::byte* end_body = range.block.get_body(packing, end_index);
+      // The lookahead continues in the next range.
+      const std::size_t lookahead_bytes = std::min(kLookaheadBytes, range.record_count * packing.body_size);
+      const std::ptrdiff_t jump = next_range.block.get_body(packing, next_range.first.index) - end_body;
+      for (BlockPosition position = range.first; position.index < end_index;) {
+        const std::size_t index = position.index;
+        const std::byte* body = range.block.get_body(packing, index);
+        const std::byte* upcoming_body = body + lookahead_bytes;
+        record::prefetch_lines<Copier::kLineCount>(upcoming_body + (upcoming_body >= end_body ? jump : 0));
+        position = range.block.advance(position);
+        store_record(packing, copy_suffix, body, range.block.get_previous_prefix(position),
+                     range.block.get_ordinal(index), next);
+        next += packing.record_size + record::kOrdinalSize;
+      }
+    }
+    *end = next;
+  });
+  return destination;
+}
+
+std::size_t PackedBlockWriter::append(RecordPointers records, std::byte* payload) {
+  entries_.resize(kMaxBlockExpansion * layout_.records_per_page);
+  const std::size_t initial_count = state_.record_count;
+  if (initial_count == 0) state_.first_prefix = state_.last_prefix = load_prefix(packing_, records.front());
+  const std::size_t max_count = std::min(records.size(), entries_.size() - initial_count);
+  const std::size_t capacity_bit_count = 8 * layout_.get_payload_capacity();
+  record::run_with_record_copier(get_suffix_size(packing_), [=, packing = packing_, entries = entries_.data(),
+                                                             result = &state_]<typename Copier>(Copier copy_suffix) {
+    State state = *result;
+    const std::size_t offset = packing.field.offset;
+    for (std::size_t index = 0; index < max_count; ++index) {
+      const std::byte* upcoming_record = records[std::min(index + kRecordPrefetchDistance, records.size() - 1)];
+      record::prefetch_lines<Copier::kLineCount>(upcoming_record);
+      __builtin_prefetch(upcoming_record + packing.record_size + record::kOrdinalSize - 1);
+      const std::byte* record = records[index];
+      const std::uint64_t prefix = load_prefix(packing, record);
+      const Entry entry{prefix - state.last_prefix, record::load_ordinal(record + packing.record_size)};
+      const State next{state.record_count + 1,
+                       state.first_prefix,
+                       prefix,
+                       state.gap_bits | entry.gap,
+                       std::min(state.min_ordinal, entry.ordinal),
+                       std::max(state.max_ordinal, entry.ordinal)};
+      const std::size_t bit_count = 8 * packing.body_size + std::bit_width(next.gap_bits | 1) +
+                                    std::bit_width((next.max_ordinal - next.min_ordinal) | 1);
+      if (next.record_count * bit_count > capacity_bit_count) break;
+      std::byte* body = payload + state.record_count * packing.body_size;
+      // A store that misses the cache would block the stores behind it.
+      record::prefetch_lines<Copier::kLineCount, /*kIsForWriting=*/true>(body + kLookaheadBytes);
+      if (offset > 0) std::memcpy(body, record, offset);
+      copy_suffix(body + offset, record + offset + packing.prefix_size);
+      entries[state.record_count] = entry;
+      state = next;
+    }
+    *result = state;
+  });
+  return state_.record_count - initial_count;
+}
+
+BlockDescriptor PackedBlockWriter::finish(std::byte* payload) {
+  const State state = std::exchange(state_, {});
+  const auto gap_bit_count = static_cast<std::uint8_t>(std::bit_width(state.gap_bits));
+  const auto ordinal_bit_count = static_cast<std::uint8_t>(std::bit_width(state.max_ordinal - state.min_ordinal));
+  run_with_widest_vectors([=, entries = std::span(entries_).first(state.record_count),
+                           bit_fields = payload + state.record_count * packing_.body_size] {
+    BitWriter writer(bit_fields);
+    for (const Entry entry : entries) {
+      writer.append(entry.gap, gap_bit_count);
+      writer.append(entry.ordinal - state.min_ordinal, ordinal_bit_count);
+    }
+  });
+  return {.first_prefix = state.first_prefix,
+          .min_ordinal = state.min_ordinal,
+          .record_count = static_cast<std::uint32_t>(state.record_count),
+          .encoding = BlockEncoding::kPacked,
+          .gap_bit_count = gap_bit_count,
+          .ordinal_bit_count = ordinal_bit_count};
+}
+
+}  // namespace pipesort::sort

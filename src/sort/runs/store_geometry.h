@@ -1,0 +1,50 @@
+#pragma once
+
+#include "sort/runs/packed_block.h"
+#include "sort/runs/run_settings.h"
+
+namespace pipesort::sort {
+
+// The smallest pool in which a spill, and a merge of two compressed runs, can make progress.
+inline constexpr std::size_t kMinPageCount = 32;
+
+// Free pages with which a merge can read and decompress the next block of any run, and then still write a block.
+inline constexpr std::size_t kMergeStepPageCount = kMaxBlockExpansion + 2;
+
+// Larger pages are not compressed, because the codec would need too much heap.
+inline constexpr std::size_t kMaxCompressedPageSize = 320 * kKiB;
+
+// How a run store divides its memory: its settings, converted to pages and records.
+struct StoreGeometry {
+  // Throws RefusedError if settings.memory_bytes is less than get_min_run_store_bytes().
+  StoreGeometry(const record::SortKeyFormat& format, const RunStoreSettings& settings);
+
+  // Returns the free pages that a merge needs, if its runs have a total decode_page_count of `decode_page_count`.
+  std::size_t get_merge_reserve(std::size_t decode_page_count) const;
+  // The same for a merge into a run on disk. It also covers one run that `decode_page_count` does not include.
+  std::size_t get_spill_reserve(std::size_t decode_page_count) const;
+
+  PageLayout layout;
+  RecordPacking packing;
+  CompressionMode compression;
+  std::size_t thread_count;
+  std::size_t merge_thread_count;
+  // The initial size of the pool.
+  std::size_t page_count;
+  // Of each merge thread, for the unpacked records of its slice.
+  std::size_t slice_buffer_size = 0;
+  std::size_t max_slice_record_count;
+  std::size_t batch_record_count;
+  // Of a batch without packing or compression.
+  std::size_t batch_page_count;
+  std::size_t extent_page_count;
+  std::size_t spill_queue_page_count;
+  std::size_t max_read_page_count;
+  // The cost of a seek, as the pages that a disk transfers in the same time.
+  double seek_page_count;
+  std::uint64_t expected_record_count;
+  // Of a batch of incompressible records with uniform keys.
+  double expected_block_record_count;
+};
+
+}  // namespace pipesort::sort

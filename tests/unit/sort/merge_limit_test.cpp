@@ -1,0 +1,263 @@
+// Tests of a run store whose merge runs while batches still arrive.
+
+#include <future>
+
+#include "record/generator.h"
+#include "sort/run_store_fixture.h"
+#include "sort/runs/merge_limit.h"
+#include "util/wait.h"
+
+namespace pipesort::sort {
+namespace {
+
+class MergeLimitTest : public RunStoreTest {
+ protected:
+  void set_records(const ByteVector& records) {
+    tagged_ = tag_records(records, format_.get_record_size());
+    sorted_ = sort_stably(tagged_, record::SortKeyFormat(format_.get_tagged_size(), format_.get_fields()));
+    ranks_.resize(records.size() / format_.get_record_size());
+    for (std::size_t rank = 0; rank < ranks_.size(); ++rank) ranks_[get_ordinal(rank)] = rank;
+  }
+
+  std::uint64_t get_ordinal(std::size_t rank) const {
+    return record::load_ordinal(&sorted_[rank * format_.get_tagged_size() + format_.get_record_size()]);
+  }
+
+  std::string get_sort_key(std::size_t rank) const {
+    return format_.encode(&sorted_[rank * format_.get_tagged_size()], get_ordinal(rank));
+  }
+
+  std::size_t count_records_below(const std::string& limit) const {
+    std::size_t low = 0;
+    for (std::size_t high = ranks_.size(); low < high;) {
+      const std::size_t middle = (low + high) / 2;
+      get_sort_key(middle) < limit ? low = middle + 1 : high = middle;
+    }
+    return low;
+  }
+
+  // Adds the records for which `is_selected(ordinal, rank)` holds, in input order, and returns their number.
+  std::size_t add_selected(const std::function<bool(std::size_t, std::size_t)>& is_selected,
+                           std::size_t thread_count = 1) {
+    ByteVector selected;
+    for (std::size_t ordinal = 0; ordinal < ranks_.size(); ++ordinal) {
+      const std::byte* record = &tagged_[ordinal * format_.get_tagged_size()];
+      if (is_selected(ordinal, ranks_[ordinal]))
+        selected.insert(selected.end(), record, record + format_.get_tagged_size());
+    }
+    add_records(selected, thread_count);
+    return selected.size() / format_.get_tagged_size();
+  }
+
+  void start_merge(std::size_t stripe_record_count, std::size_t extra_memory_bytes = 0) {
+    sink_.emplace(format_.get_record_size(), stripe_record_count);
+    merge_ = std::async(std::launch::async,
+                        [=, this] { return store_->merge(*sink_, extra_memory_bytes, stop_.get_token()); });
+  }
+
+  // Waits for the merge, and expects that it has written the first `record_count` records.
+  MergeResult finish_merge(std::size_t record_count) {
+    MergeResult result = merge_.get();
+    ByteVector expected;
+    record::Tally expected_tally;
+    for (std::size_t rank = 0; rank < record_count; ++rank) {
+      const Bytes record = Bytes(sorted_).subspan(rank * format_.get_tagged_size(), format_.get_record_size());
+      expected.insert(expected.end(), record.begin(), record.end());
+      expected_tally.add_consecutive(record, record.size(), get_ordinal(rank));
+    }
+    EXPECT_TRUE(sink_->get_records() == expected);
+    EXPECT_EQ(result.output.tally, expected_tally);
+    return result;
+  }
+
+  // Waits until the merge has ended, or has waited at its limit for some time.
+  void wait_for_merge_to_wait() {
+    const double initial_seconds = store_->get_limit_wait_seconds();
+    while (store_->get_limit_wait_seconds() == initial_seconds &&
+           merge_.wait_for(Seconds(0.001)) != std::future_status::ready) {
+    }
+  }
+
+  // Sorts as the senders of a cluster would with room for `capacity` records: each step's records arrive in full
+  // before the limit passes its cut point, and the store never has more than `capacity` that it cannot merge.
+  MergeResult sort_with_rereads(std::size_t capacity) {
+    constexpr std::size_t kStepCount = 16;
+    const std::size_t record_count = ranks_.size();
+    const std::size_t step_size = (record_count - capacity) / kStepCount + 1;
+    // The records of step k have a rank of at least k * step_size, and the lowest ordinals have step 0.
+    std::vector<std::size_t> steps(record_count);
+    for (std::size_t step = 1, end_ordinal = record_count; step <= kStepCount; ++step) {
+      for (std::size_t count = 0; count < step_size && end_ordinal > 0;) {
+        if (ranks_[--end_ordinal] < step * step_size) continue;
+        steps[end_ordinal] = step;
+        ++count;
+      }
+    }
+    store_->set_expected_record_count(std::ranges::count(steps, 0));
+    for (std::size_t step = 0; step <= kStepCount; ++step) {
+      add_selected([&](std::size_t ordinal, std::size_t /*rank*/) { return steps[ordinal] == step; });
+      if (step < kStepCount) store_->raise_merge_limit(get_sort_key((step + 1) * step_size));
+      if (step == 0) start_merge(1000);
+    }
+    store_->finish_input();
+    return finish_merge(record_count);
+  }
+
+  static constexpr RunStoreSettings kWorkerSettings{.memory_bytes = 48 * kMiB,
+                                                    .batch_bytes = 106 * 8000,
+                                                    .spill_request_bytes = kMiB,
+                                                    .spill_queue_bytes = 4 * kMiB,
+                                                    .seek_bytes = 40'000,
+                                                    .compression = CompressionMode::kOff};
+
+  void TearDown() override { stop_.request_stop(); }
+
+  ByteVector tagged_;
+  ByteVector sorted_;
+  // By ordinal.
+  std::vector<std::size_t> ranks_;
+  std::optional<CollectingSink> sink_;
+  std::stop_source stop_;
+  std::future<MergeResult> merge_;
+};
+
+TEST(MergeLimitOrderTest, ComparesLikeStrings) {
+  for (std::uint64_t seed = 0; seed < 2000; ++seed) {
+    Random random(seed);
+    const record::SortKeyFormat format = draw_format(random, seed % 2 == 0 ? 20 : 400);
+    const std::size_t record_size = format.get_record_size();
+    const ByteVector tagged = tag_records(draw_records(random, record_size, 2, seed % 3, 2), record_size);
+    std::string limit = format.encode(&tagged[seed % 5 == 0 ? 0 : format.get_tagged_size()], random() % 2);
+    limit.resize(random() % 2 == 0 ? draw_between(random, 0, limit.size()) : limit.size() + random() % 2,
+                 static_cast<char>(random() % 2));
+    ASSERT_EQ(MergeLimit(format, limit).admits(tagged.data()), format.encode(tagged.data(), 0) < limit)
+        << "seed=" << seed;
+    ASSERT_TRUE(MergeLimit::make_infinite(format).admits(tagged.data())) << "seed=" << seed;
+  }
+}
+
+RunStoreSettings draw_settings(Random& random, const record::SortKeyFormat& format, std::size_t tagged_bytes) {
+  return {.memory_bytes = get_min_run_store_bytes(format) * (random() % 3 == 0 ? 2 : draw_between(random, 2, 12)) / 2,
+          .batch_bytes = draw_between(random, 8 * kKiB, 400 * kKiB),
+          .thread_count = draw_between(random, 1, 2),
+          .merge_thread_count = draw_between(random, 1, 4),
+          .spill_request_bytes = draw_between(random, 1, 500 * kKiB),
+          .spill_queue_bytes = draw_between(random, 0, kMiB),
+          .read_request_bytes = draw_between(random, 1, kMiB),
+          .seek_bytes = draw_between(random, 0, 1) * kMiB,
+          .compression = static_cast<CompressionMode>(draw_between(random, 0, 2)),
+          .expected_bytes = tagged_bytes * draw_between(random, 0, 4) / 2};
+}
+
+TEST_F(MergeLimitTest, MatchesStableSortForRandomLimitsRepeatsAndSettings) {
+  constexpr std::array<std::size_t, 6> kMaxRecordSizes = {1, 16, 130, 130, 2000, 40'000};
+  for (std::uint64_t seed = 0; seed < 48 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    Random random(seed);
+    const bool has_huge_records = seed % 48 == 47;
+    format_ =
+        draw_format(random, has_huge_records ? record::kMaxRecordSize : kMaxRecordSizes[seed % kMaxRecordSizes.size()]);
+    const std::size_t record_size = format_.get_record_size();
+    const std::size_t record_count =
+        has_huge_records ? 70 : std::min<std::size_t>(draw_between(random, kMiB, 6 * kMiB) / record_size, 100'000);
+    set_records(draw_records(random, record_size, record_count,
+                             draw_between(random, 0, std::min<std::size_t>(record_size * 3 / (1 + seed % 5), 5000)),
+                             256));
+    open_store(draw_settings(random, format_, tagged_.size()), draw_between(random, 1, 3));
+
+    std::vector<std::string> limits(draw_between(random, 1, 20));
+    for (std::string& limit : limits) {
+      limit = get_sort_key(random() % record_count);
+      limit.resize(random() % 2 == 0 ? limit.size() : draw_between(random, 0, limit.size()));
+    }
+    std::ranges::sort(limits);
+    const std::size_t merge_step = random() % 3 % limits.size();
+    std::vector<bool> is_added(record_count);
+    std::size_t added_count = 0;
+    for (std::size_t step = 0; step < limits.size(); ++step) {
+      // Everything below the next limit, some records above it, and some repeats from anywhere.
+      const std::size_t end_rank = count_records_below(limits[step]);
+      const std::size_t early_divisor = draw_between(random, 1, 20);
+      added_count += add_selected(
+          [&](std::size_t ordinal, std::size_t rank) {
+            if (is_added[ordinal]) return random() % 16 == 0;
+            return static_cast<bool>(is_added[ordinal] = rank < end_rank || random() % early_divisor == 0);
+          },
+          draw_between(random, 1, 3));
+      store_->raise_merge_limit(limits[step]);
+      if (step == merge_step) start_merge(1 + 100'000 / record_size, random() % 2 * kExtraMemoryBytes);
+    }
+    if (seed % 5 == 4) {
+      store_->abandon_input();
+      finish_merge(count_records_below(limits.back()));
+      continue;
+    }
+    added_count += add_selected([&](std::size_t ordinal, std::size_t /*rank*/) { return !is_added[ordinal]; });
+    store_->finish_input();
+    EXPECT_EQ(finish_merge(record_count).duplicate_record_count, added_count - record_count);
+  }
+}
+
+TEST_F(MergeLimitTest, DropsRepeatsThatRaceWithTheLimit) {
+  set_records(record::generate_records({.record_count = 60'000}));
+  open_store(kSmallSettings);
+  add_records(tagged_);
+  start_merge(1000);
+  std::future<void> repeats = std::async(std::launch::async, [&] {
+    for (int count = 0; count < 3; ++count) add_records(tagged_, 2);
+  });
+  for (std::size_t rank = 0; rank < ranks_.size(); rank += 500) {
+    store_->raise_merge_limit(get_sort_key(rank));
+    wait_for_merge_to_wait();
+  }
+  repeats.get();
+  store_->finish_input();
+  EXPECT_EQ(finish_merge(ranks_.size()).duplicate_record_count, 3 * ranks_.size());
+}
+
+TEST_F(MergeLimitTest, IgnoresLimitsAndRecordsAfterTheInputIsAbandoned) {
+  set_records(record::generate_records({.record_count = 1000}));
+  open_store(kSmallSettings);
+  add_records(tagged_);
+  store_->raise_merge_limit(get_sort_key(300));
+  store_->raise_merge_limit(get_sort_key(200));
+  store_->abandon_input();
+  store_->raise_merge_limit(get_sort_key(400));
+  store_->finish_input();
+  add_records(tagged_);
+  start_merge(7);
+  finish_merge(300);
+}
+
+TEST_F(MergeLimitTest, CancelsWhileItWaitsAtTheLimit) {
+  open_store(kSmallSettings);
+  start_merge(1000);
+  wait_for_merge_to_wait();
+  stop_.request_stop();
+  EXPECT_THROW(merge_.get(), CancelledError);
+}
+
+TEST_F(MergeLimitTest, RereadingAtTheEstimatedCapacitySpillsNothing) {
+  set_records(record::generate_records({.record_count = 800'000}));
+  RunStoreSettings settings = kWorkerSettings;
+  settings.expected_bytes = tagged_.size();
+  open_store(settings);
+  // The test's short batches at the end of each step waste a page each.
+  EXPECT_EQ(sort_with_rereads(store_->estimate_record_capacity() * 995 / 1000).spilled_bytes, 0);
+}
+
+TEST_F(MergeLimitTest, AnExcessOverTheCapacityIsSpilledOnce) {
+  set_records(record::generate_records({.record_count = 800'000}));
+  RunStoreSettings settings = kWorkerSettings;
+  settings.expected_bytes = tagged_.size();
+  open_store(settings);
+  const std::size_t capacity = store_->estimate_record_capacity();
+  const std::size_t excess_count = capacity / 25;
+  const MergeResult result = sort_with_rereads(capacity + excess_count);
+  EXPECT_GT(result.spilled_bytes, 0);
+  EXPECT_LT(result.spilled_bytes, excess_count * format_.get_record_size() * 5 / 4);
+  EXPECT_EQ(store_->get_progress_bytes(), result.spilled_bytes);
+}
+
+}  // namespace
+}  // namespace pipesort::sort
