@@ -7,6 +7,7 @@
 #include "plan/node_model.h"
 #include "plan/range_sizes.h"
 #include "plan/replica_peers.h"
+#include "plan/reread_plan.h"
 #include "plan/space.h"
 #include "util/error.h"
 
@@ -16,6 +17,8 @@ namespace {
 // A step that waits for all workers and for one catalog transaction.
 constexpr double kCoordinationSeconds = 0.03;
 constexpr double kCoordinationSecondsPerNode = 0.001;
+// Rereading couples the merges and makes a loss during them more expensive, so it has to gain something.
+constexpr double kMaxRereadTimeFraction = 0.99;
 // The largest range relative to its planned size.
 constexpr double kRangeImbalance = 1.01;
 
@@ -67,6 +70,20 @@ RoundPrediction predict_round(std::span<const NodeModel> nodes, const SortShape&
   }
   const std::vector<double> range_sizes = choose_range_sizes(capacities, sorted_bytes, sorted_bytes);
 
+  RereadSchedule schedule;
+  if (sorted_fraction >= kMinRereadSortedFraction) {
+    // The node whose memory holds the smallest part of its range decides.
+    const auto get_retained_fraction = [&](std::size_t index) {
+      return static_cast<double>(capacities[index].retained_bytes()) / (range_sizes[index] + 1);
+    };
+    std::size_t fullest_index = 0;
+    for (std::size_t index = 1; index < nodes.size(); ++index) {
+      if (get_retained_fraction(index) < get_retained_fraction(fullest_index)) fullest_index = index;
+    }
+    schedule = nodes[fullest_index].choose_schedule(range_sizes[fullest_index] * kRangeImbalance);
+  }
+  const double first_fraction = 1 - schedule.get_withheld_fraction();
+
   RoundPrediction round;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const NodeModel& node = nodes[index];
@@ -74,15 +91,16 @@ RoundPrediction predict_round(std::span<const NodeModel> nodes, const SortShape&
     const double scan_bytes = shape.input_replica_count > 1 ? shape.get_bytes() * rate_share : input_bytes_per_node;
     const double range_bytes = std::min(sorted_bytes, range_sizes[index] * kRangeImbalance);
     round.sample.raise_to(node.predict_sample(input_bytes_per_node));
-    ResourceSeconds exchange = node.predict_exchange(scan_bytes, sorted_fraction, range_bytes);
-    ResourceSeconds merge =
-        node.predict_merge(range_bytes, sorted_bytes * (shape.output_replica_count - 1) * rate_share);
+    ResourceSeconds exchange =
+        node.predict_exchange(scan_bytes, sorted_fraction * first_fraction, range_bytes * first_fraction);
+    ResourceSeconds merge = node.predict_merge(
+        range_bytes, sorted_bytes * (shape.output_replica_count - 1) * rate_share, scan_bytes, schedule);
     round.exchange.raise_to(exchange);
     round.merge.raise_to(merge);
     round.commit.raise_to(node.predict_commit());
     if (range_bytes > round.largest_range_bytes) {
       round.largest_range_bytes = range_bytes;
-      round.largest_spill = node.estimate_spill(range_bytes);
+      round.largest_spill = node.estimate_spill(range_bytes * first_fraction);
     }
   }
   return round;
@@ -110,19 +128,15 @@ void add_phase(pb::Prediction& prediction, const std::string& name, const Resour
   prediction.set_seconds(prediction.seconds() + phase.seconds());
 }
 
-}  // namespace
-
-pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
-                            const SortScenario& scenario) {
-  shape.validate();
-  validate_scenario(scenario, shape, nodes.size());
-  const pb::ExchangeRoute route = choose_exchange_route(nodes, shape);
+pb::Prediction predict_route(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                             const SortScenario& scenario, pb::ExchangeRoute route) {
   std::optional<exchange::RelayShape> relay;
   if (route == pb::ExchangeRoute::two_hop) relay = predict_relay_shape(scenario.hosts, nodes.size());
   std::vector<NodeModel> models;
   double total_disk_rate = 0;
   for (const pb::NodeHardware& hardware : nodes) {
-    models.emplace_back(hardware, shape, scenario, nodes.size(), relay, models.empty() ? scenario.slow_disk_factor : 1);
+    models.emplace_back(hardware, shape, scenario, nodes.size(), relay, models.empty() ? scenario.slow_disk_factor : 1,
+                        route == pb::ExchangeRoute::deferred);
     total_disk_rate += models.back().get_nominal_rate();
   }
   const auto node_count = static_cast<double>(nodes.size());
@@ -151,6 +165,33 @@ pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortS
   prediction.set_spilled_bytes_per_node(static_cast<std::uint64_t>(round.largest_spill.spilled_bytes));
   prediction.set_reserved_bytes_per_node(compute_space_reservation(shape, nodes.size(), 1 / node_count).bytes);
   return prediction;
+}
+
+}  // namespace
+
+pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                            const SortScenario& scenario) {
+  shape.validate();
+  validate_scenario(scenario, shape, nodes.size());
+  const pb::ExchangeRoute route = choose_exchange_route(nodes, shape);
+  const bool may_choose = route == pb::ExchangeRoute::direct && shape.exchange_route == pb::ExchangeRoute::automatic;
+  if (route == pb::ExchangeRoute::two_hop || (route == pb::ExchangeRoute::direct && !may_choose))
+    return predict_route(nodes, shape, scenario, route);
+  try {
+    const auto predict_seconds = [&](pb::ExchangeRoute candidate) {
+      // The planner knows of no fault.
+      SortScenario known_scenario = scenario;
+      known_scenario.node_loss_progress.reset();
+      known_scenario.slow_disk_factor = 1;
+      return predict_route(nodes, shape, known_scenario, candidate).seconds();
+    };
+    if (!may_choose || predict_seconds(pb::ExchangeRoute::deferred) < kMaxRereadTimeFraction * predict_seconds(route)) {
+      return predict_route(nodes, shape, scenario, pb::ExchangeRoute::deferred);
+    }
+  } catch (const RefusedError&) {
+    // The memory has no room for the exchange beside the merge.
+  }
+  return predict_route(nodes, shape, scenario, pb::ExchangeRoute::direct);
 }
 
 }  // namespace pipesort::plan

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "io/rate_estimator.h"
+#include "plan/reread_plan.h"
 #include "record/sort_key.h"
 #include "sort/runs/compression_policy.h"
 #include "util/error.h"
@@ -26,6 +27,7 @@ constexpr double kDecompressPerByte = 0.25;
 // Threads share caches, memory bandwidth and often physical cores, so N of them do the work of N^exponent.
 constexpr double kParallelSpeedupExponent = 0.6;
 
+constexpr std::uint32_t kAssumedKeySize = 10;
 constexpr double kSampleBlockCount = 64;
 constexpr double kSampleBlockBytes = 76 * kKiB;
 constexpr double kMinMergeBytesPerRun = 64 * kKiB;
@@ -70,7 +72,8 @@ std::vector<pb::DiskRates> select_disks(const pb::NodeHardware& hardware) {
 }  // namespace
 
 NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, const SortScenario& scenario,
-                     std::size_t node_count, const std::optional<exchange::RelayShape>& relay, double slow_disk_factor)
+                     std::size_t node_count, const std::optional<exchange::RelayShape>& relay, double slow_disk_factor,
+                     bool may_reread)
     : shape_(shape),
       disks_(select_disks(hardware)),
       round_shape_{.record_size = shape.record_size,
@@ -78,8 +81,13 @@ NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, c
                    .bytes_per_member = static_cast<std::uint64_t>(shape.get_bytes()) / node_count,
                    .output_replica_count = shape.output_replica_count,
                    .min_memory_bytes = hardware.memory_bytes(),
-                   .relay = relay},
+                   .relay = relay,
+                   .may_reread = may_reread},
       settings_(choose_pipeline_settings(hardware, round_shape_)),
+      retained_bytes_(static_cast<double>(estimate_retained_bytes(
+          record::SortKeyFormat(shape.record_size,
+                                {{.offset = 0, .length = std::min(shape.record_size, kAssumedKeySize)}}),
+          settings_, round_shape_))),
       link_rate_(hardware.link_bytes_per_second() > 0
                      ? hardware.link_bytes_per_second() / scenario.network_oversubscription
                      : std::numeric_limits<double>::infinity()),
@@ -108,7 +116,7 @@ pb::MemberCapacity NodeModel::get_capacity(double scan_bytes) const {
   capacity.set_link_bytes_per_second(std::isinf(link_rate_) ? 0 : link_rate_);
   capacity.set_scan_bytes(static_cast<std::uint64_t>(scan_bytes));
   capacity.set_scan_seconds(get_slowest_scan_seconds(scan_bytes));
-  capacity.set_retained_bytes(settings_.run_memory_bytes);
+  capacity.set_retained_bytes(static_cast<std::uint64_t>(retained_bytes_ * compression_ratio_));
   capacity.set_can_steal(shape_.input_replica_count > 1);
   return capacity;
 }
@@ -118,7 +126,8 @@ pb::MemberCapacity NodeModel::get_capacity(double scan_bytes) const {
 SpillEstimate NodeModel::estimate_spill(double range_bytes) const {
   const auto memory_bytes = static_cast<double>(settings_.run_memory_bytes);
   const auto extra_bytes = static_cast<double>(settings_.merge_extra_bytes);
-  const double overflow_bytes = range_bytes * get_run_bytes_per_byte(compression_ratio_) - memory_bytes;
+  const double overflow_bytes =
+      (range_bytes - retained_bytes_ * compression_ratio_) * get_run_bytes_per_byte(compression_ratio_);
   if (overflow_bytes <= 0) return {};
   const double seek_bytes = mean_seek_seconds_ * nominal_rate_ / static_cast<double>(disks_.size());
   const double max_fan_in = std::max(2.0, memory_bytes / std::max(kMinMergeBytesPerRun, seek_bytes / 4));
@@ -136,6 +145,12 @@ SpillEstimate NodeModel::estimate_spill(double range_bytes) const {
           .remerged_bytes = spilled_bytes * (1 - fan_in / run_count)};
 }
 
+RereadSchedule NodeModel::choose_schedule(double range_bytes) const {
+  if (!round_shape_.may_reread) return {};
+  return choose_reread_schedule(
+      make_reread_conditions(get_capacity(0), range_bytes, shape_, round_shape_.member_count));
+}
+
 ResourceSeconds NodeModel::predict_sample(double scan_bytes) const {
   const double sample_bytes = std::min(scan_bytes, kSampleBlockCount * kSampleBlockBytes);
   return {.disk = sample_bytes / get_read_rate(kSampleBlockBytes), .cpu = get_cpu_seconds(sample_bytes, 0, 200)};
@@ -145,8 +160,7 @@ ResourceSeconds NodeModel::predict_exchange(double scan_bytes, double sent_fract
   const double spilled_bytes = estimate_spill(range_bytes).spilled_bytes;
   // Peers that hold replicas take over the chunks of a slow disk.
   const double min_scan_seconds = shape_.input_replica_count > 1 ? 0 : get_slowest_scan_seconds(scan_bytes);
-  const double tagged_factor = 1 + static_cast<double>(record::kOrdinalSize) / shape_.record_size;
-  const double link_bytes = std::max(scan_bytes * sent_fraction, range_bytes) * tagged_factor * hop_count_;
+  const double link_bytes = std::max(scan_bytes * sent_fraction, range_bytes) * get_tagged_factor() * hop_count_;
   const double spilled_raw_bytes = spilled_bytes / get_run_bytes_per_byte(spill_compression_ratio_);
   const double compression_seconds = get_cpu_seconds(range_bytes, kCompressPerByte, 0) +
                                      get_cpu_seconds(spilled_raw_bytes, kDecompressPerByte + kCompressPerByte, 0);
@@ -163,11 +177,17 @@ ResourceSeconds NodeModel::predict_exchange(double scan_bytes, double sent_fract
                            network_seconds / get_network_parallelism(thread_count_), spill_seconds})};
 }
 
-ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_bytes) const {
-  const SpillEstimate spill = estimate_spill(range_bytes);
+ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_bytes, double scan_bytes,
+                                         const RereadSchedule& schedule) const {
+  const double withheld_bytes = range_bytes * schedule.get_withheld_fraction();
+  const double reread_bytes = scan_bytes * schedule.get_reread_fraction();
+  const double resent_bytes = withheld_bytes * get_tagged_factor() * hop_count_;
+  const SpillEstimate spill = estimate_spill(range_bytes - withheld_bytes);
   const double read_bytes = spill.spilled_bytes + spill.remerged_bytes;
   const double read_seconds = read_bytes > 0 ? read_bytes / get_read_rate(spill.merge_read_bytes) : 0;
-  const double link_bytes = std::max(replica_bytes, range_bytes * (shape_.output_replica_count - 1));
+  const double link_bytes = std::max(replica_bytes, range_bytes * (shape_.output_replica_count - 1)) + resent_bytes;
+  const double resend_seconds = get_cpu_seconds(reread_bytes, kScanPerByte + kDiskPerByte, kScanPerRecord) +
+                                get_cpu_seconds(withheld_bytes, kSortPerByte, kSortPerRecord);
   const double merge_seconds =
       get_cpu_seconds(range_bytes + spill.remerged_bytes,
                       kMergePerByte + (compression_ratio_ > 1 ? kDecompressPerByte : 0), kMergePerRecord);
@@ -175,9 +195,16 @@ ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_byte
   const double network_seconds = get_cpu_seconds(link_bytes, get_network_nanoseconds_per_byte(), 0);
   const double write_bytes = spill.remerged_bytes + range_bytes + replica_bytes;
   const double io_cpu_seconds = get_cpu_seconds(read_bytes + write_bytes, kDiskPerByte, 0);
-  return {.disk = read_seconds + write_bytes / get_write_rate(),
-          .link = link_bytes / link_rate_,
-          .cpu = std::max({(io_cpu_seconds + merge_seconds + proof_seconds + network_seconds) / get_parallel_speedup(),
+  const double output_seconds = read_seconds + write_bytes / get_write_rate();
+  // The link has to deliver the second reads before the last part of the merge.
+  const double last_part_seconds =
+      withheld_bytes > 0
+          ? (1 - schedule.merged_fraction) * std::max(output_seconds - (link_bytes - resent_bytes) / link_rate_, 0.0)
+          : 0;
+  return {.disk = output_seconds + reread_bytes / get_scan_rate(),
+          .link = link_bytes / link_rate_ + last_part_seconds,
+          .cpu = std::max({(io_cpu_seconds + merge_seconds + proof_seconds + network_seconds + resend_seconds) /
+                               get_parallel_speedup(),
                            (merge_seconds + proof_seconds) / static_cast<double>(settings_.merge_thread_count),
                            network_seconds / get_network_parallelism(thread_count_)})};
 }

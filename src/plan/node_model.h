@@ -5,6 +5,7 @@
 
 #include "plan/cost_model.h"
 #include "plan/pipeline_settings.h"
+#include "plan/reread_schedule.h"
 #include "proto/sort_round.pb.h"
 
 namespace pipesort::plan {
@@ -36,18 +37,24 @@ class NodeModel {
   // The first disk is `slow_disk_factor` times slower than `hardware` says. Throws as choose_pipeline_settings() does,
   // and InvalidInputError if there is no disk.
   NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, const SortScenario& scenario,
-            std::size_t node_count, const std::optional<exchange::RelayShape>& relay, double slow_disk_factor);
+            std::size_t node_count, const std::optional<exchange::RelayShape>& relay, double slow_disk_factor,
+            bool may_reread);
 
   // Returns what the node would report to the coordinator if it held `scan_bytes` of input.
   pb::MemberCapacity get_capacity(double scan_bytes) const;
 
   SpillEstimate estimate_spill(double range_bytes) const;
 
+  // Returns how the node would withhold records if all nodes were like it.
+  RereadSchedule choose_schedule(double range_bytes) const;
+
   ResourceSeconds predict_sample(double scan_bytes) const;
   // The node scans `scan_bytes` and receives `range_bytes`. It sends the `sent_fraction` of what it scans.
   ResourceSeconds predict_exchange(double scan_bytes, double sent_fraction, double range_bytes) const;
   // The node writes `range_bytes` of its own output and `replica_bytes` for its peers.
-  ResourceSeconds predict_merge(double range_bytes, double replica_bytes) const;
+  // Meanwhile it reads a part of its `scan_bytes` again.
+  ResourceSeconds predict_merge(double range_bytes, double replica_bytes, double scan_bytes,
+                                const RereadSchedule& schedule) const;
   ResourceSeconds predict_commit() const;
 
   // Returns the total rate of the disks for reads of input chunks.
@@ -58,6 +65,7 @@ class NodeModel {
  private:
   double get_read_rate(double request_bytes) const;
   double get_write_rate() const;
+  double get_tagged_factor() const { return 1 + static_cast<double>(record::kOrdinalSize) / shape_.record_size; }
   double get_slowest_scan_seconds(double scan_bytes) const;
   double get_run_bytes_per_byte(double compression_ratio) const;
   // `nanoseconds_per_byte` applies to `bytes`, and `nanoseconds_per_record` to the records in them.
@@ -69,6 +77,8 @@ class NodeModel {
   std::vector<pb::DiskRates> disks_;
   RoundShape round_shape_;
   PipelineSettings settings_;
+  // Of incompressible records.
+  double retained_bytes_;
   double nominal_rate_ = 0;
   double mean_seek_seconds_ = 0;
   double link_rate_;

@@ -81,8 +81,7 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
     conditions.push_back(
         make_reread_conditions(summaries[index].capacity(), count * shape.record_size, shape, ranges.size()));
   }
-  // A recovery round reads all input for a part of the records. Below a half, spilling those is cheaper.
-  if (2 * total_count < static_cast<double>(shape.record_count)) return {};
+  if (total_count < kMinRereadSortedFraction * static_cast<double>(shape.record_count)) return {};
 
   pb::RereadPlan plan;
   plan.set_step_fraction(conditions.front().step_fraction);

@@ -8,6 +8,9 @@
 
 namespace pipesort::plan {
 
+// A recovery round reads all input for a part of the records. If that part is below this, spilling is cheaper.
+inline constexpr double kMinRereadSortedFraction = 0.5;
+
 // Returns the conditions of a member with `capacity` whose range holds `range_bytes`.
 RereadConditions make_reread_conditions(const pb::MemberCapacity& capacity, double range_bytes, const SortShape& shape,
                                         std::size_t member_count);

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+#include <numbers>
+
 #include "plan/profiles.h"
 #include "plan/space.h"
 #include "util/error.h"
@@ -36,7 +39,10 @@ TEST(CostModelTest, PhasesAddUpAndLieAboveTheDiskBound) {
     const pb::Prediction prediction = Cluster(profile.name, 8).predict();
     const auto input_bytes = static_cast<double>(profile.input_bytes_per_node);
     const double disk_rate = profile.disk_count * profile.disk_bytes_per_second;
-    const double bound_seconds = 2 * (2.06 * input_bytes - static_cast<double>(profile.memory_bytes)) / disk_rate;
+    const double retained = static_cast<double>(profile.memory_bytes) / input_bytes;
+    const double bytes_per_byte =
+        retained > 1 / std::numbers::e ? 2 - std::log(retained) : 4 - std::numbers::e * retained;
+    const double bound_seconds = bytes_per_byte * input_bytes / disk_rate;
     EXPECT_DOUBLE_EQ(prediction.two_pass_seconds(), 4 * input_bytes / disk_rate);
     EXPECT_THAT(prediction.seconds() / bound_seconds, AllOf(Ge(1), Le(1.3)));
     double phase_seconds = 0;
@@ -47,6 +53,7 @@ TEST(CostModelTest, PhasesAddUpAndLieAboveTheDiskBound) {
 
 TEST(CostModelTest, HandlesFourTrillionRecordsAndNone) {
   Cluster cluster("ledger", 1000);
+  cluster.shape.exchange_route = pb::ExchangeRoute::direct;
   cluster.shape.record_count = 4'000'000'000'000;
   const pb::Prediction prediction = cluster.predict();
   EXPECT_DOUBLE_EQ(prediction.two_pass_seconds(), 2000);
@@ -65,6 +72,7 @@ TEST(CostModelTest, DataThatFitsInMemoryIsNotSpilled) {
 
 TEST(CostModelTest, CompressionSavesTimeAndReplicasCostOneMoreWrite) {
   Cluster cluster("ratio", 16);
+  cluster.shape.exchange_route = pb::ExchangeRoute::direct;
   const double ratio = cluster.predict_t2_ratio();
   EXPECT_THAT(cluster.predict_t2_ratio({.compression_ratio = 2}), AllOf(Ge(0.5), Le(ratio - 0.2)));
   cluster.shape.output_replica_count = 2;
@@ -81,6 +89,7 @@ TEST(CostModelTest, OrdinalsOfShortRecordsCompress) {
 
 TEST(CostModelTest, CompressionAtHighDiskRatesNeedsSeveralThreads) {
   Cluster cluster("ledger", 400);
+  cluster.shape.exchange_route = pb::ExchangeRoute::direct;
   EXPECT_LT(cluster.predict_t2_ratio({.compression_ratio = 2}), cluster.predict_t2_ratio() - 0.15);
   for (pb::NodeHardware& node : cluster.nodes) node.set_thread_count(1);
   EXPECT_EQ(cluster.predict({.compression_ratio = 2}).seconds(), cluster.predict().seconds());
@@ -101,6 +110,28 @@ TEST(CostModelTest, LostNodeCostsAboutOneScan) {
     EXPECT_THAT(cluster.predict_t2_ratio({.node_loss_progress = progress}) - cluster.predict_t2_ratio(),
                 AllOf(Ge(0.25), Le(0.35)));
   }
+}
+
+TEST(CostModelTest, RereadsOnlyWhereThatIsFaster) {
+  Cluster cluster("ledger", 400);
+  const pb::Prediction prediction = cluster.predict();
+  EXPECT_EQ(prediction.exchange_route(), pb::ExchangeRoute::deferred);
+  EXPECT_LT(prediction.spilled_bytes_per_node(), 1e9);
+  cluster.shape.exchange_route = pb::ExchangeRoute::direct;
+  EXPECT_LT(prediction.seconds(), 0.92 * cluster.predict().seconds());
+  cluster.shape = {.record_count = cluster.shape.record_count / 2};
+  EXPECT_EQ(cluster.predict().exchange_route(), pb::ExchangeRoute::direct);
+}
+
+TEST(CostModelTest, RereadingLetsASlowLinkWorkDuringTheMerge) {
+  Cluster cluster("tenth", 8);
+  cluster.shape.record_count /= 2;
+  const SortScenario slow_link{.network_oversubscription = 6};
+  const pb::Prediction deferred = cluster.predict(slow_link);
+  cluster.shape.exchange_route = pb::ExchangeRoute::direct;
+  const pb::Prediction direct = cluster.predict(slow_link);
+  EXPECT_EQ(deferred.exchange_route(), pb::ExchangeRoute::deferred);
+  EXPECT_THAT(deferred.seconds(), AllOf(Ge(direct.phases(1).seconds()), Le(0.95 * direct.seconds())));
 }
 
 TEST(CostModelTest, NamesTheBottleneck) {
