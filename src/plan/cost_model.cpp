@@ -5,6 +5,7 @@
 
 #include "plan/exchange_route.h"
 #include "plan/node_model.h"
+#include "plan/parity_settings.h"
 #include "plan/range_sizes.h"
 #include "plan/replica_peers.h"
 #include "plan/reread_plan.h"
@@ -55,6 +56,22 @@ void validate_scenario(const SortScenario& scenario, const SortShape& shape, std
 exchange::RelayShape predict_relay_shape(std::vector<std::string> hosts, std::size_t node_count) {
   hosts.resize(node_count);
   return exchange::RelayTopology(assign_relay_groups(hosts)).get_shape(0);
+}
+
+RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                            const SortScenario& scenario, pb::ExchangeRoute route) {
+  RoundShape round{.record_size = shape.record_size,
+                   .member_count = nodes.size(),
+                   .bytes_per_member = static_cast<std::uint64_t>(shape.get_bytes()) / nodes.size(),
+                   .output_replica_count = shape.output_replica_count,
+                   .min_memory_bytes = std::ranges::min(nodes, {}, &pb::NodeHardware::memory_bytes).memory_bytes(),
+                   .may_reread = route == pb::ExchangeRoute::deferred};
+  if (route == pb::ExchangeRoute::two_hop) round.relay = predict_relay_shape(scenario.hosts, nodes.size());
+  if (shape.has_output_parity) {
+    round.parity_unit_bytes =
+        choose_parity_unit_record_count(nodes, shape.record_count, shape.record_size) * shape.record_size;
+  }
+  return round;
 }
 
 // Predicts a round that scans the whole input and sorts `sorted_fraction` of it.
@@ -130,13 +147,11 @@ void add_phase(pb::Prediction& prediction, const std::string& name, const Resour
 
 pb::Prediction predict_route(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
                              const SortScenario& scenario, pb::ExchangeRoute route) {
-  std::optional<exchange::RelayShape> relay;
-  if (route == pb::ExchangeRoute::two_hop) relay = predict_relay_shape(scenario.hosts, nodes.size());
+  const RoundShape round_shape = make_round_shape(nodes, shape, scenario, route);
   std::vector<NodeModel> models;
   double total_disk_rate = 0;
   for (const pb::NodeHardware& hardware : nodes) {
-    models.emplace_back(hardware, shape, scenario, nodes.size(), relay, models.empty() ? scenario.slow_disk_factor : 1,
-                        route == pb::ExchangeRoute::deferred);
+    models.emplace_back(hardware, shape, scenario, round_shape, models.empty() ? scenario.slow_disk_factor : 1);
     total_disk_rate += models.back().get_nominal_rate();
   }
   const auto node_count = static_cast<double>(nodes.size());

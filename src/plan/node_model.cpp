@@ -72,17 +72,10 @@ std::vector<pb::DiskRates> select_disks(const pb::NodeHardware& hardware) {
 }  // namespace
 
 NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, const SortScenario& scenario,
-                     std::size_t node_count, const std::optional<exchange::RelayShape>& relay, double slow_disk_factor,
-                     bool may_reread)
+                     const RoundShape& round_shape, double slow_disk_factor)
     : shape_(shape),
       disks_(select_disks(hardware)),
-      round_shape_{.record_size = shape.record_size,
-                   .member_count = node_count,
-                   .bytes_per_member = static_cast<std::uint64_t>(shape.get_bytes()) / node_count,
-                   .output_replica_count = shape.output_replica_count,
-                   .min_memory_bytes = hardware.memory_bytes(),
-                   .relay = relay,
-                   .may_reread = may_reread},
+      round_shape_(round_shape),
       settings_(choose_pipeline_settings(hardware, round_shape_)),
       retained_bytes_(static_cast<double>(estimate_retained_bytes(
           record::SortKeyFormat(shape.record_size,
@@ -92,8 +85,9 @@ NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, c
                      ? hardware.link_bytes_per_second() / scenario.network_oversubscription
                      : std::numeric_limits<double>::infinity()),
       thread_count_(std::max(1U, hardware.thread_count())),
-      hop_count_(relay ? get_remote_fraction(relay->group_count) + get_remote_fraction(relay->group_size)
-                       : get_remote_fraction(node_count)),
+      hop_count_(round_shape.relay ? get_remote_fraction(round_shape.relay->group_count) +
+                                         get_remote_fraction(round_shape.relay->group_size)
+                                   : get_remote_fraction(round_shape.member_count)),
       uses_tls_(scenario.uses_tls || hardware.uses_tls()) {
   for (const pb::DiskRates& disk : disks_) {
     nominal_rate_ += (disk.read_bytes_per_second() + disk.write_bytes_per_second()) / 2;
@@ -171,7 +165,8 @@ ResourceSeconds NodeModel::predict_exchange(double scan_bytes, double sent_fract
   const double io_cpu_seconds = get_cpu_seconds(scan_bytes + spilled_bytes, kDiskPerByte, 0);
   const double cpu_seconds = io_cpu_seconds + scan_seconds + network_seconds + sort_seconds + spill_seconds +
                              (compression_ratio_ > 1 && spilled_bytes > 0 ? compression_seconds : 0);
-  return {.disk = std::max(min_scan_seconds, scan_bytes / get_scan_rate() + spilled_bytes / get_write_rate()),
+  return {.disk = std::max(min_scan_seconds,
+                           scan_bytes / get_scan_rate() + spilled_bytes / get_write_rate(settings_.request_bytes)),
           .link = link_bytes / link_rate_,
           .cpu = std::max({cpu_seconds / get_parallel_speedup(),
                            network_seconds / get_network_parallelism(thread_count_), spill_seconds})};
@@ -185,7 +180,8 @@ ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_byte
   const SpillEstimate spill = estimate_spill(range_bytes - withheld_bytes);
   const double read_bytes = spill.spilled_bytes + spill.remerged_bytes;
   const double read_seconds = read_bytes > 0 ? read_bytes / get_read_rate(spill.merge_read_bytes) : 0;
-  const double link_bytes = std::max(replica_bytes, range_bytes * (shape_.output_replica_count - 1)) + resent_bytes;
+  const double parity_bytes = range_bytes * shape_.output_parity_fraction;
+  const double link_bytes = std::max(replica_bytes, range_bytes * shape_.get_output_link_factor()) + resent_bytes;
   const double resend_seconds = get_cpu_seconds(reread_bytes, kScanPerByte + kDiskPerByte, kScanPerRecord) +
                                 get_cpu_seconds(withheld_bytes, kSortPerByte, kSortPerRecord);
   const double merge_seconds =
@@ -195,7 +191,8 @@ ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_byte
   const double network_seconds = get_cpu_seconds(link_bytes, get_network_nanoseconds_per_byte(), 0);
   const double write_bytes = spill.remerged_bytes + range_bytes + replica_bytes;
   const double io_cpu_seconds = get_cpu_seconds(read_bytes + write_bytes, kDiskPerByte, 0);
-  const double output_seconds = read_seconds + write_bytes / get_write_rate();
+  const double output_seconds = read_seconds + write_bytes / get_write_rate(settings_.request_bytes) +
+                                (parity_bytes > 0 ? parity_bytes / get_write_rate(round_shape_.parity_unit_bytes) : 0);
   // The link has to deliver the second reads before the last part of the merge.
   const double last_part_seconds =
       withheld_bytes > 0
@@ -221,11 +218,10 @@ double NodeModel::get_read_rate(double request_bytes) const {
   return rate;
 }
 
-double NodeModel::get_write_rate() const {
+double NodeModel::get_write_rate(std::size_t request_bytes) const {
   double rate = 0;
   for (const pb::DiskRates& disk : disks_) {
-    rate += get_effective_rate(disk.write_bytes_per_second(), disk.seek_seconds(),
-                               static_cast<double>(settings_.request_bytes));
+    rate += get_effective_rate(disk.write_bytes_per_second(), disk.seek_seconds(), static_cast<double>(request_bytes));
   }
   return rate;
 }

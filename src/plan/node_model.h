@@ -34,11 +34,10 @@ struct SpillEstimate {
 // The cost of one round on one node, with the settings that the node would choose. Immutable.
 class NodeModel {
  public:
-  // The first disk is `slow_disk_factor` times slower than `hardware` says. Throws as choose_pipeline_settings() does,
-  // and InvalidInputError if there is no disk.
+  // `round_shape` is that of the first member. The first disk is `slow_disk_factor` times slower than `hardware` says.
+  // Throws as choose_pipeline_settings() does, and InvalidInputError if there is no disk.
   NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, const SortScenario& scenario,
-            std::size_t node_count, const std::optional<exchange::RelayShape>& relay, double slow_disk_factor,
-            bool may_reread);
+            const RoundShape& round_shape, double slow_disk_factor);
 
   // Returns what the node would report to the coordinator if it held `scan_bytes` of input.
   pb::MemberCapacity get_capacity(double scan_bytes) const;
@@ -64,7 +63,7 @@ class NodeModel {
 
  private:
   double get_read_rate(double request_bytes) const;
-  double get_write_rate() const;
+  double get_write_rate(std::size_t request_bytes) const;
   double get_tagged_factor() const { return 1 + static_cast<double>(record::kOrdinalSize) / shape_.record_size; }
   double get_slowest_scan_seconds(double scan_bytes) const;
   double get_run_bytes_per_byte(double compression_ratio) const;

@@ -45,7 +45,8 @@ RereadConditions get_conditions(const pb::RereadPlan& plan) {
   return {.step_fraction = plan.step_fraction(),
           .retained_fraction = plan.retained_fraction(),
           .link_cost = plan.link_cost(),
-          .output_replica_count = plan.output_replica_count()};
+          .output_disk_factor = plan.output_disk_factor(),
+          .output_link_factor = plan.output_link_factor()};
 }
 
 }  // namespace
@@ -57,7 +58,8 @@ RereadConditions make_reread_conditions(const pb::MemberCapacity& capacity, doub
       .step_fraction = std::clamp(count * count * kMinStepBytesPerPair / (shape.get_bytes() + 1), kMinStepFraction,
                                   kMaxStepFraction),
       .retained_fraction = (1 - kMemoryMargin) * static_cast<double>(capacity.retained_bytes()) / (range_bytes + 1),
-      .output_replica_count = shape.output_replica_count};
+      .output_disk_factor = shape.output_replica_count + shape.output_parity_fraction,
+      .output_link_factor = shape.get_output_link_factor()};
   if (shape.exchange_route == pb::ExchangeRoute::deferred) {
     conditions.retained_fraction = std::min(conditions.retained_fraction, kForcedRetainedFraction);
   }
@@ -85,7 +87,8 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
 
   pb::RereadPlan plan;
   plan.set_step_fraction(conditions.front().step_fraction);
-  plan.set_output_replica_count(shape.output_replica_count);
+  plan.set_output_disk_factor(conditions.front().output_disk_factor);
+  plan.set_output_link_factor(conditions.front().output_link_factor);
   plan.set_retained_fraction(std::ranges::min(conditions, {}, &RereadConditions::retained_fraction).retained_fraction);
   const auto median = conditions.begin() + std::ssize(conditions) / 2;
   std::ranges::nth_element(conditions, median, {}, &RereadConditions::link_cost);

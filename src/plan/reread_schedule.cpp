@@ -21,8 +21,8 @@ double compute_cost(const RereadConditions& conditions, const RereadSchedule& sc
   const double end = schedule.merged_fraction;
   const double first_withheld = get_first_withheld_fraction(schedule.step_fraction);
   const double spill_cost = kSpillCost * schedule.spilled_fraction;
-  const double merge_disk_cost = conditions.output_replica_count + spill_cost;
-  const double merge_link_cost = conditions.link_cost * (conditions.output_replica_count - 1);
+  const double merge_disk_cost = conditions.output_disk_factor + spill_cost;
+  const double merge_link_cost = conditions.link_cost * conditions.output_link_factor;
   const double link_cost = merge_link_cost + conditions.link_cost * ratio;
   const double link_bound_end =
       link_cost > merge_disk_cost ? std::clamp(first_withheld - ratio / (link_cost - merge_disk_cost), 0.0, end) : 0;

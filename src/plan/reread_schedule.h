@@ -20,7 +20,9 @@ struct RereadConditions {
   double retained_fraction = 1;
   // The time to send a node's whole input, divided by the time to read it.
   double link_cost = 0;
-  std::uint32_t output_replica_count = 1;
+  // The bytes that a node writes, and sends, for each byte of its output.
+  double output_disk_factor = 1;
+  double output_link_factor = 0;
   // Limits RereadSchedule::merged_fraction.
   double max_merged_fraction = 0.9;
 };

@@ -22,6 +22,11 @@ struct SortShape {
   // Size of one replica of the input or output.
   double get_bytes() const { return static_cast<double>(record_count) * record_size; }
 
+  // The bytes that a node sends for each byte of its output. A parity holder forwards one of a row's two parity units.
+  double get_output_link_factor() const {
+    return output_replica_count - 1 + (has_output_parity ? 1 + output_parity_fraction / 2 : 0);
+  }
+
   // Throws InvalidInputError if a field is out of range.
   void validate() const;
 };
