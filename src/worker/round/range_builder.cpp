@@ -66,6 +66,7 @@ void RangeBuilder::follow_progress(const sort::RunStore& store, const std::stop_
   while (sleep_unless_stopped(kProgressInterval, stop)) {
     const std::lock_guard lock(mutex_);
     store_progress_.set_work_bytes(store.get_progress_bytes());
+    store_progress_.set_merge_input_wait_seconds(store.get_limit_wait_seconds());
     store_progress_.set_merge_seconds(merge_stopwatch_ ? merge_stopwatch_->get_seconds() : 0);
   }
 }
