@@ -94,6 +94,11 @@ paths:
     get:
       operationId: list_datasets
       summary: Lists the published datasets.
+      parameters:
+        - name: check_imports
+          in: query
+          description: Has the workers confirm their imported files first, for up to 2 s. Otherwise they do every minute.
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: Success

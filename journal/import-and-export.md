@@ -12,7 +12,7 @@ a sort that succeeds with the wrong records. Export writes into directories that
 | A worker is down | Import from the live ones; wait; fail | Fail, naming it. `--worker` states a deliberate subset. |
 | An unreadable directory, or an import root that has vanished | `glob(3)` skips both unless told otherwise, and cannot stop at a link that leaves the root | Our own walk over `fnmatch`, which fails on each |
 | Two workers see one network file | Compare paths; compare device and inode; compare inode and times | See below |
-| Mirrors that differ | Compare sizes; hash the ends; hash everything | Sizes. Hashing the ends costs two seeks per file and proves little, and hashing everything is a scan. The manual says so. |
+| Mirrors that differ | Compare sizes; hash the ends; hash everything | Sizes. Hashing the ends costs two seeks per file and proves little, and hashing everything is a scan. Later replaced by a full comparison: see input-checks.md. |
 
 Equal paths are normal for node-local files (`/data/1/part-0` on every host), and device numbers of a network file system
 differ between hosts. Inode, size and modification time are not enough either: identically installed machines that unpack

@@ -82,6 +82,10 @@ pb::DatasetList ApiClient::find_importing_datasets(const pb::ImportedFile& file,
   return fetch_message<pb::DatasetList>(*connection_, {"POST", "/v1/imported-files/lookup", format_json(file)}, stop);
 }
 
+pb::DatasetList ApiClient::list_checked_datasets(const std::stop_token& stop) {
+  return fetch_message<pb::DatasetList>(*connection_, {"GET", "/v1/datasets?check_imports=true"}, stop);
+}
+
 pb::DatasetLayout ApiClient::get_layout(const std::string& name, const std::stop_token& stop) {
   return fetch_message<pb::DatasetLayout>(*connection_, {"GET", get_dataset_path(name) + "/layout"}, stop);
 }

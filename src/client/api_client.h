@@ -41,6 +41,8 @@ class ApiClient {
                            const std::stop_token& stop = {});
 
   pb::DatasetList list_datasets(const std::stop_token& stop = {});
+  // The same, after the workers have confirmed their imported files.
+  pb::DatasetList list_checked_datasets(const std::stop_token& stop = {});
   pb::DatasetList find_importing_datasets(const pb::ImportedFile& file, const std::stop_token& stop = {});
   pb::DatasetLayout get_layout(const std::string& name, const std::stop_token& stop = {});
   // A retry cannot remove a dataset that took the name after the one with `dataset_id`.

@@ -16,6 +16,7 @@
 #include "storage/manifest_layout.h"
 #include "storage/parity_sources.h"
 #include "storage/partition_reader.h"
+#include "storage/piece_read.h"
 #include "util/logging.h"
 
 namespace pipesort::client {
@@ -273,10 +274,14 @@ record::Tally download_dataset(ApiClient& api, net::Transport& transport, const 
   const pb::ReadLease& message = lease.get_message();
   DownloadOutput output(options.output_path);
   Transfer transfer(transport, message.manifest().header().record_size(), options.on_progress);
-  run_with_keep_alive(
-      [&](const std::stop_token& work_stop) { Downloader(transfer, message, output).download(options, work_stop); },
-      Seconds(message.ttl_seconds() / kRenewalsPerTtl),
-      [&](const std::stop_token& call_stop) { lease.renew(call_stop); }, stop);
+  try {
+    run_with_keep_alive(
+        [&](const std::stop_token& work_stop) { Downloader(transfer, message, output).download(options, work_stop); },
+        Seconds(message.ttl_seconds() / kRenewalsPerTtl),
+        [&](const std::stop_token& call_stop) { lease.renew(call_stop); }, stop);
+  } catch (const storage::RemoteReplicaError& error) {
+    throw Error(ErrorCode::kFailed, "{}", error.what());
+  }
   output.commit();
   return transfer.get_tally();
 }

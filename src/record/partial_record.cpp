@@ -42,6 +42,10 @@ std::string guess_cause(std::uint64_t data_size, std::size_t record_size, std::s
   const std::uint64_t extra_size = data_size % record_size;
   if (extra_size == 1 && tail.ends_with('\n')) return "a trailing newline after the last record";
   if (extra_size == 2 && tail.ends_with("\r\n")) return "a trailing CRLF after the last record";
+  if (extra_size <= tail.size() && tail.ends_with('\n') &&
+      tail.find_first_not_of(" \t\r\n", tail.size() - extra_size) == std::string_view::npos) {
+    return "blank lines after the last record";
+  }
   if (line_size == record_size) return "a line of another size, a truncated last line, or a trailer";
   const std::vector<std::size_t> sizes = find_dividing_sizes(data_size, record_size);
   if (sizes.empty()) return "a truncated file, or a header or trailer";

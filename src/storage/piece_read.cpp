@@ -53,6 +53,7 @@ Buffer PieceRead::wait_remote(const std::stop_token& stop) {
     response = remote_response_.get();
   } catch (const Error& error) {
     throw_if_cancelled(stop);
+    if (error.get_code() == ErrorCode::kFailed) throw RemoteReplicaError("{}", error.what());
     throw UnavailableError("{}", error.what());
   }
   const auto reply = net::parse_message<pb::ReadFileReply>(response.body);

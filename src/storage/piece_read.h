@@ -12,6 +12,12 @@ namespace pipesort::storage {
 pb::ReadFileRequest make_read_request(const DataFileInfo& file, const pb::Replica& replica, std::uint64_t first_record,
                                       std::uint64_t record_count);
 
+// A worker has answered that its replica is missing, corrupt or changed, so a repeated request would not help.
+class RemoteReplicaError : public UnavailableError {
+ public:
+  using UnavailableError::UnavailableError;
+};
+
 // A pending read of consecutive records from a local or a remote replica. Destruction cancels it. Not thread-safe.
 class PieceRead {
  public:

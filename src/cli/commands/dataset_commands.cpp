@@ -73,7 +73,7 @@ void add_manifest_command(Context& context, Command root) {
 void add_ls_command(Context& context, Command root) {
   context.add_client_command(root, "ls", "List the datasets and their health", {"ls", "ls --json"})
       .set_action([&context] {
-        const pb::DatasetList list = context.get_api().list_datasets();
+        const pb::DatasetList list = context.get_api().list_checked_datasets();
         context.print_result(list, format_dataset_list(list));
       });
 }

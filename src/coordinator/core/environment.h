@@ -31,6 +31,9 @@ class CoordinatorEnvironment {
   // The job's state or phase has changed. A terminal state is already durable.
   virtual void notify_job_changed(const std::string& job_id) = 0;
 
+  // A worker has finished a check of its imported files.
+  virtual void notify_imports_checked() {}
+
   // Reports a state change or a recovery step for the log. `kind` is the name of the counter that it incremented, and
   // `job_id` is empty for an event of the cluster.
   virtual void log_event(const std::string& job_id, const std::string& kind, const std::string& message) = 0;

@@ -78,6 +78,23 @@ void add_equivalent_holder(ImportSource& source, const std::string& worker, cons
   source.holders.push_back(make_holder(worker, listed));
 }
 
+// Pieces of a shared file are read on different workers, so separate files at one path would give a mix.
+void validate_shared_source(const std::string& path, const ImportSource& source, std::size_t worker_count) {
+  const pb::Replica& first = source.holders.front();
+  if (source.holders.size() != worker_count) {
+    throw InvalidInputError("mode=shared, but only {} of worker_count={} workers see path {}, among them {}",
+                            source.holders.size(), worker_count, path, first.worker());
+  }
+  for (const pb::Replica& holder : source.holders) {
+    const pb::ImportedFile& file = holder.imported();
+    if (file.mtime_ns() == first.imported().mtime_ns() && file.ctime_ns() == first.imported().ctime_ns()) continue;
+    throw InvalidInputError(
+        "mode=shared, but path {} has another mtime or ctime on worker {} than on worker {}: it is being written, or "
+        "they have separate copies, which need mode=mirrored",
+        path, holder.worker(), first.worker());
+  }
+}
+
 // Identifies shared files by absolute path, and mirrors by the path below the import root.
 std::vector<ImportSource> resolve_common_sources(pb::ImportRequest::Mode mode, const ImportListings& listings) {
   const bool is_shared = mode == pb::ImportRequest::shared;
@@ -90,10 +107,7 @@ std::vector<ImportSource> resolve_common_sources(pb::ImportRequest::Mode mode, c
   }
   std::vector<ImportSource> sources;
   for (auto& [path, source] : sources_by_path) {
-    if (is_shared && source.holders.size() != listings.size()) {
-      throw InvalidInputError("mode=shared, but only {} of worker_count={} workers see path {}, among them {}",
-                              source.holders.size(), listings.size(), path, source.holders.front().worker());
-    }
+    if (is_shared) validate_shared_source(path, source, listings.size());
     sources.push_back(std::move(source));
   }
   return sources;

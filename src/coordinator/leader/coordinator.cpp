@@ -4,6 +4,7 @@
 
 #include "coordinator/core/imported_file_set.h"
 #include "coordinator/core/lease_table.h"
+#include "coordinator/leader/import_monitor.h"
 #include "coordinator/leader/job_queue.h"
 #include "coordinator/leader/repair_trigger.h"
 #include "coordinator/leader/worker_protocol.h"
@@ -80,6 +81,7 @@ struct Coordinator::State {
   LeaseTable leases;
   JobQueue queue;
   RepairTrigger repair_trigger;
+  ImportMonitor import_monitor{cluster};
 };
 
 Coordinator::Coordinator(catalog::CatalogStore& store, CoordinatorEnvironment& environment,
@@ -117,6 +119,7 @@ void Coordinator::handle_tick() {
   apply_failure_timeouts(state_->cluster);
   state_->end_input();
   state_->queue.handle_tick();
+  state_->import_monitor.handle_tick();
   state_->repair_trigger.handle_tick();
   state_->leases.stage_expirations();
   state_->cluster.membership.stage_changed_records();
@@ -190,6 +193,15 @@ pb::JobStatus Coordinator::commit_put(const std::string& job_id, const pb::PutCo
   if (JobRunner* job = state_->find_put_job(job_id)) job->commit_put(request);
   state_->end_input();
   return get_job_status(job_id);
+}
+
+std::uint64_t Coordinator::request_import_check(ImportCheckScope scope) {
+  state_->begin_input();
+  return state_->import_monitor.request_check(scope);
+}
+
+bool Coordinator::are_imports_checked(std::uint64_t request_number) const {
+  return state_->import_monitor.is_checked(request_number);
 }
 
 pb::DatasetList Coordinator::list_datasets() const {

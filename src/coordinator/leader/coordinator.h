@@ -10,6 +10,12 @@
 
 namespace pipesort::coordinator {
 
+enum class ImportCheckScope : std::uint8_t {
+  kAllWorkers,
+  // Those whose latest check has failed, or is outdated by a restart or a newly found bad replica.
+  kSuspectWorkers,
+};
+
 // All decisions of the leading coordinator, as a deterministic state machine without I/O. Not thread-safe.
 //
 // Requests throw Error, whose code is the client's exit code. Every method may block in CatalogStore::commit() and
@@ -49,6 +55,10 @@ class Coordinator {
   pb::PutAllocation allocate_put_files(const std::string& job_id, const pb::PutAllocationRequest& request);
   // Starts the commit, whose outcome is the job's. May be repeated.
   pb::JobStatus commit_put(const std::string& job_id, const pb::PutCommitRequest& request);
+
+  // Has workers confirm their imported files now. Returns the argument for are_imports_checked().
+  std::uint64_t request_import_check(ImportCheckScope scope);
+  bool are_imports_checked(std::uint64_t request_number) const;
 
   pb::DatasetList list_datasets() const;
   // Returns the datasets that have imported a file with the inode, size and modification time of `file`.

@@ -95,6 +95,7 @@ std::vector<Route> create_job_routes(LeaderState& state) {
        "/v1/jobs",
        [&state, waiter](const HttpRequest& request) {
          const JobQuery query = parse_job_query(request);
+         state.check_imports(ImportCheckScope::kSuspectWorkers);
          const pb::JobStatus status = state.call(&Coordinator::submit_job, parse_json<pb::JobRequest>(request.body));
          return waiter->respond_with_status(status.job_id(), query);
        },
@@ -138,9 +139,22 @@ HttpResponse expire_datasets(LeaderState& state, const pb::ExpireRequest& reques
   return {format_json(result)};
 }
 
+HttpResponse list_datasets(LeaderState& state, const HttpRequest& request) {
+  if (request.query.contains("check_imports")) {
+    const std::string& value = request.query.at("check_imports");
+    if (value != "true" && value != "false")
+      throw InvalidInputError("check_imports={} is neither true nor false", value);
+    if (value == "true") state.check_imports(ImportCheckScope::kAllWorkers);
+  }
+  return respond(state, &Coordinator::list_datasets);
+}
+
 std::vector<Route> create_dataset_routes(LeaderState& state) {
   return {
-      {"GET", "/v1/datasets", [&](const HttpRequest&) { return respond(state, &Coordinator::list_datasets); }},
+      {"GET",
+       "/v1/datasets",
+       [&](const HttpRequest& request) { return list_datasets(state, request); },
+       {"check_imports"}},
       {"GET", "/v1/datasets/{name}/manifest",
        [&](const HttpRequest& request) { return respond(state, &Coordinator::get_manifest, request.path_parameter); }},
       {"GET", "/v1/datasets/{name}/layout",

@@ -14,7 +14,7 @@ void LeaderState::attach(Coordinator& coordinator, const catalog::Leadership& le
 void LeaderState::detach() {
   is_attached_ = false;
   const std::lock_guard lock(mutex_);
-  job_changed_.notify_all();
+  state_changed_.notify_all();
 }
 
 void LeaderState::discard_coordinator(const std::exception& error) {
@@ -25,7 +25,15 @@ void LeaderState::discard_coordinator(const std::exception& error) {
 
 void LeaderState::wait_for_job(const std::string& job_id, Seconds timeout) {
   std::unique_lock lock(mutex_);
-  job_changed_.wait_for(lock, timeout, [&] { return get_coordinator().is_job_finished(job_id); });
+  state_changed_.wait_for(lock, timeout, [&] { return get_coordinator().is_job_finished(job_id); });
+}
+
+void LeaderState::check_imports(ImportCheckScope scope) {
+  // A paused worker or a hung mount does not answer.
+  constexpr Seconds kTimeout{2};
+  const std::uint64_t request_number = call(&Coordinator::request_import_check, scope);
+  std::unique_lock lock(mutex_);
+  state_changed_.wait_for(lock, kTimeout, [&] { return get_coordinator().are_imports_checked(request_number); });
 }
 
 Coordinator& LeaderState::get_coordinator() const {

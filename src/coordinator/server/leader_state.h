@@ -40,15 +40,19 @@ class LeaderState {
   // Returns when the job has finished or `timeout` has passed. Throws as call() does, and NotFoundError.
   void wait_for_job(const std::string& job_id, Seconds timeout);
 
+  // Has workers confirm their imported files, and waits briefly for them, so that the next call sees the current health
+  // of datasets. Throws as call() does.
+  void check_imports(ImportCheckScope scope);
+
   // May be called from within call().
-  void notify_job_changed() { job_changed_.notify_all(); }
+  void notify_waiters() { state_changed_.notify_all(); }
 
  private:
   Coordinator& get_coordinator() const;
   [[noreturn]] void discard_coordinator(const std::exception& error);
 
   std::mutex mutex_;
-  std::condition_variable job_changed_;
+  std::condition_variable state_changed_;
   std::atomic<bool> is_attached_ = false;
   Coordinator* coordinator_ = nullptr;
   const catalog::Leadership* leadership_ = nullptr;

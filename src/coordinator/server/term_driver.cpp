@@ -34,7 +34,8 @@ class ProcessEnvironment final : public CoordinatorEnvironment {
 
   void close_connection(ConnectionId connection) override { connections_.close(connection); }
 
-  void notify_job_changed(const std::string& /*job_id*/) override { state_.notify_job_changed(); }
+  void notify_job_changed(const std::string& /*job_id*/) override { state_.notify_waiters(); }
+  void notify_imports_checked() override { state_.notify_waiters(); }
 
   void log_event(const std::string& job_id, const std::string& kind, const std::string& message) override {
     metrics_.count_event(kind);

@@ -96,8 +96,9 @@ TEST(InputValidationTest, OnlyTheTerminatorOfTheLastLineMayBeMissing) {
   EXPECT_EQ(check_stream(text + "\r\n" + text, {50}), "\r\n");
   EXPECT_EQ(check_stream(text + "\r\n" + text + "\r", {50}), "\n");
   EXPECT_EQ(check_stream(text, {.record_size = 50, .format = pb::lines}), "\r\n");
-  for (const std::string& data : {text + "#\n" + text, text + "#\n" + text + "\n", text + "\r\n" + text + "#",
-                                  text + "#\n" + text + "\x1A", text + "##" + text + "#"}) {
+  for (const auto& [first_end, last_end] :
+       {std::pair("#\n", ""), {"#\n", "\n"}, {"\r\n", "#"}, {"#\n", "\x1A"}, {"##", "#"}}) {
+    const std::string data = fmt::format("{0}{1}{0}{2}", text, first_end, last_end);
     EXPECT_THAT(check_stream(data, {50}), HasSubstr("partial record"));
   }
   EXPECT_THAT(check_stream(text + "#\n" + text + "#", {.record_size = 50, .format = pb::binary}),

@@ -19,6 +19,7 @@ TEST(DescribePartialRecordTest, NamesValuesAndLikelyCause) {
   EXPECT_THAT(describe(record, 7, "\n"), HasSubstr("a partial record of 1 bytes follows 7 whole records"));
   EXPECT_THAT(describe(record, 7, "\n"), HasSubstr("trailing newline"));
   EXPECT_THAT(describe(record, 7, "\r\n"), HasSubstr("trailing CRLF"));
+  EXPECT_THAT(describe(record, 7, " \n\n"), HasSubstr("blank lines"));
   EXPECT_THAT(describe(record + "\r\n", 7), HasSubstr("CRLF line ends; use --record-size 102"));
   EXPECT_THAT(describe(record + "\n", 7), HasSubstr(" LF line ends; use --record-size 101"));
   EXPECT_THAT(describe(record.substr(1) + "\n", 7, "###"), HasSubstr("truncated last line"));

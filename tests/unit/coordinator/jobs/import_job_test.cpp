@@ -140,6 +140,13 @@ TEST_F(ImportJobTest, RefusesSharedFileThatSomeWorkerDoesNotSee) {
   expect_error(ErrorCode::kInvalidInput, "only 1 of worker_count=11");
 }
 
+TEST_F(ImportJobTest, RefusesSeparateFilesAtASharedPath) {
+  for (const auto& [worker, info] : context_.workers) add_file(worker, "a", 3, 1);
+  listings_["w3"].mutable_listed_files(0)->mutable_file()->set_ctime_ns(1);
+  request_.set_mode(pb::ImportRequest::shared);
+  expect_error(ErrorCode::kInvalidInput, "another mtime or ctime on worker w3");
+}
+
 TEST_F(ImportJobTest, MirrorsServeAsReplicasIfTheirSizesAgree) {
   add_file("w0", "a", 3, 1);
   add_file("w1", "a", 3, 2);
