@@ -41,7 +41,8 @@ with a load average of 66, so indicative only:
 | Lines, checked | 0.340 0.357 0.366 0.368 0.369 |
 
 Binary input pays one 16 KiB read per file and no work per record. That read is a seek per file at `import`, which
-`--record-format binary` saves.
+`--record-format binary` saves. With 20,000 cached files on one worker, `import` took 2.54 and 2.34 s, against 1.97 and
+2.26 s with `binary`.
 
 ## Other formats
 
@@ -69,14 +70,15 @@ original could then differ from the replica copied at import, and one sort reads
 A changed file used to fail the job even if it had a replica. It is now a bad replica like any other, which removed an
 error type. Since nobody tells the service about such changes, `ImportMonitor` has the workers confirm their imported
 files: every minute, after a restart, and on demand for `ls`. A periodic check alone would leave `ls` wrong for up to a
-minute, exactly when an operator looks.
+minute, exactly when an operator looks. `ls` took 0.6 s with 20,000 imported files on one worker.
 
 ## Mirrors
 
 `--mirrored` compared sizes only, and a sort reads different parts of a file from different mirrors. Reading one mirror
 per file would still mix them after a failover. Comparing samples proves little. So the import reads all mirrors once,
 and compares the order-sensitive hash that the sort's proof uses. It costs what `--replicas 2` costs without the
-writes, and ctime keeps the result valid afterwards.
+writes, and ctime keeps the result valid afterwards. `--shared` had the same hole if workers had separate files at one
+path, and now requires equal mtime and ctime.
 
 ## Space for the runs of `sort-file`
 
