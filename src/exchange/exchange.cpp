@@ -187,6 +187,10 @@ void Exchange::send_marker(Marker marker) {
   state_->run_command([marker](ExchangeHops& hops) { hops.send_marker(marker); });
 }
 
+void Exchange::announce_capacity(double factor) {
+  state_->run_command([factor](ExchangeHops& hops) { hops.announce_capacity(factor); });
+}
+
 std::vector<Buffer> Exchange::receive(std::size_t max_page_count, const std::stop_token& stop) {
   return state_->mailbox.receive(max_page_count, stop);
 }

@@ -84,6 +84,9 @@ class Exchange {
   // Flushes, and sends a marker that counts all pages passed to send() so far.
   void send_marker(Marker marker);
 
+  // Tells the senders of a direct exchange how many records this member's memory holds, relative to the plan.
+  void announce_capacity(double factor);
+
   // Waits for `max_page_count` pages and returns them, from any senders. Returns fewer if all receive pages are in use,
   // so that no more can arrive, or if they complete a step. Returns none only when sealed and drained.
   // Destroying a page lets the next one arrive. Throws CancelledError.

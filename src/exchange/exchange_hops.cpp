@@ -118,7 +118,8 @@ void ExchangeHops::publish_status() {
       .completed_step_count = std::max(status_.completed_step_count, last_status.completed_marker.step_count),
       .completed_page_count = status_.completed_page_count,
       .has_lost_relay = has_lost_relay_,
-      .delivered_marker = get_first_hop().session->get_status().delivered_marker};
+      .delivered_marker = get_first_hop().session->get_status().delivered_marker,
+      .min_capacity_factor = last_status.min_capacity_factor};
   if (status.completed_step_count != status_.completed_step_count)
     status.completed_page_count = mailbox_.get_published_page_count();
   for (const Hop& hop : hops_) {

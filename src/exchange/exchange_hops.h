@@ -23,6 +23,7 @@ class ExchangeHops {
   // `member_index` is the page's receiver, or its relay if there are two hops. Call update() after each of these.
   void send(std::uint32_t member_index, ExchangePage page);
   void send_marker(Marker marker) { get_first_hop().session->send_marker(marker); }
+  void announce_capacity(double factor) { get_last_session().announce_capacity(factor); }
   void remove_members(const std::vector<std::uint32_t>& lost_member_indexes);
 
   void update();

@@ -1,5 +1,6 @@
 #include "exchange/exchange_session.h"
 
+#include <cmath>
 #include <numeric>
 
 #include "util/logging.h"
@@ -63,6 +64,11 @@ void ExchangeSession::send_marker(Marker marker) {
     if (peers_[index].sender.add_marker(marker.to_number())) request_header(index);
   }
   may_status_differ_ = true;
+}
+
+void ExchangeSession::announce_capacity(double factor) {
+  capacity_factor_ = factor;
+  for (std::uint32_t index = 0; index < peers_.size(); ++index) request_header(index);
 }
 
 void ExchangeSession::remove_member(std::uint32_t member_index) {
@@ -165,6 +171,7 @@ void ExchangeSession::connect_if_client(const Peer& peer) {
 pb::ExchangeHeader ExchangeSession::make_header(std::uint32_t index) const {
   pb::ExchangeHeader header;
   header.set_round_id(options_.round_id);
+  header.set_capacity_factor(capacity_factor_);
   peers_[index].sender.fill_header(header);
   receiver_.fill_header(index, header);
   return header;
@@ -186,6 +193,10 @@ void ExchangeSession::apply_header(std::uint32_t index, const pb::ExchangeHeader
   ExchangeSender& sender = peers_[index].sender;
   const bool was_acknowledged = sender.is_marker_acknowledged();
   sender.apply_header(header);
+  if (std::isfinite(header.capacity_factor()) && header.capacity_factor() > 0) {
+    may_status_differ_ |=
+        std::exchange(peers_[index].capacity_factor, header.capacity_factor()) != header.capacity_factor();
+  }
   if (receiver_.apply_header(index, header) || header.probe()) request_header(index);
   may_status_differ_ |= sender.is_marker_acknowledged() != was_acknowledged || receiver_.is_broken(index);
   for (std::vector<ExchangePage> pages = sender.take_frame(); !pages.empty(); pages = sender.take_frame()) {
@@ -270,6 +281,9 @@ void ExchangeSession::publish_status() {
                    .completed_marker = receiver_.get_completed_marker()};
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
     if (peers_[index].is_lost) continue;
+    const double factor = peers_[index].capacity_factor;
+    if (factor > 0 && (status.min_capacity_factor == 0 || factor < status.min_capacity_factor))
+      status.min_capacity_factor = factor;
     if (!peers_[index].sender.is_marker_acknowledged()) status.delivered_marker = status_.delivered_marker;
     if (receiver_.is_broken(index) || silence_detector_.is_unreachable(index)) {
       status.unreachable_member_indexes.push_back(index);

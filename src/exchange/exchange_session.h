@@ -16,6 +16,7 @@ struct HopStatus {
   Marker delivered_marker;
   Marker completed_marker;
   std::vector<std::uint32_t> unreachable_member_indexes;
+  double min_capacity_factor = 0;
 
   bool operator==(const HopStatus&) const = default;
 };
@@ -47,6 +48,7 @@ class ExchangeSession final : public RoundHandler, public std::enable_shared_fro
   // See the functions of Exchange. Call update() afterwards.
   void send(std::uint32_t member_index, ExchangePage page);
   void send_marker(Marker marker);
+  void announce_capacity(double factor);
   void remove_member(std::uint32_t member_index);
   void set_epoch(std::uint32_t epoch) { receiver_.set_epoch(epoch); }
 
@@ -68,6 +70,7 @@ class ExchangeSession final : public RoundHandler, public std::enable_shared_fro
     std::vector<std::uint32_t> blocked_page_sizes;
     // Of the frame that is arriving.
     std::vector<std::uint32_t> page_target_indexes;
+    double capacity_factor = 0;
     bool had_grant_at_tick = false;
     bool was_connected = false;
     // The connection is from an earlier round, and no header of this round has arrived on it.
@@ -113,6 +116,7 @@ class ExchangeSession final : public RoundHandler, public std::enable_shared_fro
   std::deque<std::uint32_t> blocked_frame_indexes_;
   std::vector<ExchangePage> unpublished_pages_;
   Marker marker_;
+  double capacity_factor_ = 0;
   // Sent to other members.
   std::uint64_t data_frame_count_ = 0;
   std::uint64_t control_frame_count_ = 0;

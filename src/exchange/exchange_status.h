@@ -18,6 +18,8 @@ struct ExchangeStatus {
   // Ascending. The remaining members with which pages were lost or corrupted, or that have been silent for the failure
   // timeout while an answer was due. Back-pressure is not silence. A silent member that answers again leaves the list.
   std::vector<std::uint32_t> unreachable_member_indexes;
+  // The lowest value that a member has passed to Exchange::announce_capacity(), or zero if none has.
+  double min_capacity_factor = 0;
 
   bool operator==(const ExchangeStatus&) const = default;
 

@@ -7,7 +7,7 @@ namespace pipesort::plan {
 namespace {
 
 // A spilled byte is transferred with its ordinal, and read back in smaller requests than input is.
-constexpr double kSpillCost = 1.05;
+constexpr double kSpillCost = 1.03;
 constexpr int kMergedFractionCount = 512;
 constexpr int kResendRatioCount = 8;
 

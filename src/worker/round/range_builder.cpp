@@ -1,12 +1,11 @@
 #include "worker/round/range_builder.h"
 
 #include "io/disk_set.h"
-#include "plan/reread_plan.h"
 
 namespace pipesort::worker {
 namespace {
 
-// A smaller change of the memory's capacity does not change the schedule.
+// A smaller change of the memory's capacity is not announced.
 constexpr double kCapacityTolerance = 0.002;
 constexpr Seconds kProgressInterval{0.2};
 
@@ -29,7 +28,7 @@ pb::RoundResult RangeBuilder::build(const std::stop_token& stop) {
   sort::RunStore store(round_.format, round_.context.storage.arena, *round_.context.disks, settings, stop);
   plan_ = round_.state.read([](const RoundState& state) { return state.machine.get_update().reread(); });
   planned_record_capacity_ = sort::estimate_record_capacity(round_.format, settings);
-  update_schedule(store);
+  update_expected_record_count(store);
 
   std::optional<pb::RoundResult> result;
   // After a truncation the other threads wait for records that never come.
@@ -86,7 +85,8 @@ void RangeBuilder::receive_batches(sort::RunStore& store, const std::stop_token&
     }
     store.add_batch(contents, stop);
     round_.state.modify([&](RoundState& state) { state.machine.finish_batch(batch); });
-    update_schedule(store);
+    announce_capacity(store);
+    update_expected_record_count(store);
   }
 }
 
@@ -97,18 +97,23 @@ void RangeBuilder::count_received_records(std::uint64_t record_count) {
                               round_.spec.max_output_record_count()));
 }
 
-// The member's own range shows its sender how well the records compress.
-void RangeBuilder::update_schedule(sort::RunStore& store) {
+// Senders withhold as much as the receiver needs whose records compress least.
+void RangeBuilder::announce_capacity(const sort::RunStore& store) {
   const std::lock_guard lock(mutex_);
   if (plan_.step_count() == 0 || merge_stopwatch_) return;
   const double factor =
       static_cast<double>(store.estimate_record_capacity()) / static_cast<double>(planned_record_capacity_);
   if (std::abs(factor - capacity_factor_) < kCapacityTolerance * factor) return;
   capacity_factor_ = factor;
-  const plan::RereadSchedule schedule = plan::choose_reread_schedule(plan_, factor);
-  store.set_expected_record_count(static_cast<std::uint64_t>(static_cast<double>(get_planned_record_count()) *
-                                                             (1 - schedule.get_withheld_fraction())));
-  round_.state.modify([&](RoundState& state) { state.machine.get_sender().set_schedule(schedule); });
+  exchange_.announce_capacity(factor);
+}
+
+void RangeBuilder::update_expected_record_count(sort::RunStore& store) const {
+  if (plan_.step_count() == 0) return;
+  const double withheld_fraction =
+      round_.state.read([](const RoundState& state) { return state.machine.get_sender().get_withheld_fraction(); });
+  store.set_expected_record_count(
+      static_cast<std::uint64_t>(static_cast<double>(get_planned_record_count()) * (1 - withheld_fraction)));
 }
 
 std::uint64_t RangeBuilder::get_planned_record_count() const {

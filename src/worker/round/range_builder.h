@@ -24,7 +24,8 @@ class RangeBuilder {
  private:
   void receive_batches(sort::RunStore& store, const std::stop_token& stop);
   void count_received_records(std::uint64_t record_count);
-  void update_schedule(sort::RunStore& store);
+  void announce_capacity(const sort::RunStore& store);
+  void update_expected_record_count(sort::RunStore& store) const;
   std::uint64_t get_planned_record_count() const;
   void follow_progress(const sort::RunStore& store, const std::stop_token& stop);
   void follow_merge_limit(sort::RunStore& store, const std::stop_token& stop);
@@ -43,7 +44,7 @@ class RangeBuilder {
   mutable std::mutex mutex_;
   pb::RoundProgress store_progress_;
   std::optional<Stopwatch> merge_stopwatch_;
-  // For which the sender's schedule was chosen.
+  // As last announced.
   double capacity_factor_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cassert>
 
+#include "plan/reread_plan.h"
 #include "sort/partition/cut_ranges.h"
 #include "util/error.h"
 
@@ -41,6 +42,9 @@ void RoundMachine::apply_exchange_status(const exchange::ExchangeStatus& status)
   assert(status.completed_step_count >= status_.completed_step_count);
   if (status.completed_step_count > status_.completed_step_count) {
     unsorted_steps_.emplace_back(status.completed_step_count, status.completed_page_count);
+  }
+  if (status.min_capacity_factor > 0 && status.min_capacity_factor != status_.min_capacity_factor && has_ranges()) {
+    sender_.set_schedule(plan::choose_reread_schedule(update_.reread(), status.min_capacity_factor));
   }
   status_ = status;
   sender_.set_completed_step_count(status.completed_step_count);

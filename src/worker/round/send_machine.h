@@ -40,6 +40,7 @@ class SendMachine {
   void set_completed_step_count(std::uint32_t count);
   // Applies to the first reads that are taken from now on.
   void set_schedule(const plan::RereadSchedule& schedule) { schedule_ = schedule; }
+  double get_withheld_fraction() const { return schedule_.get_withheld_fraction(); }
 
   // Returns whether take_read() or take_steal_requests() has something for the disk.
   bool has_disk_work(std::size_t disk_index) const;

@@ -55,5 +55,18 @@ TEST_F(ExchangeTest, CompletedStepsSurviveAnEpochAndFurtherOnesNeedItsMarkers) {
   EXPECT_TRUE(net::poll_until([&] { return exchanges[0]->get_status().completed_step_count == 4; }));
 }
 
+TEST_F(ExchangeTest, SendersLearnTheLowestCurrentCapacity) {
+  add_members(3);
+  start_round();
+  const auto wait_for_factor = [&](double factor) {
+    return net::poll_until([&] { return exchanges[0]->get_status().min_capacity_factor == factor; });
+  };
+  exchanges[1]->announce_capacity(2);
+  exchanges[2]->announce_capacity(1.5);
+  EXPECT_TRUE(wait_for_factor(1.5));
+  exchanges[2]->announce_capacity(3);
+  EXPECT_TRUE(wait_for_factor(2));
+}
+
 }  // namespace
 }  // namespace pipesort::exchange

@@ -1,0 +1,60 @@
+# Reading input again instead of spilling it
+
+## Problem
+
+Release 0.2.0 kept the disks 97% to 99% busy, and moved 3.19 disk bytes per input byte on `ratio` and 2.95 on `tenth`. Only
+fewer bytes could make it faster. A spilled byte costs 2.12; reading a chunk again costs 1 / (the part of it that is still
+needed). With m the part of a range that memory holds, that sums to 2 + ln(1/m).
+
+Deferred runs, which used the link during the merge, were deleted in fb66815. Rereading does that too.
+
+## What was built, and where it differs from the plan
+
+| Plan | Built | Why |
+| --- | --- | --- |
+| Pages carry their step, and a full receiver grants only the earliest | A sender may send step k once its *own* receiver has completed step k - 2 | All receivers complete a step at about the same time, so that gate bounds how far a fast sender can run ahead. The grant scheduler and the page format stayed as they were |
+| Senders choose steps from shares | A chunk's step is a function of the part R of its disk's input that is still unread: position = 1 - exp(-R) | The only decision left is the R at which withholding starts. It can change at any time, so late knowledge of compression costs nothing |
+| An owner withholds its marker until a stolen chunk has arrived | A thief steals for step k before it sends its own marker k | That is the rule of pass 1, once per step. No new message |
+| Resent records are flagged, and other late ones fail the job | Everything below the merge limit is dropped | A record that is dropped wrongly changes the tally, and the proof fails the job anyway |
+| With one input replica, survivors wait and the restarted worker rejoins as a sender | Survivors end their output at their completed cut, and the next round sorts the rest | The lost range needs a whole scan anyway, and that scan refills memory: about 3 + ln(1/m) against 4.6 for rejoining |
+| Rereading through relays | Two-hop rounds spill | They are chosen for small nodes, whose m is too small to gain |
+
+One schedule covers three regimes. It has two parameters, the merge position at which second reads end and the bytes resent
+per merged byte, and a grid search over a closed-form time picks them: memory-bound (ratio 1, end 1 - m), data many times
+memory (ratio about e x m, the rest spilled), and link-bound (end beyond 1 - m).
+
+## The state machine
+
+The worker's round was flags and condition waits. It is now `SendMachine` and `RoundMachine`, without I/O, behind one mutex
+that evaluates each waiter's predicate and wakes only those that can continue. Two defects went with the flags:
+
+- A sealed adopter resent only after its own merge, because the merge had taken the scan's memory. Now one disk's chunk
+  buffers and the open pages stay reserved, and it resends at once.
+- Whether the merge or a new scan got that memory depended on `remove_members` reaching the event loop before the queue's
+  update, which nothing guaranteed. Now both are transitions of the same machine.
+
+## Measurements
+
+`ratio --nodes 16 --cgroup --tls`, all workers on one four-core virtual machine, emulated disks and links, one run each.
+
+| Step | Seconds | Disk bytes per input byte |
+| --- | --- | --- |
+| 0.2.0 | 70.5 | 3.19 |
+| Withholding, but a merge that waits for the last step (by accident: the engine's first version) | 91.2 | 4.15 |
+| Merge beside the exchange, and packed blocks | 62.1 | 2.83 |
+
+The accident shows what flow control is worth: everything that was reread was then spilled too.
+
+`heavy-keys` first took 68.6 s. There were two causes:
+
+1. Each sender took the compression of its own range for that of all. The five ranges with a heavy key hold 10% more, so
+   their senders withheld too little for the other receivers. Receivers now announce their capacity in the exchange's
+   headers, and senders follow the lowest.
+2. The small spills that followed made members look slow, and eight of them offloaded output to peers with equal disks.
+
+With the first fixed and offload off it took 63.4 s with a memory margin of 1%, and 63.0 s with 3%, which costs uniform
+input 0.4 s. The margin is 2%. An unplanned spill of under 1 MB stalls its merge, and so all merges, for about 0.25 s.
+
+Layouts whose sample is poor (`clustered`, `periodic`, `sorted-runs`) took 68.1 to 68.4 s, against 73.3 s for `clustered`
+in 0.2.0. Of the 6 s over uniform, 2.5 s are the longer sample, and the rest is a largest range of 1.03 to 1.06 x the mean.
+Withholding more for that range would not help: it costs every sender 1/m per byte, and spilling costs that receiver 2.
