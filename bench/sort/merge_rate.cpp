@@ -2,6 +2,7 @@
 // With DIRECTORY on tmpfs, the processor sets the rate.
 
 #include <CLI/CLI.hpp>
+#include <ctime>
 #include <deque>
 
 #include "generated_input.h"
@@ -24,6 +25,8 @@ struct Options {
   std::size_t input_bytes = 1'000'000'000;
   std::size_t memory_bytes = 160 * kMiB;
   std::size_t thread_count = 1;
+  // Zero for the batch size of a worker.
+  std::size_t run_bytes = 0;
   bool should_compress = false;
 };
 
@@ -55,11 +58,13 @@ class RotatingSink final : public OutputSink {
 void run_benchmark(const Options& options) {
   io::DiskSet disks(std::vector<io::DiskOptions>(4, {options.directory}));
   const record::SortKeyFormat format(kRecordSize, {{.offset = 0, .length = 10}});
-  const std::size_t batch_record_count = std::min(options.memory_bytes / 48, 32 * kMiB) / format.get_tagged_size();
+  const std::size_t batch_bytes = std::min(options.memory_bytes / 48, 32 * kMiB);
+  const std::size_t batch_record_count =
+      (options.run_bytes > 0 ? options.run_bytes : batch_bytes) / format.get_tagged_size();
   const std::uint64_t record_count = round_up(options.input_bytes / kRecordSize, batch_record_count);
   RunStore store(format, std::make_shared<MemoryArena>(options.memory_bytes), disks,
                  {.memory_bytes = options.memory_bytes,
-                  .batch_bytes = batch_record_count * format.get_tagged_size(),
+                  .batch_bytes = batch_bytes,
                   .merge_thread_count = options.thread_count,
                   .compression = options.should_compress ? CompressionMode::kAlways : CompressionMode::kOff,
                   .expected_bytes = record_count * format.get_tagged_size()});
@@ -67,14 +72,17 @@ void run_benchmark(const Options& options) {
       store, {options.distribution, kRecordSize, record_count, generate_random_id()}, batch_record_count);
 
   RotatingSink sink;
+  const std::clock_t initial_cpu_time = std::clock();
   const Stopwatch stopwatch;
   store.finish_input();
   const MergeResult result = store.merge(sink, /*extra_memory_bytes=*/0, {});
   const double seconds = stopwatch.get_seconds();
+  const double cpu_seconds = static_cast<double>(std::clock() - initial_cpu_time) / CLOCKS_PER_SEC;
   if (result.output.tally != input_tally) throw ProofError("the output is not a permutation of the input");
 
   const double gigabytes = static_cast<double>(record_count * kRecordSize) / 1e9;
-  fmt::print("verified: {} runs on disk, {:.2f} GB/s; busy seconds per GB:", result.run_count, gigabytes / seconds);
+  fmt::print("verified: {} runs on disk, {:.2f} GB/s, {:.3f} CPU seconds per GB; busy seconds per GB:",
+             result.run_count, gigabytes / seconds, cpu_seconds / gigabytes);
   for (const pb::StageTime& time : result.stage_times) {
     fmt::print(" {} {:.3f}", time.stage(), time.busy_seconds() / gigabytes);
   }
@@ -92,6 +100,7 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--distribution", options.distribution, "As in `pipesort generate`");
   app.add_option("--input", options.input_bytes, "Size of the input")->transform(size);
   app.add_option("--memory", options.memory_bytes, "Memory for runs")->transform(size);
+  app.add_option("--run-size", options.run_bytes, "Size of a batch, to set the fan-in")->transform(size);
   app.add_option("--threads", options.thread_count, "Merge threads")->check(CLI::PositiveNumber);
   app.add_flag("--compress", options.should_compress, "Compress the runs");
   CLI11_PARSE(app, argument_count, arguments);

@@ -191,14 +191,24 @@ void merge_records(benchmark::State& state, const char* distribution, std::uint3
     first_records.push_back(&runs[offset]);
   }
   std::vector<std::byte> output(kBatchRecordCount * kRecordSize);
+  const auto load_prefix = [field = workload.format.get_fields().front()](const std::byte* record) {
+    return field.load_word(record, 0) >> 8;
+  };
   for ([[maybe_unused]] auto iteration : state) {
-    LoserTree tree(workload.format, first_records);
-    for (std::size_t index = 0; tree.get_winner() != nullptr; ++index) {
-      const std::byte* next_record = tree.get_winner() + kTaggedSize;
-      __builtin_prefetch(next_record + 2 * kTaggedSize);
-      __builtin_prefetch(next_record + 2 * kTaggedSize + kTaggedSize / 2);
-      std::memcpy(&output[index % kBatchRecordCount * kRecordSize], tree.get_winner(), kRecordSize);
-      tree.replace_winner(next_record == first_records[tree.get_winner_index()] + run_size ? nullptr : next_record);
+    std::vector<const std::byte*> records = first_records;
+    std::vector<std::uint64_t> prefixes(records.size());
+    std::ranges::transform(records, prefixes.begin(), load_prefix);
+    LoserTree tree(prefixes, [&](std::size_t left, std::size_t right) {
+      return workload.format.compare_tagged(records[left], records[right]) < 0;
+    });
+    for (std::size_t index = 0; !tree.is_empty(); ++index) {
+      const std::byte*& record = records[tree.get_winner_index()];
+      __builtin_prefetch(record + 3 * kTaggedSize);
+      __builtin_prefetch(record + 3 * kTaggedSize + kTaggedSize / 2);
+      std::memcpy(&output[index % kBatchRecordCount * kRecordSize], record, kRecordSize);
+      record += kTaggedSize;
+      const bool is_exhausted = record == first_records[tree.get_winner_index()] + run_size;
+      tree.replace_winner(is_exhausted ? decltype(tree)::kExhausted : load_prefix(record));
     }
   }
   report_time_per_record(state, kRecordCount);

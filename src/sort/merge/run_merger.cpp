@@ -29,22 +29,24 @@ RunMerger::RunMerger(const SortContext& context, std::span<MemoryRun> memory_run
       slice_record_count_(choose_slice_record_count(context, cursors_.size())),
       // The records between the last fences and the bound then make up the second half of an average slice.
       fence_stride_(std::max<std::size_t>(1, slice_record_count_ / (cursors_.size() + 1))),
-      tree_(context.format, load_first_fences()) {}
+      unpacked_fences_(context.packing.is_enabled ? cursors_.size() * context.layout.tagged_size : 0),
+      tree_(load_first_fences(), {this}) {}
 
 void RunMerger::cut_slice(MergeSlice& slice) {
   throw_if_cancelled(stop_);
   begin_slice(slice);
   if (prefetcher_ != nullptr) prefetcher_->submit_reads();
-  const std::byte* bound = nullptr;
+  std::optional<Fence> bound;
   while (can_extend(slice)) {
-    const Cursor& cursor = cursors_[tree_.get_winner_index()];
+    const std::size_t index = tree_.get_winner_index();
+    const Cursor& cursor = cursors_[index];
     // A fence equal to the bound of the last slice was left for this one. Every record before it has been taken.
-    if (bound == nullptr && !last_bound_.empty() &&
-        context_.format.compare_tagged(tree_.get_winner(), last_bound_.data()) == 0) {
-      slice.sorter_.drop_duplicate(last_bound_.data(), tree_.get_winner());
+    if (!bound && !last_bound_.empty() &&
+        context_.format.compare_tagged(get_fence_record(index), last_bound_.data()) == 0) {
+      slice.sorter_.drop_duplicate(last_bound_.data(), get_fence_record(index));
       cursor.block->position = cursor.fence_end;
     } else {
-      bound = tree_.get_winner();
+      bound = cursor.fence;
       take_records(*cursor.block, cursor.fence_end, slice);
     }
     advance_winner(slice);
@@ -53,16 +55,25 @@ void RunMerger::cut_slice(MergeSlice& slice) {
     take_records_before_fences(
         limit_.get_window(), [this](const std::byte* record) { return limit_.admits(record); }, slice);
     is_finished_ = true;
-  } else if (bound != nullptr) {
-    last_bound_.assign(bound, bound + context_.layout.tagged_size);
-    const record::SortKeyFormat& format = context_.format;
-    const Uint128 bound_window = format.load_tagged_window(bound);
-    const auto is_taken = [&](const std::byte* record) {
-      const Uint128 window = format.load_tagged_window(record);
-      return window == bound_window ? format.compare_tagged(record, bound) <= 0 : window < bound_window;
-    };
-    take_records_before_fences(bound_window, is_taken, slice);
+  } else if (bound) {
+    take_records_through(*bound, slice);
   }
+}
+
+void RunMerger::take_records_through(const Fence& bound, MergeSlice& slice) {
+  last_bound_.resize(context_.layout.tagged_size);
+  if (bound.parts.body != nullptr) {
+    context_.packing.unpack(bound.parts, last_bound_.data());
+  } else {
+    std::memcpy(last_bound_.data(), bound.record, last_bound_.size());
+  }
+  const record::SortKeyFormat& format = context_.format;
+  const Uint128 bound_window = format.load_tagged_window(last_bound_.data());
+  const auto is_taken = [&](const std::byte* record) {
+    const Uint128 window = format.load_tagged_window(record);
+    return window == bound_window ? format.compare_tagged(record, last_bound_.data()) <= 0 : window < bound_window;
+  };
+  take_records_before_fences(bound_window, is_taken, slice);
 }
 
 void RunMerger::begin_slice(MergeSlice& slice) {
@@ -74,11 +85,14 @@ void RunMerger::begin_slice(MergeSlice& slice) {
   last_used_pages_ = slice.used_pages_;
 }
 
-bool RunMerger::is_winner_below_limit() const {
-  return tree_.get_winner() != nullptr && limit_.admits(tree_.get_winner());
+bool RunMerger::is_winner_below_limit() {
+  if (tree_.is_empty()) return false;
+  const std::size_t index = tree_.get_winner_index();
+  return cursors_[index].fence.parts.prefix < context_.packing.get_prefix(limit_.get_window()) ||
+         limit_.admits(get_fence_record(index));
 }
 
-bool RunMerger::can_extend(const MergeSlice& slice) const {
+bool RunMerger::can_extend(const MergeSlice& slice) {
   if (2 * slice.record_count_ >= slice_record_count_ || !is_winner_below_limit()) return false;
   // A slice that holds pages must not wait for more.
   const Cursor& cursor = cursors_[tree_.get_winner_index()];
@@ -93,16 +107,31 @@ std::vector<RunMerger::Cursor> RunMerger::make_cursors(std::span<MemoryRun> memo
   std::vector<Cursor> cursors;
   cursors.reserve(memory_runs.size() + disk_runs.size());
   for (MemoryRun& run : memory_runs) cursors.push_back({.run = &run});
-  for (std::size_t index = 0; index < disk_runs.size(); ++index)
+  for (std::uint32_t index = 0; index < disk_runs.size(); ++index)
     cursors.push_back({.run = &disk_runs[index], .disk_run_index = index});
   return cursors;
 }
 
-std::vector<const std::byte*> RunMerger::load_first_fences() {
-  std::vector<const std::byte*> fences;
-  fences.reserve(cursors_.size());
-  for (Cursor& cursor : cursors_) fences.push_back(load_fence(cursor));
-  return fences;
+std::vector<std::uint64_t> RunMerger::load_first_fences() {
+  std::vector<std::uint64_t> prefixes;
+  prefixes.reserve(cursors_.size());
+  for (Cursor& cursor : cursors_) prefixes.push_back(load_fence(cursor));
+  return prefixes;
+}
+
+const std::byte* RunMerger::get_fence_record(std::size_t cursor_index) {
+  Fence& fence = cursors_[cursor_index].fence;
+  if (fence.record == nullptr) {
+    std::byte* record = &unpacked_fences_[cursor_index * context_.layout.tagged_size];
+    context_.packing.unpack(fence.parts, record);
+    fence.record = record;
+  }
+  return fence.record;
+}
+
+bool RunMerger::FenceOrder::operator()(std::size_t left_index, std::size_t right_index) const {
+  return merger->context_.format.compare_tagged(merger->get_fence_record(left_index),
+                                                merger->get_fence_record(right_index)) < 0;
 }
 
 const std::byte* RunMerger::get_raw_record(const Block& block, std::size_t index) const {
@@ -123,31 +152,37 @@ void RunMerger::advance_winner(MergeSlice& slice) {
     slice.used_pages_->pages.push_back(std::move(cursor.block->page));
     cursor.run->blocks.pop_front();
   }
-  cursor.unpacked_fence.swap(previous_unpacked_fence_);
   tree_.replace_winner(load_fence(cursor));
 }
 
-// Returns the run's next fence, or null at its end.
-const std::byte* RunMerger::load_fence(Cursor& cursor) {
+// Returns the prefix of the run's next fence.
+std::uint64_t RunMerger::load_fence(Cursor& cursor) {
   auto& blocks = cursor.run->blocks;
   if (blocks.empty() && cursor.disk_run_index) prefetcher_->load_block(*cursor.disk_run_index);
   if (!blocks.empty() && blocks.front().encoding == BlockEncoding::kCompressed) decompress_first_block(*cursor.run);
   cursor.block = blocks.empty() ? nullptr : &blocks.front();
-  if (cursor.block == nullptr) return nullptr;
+  if (cursor.block == nullptr) return FenceTree::kExhausted;
   const Block& block = *cursor.block;
   const std::size_t end_index = std::min<std::size_t>(block.position.index + fence_stride_, block.record_count);
-  prefetch_record(block, std::min<std::size_t>(end_index + fence_stride_, block.record_count) - 1);
+  const std::size_t next_end_index = std::min<std::size_t>(end_index + fence_stride_, block.record_count);
   if (block.encoding == BlockEncoding::kRaw) {
+    prefetch_record(block, next_end_index - 1);
+    const std::byte* record = get_raw_record(block, end_index - 1);
     cursor.fence_end = {.index = end_index};
-    return get_raw_record(block, end_index - 1);
+    cursor.fence = {record, {.prefix = context_.packing.get_prefix(context_.format.load_tagged_window(record))}};
+    return cursor.fence.parts.prefix;
   }
   const PackedBlockView view(context_.packing, block);
+  view.prefetch_bit_fields(block.position.index, next_end_index);
+  if (end_index == block.record_count && blocks.size() > 1 && blocks[1].encoding == BlockEncoding::kPacked) {
+    PackedBlockView(context_.packing, blocks[1])
+        .prefetch_bit_fields(0, std::min<std::size_t>(fence_stride_, blocks[1].record_count));
+  }
   BlockPosition end = block.position;
   while (end.index < end_index) end = view.advance(end);
   cursor.fence_end = end;
-  cursor.unpacked_fence.resize(context_.layout.tagged_size);
-  view.unpack_record(context_.packing, end_index - 1, view.get_previous_prefix(end), cursor.unpacked_fence.data());
-  return cursor.unpacked_fence.data();
+  cursor.fence = {.parts = view.get_record(context_.packing, end_index - 1, view.get_previous_prefix(end))};
+  return cursor.fence.parts.prefix;
 }
 
 void RunMerger::decompress_first_block(MemoryRun& run) {
@@ -229,8 +264,9 @@ void RunMerger::take_records_before_fences(Uint128 bound_window, IsTaken is_take
       const std::size_t index = search.first.index + half_count;
       const bool is_raw = search.block->encoding == BlockEncoding::kRaw;
       if (!is_raw)
-        PackedBlockView(context_.packing, *search.block)
-            .unpack_record(context_.packing, index, bound_prefix, unpacked_record.data());
+        context_.packing.unpack(
+            PackedBlockView(context_.packing, *search.block).get_record(context_.packing, index, bound_prefix),
+            unpacked_record.data());
       const bool is_record_taken = is_taken(is_raw ? get_raw_record(*search.block, index) : unpacked_record.data());
       search.first.index += static_cast<std::size_t>(is_record_taken) * (search.count - half_count);
       search.first.gap_sum = is_record_taken ? search.tie_gap_sum : search.first.gap_sum;

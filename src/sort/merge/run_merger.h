@@ -32,17 +32,31 @@ class RunMerger {
   bool is_finished() const { return is_finished_; }
 
  private:
+  // The record that represents a run in the tree.
+  struct Fence {
+    // Null until a packed record is needed whole, because reading its body is a cache miss.
+    const std::byte* record = nullptr;
+    // Of a raw record, only the prefix.
+    PackedRecord parts;
+  };
+
   struct Cursor {
     MemoryRun* run = nullptr;
     // The run's first block, or null at its end.
     Block* block = nullptr;
-    // The position after the record that represents the run in the tree.
+    Fence fence;
+    // The position after the fence.
     BlockPosition fence_end;
     // The run's index in the prefetcher, if it is on disk.
-    std::optional<std::size_t> disk_run_index;
-    // That record, if the block is packed.
-    std::vector<std::byte> unpacked_fence;
+    std::optional<std::uint32_t> disk_run_index;
   };
+
+  struct FenceOrder {
+    bool operator()(std::size_t left_index, std::size_t right_index) const;
+
+    RunMerger* merger;
+  };
+  using FenceTree = LoserTree<FenceOrder>;
 
   // A binary search among the `count` records of a block that follow `first`. In a packed block, all of them have the
   // prefix of the bound, and their gaps sum to `tie_gap_sum`.
@@ -54,16 +68,18 @@ class RunMerger {
   };
 
   static std::vector<Cursor> make_cursors(std::span<MemoryRun> memory_runs, const Prefetcher* prefetcher);
-  std::vector<const std::byte*> load_first_fences();
+  std::vector<std::uint64_t> load_first_fences();
   const std::byte* get_raw_record(const Block& block, std::size_t index) const;
   void prefetch_record(const Block& block, std::size_t index) const;
-  const std::byte* load_fence(Cursor& cursor);
+  std::uint64_t load_fence(Cursor& cursor);
+  const std::byte* get_fence_record(std::size_t cursor_index);
   void advance_winner(MergeSlice& slice);
   void decompress_first_block(MemoryRun& run);
   void begin_slice(MergeSlice& slice);
-  bool is_winner_below_limit() const;
-  bool can_extend(const MergeSlice& slice) const;
+  bool is_winner_below_limit();
+  bool can_extend(const MergeSlice& slice);
   void take_records(Block& block, BlockPosition end, MergeSlice& slice) const;
+  void take_records_through(const Fence& bound, MergeSlice& slice);
   Search begin_search(const Cursor& cursor, std::uint64_t bound_prefix) const;
   template <typename IsTaken>
   void take_records_before_fences(Uint128 bound_window, IsTaken is_taken, MergeSlice& slice);
@@ -79,12 +95,12 @@ class RunMerger {
   const std::size_t fence_stride_;
   std::vector<Search> searches_;
   std::weak_ptr<MergeSlice::UsedPages> last_used_pages_;
-  // Keeps the previous winner valid after its cursor has advanced.
-  std::vector<std::byte> previous_unpacked_fence_;
+  // Room for the fence of each cursor.
+  std::vector<std::byte> unpacked_fences_;
   // Copy of the last tagged record of the previous slice.
   std::vector<std::byte> last_bound_;
   bool is_finished_ = false;
-  LoserTree tree_;
+  FenceTree tree_;
 };
 
 }  // namespace pipesort::sort

@@ -25,16 +25,45 @@ std::uint64_t load_prefix(const RecordPacking& packing, const std::byte* record)
 
 // `copy_suffix` copies the bytes that follow the prefix.
 template <typename Copier>
-void store_record(const RecordPacking& packing, Copier copy_suffix, const std::byte* body, std::uint64_t prefix,
-                  std::uint64_t ordinal, std::byte* destination) {
+void store_record(const RecordPacking& packing, Copier copy_suffix, const PackedRecord& record,
+                  std::byte* destination) {
   const std::size_t offset = packing.field.offset;
-  if (offset > 0) std::memcpy(destination, body, offset);
-  const std::uint64_t word = __builtin_bswap64(prefix << (64 - 8 * packing.prefix_size)) ^
+  if (offset > 0) std::memcpy(destination, record.body, offset);
+  const std::uint64_t word = __builtin_bswap64(record.prefix << (64 - 8 * packing.prefix_size)) ^
                              -static_cast<std::uint64_t>(packing.field.descending);
   std::memcpy(destination + offset, &word, sizeof word);
-  copy_suffix(destination + offset + packing.prefix_size, body + offset);
-  record::store_ordinal(destination + packing.record_size, ordinal);
+  copy_suffix(destination + offset + packing.prefix_size, record.body + offset);
+  record::store_ordinal(destination + packing.record_size, record.ordinal);
 }
+
+// Walks through ranges, which must outlive it, ahead of their reader.
+template <std::size_t kLineCount>
+class BodyPrefetcher {
+ public:
+  BodyPrefetcher(const RecordPacking& packing, std::span<const PackedRange> ranges)
+      : packing_(packing), ranges_(ranges) {}
+
+  void prefetch_next_body() {
+    if (remaining_count_ == 0) {
+      if (ranges_.empty()) return;
+      const PackedRange& range = ranges_.front();
+      range.block.prefetch_bit_fields(range.first.index, range.first.index + range.record_count);
+      body_ = range.block.get_body(packing_, range.first.index);
+      remaining_count_ = range.record_count;
+      __builtin_prefetch(body_ + remaining_count_ * packing_.body_size - 1);
+      ranges_ = ranges_.subspan(1);
+    }
+    record::prefetch_lines<kLineCount>(body_);
+    body_ += packing_.body_size;
+    --remaining_count_;
+  }
+
+ private:
+  const RecordPacking packing_;
+  std::span<const PackedRange> ranges_;
+  const std::byte* body_ = nullptr;
+  std::size_t remaining_count_ = 0;
+};
 
 // Appends little-endian bit fields of at most 56 bits. It overwrites up to 8 bytes past their end.
 class BitWriter {
@@ -79,36 +108,24 @@ double RecordPacking::estimate_block_record_count(const PageLayout& layout, doub
                     kMaxBlockExpansion * raw_count);
 }
 
-void PackedBlockView::unpack_record(const RecordPacking& packing, std::size_t index, std::uint64_t prefix,
-                                    std::byte* destination) const {
-  store_record(packing, record::GeneralRecordCopier{get_suffix_size(packing)}, get_body(packing, index), prefix,
-               get_ordinal(index), destination);
+void RecordPacking::unpack(const PackedRecord& record, std::byte* destination) const {
+  store_record(*this, record::GeneralRecordCopier{get_suffix_size(*this)}, record, destination);
 }
 
 std::byte* unpack_ranges(const RecordPacking& packing, std::span<const PackedRange> ranges, std::byte* destination) {
-  constexpr std::size_t kRangePrefetchDistance = 4;
   std::byte** const end = &destination;
   record::run_with_record_copier(get_suffix_size(packing), [=]<typename Copier>(Copier copy_suffix) {
+    BodyPrefetcher<Copier::kLineCount> prefetcher(packing, ranges);
+    for (std::size_t count = 0; count < kRecordPrefetchDistance; ++count) prefetcher.prefetch_next_body();
     std::byte* next = destination;
-    for (std::size_t range_index = 0; range_index < ranges.size(); ++range_index) {
-      const PackedRange& later_range = ranges[std::min(range_index + kRangePrefetchDistance, ranges.size() - 1)];
-      record::prefetch_lines<4>(later_range.block.get_bit_fields(later_range.first.index));
-      record::prefetch_lines<4>(later_range.block.get_body(packing, later_range.first.index));
-      const PackedRange range = ranges[range_index];
-      const PackedRange& next_range = ranges[std::min(range_index + 1, ranges.size() - 1)];
-      const std::size_t end_index = range.first.index + range.record_count;
-      const std::byte* end_body = range.block.get_body(packing, end_index);
-      // The lookahead continues in the next range.
-      const std::size_t lookahead_bytes = std::min(kLookaheadBytes, range.record_count * packing.body_size);
-      const std::ptrdiff_t jump = next_range.block.get_body(packing, next_range.first.index) - end_body;
-      for (BlockPosition position = range.first; position.index < end_index;) {
+    for (const PackedRange range : ranges) {
+      for (BlockPosition position = range.first; position.index < range.first.index + range.record_count;) {
+        prefetcher.prefetch_next_body();
+        record::prefetch_lines<Copier::kLineCount, /*kIsForWriting=*/true>(next + kLookaheadBytes);
         const std::size_t index = position.index;
-        const std::byte* body = range.block.get_body(packing, index);
-        const std::byte* upcoming_body = body + lookahead_bytes;
-        record::prefetch_lines<Copier::kLineCount>(upcoming_body + (upcoming_body >= end_body ? jump : 0));
         position = range.block.advance(position);
-        store_record(packing, copy_suffix, body, range.block.get_previous_prefix(position),
-                     range.block.get_ordinal(index), next);
+        store_record(packing, copy_suffix,
+                     range.block.get_record(packing, index, range.block.get_previous_prefix(position)), next);
         next += packing.record_size + record::kOrdinalSize;
       }
     }

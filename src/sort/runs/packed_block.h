@@ -7,6 +7,13 @@
 
 namespace pipesort::sort {
 
+// The parts of a tagged record; see RecordPacking.
+struct PackedRecord {
+  const std::byte* body = nullptr;
+  std::uint64_t prefix = 0;
+  std::uint64_t ordinal = 0;
+};
+
 // How a packed block divides a tagged record. The prefix is the start of the sort key, and is stored as the gap to the
 // previous record's prefix. The ordinal is stored relative to the block's lowest. Both take as many bits as the block's
 // largest value needs. The other bytes are the body. See docs/run-format.md and journal/packed-blocks.md. Immutable.
@@ -17,6 +24,9 @@ struct RecordPacking {
   std::uint64_t get_prefix(Uint128 window) const {
     return static_cast<std::uint64_t>(window >> (128 - 8 * prefix_size));
   }
+
+  // Writes the tagged record to `destination`.
+  void unpack(const PackedRecord& record, std::byte* destination) const;
 
   // Returns the mean record count of a full block of a run, if the run has `record_count` uniform keys in
   // `key_fraction` of the key space, and random ordinals below `ordinal_count`.
@@ -59,9 +69,16 @@ class PackedBlockView {
   }
   const std::byte* get_bit_fields(std::size_t index) const { return bit_fields_ + index * record_bit_count_ / 8; }
 
-  // Writes the tagged record at `index`, which has `prefix`, to `destination`.
-  void unpack_record(const RecordPacking& packing, std::size_t index, std::uint64_t prefix,
-                     std::byte* destination) const;
+  void prefetch_bit_fields(std::size_t first_index, std::size_t end_index) const {
+    const std::byte* end = get_bit_fields(end_index) + kCacheLineSize;
+    for (const std::byte* line = get_bit_fields(first_index); line < end; line += kCacheLineSize)
+      __builtin_prefetch(line);
+  }
+
+  // `prefix` must be that of the record at `index`.
+  PackedRecord get_record(const RecordPacking& packing, std::size_t index, std::uint64_t prefix) const {
+    return {get_body(packing, index), prefix, get_ordinal(index)};
+  }
 
  private:
   // The load may extend into the page's trailer.

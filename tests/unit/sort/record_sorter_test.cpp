@@ -62,21 +62,19 @@ TEST(RecordSorterTest, KeepsOneOfManyCopies) {
   }
 }
 
-TEST(LoserTreeTest, SelectsRecordsInOrderForAnyInputCount) {
-  const record::SortKeyFormat format(20, {{.offset = 0, .length = 20}});
+TEST(LoserTreeTest, SelectsItemsInOrderForAnyInputCount) {
   for (std::size_t input_count = 0; input_count < 20; ++input_count) {
     Random random(input_count);
-    // All-0xFF windows tie with the value that marks an exhausted input.
-    const ByteVector records = draw_records(random, 20, input_count, 1, 256);
-    const ByteVector tagged = tag_records(records, 20);
-    std::vector<const std::byte*> inputs;
-    for (std::size_t index = 0; index < input_count; ++index)
-      inputs.push_back(&tagged[index * format.get_tagged_size()]);
-    std::vector<const std::byte*> winners;
-    for (LoserTree tree(format, inputs); tree.get_winner() != nullptr; tree.replace_winner(nullptr)) {
-      winners.push_back(tree.get_winner());
-    }
-    EXPECT_EQ(gather(winners, 20), sort_stably(records, format)) << "input_count=" << input_count;
+    std::vector<std::uint64_t> items(input_count);
+    std::ranges::generate(items, [&] { return random() % 50; });
+    std::vector<std::uint64_t> prefixes(input_count);
+    std::ranges::transform(items, prefixes.begin(), [](std::uint64_t item) { return item / 10; });
+    LoserTree tree(prefixes, [&](std::size_t left, std::size_t right) { return items[left] < items[right]; });
+    std::vector<std::uint64_t> winners;
+    for (; !tree.is_empty(); tree.replace_winner(decltype(tree)::kExhausted))
+      winners.push_back(items[tree.get_winner_index()]);
+    std::ranges::sort(items);
+    EXPECT_EQ(winners, items) << "input_count=" << input_count;
   }
 }
 
