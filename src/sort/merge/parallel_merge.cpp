@@ -5,7 +5,7 @@
 namespace pipesort::sort {
 
 void ParallelMerge::merge_below(const MergeLimit& limit, const std::stop_token& stop) {
-  auto [runs, budget] = spiller_.borrow_runs(stop);
+  auto [runs, budget] = spiller_.borrow_runs(limit, stop);
   std::optional<Prefetcher> prefetcher;
   std::optional<RunMerger> merger;
   ThreadGroup threads(stop);

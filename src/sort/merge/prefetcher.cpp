@@ -51,8 +51,10 @@ void Prefetcher::submit_first_reads(std::span<const std::size_t> run_indexes) {
     const std::size_t run_index = run_indexes[count - 1];
     const std::size_t spare_count = count_spare_pages();
     const std::size_t later_run_count = run_indexes.size() - count;
-    submit_read(run_index, std::min(plan_read(run_index, first_rank + rank_step * static_cast<double>(count)),
-                                    spare_count - std::min(spare_count, later_run_count)));
+    submit_read(run_index,
+                std::min(plan_read(run_index, first_rank + rank_step * static_cast<double>(count)),
+                         subtract_saturating(spare_count, later_run_count)),
+                /*is_urgent=*/true);
   }
 }
 

@@ -78,4 +78,13 @@ std::vector<MemoryRun> RunSet::take_highest_blocks(std::size_t page_count, std::
   return tails;
 }
 
+RunSet RunSet::take_runs_beyond(const MergeLimit& limit) {
+  RunSet later_runs;
+  for (DiskRun& run : std::exchange(disk_runs, {})) {
+    const bool is_needed = run.next_block_index > 0 || limit.is_above(run.index.get_key(0));
+    (is_needed ? disk_runs : later_runs.disk_runs).push_back(std::move(run));
+  }
+  return later_runs;
+}
+
 }  // namespace pipesort::sort

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "sort/runs/disk_run.h"
+#include "sort/runs/merge_limit.h"
 
 namespace pipesort::sort {
 
@@ -25,6 +26,9 @@ struct RunSet {
   std::vector<MemoryRun> take_oldest_runs(std::size_t page_count, std::size_t max_decode_page_count);
   // Takes the blocks that a merge needs last.
   std::vector<MemoryRun> take_highest_blocks(std::size_t page_count, std::size_t max_decode_page_count);
+
+  // Removes the runs on disk that have not been read yet and have no record below `limit`.
+  RunSet take_runs_beyond(const MergeLimit& limit);
 
   // From oldest to newest.
   std::vector<MemoryRun> memory_runs;

@@ -5,8 +5,9 @@ namespace {
 
 // A spill of less than this part of the pool may be an error of the estimate, and is not written ahead of demand.
 constexpr std::size_t kBulkSpillDivisor = 32;
-// Each unplanned spill takes at least this part of all earlier ones, which keeps their number logarithmic.
-constexpr std::size_t kSpillGrowthDivisor = 4;
+// An unplanned spill takes at least these parts of the pool and of all earlier ones, because the merge waits for each.
+constexpr std::size_t kMinSpillDivisor = 128;
+constexpr std::size_t kSpillGrowthDivisor = 3;
 constexpr std::size_t kMinSpillPageCount = 16;
 
 // Limits the pages held back for decompression to a fraction of the pool, and with it the fan-in of a spill.
@@ -59,8 +60,10 @@ SpillAction SpillPolicy::choose_preparing_action() const {
   if (exceeds_fan_in || available_page_count_ < min_page_count + (has_memory_runs ? prefetch_page_count : 0)) {
     if (const SpillAction action = choose_freeing_action(); action != SpillAction::kNone) return action;
   }
-  if (state_.writing_page_count > 0) return SpillAction::kNone;
   if (state_.has_open_spill) return SpillAction::kEndSpill;
+  // Only runs that have not been loaded can have pending writes.
+  const bool needs_writes = state_.runs.count_unloaded_runs() > 0 || free_page_count_ < min_page_count;
+  if (needs_writes && state_.writing_page_count > 0) return SpillAction::kNone;
   return exceeds_fan_in ? SpillAction::kMergeDiskRuns : SpillAction::kLendRuns;
 }
 
@@ -78,7 +81,7 @@ SpillSelection SpillPolicy::select_spill() const {
   } else if (count_disk_runs() > get_max_fan_in(context_, pool_page_count_)) {
     page_count = pool_page_count_;
   } else {
-    // The new run needs pages too. What is not needed stays in memory.
+    // The new run needs pages too.
     page_count =
         2 * subtract_saturating(count_min_merge_pages() + count_missing_prefetch_pages(1), available_page_count_);
   }
@@ -87,7 +90,8 @@ SpillSelection SpillPolicy::select_spill() const {
         page_count + count_overrun_pages() + state_.decode_page_count +
         choose_prefetch_page_count(context_, count_disk_runs() + 1, state_.spilled_page_count + page_count);
   } else {
-    selection.page_count = std::max({page_count, state_.spilled_page_count / kSpillGrowthDivisor, kMinSpillPageCount});
+    selection.page_count = std::max({page_count, state_.spilled_page_count / kSpillGrowthDivisor,
+                                     pool_page_count_ / kMinSpillDivisor, kMinSpillPageCount});
   }
   return selection;
 }
@@ -146,11 +150,7 @@ bool SpillPolicy::is_spilling_in_bulk() const {
 // Returns the pages that should be available beyond the reserve.
 std::size_t SpillPolicy::count_batch_demand() const {
   const std::size_t waiting_page_count = state_.waiting_page_counts.empty() ? 0 : *state_.waiting_page_counts.rbegin();
-  if (!is_spilling_in_bulk()) {
-    const std::size_t queue_page_count =
-        std::min(state_.spilled_page_count / kSpillGrowthDivisor, context_.spill_queue_page_count);
-    return waiting_page_count > 0 ? waiting_page_count + queue_page_count : 0;
-  }
+  if (!is_spilling_in_bulk()) return waiting_page_count;
   // Writes are queued ahead of demand, but not for more input than is still expected.
   const std::size_t demand = context_.batch_page_count + context_.spill_queue_page_count;
   return std::max(waiting_page_count,

@@ -61,7 +61,7 @@ enum class SpillAction : std::uint8_t {
 
 // What to spill next.
 struct SpillSelection {
-  // Otherwise the blocks with the highest keys.
+  // Those are written only as fast as pages are needed. Otherwise the blocks with the highest keys are written at once.
   bool takes_oldest_runs = false;
   std::size_t page_count = 0;
   std::size_t max_decode_page_count = 0;

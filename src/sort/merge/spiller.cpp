@@ -116,8 +116,11 @@ void Spiller::report_merge_waiting() {
   notify_runnable_threads();
 }
 
-BorrowedRuns Spiller::borrow_runs(const std::stop_token& stop) {
+BorrowedRuns Spiller::borrow_runs(const MergeLimit& limit, const std::stop_token& stop) {
   Lock lock(monitor_->mutex);
+  limit_ = limit;
+  state_.runs.append(std::exchange(later_runs_, {}));
+  later_runs_ = state_.runs.take_runs_beyond(limit_);
   state_.merge_state = MergeState::kPreparing;
   state_.expected_record_count = state_.admitted_record_count;
   monitor_->spiller_wakeup.notify_one();
@@ -198,6 +201,7 @@ void Spiller::begin_spill(Lock& lock, const std::stop_token& stop) {
   RunSet inputs{.memory_runs = (state_.runs.*take_runs)(selection.page_count, selection.max_decode_page_count)};
   state_.decode_page_count = sum_decode_pages(state_.runs.memory_runs) + inputs.count_decode_pages();
   open_spill(lock, std::move(inputs), choose_extent_page_count(context_, selection.page_count), stop);
+  while (spill_ && !selection.takes_oldest_runs) write_slice(lock);
 }
 
 void Spiller::open_spill(Lock& lock, RunSet inputs, std::size_t extent_page_count, const std::stop_token& stop) {
@@ -236,6 +240,7 @@ void Spiller::take_back_runs(RunSet runs) {
   RunSet newer_runs = std::exchange(state_.runs, {});
   state_.runs.append(std::move(runs));
   state_.runs.append(std::move(newer_runs));
+  later_runs_.append(state_.runs.take_runs_beyond(limit_));
   state_.decode_page_count = sum_decode_pages(state_.runs.memory_runs);
 }
 
@@ -275,9 +280,11 @@ ScratchExtent Spiller::write_extent(std::vector<Block> blocks) {
   state_.writing_page_count += blocks.size();
   state_.open_spill_page_count += blocks.size();
   state_.spilled_page_count += blocks.size();
+  // The merge waits for a batch that waits for these pages.
+  const bool is_urgent = state_.has_merge_started && !state_.waiting_page_counts.empty();
   lock.unlock();
   declared_writes_.subtract(blocks.size() * context_.layout.page_size);
-  return scratch_.write(std::move(blocks));
+  return scratch_.write(std::move(blocks), is_urgent);
 }
 
 }  // namespace pipesort::sort

@@ -43,10 +43,10 @@ class Spiller {
 
   // Allows spills until the next borrow_runs().
   void report_merge_waiting();
-  // Spills and merges until the pool has room to merge all runs at once, and returns them. They include the runs of all
-  // batches that had pages before the call. No batch gets pages until report_merge_progress(). Throws as
-  // acquire_pages() does.
-  BorrowedRuns borrow_runs(const std::stop_token& stop);
+  // Spills and merges until the pool has room to merge all runs with records below `limit` at once, and returns them.
+  // They include the runs of all batches that had pages before the call. No batch gets pages until
+  // report_merge_progress(). Throws as acquire_pages() does.
+  BorrowedRuns borrow_runs(const MergeLimit& limit, const std::stop_token& stop);
   // Lets batches take the pages that the merge has freed. Its prefetcher holds `prefetched_page_count` pages.
   void report_merge_progress(std::size_t prefetched_page_count);
   void return_runs(RunSet runs);
@@ -98,6 +98,9 @@ class Spiller {
   SpillState& state_ = monitor_->state;
   bool is_input_closed_ = false;
   bool is_finished_ = false;
+  // Of the latest borrow_runs(), and the runs on disk that it does not need. They take no pages.
+  MergeLimit limit_ = MergeLimit::make_infinite(context_.format);
+  RunSet later_runs_;
   std::optional<BorrowedRuns> lent_runs_;
   PrefetchBudget lent_budget_;
 

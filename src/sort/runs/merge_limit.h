@@ -21,6 +21,11 @@ class MergeLimit {
     return !other.is_infinite_ && (is_infinite_ || sort_key_ > other.sort_key_);
   }
 
+  bool is_above(Bytes sort_key) const {
+    return is_infinite_ ||
+           sort_key_ > std::string_view(reinterpret_cast<const char*>(sort_key.data()), sort_key.size());
+  }
+
   // Returns whether the sort key of `tagged_record` is below the limit.
   bool admits(const std::byte* tagged_record) const {
     const Uint128 window = format_->load_tagged_window(tagged_record);

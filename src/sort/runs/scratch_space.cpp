@@ -7,7 +7,7 @@ namespace pipesort::sort {
 ScratchSpace::ScratchSpace(io::DiskSet& disks, std::size_t page_size, WriteCallback on_write_end)
     : disks_(disks), page_size_(page_size), on_write_end_(std::move(on_write_end)), files_(disks) {}
 
-ScratchExtent ScratchSpace::write(std::vector<Block> blocks) {
+ScratchExtent ScratchSpace::write(std::vector<Block> blocks, bool is_urgent) {
   const auto [disk_index, offset] = files_.append(blocks.size() * page_size_);
   io::Disk& disk = disks_.get_disk(disk_index);
   if (written_page_count_ == 0) {
@@ -22,6 +22,7 @@ ScratchExtent ScratchSpace::write(std::vector<Block> blocks) {
     pages->push_back(std::move(block.page));
   }
   io::DiskRequest request = make_request(io::IoDirection::kWrite, extent, pages);
+  request.is_urgent = is_urgent;
   // The request must be the only owner of the pages when the callback runs.
   pages.reset();
   disk.submit(std::move(request), [callback = on_write_end_, extent](const io::DiskResult& result) {

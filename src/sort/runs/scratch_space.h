@@ -35,7 +35,7 @@ class ScratchSpace {
   ScratchSpace(io::DiskSet& disks, std::size_t page_size, WriteCallback on_write_end);
 
   // Submits one write of the sealed `blocks` to the disk that the disk set chooses. Throws IoError.
-  ScratchExtent write(std::vector<Block> blocks);
+  ScratchExtent write(std::vector<Block> blocks, bool is_urgent);
 
   // Submits a read of `extent`, whose write must have ended, into one page for each of its blocks.
   PendingScratchRead read(const ScratchExtent& extent, std::vector<Buffer> pages, bool is_urgent);
