@@ -87,7 +87,7 @@ RoundPrediction predict_round(std::span<const NodeModel> nodes, const SortShape&
   }
   const std::vector<double> range_sizes = choose_range_sizes(capacities, sorted_bytes, sorted_bytes);
 
-  RereadSchedule schedule;
+  sort::RereadSchedule schedule;
   if (sorted_fraction >= kMinRereadSortedFraction) {
     // The node whose memory holds the smallest part of its range decides.
     const auto get_retained_fraction = [&](std::size_t index) {

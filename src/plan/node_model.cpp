@@ -139,7 +139,7 @@ SpillEstimate NodeModel::estimate_spill(double range_bytes) const {
           .remerged_bytes = spilled_bytes * (1 - fan_in / run_count)};
 }
 
-RereadSchedule NodeModel::choose_schedule(double range_bytes) const {
+sort::RereadSchedule NodeModel::choose_schedule(double range_bytes) const {
   if (!round_shape_.may_reread) return {};
   return choose_reread_schedule(
       make_reread_conditions(get_capacity(0), range_bytes, shape_, round_shape_.member_count));
@@ -173,7 +173,7 @@ ResourceSeconds NodeModel::predict_exchange(double scan_bytes, double sent_fract
 }
 
 ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_bytes, double scan_bytes,
-                                         const RereadSchedule& schedule) const {
+                                         const sort::RereadSchedule& schedule) const {
   const double withheld_bytes = range_bytes * schedule.get_withheld_fraction();
   const double reread_bytes = scan_bytes * schedule.get_reread_fraction();
   const double resent_bytes = withheld_bytes * get_tagged_factor() * hop_count_;

@@ -5,8 +5,8 @@
 
 #include "plan/cost_model.h"
 #include "plan/pipeline_settings.h"
-#include "plan/reread_schedule.h"
 #include "proto/sort_round.pb.h"
+#include "sort/partition/reread_schedule.h"
 
 namespace pipesort::plan {
 
@@ -45,7 +45,7 @@ class NodeModel {
   SpillEstimate estimate_spill(double range_bytes) const;
 
   // Returns how the node would withhold records if all nodes were like it.
-  RereadSchedule choose_schedule(double range_bytes) const;
+  sort::RereadSchedule choose_schedule(double range_bytes) const;
 
   ResourceSeconds predict_sample(double scan_bytes) const;
   // The node scans `scan_bytes` and receives `range_bytes`. It sends the `sent_fraction` of what it scans.
@@ -53,7 +53,7 @@ class NodeModel {
   // The node writes `range_bytes` of its own output and `replica_bytes` for its peers.
   // Meanwhile it reads a part of its `scan_bytes` again.
   ResourceSeconds predict_merge(double range_bytes, double replica_bytes, double scan_bytes,
-                                const RereadSchedule& schedule) const;
+                                const sort::RereadSchedule& schedule) const;
   ResourceSeconds predict_commit() const;
 
   // Returns the total rate of the disks for reads of input chunks.

@@ -33,7 +33,7 @@ pb::RangeCuts cut_range(const pb::KeyRange& range, double record_count, const pb
   double consumed_count = 0;
   for (std::uint32_t step = 1; step <= plan.step_count(); ++step) {
     consumed_count +=
-        merger.consume(range, record_count * get_cut_fraction(step, plan.step_fraction()) - consumed_count);
+        merger.consume(range, record_count * sort::get_cut_fraction(step, plan.step_fraction()) - consumed_count);
     if (merger.has_key_in(range)) cut = std::max(cut, shorten_cut(merger.get_key(), cut));
     cuts.add_keys(std::string(cut));
   }
@@ -41,7 +41,7 @@ pb::RangeCuts cut_range(const pb::KeyRange& range, double record_count, const pb
   return cuts;
 }
 
-RereadConditions get_conditions(const pb::RereadPlan& plan) {
+sort::RereadConditions get_conditions(const pb::RereadPlan& plan) {
   return {.step_fraction = plan.step_fraction(),
           .retained_fraction = plan.retained_fraction(),
           .link_cost = plan.link_cost(),
@@ -51,10 +51,10 @@ RereadConditions get_conditions(const pb::RereadPlan& plan) {
 
 }  // namespace
 
-RereadConditions make_reread_conditions(const pb::MemberCapacity& capacity, double range_bytes, const SortShape& shape,
-                                        std::size_t member_count) {
+sort::RereadConditions make_reread_conditions(const pb::MemberCapacity& capacity, double range_bytes,
+                                              const SortShape& shape, std::size_t member_count) {
   const auto count = static_cast<double>(member_count);
-  RereadConditions conditions{
+  sort::RereadConditions conditions{
       .step_fraction = std::clamp(count * count * kMinStepBytesPerPair / (shape.get_bytes() + 1), kMinStepFraction,
                                   kMaxStepFraction),
       .retained_fraction = (1 - kMemoryMargin) * static_cast<double>(capacity.retained_bytes()) / (range_bytes + 1),
@@ -74,7 +74,7 @@ RereadConditions make_reread_conditions(const pb::MemberCapacity& capacity, doub
 pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> ranges,
                               const SortShape& shape) {
   std::vector<double> record_counts;
-  std::vector<RereadConditions> conditions;
+  std::vector<sort::RereadConditions> conditions;
   QuantileMerger weighing_merger(summaries);
   double total_count = 0;
   for (std::size_t index = 0; index < ranges.size(); ++index) {
@@ -89,9 +89,10 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
   plan.set_step_fraction(conditions.front().step_fraction);
   plan.set_output_disk_factor(conditions.front().output_disk_factor);
   plan.set_output_link_factor(conditions.front().output_link_factor);
-  plan.set_retained_fraction(std::ranges::min(conditions, {}, &RereadConditions::retained_fraction).retained_fraction);
+  plan.set_retained_fraction(
+      std::ranges::min(conditions, {}, &sort::RereadConditions::retained_fraction).retained_fraction);
   const auto median = conditions.begin() + std::ssize(conditions) / 2;
-  std::ranges::nth_element(conditions, median, {}, &RereadConditions::link_cost);
+  std::ranges::nth_element(conditions, median, {}, &sort::RereadConditions::link_cost);
   plan.set_link_cost(median->link_cost);
   plan.set_step_count(choose_reread_schedule(get_conditions(plan)).get_step_count());
   if (plan.step_count() == 0) return {};
@@ -108,9 +109,9 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
   return plan;
 }
 
-RereadSchedule choose_reread_schedule(const pb::RereadPlan& plan, double capacity_factor) {
+sort::RereadSchedule choose_reread_schedule(const pb::RereadPlan& plan, double capacity_factor) {
   if (plan.step_count() == 0) return {};
-  RereadConditions conditions = get_conditions(plan);
+  sort::RereadConditions conditions = get_conditions(plan);
   conditions.retained_fraction *= capacity_factor;
   conditions.max_merged_fraction = (plan.step_count() - 1e-6) * plan.step_fraction();
   return choose_reread_schedule(conditions);

@@ -76,7 +76,8 @@ void run_sort_file(Context& context, const SortFileArguments& arguments) {
                                         {"checksum", result.tally.format_checksum()},
                                         {"elapsed_seconds", result.elapsed_seconds},
                                         {"run_count", result.run_count},
-                                        {"spilled_bytes", result.spilled_bytes}}),
+                                        {"spilled_bytes", result.spilled_bytes},
+                                        {"reread_bytes", result.reread_bytes}}),
                        fmt::format("sorted {} records in {}, checksum {}\n", result.tally.record_count,
                                    format_duration(Seconds(result.elapsed_seconds)), result.tally.format_checksum()));
 }

@@ -2,42 +2,114 @@
 
 #include <deque>
 
+#include "util/thread_group.h"
+
 namespace pipesort::sort {
 namespace {
 
 // The copy finds a segment in the CPU cache, where the tally has left it.
 constexpr std::size_t kSegmentBytes = 32 * kKiB;
+// The merge restarts at each of its limits.
+constexpr std::size_t kMaxLimitCount = 128;
+
+void run_on_threads(std::size_t thread_count, const std::function<void(const std::stop_token&)>& function,
+                    const std::stop_token& stop) {
+  ThreadGroup threads(stop);
+  for (std::size_t index = 0; index < thread_count; ++index) threads.spawn("sort", function);
+  threads.join();
+}
 
 }  // namespace
 
-record::Tally FileScanner::scan(const std::stop_token& stop) {
-  Buffer tagged_records = buffers_->acquire(stop);
-  std::deque<Chunk> chunks;
-  const auto read_ahead = [&] {
-    if (std::optional<Chunk> chunk = submit_next_read(stop)) chunks.push_back(std::move(*chunk));
-  };
-  for (std::size_t count = 1; count < kBuffersPerThread; ++count) read_ahead();
-  record::Tally tally;
-  while (!chunks.empty()) {
-    const record::Tally chunk_tally = tag_chunk(chunks.front(), tagged_records, stop);
-    chunks.pop_front();
-    read_ahead();
-    const Bytes batch = tagged_records.get_bytes();
-    store_.add_batch({&batch, 1}, stop);
-    tally += chunk_tally;
-    options_.report_chunk(chunk_tally.record_count);
-  }
-  return tally;
+record::Tally FileScanner::scan(std::size_t thread_count, const std::stop_token& stop) {
+  run_on_threads(thread_count, std::bind_front(&FileScanner::scan_chunks, this), stop);
+  std::ranges::sort(withheld_chunks_, {}, &WithheldChunk::lowest_key);
+  if (!withheld_chunks_.empty()) store_.raise_merge_limit(withheld_chunks_.front().lowest_key);
+  return tally_;
 }
 
-std::optional<FileScanner::Chunk> FileScanner::submit_next_read(const std::stop_token& stop) {
-  const std::uint64_t first_ordinal = next_ordinal_.fetch_add(options_.chunk_record_count);
-  const std::uint64_t record_count = options_.content.get_record_count();
-  if (first_ordinal >= record_count) return std::nullopt;
+std::uint64_t FileScanner::rescan(std::size_t thread_count, const std::stop_token& stop) {
+  run_on_threads(std::min(thread_count, withheld_chunks_.size()), std::bind_front(&FileScanner::rescan_chunks, this),
+                 stop);
+  store_.finish_input();
+  return reread_bytes_;
+}
+
+void FileScanner::scan_chunks(const std::stop_token& stop) {
+  const Buffer tagged_records = buffers_->acquire(stop);
+  std::deque<Chunk> chunks;
+  const auto read_ahead = [&] {
+    const std::uint64_t first_ordinal = next_ordinal_.fetch_add(options_.chunk_record_count);
+    if (first_ordinal < options_.content.get_record_count()) chunks.push_back(submit_read(first_ordinal, stop));
+  };
+  for (std::size_t count = 1; count < kBuffersPerThread; ++count) read_ahead();
+  while (!chunks.empty()) {
+    const Chunk& chunk = chunks.front();
+    const std::uint64_t first_ordinal = chunk.first_ordinal;
+    wait_for_read(chunk, stop);
+    const MergeLimit cut = cut_chooser_.choose_cut(chunk.records, first_ordinal);
+    record::Tally tally;
+    const auto check_segment = [&](Bytes segment) {
+      tally.add_consecutive(segment, format_.get_record_size(), first_ordinal + tally.record_count);
+      options_.content.check_lines(segment, chunk.offset + (segment.data() - chunk.records.data()));
+    };
+    MergeLimit lowest_withheld = MergeLimit::make_infinite(format_);
+    const Bytes batch = tag_selected_records(chunk, tagged_records, check_segment, [&](const std::byte* record) {
+      const bool is_below_cut = cut.admits(record);
+      if (!is_below_cut && lowest_withheld.admits(record)) {
+        lowest_withheld =
+            MergeLimit(format_, format_.encode(record, record::load_ordinal(record + format_.get_record_size())));
+      }
+      return is_below_cut;
+    });
+    chunks.pop_front();
+    read_ahead();
+    store_.add_batch({&batch, 1}, stop);
+    options_.report_chunk(tally.record_count);
+    const std::lock_guard lock(mutex_);
+    tally_ += tally;
+    if (!lowest_withheld.is_infinite()) withheld_chunks_.push_back({first_ordinal, lowest_withheld.get_sort_key()});
+  }
+}
+
+// A change of the file since the first read fails the proof of the output, so the chunks are not tallied again.
+void FileScanner::rescan_chunks(const std::stop_token& stop) {
+  const Buffer tagged_records = buffers_->acquire(stop);
+  std::size_t next_index = 0;
+  std::optional<Chunk> chunk;
+  const auto read_ahead = [&] {
+    chunk.reset();
+    next_index = next_withheld_index_++;
+    if (next_index < withheld_chunks_.size()) chunk = submit_read(withheld_chunks_[next_index].first_ordinal, stop);
+  };
+  for (read_ahead(); chunk;) {
+    const std::size_t index = next_index;
+    wait_for_read(*chunk, stop);
+    reread_bytes_ += chunk->records.size();
+    const MergeLimit cut(format_, withheld_chunks_[index].lowest_key);
+    const Bytes batch = tag_selected_records(
+        *chunk, tagged_records, [](Bytes /*segment*/) {}, [&](const std::byte* record) { return !cut.admits(record); });
+    read_ahead();
+    store_.add_batch({&batch, 1}, stop);
+    finish_second_read(index);
+  }
+}
+
+void FileScanner::finish_second_read(std::size_t withheld_index) {
+  const std::size_t limit_stride = divide_rounding_up(withheld_chunks_.size(), kMaxLimitCount);
+  const std::lock_guard lock(mutex_);
+  withheld_chunks_[withheld_index].is_added = true;
+  while (added_count_ < withheld_chunks_.size() && withheld_chunks_[added_count_].is_added) ++added_count_;
+  if (added_count_ < withheld_chunks_.size())
+    store_.raise_merge_limit(withheld_chunks_[round_down(added_count_, limit_stride)].lowest_key);
+}
+
+FileScanner::Chunk FileScanner::submit_read(std::uint64_t first_ordinal, const std::stop_token& stop) {
   const record::InputLayout& layout = options_.content.layout;
   const std::uint64_t offset = layout.header_bytes + first_ordinal * layout.record_size;
   const std::size_t size =
-      std::min<std::uint64_t>(options_.chunk_record_count, record_count - first_ordinal) * layout.record_size;
+      std::min<std::uint64_t>(options_.chunk_record_count, options_.content.get_record_count() - first_ordinal) *
+      layout.record_size;
   const std::size_t head_size = offset % kIoAlignment;
   const auto buffer = std::make_shared<Buffer>(buffers_->acquire(stop));
   return Chunk{.first_ordinal = first_ordinal,
@@ -51,26 +123,34 @@ std::optional<FileScanner::Chunk> FileScanner::submit_next_read(const std::stop_
                                      .stop = stop})};
 }
 
-record::Tally FileScanner::tag_chunk(const Chunk& chunk, Buffer& tagged_records, const std::stop_token& stop) const {
+void FileScanner::wait_for_read(const Chunk& chunk, const std::stop_token& stop) const {
   const record::InputFile& content = options_.content;
-  const std::size_t record_size = content.layout.record_size;
   const std::uint64_t read_end = round_down(chunk.offset, kIoAlignment) + chunk.read.wait(stop);
   if (read_end < std::min(chunk.offset + chunk.records.size(), content.get_trailer_offset())) {
     throw IoError("input file {} shrank while it was read, near offset={}", content.path, chunk.offset);
   }
   content.add_missing_terminator(chunk.records, chunk.offset);
-  record::Tally tally;
-  std::byte* destination = tagged_records.data();
+}
+
+// Returns the tagged records for which `is_selected` holds. `visit_segment` gets all raw records, in order.
+template <typename VisitSegment, typename IsSelected>
+Bytes FileScanner::tag_selected_records(const Chunk& chunk, const Buffer& destination, VisitSegment visit_segment,
+                                        IsSelected is_selected) const {
+  const std::size_t record_size = format_.get_record_size();
+  const std::size_t tagged_size = format_.get_tagged_size();
+  std::byte* selected_end = destination.data();
+  std::uint64_t ordinal = chunk.first_ordinal;
   for (Bytes records = chunk.records; !records.empty();) {
     const Bytes segment = records.first(std::min<std::size_t>(records.size(), round_up(kSegmentBytes, record_size)));
-    const std::uint64_t first_ordinal = chunk.first_ordinal + tally.record_count;
-    tally.add_consecutive(segment, record_size, first_ordinal);
-    content.check_lines(segment, chunk.offset + (segment.data() - chunk.records.data()));
-    destination = record::tag_records(segment, record_size, first_ordinal, destination);
+    visit_segment(segment);
+    const std::byte* tagged_end = record::tag_records(segment, record_size, ordinal, selected_end);
+    for (const std::byte* record = selected_end; record != tagged_end; record += tagged_size, ++ordinal) {
+      if (record != selected_end) std::memcpy(selected_end, record, tagged_size);
+      selected_end += is_selected(record) ? tagged_size : 0;
+    }
     records = records.subspan(segment.size());
   }
-  tagged_records.resize(destination - tagged_records.data());
-  return tally;
+  return {destination.data(), selected_end};
 }
 
 }  // namespace pipesort::sort

@@ -6,34 +6,48 @@
 
 #include "io/disk.h"
 #include "record/input_validation.h"
-#include "sort/merge/run_store.h"
+#include "sort/file/cut_chooser.h"
 #include "util/buffer_pool.h"
 
 namespace pipesort::sort {
 
-// Reads a file of raw records in chunks, tags each record with its ordinal, and adds the chunks to a run store.
+// Reads a file of raw records in chunks, tags each record with its ordinal, and adds the chunks to a run store. The
+// first read withholds the records that memory cannot hold, and a second read adds them while the store merges.
 class FileScanner {
  public:
-  // One for the tagged copy of a chunk, and the others for reads.
+  // One for the tagged copy of a chunk, and the others for reads. A second read takes two.
   static constexpr std::size_t kBuffersPerThread = 4;
 
   struct Options {
     std::shared_ptr<io::File> file;
     record::InputFile content;
     std::size_t chunk_record_count = 0;
-    // Called with the number of records in each chunk that has been added, from any thread.
+    // As for CutChooser. Zero withholds nothing.
+    std::size_t sample_bytes = 0;
+    // Called with the number of records in each chunk of the first read, from any thread.
     std::function<void(std::uint64_t)> report_chunk;
   };
 
-  // `disk` and `store` must outlive the scanner. A buffer of `buffers` must hold a tagged chunk and 2 * kIoAlignment
-  // more bytes.
-  FileScanner(Options options, io::Disk& disk, std::shared_ptr<BufferPool> buffers, RunStore& store)
-      : options_(std::move(options)), disk_(disk), buffers_(std::move(buffers)), store_(store) {}
+  // `format`, `disk` and `store` must outlive the scanner. A buffer of `buffers` must hold a tagged chunk and
+  // 2 * kIoAlignment more bytes.
+  FileScanner(Options options, const record::SortKeyFormat& format, io::Disk& disk, std::shared_ptr<BufferPool> buffers,
+              RunStore& store)
+      : options_(std::move(options)),
+        format_(format),
+        disk_(disk),
+        buffers_(std::move(buffers)),
+        store_(store),
+        cut_chooser_(format, store, options_.content.get_record_count(), options_.sample_bytes) {}
 
-  // Processes chunks until none is left, and returns their tally. Several threads may call it at once, if the pool has
-  // kBuffersPerThread buffers for each. Throws IoError, InvalidRecordError, CancelledError, and the errors of the
-  // store.
-  record::Tally scan(const std::stop_token& stop);
+  // Both reads run on `thread_count` threads, for each of which the pool must have kBuffersPerThread buffers. They
+  // throw IoError, InvalidRecordError, CancelledError, and the errors of the store.
+
+  // Reads the whole file, raises the store's merge limit to the lowest withheld key, and returns the file's tally.
+  record::Tally scan(std::size_t thread_count, const std::stop_token& stop);
+
+  // Adds the withheld records, in the order in which the merge needs them, raises its limit, and finishes the
+  // store's input. Returns the bytes read.
+  std::uint64_t rescan(std::size_t thread_count, const std::stop_token& stop);
 
  private:
   struct Chunk {
@@ -45,14 +59,38 @@ class FileScanner {
     io::DiskFuture read;
   };
 
-  std::optional<Chunk> submit_next_read(const std::stop_token& stop);
-  record::Tally tag_chunk(const Chunk& chunk, Buffer& tagged_records, const std::stop_token& stop) const;
+  // A chunk whose records from `lowest_key` on have not been added.
+  struct WithheldChunk {
+    std::uint64_t first_ordinal = 0;
+    std::string lowest_key;
+    bool is_added = false;
+  };
+
+  void scan_chunks(const std::stop_token& stop);
+  void rescan_chunks(const std::stop_token& stop);
+  void finish_second_read(std::size_t withheld_index);
+  Chunk submit_read(std::uint64_t first_ordinal, const std::stop_token& stop);
+  void wait_for_read(const Chunk& chunk, const std::stop_token& stop) const;
+  template <typename VisitSegment, typename IsSelected>
+  Bytes tag_selected_records(const Chunk& chunk, const Buffer& destination, VisitSegment visit_segment,
+                             IsSelected is_selected) const;
 
   const Options options_;
+  const record::SortKeyFormat& format_;
   io::Disk& disk_;
   const std::shared_ptr<BufferPool> buffers_;
   RunStore& store_;
+  CutChooser cut_chooser_;
   std::atomic<std::uint64_t> next_ordinal_ = 0;
+  std::atomic<std::size_t> next_withheld_index_ = 0;
+  std::atomic<std::uint64_t> reread_bytes_ = 0;
+
+  std::mutex mutex_;
+  record::Tally tally_;
+  // Ordered by lowest_key after the first read.
+  std::vector<WithheldChunk> withheld_chunks_;
+  // All withheld chunks before this index have been added.
+  std::size_t added_count_ = 0;
 };
 
 }  // namespace pipesort::sort

@@ -25,13 +25,16 @@ constexpr std::size_t kMaxBatchBytes = 16 * kMiB;
 // The heap holds about 150 bytes for each page of the run store.
 constexpr std::size_t kPageMetadataDivisor = 100;
 
+constexpr std::size_t kSampleDivisor = 200;
+
 // How the memory limit is divided.
 struct MemoryPlan {
   std::size_t thread_count = 0;
   std::size_t chunk_record_count = 0;
-  // The buffers hold input chunks in the first pass, and output stripes in the second.
+  // The buffers hold input chunks, and in the second pass also output stripes.
   std::size_t buffer_size = 0;
   std::size_t buffer_count = 0;
+  std::size_t sample_bytes = 0;
   RunStoreSettings store;
 };
 
@@ -47,7 +50,9 @@ MemoryPlan plan_memory(const FileSortOptions& options, const record::SortKeyForm
   const std::size_t thread_bytes = FileScanner::kBuffersPerThread * plan.buffer_size + heap_bytes;
   plan.thread_count = std::clamp<std::size_t>(usable_bytes / 3 / thread_bytes, 1, options.thread_count);
   plan.buffer_count = plan.thread_count * FileScanner::kBuffersPerThread;
-  const std::size_t fixed_bytes = plan.thread_count * thread_bytes + heap_bytes + usable_bytes / kPageMetadataDivisor;
+  plan.sample_bytes = usable_bytes / kSampleDivisor;
+  const std::size_t fixed_bytes =
+      plan.thread_count * thread_bytes + heap_bytes + plan.sample_bytes + usable_bytes / kPageMetadataDivisor;
   if (usable_bytes < fixed_bytes + get_min_run_store_bytes(format)) {
     throw RefusedError(
         "memory={} is too small for record_size={}: at least {} bytes are needed", options.memory_bytes,
@@ -117,16 +122,16 @@ class ProgressReporter {
   FileSortProgress progress_;
 };
 
-record::Tally scan_in_parallel(FileScanner& scanner, std::size_t thread_count, const std::stop_token& stop) {
-  std::vector<record::Tally> tallies(thread_count);
-  ThreadGroup threads(stop);
-  for (record::Tally& tally : tallies) {
-    threads.spawn("sort", [&](const std::stop_token& thread_stop) { tally = scanner.scan(thread_stop); });
+// Runs on disks of their own cost less time than second reads from the input's disk.
+bool has_dedicated_run_disks(const io::DiskSet& run_disks, const io::FileStatus& input_status,
+                             const io::Disk* output_disk) {
+  for (std::size_t index = 0; index < run_disks.get_disk_count(); ++index) {
+    const std::uint64_t id = run_disks.get_disk(index).get_status().file_system_id();
+    if (id == input_status.file_system_id ||
+        (output_disk != nullptr && id == output_disk->get_status().file_system_id()))
+      return false;
   }
-  threads.join();
-  record::Tally total;
-  for (const record::Tally& tally : tallies) total += tally;
-  return total;
+  return true;
 }
 
 void validate_input_unchanged(const io::File& input, const io::FileStatus& initial_status) {
@@ -177,17 +182,27 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
       is_stream
           ? static_cast<OutputSink&>(output_stream.emplace(output_options, std::move(targets.output_stream), buffers))
           : output_file.emplace(output_options, file_disk, buffers);
-  FileScanner scanner(
-      {input, content, plan.chunk_record_count, std::bind_front(&ProgressReporter::add_read_records, &progress)},
-      file_disk, buffers, store);
+  const bool may_reread = !has_dedicated_run_disks(run_disks, input_status, is_stream ? nullptr : &file_disk);
+  FileScanner scanner({input, content, plan.chunk_record_count, may_reread ? plan.sample_bytes : 0,
+                       std::bind_front(&ProgressReporter::add_read_records, &progress)},
+                      format, file_disk, buffers, store);
 
-  const record::Tally input_tally = scan_in_parallel(scanner, plan.thread_count, stop);
+  const record::Tally input_tally = scanner.scan(plan.thread_count, stop);
   validate_input_unchanged(*input, input_status);
-  store.finish_input();
-  const MergeResult result = store.merge(output, /*extra_memory_bytes=*/0, stop);
+  MergeResult result;
+  std::uint64_t reread_bytes = 0;
+  ThreadGroup threads(stop);
+  threads.spawn("merge", [&](const std::stop_token& thread_stop) {
+    result = store.merge(output, /*extra_memory_bytes=*/0, thread_stop);
+  });
+  threads.spawn("reread", [&](const std::stop_token& thread_stop) {
+    reread_bytes = scanner.rescan(plan.thread_count, thread_stop);
+  });
+  threads.join();
+  if (reread_bytes > 0) validate_input_unchanged(*input, input_status);
   validate_tallies(input_tally, result.output.tally);
   if (output_file) output_file->commit(stop);
-  return {result.output.tally, result.run_count, result.spilled_bytes, stopwatch.get_seconds()};
+  return {result.output.tally, result.run_count, result.spilled_bytes, reread_bytes, stopwatch.get_seconds()};
 }
 
 }  // namespace pipesort::sort

@@ -41,6 +41,8 @@ struct FileSortResult {
   record::Tally tally;
   std::uint32_t run_count = 0;
   std::uint64_t spilled_bytes = 0;
+  // Input that was read a second time instead of being spilled.
+  std::uint64_t reread_bytes = 0;
   double elapsed_seconds = 0;
 };
 

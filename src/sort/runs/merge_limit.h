@@ -17,6 +17,7 @@ class MergeLimit {
   static MergeLimit make_infinite(const record::SortKeyFormat& format);
 
   bool is_infinite() const { return is_infinite_; }
+  const std::string& get_sort_key() const { return sort_key_; }
   bool is_above(const MergeLimit& other) const {
     return !other.is_infinite_ && (is_infinite_ || sort_key_ > other.sort_key_);
   }

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "exchange/marker.h"
-#include "plan/reread_schedule.h"
 #include "record/tally.h"
+#include "sort/partition/reread_schedule.h"
 #include "worker/round/chunk_queue.h"
 
 namespace pipesort::worker {
@@ -39,7 +39,7 @@ class SendMachine {
   // The steps that the member's own receiver has completed. They pace the second reads.
   void set_completed_step_count(std::uint32_t count);
   // Applies to the first reads that are taken from now on.
-  void set_schedule(const plan::RereadSchedule& schedule) { schedule_ = schedule; }
+  void set_schedule(const sort::RereadSchedule& schedule) { schedule_ = schedule; }
   double get_withheld_fraction() const { return schedule_.get_withheld_fraction(); }
 
   // Returns whether take_read() or take_steal_requests() has something for the disk.
@@ -86,7 +86,7 @@ class SendMachine {
   const InputLayout& input_;
   ChunkQueue queue_;
   std::vector<DiskState> disks_;
-  plan::RereadSchedule schedule_;
+  sort::RereadSchedule schedule_;
   bool has_ranges_ = false;
   std::uint32_t last_step_ = 0;
   std::uint32_t epoch_ = 0;

@@ -66,6 +66,35 @@ TEST_F(FileSortTest, MatchesStableSortAndReplacesTheOutput) {
   EXPECT_GT(run_count, 0);
 }
 
+TEST_F(FileSortTest, ReadsAgainInsteadOfSpilling) {
+  options_.memory_bytes = 44 * kMiB;
+  options_.thread_count = 2;
+  const record::SortKeyFormat format(options_.record_size, options_.key);
+  for (const char* distribution : {"uniform", "heavy-keys", "sorted"}) {
+    SCOPED_TRACE(distribution);
+    const ByteVector records = record::generate_records({distribution, 100, 350'000, 1});
+    write_file(options_.input_path, records);
+    const FileSortResult result = sort_file(options_);
+    ASSERT_TRUE(read_file(options_.output_path) == sort_stably(records, format));
+    // Spilling alone would write and read more than 40% of the input.
+    EXPECT_GT(result.reread_bytes, 0);
+    EXPECT_LT(result.reread_bytes + 2 * result.spilled_bytes, records.size() * 8 / 10);
+  }
+}
+
+TEST_F(FileSortTest, FailsIfTheInputChangesBeforeItsSecondRead) {
+  options_.memory_bytes = 44 * kMiB;
+  write_file(options_.input_path, record::generate_records({.record_count = 350'000}));
+  bool is_changed = false;
+  options_.report_progress = [&](const FileSortProgress& progress) {
+    if (progress.written_record_count == 0 || std::exchange(is_changed, true)) return;
+    const ByteVector records = record::generate_records({.record_count = 350'000, .seed = 2});
+    std::fstream(options_.input_path).write(reinterpret_cast<const char*>(records.data()), std::ssize(records));
+  };
+  EXPECT_THAT([&] { sort_file(options_); }, ThrowsMessage<IoError>(HasSubstr("changed")));
+  EXPECT_THAT(list_names(), UnorderedElementsAre("input"));
+}
+
 TEST_F(FileSortTest, InterruptKeepsTheOldOutputAndLeavesNothingElse) {
   write_file(options_.input_path, record::generate_records({.record_count = 100'000}));
   const ByteVector old_output = {std::byte{1}};

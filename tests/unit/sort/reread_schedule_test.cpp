@@ -1,11 +1,11 @@
-#include "plan/reread_schedule.h"
+#include "sort/partition/reread_schedule.h"
 
 #include <gtest/gtest.h>
 
 #include <cmath>
 #include <vector>
 
-namespace pipesort::plan {
+namespace pipesort::sort {
 namespace {
 
 // Returns the most that a receiver holds, if senders are as far ahead of its merge as they may be.
@@ -57,4 +57,4 @@ TEST(RereadScheduleTest, DataThatFitsIsWithheldOnlyForASlowLink) {
 }
 
 }  // namespace
-}  // namespace pipesort::plan
+}  // namespace pipesort::sort

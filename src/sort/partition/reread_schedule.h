@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-namespace pipesort::plan {
+namespace pipesort::sort {
 
 // A sender sends step k once its own receiver has completed step k - kLookaheadStepCount.
 inline constexpr std::uint32_t kLookaheadStepCount = 2;
@@ -50,4 +50,4 @@ struct RereadSchedule {
 // Returns the schedule that takes the least time. It withholds nothing if that is no slower.
 RereadSchedule choose_reread_schedule(const RereadConditions& conditions);
 
-}  // namespace pipesort::plan
+}  // namespace pipesort::sort

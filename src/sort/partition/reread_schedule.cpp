@@ -1,9 +1,9 @@
-#include "plan/reread_schedule.h"
+#include "sort/partition/reread_schedule.h"
 
 #include <algorithm>
 #include <cmath>
 
-namespace pipesort::plan {
+namespace pipesort::sort {
 namespace {
 
 // A spilled byte is transferred with its ordinal, and read back in smaller requests than input is.
@@ -72,4 +72,4 @@ RereadSchedule choose_reread_schedule(const RereadConditions& conditions) {
   return best;
 }
 
-}  // namespace pipesort::plan
+}  // namespace pipesort::sort
