@@ -6,6 +6,7 @@
 #include "plan/parity_settings.h"
 #include "sort/merge/run_store.h"
 #include "storage/parity_holder.h"
+#include "storage/piece_rebuild.h"
 #include "storage/striped_partition_writer.h"
 #include "util/error.h"
 
@@ -92,6 +93,15 @@ std::size_t choose_parity_rows(const RoundShape& shape, std::size_t arena_bytes,
   return storage::get_holder_memory_bytes(shape.parity_unit_bytes, settings.parity_row_count);
 }
 
+std::size_t choose_rebuild_bytes(const RoundShape& shape, std::size_t arena_bytes) {
+  if (shape.rebuilt_unit_bytes == 0) return 0;
+  const std::size_t useful_bytes =
+      storage::kRebuildBufferCount *
+      storage::get_rebuild_capacity(std::min(shape.rebuilt_unit_bytes, storage::kMaxRebuildSize));
+  const std::size_t min_bytes = storage::kMinRebuildBufferCount * storage::get_rebuild_capacity(shape.record_size);
+  return round_up(std::max({std::min(useful_bytes, arena_bytes / 8), min_bytes, kMiB}), kIoAlignment);
+}
+
 }  // namespace
 
 std::size_t get_arena_bytes(std::size_t memory_bytes) {
@@ -166,8 +176,9 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
                kIoAlignment);
   const std::size_t relay_bytes =
       (settings.relay_receive_page_count + settings.relay_held_page_count) * settings.page_bytes;
-  std::size_t reserved_bytes =
-      stage_bytes + relay_bytes + settings.peer_heap_bytes + settings.sort_heap_bytes + kServiceReserveBytes;
+  settings.rebuild_bytes = choose_rebuild_bytes(shape, arena_bytes);
+  std::size_t reserved_bytes = stage_bytes + settings.rebuild_bytes + relay_bytes + settings.peer_heap_bytes +
+                               settings.sort_heap_bytes + kServiceReserveBytes;
   const std::size_t min_run_memory_bytes = sort::get_min_run_store_bytes(format);
   reserved_bytes += choose_parity_rows(
       shape, arena_bytes, arena_bytes - std::min(arena_bytes, reserved_bytes + min_run_memory_bytes), settings);

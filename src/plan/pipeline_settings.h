@@ -30,6 +30,8 @@ struct RoundShape {
   std::size_t output_replica_count = 1;
   // Zero if the output has no parity.
   std::size_t parity_unit_bytes = 0;
+  // Of the input. Zero unless this member rebuilds some of it.
+  std::size_t rebuilt_unit_bytes = 0;
   // Of the member with the least.
   std::size_t min_memory_bytes = 0;
   // Present in a two-hop exchange.
@@ -74,6 +76,8 @@ struct PipelineSettings {
   std::size_t stripe_buffer_count = 0;
   // Of the parity holder.
   std::size_t parity_row_count = 0;
+  // For rebuilding input from parity.
+  std::size_t rebuild_bytes = 0;
   std::size_t merge_thread_count = 0;
   // Memory of the exchange stages that the merge may add to run_memory_bytes.
   std::size_t merge_extra_bytes = 0;

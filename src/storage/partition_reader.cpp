@@ -17,8 +17,6 @@ namespace {
 
 // Memory is divided into at least this many buffers, so that several disks work at once.
 constexpr std::size_t kTargetBufferCount = 8;
-// A rebuilt piece takes a buffer for each column of its row.
-constexpr std::size_t kRebuildBufferCount = 32;
 // Each pending read of a small file holds a descriptor on its worker.
 constexpr std::size_t kMaxBufferCount = 64;
 constexpr const char* kParityAddress = "parity";
@@ -196,9 +194,9 @@ PartitionReader::PartitionReader(const StorageContext& context, const Options& o
       std::ranges::max(state_->pieces, {}, &Extent::record_count).record_count * options.record_size;
   const std::size_t buffer_size = options.parity ? get_rebuild_capacity(piece_size) : get_read_capacity(piece_size);
   const std::size_t useful_count = state_->pieces.size() * (options.parity ? kMaxColumnCount : 1);
-  // The caller holds one buffer, the next piece one, and a column that is added to it one.
-  const std::size_t buffer_count = std::clamp<std::size_t>(std::min(options.memory_bytes / buffer_size, useful_count),
-                                                           options.parity ? 3 : 2, kMaxBufferCount);
+  const std::size_t buffer_count =
+      std::clamp<std::size_t>(std::min(options.memory_bytes / buffer_size, useful_count),
+                              options.parity ? kMinRebuildBufferCount : 2, kMaxBufferCount);
   state_->pool = std::make_shared<BufferPool>(context.arena, buffer_size, buffer_count, stop);
   state_->read_ahead();
 }

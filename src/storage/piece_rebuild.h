@@ -15,6 +15,11 @@ constexpr std::size_t get_rebuild_capacity(std::size_t size) {
   return get_read_capacity(get_parity_size(size + kCellSize));
 }
 
+// A reader that rebuilds divides its memory into this many buffers: one for each column of a row.
+inline constexpr std::size_t kRebuildBufferCount = kMaxColumnCount;
+// The caller holds one buffer, the next piece one, and a column that is added to it one.
+inline constexpr std::size_t kMinRebuildBufferCount = 3;
+
 // The most bytes whose parity cells fit in one request.
 inline constexpr std::size_t kMaxRebuildSize = (kMaxTransferSize / kParityCellSize - 1) * kCellSize;
 

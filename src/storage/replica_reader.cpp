@@ -140,7 +140,15 @@ struct PendingRead::State {
   MutableBytes records;
   io::DiskFuture future;
   std::stop_source stop_source;
+  std::function<void(MutableBytes, const std::stop_token&)> fill;
 };
+
+PendingRead::PendingRead(Buffer buffer, std::function<void(MutableBytes, const std::stop_token&)> fill)
+    : state_(std::make_shared<State>()) {
+  state_->records = buffer.get_bytes();
+  state_->buffer = std::make_shared<Buffer>(std::move(buffer));
+  state_->fill = std::move(fill);
+}
 
 RecordBlock PendingRead::wait(const std::stop_token& stop) {
   const PendingRead read(std::move(state_));
@@ -150,6 +158,7 @@ RecordBlock PendingRead::wait(const std::stop_token& stop) {
 }
 
 void PendingRead::wait_for_disk(const std::stop_token& stop) const {
+  if (state_->fill) return state_->fill(state_->records, stop);
   state_->translate_errors([&] { state_->wait_for_transfer(stop); });
 }
 

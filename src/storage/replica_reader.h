@@ -37,6 +37,8 @@ class PendingRead {
 
   PendingRead() = default;
   explicit PendingRead(std::shared_ptr<State> state) : state_(std::move(state)) {}
+  // Not a disk's read: wait_for_disk() calls `fill`, which writes the records to the bytes of `buffer`, or throws.
+  PendingRead(Buffer buffer, std::function<void(MutableBytes, const std::stop_token&)> fill);
 
   // Waits for the disk, then verifies checksums, or an imported file's identity and lines, on the calling thread. Call
   // it once. Throws BadReplicaError, InvalidRecordError and CancelledError.

@@ -47,7 +47,7 @@ class RebuildPlanner {
     for (const auto& [file, target] : targets) add_copy(*file, target);
     for (const auto& [worker, file_ids] : rebuilt_file_ids_) {
       pb::DatasetTaskSpec& spec = plan_.specs.at(worker);
-      add_source_addresses(spec, workers_,
+      add_source_addresses(*spec.mutable_worker_addresses(), workers_,
                            *spec.mutable_copy()->mutable_parity_sources() = index_.extract_sources(file_ids));
     }
     return std::move(plan_);
@@ -159,12 +159,12 @@ class RebuildPlanner {
 
 }  // namespace
 
-void add_source_addresses(pb::DatasetTaskSpec& spec, const WorkerMap& workers, const pb::Manifest& sources) {
+void add_source_addresses(storage::WorkerAddresses& addresses, const WorkerMap& workers, const pb::Manifest& sources) {
   for (const pb::DataFile* file : list_files(sources)) {
     for (const pb::Replica& replica : file->replicas()) {
       const auto worker = workers.find(replica.worker());
       if (worker == workers.end() || !worker->second.is_live) continue;
-      (*spec.mutable_worker_addresses())[replica.worker()] = worker->second.address;
+      addresses[replica.worker()] = worker->second.address;
     }
   }
 }
@@ -190,7 +190,8 @@ ScrubPlan plan_parity_scrubs(const storage::ParityIndex& index, const WorkerMap&
   }
   for (const auto& [worker, file_ids] : file_ids_by_worker) {
     pb::DatasetTaskSpec& spec = get_or_add_spec(plan.specs, worker, header);
-    add_source_addresses(spec, workers, *spec.mutable_scrub_parity() = index.extract_sources(file_ids));
+    add_source_addresses(*spec.mutable_worker_addresses(), workers,
+                         *spec.mutable_scrub_parity() = index.extract_sources(file_ids));
   }
   return plan;
 }

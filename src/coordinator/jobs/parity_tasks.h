@@ -2,12 +2,13 @@
 
 #include "coordinator/jobs/replica_tasks.h"
 #include "storage/parity/index.h"
+#include "storage/storage_context.h"
 
 // Plans the tasks that read the parity groups of a published dataset.
 namespace pipesort::coordinator {
 
-// Adds the addresses of the live workers that hold files of `sources` to `spec`.
-void add_source_addresses(pb::DatasetTaskSpec& spec, const WorkerMap& workers, const pb::Manifest& sources);
+// Adds the addresses of the live workers that hold files of `sources`.
+void add_source_addresses(storage::WorkerAddresses& addresses, const WorkerMap& workers, const pb::Manifest& sources);
 
 // Like plan_copies() with DrainPolicy::kVacate, for a dataset with parity: rebuilds the data files that have no usable
 // replica, and copies the data files and parity files that are only on draining workers. A file goes to a failure

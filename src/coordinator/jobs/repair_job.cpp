@@ -5,6 +5,7 @@
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/file_replicas.h"
 #include "coordinator/jobs/job_support.h"
+#include "coordinator/jobs/parity_encoding.h"
 #include "coordinator/jobs/parity_tasks.h"
 #include "coordinator/jobs/retry_budget.h"
 
@@ -17,7 +18,7 @@ namespace {
 class RepairJob final : public Job {
  public:
   RepairJob(const pb::RepairRequest& request, JobContext& context)
-      : context_(context), should_scrub_(request.scrub()), tasks_(context) {}
+      : context_(context), should_scrub_(request.scrub()), tasks_(context), encoding_(context) {}
 
   void start() override {
     datasets_ = context_.pin_all_datasets();
@@ -106,8 +107,21 @@ class RepairJob final : public Job {
   }
 
   void restore_parity() {
-    if (has_parity() && std::exchange(is_parity_scrub_due_, false)) return scrub_parity();
-    finish_dataset();
+    if (!has_parity()) return finish_dataset();
+    copy_byte_count_ = 0;
+    // New groups are formed for the replicas that stay.
+    pb::Manifest manifest = manifest_;
+    remove_superseded_replicas(manifest);
+    const auto parity_count = static_cast<int>(manifest_.header().parity_count());
+    encoding_.start(std::move(manifest), parity_count, DrainPolicy::kVacate, [this](ParityEncodingResult result) {
+      if (result.has_changed) {
+        *manifest_.mutable_header() = result.manifest.header();
+        manifest_.mutable_parity_groups()->Swap(result.manifest.mutable_parity_groups());
+        context_.update_placement(manifest_);
+      }
+      if (!result.failure.empty()) failure_ = result.failure;
+      std::exchange(is_parity_scrub_due_, false) ? scrub_parity() : finish_dataset();
+    });
   }
 
   void scrub_parity() {
@@ -130,11 +144,11 @@ class RepairJob final : public Job {
     });
   }
 
-  // Removes the unusable and draining replicas of the files that have enough others.
-  void remove_superseded_replicas() {
+  // Removes the unusable and draining replicas of the files that have enough others, and returns their number.
+  std::size_t remove_superseded_replicas(pb::Manifest& manifest) const {
     const WorkerMap& workers = context_.get_workers();
     std::size_t removed_count = 0;
-    for (pb::DataFile* file : list_files(manifest_)) {
+    for (pb::DataFile* file : list_files(manifest)) {
       if (is_degraded(*file)) continue;
       removed_count += remove_replicas(*file, [&](const pb::Replica& replica) {
         const auto worker = workers.find(replica.worker());
@@ -144,7 +158,7 @@ class RepairJob final : public Job {
         return !is_replica_usable(workers, file->id(), replica);
       });
     }
-    if (removed_count > 0) context_.update_placement(manifest_);
+    return removed_count;
   }
 
   bool is_degraded(const pb::DataFile& file) const {
@@ -153,7 +167,7 @@ class RepairJob final : public Job {
   }
 
   void finish_dataset() {
-    remove_superseded_replicas();
+    if (remove_superseded_replicas(manifest_) > 0) context_.update_placement(manifest_);
     record_remaining_damage();
     copy_byte_count_ = 0;
     ++dataset_index_;
@@ -189,6 +203,7 @@ class RepairJob final : public Job {
   JobContext& context_;
   const bool should_scrub_;
   TaskGroup tasks_;
+  ParityEncoding encoding_;
   std::vector<ManifestPointer> datasets_;
   std::vector<std::string> problems_;
 

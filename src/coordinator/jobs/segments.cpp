@@ -123,7 +123,7 @@ void add_segments(pb::DatasetTaskSpec& spec, google::protobuf::RepeatedPtrField<
   for (const pb::Segment& segment : segments) {
     *destination.Add() = segment;
     for (const pb::DataFile& file : segment.content().files()) add_holder_addresses(spec, workers, file);
-    add_source_addresses(spec, workers, segment.parity_sources());
+    add_source_addresses(*spec.mutable_worker_addresses(), workers, segment.parity_sources());
   }
 }
 

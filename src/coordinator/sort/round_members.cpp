@@ -93,7 +93,9 @@ std::optional<Adoption> RoundMembers::adopt_orphaned_files() {
   std::vector<std::size_t> file_indexes;
   std::vector<std::vector<std::uint32_t>> candidates;
   for (int file_index = 0; file_index < plan_.files_size(); ++file_index) {
-    if (is_active(plan_.files(file_index).owner_index())) continue;
+    const auto& rebuilder_indexes = plan_.files(file_index).rebuilder_indexes();
+    if (!std::ranges::all_of(rebuilder_indexes, std::bind_front(&RoundMembers::is_active, this))) return std::nullopt;
+    if (!rebuilder_indexes.empty() || is_active(plan_.files(file_index).owner_index())) continue;
     file_indexes.push_back(file_index);
     record_count += parameters_.files[file_index].file->record_count();
     if (candidates.emplace_back(list_other_holders(file_index)).empty()) return std::nullopt;

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "coordinator/sort/rebuilt_input.h"
 #include "net/transport/address.h"
 #include "plan/exchange_route.h"
 #include "util/natural_order.h"
@@ -38,6 +39,7 @@ class MemberChooser {
     }
     for (const storage::FileOrdinals& entry : parameters_.files) {
       const std::vector<const std::string*> holders = list_holders(*entry.file);
+      if (holders.empty()) continue;
       if (std::ranges::any_of(holders, [&](const std::string* name) { return names.contains(*name); })) continue;
       names.insert(**std::ranges::max_element(
           holders, {}, [this](const std::string* name) { return membership_.is_connected(*name); }));
@@ -131,18 +133,21 @@ pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& mem
   }
   choose_scan_only_members(chooser, membership.get_workers(), plan);
 
+  std::vector<std::size_t> file_indexes;
   std::vector<std::vector<std::uint32_t>> holder_indexes;
   for (const storage::FileOrdinals& entry : parameters.files) {
-    std::vector<std::uint32_t>& indexes = holder_indexes.emplace_back();
+    std::vector<std::uint32_t> indexes;
     for (const std::string* name : chooser.list_holders(*entry.file)) {
       if (const auto member = member_indexes.find(*name); member != member_indexes.end()) {
         indexes.push_back(member->second);
       }
     }
     plan.add_files()->mutable_holder_indexes()->Add(indexes.begin(), indexes.end());
+    if (indexes.empty()) continue;
+    file_indexes.push_back(plan.files_size() - 1);
+    holder_indexes.push_back(std::move(indexes));
   }
-  std::vector<std::size_t> file_indexes(parameters.files.size());
-  std::iota(file_indexes.begin(), file_indexes.end(), 0);
+  assign_rebuilders(parameters, plan);
   assign_owners(parameters, file_indexes, holder_indexes, plan);
   for (pb::FilePlan& file : *plan.mutable_files()) file.set_initial_owner_index(file.owner_index());
   return plan;

@@ -1,5 +1,6 @@
 #include "coordinator/sort/round_tasks.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "coordinator/sort/round_spec.h"
@@ -14,6 +15,11 @@ void RoundTasks::start(pb::RoundSpec spec) {
   spec_.set_job_id(context_.get_job_id());
   *spec_.mutable_round() = std::move(spec);
   output_candidates_ = plan_output_candidates(plan_, context_.get_workers(), parameters_.shape.output_replica_count);
+  rebuilt_shares_ = list_rebuilt_shares(plan_);
+  if (const auto count = std::ranges::count_if(plan_.files(), &pb::FilePlan::rebuilder_indexes_size); count > 0) {
+    context_.add_event("input_rebuilt",
+                       fmt::format("the members rebuild file_count={} input files from parity", count));
+  }
   for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
     add_task(index, [this, index]() -> pb::TaskSpec& { return build_spec(index); });
   }
@@ -42,6 +48,7 @@ pb::TaskSpec& RoundTasks::build_spec(std::uint32_t index) {
     *spec.add_input_files() =
         make_input_file(parameters_.files[file_index], plan_.files(file_index), members_.get_name(index));
   }
+  add_rebuilt_shares(parameters_, plan_, context_.get_workers(), rebuilt_shares_[index], spec);
   spec.mutable_output_candidates()->Assign(output_candidates_[index].begin(), output_candidates_[index].end());
   // A member without a range writes nothing, but its writer needs a candidate.
   if (spec.output_candidates().empty()) spec.add_output_candidates()->add_targets()->set_member_index(index);

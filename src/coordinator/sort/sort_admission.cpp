@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "coordinator/core/protection.h"
 #include "coordinator/jobs/encoding_tasks.h"
 #include "net/transport/address.h"
 #include "plan/cost_model.h"
@@ -138,6 +139,7 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestP
   SortParameters parameters{.input = std::move(input), .key = request.key()};
   if (parameters.key.empty()) parameters.key.Add()->set_length(kDefaultKeyLength);
   const record::SortKeyFormat format(header.record_size(), parameters.key);
+  parameters.parity_index = std::make_shared<storage::ParityIndex>(parameters.input);
   parameters.files = storage::list_file_ordinals(*parameters.input);
   std::erase_if(parameters.files, [](const storage::FileOrdinals& entry) { return entry.file->record_count() == 0; });
   parameters.shape = {
@@ -191,16 +193,20 @@ pb::Prediction check_and_predict_sort(const SortParameters& parameters, const Wo
 }
 
 std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const WorkerMap& workers) {
+  const Protection protection(*parameters.parity_index, workers);
   Obstacle obstacle;
   std::size_t missing_count = 0;
   std::map<std::string, std::vector<std::string>> files_by_worker;
   for (const storage::FileOrdinals& entry : parameters.files) {
     const pb::DataFile& file = *entry.file;
     const auto is_usable = [&](const pb::Replica& replica) { return is_replica_usable(workers, file.id(), replica); };
-    if (std::ranges::any_of(file.replicas(), is_usable)) continue;
+    if (std::ranges::any_of(file.replicas(), is_usable) || protection.can_rebuild(file.id())) continue;
     ++missing_count;
-    obstacle.is_transient &= std::ranges::any_of(
-        file.replicas(), [&](const pb::Replica& replica) { return may_replica_return(workers, replica); });
+    // Parity may suffice again when the holder of another column returns.
+    obstacle.is_transient &= !parameters.parity_index->get_group_indexes(file.id()).empty() ||
+                             std::ranges::any_of(file.replicas(), [&](const pb::Replica& replica) {
+                               return may_replica_return(workers, replica);
+                             });
     for (const pb::Replica& replica : file.replicas()) {
       files_by_worker[replica.worker()].push_back(replica.has_imported() ? replica.imported().path()
                                                                          : format_id(file.id()) + ".dat");

@@ -11,12 +11,14 @@
 #include "proto/catalog.pb.h"
 #include "record/sort_key.h"
 #include "storage/manifest_layout.h"
+#include "storage/parity/index.h"
 
 namespace pipesort::coordinator {
 
 // A sort request with its defaults filled in.
 struct SortParameters {
   ManifestPointer input;
+  std::shared_ptr<const storage::ParityIndex> parity_index;
   // The nonempty files of `input`, in manifest order.
   std::vector<storage::FileOrdinals> files;
   record::KeyFieldMessages key;
@@ -57,7 +59,7 @@ struct Obstacle {
   bool is_transient = true;
 };
 
-// Returns nothing if every input file has a usable replica and some worker accepts data.
+// Returns nothing if every input file has a usable replica or can be rebuilt, and some worker accepts data.
 std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const WorkerMap& workers);
 
 }  // namespace pipesort::coordinator

@@ -174,6 +174,8 @@ void ChunkQueue::order_first_reads(std::size_t disk_index) {
     ChunkRead& read = reads.emplace_back(queue.reads[(offset + index * stride) % count]);
     const auto size = static_cast<double>(input_.get_size(read.chunk));
     tail_bytes -= size;
+    // Rebuilding a chunk twice costs far more than spilling it.
+    if (input_.get_file(read.chunk.file_index).has_first_rebuilt_record()) continue;
     read.tail_fraction = (tail_bytes + point * size) / static_cast<double>(queue.bytes);
   }
   queue.reads.swap(reads);

@@ -40,6 +40,7 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
             .bytes_per_member = get_bytes_per_member(),
             .output_replica_count = get_output_replica_count(spec),
             .parity_unit_bytes = spec.parity().unit_record_count() * spec.record_size(),
+            .rebuilt_unit_bytes = spec.parity_sources().header().parity_unit_record_count() * spec.record_size(),
             .min_memory_bytes = spec.min_memory_bytes(),
             .relay = relay_topology ? std::optional(relay_topology->get_shape(spec.member_index())) : std::nullopt,
             .may_reread = spec.may_reread()},
@@ -48,6 +49,12 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
       state({.machine =
                  RoundMachine(input, context.disks->get_disk_count(),
                               storage::choose_aligned_record_count(spec.record_size(), settings.request_bytes))}) {}
+
+storage::PendingRead Round::read_chunk(const Chunk& chunk, Buffer buffer, storage::ReadMode mode) const {
+  if (input.get_file(chunk.file_index).has_first_rebuilt_record())
+    return rebuilder.value().read(chunk, std::move(buffer));
+  return input.read(chunk, std::move(buffer), mode);
+}
 
 double Round::get_seek_seconds() const {
   double seconds = 0;

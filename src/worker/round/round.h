@@ -3,6 +3,7 @@
 #include "exchange/relay_topology.h"
 #include "plan/pipeline_settings.h"
 #include "record/sort_key.h"
+#include "worker/round/input_rebuilder.h"
 #include "worker/round/round_input.h"
 #include "worker/round/round_state.h"
 #include "worker/task.h"
@@ -19,6 +20,9 @@ struct Round {
   }
   // The longest seek time of the worker's disks.
   double get_seek_seconds() const;
+
+  // Reads a replica, or rebuilds from parity.
+  storage::PendingRead read_chunk(const Chunk& chunk, Buffer buffer, storage::ReadMode mode) const;
   std::chrono::milliseconds get_failure_timeout() const {
     return std::chrono::duration_cast<std::chrono::milliseconds>(context.storage.failure_timeout);
   }
@@ -32,6 +36,8 @@ struct Round {
   const plan::RoundShape shape;
   const plan::PipelineSettings settings;
   const RoundInput input;
+  // Present if settings.rebuild_bytes is not zero, once the task runs.
+  std::optional<InputRebuilder> rebuilder;
   SharedRoundState state;
 };
 

@@ -56,6 +56,9 @@ class RoundTask final : public Task {
 
   void run(const std::stop_token& stop) override {
     round_.context.peer_memory->resize(round_.settings.peer_heap_bytes, stop);
+    if (const std::size_t bytes = round_.settings.rebuild_bytes; bytes > 0) {
+      round_.rebuilder.emplace(round_.context.storage, round_.input, bytes, stop);
+    }
     pipeline_.emplace(round_, stop);
     has_pipeline_ = true;
     ThreadGroup threads(stop);

@@ -111,7 +111,7 @@ class Sampler {
     for (const Piece& piece : choose_pieces(block_count, records_per_block)) {
       if (reads.size() == buffer_count) store_oldest_read();
       reads.emplace_back(
-          piece, round_.input.read(piece.chunk, arena->allocate(buffer_size, stop), storage::ReadMode::kSample));
+          piece, round_.read_chunk(piece.chunk, arena->allocate(buffer_size, stop), storage::ReadMode::kSample));
     }
     while (!reads.empty()) store_oldest_read();
     sample.sort();

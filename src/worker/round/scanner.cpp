@@ -98,7 +98,7 @@ void Scanner::read_disk(std::size_t disk_index, const std::stop_token& stop) {
       steal_chunks(round_, disk_index, std::move(requests), stop);
       continue;
     }
-    storage::PendingRead records = round_.input.read(read->chunk, std::move(buffer), storage::ReadMode::kVerified);
+    storage::PendingRead records = round_.read_chunk(read->chunk, std::move(buffer), storage::ReadMode::kVerified);
     records.wait_for_disk(stop);
     read_seconds_ += stopwatch.get_seconds();
     round_.state.modify([&](RoundState& state) {
