@@ -423,6 +423,8 @@ components:
         replica_count: {type: integer, minimum: 0}
         created_unix_ms: {type: integer, format: int64}
         partitions: {type: array, items: {$ref: "#/components/schemas/PartitionLayout"}}
+        parity_count: {type: integer, minimum: 0}
+        parity_files: {type: array, items: {$ref: "#/components/schemas/FileLayout"}}
     ExpireRequest:
       description: >-
         Removes the datasets whose name starts with `prefix` and that are older than `older_than_seconds`, except for

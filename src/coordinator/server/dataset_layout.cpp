@@ -27,6 +27,15 @@ pb::FileLocation locate_replica(std::uint64_t dataset_id, std::uint64_t file_id,
   return location;
 }
 
+pb::FileLayout describe_file(std::uint64_t dataset_id, const pb::DataFile& file, const NodesByName& nodes) {
+  pb::FileLayout layout;
+  layout.set_record_count(file.record_count());
+  for (const pb::Replica& replica : file.replicas()) {
+    *layout.add_locations() = locate_replica(dataset_id, file.id(), replica, nodes);
+  }
+  return layout;
+}
+
 pb::PartitionLayout describe_partition(std::uint64_t dataset_id, const pb::Partition& partition,
                                        const NodesByName& nodes) {
   pb::PartitionLayout layout;
@@ -35,13 +44,7 @@ pb::PartitionLayout describe_partition(std::uint64_t dataset_id, const pb::Parti
   layout.set_last_key(partition.last_key());
   layout.set_stripe_record_count(partition.stripe_record_count());
   *layout.mutable_stripe_file_indexes() = partition.stripe_file_indexes();
-  for (const pb::DataFile& file : partition.files()) {
-    pb::FileLayout& file_layout = *layout.add_files();
-    file_layout.set_record_count(file.record_count());
-    for (const pb::Replica& replica : file.replicas()) {
-      *file_layout.add_locations() = locate_replica(dataset_id, file.id(), replica, nodes);
-    }
-  }
+  for (const pb::DataFile& file : partition.files()) *layout.add_files() = describe_file(dataset_id, file, nodes);
   return layout;
 }
 
@@ -60,6 +63,11 @@ pb::DatasetLayout describe_layout(const pb::Manifest& manifest, const pb::NodeLi
   *layout.mutable_key() = header.key();
   layout.set_replica_count(header.replica_count());
   layout.set_created_unix_ms(header.created_unix_ms());
+  layout.set_parity_count(header.parity_count());
+  for (const pb::ParityGroup& group : manifest.parity_groups()) {
+    for (const pb::DataFile& file : group.files())
+      *layout.add_parity_files() = describe_file(header.dataset_id(), file, nodes_by_name);
+  }
   std::uint64_t first_ordinal = 0;
   for (const pb::Partition& partition : manifest.partitions()) {
     pb::PartitionLayout& partition_layout = *layout.add_partitions();
