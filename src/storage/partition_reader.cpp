@@ -127,10 +127,13 @@ struct PartitionReader::State {
         std::move(buffer));
   }
 
-  // Buffers are handed out in the order of the pieces, so the next piece never waits for a later one.
+  // Buffers are handed out in the order of the pieces.
   void read_ahead() {
     for (PendingPiece& pending : reads) {
-      if (pending.rebuild && !pending.rebuild->start_reads(*pool)) return;
+      if (!pending.rebuild || pending.rebuild->start_reads(*pool)) continue;
+      // A read that fails releases its buffer early, so later pieces may hold all when the first one starts over.
+      while (reads.size() > 1 && reads.front().rebuild && !reads.front().rebuild->has_pending_read()) reads.pop_back();
+      return;
     }
     while (next_piece_index + reads.size() < pieces.size()) {
       Buffer buffer = pool->try_acquire();

@@ -32,6 +32,7 @@ class PieceRebuild {
 
   // Starts reads while `pool` has free buffers. Returns whether all have been started.
   bool start_reads(BufferPool& pool);
+  bool has_pending_read() const { return !reads_.empty(); }
 
   // Waits for one read. Returns an empty buffer until the piece is complete, and then `output` with the piece at its
   // start. A column that fails, or parity that does not give the cells' checksums, is replaced by another. Throws
