@@ -26,12 +26,13 @@ std::set<std::uint64_t> list_lost_files(const storage::ParityIndex& index, const
   }
   if (unavailable_files.empty()) return file_ids;
   const pb::DatasetHeader& header = index.get_manifest().header();
-  throw Error(
-      ErrorCode::kFailed,
-      "dataset {} has file_count={} files whose replicas are all corrupt, missing or on workers that are down{}, "
-      "among them {}",
-      header.name(), unavailable_files.size(), header.parity_count() > 0 ? ", and that parity cannot rebuild" : "",
-      describe_file(*unavailable_files.front()));
+  throw Error(ErrorCode::kFailed,
+              "dataset {} has file_count={} files whose replicas are all corrupt, missing, changed or on workers that "
+              "are down{}, "
+              "among them {}",
+              header.name(), unavailable_files.size(),
+              header.parity_count() > 0 ? ", and that parity cannot rebuild" : "",
+              describe_file(*unavailable_files.front()));
 }
 
 // Returns the worker that holds most of the records of `content`. Ties go to the first replica. Without any replica it

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "coordinator/core/protection.h"
 #include "coordinator/sort/rebuilt_input.h"
 #include "net/transport/address.h"
 #include "plan/exchange_route.h"
@@ -21,7 +22,13 @@ constexpr std::uint32_t kAvoidedLossCount = 2;
 class MemberChooser {
  public:
   MemberChooser(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults)
-      : parameters_(parameters), membership_(membership), workers_(membership.get_workers()), faults_(faults) {
+      : parameters_(parameters),
+        membership_(membership),
+        workers_(membership.get_workers()),
+        faults_(faults),
+        protection_(*parameters.parity_index, workers_, [this](std::uint64_t file_id, const pb::Replica& replica) {
+          return is_replica_usable(workers_, file_id, replica) && !get_faults(replica.worker()).has_bad_replica();
+        }) {
     median_failure_count_ = find_median_count(&pb::WorkerFaults::failed_task_count);
     median_loss_count_ = find_median_count(&pb::WorkerFaults::lost_count);
   }
@@ -48,14 +55,16 @@ class MemberChooser {
   }
 
   // Returns the workers with a usable replica. One with a bad replica may have more, each of which would cost a round
-  // to discover, so it is listed only if there is no other.
+  // to discover, so it is listed only if there is no other, and parity cannot replace it.
   std::vector<const std::string*> list_holders(const pb::DataFile& file) const {
     std::vector<const std::string*> holders;
     for (const pb::Replica& replica : file.replicas()) {
       if (is_replica_usable(workers_, file.id(), replica)) holders.push_back(&replica.worker());
     }
     const auto has_bad_replica = [this](const std::string* name) { return get_faults(*name).has_bad_replica(); };
-    if (!std::ranges::all_of(holders, has_bad_replica)) std::erase_if(holders, has_bad_replica);
+    if (!std::ranges::all_of(holders, has_bad_replica) || protection_.can_rebuild(file.id())) {
+      std::erase_if(holders, has_bad_replica);
+    }
     return holders;
   }
 
@@ -90,6 +99,8 @@ class MemberChooser {
   const Membership& membership_;
   const WorkerMap& workers_;
   const WorkerFaultMap& faults_;
+  // Without the workers that have had a bad replica.
+  const Protection protection_;
   std::uint32_t median_failure_count_ = 0;
   std::uint32_t median_loss_count_ = 0;
 };

@@ -106,7 +106,9 @@ DiskIdSet find_full_disks(const plan::SortShape& shape, WorkerList candidates, c
 
 std::string describe_worker_state(const WorkerMap& workers, const std::string& name) {
   const auto entry = workers.find(name);
-  return entry != workers.end() && entry->second.is_live ? "has a failed disk or a bad replica" : "is down";
+  return entry != workers.end() && entry->second.is_live
+             ? "has a failed disk, or a replica that is corrupt, missing or changed"
+             : "is down";
 }
 
 std::string describe_missing_files(const WorkerMap& workers,
