@@ -58,6 +58,8 @@ void CheckedStore::apply_manifest(const pb::Manifest& manifest) {
     require(job.status().state() == pb::JobStatus::succeeded, "P3: a manifest appeared before its job succeeded");
     check_content(manifest, job);
     check_new_replicas(manifest);
+    if (manifest.header().parity_count() > 0 && !job.status().counters().contains("dataset_degraded"))
+      check_parity(manifest);
   }
   require(content == world_.dataset_contents.at(dataset_id), "P4: the content of a dataset has changed");
   world_.manifests[dataset_id] = manifest;
@@ -90,6 +92,24 @@ void CheckedStore::check_new_replicas(const pb::Manifest& manifest) const {
       }
     }
   }
+}
+
+void CheckedStore::check_parity(const pb::Manifest& manifest) const {
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      const std::string& lost_domain = world_.get_worker(file.replicas(0).worker()).failure_domain;
+      const auto is_readable = [&](const pb::DataFile& other) {
+        return std::ranges::any_of(other.replicas(), [&](const pb::Replica& replica) {
+          const ModelWorker& holder = world_.get_worker(replica.worker());
+          return holder.failure_domain != lost_domain &&
+                 (holder.has_file(replica.disk_index(), manifest.header().dataset_id(), other.id()) ||
+                  !is_registered_(holder));
+        });
+      };
+      require(can_rebuild_file(manifest, file, is_readable), "a published file would not survive its domain");
+    }
+  }
+  ++world_.path_counts["parity_published"];
 }
 
 void CheckedStore::apply_deletion(std::uint64_t dataset_id) {

@@ -31,6 +31,7 @@ class CheckedStore final : public catalog::CatalogStore {
  private:
   void apply_job(const pb::JobRecord& record);
   void apply_manifest(const pb::Manifest& manifest);
+  void check_parity(const pb::Manifest& manifest) const;
   void check_new_replicas(const pb::Manifest& manifest) const;
   void check_content(const pb::Manifest& manifest, const pb::JobRecord& job) const;
   void apply_deletion(std::uint64_t dataset_id);

@@ -11,6 +11,7 @@ namespace {
 
 constexpr const char* kMainJobId = "main";
 constexpr double kMaxHistorySeconds = 600;
+constexpr std::size_t kMinParityWorkerCount = 3;
 
 class FaultHistory {
  public:
@@ -24,6 +25,12 @@ class FaultHistory {
         injector_(cluster_,
                   has_one_faulty_worker_ ? std::optional(world_.choose(world_.workers.size())) : std::nullopt) {
     main_request_.mutable_sort()->set_exchange_route(route);
+    main_request_.mutable_sort()->set_parity(choose_parity());
+    if (world_.workers.size() > kMinParityWorkerCount && world_.choose_percent(25)) {
+      cluster_.get_worker(1).failure_domain = cluster_.get_worker(0).failure_domain;
+      cluster_.restart_worker(1);
+      cluster_.run_for(1);
+    }
   }
 
   Counters run() {
@@ -38,6 +45,8 @@ class FaultHistory {
   }
 
  private:
+  bool choose_parity() { return world_.workers.size() >= kMinParityWorkerCount && world_.choose_percent(40); }
+
   // The client resubmits the job until it sees the result, while faults and other clients interfere.
   void run_main_job() {
     const std::size_t fault_percent = 3 + world_.choose(25);
@@ -77,7 +86,9 @@ class FaultHistory {
         break;
       }
       case 1: {
-        pb::JobRequest request = make_generate_request(name, world_.choose(40), 1);
+        const bool has_parity = choose_parity();
+        pb::JobRequest request = make_generate_request(name, world_.choose(40), has_parity ? 0 : 1);
+        request.mutable_generate()->set_parity(has_parity);
         request.mutable_generate()->set_replace(true);
         leader.submit_job(request);
         break;
@@ -112,6 +123,7 @@ class FaultHistory {
     pb::JobRequest request;
     request.mutable_put()->set_name(name);
     request.mutable_put()->set_record_size(kRecordSize);
+    request.mutable_put()->set_parity(choose_parity());
     request.mutable_put()->set_replace(world_.choose_percent(50));
     const std::string job_id = leader.submit_job(request).job_id();
     const pb::PutCommitRequest commit = cluster_.upload_files(job_id, {3, 5, 2});

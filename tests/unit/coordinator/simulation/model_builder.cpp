@@ -141,6 +141,9 @@ pb::RoundResult ModelBuilder::write_output() {
   *partition.mutable_tally() = tally.to_message();
   for (int index = 0; index < partition.files_size(); ++index) {
     write_replicas(candidates[index], *partition.mutable_files(index));
+    if (!member_.spec.has_parity()) continue;
+    send_parity_units(member_.world, member_.worker, resolve_parity_plan(member_.spec), partition.files(index),
+                      list_unit_indexes(partition.files(index), member_.spec.parity().unit_record_count()));
   }
   return result;
 }

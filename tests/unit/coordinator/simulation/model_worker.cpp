@@ -56,7 +56,7 @@ pb::WorkerMessage ModelWorker::make_registration() {
   registration.set_incarnation(incarnation);
   registration.set_address(name + ":7001");
   registration.set_host(name);
-  registration.set_failure_domain(name);
+  registration.set_failure_domain(failure_domain);
   registration.mutable_hardware()->set_memory_bytes(256 * kMiB);
   registration.mutable_hardware()->set_thread_count(1);
   fill_disks(*registration.mutable_disks());
@@ -106,6 +106,7 @@ void ModelWorker::handle_message(const pb::CoordinatorMessage& message) {
     task.spec = spec;
     task.report.set_task_id(spec.task_id());
     if (spec.has_round()) task.round = std::make_unique<ModelRound>(world_, *this, task.spec.round());
+    if (spec.round().has_parity()) task.holder = ModelHolder::create(world_, *this, resolve_parity_plan(spec.round()));
   }
   for (const pb::TaskUpdate& update : message.update_tasks()) tasks_.at(update.task_id()).round->update(update.round());
   for (const pb::DatasetCommand& command : message.dataset_commands()) apply_command(command);
@@ -185,8 +186,39 @@ void ModelWorker::run_dataset_tasks() {
     if (task.round || task.report.state() != pb::TaskReport::running || world_.choose_percent(15)) continue;
     run_dataset_task(task.spec.dataset(), *task.report.mutable_dataset_result());
     task.report.set_state(pb::TaskReport::succeeded);
+    run_parity_task(task);
     task.has_changed = true;
   }
+}
+
+void ModelWorker::run_parity_task(Task& task) {
+  const pb::DatasetTaskSpec& spec = task.spec.dataset();
+  pb::DatasetTaskResult& result = *task.report.mutable_dataset_result();
+  if (spec.has_open_parity()) task.holder = ModelHolder::create(world_, *this, spec.open_parity().plan());
+  for (const pb::SendParityTask::File& entry : spec.send_parity().files()) {
+    if (can_read(entry.file().replicas(0).disk_index(), spec.dataset_id(), entry.file().id())) {
+      send_parity_units(world_, *this, spec.send_parity().plan(), entry.file(),
+                        {entry.unit_indexes().begin(), entry.unit_indexes().end()});
+    } else {
+      pb::FileResult& file = *result.add_files();
+      file.set_file_id(entry.file().id());
+      file.set_failure("the replica is unreadable");
+    }
+  }
+  if (!spec.has_finish_parity()) return;
+  ModelHolder* holder = find_holder(spec.finish_parity().encoding_id());
+  if (holder == nullptr)
+    return set_failure(task.report, make_failure(pb::TaskFailure::transient, "there is no holder"));
+  if (const auto& group = holder->finish(spec.finish_parity())) *result.add_parity_groups() = *group;
+}
+
+ModelHolder* ModelWorker::find_holder(std::uint64_t encoding_id) const {
+  for (const auto& [task_id, task] : tasks_) {
+    if (task.holder && task.holder->get_encoding_id() == encoding_id && task.report.state() != pb::TaskReport::failed) {
+      return task.holder.get();
+    }
+  }
+  return nullptr;
 }
 
 void ModelWorker::fail_task(pb::TaskFailure::Cause cause) {

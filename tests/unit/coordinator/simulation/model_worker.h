@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "coordinator/simulation/model_parity.h"
 #include "coordinator/simulation/model_round.h"
 #include "proto/control.pb.h"
 
@@ -49,6 +50,8 @@ class ModelWorker {
   std::size_t count_tasks() const { return tasks_.size(); }
   // Returns null unless the round's task exists and has not failed.
   ModelMember* find_member(std::uint64_t round_id) const;
+  // Returns null unless the task that has the holder exists and has not failed.
+  ModelHolder* find_holder(std::uint64_t encoding_id) const;
   // Returns the latest phase of a round, or nothing without a round.
   std::optional<pb::RoundProgress::Phase> get_round_phase() const;
   // Returns that of any round, or an empty message.
@@ -56,6 +59,7 @@ class ModelWorker {
 
   const std::size_t index;
   const std::string name;
+  std::string failure_domain = name;
   std::vector<ModelDisk> disks;
   // Zero while no process runs.
   std::uint64_t incarnation = 0;
@@ -75,6 +79,7 @@ class ModelWorker {
     pb::TaskSpec spec;
     pb::TaskReport report;
     std::unique_ptr<ModelRound> round;
+    std::unique_ptr<ModelHolder> holder;
     bool has_changed = true;
   };
 
@@ -84,6 +89,7 @@ class ModelWorker {
   void discard_files(const pb::DatasetCommand& command);
   void check_deletion(std::uint32_t disk_index, std::uint64_t dataset_id, std::uint64_t file_id) const;
   void run_dataset_task(const pb::DatasetTaskSpec& spec, pb::DatasetTaskResult& result);
+  void run_parity_task(Task& task);
   bool can_reach_source(std::uint64_t dataset_id, const pb::DataFile& file) const;
 
   World& world_;

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "coordinator/simulation/world.h"
+#include "proto/control.pb.h"
+#include "storage/parity/row_window.h"
+#include "storage/parity/topology.h"
+
+namespace pipesort::coordinator::simulation {
+
+// Returns the parity plan of a round, with the names of its members.
+pb::ParityPlan resolve_parity_plan(const pb::RoundSpec& spec);
+
+// A parity holder with the real topology and window, which keeps the positions of units in place of their sums.
+class ModelHolder {
+ public:
+  // Returns null if `worker` is not a member of `plan`, which must have one segment.
+  static std::unique_ptr<ModelHolder> create(World& world, ModelWorker& worker, const pb::ParityPlan& plan);
+  ModelHolder(World& world, ModelWorker& worker, const pb::ParityPlan& plan, storage::HolderRole role);
+
+  std::uint64_t get_encoding_id() const { return plan_.encoding_id(); }
+  // Returns false if the holder refuses the unit.
+  bool add_unit(std::uint32_t domain_index, std::uint64_t file_id, std::uint32_t unit_index);
+  // Returns the same for each call.
+  const std::optional<pb::ParityGroup>& finish(const pb::FinishParityTask& task);
+
+ private:
+  void write_file(const pb::ParityMember& member, const pb::FinishParityTask& task);
+
+  World& world_;
+  ModelWorker& worker_;
+  const pb::ParityPlan plan_;
+  const storage::HolderRole role_;
+  storage::RowWindow window_;
+  std::optional<pb::ParityGroup> group_{std::in_place};
+  bool is_finished_ = false;
+};
+
+// Offers units of a file with one replica to the holders that `sender` can reach. Some replies are lost, so that the
+// unit also goes to the next holder.
+void send_parity_units(World& world, const ModelWorker& sender, const pb::ParityPlan& plan, const pb::DataFile& file,
+                       const std::vector<std::uint32_t>& unit_indexes);
+
+// Returns the indexes of all units of a file.
+std::vector<std::uint32_t> list_unit_indexes(const pb::DataFile& file, std::uint64_t unit_record_count);
+
+// Returns whether each unit of `file` is in a row of `manifest` that has no more erasures than parity files. `file`
+// counts as an erasure. It shares no code with the coordinator's tolerances.
+bool can_rebuild_file(const pb::Manifest& manifest, const pb::DataFile& file,
+                      const std::function<bool(const pb::DataFile&)>& is_readable);
+
+}  // namespace pipesort::coordinator::simulation
