@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "plan/pipeline_settings.h"
 #include "storage/manifest_layout.h"
@@ -55,10 +56,14 @@ std::uint64_t choose_parity_unit_record_count(std::span<const pb::NodeHardware> 
 }
 
 void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan) {
-  const std::uint64_t member_record_count = record_count / plan.members_size();
-  plan.set_segment_count(std::clamp<std::uint64_t>(member_record_count / plan.unit_record_count() / kMinUnitsPerSegment,
-                                                   1, kMaxSegmentCount));
-  plan.set_segment_record_count(member_record_count / plan.segment_count());
+  std::set<std::uint32_t> domain_indexes;
+  for (const pb::ParityMember& member : plan.members()) domain_indexes.insert(member.domain_index());
+  const std::size_t ring_count = storage::count_rings(plan.members_size(), domain_indexes.size());
+  const std::uint64_t unit_count = record_count / plan.members_size() / plan.unit_record_count();
+  plan.set_segment_count(std::clamp<std::uint64_t>(unit_count / kMinUnitsPerSegment, 1, kMaxSegmentCount));
+  plan.set_segment_record_count(unit_count / plan.segment_count() * plan.unit_record_count());
+  // Each layout ends with incomplete rows, and a single ring is the same in all.
+  plan.set_layout_count(ring_count > 1 ? plan.segment_count() : 1);
 }
 
 std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes) {

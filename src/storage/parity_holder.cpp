@@ -119,15 +119,15 @@ struct Reception {
   Unit unit;
 };
 
-struct Segment {
-  // Null if this worker holds no parity of the segment.
+struct Layout {
+  // Null if this worker holds no parity of the layout.
   std::unique_ptr<ParityGroupWriter> writer;
   std::optional<ParityCodec> codec;
   std::vector<std::uint32_t> column_domain_indexes;
 };
 
 struct Row {
-  std::size_t segment_index = 0;
+  std::size_t layout_index = 0;
   std::vector<Buffer> parity;
   std::vector<std::optional<UnitId>> units;
   // Units that have a column, and whose payload is under way.
@@ -135,34 +135,34 @@ struct Row {
   bool is_closed = false;
 };
 
-ReplicaTarget choose_target(const pb::ParityPlan& plan, std::uint32_t member_index, std::uint32_t segment_index,
+ReplicaTarget choose_target(const pb::ParityPlan& plan, std::uint32_t member_index, std::uint32_t layout_index,
                             std::size_t parity_index) {
   const pb::ParityMember& member = plan.members(static_cast<int>(member_index));
   const std::vector disk_indexes(member.disk_indexes().begin(), member.disk_indexes().end());
   return {member.worker(), member.address(),
-          choose_parity_disk(disk_indexes, member_index, segment_index, parity_index)};
+          choose_parity_disk(disk_indexes, member_index, layout_index, parity_index)};
 }
 
-std::vector<Segment> create_segments(const StorageContext& context, const pb::ParityPlan& plan,
-                                     std::uint32_t member_index) {
-  std::vector<Segment> segments(plan.segment_count());
-  for (std::uint32_t index = 0; index < segments.size(); ++index) {
+std::vector<Layout> create_layouts(const StorageContext& context, const pb::ParityPlan& plan,
+                                   std::uint32_t member_index) {
+  std::vector<Layout> layouts(plan.layout_count());
+  for (std::uint32_t index = 0; index < layouts.size(); ++index) {
     const std::optional<HolderRole> role = ParityTopology(plan, index).get_role(member_index);
     if (!role) continue;
     std::vector<ReplicaTarget> targets = {choose_target(plan, member_index, index, 0)};
     if (role->partner_index) targets.push_back(choose_target(plan, *role->partner_index, index, 1));
     const std::size_t column_count = role->column_domain_indexes.size();
-    segments[index] = {
+    layouts[index] = {
         std::make_unique<ParityGroupWriter>(context, plan.dataset_id(), plan.record_size(), column_count, targets),
         ParityCodec(column_count, targets.size()), role->column_domain_indexes};
   }
-  return segments;
+  return layouts;
 }
 
-std::vector<std::size_t> list_column_counts(const std::vector<Segment>& segments) {
-  std::vector<std::size_t> counts(segments.size());
-  std::ranges::transform(segments, counts.begin(),
-                         [](const auto& segment) { return segment.column_domain_indexes.size(); });
+std::vector<std::size_t> list_column_counts(const std::vector<Layout>& layouts) {
+  std::vector<std::size_t> counts(layouts.size());
+  std::ranges::transform(layouts, counts.begin(),
+                         [](const auto& layout) { return layout.column_domain_indexes.size(); });
   return counts;
 }
 
@@ -174,8 +174,8 @@ class ParityHolder::Encoder {
   Encoder(const StorageContext& context, const pb::ParityPlan& plan, std::uint32_t member_index, std::size_t row_count,
           const std::stop_token& stop)
       : unit_bytes_(plan.unit_record_count() * plan.record_size()),
-        segments_(create_segments(context, plan, member_index)),
-        window_(list_column_counts(segments_), count_open_rows(row_count), kMaxRowWait),
+        layouts_(create_layouts(context, plan, member_index)),
+        window_(list_column_counts(layouts_), count_open_rows(row_count), kMaxRowWait),
         row_pool_(create_pool(context, kMaxParityCount * row_count, stop)),
         receive_pool_(create_pool(context, count_receive_buffers(row_count), stop)) {
     thread_.spawn("parity", [this](const std::stop_token& thread_stop) { run(thread_stop); });
@@ -227,11 +227,11 @@ class ParityHolder::Encoder {
     if (!spare_buffer_) spare_buffer_ = receive_pool_->try_acquire();
     if (spare_parity_.empty()) spare_parity_ = row_pool_->try_acquire_many(kMaxParityCount, 0);
     if (!spare_buffer_) return false;
-    const std::size_t segment_index = unit.request.segment_index();
-    const auto row_id = window_.assign_unit(segment_index, unit.column_index, !spare_parity_.empty(), Clock::now());
+    const std::size_t layout_index = unit.request.layout_index();
+    const auto row_id = window_.assign_unit(layout_index, unit.column_index, !spare_parity_.empty(), Clock::now());
     if (!row_id) return false;
     unit.row_id = *row_id;
-    if (!rows_.contains(*row_id)) rows_[*row_id] = open_row(segment_index);
+    if (!rows_.contains(*row_id)) rows_[*row_id] = open_row(layout_index);
     ++rows_[*row_id].pending_count;
 
     const std::shared_ptr<net::RpcCall> call = std::move(unit.call);
@@ -246,23 +246,23 @@ class ParityHolder::Encoder {
 
   std::size_t find_column(const Unit& unit) const {
     const pb::AddUnitRequest& request = unit.request;
-    if (request.segment_index() < segments_.size() && unit.call->get_payload_size() <= unit_bytes_) {
-      const Segment& segment = segments_[request.segment_index()];
-      const auto column = std::ranges::find(segment.column_domain_indexes, request.domain_index());
-      if (column != segment.column_domain_indexes.end()) {
-        if (segment.writer->has_failed_file()) throw UnavailableError("a parity file of the holder has failed");
-        return column - segment.column_domain_indexes.begin();
+    if (request.layout_index() < layouts_.size() && unit.call->get_payload_size() <= unit_bytes_) {
+      const Layout& layout = layouts_[request.layout_index()];
+      const auto column = std::ranges::find(layout.column_domain_indexes, request.domain_index());
+      if (column != layout.column_domain_indexes.end()) {
+        if (layout.writer->has_failed_file()) throw UnavailableError("a parity file of the holder has failed");
+        return column - layout.column_domain_indexes.begin();
       }
     }
-    throw InvalidInputError("the holder has no column for segment_index={} domain_index={} size={}",
-                            request.segment_index(), request.domain_index(), unit.call->get_payload_size());
+    throw InvalidInputError("the holder has no column for layout_index={} domain_index={} size={}",
+                            request.layout_index(), request.domain_index(), unit.call->get_payload_size());
   }
 
-  Row open_row(std::size_t segment_index) {
-    const Segment& segment = segments_[segment_index];
-    Row row{.segment_index = segment_index, .parity = std::exchange(spare_parity_, {})};
-    row.units.resize(segment.column_domain_indexes.size());
-    row.parity.resize(segment.writer->get_file_count());
+  Row open_row(std::size_t layout_index) {
+    const Layout& layout = layouts_[layout_index];
+    Row row{.layout_index = layout_index, .parity = std::exchange(spare_parity_, {})};
+    row.units.resize(layout.column_domain_indexes.size());
+    row.parity.resize(layout.writer->get_file_count());
     for (Buffer& buffer : row.parity) {
       buffer.resize(get_parity_size(unit_bytes_));
       std::ranges::fill(buffer.get_bytes(), std::byte{0});
@@ -276,7 +276,7 @@ class ParityHolder::Encoder {
     if (!unit.payload) return;
     std::vector<MutableBytes> parity(row.parity.size());
     std::ranges::transform(row.parity, parity.begin(), &Buffer::get_bytes);
-    segments_[row.segment_index].codec->add_data(unit.column_index, 0, unit.payload.get_bytes(), parity);
+    layouts_[row.layout_index].codec->add_data(unit.column_index, 0, unit.payload.get_bytes(), parity);
     row.units[unit.column_index] = UnitId{unit.request.file_id(), unit.request.unit_index()};
   }
 
@@ -291,7 +291,7 @@ class ParityHolder::Encoder {
 
   void write_row(Row& row) {
     if (std::ranges::none_of(row.units, &std::optional<UnitId>::has_value)) return;
-    segments_[row.segment_index].writer->append_row(row.units, std::move(row.parity));
+    layouts_[row.layout_index].writer->append_row(row.units, std::move(row.parity));
   }
 
   // Units that are still under way come from lost senders, and are left out.
@@ -300,21 +300,21 @@ class ParityHolder::Encoder {
     for (const Unit& unit : mailbox_->close().received_units) add_to_row(unit);
     waiting_units_.clear();
     for (auto& [row_id, row] : std::exchange(rows_, {})) write_row(row);
-    std::erase_if(segments_, [](const Segment& segment) { return !segment.writer; });
-    for (const Segment& segment : segments_) {
-      for (const std::string& worker : lost_workers) segment.writer->drop_worker(worker);
-      segment.writer->start_finish();
+    std::erase_if(layouts_, [](const Layout& layout) { return !layout.writer; });
+    for (const Layout& layout : layouts_) {
+      for (const std::string& worker : lost_workers) layout.writer->drop_worker(worker);
+      layout.writer->start_finish();
     }
     std::vector<pb::ParityGroup> groups;
-    for (const Segment& segment : segments_) {
-      if (std::optional<pb::ParityGroup> group = segment.writer->finish(stop)) groups.push_back(std::move(*group));
+    for (const Layout& layout : layouts_) {
+      if (std::optional<pb::ParityGroup> group = layout.writer->finish(stop)) groups.push_back(std::move(*group));
     }
     return groups;
   }
 
   const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   const std::size_t unit_bytes_;
-  std::vector<Segment> segments_;
+  std::vector<Layout> layouts_;
   RowWindow window_;
   const std::shared_ptr<BufferPool> row_pool_;
   const std::shared_ptr<BufferPool> receive_pool_;

@@ -42,7 +42,7 @@ void ParitySender::send_units(const Source& source, std::uint32_t first_unit_ind
   lock.unlock();
   pb::AddUnitRequest request;
   request.set_encoding_id(plan_.encoding_id());
-  request.set_segment_index(source.segment_index);
+  request.set_layout_index(source.layout_index);
   request.set_domain_index(rotation.domain_index);
   request.set_file_id(source.file_id);
   for (std::size_t offset = 0; offset < bytes.size(); offset += unit_bytes) {
@@ -53,14 +53,14 @@ void ParitySender::send_units(const Source& source, std::uint32_t first_unit_ind
 }
 
 ParitySender::Rotation& ParitySender::find_or_add_rotation(const Source& source) {
-  const auto [entry, is_new] = rotations_.try_emplace({source.segment_index, source.worker});
+  const auto [entry, is_new] = rotations_.try_emplace({source.layout_index, source.worker});
   const auto member = std::ranges::find(plan_.members(), source.worker, &pb::ParityMember::worker);
   Rotation& rotation = entry->second;
   if (!is_new || member == plan_.members().end()) return rotation;
   rotation.domain_index = member->domain_index();
-  const ParityTopology topology(plan_, source.segment_index);
+  const ParityTopology topology(plan_, source.layout_index);
   for (const std::uint32_t index : topology.list_holders(member - plan_.members().begin())) {
-    Holder& holder = holders_[{source.segment_index, index}];
+    Holder& holder = holders_[{source.layout_index, index}];
     rotation.holders.push_back(&holder);
     if (!holder.workers.empty()) continue;
     holder.address = plan_.members(static_cast<int>(index)).address();

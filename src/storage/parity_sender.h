@@ -24,7 +24,7 @@ class ParitySender {
     std::uint64_t file_id = 0;
     // The member that stores the file.
     std::string worker;
-    std::uint32_t segment_index = 0;
+    std::uint32_t layout_index = 0;
   };
 
   // The members of `plan` need names and addresses. Does not block.
@@ -56,7 +56,7 @@ class ParitySender {
     std::stop_source failure;
   };
 
-  // The holders for the files of one member in one segment.
+  // The holders for the files of one member in one layout.
   struct Rotation {
     std::uint32_t domain_index = 0;
     std::vector<Holder*> holders;
@@ -74,7 +74,7 @@ class ParitySender {
   const Seconds failure_timeout_;
   std::mutex mutex_;
   std::condition_variable_any sent_;
-  // By segment index and member index.
+  // By layout index and member index.
   std::map<std::pair<std::uint32_t, std::uint32_t>, Holder> holders_;
   std::map<std::pair<std::uint32_t, std::string>, Rotation> rotations_;
   std::vector<std::string> dropped_workers_;

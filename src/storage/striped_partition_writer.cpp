@@ -82,10 +82,11 @@ void StripedPartitionWriter::submit(Buffer stripe, KnownCrcs block_crcs) {
 void StripedPartitionWriter::start_segment_if_due() {
   const pb::ParityPlan& plan = parity_sender_->get_plan();
   const std::uint64_t record_count = partition_.stripe_file_indexes_size() * options_.stripe_record_count;
-  if (segment_index_ + 1 == plan.segment_count() || record_count < (segment_index_ + 1) * plan.segment_record_count()) {
+  if (segment_index_ + 1 >= plan.segment_count() || record_count < (segment_index_ + 1) * plan.segment_record_count()) {
     return;
   }
   ++segment_index_;
+  for (FileWriter* file : files_) file->start_finish();
   const std::lock_guard lock(mutex_);
   for (auto& candidate : candidates_) {
     retired_candidates_.push_back(std::exchange(candidate, create_candidate(candidate->targets)));
@@ -96,15 +97,17 @@ void StripedPartitionWriter::start_segment_if_due() {
 Buffer StripedPartitionWriter::send_parity_units(const Candidate& candidate, Buffer stripe) {
   const std::size_t size = stripe.size();
   const std::size_t capacity = round_up(size, kIoAlignment);
-  const std::uint64_t unit_record_count = parity_sender_->get_plan().unit_record_count();
+  const pb::ParityPlan& plan = parity_sender_->get_plan();
+  const std::uint64_t unit_record_count = plan.unit_record_count();
   const auto owner = std::make_shared<const Buffer>(std::move(stripe));
   MutableBytes units = owner->get_bytes();
   if (unit_record_count * options_.record_size % kIoAlignment != 0) {
     units = {owner->data() + capacity, size};
     std::ranges::copy(owner->get_bytes(), units.begin());
   }
-  parity_sender_->send_units({candidate.file_id, candidate.targets.front().worker, segment_index_},
-                             candidate.stripe_count * options_.stripe_record_count / unit_record_count, owner, units);
+  parity_sender_->send_units(
+      {candidate.file_id, candidate.targets.front().worker, segment_index_ % plan.layout_count()},
+      candidate.stripe_count * options_.stripe_record_count / unit_record_count, owner, units);
   Buffer file_bytes = slice_buffer(owner, {owner->data(), capacity});
   file_bytes.resize(size);
   return file_bytes;

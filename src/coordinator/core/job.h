@@ -53,6 +53,10 @@ class JobContext {
   // while space is being reclaimed, the job is constructed and started again later, so reserve before starting tasks.
   virtual void reserve_space(const SpaceRequirement& requirement) = 0;
 
+  // Returns whether the job is the one data job that may run, and otherwise queues it for that. Only a put can be
+  // running without being that job. It has to ask before it starts tasks that wait for each other's memory.
+  virtual bool try_become_data_job() = 0;
+
   // Runs `spec` on the current incarnation of `worker`, and fills in its task_id and job_id. Delivery survives
   // reconnects. If the worker is not live, the callback gets the loss. Tasks are released when the job ends.
   virtual TaskId start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) = 0;

@@ -10,7 +10,7 @@ namespace pipesort::coordinator {
 
 pb::ParityPlan make_parity_plan(std::span<const ParityNode> nodes) {
   pb::ParityPlan plan;
-  plan.set_segment_count(1);
+  plan.set_layout_count(1);
   std::map<std::string_view, std::uint32_t> domain_indexes;
   for (const ParityNode& node : nodes) {
     pb::ParityMember& member = *plan.add_members();

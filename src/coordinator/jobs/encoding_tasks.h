@@ -18,7 +18,7 @@ struct ParityNode {
   double data_bytes = 0;
 };
 
-// Returns a plan of one segment that has only its members, in the order of `nodes`.
+// Returns a plan of one layout that has only its members, in the order of `nodes`.
 pb::ParityPlan make_parity_plan(std::span<const ParityNode> nodes);
 
 // Returns the parity bytes that each of `nodes` will store.

@@ -84,6 +84,7 @@ class PutJob final : public Job {
   }
 
   void handle_tick() override {
+    if (uploaded_manifest_) return commit_when_allowed();
     const double silent_seconds = context_.get_seconds() - last_request_seconds_;
     const double timeout_seconds = context_.get_options().lease_ttl_seconds;
     if (is_committing_ || silent_seconds <= timeout_seconds) return;
@@ -127,7 +128,7 @@ class PutJob final : public Job {
     storage::merge_skipped_paths(skipped_, request.skipped(), "");
     *header_.mutable_tally() = request.tally();
     header_.set_has_checksum(true);
-    pb::Manifest manifest;
+    pb::Manifest& manifest = uploaded_manifest_.emplace();
     *manifest.mutable_header() = header_;
     for (const pb::DataFile& file : request.files()) {
       if (file.record_count() == 0) continue;
@@ -135,8 +136,7 @@ class PutJob final : public Job {
       *partition.add_files() = file;
       partition.mutable_tally()->set_record_count(file.record_count());
     }
-    pre_commit_.start(std::move(manifest),
-                      [this](PreCommitResult result) { publish_or_fail(context_, std::move(result)); });
+    commit_when_allowed();
   }
 
   void fill_status(pb::JobStatus& status) const override {
@@ -146,6 +146,15 @@ class PutJob final : public Job {
   }
 
  private:
+  void commit_when_allowed() {
+    if (header_.parity_count() > 0 && !context_.try_become_data_job()) {
+      context_.set_phase("waiting_to_encode");
+      return context_.record_progress();
+    }
+    pre_commit_.start(std::exchange(uploaded_manifest_, std::nullopt).value_or(pb::Manifest()),
+                      [this](PreCommitResult result) { publish_or_fail(context_, std::move(result)); });
+  }
+
   SpaceRequirement plan_expected_space(const ReplicaPlacement& placement) const {
     SpaceRequirement space;
     const std::uint64_t file_bytes = choose_record_count(placement) * request_.record_size();
@@ -229,6 +238,8 @@ class PutJob final : public Job {
   std::uint64_t allocated_bytes_ = 0;
   double last_request_seconds_ = 0;
   bool is_committing_ = false;
+  // Present until the commit starts.
+  std::optional<pb::Manifest> uploaded_manifest_;
 };
 
 }  // namespace

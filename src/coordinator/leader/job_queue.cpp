@@ -129,11 +129,11 @@ void JobQueue::handle_tick() {
 
 JobRunner* JobQueue::choose_data_job() const {
   const auto get_rank = [](const JobRunner& job) {
-    return std::tuple(!job.is_running(), -std::int64_t{job.get_request().priority()}, job.get_record().sequence());
+    return std::tuple(!job.is_data_job(), -std::int64_t{job.get_request().priority()}, job.get_record().sequence());
   };
   JobRunner* chosen = nullptr;
   for (const auto& [job_id, job] : jobs_) {
-    if (!job->get_request().has_put() && (chosen == nullptr || get_rank(*job) < get_rank(*chosen))) chosen = job.get();
+    if (job->is_data_job_candidate() && (chosen == nullptr || get_rank(*job) < get_rank(*chosen))) chosen = job.get();
   }
   return chosen;
 }
@@ -149,7 +149,8 @@ bool JobQueue::schedule_jobs() {
   // A job that was waiting for the space of a retired dataset gets it first.
   cluster_.datasets.stage_unpinned_deletions();
   cluster_.term.catalog.commit();
-  const JobRunner* data_job = choose_data_job();
+  JobRunner* data_job = choose_data_job();
+  if (data_job != nullptr && data_job->get_request().has_put()) data_job->make_data_job();
   for (const auto& [job_id, job] : jobs_) {
     if (job->is_running() || !(job.get() == data_job || job->get_request().has_put())) continue;
     job->start();

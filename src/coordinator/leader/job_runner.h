@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 
@@ -24,6 +25,10 @@ class JobRunner final : public ResumableJobContext {
   const pb::JobRequest& get_request() const { return record_.status().request(); }
   bool is_running() const { return record_.status().state() == pb::JobStatus::running; }
   bool is_finished() const { return is_terminal_state(record_.status().state()); }
+  bool is_data_job_candidate() const { return !get_request().has_put() || put_role_ != PutRole::kUpload; }
+  bool is_data_job() const { return is_running() && (!get_request().has_put() || put_role_ == PutRole::kDataJob); }
+  // For a running put that is a candidate.
+  void make_data_job() { put_role_ = PutRole::kDataJob; }
   // `wait_seconds` is how much longer a queued job is expected to wait.
   pb::JobStatus get_status(double wait_seconds = 0) const;
 
@@ -53,6 +58,10 @@ class JobRunner final : public ResumableJobContext {
   ManifestPointer get_input(const std::string& name) const override;
   std::vector<ManifestPointer> pin_all_datasets() override;
   void reserve_space(const SpaceRequirement& requirement) override;
+  bool try_become_data_job() override {
+    put_role_ = std::max(put_role_, PutRole::kCandidate);
+    return is_data_job();
+  }
   TaskId start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) override;
   void add_task(TaskDefinition definition) override;
   void send_update(TaskId task_id) override { cluster_.tasks.send_update(task_id); }
@@ -68,6 +77,8 @@ class JobRunner final : public ResumableJobContext {
   void succeed() override;
 
  private:
+  enum class PutRole : std::uint8_t { kUpload, kCandidate, kDataJob };
+
   std::unique_ptr<Job> make_job(pb::SortProgress progress);
   // Runs code of the job. An Error fails the job, and is returned.
   std::optional<Error> run_guarded(const std::function<void()>& action);
@@ -85,6 +96,7 @@ class JobRunner final : public ResumableJobContext {
   // A put that an earlier leader has admitted. Its client may have written any part of its files, so its first
   // reservation is not checked.
   bool is_resumed_put_;
+  PutRole put_role_ = PutRole::kUpload;
   std::string staged_phase_;
   std::vector<DatasetPin> pins_;
   JobUsage usage_;

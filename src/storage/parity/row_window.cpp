@@ -9,12 +9,12 @@ RowWindow::RowWindow(const std::vector<std::size_t>& column_counts, std::size_t 
   for (const std::size_t column_count : column_counts) unit_times_.emplace_back(column_count);
 }
 
-std::optional<RowWindow::RowId> RowWindow::assign_unit(std::size_t segment_index, std::size_t column_index,
+std::optional<RowWindow::RowId> RowWindow::assign_unit(std::size_t layout_index, std::size_t column_index,
                                                        bool can_open_row, Clock::time_point now) {
   start_time_ = start_time_.value_or(now);
-  unit_times_.at(segment_index).at(column_index) = now;
+  unit_times_.at(layout_index).at(column_index) = now;
   auto row = std::ranges::find_if(open_rows_, [&](const Row& candidate) {
-    return candidate.segment_index == segment_index && !candidate.has_unit[column_index];
+    return candidate.layout_index == layout_index && !candidate.has_unit[column_index];
   });
   if (row == open_rows_.end()) {
     if (open_rows_.size() == max_open_row_count_) {
@@ -23,7 +23,7 @@ std::optional<RowWindow::RowId> RowWindow::assign_unit(std::size_t segment_index
     }
     if (!can_open_row) return std::nullopt;
     row = open_rows_.insert(open_rows_.end(),
-                            {next_row_id_++, segment_index, now, std::vector<bool>(unit_times_[segment_index].size())});
+                            {next_row_id_++, layout_index, now, std::vector<bool>(unit_times_[layout_index].size())});
   }
   const RowId row_id = row->id;
   row->has_unit[column_index] = true;
@@ -34,7 +34,7 @@ std::optional<RowWindow::RowId> RowWindow::assign_unit(std::size_t segment_index
 bool RowWindow::is_worth_waiting_for(const Row& row, Clock::time_point now) const {
   for (std::size_t index = 0; index < row.has_unit.size(); ++index) {
     const Clock::time_point unit_time =
-        unit_times_[row.segment_index][index].value_or(start_time_.value_or(row.open_time));
+        unit_times_[row.layout_index][index].value_or(start_time_.value_or(row.open_time));
     if (!row.has_unit[index] && now - std::min(row.open_time, unit_time) < max_wait_) return true;
   }
   return false;

@@ -20,11 +20,11 @@ class RowWindow {
  public:
   using RowId = std::uint64_t;
 
-  // `column_counts` has an entry for each segment.
+  // `column_counts` has an entry for each layout.
   RowWindow(const std::vector<std::size_t>& column_counts, std::size_t max_open_row_count, Seconds max_wait);
 
   // Returns the row for a unit, or nothing if the unit has to wait. The row is new only if `can_open_row` is true.
-  std::optional<RowId> assign_unit(std::size_t segment_index, std::size_t column_index, bool can_open_row,
+  std::optional<RowId> assign_unit(std::size_t layout_index, std::size_t column_index, bool can_open_row,
                                    Clock::time_point now);
 
   // Returns the rows that have closed since the previous call.
@@ -33,7 +33,7 @@ class RowWindow {
  private:
   struct Row {
     RowId id = 0;
-    std::size_t segment_index = 0;
+    std::size_t layout_index = 0;
     Clock::time_point open_time;
     std::vector<bool> has_unit;
   };
@@ -43,7 +43,7 @@ class RowWindow {
 
   const std::size_t max_open_row_count_;
   const Seconds max_wait_;
-  // When each column of each segment has last offered a unit. One that never has counts from the first unit of any.
+  // When each column of each layout has last offered a unit. One that never has counts from the first unit of any.
   std::vector<std::vector<std::optional<Clock::time_point>>> unit_times_;
   std::optional<Clock::time_point> start_time_;
   // The oldest first.

@@ -20,18 +20,18 @@ std::size_t count_rings(std::size_t member_count, std::size_t domain_count) {
 }
 
 std::uint32_t choose_parity_disk(std::span<const std::uint32_t> disk_indexes, std::uint32_t member_index,
-                                 std::uint32_t segment_index, std::size_t parity_index) {
-  return disk_indexes[(member_index + segment_index + parity_index * disk_indexes.size() / 2) % disk_indexes.size()];
+                                 std::uint32_t layout_index, std::size_t parity_index) {
+  return disk_indexes[(member_index + layout_index + parity_index * disk_indexes.size() / 2) % disk_indexes.size()];
 }
 
-ParityTopology::ParityTopology(const pb::ParityPlan& plan, std::uint32_t segment_index) {
+ParityTopology::ParityTopology(const pb::ParityPlan& plan, std::uint32_t layout_index) {
   for (const pb::ParityMember& member : plan.members()) {
     members_.push_back({.domain_index = member.domain_index(), .is_holder = !member.disk_indexes().empty()});
   }
-  // The members of a domain are adjacent, so that they go to different rings. Each segment has another order.
+  // The members of a domain are adjacent, so that they go to different rings. Each layout has another order.
   std::vector<std::uint32_t> member_indexes(members_.size());
   std::iota(member_indexes.begin(), member_indexes.end(), 0);
-  const std::uint64_t seed = mix_bits(segment_index + 1);
+  const std::uint64_t seed = mix_bits(layout_index + 1);
   std::ranges::sort(member_indexes, {}, [&](std::uint32_t index) {
     return std::pair(mix_bits(seed + members_[index].domain_index), mix_bits(seed + index));
   });

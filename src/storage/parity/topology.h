@@ -17,9 +17,9 @@ inline constexpr std::uint32_t kMinRingDomainCount = 5;
 // Returns the number of rings for `member_count` members in `domain_count` failure domains of similar sizes.
 std::size_t count_rings(std::size_t member_count, std::size_t domain_count);
 
-// Returns the one of a member's `disk_indexes` that stores its parity file `parity_index` of a segment.
+// Returns the one of a member's `disk_indexes` that stores its parity file `parity_index` of a layout.
 std::uint32_t choose_parity_disk(std::span<const std::uint32_t> disk_indexes, std::uint32_t member_index,
-                                 std::uint32_t segment_index, std::size_t parity_index);
+                                 std::uint32_t layout_index, std::size_t parity_index);
 
 // What one member does as the holder of one parity group.
 struct HolderRole {
@@ -29,11 +29,11 @@ struct HolderRole {
   std::vector<std::uint32_t> column_domain_indexes;
 };
 
-// Divides the members of a plan into the rings of one segment. A member sends its units to the holders of its own ring
+// Divides the members of a plan into the rings of one layout. A member sends its units to the holders of its own ring
 // in rotation. The result depends only on the arguments. Thread-safe.
 class ParityTopology {
  public:
-  ParityTopology(const pb::ParityPlan& plan, std::uint32_t segment_index);
+  ParityTopology(const pb::ParityPlan& plan, std::uint32_t layout_index);
 
   // Returns nothing for a member that holds no parity.
   std::optional<HolderRole> get_role(std::uint32_t member_index) const;

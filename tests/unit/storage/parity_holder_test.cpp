@@ -30,7 +30,8 @@ class ParityHolderTest : public StorageTest {
     plan.set_dataset_id(kDatasetId);
     plan.set_record_size(record_size);
     plan.set_unit_record_count(unit_record_count);
-    plan.set_segment_count(2);
+    plan.set_segment_count(3);
+    plan.set_layout_count(2);
     plan.set_segment_record_count(20 * unit_record_count);
     for (std::uint32_t index = 0; index < kNodeCount; ++index) {
       Member& member = members.emplace_back(Member{start_node(fmt::format("w{}", index))});

@@ -66,11 +66,11 @@ TEST(ParityTopologyTest, TwoDomainsMirrorEachOther) {
   EXPECT_EQ(topology.get_role(1).value_or(HolderRole{0}).partner_index, std::nullopt);
 }
 
-TEST(ParityTopologyTest, SegmentsSpreadAMemberOverAboutAHundredOthers) {
+TEST(ParityTopologyTest, LayoutsSpreadAMemberOverAboutAHundredOthers) {
   const pb::ParityPlan plan = make_plan(std::vector<std::size_t>(400, 1));
   std::set<std::uint32_t> holder_indexes;
-  for (std::uint32_t segment_index = 0; segment_index < 8; ++segment_index) {
-    for (const std::uint32_t index : ParityTopology(plan, segment_index).list_holders(0)) holder_indexes.insert(index);
+  for (std::uint32_t layout_index = 0; layout_index < 8; ++layout_index) {
+    for (const std::uint32_t index : ParityTopology(plan, layout_index).list_holders(0)) holder_indexes.insert(index);
   }
   EXPECT_GT(holder_indexes.size(), 85);
 }
@@ -104,7 +104,7 @@ TEST_F(RowWindowTest, UnitGoesToTheOldestRowThatLacksItsColumn) {
   EXPECT_EQ(assign(2, 0), 1);
 }
 
-TEST_F(RowWindowTest, SegmentsShareNoRow) {
+TEST_F(RowWindowTest, LayoutsShareNoRow) {
   EXPECT_EQ(assign(0, 0), 0);
   EXPECT_EQ(window.assign_unit(1, 1, /*can_open_row=*/true, Clock::time_point()), 1);
 }

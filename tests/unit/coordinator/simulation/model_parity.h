@@ -16,7 +16,7 @@ pb::ParityPlan resolve_parity_plan(const pb::RoundSpec& spec);
 // A parity holder with the real topology and window, which keeps the positions of units in place of their sums.
 class ModelHolder {
  public:
-  // Returns null if `worker` is not a member of `plan`, which must have one segment.
+  // Returns null if `worker` is not a member of `plan`, which must have one layout.
   static std::unique_ptr<ModelHolder> create(World& world, ModelWorker& worker, const pb::ParityPlan& plan);
   ModelHolder(World& world, ModelWorker& worker, const pb::ParityPlan& plan, storage::HolderRole role);
 
