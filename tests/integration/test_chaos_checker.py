@@ -8,7 +8,7 @@ TALLY = {"checksum": "c0ffee", "record_count": 7}
 
 
 def make_sort(job_id, start, end, digest, replace=True):
-    request = {"replace": replace, "replica_count": 2, "input_replica_count": 2, "digest": digest, **TALLY}
+    request = {"replace": replace, "protection": "2", "input_protection": "2", "digest": digest, **TALLY}
     return Operation("sort", start, end, 0, "output", job_id, request, {"state": "succeeded", **TALLY})
 
 

@@ -88,16 +88,16 @@ def check_atomic_publication(history):
 
 
 def may_lack_replicas(history, read):
-    """Whether the read's dataset may have had a single replica."""
+    """Whether the read's dataset may have had a single replica and no parity."""
     return any(
-        job.request["replica_count"] == 1 or "dataset_degraded" in history.final_jobs[job.job_id]["counters"]
+        job.request["protection"] == "1" or "dataset_degraded" in history.final_jobs[job.job_id]["counters"]
         for job, _ in list_published_jobs(history)
         if job.name == read.name
     )
 
 
 def check_durability(history):
-    """Only one worker loses replicas, so all replicated data is readable once the faults have ended."""
+    """Only one worker loses replicas, so all protected data is readable once the faults have ended."""
     has_lost_replicas = any(fault.destroys_replicas for fault in history.faults)
     for read in select_operations(history, "get"):
         is_unreadable = read.start > history.healed_time and read.exit_code not in (0, EXIT_NOT_FOUND)
@@ -106,18 +106,19 @@ def check_durability(history):
 
 
 def check_availability(history):
-    """With one faulty worker, nothing fails that has two replicas of its input."""
+    """With one faulty worker, nothing fails whose input is protected. A put has parity only after its upload."""
     if not history.has_one_faulty_worker:
         return
     for operation in select_operations(history, "sort", "put", "get"):
         if operation.exit_code not in (EXIT_FAILED, EXIT_UNAVAILABLE):
             continue
         if operation.command == "get":
-            is_replicated = not may_lack_replicas(history, operation)
+            is_protected = not may_lack_replicas(history, operation)
+        elif operation.command == "sort":
+            is_protected = operation.request["input_protection"] != "1"
         else:
-            key = "input_replica_count" if operation.command == "sort" else "replica_count"
-            is_replicated = operation.request[key] > 1
-        if is_replicated:
+            is_protected = operation.request["protection"] == "2"
+        if is_protected:
             yield f"one faulty worker caused a failure: {operation}"
 
 

@@ -17,7 +17,7 @@ class Operation:
     # The dataset that the command writes, reads or removes.
     name: str = ""
     job_id: str = ""
-    # For a job: replace, replica_count, input, input_replica_count, and the expected digest, checksum and record_count.
+    # For a job: replace, protection, input, input_protection, and the expected digest, checksum and record_count.
     request: dict = field(default_factory=dict)
     # For a job: state, checksum, record_count, has_started and has_spilled.
     # For `get`: the digest of the output file, if one exists.

@@ -14,8 +14,9 @@ from harness.records import compute_checksum, make_key_arguments, make_records_w
 
 HANG_TIMEOUT_SECONDS = 120
 RESPONSE_KEYS = ("state", "checksum", "record_count")
-# The last digit of a name is the replica count of all jobs that write it.
-OUTPUT_NAMES = ("output-a1", "output-b1", "output-a2", "output-b2", "output-c2")
+# A name ends with the protection of all jobs that write it: a replica count, or PARITY.
+PARITY = "p"
+OUTPUT_NAMES = ("output-a1", "output-b1", "output-a2", "output-b2", "output-ap", "output-bp", "output-cp")
 
 
 @dataclass(frozen=True)
@@ -23,16 +24,17 @@ class Input:
     name: str
     command: str
     size: int
-    replica_count: int
+    protection: str
 
 
 # On small workers, sorts of more than about 60 MB spill.
 INPUTS = (
-    Input("put-large", "put", 90_000_000, 2),
-    Input("put-small", "put", 3_000_000, 2),
-    Input("put-single", "put", 20_000_000, 1),
-    Input("import-large", "import", 70_000_000, 2),
-    Input("import-single", "import", 30_000_000, 1),
+    Input("put-large", "put", 90_000_000, "2"),
+    Input("put-small", "put", 3_000_000, "2"),
+    Input("put-single", "put", 20_000_000, "1"),
+    Input("put-parity", "put", 30_000_000, PARITY),
+    Input("import-large", "import", 70_000_000, "2"),
+    Input("import-single", "import", 30_000_000, "1"),
 )
 
 
@@ -105,24 +107,24 @@ class Workload:
         self.history.operations.append(operation)
         return operation
 
-    def make_job(self, source, name, replica_count, key=None, replace=True):
+    def make_job(self, source, name, protection, key=None, replace=True):
         """Returns the common arguments of a job that writes `source` to `name`, and the fields of its Operation."""
         job_id = f"job-{next(self.sequence)}"
         request = {
             "replace": replace,
-            "replica_count": replica_count,
+            "protection": protection,
             "input": source.name,
-            "input_replica_count": source.replica_count,
+            "input_protection": source.protection,
             "digest": self.digests[source.name, key],
             "checksum": self.checksums[source.name],
             "record_count": self.get_record_count(source),
         }
-        arguments = ["--job-id", job_id, "--replicas", replica_count, *(["--replace"] if replace else [])]
+        arguments = ["--job-id", job_id, *(["--replace"] if replace else [])]
+        arguments += ["--parity"] if protection == PARITY else ["--replicas", protection]
         return arguments, {"name": name, "job_id": job_id, "request": request}
 
     def load_input(self, source, name=None, kill_delay_seconds=None):
-        replica_count = int(name[-1]) if name else source.replica_count
-        arguments, fields = self.make_job(source, name or source.name, replica_count)
+        arguments, fields = self.make_job(source, name or source.name, name[-1] if name else source.protection)
         arguments += [self.get_upload_path(source)] if source.command == "put" else ["--glob", source.name]
         arguments = [fields["name"], *arguments, "--record-size", self.profile.record_size]
         return self.run_command(source.command, *arguments, kill_delay_seconds=kill_delay_seconds, **fields)
@@ -130,7 +132,7 @@ class Workload:
     def sort_input(self, random):
         """Repeats one sort until it has an outcome. Its first client may be killed, and the job then cancelled."""
         source, name, key = random.choice(INPUTS), random.choice(OUTPUT_NAMES), random.choice(self.profile.keys)
-        options, fields = self.make_job(source, name, int(name[-1]), key, replace=random.random() < 0.85)
+        options, fields = self.make_job(source, name, name[-1], key, replace=random.random() < 0.85)
         arguments = [source.name, name, *make_key_arguments(key), *options]
         arguments += ["--exchange", random.choice(self.profile.exchange_routes)]
         kill_delay_seconds, is_cancelled = random.choice([None, None, random.uniform(0.01, 3)]), random.random() < 0.4
@@ -148,7 +150,7 @@ class Workload:
     def sort_small_input(self):
         """Sorts a small input with two replicas into an output with one."""
         source, name, key = INPUTS[1], OUTPUT_NAMES[0], self.profile.keys[0]
-        options, fields = self.make_job(source, name, 1, key)
+        options, fields = self.make_job(source, name, name[-1], key)
         self.run_command("sort", source.name, name, *make_key_arguments(key), *options, **fields)
 
     def change_dataset(self, random):

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/manifest_layout.h"
+
 namespace pipesort::coordinator::simulation {
 namespace {
 
@@ -115,13 +117,11 @@ void ModelWorker::handle_message(const pb::CoordinatorMessage& message) {
 void ModelWorker::check_deletion(std::uint32_t disk_index, std::uint64_t dataset_id, std::uint64_t file_id) const {
   const auto manifest = world_.manifests.find(dataset_id);
   if (manifest == world_.manifests.end()) return;
-  for (const pb::Partition& partition : manifest->second.partitions()) {
-    for (const pb::DataFile& file : partition.files()) {
-      for (const pb::Replica& replica : file.replicas()) {
-        if (file.id() != file_id || replica.worker() != name || replica.disk_index() != disk_index) continue;
-        throw InvariantViolation(
-            fmt::format("{} was told to delete a published file of {}", name, manifest->second.header().name()));
-      }
+  for (const pb::DataFile* file : storage::list_files(manifest->second)) {
+    for (const pb::Replica& replica : file->replicas()) {
+      if (file->id() != file_id || replica.worker() != name || replica.disk_index() != disk_index) continue;
+      throw InvariantViolation(
+          fmt::format("{} was told to delete a published file of {}", name, manifest->second.header().name()));
     }
   }
 }
@@ -250,8 +250,14 @@ void ModelWorker::run_dataset_task(const pb::DatasetTaskSpec& spec, pb::DatasetT
   }
   for (const pb::CopyTask::File& file : spec.copy().files()) {
     const std::uint64_t file_id = file.source().id();
-    const bool has_source = can_reach_source(spec.dataset_id(), file.source());
-    add_result(file_id, has_source && write_file(file.disk_index(), spec.dataset_id(), file_id))
+    const auto is_readable = [&](const pb::DataFile& source) { return can_reach_source(spec.dataset_id(), source); };
+    const bool is_rebuilt = !is_readable(file.source()) && spec.copy().parity_sources().parity_groups_size() > 0 &&
+                            can_rebuild_file(spec.copy().parity_sources(), file.source(), is_readable);
+    if (is_rebuilt) ++world_.path_counts["file_rebuilt"];
+    const bool has_source = is_rebuilt || is_readable(file.source());
+    ModelWorker& target = file.target_worker().empty() ? *this : world_.get_worker(file.target_worker());
+    add_result(file_id, has_source && world_.can_communicate(*this, target) &&
+                            target.write_file(file.disk_index(), spec.dataset_id(), file_id))
         .set_is_source_unavailable(!has_source);
   }
   for (const pb::DataFile& file : spec.confirm().files()) {

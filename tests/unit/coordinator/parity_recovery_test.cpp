@@ -1,0 +1,125 @@
+#include "coordinator/simulation/cluster_test.h"
+
+namespace pipesort::coordinator::simulation {
+namespace {
+
+// The checked catalog makes sure that each published file would survive the loss of its domain.
+class ParityRecoveryTest : public ClusterTest {
+ protected:
+  void submit_sort() {
+    generate_input(2);
+    pb::JobRequest request = make_sort_request("sort", "input", "output");
+    request.mutable_sort()->set_parity(true);
+    get_leader().submit_job(request);
+  }
+
+  pb::JobStatus expect_success(const std::string& job_id = "sort") {
+    pb::JobStatus status = cluster_.wait_for_job(job_id);
+    EXPECT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
+    EXPECT_EQ(get_counter(status, "dataset_degraded"), 0);
+    return status;
+  }
+
+  std::uint32_t get_tolerance(const std::string& name) {
+    const pb::DatasetList list = get_leader().list_datasets();
+    return std::ranges::find(list.datasets(), name, &pb::DatasetStatus::name)->tolerated_loss_count();
+  }
+};
+
+TEST_F(ParityRecoveryTest, FaultFreeSortReadsNothingAgain) {
+  submit_sort();
+  const pb::JobStatus status = expect_success();
+  EXPECT_EQ(get_counter(status, "parity_encoded"), 0);
+  EXPECT_GE(get_counter(status, "parity_bytes"), kRecordCount * kRecordSize);
+  EXPECT_EQ(get_tolerance("output"), 2);
+}
+
+TEST_F(ParityRecoveryTest, FailoverAtAnyStepKeepsTheParityOfTheMerge) {
+  generate_input(2);
+  for (int step_count = 0; step_count < 30; ++step_count) {
+    const std::string name = fmt::format("sort{}", step_count);
+    pb::JobRequest request = make_sort_request(name, "input", name);
+    request.mutable_sort()->set_parity(true);
+    get_leader().submit_job(request);
+    cluster_.run_for(step_count * kStepSeconds);
+    cluster_.stop_leader(/*outage_seconds=*/1);
+    EXPECT_EQ(get_counter(expect_success(name), "parity_encoded"), 0) << name;
+    EXPECT_EQ(get_tolerance(name), 2) << name;
+  }
+  EXPECT_GT(cluster_.counters["round_resumed"], 0);
+}
+
+TEST_F(ParityRecoveryTest, LostHolderCostsOnlyItsOwnRows) {
+  cluster_.get_worker(0).is_merge_slow = true;
+  submit_sort();
+  cluster_.run_until("a column of holder 3 has been sent", [&] {
+    return std::min(cluster_.get_worker(1).get_round_phase(), cluster_.get_worker(2).get_round_phase()) >=
+           pb::RoundProgress::sync;
+  });
+  cluster_.stop_worker(3);
+  cluster_.get_worker(0).is_merge_slow = false;
+  const pb::JobStatus status = expect_success();
+  EXPECT_EQ(status.recovery_round_count(), 1);
+  ASSERT_EQ(get_counter(status, "parity_encoded"), 1);
+  const std::string& message = std::ranges::find(status.events(), "parity_encoded", &pb::JobEvent::kind)->message();
+  EXPECT_LT(std::stoull(message.substr(message.rfind('=') + 1)), kRecordCount * kRecordSize / 2) << message;
+}
+
+TEST_F(ParityRecoveryTest, AdmissionReservesParityInsteadOfAReplica) {
+  generate_input(1);
+  const auto get_reserved_bytes = [&](std::uint32_t replica_count, bool has_parity) {
+    pb::SortRequest request = make_sort_request("sort", "input", "output").sort();
+    request.set_replica_count(replica_count);
+    request.set_parity(has_parity);
+    return get_leader().predict_sort(request).reserved_bytes_per_node();
+  };
+  // Four domains have two columns and two parity files.
+  EXPECT_EQ(get_reserved_bytes(0, true), get_reserved_bytes(2, false));
+  EXPECT_GT(get_reserved_bytes(0, true), get_reserved_bytes(1, false));
+}
+
+TEST_F(ParityRecoveryTest, PutEncodesBetweenDataJobs) {
+  cluster_.get_worker(0).is_hung = true;
+  pb::JobRequest generate = make_generate_request("first", kRecordCount, 1);
+  generate.set_job_id("first");
+  get_leader().submit_job(generate);
+  pb::JobRequest put;
+  put.set_job_id("put");
+  put.mutable_put()->set_name("uploaded");
+  put.mutable_put()->set_record_size(kRecordSize);
+  put.mutable_put()->set_parity(true);
+  get_leader().submit_job(put);
+  generate.set_job_id("second");
+  generate.mutable_generate()->set_name("second");
+  get_leader().submit_job(generate);
+  cluster_.run_for(1);
+  get_leader().commit_put("put", cluster_.upload_files("put", {3, 5, 2}));
+  cluster_.run_for(5);
+  EXPECT_EQ(get_leader().get_job_status("put").phase(), "waiting_to_encode");
+
+  cluster_.get_worker(0).is_hung = false;
+  cluster_.run_until("the put encodes", [&] { return get_leader().get_job_status("put").phase() == "encode"; });
+  EXPECT_EQ(get_leader().get_job_status("first").state(), pb::JobStatus::succeeded);
+  EXPECT_EQ(get_leader().get_job_status("second").state(), pb::JobStatus::queued);
+  expect_success("put");
+  expect_success("second");
+  EXPECT_EQ(get_tolerance("uploaded"), 2);
+}
+
+TEST_F(ParityRecoveryTest, EncodingAvoidsAHolderWhoseWritesFail) {
+  pb::JobRequest put;
+  put.set_job_id("put");
+  put.mutable_put()->set_name("uploaded");
+  put.mutable_put()->set_record_size(kRecordSize);
+  put.mutable_put()->set_parity(true);
+  get_leader().submit_job(put);
+  const pb::PutCommitRequest commit = cluster_.upload_files("put", {9, 9, 9, 9});
+  cluster_.get_worker(1).are_writes_failing = true;
+  cluster_.get_worker(2).are_writes_failing = true;
+  get_leader().commit_put("put", commit);
+  expect_success("put");
+  EXPECT_GE(get_tolerance("uploaded"), 1);
+}
+
+}  // namespace
+}  // namespace pipesort::coordinator::simulation
