@@ -18,11 +18,12 @@ namespace {
 constexpr double kUnitBalanceDivisor = 120;
 // Smaller units cost noticeable CPU time per request.
 constexpr double kMinEfficientUnitBytes = 512 * kKiB;
-constexpr double kMinUnitBytes = 128 * kKiB;
+constexpr double kMinUnitBytes = 32 * kKiB;
 constexpr double kMaxUnitBytes = 32 * kMiB;
 constexpr double kMinUnitsPerArena = 128;
+constexpr std::size_t kMinBytesPerPaddingByte = 64;
 // The last row of each group is incomplete, which costs each node up to two units.
-constexpr double kMinUnitsPerNode = 128;
+constexpr double kMinUnitsPerNode = 192;
 constexpr std::uint64_t kMinUnitsPerSegment = 256;
 // A unit takes about three bytes of the manifest.
 constexpr double kMaxUnitsPerDataset = 2e6;
@@ -52,7 +53,13 @@ std::uint64_t choose_parity_unit_record_count(std::span<const pb::NodeHardware> 
       std::sqrt(node_bytes * total_seek_bytes / std::max(1.0, disk_count) / kUnitBalanceDivisor);
   const double bytes = std::min({std::max({balanced_bytes, kMinEfficientUnitBytes, total_bytes / kMaxUnitsPerDataset}),
                                  std::max(node_bytes / kMinUnitsPerNode, kMinUnitBytes), max_bytes});
-  return storage::choose_aligned_record_count(record_size, static_cast<std::size_t>(bytes));
+  // Parity is padded to whole cells. Aligned units save a copy, so they are worth a little more padding.
+  const std::size_t cell_bytes = round_down(static_cast<std::size_t>(bytes), storage::kCellSize);
+  const std::uint64_t aligned_count = storage::choose_aligned_record_count(record_size, cell_bytes);
+  const std::size_t aligned_bytes = aligned_count * record_size;
+  const bool is_padding_small =
+      (round_up(aligned_bytes, storage::kCellSize) - aligned_bytes) * kMinBytesPerPaddingByte <= aligned_bytes;
+  return is_padding_small ? aligned_count : std::max<std::uint64_t>(1, cell_bytes / record_size);
 }
 
 void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan) {

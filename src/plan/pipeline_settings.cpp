@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "plan/parity_settings.h"
 #include "sort/merge/run_store.h"
@@ -183,6 +184,9 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   reserved_bytes += choose_parity_rows(
       shape, arena_bytes, arena_bytes - std::min(arena_bytes, reserved_bytes + min_run_memory_bytes), settings);
   if (reserved_bytes + min_run_memory_bytes > arena_bytes) {
+    if (RoundShape plain_shape = shape; std::exchange(plain_shape.parity_unit_bytes, 0) > 0) {
+      return choose_pipeline_settings(hardware, plain_shape);
+    }
     throw RefusedError("memory={} bytes is too small for record_size={} on {} nodes; at least {} bytes are needed",
                        hardware.memory_bytes(), shape.record_size, shape.member_count,
                        hardware.memory_bytes() + 2 * (reserved_bytes + min_run_memory_bytes - arena_bytes));

@@ -74,7 +74,7 @@ struct PipelineSettings {
   // Writes that keep all disks busy.
   std::size_t queued_write_count = 0;
   std::size_t stripe_buffer_count = 0;
-  // Of the parity holder.
+  // Of the parity holder. Zero also if it does not fit: the member's output is then encoded from its files.
   std::size_t parity_row_count = 0;
   // For rebuilding input from parity.
   std::size_t rebuild_bytes = 0;

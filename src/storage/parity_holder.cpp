@@ -343,7 +343,7 @@ ParityHolder::ParityHolder(const StorageContext& context, ParityService& service
     : service_(service), encoding_id_(plan.encoding_id()) {
   const auto self =
       std::ranges::find_if(plan.members(), [&](const auto& member) { return context.is_local(member.worker()); });
-  if (self == plan.members().end()) return;
+  if (self == plan.members().end() || row_count == 0) return;
   encoder_ = std::make_unique<Encoder>(context, plan, self - plan.members().begin(), row_count, stop);
   service_.add_endpoint(encoding_id_, encoder_->get_mailbox());
 }

@@ -27,7 +27,7 @@ std::size_t count_holder_rows(std::size_t unit_bytes, std::size_t memory_bytes);
 class ParityHolder {
  public:
   // Accepts units from now on. The members of `plan` need names and addresses. Waits until the arena has room for
-  // `row_count` rows. Does nothing if this worker is not a member. Throws CancelledError.
+  // `row_count` rows. Does nothing if this worker is not a member, or `row_count` is zero. Throws CancelledError.
   ParityHolder(const StorageContext& context, ParityService& service, const pb::ParityPlan& plan, std::size_t row_count,
                const std::stop_token& stop);
   ParityHolder(const ParityHolder&) = delete;

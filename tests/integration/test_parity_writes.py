@@ -127,7 +127,8 @@ def test_rows_of_a_member_lost_in_the_merge_are_encoded_again(cluster, fault):
     getattr(cluster, fault)("worker", FAULTY_INDEX)
     counters = finish_sort(cluster)
     assert counters["recovery_round"] == 1 and counters["parity_encoded"] == 1
-    cluster.kill("worker", FAULTY_INDEX)
+    if fault == "pause":
+        cluster.kill("worker", FAULTY_INDEX)
     assert_output_survives(cluster, [4])
 
 
@@ -150,10 +151,9 @@ def test_disks_of_a_holder_fail_in_the_merge(cluster, fault):
     assert_output_survives(cluster, [4])
 
 
-def test_failover_in_the_merge_keeps_the_parity(start_cluster):
-    cluster = start_small_cluster(start_cluster, coordinators=2)
+def test_failover_in_the_merge_keeps_the_parity(cluster):
     start_sort_until_merge(cluster)
-    cluster.restart("coordinator", cluster.find_leader_index())
+    cluster.restart("coordinator", 0)
     counters = finish_sort(cluster)
     assert counters["round_resumed"] == 1 and "parity_encoded" not in counters
     assert_output_survives(cluster, [0, 4])

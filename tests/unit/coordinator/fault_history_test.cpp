@@ -95,6 +95,7 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
                            "parity_encoded",
                            "parity_file_failed",
                            "parity_published",
+                           "parity_repair_checked",
                            "parity_unit_resent",
                            "proof_failed",
                            "range_overflow",

@@ -39,6 +39,7 @@ class FaultHistory {
     run_main_job();
     injector_.heal_all();
     check_outcomes();
+    check_parity_repair();
     check_cleanup();
     cluster_.counters.merge(world_.path_counts);
     return cluster_.counters;
@@ -178,6 +179,40 @@ class FaultHistory {
     const pb::JobStatus::State state = cluster_.get_leader().get_job_status(kMainJobId).state();
     ++cluster_
           .counters[(has_one_faulty_worker_ ? "one_faulty_worker_main_" : "main_") + pb::JobStatus::State_Name(state)];
+  }
+
+  // After a successful repair, each file with parity can be rebuilt without its own domain and any other.
+  void check_parity_repair() {
+    const auto has_parity = [](const auto& entry) { return entry.second.header().parity_count() > 0; };
+    if (std::ranges::none_of(world_.manifests, has_parity)) return;
+    pb::JobRequest request;
+    request.mutable_repair();
+    if (cluster_.run_job(request).state() != pb::JobStatus::succeeded) return;
+    for (const auto& [dataset_id, manifest] : world_.manifests) {
+      if (manifest.header().parity_count() == 0 ||
+          cluster_.store.entries.contains(make_catalog_key(kRetiredPrefix, dataset_id)))
+        continue;
+      for (const auto& worker : world_.workers) check_survival(manifest, worker->failure_domain);
+      ++cluster_.counters["parity_repair_checked"];
+    }
+  }
+
+  void check_survival(const pb::Manifest& manifest, const std::string& lost_domain) const {
+    for (const pb::Partition& partition : manifest.partitions()) {
+      for (const pb::DataFile& file : partition.files()) {
+        const std::string& domain = world_.get_worker(file.replicas(0).worker()).failure_domain;
+        const auto is_readable = [&](const pb::DataFile& other) {
+          return std::ranges::any_of(other.replicas(), [&](const pb::Replica& replica) {
+            const ModelWorker& holder = world_.get_worker(replica.worker());
+            return holder.failure_domain != lost_domain && holder.failure_domain != domain &&
+                   holder.can_read(replica.disk_index(), manifest.header().dataset_id(), other.id());
+          });
+        };
+        if (!can_rebuild_file(manifest, file, is_readable)) {
+          throw InvariantViolation("a repaired file would not survive two lost domains");
+        }
+      }
+    }
   }
 
   void check_cleanup() {

@@ -1,0 +1,90 @@
+#include "plan/parity_settings.h"
+
+#include <gtest/gtest.h>
+
+#include "plan/pipeline_settings.h"
+#include "storage/parity/codec.h"
+#include "storage/striped_partition_writer.h"
+
+namespace pipesort::plan {
+namespace {
+
+pb::NodeHardware make_node(std::size_t memory_bytes, double disk_rate) {
+  pb::NodeHardware node;
+  node.set_memory_bytes(memory_bytes);
+  node.set_thread_count(2);
+  for (int index = 0; index < 4; ++index) {
+    pb::DiskRates& disk = *node.add_disks();
+    disk.set_read_bytes_per_second(disk_rate);
+    disk.set_write_bytes_per_second(disk_rate);
+    disk.set_seek_seconds(0.008);
+  }
+  return node;
+}
+
+RoundShape make_shape(const std::vector<pb::NodeHardware>& nodes, std::uint64_t node_bytes, std::size_t record_size) {
+  const std::uint64_t record_count = node_bytes * nodes.size() / record_size;
+  return {.record_size = record_size,
+          .member_count = nodes.size(),
+          .bytes_per_member = node_bytes,
+          .parity_unit_bytes = choose_parity_unit_record_count(nodes, record_count, record_size) * record_size,
+          .min_memory_bytes = nodes[0].memory_bytes()};
+}
+
+TEST(ParitySettingsTest, HolderTakesLittleMemoryFromRecords) {
+  for (const auto& [nodes, node_bytes, max_fraction] :
+       {std::tuple(std::vector(16, make_node(256 * kMiB, 5e6)), 420'000'000ULL, 0.04),
+        std::tuple(std::vector(16, make_node(6'400'000'000, 20e6)), 10'000'000'000ULL, 0.015),
+        std::tuple(std::vector(400, make_node(64'000'000'000, 200e6)), 100'000'000'000ULL, 0.011)}) {
+    RoundShape shape = make_shape(nodes, node_bytes, 100);
+    const std::size_t protected_bytes = choose_pipeline_settings(nodes[0], shape).run_memory_bytes;
+    shape.parity_unit_bytes = 0;
+    const std::size_t plain_bytes = choose_pipeline_settings(nodes[0], shape).run_memory_bytes;
+    EXPECT_LT(protected_bytes, plain_bytes);
+    EXPECT_LT(static_cast<double>(plain_bytes - protected_bytes), max_fraction * static_cast<double>(plain_bytes));
+  }
+}
+
+TEST(ParitySettingsTest, EveryStripeHasWholeUnitsWithLittlePadding) {
+  const std::vector nodes(16, make_node(256 * kMiB, 20e6));
+  for (const std::size_t record_size : {1, 37, 100, 101, 250, 1001}) {
+    for (const std::uint64_t node_bytes : {1'000ULL, 5'000'000ULL, 20'000'000ULL, 2'000'000'000ULL}) {
+      const RoundShape shape = make_shape(nodes, node_bytes, record_size);
+      const std::uint64_t unit_record_count = shape.parity_unit_bytes / record_size;
+      const std::uint64_t stripe_record_count = storage::choose_stripe_record_count(
+          record_size, choose_pipeline_settings(nodes[0], shape).request_bytes, unit_record_count);
+      EXPECT_GE(stripe_record_count, unit_record_count);
+      EXPECT_EQ(stripe_record_count % unit_record_count, 0);
+      EXPECT_LT(storage::get_parity_size(shape.parity_unit_bytes), shape.parity_unit_bytes * 104 / 100);
+    }
+  }
+}
+
+TEST(ParitySettingsTest, WorkerWithoutRoomForAHolderStillSorts) {
+  std::set<bool> outcomes;
+  for (std::size_t memory_bytes = kMinWorkerMemoryBytes; memory_bytes < 128 * kMiB; memory_bytes += kMiB) {
+    const std::vector nodes(5, make_node(memory_bytes, 20e6));
+    RoundShape shape = make_shape(nodes, 20'000'000, kMiB);
+    try {
+      outcomes.insert(choose_pipeline_settings(nodes[0], shape).parity_row_count > 0);
+    } catch (const RefusedError&) {
+      shape.parity_unit_bytes = 0;
+      EXPECT_THROW(choose_pipeline_settings(nodes[0], shape), RefusedError);
+    }
+  }
+  EXPECT_EQ(outcomes, std::set({false, true}));
+}
+
+TEST(ParitySettingsTest, OnlySeveralRingsGetSeveralLayouts) {
+  for (const int member_count : {16, 400}) {
+    pb::ParityPlan plan;
+    plan.set_unit_record_count(10);
+    for (int index = 0; index < member_count; ++index) plan.add_members()->set_domain_index(index);
+    choose_parity_segments(member_count * 50'000ULL, plan);
+    EXPECT_EQ(plan.segment_count(), 8);
+    EXPECT_EQ(plan.layout_count(), member_count == 16 ? 1 : 8);
+  }
+}
+
+}  // namespace
+}  // namespace pipesort::plan
