@@ -79,8 +79,13 @@ std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_by
   return std::min(storage::count_holder_rows(unit_bytes, std::max(needed_bytes, spare_bytes)), kMaxHolderRowCount);
 }
 
+void validate_parity_domain_count(std::size_t failure_domain_count) {
+  if (failure_domain_count > storage::kMaxParityCount) return;
+  throw InvalidInputError("parity needs at least {} failure domains, but failure_domain_count={}",
+                          storage::kMaxParityCount + 1, failure_domain_count);
+}
+
 double estimate_parity_fraction(std::size_t node_count) {
-  if (node_count <= storage::kMaxParityCount) return static_cast<double>(node_count) - 1;
   const double ring_size =
       static_cast<double>(node_count) / static_cast<double>(storage::count_rings(node_count, node_count));
   return storage::kMaxParityCount / (ring_size - storage::kMaxParityCount);

@@ -19,7 +19,10 @@ void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan);
 // Returns the rows of a holder in a round. `spare_bytes` is memory that the round has no other use for.
 std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes);
 
-// Returns the parity bytes per data byte on `node_count` nodes that are each their own failure domain.
+// Throws InvalidInputError unless two lost domains would leave one.
+void validate_parity_domain_count(std::size_t failure_domain_count);
+
+// Returns the parity bytes per data byte on `node_count` nodes, at least 3, that are each their own failure domain.
 double estimate_parity_fraction(std::size_t node_count);
 
 }  // namespace pipesort::plan

@@ -6,6 +6,7 @@
 #include "cli/text_output.h"
 #include "io/disk_limits.h"
 #include "plan/cost_model.h"
+#include "plan/parity_settings.h"
 #include "plan/profiles.h"
 #include "record/sort_key.h"
 #include "util/error.h"
@@ -22,6 +23,7 @@ struct PlanArguments {
   std::optional<std::uint64_t> input_bytes;
   plan::SortShape shape;
   std::optional<std::uint32_t> output_replica_count;
+  bool has_output_parity = false;
   plan::SortScenario scenario;
   // Each hardware option overrides the profile or, without one, the live cluster.
   const plan::Profile* profile = nullptr;
@@ -91,6 +93,18 @@ std::uint64_t select_record_count(const PlanArguments& arguments) {
   return arguments.profile->input_bytes_per_node * arguments.node_count.value_or(1) / arguments.shape.record_size;
 }
 
+// Each node counts as a failure domain.
+void resolve_protection(const PlanArguments& arguments, std::size_t node_count, plan::SortShape& shape) {
+  if (arguments.has_output_parity) {
+    plan::validate_parity_domain_count(node_count);
+    shape.has_output_parity = true;
+    shape.output_parity_fraction = plan::estimate_parity_fraction(node_count);
+  } else {
+    shape.output_replica_count = arguments.output_replica_count.value_or(
+        plan::choose_default_replica_count(shape.input_replica_count, node_count));
+  }
+}
+
 void run_plan(Context& context, const PlanArguments& arguments) {
   plan::SortShape shape = arguments.shape;
   if (arguments.input.empty()) {
@@ -103,8 +117,7 @@ void run_plan(Context& context, const PlanArguments& arguments) {
   }
   shape.exchange_route = arguments.shape.exchange_route;
   const std::vector<pb::NodeHardware> nodes = select_hardware(context, arguments);
-  shape.output_replica_count = arguments.output_replica_count.value_or(
-      plan::choose_default_replica_count(shape.input_replica_count, nodes.size()));
+  resolve_protection(arguments, nodes.size(), shape);
   const pb::Prediction prediction = plan::predict_sort(nodes, shape, arguments.scenario);
   context.print_result(prediction, format_prediction(prediction));
 }
@@ -120,8 +133,9 @@ void add_input_options(Command command, PlanArguments& arguments) {
       .exclude(input);
   command.add_option("--input-replicas", "R", "Default: 1", arguments.shape.input_replica_count, parse_replica_count)
       .exclude(input);
-  command.add_option("--replicas", "R", "Of the output (default: as for sort)", arguments.output_replica_count,
-                     parse_replica_count);
+  const Option replicas = command.add_option("--replicas", "R", "Of the output (default: as for sort)",
+                                             arguments.output_replica_count, parse_replica_count);
+  command.add_flag("--parity", "The output has one copy and parity", arguments.has_output_parity).exclude(replicas);
   command.add_option("--exchange", "ROUTE", "auto, direct, two-hop or deferred (default: auto)",
                      arguments.shape.exchange_route, parse_exchange_route);
 }

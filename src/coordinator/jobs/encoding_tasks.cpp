@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/jobs/worker_selection.h"
+#include "plan/parity_settings.h"
 #include "storage/parity/codec.h"
 #include "storage/parity/topology.h"
 
@@ -50,10 +51,7 @@ void validate_parity_request(std::uint32_t requested_replica_count, const Worker
   }
   std::set<std::string_view> domains;
   for (const auto& [name, worker] : workers) domains.insert(worker.failure_domain);
-  if (domains.size() <= storage::kMaxParityCount) {
-    throw InvalidInputError("parity needs at least {} failure domains, but failure_domain_count={}",
-                            storage::kMaxParityCount + 1, domains.size());
-  }
+  plan::validate_parity_domain_count(domains.size());
 }
 
 void resolve_protection(std::uint32_t requested_replica_count, bool has_parity, const WorkerMap& workers,
