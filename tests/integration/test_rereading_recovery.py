@@ -1,0 +1,134 @@
+"""A sort that reads its input again gives the fault-free output, by each of the three ways to recover a round."""
+
+from contextlib import closing
+
+import pytest
+from harness.corruption import corrupt_file
+from harness.network import Network
+from harness.records import assert_same_records, make_records_with_ties, sort_records
+
+RECORDS = make_records_with_ties(640_000)
+JOB_ID = "nightly"
+WORKER_COUNT = 4
+FAULTY_INDEX = 1
+# Each worker needs 4 s to read its input, and about as long for its second reads and the first 40% of its output.
+SLOW_BANDWIDTH = "2MB/s"
+# The first pass is half of the progress, and the output the other half.
+SECOND_PASS_PROGRESS = 0.51
+WAIT_TIMEOUT_SECONDS = 90
+
+
+def start_small_cluster(start_cluster, **options):
+    return start_cluster(nodes=WORKER_COUNT, disks=2, memory="64MiB", failure_timeout="3s", **options)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_small_cluster(start_cluster)
+
+
+def start_sort(cluster, progress, input_replica_count=2, output_options=("--replicas", 1)):
+    """Returns once the job has passed `progress`."""
+    cluster.throttle_workers("1GB/s")
+    cluster.put_bytes("input", RECORDS, "--replicas", input_replica_count)
+    cluster.throttle_workers(SLOW_BANDWIDTH)
+    cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--exchange", "deferred", *output_options, "--detach")
+    cluster.wait_for_status(JOB_ID, lambda status: status["progress"] > progress, f"progress > {progress}")
+
+
+def wait_for_event(cluster, kind):
+    cluster.wait_for_status(JOB_ID, lambda status: kind in status["counters"], f"event {kind}")
+
+
+def restart_leader(cluster):
+    cluster.kill("coordinator", 0)
+    cluster.start_process("coordinator", 0)
+
+
+def finish_sort(cluster, recovery_round_count=1):
+    """Checks the output, and returns the job's counters."""
+    cluster.throttle_workers("20MB/s")
+    status = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)
+    cluster.throttle_workers("1GB/s")
+    assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS))
+    assert status["recovery_round_count"] == recovery_round_count
+    assert cluster.list_datasets()["output"]["health"] == "healthy"
+    return status["counters"]
+
+
+def count_partitions(cluster):
+    return len(cluster.run("manifest", "output").parse_json()["partitions"])
+
+
+def test_loss_early_in_the_first_pass_restarts_the_round(start_cluster):
+    # The choice follows the calibrated rates.
+    cluster = start_small_cluster(start_cluster, disk_bandwidth=SLOW_BANDWIDTH)
+    start_sort(cluster, progress=0)
+    cluster.kill("worker", FAULTY_INDEX)
+    wait_for_event(cluster, "round_abandoned")
+    assert "files_adopted" not in finish_sort(cluster)
+    assert count_partitions(cluster) == WORKER_COUNT - 1
+
+
+@pytest.mark.parametrize(
+    "fault, output_replica_count", [pytest.param("kill", 1, marks=pytest.mark.sanitizer), ("pause", 2)]
+)
+def test_loss_in_the_second_pass_costs_only_the_lost_range(cluster, fault, output_replica_count):
+    start_sort(cluster, SECOND_PASS_PROGRESS, output_options=("--replicas", output_replica_count))
+    getattr(cluster, fault)("worker", FAULTY_INDEX)
+    wait_for_event(cluster, "files_adopted")
+    counters = finish_sort(cluster)
+    assert counters["bytes_reread"] > 0 and counters["duplicates_dropped"] > 0
+    assert "task_failed" not in counters
+    assert count_partitions(cluster) == 2 * (WORKER_COUNT - 1)
+
+
+def test_partition_in_the_second_pass_evicts_one_worker(cluster):
+    with closing(Network(cluster)) as network:
+        for index in range(WORKER_COUNT):
+            cluster.kill("worker", index)
+        cluster.start()
+        start_sort(cluster, SECOND_PASS_PROGRESS)
+        with network.block((FAULTY_INDEX, 2), (2, FAULTY_INDEX)):
+            counters = finish_sort(cluster)
+    assert counters["member_evicted"] == 1 and counters["files_adopted"] == 1
+
+
+def test_replica_that_is_corrupted_after_its_first_read_is_not_used(cluster):
+    start_sort(cluster, SECOND_PASS_PROGRESS)
+    for disk in cluster.list_disks(FAULTY_INDEX):
+        for path in disk.glob("data/*/*.dat"):
+            for offset in range(0, path.stat().st_size, 50_000):
+                corrupt_file(path, offset)
+    counters = finish_sort(cluster)
+    assert counters["bad_replica"] == 1 and counters["files_adopted"] == 1
+
+
+@pytest.mark.parametrize("output_replica_count", [pytest.param(1, marks=pytest.mark.sanitizer), 2])
+def test_restart_of_the_only_holder_keeps_what_is_merged(cluster, output_replica_count):
+    start_sort(cluster, SECOND_PASS_PROGRESS, 1, ("--replicas", output_replica_count))
+    cluster.restart("worker", FAULTY_INDEX)
+    counters = finish_sort(cluster)
+    assert counters["round_truncated"] == 1 and "truncated_ranges_discarded" not in counters
+    assert count_partitions(cluster) > WORKER_COUNT
+
+
+def test_truncated_ranges_outlast_the_wait_for_the_holder_and_a_failover(cluster):
+    start_sort(cluster, SECOND_PASS_PROGRESS, input_replica_count=1)
+    cluster.kill("worker", FAULTY_INDEX)
+    wait_for_event(cluster, "input_wait")
+    restart_leader(cluster)
+    cluster.start()
+    assert finish_sort(cluster)["round_truncated"] == 1
+    assert count_partitions(cluster) > WORKER_COUNT
+
+
+def test_failover_in_the_second_pass_redoes_nothing_and_keeps_offload(cluster):
+    start_sort(cluster, SECOND_PASS_PROGRESS, input_replica_count=1)
+    cluster.throttle_workers("300kB/s", [FAULTY_INDEX])
+    restart_leader(cluster)
+    wait_for_event(cluster, "output_offloaded")
+    assert finish_sort(cluster, recovery_round_count=0)["round_resumed"] == 1
+    events = cluster.run_json("status", JOB_ID)["events"]
+    offload_messages = [event["message"] for event in events if event["kind"] == "output_offloaded"]
+    assert len(offload_messages) == 1 and f"worker-{FAULTY_INDEX} " in offload_messages[0]

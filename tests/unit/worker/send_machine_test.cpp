@@ -1,0 +1,59 @@
+#include "worker/round/send_machine.h"
+
+#include <gtest/gtest.h>
+
+namespace pipesort::worker {
+namespace {
+
+constexpr std::uint64_t kFileId = 7;
+
+// Member 0 of three, with one disk and no input of its own. It holds a replica of a file of member 1.
+pb::RoundSpec make_thief_spec() {
+  pb::RoundSpec spec;
+  spec.set_record_size(100);
+  while (spec.members_size() < 3) spec.add_members();
+  pb::InputFile& file = *spec.add_input_files();
+  file.set_file_id(kFileId);
+  file.set_record_count(1);
+  file.set_stripe_record_count(1);
+  file.add_stripe_first_ordinals(0);
+  file.set_owner_index(1);
+  return spec;
+}
+
+void refuse_all_requests(SendMachine& machine) {
+  for (auto requests = machine.take_steal_requests(0); !requests.empty(); requests = machine.take_steal_requests(0)) {
+    for (const OwnerRequest& request : requests) machine.finish_steal(0, request, {});
+  }
+}
+
+// The simulation's random histories do not reach this order of events.
+TEST(SendMachineTest, MarkerWaitsForTheSecondReadOfAChunkStolenInALaterEpoch) {
+  const pb::RoundSpec spec = make_thief_spec();
+  const InputLayout input(spec);
+  SendMachine machine(input, /*disk_count=*/1, /*chunk_record_count=*/1);
+  pb::RoundUpdate update;
+  update.add_ranges();
+  update.mutable_reread()->set_step_count(4);
+  machine.apply_update(update, /*may_steal=*/true);
+  machine.set_schedule({.step_fraction = 0.1, .merged_fraction = 0.4, .resend_ratio = 1});
+  refuse_all_requests(machine);
+  ASSERT_EQ(machine.take_marker(), (exchange::Marker{.epoch = 0, .step_count = 1}));
+
+  update.add_lost_member_indexes(2);
+  machine.apply_update(update, /*may_steal=*/true);
+  pb::StealResponse response;
+  response.set_file_id(kFileId);
+  response.set_record_count(1);
+  machine.finish_steal(0, machine.take_steal_requests(0).at(0), response);
+  const ChunkRead read = machine.take_read(0).value();
+  ASSERT_EQ(read.cut_step, 1);
+  refuse_all_requests(machine);
+  machine.finish_read(read, {.sent_record_count = 0});
+
+  EXPECT_EQ(machine.take_marker(), (exchange::Marker{.epoch = 1, .step_count = 1}));
+  EXPECT_EQ(machine.take_read(0).value().step, 1);
+}
+
+}  // namespace
+}  // namespace pipesort::worker
