@@ -120,18 +120,23 @@ StripedPartitionWriter::Candidate& StripedPartitionWriter::choose_candidate(std:
   const std::size_t preferred_disk_index = context_.store->get_disks().choose_write_disk(stripe_size);
   const std::lock_guard lock(mutex_);
   if (candidates_.empty()) throw IoError("dataset_id={} has no output candidate", format_id(options_.dataset_id));
+  remote_credit_ = std::min(2.0, remote_credit_ + remote_fraction_);
   std::vector<std::tuple<bool, bool, bool, double, std::size_t>> costs;
   for (const auto& candidate : candidates_) {
     const double seconds = candidate->writer->estimate_write_seconds(stripe_size);
-    const bool is_on_other_disk = candidate->local_disk_index.value_or(preferred_disk_index) != preferred_disk_index;
-    costs.emplace_back(std::isinf(seconds), candidate->writer->has_failed_replica(), is_on_other_disk, seconds,
+    const bool is_avoided =
+        candidate->local_disk_index ? candidate->local_disk_index != preferred_disk_index : remote_credit_ < 1;
+    costs.emplace_back(std::isinf(seconds), candidate->writer->has_failed_replica(), is_avoided, seconds,
                        candidate->stripe_count);
   }
-  return *candidates_[std::ranges::min_element(costs) - costs.begin()];
+  Candidate& candidate = *candidates_[std::ranges::min_element(costs) - costs.begin()];
+  if (!candidate.local_disk_index) --remote_credit_;
+  return candidate;
 }
 
-void StripedPartitionWriter::add_candidates(const std::vector<StripeCandidate>& candidates) {
+void StripedPartitionWriter::add_candidates(const std::vector<StripeCandidate>& candidates, double remote_fraction) {
   const std::lock_guard lock(mutex_);
+  remote_fraction_ = remote_fraction;
   for (const StripeCandidate& targets : candidates) {
     if (std::ranges::any_of(candidates_, [&](const auto& existing) { return existing->targets == targets; })) continue;
     candidates_.push_back(create_candidate(targets));

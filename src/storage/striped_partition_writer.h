@@ -55,8 +55,9 @@ class StripedPartitionWriter {
   // all its replicas.
   void submit(Buffer stripe, KnownCrcs block_crcs = {});
 
-  // Adds the candidates that the writer does not have yet.
-  void add_candidates(const std::vector<StripeCandidate>& candidates);
+  // Adds the candidates that the writer does not have yet. Those without a local replica together get at most
+  // `remote_fraction` of the further stripes.
+  void add_candidates(const std::vector<StripeCandidate>& candidates, double remote_fraction = 1);
 
   // Fails the replicas on `worker` at once, instead of after the failure timeout.
   void drop_worker(const std::string& worker);
@@ -83,6 +84,9 @@ class StripedPartitionWriter {
   // Those of earlier segments.
   std::vector<std::unique_ptr<Candidate>> retired_candidates_;
   std::set<std::string> dropped_workers_;
+  double remote_fraction_ = 1;
+  // The stripes that may go to candidates without a local replica now.
+  double remote_credit_ = 0;
   std::optional<ParitySender> parity_sender_;
   std::uint32_t segment_index_ = 0;
   // The candidates that have stripes, in the order of Partition.files.

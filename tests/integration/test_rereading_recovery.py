@@ -131,4 +131,4 @@ def test_failover_in_the_second_pass_redoes_nothing_and_keeps_offload(cluster):
     assert finish_sort(cluster, recovery_round_count=0)["round_resumed"] == 1
     events = cluster.run_json("status", JOB_ID)["events"]
     offload_messages = [event["message"] for event in events if event["kind"] == "output_offloaded"]
-    assert len(offload_messages) == 1 and f"worker-{FAULTY_INDEX} " in offload_messages[0]
+    assert all(f"worker-{FAULTY_INDEX} " in message for message in offload_messages)

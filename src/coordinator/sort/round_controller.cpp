@@ -88,12 +88,13 @@ void RoundController::handle_tick() {
 
 void RoundController::offload_output() {
   const std::vector<LaggingMember> lagging_members =
-      add_offloads(members_, context_.get_workers(), parameters_.shape.output_replica_count, plan_);
+      raise_offloads(members_, context_.get_workers(), parameters_.shape.output_replica_count, plan_);
   if (lagging_members.empty()) return;
-  for (const auto& [index, lag_seconds] : lagging_members) {
-    context_.add_event("output_offloaded",
-                       fmt::format("worker {} lags by {:.1f} s in the merge, and may write to its peers' disks",
-                                   members_.get_name(index), lag_seconds));
+  for (const auto& [index, lag_seconds, fraction] : lagging_members) {
+    context_.add_event(
+        "output_offloaded",
+        fmt::format("the disks of worker {} lag by {:.1f} s, so it may write {:.0f}% of its output to its peers' disks",
+                    members_.get_name(index), lag_seconds, 100 * fraction));
   }
   context_.commit_progress(progress_);
   for (const LaggingMember& member : lagging_members) tasks_.send_update(member.member_index);

@@ -69,10 +69,8 @@ pb::RoundUpdate& RoundTasks::build_update(std::uint32_t index) {
       update_.add_adopted_file_ids(parameters_.files[file_index].file->id());
     }
   }
-  update_.clear_offload_candidates();
-  if (const auto offload = plan_.offloads().find(index); offload != plan_.offloads().end()) {
-    *update_.mutable_offload_candidates() = offload->second.candidates();
-  }
+  const auto offload = plan_.offloads().find(index);
+  *update_.mutable_offload() = offload != plan_.offloads().end() ? offload->second : pb::Offload();
   return update_;
 }
 

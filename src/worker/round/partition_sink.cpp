@@ -5,10 +5,10 @@
 
 namespace pipesort::worker {
 
-PartitionSink::PartitionSink(Round& round, std::uint64_t expected_record_count, OutputProgress& progress,
-                             const std::stop_token& stop)
+PartitionSink::PartitionSink(Round& round, std::uint64_t expected_record_count,
+                             std::atomic<std::uint64_t>& output_record_count, const std::stop_token& stop)
     : round_(round),
-      progress_(progress),
+      output_record_count_(output_record_count),
       declared_writes_(round.context.disks->declare_writes(expected_record_count * round.spec.record_size())),
       stripe_record_count_(storage::choose_stripe_record_count(
           round.spec.record_size(), round.settings.request_bytes,
@@ -31,15 +31,8 @@ std::size_t PartitionSink::get_checksum_block_size() const {
   return is_aligned ? storage::kChecksumBlockSize : 0;
 }
 
-Buffer PartitionSink::acquire(const std::stop_token& stop) {
-  const Stopwatch stopwatch;
-  Buffer stripe = writer_.acquire(stop);
-  progress_.wait_seconds += stopwatch.get_seconds();
-  return stripe;
-}
-
 void PartitionSink::submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& /*stop*/) {
-  progress_.record_count += stripe.size() / round_.spec.record_size();
+  output_record_count_ += stripe.size() / round_.spec.record_size();
   declared_writes_.subtract(stripe.size());
   writer_.submit(std::move(stripe), block_crcs);
 }
@@ -53,10 +46,11 @@ void PartitionSink::follow_updates(const std::stop_token& stop) {
         [&](const RoundState& state) {
           const pb::RoundUpdate& update = state.machine.get_update();
           return update.lost_member_indexes().size() != applied.lost_member_indexes().size() ||
-                 update.offload_candidates().size() != applied.offload_candidates().size();
+                 update.offload().fraction() != applied.offload().fraction();
         },
         [&](const RoundState& state) { applied = state.machine.get_update(); });
-    writer_.add_candidates(storage::get_stripe_candidates(applied.offload_candidates(), round_.spec.members()));
+    writer_.add_candidates(storage::get_stripe_candidates(applied.offload().candidates(), round_.spec.members()),
+                           applied.offload().fraction());
     for (const std::uint32_t index : applied.lost_member_indexes())
       writer_.drop_worker(round_.get_member(index).worker());
   }

@@ -10,23 +10,16 @@
 
 namespace pipesort::worker {
 
-// Thread-safe.
-struct OutputProgress {
-  std::atomic<std::uint64_t> record_count = 0;
-  // The time for which the merge has waited for stripe buffers.
-  std::atomic<double> wait_seconds = 0;
-};
-
 // Connects the merge to the files of the member's partition.
 class PartitionSink final : public sort::OutputSink {
  public:
   // Waits for the memory of the stripes. The references must outlive the sink.
-  PartitionSink(Round& round, std::uint64_t expected_record_count, OutputProgress& progress,
+  PartitionSink(Round& round, std::uint64_t expected_record_count, std::atomic<std::uint64_t>& output_record_count,
                 const std::stop_token& stop);
 
   std::size_t get_stripe_record_count() const override { return stripe_record_count_; }
   std::size_t get_checksum_block_size() const override;
-  Buffer acquire(const std::stop_token& stop) override;
+  Buffer acquire(const std::stop_token& stop) override { return writer_.acquire(stop); }
   void submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& stop) override;
 
   pb::Partition finish(const std::stop_token& stop) { return writer_.finish(stop); }
@@ -35,7 +28,7 @@ class PartitionSink final : public sort::OutputSink {
   void follow_updates(const std::stop_token& stop);
 
   Round& round_;
-  OutputProgress& progress_;
+  std::atomic<std::uint64_t>& output_record_count_;
   io::DeclaredBytes declared_writes_;
   const std::size_t stripe_record_count_;
   storage::StripedPartitionWriter writer_;

@@ -54,8 +54,7 @@ pb::RoundResult RangeBuilder::build(const std::stop_token& stop) {
 
 void RangeBuilder::fill_progress(pb::RoundProgress& progress) const {
   progress.set_received_record_count(received_record_count_);
-  progress.set_output_record_count(output_progress_.record_count);
-  progress.set_output_wait_seconds(output_progress_.wait_seconds);
+  progress.set_output_record_count(output_record_count_);
   const std::lock_guard lock(mutex_);
   progress.MergeFrom(store_progress_);
 }
@@ -65,8 +64,11 @@ void RangeBuilder::follow_progress(const sort::RunStore& store, const std::stop_
   while (sleep_unless_stopped(kProgressInterval, stop)) {
     const std::lock_guard lock(mutex_);
     store_progress_.set_work_bytes(store.get_progress_bytes());
-    store_progress_.set_merge_input_wait_seconds(store.get_limit_wait_seconds());
-    store_progress_.set_merge_seconds(merge_stopwatch_ ? merge_stopwatch_->get_seconds() : 0);
+    if (!merge_stopwatch_) continue;
+    store_progress_.set_merge_seconds(merge_stopwatch_->get_seconds());
+    const io::DiskSet& disks = *round_.context.disks;
+    store_progress_.set_merge_disk_seconds((disks.get_busy_seconds() - merge_start_busy_seconds_) /
+                                           std::max(1.0, static_cast<double>(disks.count_usable_disks())));
   }
 }
 
@@ -144,8 +146,9 @@ pb::RoundResult RangeBuilder::merge_runs(sort::RunStore& store, const std::stop_
   {
     const std::lock_guard lock(mutex_);
     merge_stopwatch_.emplace();
+    merge_start_busy_seconds_ = round_.context.disks->get_busy_seconds();
   }
-  PartitionSink sink(round_, std::max(received_record_count_.load(), get_planned_record_count()), output_progress_,
+  PartitionSink sink(round_, std::max(received_record_count_.load(), get_planned_record_count()), output_record_count_,
                      stop);
   const sort::MergeResult merged = store.merge(sink, round_.settings.merge_extra_bytes, stop);
   round_.state.modify([](RoundState& state) { state.machine.start_sync(); });

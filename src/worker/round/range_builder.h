@@ -34,7 +34,7 @@ class RangeBuilder {
   Round& round_;
   exchange::Exchange& exchange_;
   std::atomic<std::uint64_t> received_record_count_ = 0;
-  OutputProgress output_progress_;
+  std::atomic<std::uint64_t> output_record_count_ = 0;
   // Held while a thread takes a batch, so that the machine learns the batches in the exchange's order.
   std::mutex receive_mutex_;
 
@@ -42,6 +42,7 @@ class RangeBuilder {
   std::uint64_t planned_record_capacity_ = 0;
 
   mutable std::mutex mutex_;
+  double merge_start_busy_seconds_ = 0;
   pb::RoundProgress store_progress_;
   std::optional<Stopwatch> merge_stopwatch_;
   // As last announced.

@@ -8,13 +8,13 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-// Each pair is a member's merged fraction and active seconds, after `elapsed_seconds` of the merge.
+// Each pair is a member's merged fraction and disk seconds, after `elapsed_seconds` of the merge.
 std::vector<std::uint32_t> list_lagging_indexes(double elapsed_seconds,
                                                 const std::vector<std::pair<double, double>>& members) {
   std::vector<MergeProgress> merges;
   merges.reserve(members.size());
-  for (const auto& [fraction, active_seconds] : members) {
-    merges.push_back({static_cast<std::uint32_t>(merges.size()), fraction, elapsed_seconds, active_seconds});
+  for (const auto& [fraction, disk_seconds] : members) {
+    merges.push_back({static_cast<std::uint32_t>(merges.size()), fraction, elapsed_seconds, disk_seconds});
   }
   std::vector<std::uint32_t> indexes;
   for (const LaggingMember& member : find_lagging_members(merges)) indexes.push_back(member.member_index);
@@ -31,6 +31,20 @@ TEST(OffloadTest, MemberThatTheOthersWaitForLagsAtEqualProgress) {
 
 TEST(OffloadTest, MemberThatIsBehindBecauseItWaitsForInputDoesNotLag) {
   EXPECT_THAT(list_lagging_indexes(10, {{0.1, 5}, {0.2, 10}, {0.2, 10}}), IsEmpty());
+}
+
+TEST(OffloadTest, MemberWithIdleDisksDoesNotLag) {
+  EXPECT_THAT(list_lagging_indexes(10, {{0.2, 6}, {0.2, 2}, {0.2, 2}}), IsEmpty());
+}
+
+TEST(OffloadTest, OffloadGrowsWithTheLag) {
+  const auto get_fraction = [](double median_disk_seconds) {
+    const std::vector<MergeProgress> members = {{0, 0.2, 10, 10}, {1, 0.2, 10, median_disk_seconds}};
+    return find_lagging_members(members).at(0).offload_fraction;
+  };
+  EXPECT_DOUBLE_EQ(get_fraction(7.5), 1.0 / 3);
+  EXPECT_DOUBLE_EQ(get_fraction(5.5), 2.0 / 3);
+  EXPECT_DOUBLE_EQ(get_fraction(1), 1);
 }
 
 TEST(OffloadTest, SmallOrEarlyDifferencesAreNoLag) {

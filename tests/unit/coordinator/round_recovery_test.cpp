@@ -89,13 +89,17 @@ TEST_P(RoundRecoveryTest, TruncatedRangesAreDiscardedIfTheirRestsLackMembers) {
   EXPECT_EQ(count_partitions(), kWorkerCount - 1);
 }
 
-TEST_P(RoundRecoveryTest, OnlyTheSlowMemberOffloadsAndOnlyOnce) {
+TEST_P(RoundRecoveryTest, OnlyTheSlowMemberOffloads) {
   submit_sort(/*input_replica_count=*/1);
   cluster_.get_worker(kFaultyIndex).is_merge_slow = true;
   run_until_all([](const pb::RoundProgress& progress) { return progress.phase() == pb::RoundProgress::exchange; });
   if (GetParam()) cluster_.stop_leader(/*outage_seconds=*/0);
   run_until_event("output_offloaded");
-  EXPECT_EQ(get_counter(expect_success(/*recovery_round_count=*/0), "output_offloaded"), 1);
+  const pb::JobStatus status = expect_success(/*recovery_round_count=*/0);
+  for (const pb::JobEvent& event : status.events()) {
+    EXPECT_TRUE(event.kind() != "output_offloaded" || event.message().find("worker w2 ") != std::string::npos)
+        << event.message();
+  }
   const pb::Manifest manifest = get_leader().get_manifest("output");
   EXPECT_NE(manifest.partitions(kFaultyIndex).files(0).replicas(0).worker(), cluster_.get_worker(kFaultyIndex).name);
 }

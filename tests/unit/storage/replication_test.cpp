@@ -245,6 +245,18 @@ TEST_F(ReplicationTest, StripesAvoidALostWorker) {
   EXPECT_TRUE(read_partition(*local, partition) == records);
 }
 
+TEST_F(ReplicationTest, PeersGetAtMostTheirFractionOfTheStripes) {
+  io::write_disk_emulation(local->root / "disk0/emulation.toml", {.bytes_per_second = 20e6});
+  StripedPartitionWriter writer = create_striped_writer({{local->get_target(0)}, {local->get_target(1)}});
+  writer.add_candidates({{first->get_target(0)}, {second->get_target(0)}}, /*remote_fraction=*/0.25);
+  const pb::Partition partition = write_stripes(writer, records);
+  const auto remote_count = std::ranges::count_if(partition.stripe_file_indexes(), [&](int file_index) {
+    return partition.files(file_index).replicas(0).worker() != "local";
+  });
+  EXPECT_LE(4 * remote_count, partition.stripe_file_indexes_size());
+  EXPECT_TRUE(read_partition(*local, partition) == records);
+}
+
 TEST_F(ReplicationTest, EmptyPartitionHasNoFiles) {
   EXPECT_THAT(create_striped_writer({{local->get_target(0)}}).finish({}).files(), IsEmpty());
 }

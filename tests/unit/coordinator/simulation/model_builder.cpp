@@ -124,7 +124,7 @@ pb::RoundResult ModelBuilder::write_output() {
   result.set_first_sort_key(encode_sort_key(output_.front().first));
   result.set_last_sort_key(encode_sort_key(output_.back().first));
 
-  auto candidates = member_.machine.get_update().offload_candidates();
+  auto candidates = member_.machine.get_update().offload().candidates();
   candidates.MergeFrom(member_.spec.output_candidates());
   pb::Partition& partition = *result.mutable_partition();
   partition.set_stripe_record_count(kStripeRecordCount);
@@ -166,7 +166,7 @@ void ModelBuilder::fill_progress(pb::RoundProgress& progress) const {
   progress.set_received_record_count(received_record_count_);
   progress.set_output_record_count(output_.size());
   progress.set_merge_seconds(merge_seconds_);
-  progress.set_merge_input_wait_seconds(step_wait_seconds_);
+  progress.set_merge_disk_seconds(merge_seconds_ - step_wait_seconds_);
 }
 
 }  // namespace pipesort::coordinator::simulation

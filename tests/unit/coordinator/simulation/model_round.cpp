@@ -24,7 +24,7 @@ void ModelRound::update(const pb::RoundUpdate& update) {
        previous.reread().step_count() == update.reread().step_count());
   if (!keeps_ranges || !is_prefix(previous.lost_member_indexes(), update.lost_member_indexes()) ||
       (previous.is_input_lost() && !update.is_input_lost()) ||
-      previous.offload_candidates_size() > update.offload_candidates_size()) {
+      previous.offload().fraction() > update.offload().fraction()) {
     throw InvariantViolation("an update contradicts an earlier one");
   }
   member_.machine.apply_update(update);
