@@ -289,6 +289,8 @@ components:
           description: "Generated if empty. The same ID with the same request attaches to the earlier job."
         priority: {type: integer, description: "Higher values run first."}
         deadline_seconds: {type: number}
+        retry_failed: {type: boolean, description: "Runs a failed or outdated job again, as job_id.2 and so on."}
+        submission_id: {$ref: "#/components/schemas/Id", description: "Identifies a request that is sent again."}
         sort: {$ref: "#/components/schemas/SortRequest"}
         generate: {$ref: "#/components/schemas/GenerateRequest"}
         put: {$ref: "#/components/schemas/PutRequest"}
@@ -382,6 +384,7 @@ components:
           description: "In input order, with the replicas that were synced."
         tally: {$ref: "#/components/schemas/Tally"}
         skipped: {$ref: "#/components/schemas/SkippedPaths"}
+        source_fingerprint: {$ref: "#/components/schemas/Id"}
     DatasetList:
       type: object
       additionalProperties: false
@@ -499,6 +502,7 @@ components:
         parity: {type: boolean, description: "One copy with Reed-Solomon parity. Excludes replica_count."}
         expected_bytes: {type: integer, format: int64, minimum: 0, description: "Zero if unknown."}
         source_paths: {type: array, items: {type: string}, description: "The client's paths in input order."}
+        source_fingerprint: {$ref: "#/components/schemas/Id", description: "If it differs from the commit's, a repeated job is outdated."}
         allow_empty: {type: boolean, description: "Accepts a result without records under replace."}
     ImportRequest:
       type: object
@@ -640,6 +644,7 @@ components:
         replica_count: {type: integer, minimum: 0}
         created_unix_ms: {type: integer, format: int64}
         job_id: {type: string}
+        source_fingerprints: {type: object, additionalProperties: {$ref: "#/components/schemas/Id"}}
         parity_count: {type: integer, minimum: 0}
         parity_unit_record_count: {type: integer, format: int64, minimum: 0}
     Partition:

@@ -33,7 +33,8 @@ redoing only the lost worker's share. A worker that fails may have finished some
 of which.
 
 The first version also restarted after a failure in the marker step. A review of it found that the lost worker may already
-have written `_SUCCESS`, so that its records would exist twice under valid markers. That step now fails the job instead.
+have written `_SUCCESS`, so that its records would exist twice under valid markers. Release 0.2.0 failed the job instead. [Fencing](export-fencing.md)
+has replaced both rules.
 
 ## Verify
 

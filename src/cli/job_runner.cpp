@@ -3,6 +3,7 @@
 #include "cli/progress_line.h"
 #include "cli/text_output.h"
 #include "util/error.h"
+#include "util/random_id.h"
 #include "util/units.h"
 
 namespace pipesort::cli {
@@ -34,24 +35,13 @@ pb::JobStatus call_with_job_hint(const std::string& job_id, const Call& call) {
   }
 }
 
-// Returns the first of `job_id`, `job_id`.2, `job_id`.3 and so on that has neither failed nor been cancelled.
-std::string choose_attempt_id(Context& context, const std::string& job_id) {
-  if (job_id.empty()) throw InvalidInputError("--retry-failed requires --job-id");
-  for (int attempt_number = 1;; ++attempt_number) {
-    std::string attempt_id = attempt_number == 1 ? job_id : fmt::format("{}.{}", job_id, attempt_number);
-    try {
-      if (may_succeed(context.get_api().get_job(attempt_id, context.get_stop_token()))) return attempt_id;
-    } catch (const NotFoundError&) {
-      return attempt_id;
-    }
-  }
-}
-
 }  // namespace
 
 void add_job_options(Command command, pb::JobRequest& request) {
   command.add_string("--job-id", "ID", "The same ID and arguments attach to the earlier job",
                      *request.mutable_job_id());
+  command.add_flag("--retry-failed", "If job ID has not succeeded or is outdated, run it again as ID.2 and so on",
+                   [&request] { request.set_retry_failed(true); });
   command.add_option("--priority", "N", "Higher values leave the queue first (default: 0)",
                      [&request](const std::string& value) { request.set_priority(parse_signed_integer(value)); });
   command.add_option(
@@ -63,26 +53,33 @@ std::shared_ptr<JobArguments> declare_job(Context& context, Command command) {
   auto arguments = std::make_shared<JobArguments>();
   add_job_options(command, arguments->request);
   command.add_flag("--detach", "Print the job ID and return without waiting", arguments->detach);
-  command.add_flag("--retry-failed", "If job ID has failed or was cancelled, use ID.2, then ID.3 and so on",
-                   arguments->retries_failed_job);
   command.set_action([&context, arguments] { run_job(context, *arguments); });
   return arguments;
 }
 
-void run_job(Context& context, const JobArguments& arguments) {
-  pb::JobRequest request = arguments.request;
-  if (arguments.retries_failed_job) request.set_job_id(choose_attempt_id(context, request.job_id()));
-  if (request.job_id().empty()) request.set_job_id(client::generate_job_id(request));
-  const pb::JobStatus status = call_with_job_hint(
-      request.job_id(), [&] { return context.get_api().submit_job(request, context.get_stop_token()); });
-  if (client::is_job_finished(status) && !arguments.request.job_id().empty()) {
-    // It may have ended at once, or be the stored result of an earlier submission.
-    ProgressLine(context.is_quiet()).print_notice(format_finished_job_notice(status));
+pb::JobRequest prepare_submission(pb::JobRequest request) {
+  if (request.job_id().empty()) {
+    if (request.retry_failed()) throw InvalidInputError("--retry-failed requires --job-id");
+    request.set_job_id(client::generate_job_id(request));
   }
-  if (arguments.detach && may_succeed(status)) {
-    context.print_result(status, status.job_id() + "\n");
-  } else {
-    report_job(context, follow_job(context, status));
+  request.set_submission_id(generate_random_id());
+  return request;
+}
+
+void run_job(Context& context, const JobArguments& arguments) {
+  const pb::JobRequest request = prepare_submission(arguments.request);
+  for (bool has_attached = false;; has_attached = true) {
+    const pb::JobStatus status = call_with_job_hint(
+        request.job_id(), [&] { return context.get_api().submit_job(request, context.get_stop_token()); });
+    const bool is_repeated = status.request().submission_id() != request.submission_id();
+    const bool was_finished = client::is_job_finished(status);
+    if (is_repeated && was_finished && has_attached) return report_job(context, status);
+    if (is_repeated && was_finished) ProgressLine(context.is_quiet()).print_notice(format_finished_job_notice(status));
+    if (arguments.detach && may_succeed(status)) return context.print_result(status, status.job_id() + "\n");
+    const pb::JobStatus final_status = follow_job(context, status);
+    // The input of a job that was running already may have changed since. The next submission checks that.
+    const bool needs_check = is_repeated && !was_finished && final_status.state() == pb::JobStatus::succeeded;
+    if (!needs_check) return report_job(context, final_status);
   }
 }
 

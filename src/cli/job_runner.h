@@ -11,15 +11,17 @@ namespace pipesort::cli {
 struct JobArguments {
   pb::JobRequest request;
   bool detach = false;
-  bool retries_failed_job = false;
 };
 
-// Adds --job-id, --priority and --deadline, which fill in `request`.
+// Adds --job-id, --retry-failed, --priority and --deadline, which fill in `request`.
 void add_job_options(Command command, pb::JobRequest& request);
 
-// Adds the job options, --retry-failed and --detach, and makes run_job() the action of `command`. The action keeps the
+// Adds the job options and --detach, and makes run_job() the action of `command`. The action keeps the
 // returned arguments alive.
 std::shared_ptr<JobArguments> declare_job(Context& context, Command command);
+
+// Returns `request` with a submission ID, and a random job ID if it has none. Throws InvalidInputError.
+pb::JobRequest prepare_submission(pb::JobRequest request);
 
 // Submits the job, waits for it unless it is detached, and reports its status.
 void run_job(Context& context, const JobArguments& arguments);

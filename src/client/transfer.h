@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <stop_token>
 
 #include "record/tally.h"
@@ -24,8 +25,9 @@ class Transfer {
 
   void set_total_bytes(std::uint64_t total_bytes);
 
-  // Adds whole records to the tally and the progress, and returns their own tally.
-  record::Tally add_records(Bytes records);
+  // Adds whole records to the tally and the progress, and returns their own tally. It has an ordinal_hash if
+  // `first_ordinal` is given.
+  record::Tally add_records(Bytes records, std::optional<std::uint64_t> first_ordinal = std::nullopt);
   record::Tally get_tally() const;
 
  private:

@@ -13,6 +13,7 @@
 #include "storage/peer_protocol.h"
 #include "util/buffer_pool.h"
 #include "util/logging.h"
+#include "util/random_id.h"
 #include "util/utf8.h"
 
 namespace pipesort::client {
@@ -90,6 +91,12 @@ class Uploader {
   }
 
  private:
+  struct Cursor {
+    UploadReader reader;
+    // Of the next record.
+    std::uint64_t ordinal = 0;
+  };
+
   struct UnfinishedFile {
     // In files_.
     std::size_t index = 0;
@@ -111,11 +118,12 @@ class Uploader {
     const auto upload_file = [&](std::size_t file_index, const std::stop_token& stream_stop) {
       const std::uint64_t offset = file_index * file_record_count * layout_.record_size;
       const std::size_t input_index = std::ranges::upper_bound(input_offsets, offset) - input_offsets.begin() - 1;
-      UploadReader reader(std::span<const UploadInput>(inputs_).subspan(input_index),
-                          offset - input_offsets[input_index]);
+      Cursor cursor{
+          UploadReader(std::span<const UploadInput>(inputs_).subspan(input_index), offset - input_offsets[input_index]),
+          file_index * file_record_count};
       const std::shared_ptr<BufferPool> pool = create_pool(kBuffersPerStream, stream_stop);
       std::unique_ptr<storage::FileWriter> writer = create_writer(files_[file_index]);
-      copy_records(reader, *pool, files_[file_index].record_count(), *writer, stream_stop);
+      copy_records(cursor, *pool, files_[file_index].record_count(), *writer, stream_stop);
       start_finish(file_index, std::move(writer), stream_stop);
     };
     run_streams(files_.size(), stream_count_, upload_file, stop);
@@ -123,12 +131,12 @@ class Uploader {
 
   // A stream is read in order, but earlier files are still being written while later ones are read.
   void upload_sequentially(const std::stop_token& stop) {
-    UploadReader reader(inputs_);
+    Cursor cursor{UploadReader(inputs_)};
     const std::shared_ptr<BufferPool> pool = create_pool(stream_count_ * kBuffersPerStream, stop);
     while (true) {
       const std::uint64_t record_count = preferred_record_count_;
       // A file is allocated only once it is known to have records.
-      Buffer first_block = read_block(reader, *pool, record_count, stop);
+      Buffer first_block = read_block(cursor, *pool, record_count, stop);
       if (first_block.size() == 0) break;
       pb::PutAllocationRequest request;
       request.add_record_counts(record_count);
@@ -136,10 +144,10 @@ class Uploader {
       std::unique_ptr<storage::FileWriter> writer = create_writer(files_.back());
       const std::uint64_t remaining_count = record_count - first_block.size() / layout_.record_size;
       writer->append(std::move(first_block));
-      copy_records(reader, *pool, remaining_count, *writer, stop);
+      copy_records(cursor, *pool, remaining_count, *writer, stop);
       start_finish(files_.size() - 1, std::move(writer), stop);
     }
-    validate_counts(listing_, reader.get_record_counts(), expectation_);
+    validate_counts(listing_, cursor.reader.get_record_counts(), expectation_);
   }
 
   // Starts the commit of a file, and waits for older ones if too many are unfinished.
@@ -166,22 +174,21 @@ class Uploader {
   }
 
   // Stops early at the end of the input.
-  void copy_records(UploadReader& reader, BufferPool& pool, std::uint64_t record_count, storage::FileWriter& writer,
+  void copy_records(Cursor& cursor, BufferPool& pool, std::uint64_t record_count, storage::FileWriter& writer,
                     const std::stop_token& stop) {
     while (record_count > 0) {
-      Buffer block = read_block(reader, pool, record_count, stop);
+      Buffer block = read_block(cursor, pool, record_count, stop);
       if (block.size() == 0) return;
       record_count -= block.size() / layout_.record_size;
       writer.append(std::move(block));
     }
   }
 
-  Buffer read_block(UploadReader& reader, BufferPool& pool, std::uint64_t max_record_count,
-                    const std::stop_token& stop) {
+  Buffer read_block(Cursor& cursor, BufferPool& pool, std::uint64_t max_record_count, const std::stop_token& stop) {
     Buffer block = pool.acquire(stop);
     block.resize(std::min(max_record_count, block_record_count_) * layout_.record_size);
-    block.resize(reader.read(block.get_bytes(), stop));
-    transfer_.add_records(block.get_bytes());
+    block.resize(cursor.reader.read(block.get_bytes(), stop));
+    cursor.ordinal += transfer_.add_records(block.get_bytes(), cursor.ordinal).record_count;
     return block;
   }
 
@@ -231,6 +238,30 @@ class Uploader {
   std::uint64_t unfinished_bytes_ = 0;
 };
 
+// Reads all of `inputs`.
+std::uint64_t compute_source_fingerprint(const std::vector<UploadInput>& inputs, std::size_t record_size,
+                                         const std::stop_token& stop) {
+  UploadReader reader(inputs);
+  std::vector<std::byte> block(divide_rounding_up(kMiB, record_size) * record_size);
+  record::Tally tally;
+  while (const std::size_t size = reader.read(block, stop)) {
+    tally.add_consecutive(Bytes(block).first(size), record_size, tally.record_count);
+  }
+  return tally.ordinal_hash;
+}
+
+// Returns an earlier job's success only if it has uploaded the same records.
+pb::JobStatus submit_put(ApiClient& api, pb::JobRequest request, const std::vector<UploadInput>& inputs,
+                         const std::stop_token& stop) {
+  // A stream that has been read for the comparison cannot be uploaded, so under retry_failed it counts as changed.
+  if (request.retry_failed() && !get_total_size(inputs))
+    request.mutable_put()->set_source_fingerprint(generate_random_id());
+  pb::JobStatus status = api.submit_job(request, stop);
+  if (status.state() != pb::JobStatus::succeeded) return status;
+  request.mutable_put()->set_source_fingerprint(compute_source_fingerprint(inputs, request.put().record_size(), stop));
+  return api.submit_job(request, stop);
+}
+
 // The upload's own error matters more than a failure to cancel, after which the job ends by its timeout.
 void try_cancel_job(ApiClient& api, const std::string& job_id) {
   try {
@@ -254,7 +285,7 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
   validate_file_counts(listing, expectation);
   request.mutable_put()->set_expected_bytes(get_total_size(listing.inputs).value_or(0));
   for (const std::string& path : options.paths) request.mutable_put()->add_source_paths(replace_invalid_utf8(path));
-  pb::JobStatus status = api.submit_job(request, stop);
+  pb::JobStatus status = submit_put(api, request, listing.inputs, stop);
   if (is_job_finished(status)) return status;
 
   pb::PutCommitRequest commit;
@@ -272,12 +303,21 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
       api.allocate_put_files(status.job_id(), {}, call_stop);
     };
     run_with_keep_alive(upload, kKeepAliveInterval, keep_alive, stop);
-    *commit.mutable_tally() = transfer.get_tally().to_message();
+    record::Tally tally = transfer.get_tally();
+    commit.set_source_fingerprint(std::exchange(tally.ordinal_hash, 0));
+    *commit.mutable_tally() = tally.to_message();
   } catch (const Error&) {
     try_cancel_job(api, status.job_id());
     throw;
   }
-  return api.commit_put(status.job_id(), commit, stop);
+  status = api.commit_put(status.job_id(), commit, stop);
+  if (status.request().submission_id() == request.submission_id()) return status;
+
+  // The job's first client may have committed other records.
+  request.set_job_id(api.wait_for_job(status.job_id(), {}, stop).job_id());
+  request.clear_retry_failed();
+  request.mutable_put()->set_source_fingerprint(commit.source_fingerprint());
+  return api.submit_job(request, stop);
 }
 
 }  // namespace pipesort::client

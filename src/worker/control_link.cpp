@@ -21,8 +21,9 @@ constexpr std::chrono::milliseconds kMinRetryDelay{20};
 
 }  // namespace
 
-ControlLink::ControlLink(net::Transport& transport, std::vector<std::string> coordinators, ControlHandler& handler)
-    : transport_(transport), coordinators_(std::move(coordinators)), handler_(handler) {}
+ControlLink::ControlLink(net::Transport& transport, std::vector<std::string> coordinators, LeaderStore& leaders,
+                         ControlHandler& handler)
+    : transport_(transport), coordinators_(std::move(coordinators)), leaders_(leaders), handler_(handler) {}
 
 void ControlLink::run(const std::stop_token& stop) {
   std::vector<std::string> last_reasons(coordinators_.size());
@@ -57,7 +58,8 @@ std::string ControlLink::run_connection(const std::string& address, const std::s
   is_registered_ = false;
   const std::unique_ptr<net::Channel> channel = connect(address);
   pb::WorkerMessage outgoing;
-  *outgoing.mutable_registration() = handler_.create_registration();
+  pb::Registration& registration = *outgoing.mutable_registration() = handler_.create_registration();
+  registration.mutable_leader_revisions()->insert(leaders_.get_revisions().begin(), leaders_.get_revisions().end());
   channel->send(outgoing);
   Clock::time_point last_message_time = Clock::now();
   Clock::time_point last_heartbeat_time = last_message_time;
@@ -92,11 +94,13 @@ std::optional<std::string> ControlLink::apply_message(const std::string& address
     }
     return "the registration was refused";
   }
-  if (!accept_leader(message)) {
-    return fmt::format("leader_revision={} is below {}", message.leader_revision(), leader_revision_);
+  if (!leaders_.accept_leader(message.catalog_id(), message.leader_revision())) {
+    return fmt::format("leader_revision={} is below {}", message.leader_revision(),
+                       leaders_.get_revisions().at(message.catalog_id()));
   }
+  if (message.failure_timeout_ms() > 0) failure_timeout_ = std::chrono::milliseconds(message.failure_timeout_ms());
   if (!std::exchange(is_registered_, true)) {
-    spdlog::info("coordinator_connected address={} leader_revision={}", address, leader_revision_);
+    spdlog::info("coordinator_connected address={} leader_revision={}", address, message.leader_revision());
     last_refusal_.clear();
   }
   transport_.get_delay_monitor().record_remote_delay(Seconds(message.cluster_delay_seconds()));
@@ -137,14 +141,6 @@ ControlLink::Events ControlLink::wait_for_events(Clock::time_point deadline, con
   });
   throw_if_cancelled(stop);
   return std::exchange(events_, {});
-}
-
-bool ControlLink::accept_leader(const pb::CoordinatorMessage& message) {
-  if (message.catalog_id() == catalog_id_ && message.leader_revision() < leader_revision_) return false;
-  catalog_id_ = message.catalog_id();
-  leader_revision_ = message.leader_revision();
-  if (message.failure_timeout_ms() > 0) failure_timeout_ = std::chrono::milliseconds(message.failure_timeout_ms());
-  return true;
 }
 
 Clock::duration ControlLink::get_timeout_fraction(double fraction) const {

@@ -11,6 +11,7 @@
 #include "net/rpc/channel.h"
 #include "proto/control.pb.h"
 #include "util/clock.h"
+#include "worker/leader_store.h"
 
 namespace pipesort::worker {
 
@@ -37,7 +38,8 @@ class ControlHandler {
 // messages are lost notices that.
 class ControlLink {
  public:
-  ControlLink(net::Transport& transport, std::vector<std::string> coordinators, ControlHandler& handler);
+  ControlLink(net::Transport& transport, std::vector<std::string> coordinators, LeaderStore& leaders,
+              ControlHandler& handler);
 
   // Returns when `stop` is requested.
   void run(const std::stop_token& stop);
@@ -59,16 +61,13 @@ class ControlLink {
   // Returns the reason if the connection must end.
   std::optional<std::string> apply_message(const std::string& address, const pb::CoordinatorMessage& message);
   void send_heartbeat(net::Channel& channel, bool is_periodic);
-  // Returns false for a deposed leader.
-  bool accept_leader(const pb::CoordinatorMessage& message);
   Clock::duration get_timeout_fraction(double fraction) const;
 
   net::Transport& transport_;
   const std::vector<std::string> coordinators_;
+  LeaderStore& leaders_;
   ControlHandler& handler_;
   Seconds failure_timeout_{10};
-  std::uint64_t catalog_id_ = 0;
-  std::int64_t leader_revision_ = 0;
   // The leader has answered on the current connection.
   bool is_registered_ = false;
   std::string last_refusal_;

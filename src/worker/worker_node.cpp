@@ -9,6 +9,17 @@
 #include "worker/node_usage.h"
 
 namespace pipesort::worker {
+namespace {
+
+std::vector<std::filesystem::path> list_usable_directories(const io::DiskSet& disks) {
+  std::vector<std::filesystem::path> directories;
+  for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
+    if (disks.get_disk(index).is_usable()) directories.push_back(disks.get_disk(index).get_directory());
+  }
+  return directories;
+}
+
+}  // namespace
 
 WorkerNode::WorkerNode(WorkerConfig config, TaskFactory factory, const std::stop_token& stop)
     : config_(std::move(config)),
@@ -26,7 +37,8 @@ WorkerNode::WorkerNode(WorkerConfig config, TaskFactory factory, const std::stop
       peer_client_(transport_),
       round_service_(transport_),
       hardware_(config_, disks_, *arena_, transport_, stop),
-      link_(transport_, config_.coordinators, *this),
+      leaders_([this] { return list_usable_directories(disks_); }),
+      link_(transport_, config_.coordinators, leaders_, *this),
       tasks_(
           std::move(factory), [this] { return measure_usage(disks_, transport_); },
           [this] { link_.request_heartbeat(); }) {

@@ -52,6 +52,7 @@ class WorkerNode final : private ControlHandler {
   storage::ParityService parity_service_{transport_};
   RoundService round_service_;
   HardwareStore hardware_;
+  LeaderStore leaders_;
   ControlLink link_;
   std::mutex mutex_;
   // What the next heartbeat has to report.

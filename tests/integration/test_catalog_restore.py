@@ -73,6 +73,8 @@ def test_outdated_catalog_keeps_the_files_of_a_job_that_succeeded_later(cluster,
     cluster.resume("etcd", 0)
     cluster.set_disk_fault(0, 0, "none")
     cluster.run("wait", "unfinished")
+    # The workers then know a leader revision that the copy of etcd has not reached.
+    cluster.restart("coordinator", 0)
     cluster.run("sort", "newer", "newest")
     cluster.run("verify", "newest")
     expected_files = list_data_files(cluster)

@@ -1,27 +1,10 @@
 """`export` writes plain files on the nodes."""
 
-import json
-
 import pytest
 
+from harness.exports import list_export_directories, read_export
 from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED
-from harness.records import assert_same_records, compute_checksum, make_records, sort_records
-
-
-def list_directories(cluster, node_pattern="*"):
-    return sorted(cluster.directory.glob(f"worker-{node_pattern}/disk-*/export/night"))
-
-
-def read_export(directories):
-    """Checks the markers, and returns the concatenation of the files in name order."""
-    paths = []
-    for directory in directories:
-        marker = json.loads((directory / "_SUCCESS").read_text())
-        assert sorted(path.name for path in directory.iterdir()) == ["_SUCCESS", *marker["file_names"]]
-        paths += [directory / name for name in marker["file_names"]]
-    data = b"".join(path.read_bytes() for path in sorted(paths, key=lambda path: path.name))
-    assert (len(paths), compute_checksum(data)) == (marker["file_count"], marker["checksum"])
-    return data
+from harness.records import assert_same_records, make_records, sort_records
 
 
 @pytest.mark.sanitizer
@@ -31,20 +14,20 @@ def test_file_names_sort_in_key_order(cluster, record_count):
     cluster.put_bytes("input", data)
     cluster.run("sort", "input", "output")
     cluster.run("export", "output", "night")
-    assert_same_records(read_export(list_directories(cluster)), sort_records(data))
+    assert_same_records(read_export(list_export_directories(cluster)), sort_records(data))
 
 
 def test_unsorted_dataset_keeps_its_order(cluster):
     cluster.run("generate", "data", "--records", 200_000)
     cluster.run("export", "data", "night")
-    assert_same_records(read_export(list_directories(cluster)), cluster.get_bytes("data"))
+    assert_same_records(read_export(list_export_directories(cluster)), cluster.get_bytes("data"))
 
 
 def test_existing_files_are_never_overwritten(cluster):
     cluster.run("generate", "data", "--records", 1000)
     cluster.run("export", "data", "night")
     assert "completed export" in cluster.run("export", "data", "night", expected_exit_code=EXIT_REFUSED).stderr
-    assert_same_records(read_export(list_directories(cluster)), cluster.get_bytes("data"))
+    assert_same_records(read_export(list_export_directories(cluster)), cluster.get_bytes("data"))
 
     foreign_path = cluster.list_disks(1)[0] / "export" / "day" / "part-1-2.dat"
     foreign_path.parent.mkdir()
@@ -69,14 +52,14 @@ def test_interrupted_export_has_no_marker_and_is_completed_later(start_cluster, 
     cluster.throttle(2, 0, "500kB/s")
     cluster.run("export", "data", "night", "--job-id", "job", "--detach")
     cluster.wait_for_status("job", lambda status: status["phase"] == "write" and status["progress"] > 0, "it writes")
-    assert not any((directory / "_SUCCESS").exists() for directory in list_directories(cluster))
+    assert not any((directory / "_SUCCESS").exists() for directory in list_export_directories(cluster))
     if interruption == "cancel":
         cluster.run("cancel", "job")
         cluster.throttle(2, 0, "1GB/s")
         cluster.run("export", "data", "night")
-        assert_same_records(read_export(list_directories(cluster)), data)
+        assert_same_records(read_export(list_export_directories(cluster)), data)
     else:
         cluster.kill("worker", 2)
         cluster.run("wait", "job")
-        assert not (list_directories(cluster, "2")[0] / "_SUCCESS").exists()
-        assert_same_records(read_export(list_directories(cluster, "[01]")), data)
+        assert not (list_export_directories(cluster, node_pattern="2")[0] / "_SUCCESS").exists()
+        assert_same_records(read_export(list_export_directories(cluster, node_pattern="[01]")), data)

@@ -43,7 +43,7 @@ void add_generate_command(Context& context, Command root) {
 }
 
 pb::JobStatus upload_with_progress(Context& context, client::UploadOptions options) {
-  if (options.request.job_id().empty()) options.request.set_job_id(client::generate_job_id(options.request));
+  options.request = prepare_submission(options.request);
   ProgressLine progress(context.is_quiet());
   options.on_progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
     progress.show_transfer("upload", done_bytes, total_bytes);

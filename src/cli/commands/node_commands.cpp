@@ -40,7 +40,7 @@ void add_calibrate_command(Context& context, Command root) {
   request->mutable_calibrate();
   add_job_options(command, *request);
   command.set_action([&context, request] {
-    const pb::JobStatus status = follow_job(context, context.get_api().submit_job(*request));
+    const pb::JobStatus status = follow_job(context, context.get_api().submit_job(prepare_submission(*request)));
     if (status.state() != pb::JobStatus::succeeded) return report_job(context, status);
     const pb::NodeList list = context.get_api().list_nodes();
     context.print_result(list, format_hardware_list(list));

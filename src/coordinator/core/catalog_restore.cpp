@@ -7,6 +7,7 @@ namespace pipesort::coordinator {
 catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries, std::uint64_t new_catalog_id) {
   if (!entries.empty()) read_catalog_id(entries);
   entries[kCatalogHeaderKey] = make_catalog_header(new_catalog_id).SerializeAsString();
+  entries.erase(kExportLedgerKey);
   take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix);
   take_catalog_entries<pb::SortProgress>(entries, kSortPrefix);
   for (pb::JobRecord& record : take_catalog_entries<pb::JobRecord>(entries, kJobPrefix)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/core/dataset_registry.h"
+#include "coordinator/core/export_ledger.h"
 #include "coordinator/core/job_history.h"
 #include "coordinator/core/space_ledger.h"
 #include "coordinator/core/task_dispatcher.h"
@@ -18,6 +19,7 @@ struct ClusterState {
         collector(term, membership, take_catalog_entries<pb::Tombstone>(entries, kTombstonePrefix)),
         datasets(term, membership, collector, entries),
         space(membership.get_workers()),
+        exports(term, membership, tasks, entries),
         history(term) {}
 
   TermState& term;
@@ -26,6 +28,7 @@ struct ClusterState {
   GarbageCollector collector;
   DatasetRegistry datasets;
   SpaceLedger space;
+  ExportLedger exports;
   JobHistory history;
   UtilizationTracker utilization;
 };

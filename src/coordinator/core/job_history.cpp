@@ -1,5 +1,6 @@
 #include "coordinator/core/job_history.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "util/numeric.h"
@@ -7,8 +8,21 @@
 namespace pipesort::coordinator {
 namespace {
 
-constexpr std::size_t kMaxRecordBytes = 8 * kMiB;
 constexpr std::size_t kMaxDetailBytes = 8 * kMiB;
+
+// Moves what can be large out of `status`.
+pb::JobStatus extract_detail(pb::JobStatus& status) {
+  pb::JobStatus detail;
+  detail.mutable_nodes()->Swap(status.mutable_nodes());
+  detail.mutable_utilization()->Swap(status.mutable_utilization());
+  detail.mutable_events()->Swap(status.mutable_events());
+  if (status.has_skipped()) detail.mutable_skipped()->mutable_paths()->Swap(status.mutable_skipped()->mutable_paths());
+  if (status.request().has_put()) {
+    detail.mutable_request()->mutable_put()->mutable_source_paths()->Swap(
+        status.mutable_request()->mutable_put()->mutable_source_paths());
+  }
+  return detail;
+}
 
 }  // namespace
 
@@ -18,7 +32,6 @@ bool is_terminal_state(pb::JobStatus::State state) {
 
 void JobHistory::restore_job(pb::JobRecord record, std::string detail) {
   job_ids_.push_back(record.status().job_id());
-  record_bytes_ += record.ByteSizeLong();
   detail_bytes_ += detail.size();
   entries_[job_ids_.back()] = {std::move(record), std::move(detail)};
 }
@@ -26,19 +39,16 @@ void JobHistory::restore_job(pb::JobRecord record, std::string detail) {
 void JobHistory::stage_job(pb::JobRecord record) {
   const std::string job_id = record.status().job_id();
   ++staged_count_;
-  pb::JobStatus detail;
-  detail.mutable_nodes()->Swap(record.mutable_status()->mutable_nodes());
-  detail.mutable_utilization()->Swap(record.mutable_status()->mutable_utilization());
+  const pb::JobStatus detail = extract_detail(*record.mutable_status());
   term_.catalog.put(make_catalog_key(kJobPrefix, job_id), record);
   term_.catalog.put(make_catalog_key(kJobDetailPrefix, job_id), detail);
   restore_job(std::move(record), detail.SerializeAsString());
 
-  while (job_ids_.size() > 1 &&
-         (job_ids_.size() > term_.options.max_finished_job_count || record_bytes_ > kMaxRecordBytes)) {
+  while (job_ids_.size() > std::max<std::size_t>(term_.options.max_finished_job_count, 1)) {
     const std::string& oldest_id = job_ids_.front();
     stage_detail_deletion(oldest_id);
     term_.catalog.erase(make_catalog_key(kJobPrefix, oldest_id));
-    record_bytes_ -= entries_.extract(oldest_id).mapped().record.ByteSizeLong();
+    entries_.erase(oldest_id);
     job_ids_.pop_front();
   }
   for (std::size_t index = 0; index + 1 < job_ids_.size() && detail_bytes_ > kMaxDetailBytes; ++index) {

@@ -10,7 +10,8 @@ namespace pipesort::coordinator {
 
 bool is_terminal_state(pb::JobStatus::State state);
 
-// The most recently finished jobs. Nodes and utilization are kept for fewer of them, since they grow with the cluster.
+// The most recently finished jobs. Their details (nodes, utilization, events and paths) can be large, and are kept for
+// fewer of them.
 class JobHistory {
  public:
   explicit JobHistory(TermState& term) : term_(term) {}
@@ -20,7 +21,7 @@ class JobHistory {
   // Stages `record`, and the deletion of what exceeds the limits.
   void stage_job(pb::JobRecord record);
 
-  // The record lacks nodes and utilization. Returns null for an unknown job.
+  // The record lacks the details. Returns null for an unknown job.
   const pb::JobRecord* find_record(const std::string& job_id) const;
   // Throws NotFoundError.
   pb::JobStatus get_status(const std::string& job_id) const;
@@ -41,7 +42,6 @@ class JobHistory {
   std::map<std::string, Entry> entries_;
   std::deque<std::string> job_ids_;
   std::uint64_t staged_count_ = 0;
-  std::size_t record_bytes_ = 0;
   std::size_t detail_bytes_ = 0;
 };
 

@@ -4,6 +4,16 @@
 
 namespace pipesort::coordinator {
 
+TaskDefinition define_task(TaskId task_id, const WorkerMap& workers, const std::string& worker, pb::TaskSpec spec,
+                           TaskCallback callback) {
+  const auto entry = workers.find(worker);
+  return {.task_id = task_id,
+          .worker = worker,
+          .incarnation = entry == workers.end() ? 0 : entry->second.incarnation,
+          .build_spec = [spec = std::move(spec)]() mutable -> pb::TaskSpec& { return spec; },
+          .callback = std::move(callback)};
+}
+
 std::shared_ptr<TaskDispatcher::Task> TaskDispatcher::find_task(TaskId task_id) const {
   const auto entry = tasks_.find(task_id);
   return entry == tasks_.end() ? nullptr : entry->second;
@@ -29,6 +39,11 @@ void TaskDispatcher::add_task(TaskDefinition definition) {
   } else if (is_new) {
     send_start(*task);
   }
+}
+
+TaskId TaskDispatcher::start_task(TaskId task_id, const std::string& worker, pb::TaskSpec spec, TaskCallback callback) {
+  add_task(define_task(task_id, membership_.get_workers(), worker, std::move(spec), std::move(callback)));
+  return task_id;
 }
 
 void TaskDispatcher::send_start(const Task& task) {

@@ -26,6 +26,10 @@ struct TaskDefinition {
   TaskCallback callback;
 };
 
+// Returns a task with a fixed spec, for the current incarnation of `worker`.
+TaskDefinition define_task(TaskId task_id, const WorkerMap& workers, const std::string& worker, pb::TaskSpec spec,
+                           TaskCallback callback);
+
 // Keeps the tasks of the workers equal to those that the jobs expect, across reconnects and failovers.
 class TaskDispatcher {
  public:
@@ -33,6 +37,8 @@ class TaskDispatcher {
 
   bool has_tasks(const std::string& worker) const;
   void add_task(TaskDefinition definition);
+  // Adds a task for the current incarnation of `worker`, and returns `task_id`.
+  TaskId start_task(TaskId task_id, const std::string& worker, pb::TaskSpec spec, TaskCallback callback);
   // These ignore an unknown task.
   void send_update(TaskId task_id);
   void release_task(TaskId task_id);

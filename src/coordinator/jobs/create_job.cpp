@@ -12,8 +12,6 @@ std::unique_ptr<Job> create_job(const pb::JobRequest& request, JobContext& conte
       return create_import_job(request.import(), context);
     case pb::JobRequest::kVerify:
       return create_verify_job(request.verify(), context);
-    case pb::JobRequest::kExport:
-      return create_export_job(request.export_(), context);
     case pb::JobRequest::kRepair:
       return create_repair_job(request.repair(), context);
     case pb::JobRequest::kCalibrate:

@@ -6,14 +6,13 @@
 
 namespace pipesort::coordinator {
 
-// Creates the job for any kind of request except sort. Throws InvalidInputError if the request is invalid.
+// Creates the job for any kind of request except sort and export. Throws InvalidInputError if the request is invalid.
 std::unique_ptr<Job> create_job(const pb::JobRequest& request, JobContext& context);
 
 std::unique_ptr<Job> create_generate_job(const pb::GenerateRequest& request, JobContext& context);
 std::unique_ptr<Job> create_put_job(const pb::PutRequest& request, JobContext& context);
 std::unique_ptr<Job> create_import_job(const pb::ImportRequest& request, JobContext& context);
 std::unique_ptr<Job> create_verify_job(const pb::VerifyRequest& request, JobContext& context);
-std::unique_ptr<Job> create_export_job(const pb::ExportRequest& request, JobContext& context);
 std::unique_ptr<Job> create_repair_job(const pb::RepairRequest& request, JobContext& context);
 std::unique_ptr<Job> create_calibrate_job(JobContext& context);
 

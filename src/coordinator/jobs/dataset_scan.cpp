@@ -24,7 +24,11 @@ void DatasetScan::scan_pending_segments() {
   std::erase_if(pending, [&](const pb::Segment& segment) { return results_.contains(segment.index()); });
   const WorkerMap& workers = context_.get_workers();
   TaskSpecs specs;
-  for (const auto& [worker, segments] : assign_segments(manifest_, std::move(pending), workers)) {
+  std::set<std::string> readers;
+  for (const auto& [name, worker] : workers) {
+    if (worker.is_live) readers.insert(name);
+  }
+  for (const auto& [worker, segments] : assign_segments(manifest_, std::move(pending), workers, readers)) {
     pb::DatasetTaskSpec& spec = get_or_add_spec(specs, worker, manifest_->header());
     *spec.mutable_scan()->mutable_key() = key_;
     add_segments(spec, *spec.mutable_scan()->mutable_segments(), segments, workers);

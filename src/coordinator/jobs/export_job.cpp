@@ -1,4 +1,6 @@
-#include "coordinator/jobs/create_job.h"
+#include "coordinator/jobs/export_job.h"
+
+#include "coordinator/core/imported_file_set.h"
 #include "coordinator/jobs/retry_budget.h"
 #include "coordinator/jobs/segments.h"
 #include "coordinator/jobs/worker_selection.h"
@@ -8,119 +10,177 @@ namespace pipesort::coordinator {
 namespace {
 
 constexpr std::uint32_t kMarkerFormatVersion = 1;
+constexpr int kMaxLossCount = 2;
 
-// Writes each segment as plain files on the worker that holds it. All live workers take part in the first and last
-// step, so that every export directory is free of stale files and gets a marker. After a failure before the last step,
-// it starts over.
+// Writes each segment as plain files on the worker that holds it. All live workers take part in each step, so that
+// every export directory is free of stale files and gets a marker. After a failure in any step, it starts over.
 class ExportJob final : public Job {
  public:
-  ExportJob(const pb::ExportRequest& request, JobContext& context)
+  ExportJob(const pb::ExportRequest& request, const std::string& base_job_id, JobContext& context, ExportLedger& ledger)
       : context_(context),
+        ledger_(ledger),
         dataset_(context.get_input(request.name())),
-        directory_(request.directory()),
         tasks_(context),
         retries_(context) {
-    validate_worker_path("directory", directory_);
-    marker_.set_job_id(context.get_job_id());
+    validate_worker_path("directory", request.directory());
+    task_.set_directory(request.directory());
+    task_.set_base_job_id(base_job_id);
   }
 
   void start() override {
-    assignment_ = assign_segments(dataset_, list_segments(*dataset_), context_.get_workers());
-    participants_ = list_live_workers(context_.get_workers());
-    run_step("prepare", make_specs(pb::ExportTask::prepare), [this](const TaskOutcomes&) { write_files(); });
+    select_participants();
+    assign_writers();
+    written_paths_.clear();
+    const std::vector<std::string> job_ids = ledger_.list_unsuccessful_job_ids();
+    task_.mutable_unsuccessful_job_ids()->Assign(job_ids.begin(), job_ids.end());
+    task_.clear_marker();
+    task_.mutable_marker()->set_format_version(kMarkerFormatVersion);
+    task_.mutable_marker()->set_job_id(context_.get_job_id());
+    run_step(pb::ExportTask::inspect, &ExportJob::prepare_directories);
   }
 
   void fill_status(pb::JobStatus& status) const override {
     const pb::DatasetHeader& header = dataset_->header();
     const std::uint64_t total_bytes = header.tally().record_count() * header.record_size();
-    status.set_progress(is_written_ ? 1 : get_progress(tasks_.get_processed_bytes(), total_bytes));
-    status.set_record_count(marker_.record_count());
-    status.set_checksum(marker_.checksum());
+    status.set_progress(written_paths_.empty() ? get_progress(tasks_.get_processed_bytes(), total_bytes) : 1);
+    status.set_record_count(task_.marker().record_count());
+    status.set_checksum(task_.marker().checksum());
   }
 
  private:
-  TaskSpecs make_specs(pb::ExportTask::Step step) const {
+  using Continuation = void (ExportJob::*)(const TaskOutcomes&);
+
+  // A worker that keeps crashing is treated like one that is down.
+  void select_participants() {
+    participants_ = list_live_workers(context_.get_workers());
+    const auto is_unstable = [this](const std::string& worker) { return loss_counts_[worker] >= kMaxLossCount; };
+    if (!std::ranges::all_of(participants_, is_unstable)) std::erase_if(participants_, is_unstable);
+  }
+
+  // The segments of a worker that cannot write are read over the network by the others.
+  void assign_writers() {
+    std::vector<std::string> writers = participants_;
+    std::erase_if(writers, [this](const std::string& worker) { return failed_writers_.contains(worker); });
+    if (writers.empty()) writers = participants_;
+    assignment_ =
+        assign_segments(dataset_, list_segments(*dataset_), context_.get_workers(), {writers.begin(), writers.end()});
+  }
+
+  void run_step(pb::ExportTask::Step step, Continuation on_success) {
+    context_.set_phase(pb::ExportTask::Step_Name(step));
+    task_.set_step(step);
     TaskSpecs specs;
     for (const std::string& worker : participants_) {
-      pb::ExportTask& task = *get_or_add_spec(specs, worker, dataset_->header()).mutable_export_();
-      task.set_step(step);
-      task.set_directory(directory_);
-      *task.mutable_marker() = marker_;
+      pb::DatasetTaskSpec& spec = get_or_add_spec(specs, worker, dataset_->header());
+      pb::ExportTask& task = *spec.mutable_export_() = task_;
+      if (step == pb::ExportTask::write) {
+        add_segments(spec, *task.mutable_segments(), assignment_[worker], context_.get_workers());
+      } else if (written_paths_.contains(worker)) {
+        *task.mutable_written_paths() = written_paths_.at(worker);
+      }
     }
-    return specs;
-  }
-
-  void run_step(const std::string& phase, TaskSpecs specs, TaskGroup::Callback on_success) {
-    context_.set_phase(phase);
-    tasks_.run(std::move(specs), [this, on_success = std::move(on_success)](const TaskOutcomes& outcomes) {
-      if (record_read_failures(context_, retries_, outcomes)) return start();
-      on_success(outcomes);
+    tasks_.run(std::move(specs), [this, on_success](const TaskOutcomes& outcomes) {
+      if (!record_read_failures(context_, retries_, outcomes)) return (this->*on_success)(outcomes);
+      for (const auto& [worker, outcome] : outcomes) {
+        if (!outcome.has_succeeded()) record_failure(worker, outcome.report.failure());
+      }
+      start();
     });
   }
 
-  void write_files() {
-    TaskSpecs specs = make_specs(pb::ExportTask::write);
-    for (const auto& [worker, segments] : assignment_) {
-      pb::DatasetTaskSpec& spec = specs.at(worker);
-      add_segments(spec, *spec.mutable_export_()->mutable_segments(), segments, context_.get_workers());
+  void record_failure(const std::string& worker, const pb::TaskFailure& failure) {
+    const bool is_read_failure = failure.cause() == pb::TaskFailure::bad_replica ||
+                                 static_cast<ErrorCode>(failure.error().code()) == ErrorCode::kUnavailable;
+    if (failure.is_loss()) {
+      ++loss_counts_[worker];
+    } else if (!is_read_failure) {
+      failed_writers_.insert(worker);
     }
-    run_step("write", std::move(specs), [this](const TaskOutcomes& outcomes) {
-      fill_marker(outcomes);
-      write_markers(outcomes);
-    });
   }
 
-  // Is never retried: a lost worker may have written its marker, and a new attempt would duplicate its files.
-  void write_markers(const TaskOutcomes& write_outcomes) {
-    is_written_ = true;
-    TaskSpecs specs = make_specs(pb::ExportTask::complete);
-    for (const auto& [worker, outcome] : write_outcomes) {
-      specs.at(worker).mutable_export_()->set_written_file_count(outcome.report.dataset_result().segments_size());
+  void prepare_directories(const TaskOutcomes& outcomes) {
+    refuse_imported_files(outcomes);
+    task_.mutable_marker()->set_attempt(ledger_.begin_attempt(task_));
+    run_step(pb::ExportTask::prepare, &ExportJob::write_files);
+  }
+
+  void refuse_imported_files(const TaskOutcomes& outcomes) {
+    std::vector<pb::ImportedFile> files;
+    for (const auto& [worker, outcome] : outcomes) {
+      const auto& export_files = outcome.report.dataset_result().export_files();
+      files.insert(files.end(), export_files.begin(), export_files.end());
     }
-    context_.set_phase("complete");
-    tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) {
-      const std::string failure = describe_first_failure(outcomes);
-      if (failure.empty()) return context_.succeed();
-      throw Error(ErrorCode::kFailed, "export to directory={} lacks a completion marker: {}", directory_, failure);
-    });
+    if (files.empty()) return;
+    const ImportedFileSet replaced_files(files);
+    for (const ManifestPointer& dataset : context_.pin_all_datasets()) {
+      if (const pb::Replica* replica = replaced_files.find_replica(*dataset)) {
+        throw RefusedError("the export would replace worker {} path {}, which is an imported file of dataset {}",
+                           replica->worker(), replica->imported().path(), dataset->header().name());
+      }
+    }
+  }
+
+  void write_files(const TaskOutcomes& outcomes) {
+    for (const auto& [worker, outcome] : outcomes) {
+      for (const std::string& reason : outcome.report.dataset_result().export_skip_reasons()) {
+        context_.add_event("export_root_skipped", attribute_error(worker, reason));
+      }
+    }
+    run_step(pb::ExportTask::write, &ExportJob::publish_files);
   }
 
   // Throws ProofError if the written records are not the dataset's.
-  void fill_marker(const TaskOutcomes& outcomes) {
+  void publish_files(const TaskOutcomes& outcomes) {
     record::Tally tally;
     std::uint64_t file_count = 0;
     for (const auto& [worker, outcome] : outcomes) {
-      for (const pb::SegmentResult& result : outcome.report.dataset_result().segments()) {
-        tally += record::Tally::from_message(result.tally());
-        ++file_count;
-      }
+      const pb::DatasetTaskResult& result = outcome.report.dataset_result();
+      for (const pb::SegmentResult& segment : result.segments()) tally += record::Tally::from_message(segment.tally());
+      file_count += result.segments_size();
+      written_paths_[worker] = result.export_paths();
     }
     const pb::DatasetHeader& header = dataset_->header();
     compare_tallies("the export", tally, "dataset " + header.name(), record::Tally::from_message(header.tally()),
                     header.has_checksum());
-    marker_.set_format_version(kMarkerFormatVersion);
-    marker_.set_dataset(header.name());
-    marker_.set_record_size(header.record_size());
-    marker_.set_record_count(tally.record_count);
-    marker_.set_checksum(tally.format_checksum());
-    marker_.set_file_count(file_count);
+    pb::ExportMarker& marker = *task_.mutable_marker();
+    marker.set_dataset(header.name());
+    marker.set_record_size(header.record_size());
+    marker.set_record_count(tally.record_count);
+    marker.set_checksum(tally.format_checksum());
+    marker.set_file_count(file_count);
+    run_step(pb::ExportTask::publish, &ExportJob::write_markers);
+  }
+
+  void write_markers(const TaskOutcomes& /*outcomes*/) { run_step(pb::ExportTask::complete, &ExportJob::finish); }
+
+  void finish(const TaskOutcomes& outcomes) {
+    std::set<std::string> completed_workers;
+    for (const auto& [worker, outcome] : outcomes) {
+      if (outcome.report.dataset_result().export_skip_reasons().empty()) completed_workers.insert(worker);
+    }
+    ledger_.stage_success(context_.get_job_id(), completed_workers);
+    context_.succeed();
   }
 
   JobContext& context_;
+  ExportLedger& ledger_;
   const ManifestPointer dataset_;
-  const std::string directory_;
   TaskGroup tasks_;
   RetryBudget retries_;
-  std::map<std::string, std::vector<pb::Segment>> assignment_;
+  std::map<std::string, int> loss_counts_;
+  std::set<std::string> failed_writers_;
+  // The rest describes the current attempt. This is what the tasks of all participants have in common.
+  pb::ExportTask task_;
   std::vector<std::string> participants_;
-  pb::ExportMarker marker_;
-  bool is_written_ = false;
+  std::map<std::string, std::vector<pb::Segment>> assignment_;
+  std::map<std::string, google::protobuf::RepeatedPtrField<std::string>> written_paths_;
 };
 
 }  // namespace
 
-std::unique_ptr<Job> create_export_job(const pb::ExportRequest& request, JobContext& context) {
-  return std::make_unique<ExportJob>(request, context);
+std::unique_ptr<Job> create_export_job(const pb::ExportRequest& request, const std::string& base_job_id,
+                                       JobContext& context, ExportLedger& ledger) {
+  return std::make_unique<ExportJob>(request, base_job_id, context, ledger);
 }
 
 }  // namespace pipesort::coordinator

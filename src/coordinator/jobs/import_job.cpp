@@ -2,6 +2,7 @@
 
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/import_layout.h"
+#include "coordinator/jobs/import_listing.h"
 #include "coordinator/jobs/mirror_comparison.h"
 #include "coordinator/jobs/pre_commit.h"
 #include "coordinator/jobs/worker_selection.h"
@@ -32,16 +33,7 @@ class ImportJob final : public Job {
     if (request_.replica_count() > 1) {
       make_placement(context_.get_workers()).resolve_replica_count(request_.replica_count());
     }
-    pb::DatasetHeader header;
-    header.set_record_size(request_.record_size());
-    TaskSpecs specs;
-    for (const std::string& worker : list_addressed_workers()) {
-      pb::ListTask& task = *get_or_add_spec(specs, worker, header).mutable_list();
-      task.set_glob(request_.glob());
-      task.set_header_bytes(request_.header_bytes());
-      task.set_trailer_bytes(request_.trailer_bytes());
-      task.set_record_format(request_.record_format());
-    }
+    TaskSpecs specs = plan_import_listing(request_, context_.get_workers());
     context_.set_phase("list");
     tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) { register_files(outcomes); });
   }
@@ -53,42 +45,8 @@ class ImportJob final : public Job {
   }
 
  private:
-  // A worker that is down is addressed too, because its files would otherwise be left out silently. A drained one may
-  // still have received files, so it is exempt only if a count proves the input complete. A shared file system needs
-  // none.
-  std::vector<std::string> list_addressed_workers() const {
-    const WorkerMap& workers = context_.get_workers();
-    std::vector<std::string> names(request_.workers().begin(), request_.workers().end());
-    const bool has_expected_count = request_.has_expected_file_count() || request_.has_expected_record_count();
-    if (names.empty()) {
-      for (const auto& [name, worker] : workers) {
-        const bool is_optional =
-            (worker.is_draining && has_expected_count) || request_.mode() == pb::ImportRequest::shared;
-        if (worker.is_live || !is_optional) names.push_back(name);
-      }
-    }
-    if (names.empty()) throw RefusedError("none of worker_count={} workers is up", workers.size());
-    for (const std::string& name : names) {
-      if (!workers.contains(name)) throw InvalidInputError("import addresses unknown worker {}", name);
-      if (!workers.at(name).is_live) {
-        throw Error(
-            ErrorCode::kFailed,
-            "import needs an answer from every addressed worker, but worker {0} is down; start it, or to import "
-            "without its files, {1}pass --expect-files or --expect-records",
-            name, workers.at(name).is_draining ? "" : fmt::format("run 'pipesort nodes drain {}' and ", name));
-      }
-    }
-    return names;
-  }
-
-  static void require_all_answers(const TaskOutcomes& outcomes) {
-    if (const std::string failure = describe_first_failure(outcomes); !failure.empty()) {
-      throw Error(ErrorCode::kFailed, "import needs an answer from every addressed worker: {}", failure);
-    }
-  }
-
   void register_files(const TaskOutcomes& outcomes) {
-    require_all_answers(outcomes);
+    require_import_answers(outcomes);
     ImportListings listings;
     for (const auto& [worker, outcome] : outcomes) {
       const pb::DatasetTaskResult& result = outcome.report.dataset_result();
@@ -101,12 +59,16 @@ class ImportJob final : public Job {
     validate_sources(sources, listings.size());
     manifest_ = lay_out_import(request_, sources, listings.size(), context_.get_workers(),
                                [this] { return context_.generate_id(); });
+    for (const auto& [worker, outcome] : outcomes) {
+      (*manifest_.mutable_header()->mutable_source_fingerprints())[worker] =
+          compute_listing_fingerprint(outcome.report.dataset_result());
+    }
     record_count_ = manifest_.header().tally().record_count();
     context_.add_event("files_listed", fmt::format("file_count={} record_count={}", sources.size(), record_count_));
     if (request_.mode() != pb::ImportRequest::mirrored) return start_commit();
     context_.set_phase("compare");
     tasks_.run(plan_mirror_scans(manifest_), [this](const TaskOutcomes& scans) {
-      require_all_answers(scans);
+      require_import_answers(scans);
       compare_mirrors(manifest_, scans);
       start_commit();
     });

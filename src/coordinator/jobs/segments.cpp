@@ -6,7 +6,6 @@
 #include "coordinator/jobs/file_replicas.h"
 #include "coordinator/jobs/parity_tasks.h"
 #include "coordinator/jobs/retry_budget.h"
-#include "coordinator/jobs/worker_selection.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -35,23 +34,25 @@ std::set<std::uint64_t> list_lost_files(const storage::ParityIndex& index, const
               describe_file(*unavailable_files.front()));
 }
 
-// Returns the worker that holds most of the records of `content`. Ties go to the first replica. Without any replica it
-// is the live worker that has rebuilt the fewest records so far.
-std::string choose_reader(const pb::Partition& content, const WorkerMap& workers,
-                          std::map<std::string, std::uint64_t>& rebuilt_counts) {
+// Returns the reader that holds most of the records of `content`. Ties go to the first replica. If none holds any, it
+// is the one that has the fewest records to fetch or rebuild so far.
+std::string choose_reader(const pb::Partition& content, const std::set<std::string>& readers,
+                          std::map<std::string, std::uint64_t>& remote_counts) {
   std::string reader;
   std::map<std::string, std::uint64_t> record_counts;
   for (const pb::DataFile& file : content.files()) {
-    for (const pb::Replica& replica : file.replicas()) record_counts[replica.worker()] += file.record_count();
-    if (reader.empty() && !file.replicas().empty()) reader = file.replicas(0).worker();
+    for (const pb::Replica& replica : file.replicas()) {
+      if (!readers.contains(replica.worker())) continue;
+      record_counts[replica.worker()] += file.record_count();
+      if (reader.empty()) reader = replica.worker();
+    }
   }
   for (const auto& [worker, record_count] : record_counts) {
     if (record_count > record_counts.at(reader)) reader = worker;
   }
   if (!reader.empty()) return reader;
-  reader =
-      std::ranges::min(list_live_workers(workers), {}, [&](const std::string& name) { return rebuilt_counts[name]; });
-  rebuilt_counts[reader] += storage::count_records(content);
+  reader = std::ranges::min(readers, {}, [&](const std::string& name) { return remote_counts[name]; });
+  remote_counts[reader] += storage::count_records(content);
   return reader;
 }
 
@@ -83,7 +84,8 @@ std::vector<pb::Segment> list_segments(const pb::Manifest& manifest) {
 
 std::map<std::string, std::vector<pb::Segment>> assign_segments(const ManifestPointer& manifest,
                                                                 std::vector<pb::Segment> segments,
-                                                                const WorkerMap& workers) {
+                                                                const WorkerMap& workers,
+                                                                const std::set<std::string>& readers) {
   const storage::ParityIndex index(manifest);
   const std::set<std::uint64_t> lost_file_ids = list_lost_files(index, segments, workers);
   std::vector<const pb::DataFile*> files;
@@ -95,7 +97,7 @@ std::map<std::string, std::vector<pb::Segment>> assign_segments(const ManifestPo
   const std::vector<std::vector<pb::Replica>> replica_lists = order_read_replicas(workers, files);
 
   std::map<std::string, std::vector<pb::Segment>> assignment;
-  std::map<std::string, std::uint64_t> rebuilt_counts;
+  std::map<std::string, std::uint64_t> remote_counts;
   auto replicas = replica_lists.begin();
   for (pb::Segment& segment : segments) {
     std::vector<std::uint64_t> rebuilt_file_ids;
@@ -109,7 +111,7 @@ std::map<std::string, std::vector<pb::Segment>> assign_segments(const ManifestPo
       }
     }
     if (!rebuilt_file_ids.empty()) *segment.mutable_parity_sources() = index.extract_sources(rebuilt_file_ids);
-    const std::string reader = choose_reader(segment.content(), workers, rebuilt_counts);
+    const std::string reader = choose_reader(segment.content(), readers, remote_counts);
     const auto is_remote = [&](const pb::Replica& replica) { return replica.worker() != reader; };
     for (pb::DataFile& file : *segment.mutable_content()->mutable_files()) {
       if (!std::ranges::all_of(file.replicas(), is_remote)) remove_replicas(file, is_remote);

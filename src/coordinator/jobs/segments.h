@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,12 +16,13 @@ namespace pipesort::coordinator {
 // Returns the nonempty segments of `manifest` in record order, with all their replicas.
 std::vector<pb::Segment> list_segments(const pb::Manifest& manifest);
 
-// Returns, by worker, the segments that it should read. A file that the worker holds lists only that replica, so that a
-// bad replica fails the task and gets recorded instead of being hidden by failover. A file without a usable replica
-// lists none, and is rebuilt from parity. Throws Error if that is impossible.
+// Returns the segments that each of `readers`, which must be live, should read. A file that the worker holds lists only
+// that replica, so that a bad replica fails the task and gets recorded instead of being hidden by failover. A file
+// without a usable replica lists none, and is rebuilt from parity. Throws Error if that is impossible.
 std::map<std::string, std::vector<pb::Segment>> assign_segments(const ManifestPointer& manifest,
                                                                 std::vector<pb::Segment> segments,
-                                                                const WorkerMap& workers);
+                                                                const WorkerMap& workers,
+                                                                const std::set<std::string>& readers);
 
 // Adds `segments` to `destination`, which is a field of `spec`, and the holders' addresses to `spec`.
 void add_segments(pb::DatasetTaskSpec& spec, google::protobuf::RepeatedPtrField<pb::Segment>& destination,

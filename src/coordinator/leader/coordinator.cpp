@@ -121,6 +121,7 @@ void Coordinator::handle_tick() {
   state_->queue.handle_tick();
   state_->import_monitor.handle_tick();
   state_->repair_trigger.handle_tick();
+  state_->cluster.exports.handle_tick();
   state_->leases.stage_expirations();
   state_->cluster.membership.stage_changed_records();
   state_->commit_with_deletions();
@@ -134,6 +135,10 @@ pb::JobStatus Coordinator::submit_job(const pb::JobRequest& request) {
   const std::string job_id = state_->queue.submit_job(request);
   state_->end_input();
   return get_job_status(job_id);
+}
+
+bool Coordinator::is_check_pending(const pb::JobRequest& request) const {
+  return state_->queue.is_check_pending(request);
 }
 
 pb::JobStatus Coordinator::cancel_job(const std::string& job_id) {

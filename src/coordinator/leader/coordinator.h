@@ -40,8 +40,11 @@ class Coordinator {
   // Takes how late this process's event loop runs. Returns the delay by which all workers should extend their timeouts.
   double update_cluster_delay(double local_delay_seconds);
 
-  // Queues a job, or returns the earlier job with the same ID and request.
+  // Queues a job, or returns the earlier job with the same ID and request. Throws RefusedError if that has succeeded,
+  // but its result is gone or its input has changed. While workers check that, it throws UnavailableError, and
+  // is_check_pending() holds until a notify_job_changed().
   pb::JobStatus submit_job(const pb::JobRequest& request);
+  bool is_check_pending(const pb::JobRequest& request) const;
   // Returns the terminal status, which is that of the job's own outcome if it had finished already.
   pb::JobStatus cancel_job(const std::string& job_id);
   pb::JobStatus get_job_status(const std::string& job_id) const;

@@ -1,23 +1,35 @@
 #include "coordinator/leader/job_queue.h"
 
-#include <google/protobuf/util/message_differencer.h>
-
 #include <algorithm>
 #include <cmath>
 #include <utility>
 
+#include "util/attempt_id.h"
+#include "util/fingerprint.h"
 #include "util/name.h"
 #include "util/random_id.h"
 
 namespace pipesort::coordinator {
 namespace {
 
-// Priority and deadline do not affect the result, so a retry may change them.
-bool have_same_arguments(pb::JobRequest left, const pb::JobRequest& right) {
-  left.set_priority(right.priority());
-  left.set_deadline_seconds(right.deadline_seconds());
-  return google::protobuf::util::MessageDifferencer::Equivalent(left, right) && left.kind_case() == right.kind_case();
+// Leaves out the fields that do not affect the result, which a repeated request may change.
+std::uint64_t compute_argument_fingerprint(pb::JobRequest request) {
+  request.clear_job_id();
+  request.clear_priority();
+  request.clear_deadline_seconds();
+  request.clear_retry_failed();
+  request.clear_submission_id();
+  if (request.has_put()) request.mutable_put()->clear_source_fingerprint();
+  return compute_fingerprint(request.SerializeAsString());
 }
+
+void check_arguments(const pb::JobRecord& earlier, const pb::JobRequest& request) {
+  if (earlier.argument_fingerprint() == compute_argument_fingerprint(request)) return;
+  throw RefusedError("job_id={} belongs to a {} job with other arguments", earlier.status().job_id(),
+                     earlier.status().kind());
+}
+
+std::string get_base_job_id(const pb::JobRequest& request) { return request.retry_failed() ? request.job_id() : ""; }
 
 }  // namespace
 
@@ -36,6 +48,9 @@ JobQueue::JobQueue(ClusterState& cluster, catalog::CatalogEntries& entries) : cl
 
 void JobQueue::restore_job(pb::JobRecord record, catalog::CatalogEntries& entries) {
   const std::string job_id = record.status().job_id();
+  if (record.argument_fingerprint() == 0) {
+    record.set_argument_fingerprint(compute_argument_fingerprint(record.status().request()));
+  }
   if (is_terminal_state(record.status().state())) {
     cluster_.history.restore_job(std::move(record), std::move(entries[make_catalog_key(kJobDetailPrefix, job_id)]));
     return;
@@ -53,7 +68,7 @@ void JobQueue::check_names(const pb::JobRequest& request) const {
   for (const std::string& input : names.inputs) validate_name("dataset name", input);
   if (names.has_output) validate_name("dataset name", names.output);
   for (const std::string& input : names.inputs) cluster_.datasets.get_by_name(input);
-  check_output_name(cluster_.datasets, names);
+  check_output_name(cluster_.datasets, names, get_base_job_id(request));
   if (!names.has_output || names.replaces_output) return;
   for (const auto& [job_id, job] : jobs_) {
     // The client of a put may have died. It must not keep its own retry from taking the name.
@@ -63,25 +78,71 @@ void JobQueue::check_names(const pb::JobRequest& request) const {
   }
 }
 
-const pb::JobRequest* JobQueue::find_request(const std::string& job_id) const {
-  if (const JobRunner* job = find_job(job_id)) return &job->get_request();
-  const pb::JobRecord* record = cluster_.history.find_record(job_id);
-  return record == nullptr ? nullptr : &record->status().request();
+std::map<std::uint32_t, const pb::JobRecord*> JobQueue::list_attempts(const pb::JobRequest& request) const {
+  std::map<std::uint32_t, const pb::JobRecord*> attempts;
+  const auto add_attempt = [&](const std::string& job_id) {
+    const std::optional<std::uint32_t> number = parse_attempt_number(job_id, request.job_id());
+    if (!number || (*number > 1 && !request.retry_failed())) return;
+    const JobRunner* job = find_job(job_id);
+    const pb::JobRecord* record = job != nullptr ? &job->get_record() : cluster_.history.find_record(job_id);
+    if (record != nullptr) attempts[*number] = record;
+  };
+  for (const std::string& job_id : cluster_.history.get_job_ids()) add_attempt(job_id);
+  for (const auto& entry : jobs_) add_attempt(entry.first);
+  return attempts;
+}
+
+const pb::JobRecord* JobQueue::choose_attempt(const std::map<std::uint32_t, const pb::JobRecord*>& attempts,
+                                              const pb::JobRequest& request) {
+  const pb::JobRecord* succeeded = nullptr;
+  for (const auto& [number, record] : attempts) {
+    const pb::JobStatus& status = record->status();
+    const bool is_resent = request.submission_id() != 0 && status.request().submission_id() == request.submission_id();
+    if (is_resent || !is_terminal_state(status.state())) return record;
+    if (status.state() == pb::JobStatus::succeeded) {
+      succeeded = record;
+    } else if (!request.retry_failed()) {
+      return record;
+    } else if (status.request().has_export_()) {
+      // An export that fails removes the files of the earlier one, on some workers only later.
+      succeeded = nullptr;
+    }
+  }
+  if (succeeded == nullptr) return nullptr;
+  if (!request.retry_failed() || succeeded->status().kind() != get_job_kind(request))
+    check_arguments(*succeeded, request);
+  const std::optional<std::string> reason = result_checker_.find_outdated_reason(*succeeded, request);
+  if (!reason) return succeeded;
+  const std::string message =
+      fmt::format("job {} has succeeded, but is outdated: {}", succeeded->status().job_id(), *reason);
+  if (!request.retry_failed()) throw RefusedError("{}; --retry-failed runs it again", message);
+  cluster_.term.record_event(succeeded->status().job_id(), "job_outdated", message);
+  return nullptr;
 }
 
 std::string JobQueue::submit_job(pb::JobRequest request) {
-  TermState& term = cluster_.term;
   const std::string kind = get_job_kind(request);
-  if (request.job_id().empty()) request.set_job_id(kind + "-" + format_id(term.environment.generate_id()));
-  std::string job_id = request.job_id();
-  validate_name("job_id", job_id);
+  if (request.job_id().empty()) request.set_job_id(kind + "-" + format_id(cluster_.term.environment.generate_id()));
+  validate_name("job_id", request.job_id());
   if (!std::isfinite(request.deadline_seconds()) || request.deadline_seconds() < 0) {
     throw InvalidInputError("deadline_seconds={} is negative or not finite", request.deadline_seconds());
   }
-  if (const pb::JobRequest* earlier_request = find_request(job_id)) {
-    if (have_same_arguments(*earlier_request, request)) return job_id;
-    throw RefusedError("job_id={} belongs to a {} job with other arguments", job_id, get_job_kind(*earlier_request));
+  const std::map<std::uint32_t, const pb::JobRecord*> attempts = list_attempts(request);
+  if (const pb::JobRecord* earlier = choose_attempt(attempts, request)) {
+    check_arguments(*earlier, request);
+    return earlier->status().job_id();
   }
+  const std::uint32_t last_number = attempts.empty() ? 0 : attempts.rbegin()->first;
+  if (last_number == UINT32_MAX) throw RefusedError("job_id={} has no attempt number left", request.job_id());
+  std::string job_id = make_attempt_id(request.job_id(), last_number + 1);
+  validate_name("job_id", job_id);
+  add_job(std::move(request), job_id);
+  return job_id;
+}
+
+void JobQueue::add_job(pb::JobRequest request, const std::string& job_id) {
+  TermState& term = cluster_.term;
+  const std::string kind = get_job_kind(request);
   check_names(request);
   if (is_full()) {
     throw RefusedError("the queue holds max_unfinished_job_count={} jobs", kMaxJobCount);
@@ -89,6 +150,9 @@ std::string JobQueue::submit_job(pb::JobRequest request) {
 
   pb::JobRecord record;
   record.set_sequence(++last_sequence_);
+  record.set_base_job_id(get_base_job_id(request));
+  record.set_argument_fingerprint(compute_argument_fingerprint(request));
+  request.set_job_id(job_id);
   const RequestNames names = get_request_names(request);
   if (names.has_output) record.set_output_dataset_id(term.environment.generate_id());
   for (const std::string& input : names.inputs) {
@@ -108,7 +172,6 @@ std::string JobQueue::submit_job(pb::JobRequest request) {
   term.record_event(job_id, "job_submitted", kind);
   jobs_[job_id] = std::move(job);
   needs_scheduling_ = true;
-  return job_id;
 }
 
 JobRunner* JobQueue::find_job(const std::string& job_id) const {
@@ -124,6 +187,7 @@ pb::JobStatus JobQueue::get_status(const JobRunner& job) const {
 
 void JobQueue::handle_tick() {
   for (const auto& [job_id, job] : jobs_) job->handle_tick();
+  result_checker_.handle_tick();
   needs_scheduling_ = true;
 }
 

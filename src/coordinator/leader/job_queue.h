@@ -5,6 +5,7 @@
 #include <string>
 
 #include "coordinator/leader/job_runner.h"
+#include "coordinator/leader/result_checker.h"
 
 namespace pipesort::coordinator {
 
@@ -17,8 +18,10 @@ class JobQueue {
   // Takes the jobs out of `entries`, passes the finished ones to the history, and resumes a sort that had started.
   JobQueue(ClusterState& cluster, catalog::CatalogEntries& entries);
 
-  // Commits a new job, unless one has the same ID and arguments. Returns the ID.
+  // Commits a new job, unless an earlier one with its ID answers the request. Returns the ID of either. Throws
+  // CheckPendingError while is_check_pending().
   std::string submit_job(pb::JobRequest request);
+  bool is_check_pending(const pb::JobRequest& request) const { return result_checker_.is_pending(request); }
   // Throws what submit_job() would throw for the names in `request`.
   void check_names(const pb::JobRequest& request) const;
 
@@ -36,10 +39,16 @@ class JobQueue {
 
  private:
   void restore_job(pb::JobRecord record, catalog::CatalogEntries& entries);
-  const pb::JobRequest* find_request(const std::string& job_id) const;
+  // Returns the jobs that `request` repeats, by attempt number.
+  std::map<std::uint32_t, const pb::JobRecord*> list_attempts(const pb::JobRequest& request) const;
+  // Returns null if `request` must run as a new attempt.
+  const pb::JobRecord* choose_attempt(const std::map<std::uint32_t, const pb::JobRecord*>& attempts,
+                                      const pb::JobRequest& request);
+  void add_job(pb::JobRequest request, const std::string& job_id);
   JobRunner* choose_data_job() const;
 
   ClusterState& cluster_;
+  ResultChecker result_checker_{cluster_};
   std::map<std::string, std::unique_ptr<JobRunner>> jobs_;
   std::uint64_t last_sequence_ = 0;
   bool needs_scheduling_ = true;

@@ -4,8 +4,10 @@
 #include <utility>
 
 #include "coordinator/jobs/create_job.h"
+#include "coordinator/jobs/export_job.h"
 #include "coordinator/sort/sort_job.h"
 #include "storage/manifest_layout.h"
+#include "util/attempt_id.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -16,10 +18,10 @@ constexpr double kMinExtrapolatedProgress = 0.02;
 
 }  // namespace
 
-void check_output_name(const DatasetRegistry& datasets, const RequestNames& names) {
-  if (names.has_output && !names.replaces_output && datasets.has_name(names.output)) {
-    throw RefusedError("dataset {} already exists: remove it, or use --replace", names.output);
-  }
+void check_output_name(const DatasetRegistry& datasets, const RequestNames& names, const std::string& base_job_id) {
+  if (!names.has_output || names.replaces_output || !datasets.has_name(names.output)) return;
+  if (parse_attempt_number(datasets.get_by_name(names.output)->get_header().job_id(), base_job_id)) return;
+  throw RefusedError("dataset {} already exists: remove it, or use --replace", names.output);
 }
 
 JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record)
@@ -37,6 +39,9 @@ JobRunner::~JobRunner() { cluster_.space.release_space(record_.status().job_id()
 
 std::unique_ptr<Job> JobRunner::make_job(pb::SortProgress progress) {
   if (get_request().has_sort()) return std::make_unique<SortJob>(get_request().sort(), *this, std::move(progress));
+  if (get_request().has_export_()) {
+    return create_export_job(get_request().export_(), record_.base_job_id(), *this, cluster_.exports);
+  }
   return create_job(get_request(), *this);
 }
 
@@ -71,7 +76,7 @@ void JobRunner::start(pb::SortProgress progress) {
   record_progress();
   if (!get_request().has_put()) cluster_.utilization.start_job(get_seconds() - get_elapsed_seconds(), get_seconds());
   run_guarded([&] {
-    check_output_name(cluster_.datasets, get_request_names(get_request()));
+    check_output_name(cluster_.datasets, get_request_names(get_request()), record_.base_job_id());
     job_ = make_job(std::move(progress));
     record_.mutable_status()->set_state(pb::JobStatus::running);
     try {
@@ -149,14 +154,9 @@ void JobRunner::reserve_space(const SpaceRequirement& requirement) {
 }
 
 TaskId JobRunner::start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) {
-  const auto entry = get_workers().find(worker);
   const TaskId task_id = generate_id();
   spec.set_job_id(get_job_id());
-  add_task({.task_id = task_id,
-            .worker = worker,
-            .incarnation = entry == get_workers().end() ? 0 : entry->second.incarnation,
-            .build_spec = [spec = std::move(spec)]() mutable -> pb::TaskSpec& { return spec; },
-            .callback = std::move(callback)});
+  add_task(define_task(task_id, get_workers(), worker, std::move(spec), std::move(callback)));
   return task_id;
 }
 
@@ -268,11 +268,12 @@ void JobRunner::stage_end(pb::JobStatus::State state) {
         state == pb::JobStatus::succeeded ? record_.status().kind() : record_.status().error().message());
     for (const TaskId task_id : usage_.list_task_ids()) release_task(task_id);
   });
+  cluster_.exports.stage_job_end(get_job_id());
 }
 
 void JobRunner::publish(pb::Manifest manifest) {
   const RequestNames names = get_request_names(get_request());
-  check_output_name(cluster_.datasets, names);
+  check_output_name(cluster_.datasets, names, record_.base_job_id());
   pb::DatasetHeader& header = *manifest.mutable_header();
   if (header.tally().record_count() == 0 && !names.allows_empty_output && cluster_.datasets.has_name(names.output)) {
     const std::uint64_t record_count = cluster_.datasets.get_by_name(names.output)->get_header().tally().record_count();
@@ -287,6 +288,7 @@ void JobRunner::publish(pb::Manifest manifest) {
   header.set_dataset_id(record_.output_dataset_id());
   header.set_created_unix_ms(term_.environment.get_unix_ms());
   header.set_job_id(get_job_id());
+  if (record_.has_put_commit()) (*header.mutable_source_fingerprints())[""] = record_.put_commit().source_fingerprint();
   stage_end(pb::JobStatus::succeeded);
   cluster_.datasets.stage_publication(std::move(manifest));
   term_.catalog.commit();

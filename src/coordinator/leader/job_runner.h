@@ -11,8 +11,9 @@
 
 namespace pipesort::coordinator {
 
-// Throws RefusedError if the request has an output whose name is taken, and does not replace it.
-void check_output_name(const DatasetRegistry& datasets, const RequestNames& names);
+// Throws RefusedError if the request has an output whose name is taken, and does not replace it. The output of an
+// attempt of `base_job_id` is always replaced.
+void check_output_name(const DatasetRegistry& datasets, const RequestNames& names, const std::string& base_job_id);
 
 // Takes one job from the queue to its committed terminal state, and gives it its context.
 class JobRunner final : public ResumableJobContext {

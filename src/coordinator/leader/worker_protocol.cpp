@@ -11,7 +11,21 @@ void reject_connection(ClusterState& cluster, ConnectionId connection, const std
   cluster.term.environment.close_connection(connection);
 }
 
+// If a worker knows a later leader, either this one has been deposed, and the commit fails, or etcd has been restored
+// from a snapshot. The workers then accept the lower revision under a new catalog ID.
+void check_leader_revision(TermState& term, const pb::Registration& registration) {
+  const auto entry = registration.leader_revisions().find(term.catalog_id);
+  if (entry == registration.leader_revisions().end() || entry->second <= term.leader_revision) return;
+  term.catalog_id = term.environment.generate_id();
+  term.catalog.put(kCatalogHeaderKey, make_catalog_header(term.catalog_id));
+  term.catalog.commit();
+  term.record_event("", "catalog_id_renewed",
+                    fmt::format("a worker has seen leader_revision={}, but etcd is back at leader_revision={}",
+                                entry->second, term.leader_revision));
+}
+
 void apply_registration(ClusterState& cluster, ConnectionId connection, const pb::Registration& registration) {
+  check_leader_revision(cluster.term, registration);
   const WorkerInfo* worker = nullptr;
   try {
     worker = &cluster.membership.register_worker(connection, registration);
@@ -28,6 +42,7 @@ void apply_registration(ClusterState& cluster, ConnectionId connection, const pb
   // Jobs learn of a restart before anything else can rely on the worker being live.
   cluster.tasks.deliver_losses();
   for (const pb::TaskReport& report : registration.tasks()) cluster.tasks.handle_report(*worker, report);
+  cluster.exports.handle_registration(worker->name);
 }
 
 void apply_heartbeat(ClusterState& cluster, ConnectionId connection, const WorkerInfo& worker,

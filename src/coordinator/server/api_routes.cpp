@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "coordinator/leader/result_checker.h"
 #include "coordinator/server/dataset_layout.h"
 #include "coordinator/server/status_page.h"
 #include "util/error.h"
@@ -64,8 +65,21 @@ class JobWaiter {
  public:
   explicit JobWaiter(LeaderState& state) : state_(state) {}
 
+  // Returns the job's ID. If the workers take longer to check an earlier result, the client has to repeat its request.
+  std::string submit_job(const pb::JobRequest& request) {
+    constexpr Seconds kCheckTimeout{6};
+    try {
+      return state_.call(&Coordinator::submit_job, request).job_id();
+    } catch (const CheckPendingError&) {
+      wait_until([&](const Coordinator& coordinator) { return !coordinator.is_check_pending(request); }, kCheckTimeout);
+    }
+    return state_.call(&Coordinator::submit_job, request).job_id();
+  }
+
   HttpResponse respond_with_status(const std::string& job_id, const JobQuery& query) {
-    if (query.timeout.count() > 0) wait_for_job(job_id, query.timeout);
+    if (query.timeout.count() > 0) {
+      wait_until([&](const Coordinator& coordinator) { return coordinator.is_job_finished(job_id); }, query.timeout);
+    }
     pb::JobStatus status = state_.call(&Coordinator::get_job_status, job_id);
     if (query.is_summary && (status.state() == pb::JobStatus::queued || status.state() == pb::JobStatus::running)) {
       status.clear_nodes();
@@ -76,12 +90,12 @@ class JobWaiter {
 
  private:
   // Beyond the limit a client gets a short wait, which frees its thread and keeps it from polling in a tight loop.
-  void wait_for_job(const std::string& job_id, Seconds timeout) {
+  void wait_until(const std::function<bool(const Coordinator&)>& condition, Seconds timeout) {
     constexpr Seconds kOverloadTimeout{0.2};
     const bool is_overloaded = ++waiting_client_count_ > kMaxWaitingClientCount;
     const std::unique_ptr<JobWaiter, void (*)(JobWaiter*)> decrement_on_exit(
         this, [](JobWaiter* waiter) { --waiter->waiting_client_count_; });
-    state_.wait_for_job(job_id, is_overloaded ? std::min(timeout, kOverloadTimeout) : timeout);
+    state_.wait_until(condition, is_overloaded ? std::min(timeout, kOverloadTimeout) : timeout);
   }
 
   LeaderState& state_;
@@ -96,8 +110,7 @@ std::vector<Route> create_job_routes(LeaderState& state) {
        [&state, waiter](const HttpRequest& request) {
          const JobQuery query = parse_job_query(request);
          state.check_imports(ImportCheckScope::kSuspectWorkers);
-         const pb::JobStatus status = state.call(&Coordinator::submit_job, parse_json<pb::JobRequest>(request.body));
-         return waiter->respond_with_status(status.job_id(), query);
+         return waiter->respond_with_status(waiter->submit_job(parse_json<pb::JobRequest>(request.body)), query);
        },
        {"wait_seconds", "view"}},
       {"GET", "/v1/jobs", [&](const HttpRequest&) { return respond(state, &Coordinator::list_jobs); }},

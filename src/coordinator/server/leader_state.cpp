@@ -23,17 +23,16 @@ void LeaderState::discard_coordinator(const std::exception& error) {
   throw UnavailableError("the coordinator has stepped down: {}", error.what());
 }
 
-void LeaderState::wait_for_job(const std::string& job_id, Seconds timeout) {
+void LeaderState::wait_until(const std::function<bool(const Coordinator&)>& condition, Seconds timeout) {
   std::unique_lock lock(mutex_);
-  state_changed_.wait_for(lock, timeout, [&] { return get_coordinator().is_job_finished(job_id); });
+  state_changed_.wait_for(lock, timeout, [&] { return condition(get_coordinator()); });
 }
 
 void LeaderState::check_imports(ImportCheckScope scope) {
   // A paused worker or a hung mount does not answer.
   constexpr Seconds kTimeout{2};
   const std::uint64_t request_number = call(&Coordinator::request_import_check, scope);
-  std::unique_lock lock(mutex_);
-  state_changed_.wait_for(lock, kTimeout, [&] { return get_coordinator().are_imports_checked(request_number); });
+  wait_until([&](const Coordinator& coordinator) { return coordinator.are_imports_checked(request_number); }, kTimeout);
 }
 
 Coordinator& LeaderState::get_coordinator() const {

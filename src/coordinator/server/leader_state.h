@@ -37,8 +37,9 @@ class LeaderState {
     }
   }
 
-  // Returns when the job has finished or `timeout` has passed. Throws as call() does, and NotFoundError.
-  void wait_for_job(const std::string& job_id, Seconds timeout);
+  // Returns when `condition`, which is tested after each change of a job, holds or `timeout` has passed. Throws as
+  // call() does.
+  void wait_until(const std::function<bool(const Coordinator&)>& condition, Seconds timeout);
 
   // Has workers confirm their imported files, and waits briefly for them, so that the next call sees the current health
   // of datasets. Throws as call() does.

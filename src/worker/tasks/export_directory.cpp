@@ -1,12 +1,15 @@
 #include "worker/tasks/export_directory.h"
 
-#include <fcntl.h>
 #include <fnmatch.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <optional>
 
-#include "util/error.h"
-#include "util/file_descriptor.h"
+#include "io/file.h"
+#include "util/attempt_id.h"
+#include "util/fingerprint.h"
+#include "util/hex.h"
 #include "util/json.h"
 #include "util/random_id.h"
 #include "util/small_file.h"
@@ -18,14 +21,30 @@ namespace fs = std::filesystem;
 
 constexpr const char* kIncompleteMarkerName = "_INCOMPLETE";
 constexpr const char* kCompleteMarkerName = "_SUCCESS";
-constexpr const char* kFilePattern = "part-[0-9]*-[0-9]*.dat";
-constexpr const char* kTemporaryFilePattern = ".part-*.tmp";
+constexpr std::string_view kStagingPrefix = ".attempt-";
+constexpr std::size_t kAttemptDigitCount = 16;
 
-bool has_pattern(const std::string& name, const char* pattern) { return ::fnmatch(pattern, name.c_str(), 0) == 0; }
+bool is_export_file_name(const std::string& name) { return ::fnmatch("part-[0-9]*-[0-9]*.dat", name.c_str(), 0) == 0; }
 
+// Returns nothing unless `name` is that of a staging directory.
+std::optional<std::uint64_t> parse_staging_name(std::string_view name) {
+  if (!name.starts_with(kStagingPrefix)) return std::nullopt;
+  return parse_hex_number(name.substr(kStagingPrefix.size(), kAttemptDigitCount));
+}
+
+// A missing directory has no names.
 std::vector<std::string> list_names(const fs::path& directory) {
+  std::error_code error;
   std::vector<std::string> names;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) names.push_back(entry.path().filename());
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+    names.push_back(entry.path().filename());
+  }
+  if (error == std::errc::not_a_directory) {
+    throw RefusedError("export directory {} exists, and is not a directory", directory.string());
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    throw IoError("cannot list {}: {}", directory.string(), error.message());
+  }
   std::ranges::sort(names);
   return names;
 }
@@ -37,23 +56,41 @@ void create_directories_durably(const fs::path& directory) {
   for (const fs::path& path : missing) sync_directory(path.parent_path());
 }
 
-bool is_marker_of_job(const fs::path& path, const std::string& job_id) {
-  const Json marker = Json::parse(read_small_file(path), nullptr, /*allow_exceptions=*/false);
-  return marker.is_object() && marker.value("job_id", Json()) == job_id;
+// The marker of another program has no fields.
+std::optional<pb::ExportMarker> read_marker(const fs::path& path) {
+  try {
+    return parse_json<pb::ExportMarker>(read_small_file(path), UnknownFields::kIgnore);
+  } catch (const InvalidInputError&) {
+    return pb::ExportMarker();
+  } catch (const IoError&) {
+    if (fs::exists(path)) throw;
+    return std::nullopt;
+  }
+}
+
+std::optional<pb::ImportedFile> describe_file(const fs::path& path) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) return std::nullopt;
+  pb::ImportedFile file;
+  file.set_path(path.filename());
+  file.set_inode(status.st_ino);
+  file.set_size(status.st_size);
+  file.set_mtime_ns(io::convert_status(status).mtime_ns);
+  return file;
 }
 
 }  // namespace
 
-PathList resolve_export_directories(const fs::path& directory, const PathList& roots) {
+PathList resolve_export_directories(const fs::path& directory, const PathList& roots, const PathList& usable_roots) {
   PathList directories;
-  for (const fs::path& root : roots) {
+  for (const fs::path& root : usable_roots) {
     // An absolute `directory` replaces the root.
     const fs::path path = fs::weakly_canonical(root / directory);
     if (!is_below_roots(path, roots)) {
       throw InvalidInputError("directory={} is not below an export root of the worker, such as {}", directory.string(),
                               root.string());
     }
-    if (std::ranges::find(directories, path) == directories.end()) directories.push_back(path);
+    if (is_below_roots(path, usable_roots) && std::ranges::count(directories, path) == 0) directories.push_back(path);
   }
   return directories;
 }
@@ -62,55 +99,139 @@ std::string make_export_file_name(std::uint32_t partition_index, std::uint64_t f
   return fmt::format("part-{:07}-{:015}.dat", partition_index, first_record);
 }
 
-std::string make_temporary_file_name(const std::string& file_name) {
-  return fmt::format(".{}.{}.tmp", file_name, format_id(generate_random_id()));
+ExportDirectory::ExportDirectory(fs::path path, const pb::ExportTask& task, const std::string& worker)
+    : path_(std::move(path)),
+      task_(&task),
+      staging_path_(path_ / fmt::format("{}{}-{}", kStagingPrefix, format_id(task.marker().attempt()),
+                                        format_id(compute_fingerprint(worker)))) {}
+
+bool ExportDirectory::is_claimed() const {
+  std::error_code ignored;
+  return fs::exists(staging_path_, ignored);
 }
 
-void prepare_export_directory(const fs::path& directory, const std::string& job_id) {
-  if (fs::exists(directory) && !fs::is_directory(directory)) {
-    throw RefusedError("export directory {} exists, and is not a directory", directory.string());
-  }
-  create_directories_durably(directory);
-  const std::vector<std::string> names = list_names(directory);
-  const bool is_complete = fs::exists(directory / kCompleteMarkerName);
-  if (is_complete && !is_marker_of_job(directory / kCompleteMarkerName, job_id)) {
-    throw RefusedError("export directory {} already holds a completed export", directory.string());
-  }
-  const bool is_export = is_complete || fs::exists(directory / kIncompleteMarkerName);
-  for (const std::string& name : names) {
-    if (name.starts_with('_') || name.starts_with('.') || (is_export && has_pattern(name, kFilePattern))) continue;
-    throw RefusedError("export directory {} is not empty: it holds {:?}", directory.string(), name);
-  }
-
-  const fs::path marker_path = directory / kIncompleteMarkerName;
-  if (!FileDescriptor(::open(marker_path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, kPublicFileMode))) {
-    throw IoError("cannot create {}: {}", marker_path.string(), describe_errno());
-  }
-  fs::remove(directory / kCompleteMarkerName);
-  sync_directory(directory);
-  for (const std::string& name : names) {
-    if (has_pattern(name, kFilePattern) || has_pattern(name, kTemporaryFilePattern)) fs::remove(directory / name);
-  }
+bool ExportDirectory::has_complete_marker() const {
+  std::error_code ignored;
+  return fs::exists(path_ / kCompleteMarkerName, ignored);
 }
 
-void complete_export_directories(const PathList& directories, const pb::ExportMarker& marker,
-                                 std::size_t min_file_count) {
-  std::vector<pb::ExportMarker> markers(directories.size(), marker);
-  std::size_t file_count = 0;
-  for (std::size_t index = 0; index < directories.size(); ++index) {
-    for (const std::string& name : list_names(directories[index])) {
-      if (has_pattern(name, kFilePattern)) markers[index].add_file_names(name);
+// Another worker may be replacing either marker with the other. It writes the new one first.
+bool ExportDirectory::holds_export() const {
+  return std::ranges::any_of(std::array{kIncompleteMarkerName, kCompleteMarkerName, kIncompleteMarkerName},
+                             [this](const char* name) { return fs::exists(path_ / name); });
+}
+
+pb::DatasetTaskResult ExportDirectory::inspect() const {
+  const std::vector<std::string> names = list_names(path_);
+  if (const std::optional<pb::ExportMarker> marker = read_marker(path_ / kCompleteMarkerName)) {
+    if (std::ranges::count(task_->unsuccessful_job_ids(), marker->job_id()) == 0 &&
+        !parse_attempt_number(marker->job_id(), task_->base_job_id())) {
+      throw RefusedError("export directory {} already holds a completed export", path_.string());
     }
-    file_count += markers[index].file_names_size();
   }
-  if (file_count < min_file_count) {
-    throw IoError("only file_count={} of written_file_count={} exported files remain", file_count, min_file_count);
+  const bool is_export = holds_export();
+  pb::DatasetTaskResult result;
+  for (const std::string& name : names) {
+    if (name.starts_with('_') || name.starts_with('.')) continue;
+    if (is_export && is_export_file_name(name)) {
+      if (const std::optional<pb::ImportedFile> file = describe_file(path_ / name)) *result.add_export_files() = *file;
+    } else if (fs::exists(fs::symlink_status(path_ / name))) {
+      throw RefusedError("export directory {} is not empty: it holds {:?}", path_.string(), name);
+    }
   }
-  for (std::size_t index = 0; index < directories.size(); ++index) {
-    write_file_atomically(directories[index] / kCompleteMarkerName, format_json(markers[index]) + "\n");
-    fs::remove(directories[index] / kIncompleteMarkerName);
-    sync_directory(directories[index]);
+  return result;
+}
+
+pb::DatasetTaskResult ExportDirectory::list_completed_files() const {
+  const std::optional<pb::ImportedFile> marker_file = describe_file(path_ / kCompleteMarkerName);
+  const std::optional<pb::ExportMarker> marker = read_marker(path_ / kCompleteMarkerName);
+  pb::DatasetTaskResult result;
+  if (!marker_file || !marker || marker->job_id() != task_->marker().job_id()) return result;
+  result.set_export_record_size(marker->record_size());
+  for (const std::string& name : marker->file_names()) {
+    const std::optional<pb::ImportedFile> file = describe_file(path_ / name);
+    if (file && file->mtime_ns() <= marker_file->mtime_ns()) *result.add_export_files() = *file;
   }
+  return result;
+}
+
+// A later attempt has a staging directory until it has written its marker, so the names are read first.
+void ExportDirectory::check_attempt() const {
+  const std::uint64_t attempt = task_->marker().attempt();
+  const auto is_later = [&](const std::string& name) { return parse_staging_name(name) > attempt; };
+  const auto read_attempt = [&](const char* name) {
+    return read_marker(path_ / name).value_or(pb::ExportMarker()).attempt();
+  };
+  if (std::ranges::any_of(list_names(path_), is_later) || read_attempt(kIncompleteMarkerName) > attempt ||
+      read_attempt(kCompleteMarkerName) >= attempt) {
+    throw SupersededError("export directory {} has been used since attempt={}", path_.string(), attempt);
+  }
+}
+
+// Each attempt creates its staging directory before it looks for others. So of two attempts, either the earlier one
+// sees the later and gives up, or the later one sees the earlier and removes its claim.
+void ExportDirectory::claim() const {
+  check_attempt();
+  create_directories_durably(path_);
+  fs::create_directory(staging_path_);
+  try {
+    check_attempt();
+    inspect();
+    for (const std::string& name : list_names(path_)) {
+      if (parse_staging_name(name).value_or(UINT64_MAX) < task_->marker().attempt()) remove_entry(name);
+    }
+    write_marker(kIncompleteMarkerName, task_->marker());
+    remove_entry(kCompleteMarkerName);
+    sync_directory(path_);
+  } catch (const std::exception&) {
+    release();
+    throw;
+  }
+}
+
+void ExportDirectory::remove_files() const {
+  for (const std::string& name : list_names(path_)) {
+    if (is_export_file_name(name)) remove_entry(name);
+  }
+}
+
+void ExportDirectory::publish_file(const std::string& name) const { fs::rename(staging_path_ / name, path_ / name); }
+
+void ExportDirectory::complete() const {
+  pb::ExportMarker marker = task_->marker();
+  for (const std::string& name : list_names(path_)) {
+    if (is_export_file_name(name)) marker.add_file_names(name);
+  }
+  write_marker(kCompleteMarkerName, marker);
+  remove_entry(kIncompleteMarkerName);
+  release();
+  sync_directory(path_);
+}
+
+void ExportDirectory::remove() const {
+  sync_directory(path_);
+  remove_entry(kIncompleteMarkerName);
+  release();
+  ::rmdir(path_.c_str());
+}
+
+void ExportDirectory::release() const { fs::remove_all(staging_path_); }
+
+void ExportDirectory::write_marker(const std::string& name, const pb::ExportMarker& marker) const {
+  write_file_atomically(staging_path_ / name, format_json(marker) + "\n");
+  publish_file(name);
+  sync_directory(path_);
+}
+
+void ExportDirectory::remove_entry(const std::string& name) const {
+  const fs::path removed_path = staging_path_ / ("removed-" + format_id(generate_random_id()));
+  std::error_code error;
+  fs::rename(path_ / name, removed_path, error);
+  if (error && (error != std::errc::no_such_file_or_directory || !is_claimed())) {
+    throw IoError("cannot remove {}: {}", (path_ / name).string(), error.message());
+  }
+  // A stale task may be deleting its files too. Whatever remains goes with the staging directory.
+  fs::remove_all(removed_path, error);
 }
 
 }  // namespace pipesort::worker

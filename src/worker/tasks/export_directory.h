@@ -2,31 +2,71 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "proto/dataset_tasks.pb.h"
+#include "util/error.h"
 #include "worker/tasks/root_paths.h"
 
-// The life cycle of an export directory: _INCOMPLETE exists from the first step until _SUCCESS has been written.
-// Several workers may use the same directory at once. Failed system calls are thrown as IoError or filesystem_error.
 namespace pipesort::worker {
 
-// Returns `directory` below each of `roots`, or itself if it is absolute. Throws InvalidInputError if a result
-// would lie outside the roots.
-PathList resolve_export_directories(const std::filesystem::path& directory, const PathList& roots);
+// A later attempt has used the export directory, or this one has been completed.
+using SupersededError = CodedError<ErrorCode::kCancelled, struct SupersededErrorTag>;
+
+// Returns `directory` below each of `usable_roots`, or itself if it is absolute and lies below one of them. Throws
+// InvalidInputError if a result would lie outside all `roots`.
+PathList resolve_export_directories(const std::filesystem::path& directory, const PathList& roots,
+                                    const PathList& usable_roots);
 
 // Returns the name of the file that starts at the given record. Names sort in record order.
 std::string make_export_file_name(std::uint32_t partition_index, std::uint64_t first_record);
 
-// Returns the name under which that file is written before it is complete.
-std::string make_temporary_file_name(const std::string& file_name);
+// One export directory, as one worker uses it in one attempt. Several workers may use the same directory at once.
+//
+// An attempt *claims* the directory by creating a staging directory in it. It makes every other change, deletions
+// included, by a rename into or out of that staging directory, and a later attempt first removes it. So a stale task
+// changes nothing, between whichever two system calls it was paused.
+//
+// Methods throw IoError or filesystem_error if a system call fails, which includes a lost claim.
+class ExportDirectory {
+ public:
+  // `task` must outlive the object.
+  ExportDirectory(std::filesystem::path path, const pb::ExportTask& task, const std::string& worker);
 
-// Creates the directory durably, and removes what an unfinished export or an earlier attempt of job `job_id` has left.
-// Throws RefusedError if it holds another job's completed export, or files that no export wrote.
-void prepare_export_directory(const std::filesystem::path& directory, const std::string& job_id);
+  const std::filesystem::path& get_path() const { return path_; }
+  const std::filesystem::path& get_staging_path() const { return staging_path_; }
+  bool is_claimed() const;
+  bool has_complete_marker() const;
+  // Whether it has either marker.
+  bool holds_export() const;
 
-// Writes `marker`, with the directory's file names added, as _SUCCESS in each of `directories`. Throws IoError, and
-// writes none, if together they hold fewer than `min_file_count` files.
-void complete_export_directories(const PathList& directories, const pb::ExportMarker& marker,
-                                 std::size_t min_file_count);
+  // Lists the files that the attempt would replace. Throws RefusedError if the directory holds foreign files, or a
+  // completed export that the task may not replace. Changes nothing.
+  pb::DatasetTaskResult inspect() const;
+  // Lists the unmodified files of the export that the task's job has completed. Changes nothing.
+  pb::DatasetTaskResult list_completed_files() const;
+
+  // Creates and claims the directory, and replaces _SUCCESS with _INCOMPLETE. Throws SupersededError and RefusedError.
+  void claim() const;
+  // Removes the files of earlier attempts.
+  void remove_files() const;
+  // Moves a file out of the staging directory. The caller syncs the directory.
+  void publish_file(const std::string& name) const;
+  // Replaces _INCOMPLETE with the task's marker, which gets the directory's file names, and releases the claim.
+  void complete() const;
+  // Removes _INCOMPLETE, releases the claim, and removes the directory if that leaves it empty.
+  void remove() const;
+  void release() const;
+
+ private:
+  void check_attempt() const;
+  void write_marker(const std::string& name, const pb::ExportMarker& marker) const;
+  // Ignores a missing entry.
+  void remove_entry(const std::string& name) const;
+
+  std::filesystem::path path_;
+  const pb::ExportTask* task_;
+  std::filesystem::path staging_path_;
+};
 
 }  // namespace pipesort::worker

@@ -1,5 +1,7 @@
 #include "worker/tasks/plain_file_writer.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -9,18 +11,18 @@ namespace pipesort::worker {
 
 namespace fs = std::filesystem;
 
-PlainFileWriter::PlainFileWriter(io::Disk& disk, std::shared_ptr<BufferPool> pool, fs::path temporary_path,
-                                 std::uint64_t size)
-    : disk_(disk),
-      pool_(std::move(pool)),
-      temporary_path_(std::move(temporary_path)),
-      file_(io::File::create(temporary_path_)) {
-  file_->preallocate(0, round_up(size, kIoAlignment));
+PlainFileWriter::PlainFileWriter(io::Disk& disk, std::shared_ptr<BufferPool> pool, fs::path path, std::uint64_t size)
+    : disk_(disk), pool_(std::move(pool)), path_(std::move(path)), file_(io::File::create(path_)) {
+  try {
+    file_->preallocate(0, round_up(size, kIoAlignment));
+  } catch (const IoError&) {
+    ::unlink(path_.c_str());
+    throw;
+  }
 }
 
 PlainFileWriter::~PlainFileWriter() {
-  std::error_code ignored;
-  fs::remove(temporary_path_, ignored);
+  if (!is_finished_) ::unlink(path_.c_str());
 }
 
 void PlainFileWriter::append(Bytes bytes, const std::stop_token& stop) {
@@ -51,14 +53,16 @@ void PlainFileWriter::submit_buffer(const std::stop_token& stop) {
   for (; !writes_.empty() && writes_.front().is_ready(); writes_.pop_front()) writes_.front().wait(stop);
 }
 
-void PlainFileWriter::finish(const fs::path& path, const std::stop_token& stop) {
+void PlainFileWriter::finish(const std::stop_token& stop) {
   if (buffer_) submit_buffer(stop);
   for (const io::DiskFuture& write : writes_) write.wait(stop);
   file_->truncate(submitted_bytes_);
   // Consumers in the worker's group may read the file.
-  fs::permissions(temporary_path_, fs::perms::group_read, fs::perm_options::add);
+  std::error_code error;
+  fs::permissions(path_, fs::perms::group_read, fs::perm_options::add, error);
+  if (error) throw IoError("cannot set the mode of {}: {}", path_.string(), error.message());
   disk_.sync(file_, stop);
-  fs::rename(temporary_path_, path);
+  is_finished_ = true;
 }
 
 }  // namespace pipesort::worker

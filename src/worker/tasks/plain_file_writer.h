@@ -9,13 +9,12 @@
 
 namespace pipesort::worker {
 
-// Writes a file without checksums through a disk's queue, under a temporary name that finish() replaces. Destruction
-// before that removes the file. Methods throw IoError and CancelledError. Not thread-safe.
+// Writes a file without checksums through a disk's queue. Destruction before finish() removes the file.
+// Methods throw IoError and CancelledError. Not thread-safe.
 class PlainFileWriter {
  public:
   // `pool` bounds the bytes in flight. `size` is the final size.
-  PlainFileWriter(io::Disk& disk, std::shared_ptr<BufferPool> pool, std::filesystem::path temporary_path,
-                  std::uint64_t size);
+  PlainFileWriter(io::Disk& disk, std::shared_ptr<BufferPool> pool, std::filesystem::path path, std::uint64_t size);
   PlainFileWriter(const PlainFileWriter&) = delete;
   PlainFileWriter& operator=(const PlainFileWriter&) = delete;
   ~PlainFileWriter();
@@ -23,19 +22,20 @@ class PlainFileWriter {
   // Copies `bytes`.
   void append(Bytes bytes, const std::stop_token& stop);
 
-  // Syncs the file and renames it to `path`. The caller syncs the directory.
-  void finish(const std::filesystem::path& path, const std::stop_token& stop);
+  // Syncs the file. The caller syncs the directory.
+  void finish(const std::stop_token& stop);
 
  private:
   void submit_buffer(const std::stop_token& stop);
 
   io::Disk& disk_;
   const std::shared_ptr<BufferPool> pool_;
-  const std::filesystem::path temporary_path_;
+  const std::filesystem::path path_;
   const std::shared_ptr<io::File> file_;
   // Partly filled, or empty.
   Buffer buffer_;
   std::uint64_t submitted_bytes_ = 0;
+  bool is_finished_ = false;
   std::deque<io::DiskFuture> writes_;
 };
 

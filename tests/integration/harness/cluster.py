@@ -182,6 +182,13 @@ class Cluster(ClusterDirectory):
                 targets[path] = os.readlink(path)
         return targets
 
+    def count_threads(self, role, index, name):
+        count = 0
+        for path in Path(f"/proc/{self.get_process(role, index)['pid']}/task").glob("*/comm"):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                count += path.read_text() == name + "\n"
+        return count
+
     def list_scratch_files(self, node_index):
         """Returns paths in /proc for a worker's files that have no name: runs, and replicas that are being written."""
         pattern = re.compile(r"/disk-\d+/#\d+ \(deleted\)$")

@@ -165,6 +165,47 @@ TEST_F(JobQueueTest, DeadlineOfAQueuedJobCountsTheRunningJob) {
   EXPECT_FALSE(get_leader().get_job_status("queued").deadline_at_risk());
 }
 
+TEST_F(JobQueueTest, LargeJobsDoNotEvictJobIds) {
+  const auto make_request = [](int index, char path_character) {
+    pb::JobRequest request;
+    request.set_job_id(fmt::format("put-{}", index));
+    request.mutable_put()->set_name("upload");
+    request.mutable_put()->set_record_size(kRecordSize);
+    for (int count = 0; count < 1000; ++count)
+      request.mutable_put()->add_source_paths(std::string(4000, path_character));
+    return request;
+  };
+  for (int index = 0; index < 5; ++index)
+    get_leader().cancel_job(get_leader().submit_job(make_request(index, 'a')).job_id());
+  cluster_.stop_leader(0);
+  cluster_.step();
+  EXPECT_EQ(get_leader().submit_job(make_request(0, 'a')).state(), pb::JobStatus::cancelled);
+  EXPECT_THROW(get_leader().submit_job(make_request(0, 'b')), RefusedError);
+  std::size_t catalog_bytes = 0;
+  for (const auto& [key, value] : cluster_.store.entries) catalog_bytes += value.size();
+  EXPECT_LT(catalog_bytes, 9 * kMiB);
+}
+
+TEST_F(JobQueueTest, RetryFindsTheLatestAttemptAfterTheFirstIsForgotten) {
+  pb::JobRequest request = make_sort_request("nightly", "input", "output");
+  request.set_retry_failed(true);
+  for (int count = 0; count < 6; ++count) get_leader().cancel_job(get_leader().submit_job(request).job_id());
+  ASSERT_THROW(get_leader().get_job_status("nightly"), NotFoundError);
+  EXPECT_EQ(cluster_.run_job(request).job_id(), "nightly.7");
+  EXPECT_EQ(get_leader().submit_job(request).job_id(), "nightly.7");
+}
+
+TEST_F(JobQueueTest, RequestThatIsSentAgainGetsItsOwnJob) {
+  pb::JobRequest request = make_sort_request("nightly", "input", "output");
+  request.set_retry_failed(true);
+  request.set_submission_id(1);
+  cluster_.run_job(request);
+  get_leader().remove_dataset("output");
+  EXPECT_EQ(get_leader().submit_job(request).job_id(), "nightly");
+  request.set_submission_id(2);
+  EXPECT_EQ(get_leader().submit_job(request).job_id(), "nightly.2");
+}
+
 TEST_F(JobQueueTest, CatalogStopsGrowing) {
   const auto replace_output = [this] {
     pb::JobRequest request = make_sort_request("", "input", "output");

@@ -5,6 +5,8 @@
 #include "net/network_fixture.h"
 #include "net/transport/delay_monitor.h"
 #include "net/transport/message.h"
+#include "temporary_directory.h"
+#include "util/small_file.h"
 
 namespace pipesort::worker {
 namespace {
@@ -62,8 +64,12 @@ class RecordingHandler final : public ControlHandler {
 
 class ControlLinkTest : public net::NetworkTest {
  protected:
+  // A second call stands for a restart of the worker.
   void start_link(const std::vector<std::string>& addresses) {
-    link.emplace(*transport, addresses, handler);
+    thread = {};
+    link.reset();
+    leaders.emplace([this] { return std::vector{disks[0].get_path(), disks[1].get_path()}; });
+    link.emplace(*transport, addresses, *leaders, handler);
     thread = std::jthread([this](const std::stop_token& stop) { link->run(stop); });
   }
 
@@ -73,6 +79,8 @@ class ControlLinkTest : public net::NetworkTest {
 
   const std::unique_ptr<net::Transport> transport = create_transport();
   RecordingHandler handler;
+  std::array<TemporaryDirectory, 2> disks;
+  std::optional<LeaderStore> leaders;
   std::optional<ControlLink> link;
   std::jthread thread;
 };
@@ -100,6 +108,18 @@ TEST_F(ControlLinkTest, LeavesASilentLeaderAndRejectsItAfterwards) {
   const int previous_count = old_leader.registration_count;
   new_leader->is_silent = true;
   ASSERT_TRUE(net::poll_until([&] { return old_leader.registration_count >= previous_count + 2; }));
+  EXPECT_EQ(handler.last_revision, 9);
+}
+
+TEST_F(ControlLinkTest, RejectsADeposedLeaderAfterARestartWithADamagedDisk) {
+  const FakeCoordinator old_leader(create_transport(), 5);
+  const FakeCoordinator new_leader(create_transport(), 9);
+  start_link({new_leader.get_listen_address()});
+  ASSERT_TRUE(wait_for_revision(9));
+  thread = {};
+  write_file_atomically(disks[0].get_path() / "leader.json", "{");
+  start_link({old_leader.get_listen_address()});
+  ASSERT_TRUE(net::poll_until([&] { return old_leader.registration_count >= 2; }));
   EXPECT_EQ(handler.last_revision, 9);
 }
 

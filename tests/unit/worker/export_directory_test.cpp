@@ -2,9 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+#include <latch>
+#include <thread>
+
 #include "record/sort_key.h"
 #include "temporary_directory.h"
-#include "util/error.h"
 #include "util/json.h"
 #include "util/small_file.h"
 
@@ -12,29 +15,67 @@ namespace pipesort::worker {
 namespace {
 
 namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::Key;
+using testing::Pair;
 
 class ExportDirectoryTest : public testing::Test {
  protected:
-  void write_export(const std::string& job_id, bool is_complete) const {
-    prepare_export_directory(directory_, job_id);
-    write_file_atomically(directory_ / file_name_, "records");
-    pb::ExportMarker marker;
-    marker.set_job_id(job_id);
-    if (is_complete) complete_export_directories({directory_}, marker, /*min_file_count=*/1);
+  using Step = std::function<void()>;
+
+  ExportDirectory make_attempt(std::uint64_t attempt, const std::string& job_id = "job",
+                               const std::string& base_job_id = "job") {
+    pb::ExportTask& task = tasks_.emplace_back();
+    task.set_base_job_id(base_job_id);
+    task.mutable_marker()->set_job_id(job_id);
+    task.mutable_marker()->set_attempt(attempt);
+    return {directory_, task, "worker"};
   }
 
-  std::vector<std::string> list_names() const {
-    std::vector<std::string> names;
-    for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
-      names.push_back(entry.path().filename());
+  // Returns the steps of an export of one file.
+  std::vector<Step> list_steps(const ExportDirectory& directory, const std::string& contents) const {
+    return {[=] { directory.claim(); }, [=] { directory.remove_files(); },
+            [=, this] { write_file_atomically(directory.get_staging_path() / file_name_, contents); },
+            [=, this] { directory.publish_file(file_name_); }, [=] { directory.complete(); }};
+  }
+
+  static void run_steps(std::span<const Step> steps) {
+    for (const Step& step : steps) step();
+  }
+
+  // Runs every step, also after one has failed.
+  static void run_stale_steps(std::span<const Step> steps) {
+    for (const Step& step : steps) {
+      try {
+        step();
+      } catch (const std::runtime_error&) {
+        continue;
+      }
     }
-    return names;
+  }
+
+  // Returns the contents of each entry by name.
+  std::map<std::string, std::string> read_directory() const {
+    std::map<std::string, std::string> entries;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
+      entries[entry.path().filename()] = entry.is_directory() ? "" : read_small_file(entry.path());
+    }
+    return entries;
+  }
+
+  void expect_export(std::uint64_t attempt, const std::string& contents) const {
+    const std::map<std::string, std::string> entries = read_directory();
+    ASSERT_THAT(entries, ElementsAre(Key("_SUCCESS"), Pair(file_name_, contents)));
+    const auto marker = parse_json<pb::ExportMarker>(entries.at("_SUCCESS"));
+    EXPECT_EQ(marker.attempt(), attempt);
+    EXPECT_THAT(marker.file_names(), ElementsAre(file_name_));
   }
 
   const TemporaryDirectory temporary_directory_;
   const fs::path root_ = fs::canonical(temporary_directory_.get_path());
   const fs::path directory_ = root_ / "a/b";
   const std::string file_name_ = make_export_file_name(1, 2);
+  std::deque<pb::ExportTask> tasks_;
 };
 
 TEST_F(ExportDirectoryTest, FileNamesSortInRecordOrder) {
@@ -42,41 +83,78 @@ TEST_F(ExportDirectoryTest, FileNamesSortInRecordOrder) {
   EXPECT_LT(make_export_file_name(9, record::kMaxRecordCount), make_export_file_name(10, 0));
 }
 
-TEST_F(ExportDirectoryTest, CompletedExportListsItsFilesAndIsReplacedOnlyByItsOwnJob) {
-  write_export("first", /*is_complete=*/true);
-  EXPECT_THAT(list_names(), testing::UnorderedElementsAre("_SUCCESS", file_name_));
-  EXPECT_THAT(parse_json<pb::ExportMarker>(read_small_file(directory_ / "_SUCCESS")).file_names(),
-              testing::ElementsAre(file_name_));
-  EXPECT_THROW(prepare_export_directory(directory_, "second"), RefusedError);
-  prepare_export_directory(directory_, "first");
-  EXPECT_THAT(list_names(), testing::ElementsAre("_INCOMPLETE"));
+TEST_F(ExportDirectoryTest, CompletedExportIsReplacedOnlyByARetry) {
+  run_steps(list_steps(make_attempt(1, "job.2"), "old"));
+  for (const char* base_job_id : {"", "jo", "job.", "other"}) {
+    EXPECT_THROW(make_attempt(2, "other", base_job_id).claim(), RefusedError) << base_job_id;
+  }
+  expect_export(1, "old");
+  run_steps(list_steps(make_attempt(2, "job.3"), "new"));
+  expect_export(2, "new");
 }
 
-TEST_F(ExportDirectoryTest, LeftoversOfInterruptedExportAreRemoved) {
-  write_export("first", /*is_complete=*/false);
-  write_file_atomically(directory_ / make_temporary_file_name(file_name_), "records");
-  prepare_export_directory(directory_, "second");
-  EXPECT_THAT(list_names(), testing::ElementsAre("_INCOMPLETE"));
+TEST_F(ExportDirectoryTest, AttemptThatWasPausedAtAnyStepChangesNothingLater) {
+  constexpr std::size_t kStepCount = 5;
+  for (std::size_t old_count = 0; old_count <= kStepCount; ++old_count) {
+    for (std::size_t new_count = 1; new_count <= kStepCount; ++new_count) {
+      SCOPED_TRACE(fmt::format("old_count={} new_count={}", old_count, new_count));
+      fs::remove_all(directory_);
+      const std::vector<Step> old_steps = list_steps(make_attempt(1), "old");
+      const std::vector<Step> new_steps = list_steps(make_attempt(2), "new");
+      run_steps(std::span(old_steps).first(old_count));
+      run_steps(std::span(new_steps).first(new_count));
+      const std::map<std::string, std::string> expected_entries = read_directory();
+      run_stale_steps(std::span(old_steps).subspan(old_count));
+      EXPECT_EQ(read_directory(), expected_entries);
+      run_steps(std::span(new_steps).subspan(new_count));
+      expect_export(2, "new");
+    }
+  }
 }
 
-TEST_F(ExportDirectoryTest, NoMarkerIsWrittenIfAFileHasDisappeared) {
-  write_export("first", /*is_complete=*/false);
-  EXPECT_THROW(complete_export_directories({directory_}, {}, /*min_file_count=*/2), IoError);
-  EXPECT_THAT(list_names(), testing::UnorderedElementsAre("_INCOMPLETE", file_name_));
+TEST_F(ExportDirectoryTest, LaterOfTwoConcurrentAttemptsWins) {
+  for (std::uint64_t attempt = 1; attempt < 200; attempt += 2) {
+    const std::vector<Step> old_steps = list_steps(make_attempt(attempt), "old");
+    const std::vector<Step> new_steps = list_steps(make_attempt(attempt + 1), "new");
+    std::latch start(2);
+    std::jthread stale_task([&] {
+      start.arrive_and_wait();
+      run_stale_steps(old_steps);
+    });
+    start.arrive_and_wait();
+    run_steps(new_steps);
+    stale_task.join();
+    expect_export(attempt + 1, "new");
+  }
+}
+
+TEST_F(ExportDirectoryTest, CompletedAttemptCannotBeClaimedAgain) {
+  run_steps(list_steps(make_attempt(1), "records"));
+  EXPECT_THROW(make_attempt(1).claim(), SupersededError);
+  expect_export(1, "records");
 }
 
 TEST_F(ExportDirectoryTest, FilesWithoutMarkerAreNeverRemoved) {
-  write_export("first", /*is_complete=*/true);
+  run_steps(list_steps(make_attempt(1), "records"));
   fs::remove(directory_ / "_SUCCESS");
-  EXPECT_THROW(prepare_export_directory(directory_, "first"), RefusedError);
-  EXPECT_THAT(list_names(), testing::ElementsAre(file_name_));
+  EXPECT_THROW(make_attempt(2).claim(), RefusedError);
+  EXPECT_THAT(read_directory(), ElementsAre(Pair(file_name_, "records")));
 }
 
-TEST_F(ExportDirectoryTest, DirectoryIsResolvedOnlyBelowRoots) {
+TEST_F(ExportDirectoryTest, OnlyUnmodifiedFilesUnderTheJobsMarkerCountAsCompleted) {
+  run_steps(list_steps(make_attempt(1), "records"));
+  EXPECT_EQ(make_attempt(0).list_completed_files().export_files_size(), 1);
+  EXPECT_EQ(make_attempt(0, "job.2").list_completed_files().export_files_size(), 0);
+  fs::last_write_time(directory_ / file_name_, fs::last_write_time(directory_ / "_SUCCESS") + std::chrono::seconds(1));
+  EXPECT_EQ(make_attempt(0).list_completed_files().export_files_size(), 0);
+}
+
+TEST_F(ExportDirectoryTest, DirectoryIsResolvedOnlyBelowUsableRoots) {
   const PathList roots = {root_ / "1", root_ / "2"};
-  EXPECT_EQ(resolve_export_directories("x", roots), (PathList{root_ / "1/x", root_ / "2/x"}));
-  EXPECT_EQ(resolve_export_directories(root_ / "2/x", roots), PathList{root_ / "2/x"});
-  EXPECT_THROW(resolve_export_directories(root_ / "22", roots), InvalidInputError);
+  EXPECT_EQ(resolve_export_directories("x", roots, roots), (PathList{root_ / "1/x", root_ / "2/x"}));
+  EXPECT_EQ(resolve_export_directories(root_ / "2/x", roots, roots), PathList{root_ / "2/x"});
+  EXPECT_EQ(resolve_export_directories(root_ / "2/x", roots, {roots[0]}), PathList{});
+  EXPECT_THROW(resolve_export_directories(root_ / "22", roots, roots), InvalidInputError);
 }
 
 }  // namespace

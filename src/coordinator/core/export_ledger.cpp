@@ -1,0 +1,141 @@
+#include "coordinator/core/export_ledger.h"
+
+#include <algorithm>
+
+namespace pipesort::coordinator {
+namespace {
+
+constexpr std::size_t kMaxCleanupCount = 100;
+constexpr double kMinRetrySeconds = 1;
+constexpr double kMaxRetrySeconds = 600;
+
+}  // namespace
+
+ExportLedger::ExportLedger(TermState& term, const Membership& membership, TaskDispatcher& tasks,
+                           const catalog::CatalogEntries& entries)
+    : term_(term), membership_(membership), tasks_(tasks) {
+  const auto entry = entries.find(kExportLedgerKey);
+  if (entry == entries.end()) return;
+  const auto ledger = parse_catalog_entry<pb::ExportLedgerRecord>(*entry);
+  last_attempt_ = ledger.last_attempt();
+  for (const pb::ExportCleanup& record : ledger.cleanups()) {
+    Cleanup& cleanup = cleanups_[record.task().marker().attempt()] = {record, {}};
+    cleanup.record.clear_workers();
+    for (const std::string& worker : record.workers()) cleanup.workers[worker];
+  }
+}
+
+std::vector<std::string> ExportLedger::list_unsuccessful_job_ids() const {
+  std::vector<std::string> job_ids;
+  for (const auto& [attempt, cleanup] : cleanups_) {
+    const pb::ExportTask& task = cleanup.record.task();
+    if (task.step() == pb::ExportTask::revoke) job_ids.push_back(task.marker().job_id());
+  }
+  return job_ids;
+}
+
+std::map<std::uint64_t, ExportLedger::Cleanup>::iterator ExportLedger::find_running_job(const std::string& job_id) {
+  return std::ranges::find_if(cleanups_, [&](const auto& entry) {
+    return !entry.second.record.has_job_ended() && entry.second.record.task().marker().job_id() == job_id;
+  });
+}
+
+std::uint64_t ExportLedger::begin_attempt(const pb::ExportTask& task) {
+  const std::string& job_id = task.marker().job_id();
+  if (const auto earlier = find_running_job(job_id); earlier != cleanups_.end()) cleanups_.erase(earlier);
+  if (cleanups_.size() >= kMaxCleanupCount) {
+    const auto oldest = cleanups_.extract(cleanups_.begin());
+    for (const auto& [worker, progress] : oldest.mapped().workers) tasks_.release_task(progress.task_id.value_or(0));
+  }
+  // The clock keeps the order if the catalog is restored. The next number is for the revocation of this attempt.
+  const std::uint64_t attempt = std::max<std::uint64_t>(last_attempt_ + 1, term_.environment.get_unix_ms());
+  last_attempt_ = attempt + 1;
+
+  Cleanup& cleanup = cleanups_[attempt];
+  pb::ExportTask& revocation = *cleanup.record.mutable_task() = task;
+  revocation.set_step(pb::ExportTask::revoke);
+  revocation.add_unsuccessful_job_ids(job_id);
+  revocation.mutable_marker()->set_attempt(attempt + 1);
+  for (const auto& entry : membership_.get_workers()) cleanup.workers[entry.first];
+  stage_record();
+  term_.catalog.commit();
+  return attempt;
+}
+
+void ExportLedger::stage_success(const std::string& job_id, const std::set<std::string>& completed_workers) {
+  Cleanup& cleanup = find_running_job(job_id)->second;
+  pb::ExportTask& task = *cleanup.record.mutable_task();
+  task.set_step(pb::ExportTask::remove);
+  task.mutable_marker()->set_attempt(task.marker().attempt() - 1);
+  for (const std::string& worker : completed_workers) cleanup.workers.erase(worker);
+}
+
+void ExportLedger::stage_job_end(const std::string& job_id) {
+  const auto entry = find_running_job(job_id);
+  if (entry == cleanups_.end()) return;
+  entry->second.record.set_has_job_ended(true);
+  stage_record();
+  term_.catalog.run_after_commit([this] { handle_tick(); });
+}
+
+void ExportLedger::handle_registration(const std::string& worker) {
+  for (auto& [attempt, cleanup] : cleanups_) {
+    const auto entry = cleanup.workers.find(worker);
+    if (entry == cleanup.workers.end()) continue;
+    entry->second = {.task_id = entry->second.task_id};
+    start_task(attempt, worker);
+  }
+}
+
+void ExportLedger::handle_tick() {
+  for (auto& [attempt, cleanup] : cleanups_) {
+    if (!cleanup.record.has_job_ended()) continue;
+    has_changed_ |= std::erase_if(cleanup.workers, [this](const auto& entry) {
+                      return !entry.second.task_id && !membership_.get_workers().contains(entry.first);
+                    }) > 0;
+    for (const auto& entry : cleanup.workers) start_task(attempt, entry.first);
+  }
+  if (has_changed_) stage_record();
+}
+
+void ExportLedger::start_task(std::uint64_t attempt, const std::string& worker) {
+  Cleanup& cleanup = cleanups_.at(attempt);
+  Progress& progress = cleanup.workers.at(worker);
+  if (!cleanup.record.has_job_ended() || progress.task_id || term_.get_seconds() < progress.start_seconds) return;
+  if (!membership_.get_workers().at(worker).is_live) return;
+  pb::TaskSpec spec;
+  spec.set_job_id(cleanup.record.task().marker().job_id());
+  *spec.mutable_dataset()->mutable_export_() = cleanup.record.task();
+  progress.task_id = tasks_.start_task(term_.environment.generate_id(), worker, std::move(spec),
+                                       std::bind_front(&ExportLedger::handle_report, this, attempt, worker));
+}
+
+void ExportLedger::handle_report(std::uint64_t attempt, const std::string& worker, const pb::TaskReport& report) {
+  if (report.state() == pb::TaskReport::running) return;
+  tasks_.release_task(report.task_id());
+  std::map<std::string, Progress>& workers = cleanups_.at(attempt).workers;
+  const bool may_retry_help = report.state() == pb::TaskReport::succeeded
+                                  ? !report.dataset_result().export_skip_reasons().empty()
+                                  : report.failure().cause() != pb::TaskFailure::permanent;
+  if (may_retry_help) {
+    const double delay_seconds = std::clamp(2 * workers.at(worker).delay_seconds, kMinRetrySeconds, kMaxRetrySeconds);
+    workers.at(worker) = {.start_seconds = term_.get_seconds() + delay_seconds, .delay_seconds = delay_seconds};
+  } else {
+    workers.erase(worker);
+    has_changed_ = true;
+  }
+}
+
+void ExportLedger::stage_record() {
+  std::erase_if(cleanups_, [](const auto& entry) { return entry.second.workers.empty(); });
+  pb::ExportLedgerRecord ledger;
+  ledger.set_last_attempt(last_attempt_);
+  for (const auto& [attempt, cleanup] : cleanups_) {
+    pb::ExportCleanup& record = *ledger.add_cleanups() = cleanup.record;
+    for (const auto& entry : cleanup.workers) record.add_workers(entry.first);
+  }
+  term_.catalog.put(kExportLedgerKey, ledger);
+  has_changed_ = false;
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "coordinator/core/task_dispatcher.h"
+
+namespace pipesort::coordinator {
+
+// Numbers the attempts of exports, and cleans up after them. A worker may hold files or a marker that must not stay:
+// because the job has not succeeded, or because it has succeeded while the worker or one of its roots was unreachable.
+// The ledger keeps a task for each such worker until it has run, across restarts of both.
+class ExportLedger {
+ public:
+  ExportLedger(TermState& term, const Membership& membership, TaskDispatcher& tasks,
+               const catalog::CatalogEntries& entries);
+
+  // Returns the exports that have begun an attempt, have not succeeded, and may have written a marker.
+  std::vector<std::string> list_unsuccessful_job_ids() const;
+
+  // Commits an attempt of the job in `task.marker`, and returns a number above those of all earlier attempts.
+  std::uint64_t begin_attempt(const pb::ExportTask& task);
+  // The job must succeed in the same commit. `completed_workers` have a marker below each of their roots.
+  void stage_success(const std::string& job_id, const std::set<std::string>& completed_workers);
+  // Starts the cleanup after the commit. Ignores a job without an attempt.
+  void stage_job_end(const std::string& job_id);
+
+  void handle_registration(const std::string& worker);
+  void handle_tick();
+
+ private:
+  // The cleanup of one export on one worker.
+  struct Progress {
+    std::optional<TaskId> task_id;
+    double start_seconds = 0;
+    double delay_seconds = 0;
+  };
+
+  struct Cleanup {
+    // Without workers.
+    pb::ExportCleanup record;
+    std::map<std::string, Progress> workers;
+  };
+
+  std::map<std::uint64_t, Cleanup>::iterator find_running_job(const std::string& job_id);
+  void start_task(std::uint64_t attempt, const std::string& worker);
+  void handle_report(std::uint64_t attempt, const std::string& worker, const pb::TaskReport& report);
+  void stage_record();
+
+  TermState& term_;
+  const Membership& membership_;
+  TaskDispatcher& tasks_;
+  std::uint64_t last_attempt_ = 0;
+  // By the number of the job's last attempt.
+  std::map<std::uint64_t, Cleanup> cleanups_;
+  bool has_changed_ = false;
+};
+
+}  // namespace pipesort::coordinator

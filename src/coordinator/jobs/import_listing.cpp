@@ -1,0 +1,68 @@
+#include "coordinator/jobs/import_listing.h"
+
+#include "record/sort_key.h"
+#include "util/fingerprint.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// A worker that is down is addressed too, because its files would otherwise be left out silently. A drained one may
+// still have received files, so it is exempt only if a count proves the input complete. A shared file system needs
+// none.
+std::vector<std::string> list_addressed_workers(const pb::ImportRequest& request, const WorkerMap& workers) {
+  std::vector<std::string> names(request.workers().begin(), request.workers().end());
+  const bool has_expected_count = request.has_expected_file_count() || request.has_expected_record_count();
+  if (names.empty()) {
+    for (const auto& [name, worker] : workers) {
+      const bool is_optional =
+          (worker.is_draining && has_expected_count) || request.mode() == pb::ImportRequest::shared;
+      if (worker.is_live || !is_optional) names.push_back(name);
+    }
+  }
+  if (names.empty()) throw RefusedError("none of worker_count={} workers is up", workers.size());
+  for (const std::string& name : names) {
+    if (!workers.contains(name)) throw InvalidInputError("import addresses unknown worker {}", name);
+    if (!workers.at(name).is_live) {
+      throw Error(ErrorCode::kFailed,
+                  "import needs an answer from every addressed worker, but worker {0} is down; start it, or to import "
+                  "without its files, {1}pass --expect-files or --expect-records",
+                  name, workers.at(name).is_draining ? "" : fmt::format("run 'pipesort nodes drain {}' and ", name));
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+TaskSpecs plan_import_listing(const pb::ImportRequest& request, const WorkerMap& workers) {
+  pb::DatasetHeader header;
+  header.set_record_size(request.record_size() == 0 ? record::kDefaultRecordSize : request.record_size());
+  TaskSpecs specs;
+  for (const std::string& worker : list_addressed_workers(request, workers)) {
+    pb::ListTask& task = *get_or_add_spec(specs, worker, header).mutable_list();
+    task.set_glob(request.glob());
+    task.set_header_bytes(request.header_bytes());
+    task.set_trailer_bytes(request.trailer_bytes());
+    task.set_record_format(request.record_format());
+  }
+  return specs;
+}
+
+void require_import_answers(const TaskOutcomes& outcomes) {
+  if (const std::string failure = describe_first_failure(outcomes); !failure.empty()) {
+    throw Error(ErrorCode::kFailed, "import needs an answer from every addressed worker: {}", failure);
+  }
+}
+
+std::uint64_t compute_listing_fingerprint(const pb::DatasetTaskResult& result) {
+  std::uint64_t fingerprint = 0;
+  for (const pb::ListedFile& listed : result.listed_files()) {
+    const pb::ImportedFile& file = listed.file();
+    fingerprint = compute_fingerprint(fmt::format("{:?} {} {} {} {}", listed.matched_path(), file.inode(), file.size(),
+                                                  file.mtime_ns(), file.ctime_ns()),
+                                      fingerprint);
+  }
+  return fingerprint;
+}
+
+}  // namespace pipesort::coordinator

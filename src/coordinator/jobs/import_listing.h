@@ -1,0 +1,16 @@
+#pragma once
+
+#include "coordinator/jobs/task_group.h"
+
+namespace pipesort::coordinator {
+
+// Returns a list task for each worker that the import addresses. Throws Error if one of them is down or unknown.
+TaskSpecs plan_import_listing(const pb::ImportRequest& request, const WorkerMap& workers);
+
+// Throws Error unless all tasks have succeeded.
+void require_import_answers(const TaskOutcomes& outcomes);
+
+// Returns a value that changes if a file of the list task's result is added, removed or written. It is 0 for no files.
+std::uint64_t compute_listing_fingerprint(const pb::DatasetTaskResult& result);
+
+}  // namespace pipesort::coordinator

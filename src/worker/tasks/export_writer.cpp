@@ -1,0 +1,138 @@
+#include "worker/tasks/export_writer.h"
+
+#include <algorithm>
+
+#include "io/disk_set.h"
+#include "record/tally.h"
+#include "storage/file_store.h"
+#include "storage/manifest_layout.h"
+#include "storage/parity_sources.h"
+#include "util/logging.h"
+#include "worker/tasks/plain_file_writer.h"
+
+namespace pipesort::worker {
+namespace {
+
+constexpr std::size_t kWriteBufferCount = 16;
+// A striped segment is divided among the directories only into pieces of at least this size.
+constexpr std::uint64_t kMinPieceBytes = 4 * kMiB;
+
+// Is used by the thread of its disk only.
+struct Destination {
+  const ExportDirectory* directory = nullptr;
+  std::uint32_t disk_index = 0;
+  // Empty until a write fails.
+  std::string failure;
+};
+
+// The part of a segment that becomes one file.
+struct Piece {
+  const pb::Segment* segment = nullptr;
+  std::uint64_t first_record = 0;
+  std::uint64_t record_count = 0;
+  Destination* destination = nullptr;
+};
+
+std::vector<Piece> cut_pieces(const pb::DatasetTaskSpec& spec, std::size_t destination_count) {
+  std::vector<Piece> pieces;
+  for (const pb::Segment& segment : spec.export_().segments()) {
+    const std::uint64_t record_count = storage::count_records(segment.content());
+    const std::uint64_t max_piece_count = segment.content().files_size() > 1 ? destination_count : 1;
+    const std::uint64_t piece_record_count = divide_rounding_up(
+        record_count,
+        std::clamp<std::uint64_t>(record_count * spec.record_size() / kMinPieceBytes, 1, max_piece_count));
+    for (std::uint64_t first_record = 0; first_record < record_count; first_record += piece_record_count) {
+      pieces.push_back({&segment, first_record, std::min(piece_record_count, record_count - first_record)});
+    }
+  }
+  return pieces;
+}
+
+// Gives each piece to the destination whose disk has the fewest bytes to read and write.
+DiskQueues<Piece*> assign_pieces(const pb::ExportTask& task, std::vector<Piece>& pieces,
+                                 std::vector<Destination>& destinations) {
+  std::map<std::uint32_t, std::uint64_t> record_counts;
+  for (const pb::Segment& segment : task.segments()) {
+    for (const pb::DataFile& file : segment.content().files()) {
+      if (!file.replicas().empty()) record_counts[file.replicas(0).disk_index()] += file.record_count();
+    }
+  }
+  DiskQueues<Piece*> queues;
+  for (Piece& piece : pieces) {
+    piece.destination = &*std::ranges::min_element(
+        destinations, {}, [&](const Destination& candidate) { return record_counts[candidate.disk_index]; });
+    record_counts[piece.destination->disk_index] += piece.record_count;
+    queues[piece.destination->disk_index].push_back(&piece);
+  }
+  return queues;
+}
+
+void write_piece(TaskRun& run, storage::PartitionReader::Options options, const std::shared_ptr<BufferPool>& pool,
+                 const Piece& piece, const std::stop_token& stop) {
+  const WorkerContext& context = run.get_context();
+  const ExportDirectory& directory = *piece.destination->directory;
+  const std::string name =
+      make_export_file_name(piece.segment->partition_index(), piece.segment->first_record() + piece.first_record);
+  options.parity = storage::create_parity_sources(context.storage, piece.segment->parity_sources(),
+                                                  run.get_spec().worker_addresses());
+  options.first_record = piece.first_record;
+  options.record_count = piece.record_count;
+  PlainFileWriter writer(context.disks->get_disk(piece.destination->disk_index), pool,
+                         directory.get_staging_path() / name, piece.record_count * options.record_size);
+  storage::PartitionReader reader(context.storage, options, piece.segment->content(), run.get_spec().worker_addresses(),
+                                  stop);
+  record::Tally tally;
+  while (const Buffer buffer = reader.read_next(stop)) {
+    tally.add_without_ordinals(buffer.get_bytes(), options.record_size);
+    writer.append(buffer.get_bytes(), stop);
+    run.add_processed_bytes(buffer.size());
+  }
+  writer.finish(stop);
+
+  pb::DatasetTaskResult result;
+  pb::SegmentResult& entry = *result.add_segments();
+  entry.set_index(piece.segment->index());
+  *entry.mutable_tally() = tally.to_message();
+  result.add_export_paths(directory.get_path() / name);
+  run.add_result(result);
+}
+
+// Clears the destination of each piece that has been written.
+void write_pieces(TaskRun& run, const DiskQueues<Piece*>& queues, const std::stop_token& stop) {
+  process_disk_queues(queues, stop, [&](const std::vector<Piece*>& pieces, const std::stop_token& queue_stop) {
+    const storage::PartitionReader::Options options = run.get_reader_options(2 * queues.size());
+    const auto pool = std::make_shared<BufferPool>(
+        run.get_context().storage.arena, options.memory_bytes / kWriteBufferCount, kWriteBufferCount, queue_stop);
+    for (Piece* piece : pieces) {
+      if (!piece->destination->failure.empty()) continue;
+      try {
+        write_piece(run, options, pool, *piece, queue_stop);
+        piece->destination = nullptr;
+      } catch (const IoError& error) {
+        piece->destination->failure = error.what();
+        spdlog::warn("export_write_failed error={}", quote_log_value(error.what()));
+      }
+    }
+  });
+}
+
+}  // namespace
+
+void write_export_files(TaskRun& run, const std::vector<ExportDirectory>& directories, const std::stop_token& stop) {
+  std::vector<Destination> destinations;
+  destinations.reserve(directories.size());
+  for (const ExportDirectory& directory : directories) {
+    destinations.push_back({&directory, run.get_context().storage.store->find_disk_index(directory.get_path())});
+  }
+  std::vector<Piece> pieces = cut_pieces(run.get_spec(), std::max<std::size_t>(destinations.size(), 1));
+  std::string last_failure = "each is missing or read-only, or lies on a failed disk";
+  while (!pieces.empty()) {
+    if (destinations.empty()) throw IoError("none of the export_roots can be written: {}", last_failure);
+    write_pieces(run, assign_pieces(run.get_spec().export_(), pieces, destinations), stop);
+    std::erase_if(pieces, [](const Piece& piece) { return piece.destination == nullptr; });
+    if (!pieces.empty()) last_failure = pieces.front().destination->failure;
+    std::erase_if(destinations, [](const Destination& destination) { return !destination.failure.empty(); });
+  }
+}
+
+}  // namespace pipesort::worker
