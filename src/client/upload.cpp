@@ -12,6 +12,7 @@
 #include "storage/input_selection.h"
 #include "storage/peer_protocol.h"
 #include "util/buffer_pool.h"
+#include "util/crc32.h"
 #include "util/logging.h"
 #include "util/random_id.h"
 #include "util/utf8.h"
@@ -262,6 +263,21 @@ pb::JobStatus submit_put(ApiClient& api, pb::JobRequest request, const std::vect
   return api.submit_job(request, stop);
 }
 
+// The paths identify a repeated request, whose size is limited. A checksum stands for those that do not fit.
+void add_source_paths(const std::vector<std::string>& paths, pb::PutRequest& request) {
+  // JSON expands a byte to at most 6, and a path to at most 3 more.
+  constexpr std::size_t kMaxTotalSize = 32 * kKiB;
+  std::size_t total_size = 0;
+  std::uint32_t crc = 0;
+  for (const std::string& path : paths) {
+    total_size += path.size() + 1;
+    if (total_size <= kMaxTotalSize) request.add_source_paths(replace_invalid_utf8(path));
+    crc = compute_crc32(std::as_bytes(std::span(path.c_str(), path.size() + 1)), crc);
+  }
+  if (total_size > kMaxTotalSize)
+    request.add_source_paths(fmt::format("path_count={} crc32={:08x}", paths.size(), crc));
+}
+
 // The upload's own error matters more than a failure to cancel, after which the job ends by its timeout.
 void try_cancel_job(ApiClient& api, const std::string& job_id) {
   try {
@@ -284,7 +300,7 @@ pb::JobStatus upload_dataset(ApiClient& api, net::Transport& transport, const Up
   const UploadListing listing = list_upload_inputs(options.paths, layout);
   validate_file_counts(listing, expectation);
   request.mutable_put()->set_expected_bytes(get_total_size(listing.inputs).value_or(0));
-  for (const std::string& path : options.paths) request.mutable_put()->add_source_paths(replace_invalid_utf8(path));
+  add_source_paths(options.paths, *request.mutable_put());
   pb::JobStatus status = submit_put(api, request, listing.inputs, stop);
   if (is_job_finished(status)) return status;
 

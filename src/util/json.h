@@ -14,8 +14,14 @@ namespace pipesort {
 // Keeps object members in insertion order.
 using Json = nlohmann::ordered_json;
 
+// The elements of all arrays of one request together. An empty object of 2 bytes becomes a message of up to 100.
+inline constexpr std::size_t kMaxJsonElementCount = 1'000'000;
+// The bytes of a request from the end of one name, string or number to the end of the next. The parser copies them
+// several times, and for an error message expands each control character to 8 bytes.
+inline constexpr std::size_t kMaxJsonTokenSize = std::size_t{64} * 1024;
+
 enum class UnknownFields : std::uint8_t {
-  // For requests, in which a misspelled field must not be ignored.
+  // For requests, in which a misspelled field must not be ignored. The limits above apply.
   kRefuse,
   // For responses, to which a newer server may have added fields.
   kIgnore,

@@ -19,6 +19,14 @@ class MessageReader final : public nlohmann::json_sax<Json> {
  public:
   MessageReader(Message& root, UnknownFields unknown_fields) : root_(root), unknown_fields_(unknown_fields) {}
 
+  // Called for each byte that the parser reads.
+  void count_byte() {
+    if (++token_size_ > kMaxJsonTokenSize && unknown_fields_ == UnknownFields::kRefuse) {
+      throw InvalidInputError("{}: a JSON name or value, with the text before it, exceeds max_size={}",
+                              root_.GetDescriptor()->name(), kMaxJsonTokenSize);
+    }
+  }
+
   bool null() override { return store(nullptr); }
   bool boolean(bool value) override { return store(value); }
   bool number_integer(std::int64_t value) override { return store(value); }
@@ -28,8 +36,10 @@ class MessageReader final : public nlohmann::json_sax<Json> {
   bool binary(binary_t& /*value*/) override { return false; }
 
   bool key(std::string& name) override {
+    token_size_ = 0;
     Scope& scope = scopes_.back();
     if (scope.kind == ScopeKind::kMap) {
+      count_element(*scope.parent_field);
       scope.message = scope.parent->GetReflection()->AddMessage(scope.parent, scope.parent_field);
       scope.message->GetReflection()->SetString(scope.message, scope.message->GetDescriptor()->map_key(), name);
       scope.field = scope.message->GetDescriptor()->map_value();
@@ -46,7 +56,7 @@ class MessageReader final : public nlohmann::json_sax<Json> {
     if (scope.field->is_map()) {
       return open({.kind = ScopeKind::kMap, .parent = scope.message, .parent_field = scope.field});
     }
-    require_element(scope.field->cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE);
+    add_element(scope.field->cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE);
     const Reflection* reflection = scope.message->GetReflection();
     return open({.kind = ScopeKind::kMessage,
                  .message = scope.field->is_repeated() ? reflection->AddMessage(scope.message, scope.field)
@@ -96,9 +106,10 @@ class MessageReader final : public nlohmann::json_sax<Json> {
   }
 
   bool store(const Json& value) {
+    if (value.is_string() || value.is_number()) token_size_ = 0;
     const Scope& scope = get_scope();
     if (scope.field == nullptr || value.is_null()) return true;
-    require_element(true);
+    add_element(true);
     const auto set = [&](auto set_singular, auto add_repeated, auto converted) {
       const Reflection* reflection = scope.message->GetReflection();
       (reflection->*(scope.field->is_repeated() ? add_repeated : set_singular))(scope.message, scope.field,
@@ -156,9 +167,18 @@ class MessageReader final : public nlohmann::json_sax<Json> {
     return std::move(*value);
   }
 
-  // Also requires that a value of a repeated field is inside an array.
-  void require_element(bool condition) const {
-    require(condition && get_scope().field->is_repeated() == (get_scope().kind == ScopeKind::kArray));
+  // Checks that the next value has the right type, and is inside an array exactly if its field is repeated.
+  void add_element(bool has_field_type) {
+    const Scope& scope = get_scope();
+    require(has_field_type && scope.field->is_repeated() == (scope.kind == ScopeKind::kArray));
+    if (scope.field->is_repeated()) count_element(*scope.field);
+  }
+
+  void count_element(const FieldDescriptor& field) {
+    if (++element_count_ > kMaxJsonElementCount && unknown_fields_ == UnknownFields::kRefuse) {
+      throw InvalidInputError("{}.{}: the lists of the request exceed max_element_count={}",
+                              field.containing_type()->name(), field.name(), kMaxJsonElementCount);
+    }
   }
 
   void require(bool condition) const {
@@ -192,13 +212,37 @@ class MessageReader final : public nlohmann::json_sax<Json> {
   Message& root_;
   const UnknownFields unknown_fields_;
   std::vector<Scope> scopes_;
+  std::size_t element_count_ = 0;
+  std::size_t token_size_ = 0;
+};
+
+// Reports each byte to the reader, because the parser has no limit on the size of a token.
+struct CountingIterator {
+  // NOLINTBEGIN(readability-identifier-naming): std::iterator_traits needs these names.
+  using iterator_category = std::input_iterator_tag;
+  using value_type = char;
+  using difference_type = std::ptrdiff_t;
+  using pointer = const char*;
+  using reference = const char&;
+  // NOLINTEND(readability-identifier-naming)
+
+  const char& operator*() const { return *position; }
+  CountingIterator& operator++() {
+    reader->count_byte();
+    ++position;
+    return *this;
+  }
+  bool operator==(const CountingIterator&) const = default;
+
+  const char* position;
+  MessageReader* reader;
 };
 
 }  // namespace
 
 void merge_json(std::string_view text, Message& message, UnknownFields unknown_fields) {
   MessageReader reader(message, unknown_fields);
-  Json::sax_parse(text, &reader);
+  Json::sax_parse(CountingIterator{text.begin(), &reader}, CountingIterator{text.end(), &reader}, &reader);
 }
 
 }  // namespace pipesort

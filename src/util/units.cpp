@@ -48,7 +48,7 @@ std::optional<double> parse_quantity(std::string_view text, std::span<const Unit
   std::string_view symbol(end, text.end());
   symbol.remove_prefix(std::min(symbol.find_first_not_of(' '), symbol.size()));
   const auto unit = std::ranges::find(units, symbol, &Unit::symbol);
-  if (unit == units.end()) return std::nullopt;
+  if (unit == units.end() || !std::isfinite(number * unit->factor)) return std::nullopt;
   return number * unit->factor;
 }
 

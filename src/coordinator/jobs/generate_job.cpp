@@ -25,6 +25,7 @@ class GenerateJob final : public Job {
                                              .record_size = request_.record_size(),
                                              .record_count = request_.record_count(),
                                              .seed = request_.seed()});
+    validate_dataset_size("generate", request_.record_count(), request_.record_size());
   }
 
   void start() override {

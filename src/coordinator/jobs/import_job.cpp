@@ -94,10 +94,7 @@ class ImportJob final : public Job {
       const pb::Replica& holder = source.holders.front();
       counts.add_file(holder.worker() + ":" + holder.imported().path(), source.record_count);
     }
-    if (counts.record_count > record::kMaxRecordCount) {
-      throw InvalidInputError("glob={} matches record_count={} records, above max_record_count={}", request_.glob(),
-                              counts.record_count, record::kMaxRecordCount);
-    }
+    validate_dataset_size("glob=" + request_.glob(), counts.record_count, request_.record_size());
     storage::InputExpectation expectation{.allows_empty_files = request_.allow_empty()};
     if (request_.has_expected_file_count()) expectation.file_count = request_.expected_file_count();
     if (request_.has_expected_record_count()) expectation.record_count = request_.expected_record_count();

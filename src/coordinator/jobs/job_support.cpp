@@ -8,6 +8,14 @@
 
 namespace pipesort::coordinator {
 
+void validate_dataset_size(std::string_view subject, Uint128 record_count, std::uint32_t record_size) {
+  // 36 PB, which holds the most records at the default size.
+  constexpr std::uint64_t kMaxDatasetBytes = std::uint64_t{1} << 55;
+  if (record_count <= record::kMaxRecordCount && record_count * record_size <= kMaxDatasetBytes) return;
+  throw InvalidInputError("{}: record_count={} of record_size={} exceeds max_record_count={} or max_bytes={}", subject,
+                          record_count, record_size, record::kMaxRecordCount, kMaxDatasetBytes);
+}
+
 void validate_worker_path(std::string_view parameter, const std::string& path) {
   if (path.empty() || path.size() >= PATH_MAX || path.find('\0') != std::string::npos) {
     throw InvalidInputError("{} must have 1 to {} bytes and no NUL byte, but has size={}", parameter, PATH_MAX - 1,

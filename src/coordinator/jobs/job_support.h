@@ -4,12 +4,17 @@
 
 #include "coordinator/core/job.h"
 #include "record/sort_key.h"
+#include "util/numeric.h"
 
 // The limits on the requests of dataset jobs, and the fields of their status.
 namespace pipesort::coordinator {
 
 // Bounds the size of a manifest, and the coordinator's memory.
 inline constexpr std::size_t kMaxDatasetFileCount = 2'000'000;
+
+// Throws InvalidInputError, naming `subject`, if the dataset would have too many records or bytes. Within these limits,
+// sums of its sizes over all replicas cannot overflow.
+void validate_dataset_size(std::string_view subject, Uint128 record_count, std::uint32_t record_size);
 
 // Returns the size of part `index` when `total` is divided into `count` parts that differ by at most 1.
 constexpr std::uint64_t get_share(std::uint64_t total, std::uint64_t count, std::uint64_t index) {

@@ -7,11 +7,15 @@
 #include "coordinator/jobs/worker_selection.h"
 #include "record/sort_key.h"
 #include "storage/input_selection.h"
+#include "util/json.h"
 #include "util/numeric.h"
 #include "util/random_id.h"
 
 namespace pipesort::coordinator {
 namespace {
+
+// In one request.
+constexpr int kMaxAllocatedFileCount = 4096;
 
 // Returns the size of the next file of a stream of unknown size, of which `allocated_bytes` have files already.
 std::uint64_t choose_stream_file_bytes(std::uint64_t allocated_bytes, std::size_t disk_count) {
@@ -67,10 +71,8 @@ class PutJob final : public Job {
       : request_(std::move(request)), context_(context), pre_commit_(context) {
     if (request_.record_size() == 0) request_.set_record_size(record::kDefaultRecordSize);
     record::validate_record_size(request_.record_size());
-    if (request_.expected_bytes() / request_.record_size() > record::kMaxRecordCount) {
-      throw InvalidInputError("expected_bytes={} exceeds max_record_count={} at record_size={}",
-                              request_.expected_bytes(), record::kMaxRecordCount, request_.record_size());
-    }
+    validate_dataset_size(fmt::format("put with expected_bytes={}", request_.expected_bytes()),
+                          request_.expected_bytes() / request_.record_size(), request_.record_size());
   }
 
   void start() override {
@@ -94,9 +96,7 @@ class PutJob final : public Job {
   pb::PutAllocation allocate_put_files(const pb::PutAllocationRequest& request) override {
     last_request_seconds_ = context_.get_seconds();
     context_.record_progress();
-    if (file_count_ + request.record_counts_size() > kMaxDatasetFileCount) {
-      throw InvalidInputError("put exceeds max_file_count={}", kMaxDatasetFileCount);
-    }
+    validate_allocation(request);
     if (request_.expected_bytes() == 0 && !request.record_counts().empty()) {
       full_disks_ = find_full_disks(context_, header_.replica_count(), [&](const ReplicaPlacement& placement) {
         return plan_stream_space(placement, request);
@@ -203,14 +203,26 @@ class PutJob final : public Job {
     return make_replicas(placement, placement.place_file(node_index, node_file_index, header_.replica_count()));
   }
 
-  static void validate_commit(const pb::PutCommitRequest& request) {
+  void validate_allocation(const pb::PutAllocationRequest& request) const {
+    if (request.record_counts_size() > kMaxAllocatedFileCount) {
+      throw InvalidInputError("record_counts has size={}, above max_size={}", request.record_counts_size(),
+                              kMaxAllocatedFileCount);
+    }
+    // The commit request lists each file and each replica.
+    const std::uint64_t max_file_count = kMaxJsonElementCount / (1 + header_.replica_count());
+    if (file_count_ + request.record_counts_size() > max_file_count) {
+      throw InvalidInputError("put exceeds max_file_count={}", max_file_count);
+    }
+    Uint128 record_count = allocated_bytes_ / request_.record_size();
+    for (const std::uint64_t count : request.record_counts()) record_count += count;
+    validate_dataset_size("put", record_count, request_.record_size());
+  }
+
+  void validate_commit(const pb::PutCommitRequest& request) const {
     std::unordered_set<std::uint64_t> file_ids;
-    std::uint64_t record_count = 0;
+    Uint128 record_count = 0;
     for (const pb::DataFile& file : request.files()) {
       if (!file_ids.insert(file.id()).second) throw InvalidInputError("put lists file {} twice", format_id(file.id()));
-      if (file.record_count() > record::kMaxRecordCount - record_count) {
-        throw InvalidInputError("put exceeds max_record_count={}", record::kMaxRecordCount);
-      }
       record_count += file.record_count();
       std::set<std::string> holders;
       for (const pb::Replica& replica : file.replicas()) {
@@ -221,6 +233,7 @@ class PutJob final : public Job {
                                 format_id(file.id()), file.replicas_size());
       }
     }
+    validate_dataset_size("put", record_count, request_.record_size());
     if (record_count != request.tally().record_count()) {
       throw InvalidInputError("put files have record_count={}, but the tally has record_count={}", record_count,
                               request.tally().record_count());

@@ -131,7 +131,8 @@ std::vector<Route> create_job_routes(LeaderState& state) {
        [&](const HttpRequest& request) {
          return respond(state, &Coordinator::commit_put, request.path_parameter,
                         parse_json<pb::PutCommitRequest>(request.body));
-       }},
+       },
+       /*query_parameters=*/{}, /*requires_token=*/true, kMaxHttpBodySize},
       {"POST", "/v1/plan", [&](const HttpRequest& request) {
          const auto job = parse_json<pb::JobRequest>(request.body);
          if (!job.has_sort()) throw InvalidInputError("only a sort can be planned: the request has no field sort");

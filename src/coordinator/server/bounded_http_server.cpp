@@ -37,12 +37,14 @@ class ConnectionStream final : public httplib::Stream {
 
   ssize_t read(char* data, std::size_t size) override {
     if (head_limit_ && head_limit_->remaining_bytes < size) return -1;
+    if (line_size_ > kMaxHttpHeadSize) return -1;
     if (unread_.empty()) {
       if (head_limit_ && Clock::now() > head_limit_->deadline) return -1;
       const int received_size = BIO_read(bio_.get(), buffer_.data(), static_cast<int>(buffer_.size()));
       if (received_size <= 0) return received_size;
       unread_ = std::span(buffer_).first(received_size);
     }
+    line_size_ = size == 1 && unread_.front() != '\n' ? line_size_ + 1 : 0;
     size = std::min(size, unread_.size());
     std::copy_n(unread_.begin(), size, data);
     unread_ = unread_.subspan(size);
@@ -76,6 +78,8 @@ class ConnectionStream final : public httplib::Stream {
   std::array<char, 4 * kKiB> buffer_{};
   std::span<const char> unread_;
   std::optional<HeadLimit> head_limit_;
+  // cpp-httplib reads the lines of a chunked body one byte at a time, into a buffer without a limit.
+  std::size_t line_size_ = 0;
 };
 
 }  // namespace

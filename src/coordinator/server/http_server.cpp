@@ -57,11 +57,15 @@ void write_exception(const httplib::Request& request, httplib::Response& respons
   }
 }
 
+void write_missing_route(const httplib::Request& request, httplib::Response& response) {
+  write_error(404, ErrorCode::kNotFound, fmt::format("no route for {} {}", request.method, request.path), response);
+}
+
 // Gives a body to the errors that cpp-httplib detects itself.
 HandlerResponse describe_protocol_error(const httplib::Request& request, httplib::Response& response) {
   if (!response.body.empty()) return HandlerResponse::Unhandled;
   if (response.status == 404) {
-    write_error(404, ErrorCode::kNotFound, fmt::format("no route for {} {}", request.method, request.path), response);
+    write_missing_route(request, response);
   } else {
     write_error(response.status, ErrorCode::kInvalidInput,
                 fmt::format("the HTTP request is malformed, or its headers exceed max_size={}", kMaxHttpHeadSize),
@@ -70,18 +74,38 @@ HandlerResponse describe_protocol_error(const httplib::Request& request, httplib
   return HandlerResponse::Handled;
 }
 
-std::string read_body(const httplib::Request& request, const httplib::ContentReader& reader) {
+struct SlotReleaser {
+  void operator()(std::counting_semaphore<>* slots) const { slots->release(); }
+};
+
+struct RequestBody {
+  // Held if the body is large.
+  std::unique_ptr<std::counting_semaphore<>, SlotReleaser> slot;
+  std::string text;
+};
+
+RequestBody read_body(const Route& route, const httplib::Request& request, const httplib::ContentReader& reader,
+                      std::counting_semaphore<>& large_body_slots) {
   // Without these headers there is no body, but cpp-httplib would read until the connection closes.
   if (!request.has_header("Content-Length") && !request.has_header("Transfer-Encoding")) return {};
   if (request.is_multipart_form_data()) throw InvalidInputError("the request body must be JSON, not multipart");
-  std::string body;
+  RequestBody body;
   std::size_t size = 0;
   const bool is_complete = reader([&](const char* data, std::size_t length) {
     size += length;
-    if (size <= kMaxHttpBodySize) body.append(data, length);
+    // The excess is read for a while, because a client that is still sending would not see the response.
+    if (size > route.max_body_size) return size <= 2 * kMaxHttpBodySize;
+    if (size > kSmallHttpBodySize && !body.slot) {
+      large_body_slots.acquire();
+      body.slot.reset(&large_body_slots);
+      // Only the pages that are written take memory, whereas growth would copy them.
+      body.text.reserve(route.max_body_size);
+    }
+    body.text.append(data, length);
     return true;
   });
-  if (size > kMaxHttpBodySize) throw InvalidInputError("body size={} exceeds max_size={}", size, kMaxHttpBodySize);
+  if (size > route.max_body_size)
+    throw InvalidInputError("body size={} exceeds max_size={}", size, route.max_body_size);
   if (!is_complete) throw InvalidInputError("the request body is incomplete: size={}", size);
   return body;
 }
@@ -116,7 +140,7 @@ HttpServer::HttpServer(const net::Address& address, net::Credentials credentials
       .set_default_headers({{"Cache-Control", "no-store"},
                             {"X-Content-Type-Options", "nosniff"},
                             {"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"}});
-  require_token_before_routing();
+  check_requests_before_routing();
   for (const Route& route : routes_) add_route(route);
   bind(address);
   accept_thread_ = std::jthread([this] { server_->listen_after_bind(); });
@@ -129,10 +153,12 @@ HttpServer::~HttpServer() { server_->stop(); }
 void HttpServer::add_route(const Route& route) {
   // The length is bounded because std::regex recurses for each character.
   const std::string pattern = std::regex_replace(route.path, std::regex(R"(\{\w+\})"), "([^/]{1,1024})");
-  const auto handle_with_body = [&route](const httplib::Request& request, httplib::Response& response,
-                                         const httplib::ContentReader& reader) {
-    dispatch(route, request, read_body(request, reader), response);
+  const auto handle_with_body = [this, &route](const httplib::Request& request, httplib::Response& response,
+                                               const httplib::ContentReader& reader) {
+    RequestBody body = read_body(route, request, reader, large_body_slots_);
+    dispatch(route, request, std::move(body.text), response);
   };
+  if (route.method != "GET") body_route_patterns_.emplace_back(route.method + " " + pattern);
   if (route.method == "POST") {
     server_->Post(pattern, handle_with_body);
   } else if (route.method == "DELETE") {
@@ -144,20 +170,28 @@ void HttpServer::add_route(const Route& route) {
   }
 }
 
-// Before routing, no request body has been read.
-void HttpServer::require_token_before_routing() {
+// Before routing, no request body has been read. cpp-httplib would store the whole body of a request without a route.
+void HttpServer::check_requests_before_routing() {
   server_->set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
     const bool is_public = std::ranges::any_of(routes_, [&](const Route& route) {
       return !route.requires_token && route.method == request.method && route.path == request.path;
     });
     constexpr std::string_view kScheme = "Bearer ";
     const std::string authorization = request.get_header_value("Authorization");
-    if (is_public ||
-        (authorization.starts_with(kScheme) && credentials_.is_token_accepted(authorization.substr(kScheme.size())))) {
+    const auto is_match = [&](const std::regex& pattern) {
+      return std::regex_match(request.method + " " + request.path, pattern);
+    };
+    if (!is_public &&
+        !(authorization.starts_with(kScheme) && credentials_.is_token_accepted(authorization.substr(kScheme.size())))) {
+      write_error(401, ErrorCode::kInvalidInput, "the Authorization header lacks this cluster's bearer token",
+                  response);
+      response.set_header("WWW-Authenticate", "Bearer");
+    } else if (request.method != "GET" && request.method != "HEAD" &&
+               std::ranges::none_of(body_route_patterns_, is_match)) {
+      write_missing_route(request, response);
+    } else {
       return HandlerResponse::Unhandled;
     }
-    write_error(401, ErrorCode::kInvalidInput, "the Authorization header lacks this cluster's bearer token", response);
-    response.set_header("WWW-Authenticate", "Bearer");
     response.set_header("Connection", "close");
     return HandlerResponse::Handled;
   });

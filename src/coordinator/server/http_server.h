@@ -3,6 +3,8 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <regex>
+#include <semaphore>
 #include <string>
 #include <thread>
 #include <vector>
@@ -19,7 +21,11 @@ namespace pipesort::coordinator {
 
 // Each connection has a thread. Further connections wait.
 inline constexpr std::size_t kMaxHttpConnectionCount = 512;
+// The default for a route. A job's request is stored in the catalog and listed, for thousands of jobs.
+inline constexpr std::size_t kSmallHttpBodySize = 256 * kKiB;
 inline constexpr std::size_t kMaxHttpBodySize = 64 * kMiB;
+// Requests with more than kSmallHttpBodySize that are read and handled at once. Further ones wait.
+inline constexpr std::ptrdiff_t kMaxLargeBodyCount = 2;
 
 struct HttpRequest {
   // The segment that matches the route's {parameter}, if it has one.
@@ -45,6 +51,8 @@ struct Route {
   // Any other query parameter is refused.
   std::vector<std::string> query_parameters = {};
   bool requires_token = true;
+  // After decompression. At most kMaxHttpBodySize.
+  std::size_t max_body_size = kSmallHttpBodySize;
 };
 
 // Serves `routes` while it exists, with TLS 1.3 where is_tls_required(). Destruction waits for the running handlers.
@@ -58,11 +66,14 @@ class HttpServer {
 
  private:
   void add_route(const Route& route);
-  void require_token_before_routing();
+  void check_requests_before_routing();
   void bind(const net::Address& address);
 
   const net::Credentials credentials_;
   const std::vector<Route> routes_;
+  // The methods and paths of the routes that read a body, as in "POST /path".
+  std::vector<std::regex> body_route_patterns_;
+  std::counting_semaphore<> large_body_slots_{kMaxLargeBodyCount};
   const std::unique_ptr<httplib::Server> server_;
   std::uint16_t port_ = 0;
   std::jthread accept_thread_;

@@ -99,5 +99,20 @@ TEST(JsonTest, MutatedDocumentsAreRefusedOrSurviveRoundTrip) {
   EXPECT_GT(accepted_count, 100);
 }
 
+TEST(JsonTest, RequestsHaveLimitsThatResponsesLack) {
+  std::string counts = R"({"record_counts":[1)";
+  for (std::size_t count = 1; count < kMaxJsonElementCount; ++count) counts += ",1";
+  EXPECT_EQ(parse_json<pb::PutAllocationRequest>(counts + "]}").record_counts_size(), kMaxJsonElementCount);
+  EXPECT_THAT([&] { parse_json<pb::PutAllocationRequest>(counts + ",1]}"); },
+              ThrowsMessage<InvalidInputError>(HasSubstr("record_counts: the lists of the request exceed")));
+  EXPECT_NO_THROW(parse_json<pb::PutAllocationRequest>(counts + ",1]}", UnknownFields::kIgnore));
+
+  const std::string long_string = R"({"job_id":")" + std::string(kMaxJsonTokenSize, 'a') + R"("})";
+  for (const std::string& text : {long_string, std::string(kMaxJsonTokenSize, '\n') + "{}"}) {
+    EXPECT_THAT([&] { parse_json<pb::JobRequest>(text); }, ThrowsMessage<InvalidInputError>(HasSubstr("max_size")));
+    EXPECT_NO_THROW(parse_json<pb::JobRequest>(text, UnknownFields::kIgnore));
+  }
+}
+
 }  // namespace
 }  // namespace pipesort

@@ -25,6 +25,16 @@ class HttpServerTest : public testing::Test {
              "/echo/{name}",
              [](const HttpRequest& request) { return HttpResponse{request.path_parameter + ":" + request.body}; },
              {"known"}},
+            {.method = "POST",
+             .path = "/large",
+             .handler =
+                 [this](const HttpRequest& request) {
+                   EXPECT_LE(++large_request_count, kMaxLargeBodyCount);
+                   std::this_thread::sleep_for(std::chrono::milliseconds(20));
+                   --large_request_count;
+                   return HttpResponse{std::to_string(request.body.size())};
+                 },
+             .max_body_size = kMiB},
             {"DELETE", "/fail/{code}",
              [](const HttpRequest& request) -> HttpResponse {
                throw Error(static_cast<ErrorCode>(std::stoi(request.path_parameter)), "injected");
@@ -46,6 +56,7 @@ class HttpServerTest : public testing::Test {
 
   const TemporaryDirectory directory;
   const net::Credentials credentials = net::create_credentials(directory.get_path() / "credentials");
+  std::atomic<int> large_request_count = 0;
   std::latch all_clients_blocked{kBlockedClientCount};
   const HttpServer server{{"127.0.0.1", 0}, credentials, /*force_tls=*/false, create_routes()};
 };
@@ -77,9 +88,19 @@ TEST_F(HttpServerTest, UnknownRouteAndQueryParameterAreNamed) {
 
 TEST_F(HttpServerTest, OversizedBodyIsRefused) {
   const httplib::Result result =
-      connect(credentials.token).Post("/echo/a", std::string(kMaxHttpBodySize + 1, ' '), "application/json");
+      connect(credentials.token).Post("/echo/a", std::string(kSmallHttpBodySize + 1, ' '), "application/json");
   EXPECT_EQ(result->status, 400);
   EXPECT_THAT(result->body, HasSubstr("exceeds max_size"));
+}
+
+TEST_F(HttpServerTest, LargeBodiesAreHandledAFewAtATime) {
+  std::vector<std::jthread> clients(8);
+  for (std::jthread& client : clients) {
+    client = std::jthread([this] {
+      EXPECT_EQ(connect(credentials.token).Post("/large", std::string(kMiB + 1, ' '), "application/json")->status, 400);
+      EXPECT_EQ(connect(credentials.token).Post("/large", std::string(kMiB, ' '), "application/json")->body, "1048576");
+    });
+  }
 }
 
 TEST_F(HttpServerTest, HeadSizeIsLimitedForEachRequestWithAndWithoutTls) {
