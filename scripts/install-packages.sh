@@ -8,7 +8,7 @@ declare -A packages_by_group=(
     nlohmann-json3-dev prometheus-cpp-dev libgtest-dev libgmock-dev libbenchmark-dev etcd-server"
   [test]="python3 python3-pytest python3-pytest-xdist python3-numpy python3-yaml python3-jsonschema
     python3-selenium chromium chromium-driver bindfs"
-  [lint]="git clang-format clang-tidy flake8 mypy shellcheck"
+  [lint]="git clang libclang-rt-14-dev clang-format clang-tidy flake8 mypy shellcheck"
   [package]="dpkg-dev patchelf"
 )
 if [[ $(uname --machine) == x86_64 ]]; then packages_by_group[build]+=" libipsec-mb-dev"; fi

@@ -18,6 +18,9 @@ Address parse_address(std::string_view text) {
   } else if (host.find(':') != std::string_view::npos) {
     throw InvalidInputError("address \"{}\": expected host:port, or [host]:port for IPv6", text);
   }
+  if (host.find_first_of("[]") != std::string_view::npos) {
+    throw InvalidInputError("address \"{}\": the host has a stray bracket", text);
+  }
   if (host.empty()) throw InvalidInputError("address \"{}\": the host is empty", text);
 
   Address address{.host = std::string(host)};

@@ -15,7 +15,8 @@ TEST(AddressTest, FormatInvertsParse) {
 }
 
 TEST(AddressTest, RejectsMalformedText) {
-  for (const char* const text : {"", "host", "host:", ":80", "[]:80", "host:65536", "host:-1", "host:8o", "::1:80"}) {
+  for (const char* const text :
+       {"", "host", "host:", ":80", "[]:80", "[[]]:80", "[a:80", "host:65536", "host:-1", "host:8o", "::1:80"}) {
     EXPECT_THROW(parse_address(text), InvalidInputError) << text;
   }
 }

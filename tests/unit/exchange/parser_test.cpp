@@ -1,4 +1,5 @@
-// Seeded mutation tests of the frame reader, the handshake and the exchange's header handling.
+// Seeded tests of the frame reader, the handshake and the exchange's header handling. tests/fuzz covers malformed
+// input.
 // --gtest_shuffle --gtest_repeat=N runs them with new seeds.
 #include <sys/socket.h>
 
@@ -18,33 +19,12 @@ constexpr net::FrameLimits kLimits{.max_header_size = 300, .max_payload_size = 2
 // A header and a payload.
 using Frame = std::pair<std::string, std::string>;
 
-class ParserFuzzTest : public net::NetworkTest {
+class ParserTest : public net::NetworkTest {
  protected:
   std::string generate_bytes(std::size_t size) {
     std::string bytes(size, 0);
     for (char& byte : bytes) byte = static_cast<char>(random());
     return bytes;
-  }
-
-  // Returns a different string: with a flipped bit, inserted or removed bytes, or a run of 0xff.
-  std::string mutate(const std::string& original) {
-    std::string bytes = original;
-    const std::size_t offset = random() % bytes.size();
-    const std::size_t size = 1 + random() % 8;
-    switch (random() % 4) {
-      case 0:
-        bytes[offset] ^= static_cast<char>(1 << random() % 8);
-        break;
-      case 1:
-        bytes.insert(offset, generate_bytes(size));
-        break;
-      case 2:
-        bytes.erase(offset, size);
-        break;
-      default:
-        bytes.replace(offset, size, size, '\xff');
-    }
-    return bytes.starts_with(original) ? mutate(original) : bytes;
   }
 
   // Returns up to three buffers whose sizes add up to `size`.
@@ -146,7 +126,7 @@ class ParserFuzzTest : public net::NetworkTest {
   std::vector<Frame> parsed_frames;
 };
 
-TEST_F(ParserFuzzTest, FramesSurviveAnySegmentation) {
+TEST_F(ParserTest, FramesSurviveAnySegmentation) {
   for (int iteration = 0; iteration < 200; ++iteration) {
     std::vector<Frame> frames = generate_frames(iteration % 10 == 0 ? kLimits.max_payload_size : 500);
     const std::string stream = serialize_frames(frames);
@@ -156,36 +136,18 @@ TEST_F(ParserFuzzTest, FramesSurviveAnySegmentation) {
   }
 }
 
-TEST_F(ParserFuzzTest, MutatedStreamYieldsOnlyUnalteredFrames) {
-  for (int iteration = 0; iteration < 5000; ++iteration) {
-    std::vector<Frame> frames = generate_frames(500);
-    const std::vector<Frame> parsed = parse_frames(mutate(serialize_frames(frames)));
-    ASSERT_LT(parsed.size(), frames.size());
-    frames.resize(parsed.size());
-    ASSERT_TRUE(parsed == frames);
-  }
-}
-
-TEST_F(ParserFuzzTest, FramesAboveTheLimitsAreRejected) {
+TEST_F(ParserTest, FramesAboveTheLimitsAreRejected) {
   EXPECT_THAT(parse_frames(serialize_frames({{generate_bytes(kLimits.max_header_size + 1), ""}})), testing::IsEmpty());
   EXPECT_THAT(parse_frames(serialize_frames({{"", generate_bytes(kLimits.max_payload_size + 1)}})), testing::IsEmpty());
 }
 
-TEST_F(ParserFuzzTest, HandshakeAcceptsNoInputWithoutTheToken) {
-  for (int iteration = 0; iteration < 2000; ++iteration) {
-    const std::string greeting = serialize_greeting({.requires_tls = iteration % 4 == 0, .service = 1});
-    run_handshake(random() % 2 == 0 ? net::Role::kClient : net::Role::kServer,
-                  mutate(greeting + generate_bytes(random() % 200)));
-  }
-}
-
-TEST_F(ParserFuzzTest, HandshakeNamesAnotherVersionOrProtocol) {
+TEST_F(ParserTest, HandshakeNamesAnotherVersionOrProtocol) {
   EXPECT_EQ(run_handshake(net::Role::kClient, serialize_greeting({.protocol_version = 9})),
             "the peer has protocol_version=9, expected 3");
   EXPECT_EQ(run_handshake(net::Role::kServer, std::string(100, 'x')), "the peer is not a pipesort transport");
 }
 
-TEST_F(ParserFuzzTest, ArbitraryExchangeHeadersNeverOverdrawThePool) {
+TEST_F(ParserTest, ArbitraryExchangeHeadersNeverOverdrawThePool) {
   const ExchangeOptions options{.members = {{}, {}, {}}, .page_size = 100, .receive_page_count = 6};
   for (int iteration = 0; iteration < 200; ++iteration) {
     ExchangeReceiver receiver(options,

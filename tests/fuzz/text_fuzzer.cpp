@@ -1,0 +1,49 @@
+// Values of options and configuration keys, names and paths.
+#include <cmath>
+
+#include "cli/argument_parsers.h"
+#include "fuzz_target.h"
+#include "net/transport/address.h"
+#include "util/hex.h"
+#include "util/name.h"
+#include "util/natural_order.h"
+#include "util/units.h"
+
+namespace pipesort::fuzz {
+
+void test_input(std::string_view input) {
+  const std::string text(input);
+  const auto test_parser = allow_refusal<InvalidInputError, std::function<void()>>;
+  test_parser([&] { format_size(parse_size(input)); });
+  test_parser([&] { parse_count(input); });
+  test_parser([&] {
+    const double rate = parse_rate(input);
+    check_property(std::isfinite(rate) && rate >= 0 && !format_rate(rate).empty(), "a rate is finite and not negative");
+  });
+  test_parser([&] {
+    const Seconds duration = parse_duration(input);
+    check_property(std::isfinite(duration.count()) && duration.count() >= 0 && !format_duration(duration).empty(),
+                   "a duration is finite and not negative");
+  });
+  test_parser([&] { cli::parse_key_field(text); });
+  test_parser([&] { cli::parse_signed_integer(text); });
+  test_parser([&] { check_property(std::isfinite(cli::parse_real_number(text)), "a number is finite"); });
+  test_parser(
+      [&] { check_property(encode_hex(cli::parse_hex_bytes(text)).size() == text.size(), "each digit counts"); });
+  test_parser([&] {
+    validate_name("name", input);
+    check_property(text.find('/') == std::string::npos && !text.starts_with('.'), "a name is not a path");
+  });
+
+  std::optional<net::Address> address;
+  test_parser([&] { address = net::parse_address(input); });
+  check_property(!address || net::parse_address(net::format_address(*address)) == address,
+                 "an address survives formatting");
+
+  const std::string_view left = input.substr(0, input.size() / 2);
+  const std::string_view right = input.substr(input.size() / 2);
+  check_property(int{is_natural_less(left, right)} + int{is_natural_less(right, left)} == int{left != right},
+                 "the natural order is strict and total");
+}
+
+}  // namespace pipesort::fuzz
