@@ -38,10 +38,19 @@ FileStore::FileStore(std::string worker_name, io::DiskSet& disks, const std::vec
 }
 
 std::vector<pb::StoredDataset> FileStore::list_datasets() const {
+  return collect_datasets(&ManagedDirectory::list_datasets);
+}
+
+std::vector<pb::StoredDataset> FileStore::take_changed_datasets() {
+  return collect_datasets(&ManagedDirectory::take_changed_datasets);
+}
+
+std::vector<pb::StoredDataset> FileStore::collect_datasets(
+    const std::function<std::vector<pb::StoredDataset>(ManagedDirectory&)>& list) const {
   std::vector<pb::StoredDataset> datasets;
   for (std::uint32_t index = 0; index < directories_.size(); ++index) {
     if (!disks_.get_disk(index).is_usable()) continue;
-    for (pb::StoredDataset& dataset : directories_[index]->list_datasets()) {
+    for (pb::StoredDataset& dataset : list(*directories_[index])) {
       dataset.set_disk_index(index);
       datasets.push_back(std::move(dataset));
     }
@@ -110,7 +119,9 @@ void FileStore::apply_command(const pb::DatasetCommand& command, Clock::time_poi
       if (command.action() == pb::DatasetCommand::publish) {
         directory->publish_dataset(dataset_id, file_ids, arrival_time, stop);
       }
-      if (command.action() == pb::DatasetCommand::discard) directory->discard_files(dataset_id, file_ids, arrival_time);
+      if (command.action() == pb::DatasetCommand::discard && directory.get() == &get_directory(command.disk_index())) {
+        directory->discard_files(dataset_id, file_ids, arrival_time);
+      }
     } catch (const io::DiskFailedError& error) {
       directory->get_disk().handle_device_error(io::IoDirection::kWrite, error.what());
     } catch (const IoError&) {

@@ -30,6 +30,8 @@ class FileStore {
 
   // Returns the complete managed files on the usable disks.
   std::vector<pb::StoredDataset> list_datasets() const;
+  // The same for the datasets that have gained a file or the published marker since the previous call.
+  std::vector<pb::StoredDataset> take_changed_datasets();
 
   // Returns whether any disk has the dataset's published marker.
   bool is_published(std::uint64_t dataset_id) const;
@@ -61,6 +63,8 @@ class FileStore {
   ManagedDirectory& get_directory(std::uint32_t disk_index) const;
 
  private:
+  std::vector<pb::StoredDataset> collect_datasets(
+      const std::function<std::vector<pb::StoredDataset>(ManagedDirectory&)>& list) const;
   std::filesystem::path resolve_import_path(const std::filesystem::path& path) const;
 
   const std::string worker_name_;

@@ -113,16 +113,30 @@ ManagedDirectory::Dataset ManagedDirectory::scan_dataset(std::uint64_t dataset_i
   return dataset;
 }
 
+pb::StoredDataset ManagedDirectory::describe_dataset(std::uint64_t dataset_id) const {
+  const Dataset& dataset = datasets_.at(dataset_id);
+  pb::StoredDataset stored;
+  stored.set_dataset_id(dataset_id);
+  stored.set_published(dataset.is_published);
+  for (const auto& [file_id, commit_time] : dataset.commit_times) {
+    if (!corrupt_file_ids_.contains(file_id)) stored.add_file_ids(file_id);
+  }
+  return stored;
+}
+
 std::vector<pb::StoredDataset> ManagedDirectory::list_datasets() const {
   const std::lock_guard lock(mutex_);
   std::vector<pb::StoredDataset> stored_datasets;
-  for (const auto& [dataset_id, dataset] : datasets_) {
-    pb::StoredDataset& stored = stored_datasets.emplace_back();
-    stored.set_dataset_id(dataset_id);
-    stored.set_published(dataset.is_published);
-    for (const auto& [file_id, commit_time] : dataset.commit_times) {
-      if (!corrupt_file_ids_.contains(file_id)) stored.add_file_ids(file_id);
-    }
+  stored_datasets.reserve(datasets_.size());
+  for (const auto& entry : datasets_) stored_datasets.push_back(describe_dataset(entry.first));
+  return stored_datasets;
+}
+
+std::vector<pb::StoredDataset> ManagedDirectory::take_changed_datasets() {
+  const std::lock_guard lock(mutex_);
+  std::vector<pb::StoredDataset> stored_datasets;
+  for (const std::uint64_t dataset_id : std::exchange(changed_dataset_ids_, {})) {
+    if (datasets_.contains(dataset_id)) stored_datasets.push_back(describe_dataset(dataset_id));
   }
   return stored_datasets;
 }
@@ -198,6 +212,7 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
   const std::lock_guard lock(mutex_);
   datasets_[dataset_id].commit_times[file_id] = Clock::now();
   corrupt_file_ids_.erase(file_id);
+  changed_dataset_ids_.insert(dataset_id);
 }
 
 void ManagedDirectory::publish_dataset(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids,
@@ -210,6 +225,7 @@ void ManagedDirectory::publish_dataset(std::uint64_t dataset_id, const std::set<
   {
     const std::lock_guard lock(mutex_);
     datasets_.at(dataset_id).is_published = true;
+    changed_dataset_ids_.insert(dataset_id);
   }
   directory_lock.unlock();
   disk_.sync(marker, stop);

@@ -30,6 +30,8 @@ class ManagedDirectory {
 
   // Returns the datasets, without disk_index, and with the complete files that are not known to be corrupt.
   std::vector<pb::StoredDataset> list_datasets() const;
+  // The same for the datasets that have gained a file or the published marker since the previous call.
+  std::vector<pb::StoredDataset> take_changed_datasets();
   bool is_published(std::uint64_t dataset_id) const;
   // Returns whether the dataset has been deleted since the process started.
   bool is_deleted(std::uint64_t dataset_id) const;
@@ -67,6 +69,8 @@ class ManagedDirectory {
     bool is_published = false;
   };
 
+  // Requires mutex_ and a known dataset.
+  pb::StoredDataset describe_dataset(std::uint64_t dataset_id) const;
   Dataset scan_dataset(std::uint64_t dataset_id) const;
   // Deletes the selected files that were complete at `decision_time`. Requires directory_mutex_ and a known dataset.
   void delete_files(std::uint64_t dataset_id, Clock::time_point decision_time,
@@ -84,6 +88,7 @@ class ManagedDirectory {
   // Their directory entries are synced. Changed under both mutexes, so either one suffices for reading.
   std::map<std::uint64_t, Dataset> datasets_;
   std::set<std::uint64_t> deleted_dataset_ids_;
+  std::set<std::uint64_t> changed_dataset_ids_;
   std::set<std::uint64_t> corrupt_file_ids_;
   ThreadPool commit_threads_{4};
 };

@@ -117,6 +117,13 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     });
   }
 
+  std::set<std::uint64_t> list_unfinished_dataset_ids() {
+    const std::lock_guard lock(mutex_);
+    std::set<std::uint64_t> dataset_ids;
+    for (const auto& entry : unfinished_files_) dataset_ids.insert(entry.second.write.dataset_id());
+    return dataset_ids;
+  }
+
   void abort_writes(const std::function<bool(const pb::ReplicaWrite&)>& predicate) {
     for (const auto& writer : remove_writes(predicate)) writer->cancel();
   }
@@ -222,6 +229,10 @@ PeerService::~PeerService() {
 }
 
 bool PeerService::take_memory_shortage() { return handlers_->take_memory_shortage(); }
+
+std::set<std::uint64_t> PeerService::list_unfinished_dataset_ids() const {
+  return handlers_->list_unfinished_dataset_ids();
+}
 
 void PeerService::abort_writes(std::uint64_t dataset_id) {
   handlers_->abort_writes([&](const pb::ReplicaWrite& write) { return write.dataset_id() == dataset_id; });

@@ -17,6 +17,7 @@ class PeerService {
   PeerService(net::Transport& transport, FileStore& store, std::shared_ptr<MemoryArena> arena);
   ~PeerService();
 
+  std::set<std::uint64_t> list_unfinished_dataset_ids() const;
   // Discards the unfinished files of a dataset, whose writers may have died.
   void abort_writes(std::uint64_t dataset_id);
 

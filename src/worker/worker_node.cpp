@@ -85,8 +85,12 @@ pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
   }
   list_disk_statuses(*heartbeat.mutable_disks());
   *heartbeat.mutable_usage() = measure_usage(disks_, transport_);
-  if (is_periodic) reclaim_transfer_memory();
-  if (is_periodic) start_attaching_disks();
+  if (!is_periodic) return heartbeat;
+  for (pb::StoredDataset& dataset : store_.take_changed_datasets())
+    *heartbeat.add_changed_datasets() = std::move(dataset);
+  for (const std::uint64_t id : peer_service_.list_unfinished_dataset_ids()) heartbeat.add_unfinished_dataset_ids(id);
+  reclaim_transfer_memory();
+  start_attaching_disks();
   return heartbeat;
 }
 
@@ -159,16 +163,13 @@ void WorkerNode::apply_command(const pb::DatasetCommand& command, Clock::time_po
                                const std::stop_token& stop) {
   const std::string action = pb::DatasetCommand::Action_Name(command.action());
   try {
-    // Writes to a published dataset belong to a repair, which a repeated command must not disturb.
-    const bool is_published =
-        command.action() == pb::DatasetCommand::discard || store_.is_published(command.dataset_id());
-    const bool ends_writes = command.action() == pb::DatasetCommand::remove || !is_published;
-    if (ends_writes) peer_service_.abort_writes(command.dataset_id());
+    // Writes to a published dataset may belong to a repair, which a repeated publication must not disturb.
+    const bool is_publish = command.action() == pb::DatasetCommand::publish;
+    if (!is_publish || !store_.is_published(command.dataset_id())) peer_service_.abort_writes(command.dataset_id());
     store_.apply_command(command, arrival_time, stop);
     // A write that arrived before its disk refused the dataset has opened a file again.
-    if (ends_writes && command.action() != pb::DatasetCommand::publish) {
+    if (!is_publish && command.action() != pb::DatasetCommand::discard)
       peer_service_.abort_writes(command.dataset_id());
-    }
   } catch (const Error& error) {
     spdlog::error("dataset_command_failed action={} dataset_id={} error={}", action, format_id(command.dataset_id()),
                   quote_log_value(error.what()));

@@ -62,11 +62,10 @@ void DatasetRegistry::stage_placement(pb::Manifest manifest) {
   manifest.mutable_header()->set_placement_version(previous.get_header().placement_version() + 1);
   dataset->set_manifest(std::move(manifest));
   for (const auto& entry : membership_.get_workers()) {
-    std::vector<std::uint64_t> file_ids;
     for (const Dataset::HeldReplica& held : previous.get_replicas(entry.first)) {
-      if (!held.replica->has_imported()) file_ids.push_back(held.file_id);
+      if (held.replica->has_imported()) continue;
+      surplus_replicas_[dataset->get_id()].add_file(*dataset, {entry.first, held.replica->disk_index()}, held.file_id);
     }
-    surplus_replicas_[dataset->get_id()].add_files(*dataset, entry.first, file_ids);
   }
 
   // A mark applies only to a replica that both placements list.
@@ -118,11 +117,11 @@ void DatasetRegistry::stage_surplus_deletions() {
     const std::shared_ptr<Dataset>& dataset = datasets_.at(dataset_id);
     // A reader may use an earlier placement, and a repair may be about to list a surplus replica again.
     if (dataset.use_count() > 1) continue;
-    for (const auto& [worker, file_ids] : surplus.take_deletable_files(*dataset, membership_)) {
+    for (const auto& [disk, file_ids] : surplus.take_deletable_files(*dataset, membership_)) {
       term_.record_event("", "replicas_discarded",
-                         fmt::format("worker {} deletes file_count={} replaced replicas of dataset {}", worker,
+                         fmt::format("worker {} deletes file_count={} surplus files of dataset {}", disk.first,
                                      file_ids.size(), dataset->get_header().name()));
-      collector_.stage_discard(worker, dataset_id, file_ids);
+      collector_.stage_discard(disk, dataset_id, file_ids);
     }
   }
 }
@@ -143,6 +142,27 @@ void DatasetRegistry::stage_disk_indexes(Dataset& dataset, const Inventory& inve
   dataset.set_manifest(std::move(manifest));
 }
 
+void DatasetRegistry::add_surplus_files(const std::string& worker, const pb::StoredDataset& stored) {
+  const DatasetPin dataset = find_by_id(stored.dataset_id());
+  if (!dataset) return;
+  for (const std::uint64_t file_id : stored.file_ids()) {
+    surplus_replicas_[stored.dataset_id()].add_file(*dataset, {worker, stored.disk_index()}, file_id);
+  }
+}
+
+void DatasetRegistry::reconcile_writes(const std::string& worker, const pb::Heartbeat& heartbeat) {
+  for (const pb::StoredDataset& stored : heartbeat.changed_datasets()) {
+    add_surplus_files(worker, stored);
+    collector_.repeat_tombstone(worker, stored.dataset_id());
+  }
+  for (const std::uint64_t dataset_id : heartbeat.unfinished_dataset_ids()) {
+    collector_.repeat_tombstone(worker, dataset_id);
+    const auto entry = datasets_.find(dataset_id);
+    if (entry != datasets_.end() && entry->second.use_count() == 1)
+      collector_.stage_discard({worker, 0}, dataset_id, {});
+  }
+}
+
 void DatasetRegistry::reconcile_inventory(const pb::Registration& registration) {
   const std::string& worker = registration.worker();
   const Inventory inventory(registration);
@@ -161,12 +181,8 @@ void DatasetRegistry::reconcile_inventory(const pb::Registration& registration) 
     }
     if (has_moved_file) stage_disk_indexes(*dataset, inventory);
   }
-  for (const pb::StoredDataset& stored : registration.datasets()) {
-    if (const DatasetPin dataset = find_by_id(stored.dataset_id())) {
-      surplus_replicas_[stored.dataset_id()].add_files(*dataset, worker,
-                                                       {stored.file_ids().begin(), stored.file_ids().end()});
-    }
-  }
+  for (auto& [dataset_id, surplus] : surplus_replicas_) surplus.remove_worker(worker);
+  for (const pb::StoredDataset& stored : registration.datasets()) add_surplus_files(worker, stored);
   term_.catalog.commit();
   if (missing_count > 0) {
     term_.record_event("", "replicas_missing", fmt::format("worker {} lacks file_count={}", worker, missing_count));

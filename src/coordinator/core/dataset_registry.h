@@ -39,8 +39,12 @@ class DatasetRegistry {
   // Marks the managed replicas that the worker's inventory lacks as bad, commits the new disk indexes of
   // those that an edited disk list has moved, and sends the commands that the worker has missed.
   void reconcile_inventory(const pb::Registration& registration);
+  // Finds the files that were written, or begun, for a job that has ended or given up on the worker. The next tick
+  // deletes those that it can.
+  void reconcile_writes(const std::string& worker, const pb::Heartbeat& heartbeat);
 
  private:
+  void add_surplus_files(const std::string& worker, const pb::StoredDataset& stored);
   void stage_disk_indexes(Dataset& dataset, const Inventory& inventory);
   void stage_manifest(const DatasetPin& dataset);
   void stage_surplus_deletions();

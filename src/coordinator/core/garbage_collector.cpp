@@ -55,11 +55,18 @@ void GarbageCollector::stage_publication(const DatasetPin& dataset) {
   });
 }
 
-void GarbageCollector::stage_discard(const std::string& worker, std::uint64_t dataset_id,
+void GarbageCollector::stage_discard(const DiskId& disk, std::uint64_t dataset_id,
                                      const std::set<std::uint64_t>& file_ids) {
   pb::DatasetCommand command = make_command(dataset_id, pb::DatasetCommand::discard);
   command.mutable_file_ids()->Add(file_ids.begin(), file_ids.end());
-  term_.catalog.run_after_commit([this, worker, command] { send_command(worker, command); });
+  command.set_disk_index(disk.second);
+  term_.catalog.run_after_commit([this, disk, command] { send_command(disk.first, command); });
+}
+
+void GarbageCollector::repeat_tombstone(const std::string& worker, std::uint64_t dataset_id) {
+  const auto entry = tombstones_.find(dataset_id);
+  if (entry == tombstones_.end()) return;
+  term_.catalog.run_after_commit([this, worker, command = entry->second.command()] { send_command(worker, command); });
 }
 
 void GarbageCollector::reconcile_inventory(const pb::Registration& registration,

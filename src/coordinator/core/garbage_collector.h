@@ -21,8 +21,10 @@ class GarbageCollector {
   // After the commit, tells each worker which of its files the manifest lists.
   void stage_publication(const DatasetPin& dataset);
 
-  // After the commit, tells `worker` to delete its replicas of `file_ids`.
-  void stage_discard(const std::string& worker, std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids);
+  // After the commit, tells the worker to delete `file_ids` on `disk`, and the dataset's unfinished files on all disks.
+  void stage_discard(const DiskId& disk, std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids);
+  // Sends the dataset's tombstone again, if it has one.
+  void repeat_tombstone(const std::string& worker, std::uint64_t dataset_id);
 
   // Sends the commands that a registering worker has missed. `find_dataset` returns null for an unknown ID.
   void reconcile_inventory(const pb::Registration& registration,

@@ -5,8 +5,10 @@
 namespace pipesort::coordinator {
 namespace {
 
-bool is_holder(const pb::DataFile& file, const std::string& worker) {
-  return std::ranges::count(file.replicas(), worker, &pb::Replica::worker) > 0;
+bool is_listed(const pb::DataFile* file, const DiskId& disk) {
+  return file != nullptr && std::ranges::any_of(file->replicas(), [&](const pb::Replica& replica) {
+           return !replica.has_imported() && DiskId(replica.worker(), replica.disk_index()) == disk;
+         });
 }
 
 // A connected worker has listed each usable managed replica in its inventory, or has acknowledged writing it since.
@@ -27,24 +29,28 @@ bool has_enough_replicas(const pb::DataFile& file, std::uint32_t replica_count, 
 
 }  // namespace
 
-void SurplusReplicas::add_files(const Dataset& dataset, const std::string& worker,
-                                const std::vector<std::uint64_t>& file_ids) {
-  for (const std::uint64_t file_id : file_ids) {
-    const pb::DataFile* file = dataset.find_file(file_id);
-    if (file != nullptr && !is_holder(*file, worker)) file_ids_by_worker_[worker].insert(file_id);
-  }
+void SurplusReplicas::add_file(const Dataset& dataset, const DiskId& disk, std::uint64_t file_id) {
+  if (!is_listed(dataset.find_file(file_id), disk)) file_ids_by_disk_[disk].insert(file_id);
 }
 
-SurplusReplicas::FileIdsByWorker SurplusReplicas::take_deletable_files(const Dataset& dataset,
-                                                                       const Membership& membership) {
+void SurplusReplicas::remove_worker(const std::string& worker) {
+  std::erase_if(file_ids_by_disk_, [&](const auto& entry) { return entry.first.first == worker; });
+}
+
+SurplusReplicas::FileIdsByDisk SurplusReplicas::take_deletable_files(const Dataset& dataset,
+                                                                     const Membership& membership) {
   // A worker lists its files again when it registers.
-  std::erase_if(file_ids_by_worker_, [&](const auto& entry) { return !membership.is_connected(entry.first); });
-  FileIdsByWorker deletable_files;
-  for (auto& entry : file_ids_by_worker_) {
+  std::erase_if(file_ids_by_disk_, [&](const auto& entry) { return !membership.is_connected(entry.first.first); });
+  const auto is_superfluous = [&](const pb::DataFile* file) {
+    if (file != nullptr) return has_enough_replicas(*file, dataset.get_header().replica_count(), membership);
+    return !membership.is_awaiting_workers() && dataset.get_condition(membership).health == pb::DatasetStatus::healthy;
+  };
+  FileIdsByDisk deletable_files;
+  for (auto& entry : file_ids_by_disk_) {
     std::erase_if(entry.second, [&](std::uint64_t file_id) {
-      const pb::DataFile& file = *dataset.find_file(file_id);
-      if (is_holder(file, entry.first)) return true;
-      if (!has_enough_replicas(file, dataset.get_header().replica_count(), membership)) return false;
+      const pb::DataFile* file = dataset.find_file(file_id);
+      if (is_listed(file, entry.first)) return true;
+      if (!is_superfluous(file)) return false;
       deletable_files[entry.first].insert(file_id);
       return true;
     });

@@ -9,20 +9,22 @@
 
 namespace pipesort::coordinator {
 
-// The managed copies of one dataset's files that lie on workers which its manifest does not list as their holders.
+// The managed files of one dataset that lie on disks where its manifest does not list them: replicas that repair has
+// replaced, and files whose writer or job gave up before it learned of them.
 class SurplusReplicas {
  public:
-  using FileIdsByWorker = std::map<std::string, std::set<std::uint64_t>>;
+  using FileIdsByDisk = std::map<DiskId, std::set<std::uint64_t>>;
 
-  // Records those of the worker's `file_ids` that are surplus.
-  void add_files(const Dataset& dataset, const std::string& worker, const std::vector<std::uint64_t>& file_ids);
+  // Records the file if it is surplus on `disk`.
+  void add_file(const Dataset& dataset, const DiskId& disk, std::uint64_t file_id);
+  void remove_worker(const std::string& worker);
 
-  // Removes and returns the copies on connected workers whose file has its full replica count on other connected
-  // workers. The manifest alone is no evidence of that, because it may come from an old backup.
-  FileIdsByWorker take_deletable_files(const Dataset& dataset, const Membership& membership);
+  // Removes and returns the files on connected workers that the dataset does not need, because the listed files are all
+  // there. The manifest alone is no evidence of that, because it may come from an old backup.
+  FileIdsByDisk take_deletable_files(const Dataset& dataset, const Membership& membership);
 
  private:
-  FileIdsByWorker file_ids_by_worker_;
+  FileIdsByDisk file_ids_by_disk_;
 };
 
 }  // namespace pipesort::coordinator

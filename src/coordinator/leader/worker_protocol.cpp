@@ -55,6 +55,7 @@ void apply_heartbeat(ClusterState& cluster, ConnectionId connection, const Worke
   for (const std::uint64_t dataset_id : heartbeat.settled_dataset_ids()) {
     cluster.collector.mark_settled(worker.name, dataset_id);
   }
+  cluster.datasets.reconcile_writes(worker.name, heartbeat);
   for (const pb::TaskReport& report : heartbeat.tasks()) cluster.tasks.handle_report(worker, report);
 }
 

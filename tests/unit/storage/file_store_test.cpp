@@ -92,6 +92,24 @@ TEST_F(FileStoreTest, DiscardDeletesOnlyNamedFilesThatWereNotWrittenAgain) {
   EXPECT_THAT(node->list_file_ids(), ElementsAre(2, 3));
 }
 
+TEST_F(FileStoreTest, DiscardKeepsTheFileOnAnotherDisk) {
+  write_local_file(1);
+  pb::DatasetCommand command = make_command(pb::DatasetCommand::discard, {1});
+  command.set_disk_index(1);
+  node->store.apply_command(command);
+  EXPECT_THAT(node->list_file_ids(), ElementsAre(1));
+}
+
+TEST_F(FileStoreTest, DatasetIsReportedOnceAfterEachNewFileAndAfterItsPublication) {
+  write_local_file(1);
+  EXPECT_EQ(node->store.take_changed_datasets().size(), 1);
+  EXPECT_TRUE(node->store.take_changed_datasets().empty());
+  node->store.apply_command(make_command(pb::DatasetCommand::publish, {1}));
+  EXPECT_EQ(node->store.take_changed_datasets().size(), 1);
+  write_local_file(2);
+  EXPECT_THAT(node->store.take_changed_datasets().at(0).file_ids(), ElementsAre(1, 2));
+}
+
 TEST_F(FileStoreTest, PathThatIsNotUtf8IsNotImported) {
   const fs::path path = node->root / "import/caf\xe9";
   write_file_atomically(path, records);

@@ -128,13 +128,12 @@ void ModelWorker::check_deletion(std::uint32_t disk_index, std::uint64_t dataset
 
 void ModelWorker::discard_files(const pb::DatasetCommand& command) {
   settled_dataset_ids_.push_back(command.dataset_id());
-  for (std::uint32_t disk_index = 0; disk_index < disks.size(); ++disk_index) {
-    const auto entry = disks[disk_index].datasets.find(command.dataset_id());
-    if (entry == disks[disk_index].datasets.end() || disks[disk_index].has_failed) continue;
-    for (const std::uint64_t file_id : command.file_ids()) {
-      check_deletion(disk_index, command.dataset_id(), file_id);
-      entry->second.file_ids.erase(file_id);
-    }
+  ModelDisk& disk = disks.at(command.disk_index());
+  const auto entry = disk.datasets.find(command.dataset_id());
+  if (entry == disk.datasets.end() || disk.has_failed) return;
+  for (const std::uint64_t file_id : command.file_ids()) {
+    check_deletion(command.disk_index(), command.dataset_id(), file_id);
+    entry->second.file_ids.erase(file_id);
   }
 }
 
