@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "storage/manifest_layout.h"
@@ -23,15 +24,13 @@ std::optional<std::uint64_t> parse_id(const std::string& name) {
   return id && format_id(*id) == name ? id : std::nullopt;
 }
 
-// Returns the entries of `directory`, or none if it does not exist.
-std::vector<fs::path> list_entries(const fs::path& directory) {
-  std::vector<fs::path> paths;
+// Visits the entries of `directory`, if it exists. A list of paths would take about 1 KiB for each data file.
+void visit_entries(const fs::path& directory, const std::function<void(const fs::path&)>& visit) {
   std::error_code error;
   for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator(); entry.increment(error)) {
-    paths.push_back(entry->path());
+    visit(entry->path());
   }
   if (error && error.value() != ENOENT) io::throw_io_error(error.value(), "cannot list " + directory.string());
-  return paths;
 }
 
 bool is_service_file(const fs::path& path) {
@@ -82,13 +81,13 @@ void ManagedDirectory::scan() {
   const fs::path root = get_directory(0).parent_path();
   create_private_directory(root);
   std::map<std::uint64_t, Dataset> datasets;
-  for (const fs::path& path : list_entries(root)) {
+  visit_entries(root, [&](const fs::path& path) {
     try {
       if (const auto dataset_id = parse_id(path.filename())) datasets[*dataset_id] = scan_dataset(*dataset_id);
     } catch (const IoError& error) {
       spdlog::error("dataset_directory_unreadable error={}", quote_log_value(error.what()));
     }
-  }
+  });
   // The previous process may have ended before it synced these entries.
   io::File::open_directory(root)->sync();
   io::File::open_directory(disk_.get_directory())->sync();
@@ -97,18 +96,20 @@ void ManagedDirectory::scan() {
 }
 
 ManagedDirectory::Dataset ManagedDirectory::scan_dataset(std::uint64_t dataset_id) const {
-  const std::vector<fs::path> entries = list_entries(get_directory(dataset_id));
-  const std::set<fs::path> paths(entries.begin(), entries.end());
-  Dataset dataset{.is_published = paths.contains(get_directory(dataset_id) / kPublishedMarker)};
-  for (const fs::path& path : paths) {
-    // This fails on a read-only file system, whose files are of use all the same.
-    if (path.extension() == ".tmp" && is_service_file(path)) unlink(path.c_str());
+  Dataset dataset;
+  std::vector<std::uint64_t> checksum_file_ids;
+  visit_entries(get_directory(dataset_id), [&](const fs::path& path) {
+    dataset.is_published |= path.filename() == kPublishedMarker;
     const auto file_id = parse_id(path.stem());
-    if (file_id && path == get_data_path(dataset_id, *file_id) &&
-        paths.contains(get_checksum_path(dataset_id, *file_id))) {
-      dataset.commit_times[*file_id] = Clock::now();
-    }
-  }
+    if (!file_id) return;
+    // This fails on a read-only file system, whose files are of use all the same.
+    if (path.extension() == ".tmp") unlink(path.c_str());
+    if (path.extension() == ".dat") dataset.commit_times[*file_id] = Clock::now();
+    if (path.extension() == ".crc") checksum_file_ids.push_back(*file_id);
+  });
+  std::ranges::sort(checksum_file_ids);
+  std::erase_if(dataset.commit_times,
+                [&](const auto& entry) { return !std::ranges::binary_search(checksum_file_ids, entry.first); });
   io::File::open_directory(get_directory(dataset_id))->sync();
   return dataset;
 }
@@ -263,9 +264,9 @@ void ManagedDirectory::delete_dataset(std::uint64_t dataset_id, const std::stop_
     datasets_.erase(dataset_id);
   }
   if (!disk_.is_usable()) return;
-  for (const fs::path& path : list_entries(directory)) {
+  visit_entries(directory, [](const fs::path& path) {
     if (is_service_file(path)) remove_file(path);
-  }
+  });
   remove_file(directory / kPublishedMarker);
   if (rmdir(directory.c_str()) != 0) {
     // Files that somebody else has put there keep the directory.

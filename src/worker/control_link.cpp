@@ -64,9 +64,9 @@ std::string ControlLink::run_connection(const std::string& address, const std::s
   Clock::time_point last_message_time = Clock::now();
   Clock::time_point last_heartbeat_time = last_message_time;
   while (true) {
-    const Events events = wait_for_events(last_heartbeat_time + get_timeout_fraction(kHeartbeatFraction), stop);
-    for (const pb::CoordinatorMessage& message : events.messages) {
-      if (std::optional<std::string> close_reason = apply_message(address, message)) return *close_reason;
+    Events events = wait_for_events(last_heartbeat_time + get_timeout_fraction(kHeartbeatFraction), stop);
+    for (pb::CoordinatorMessage& message : events.messages) {
+      if (std::optional<std::string> close_reason = apply_message(address, std::move(message))) return *close_reason;
       last_message_time = Clock::now();
     }
     if (events.close_reason) return *events.close_reason;
@@ -86,8 +86,7 @@ std::string ControlLink::run_connection(const std::string& address, const std::s
   }
 }
 
-std::optional<std::string> ControlLink::apply_message(const std::string& address,
-                                                      const pb::CoordinatorMessage& message) {
+std::optional<std::string> ControlLink::apply_message(const std::string& address, pb::CoordinatorMessage message) {
   if (!message.refusal().empty()) {
     if (std::exchange(last_refusal_, message.refusal()) != message.refusal()) {
       spdlog::error("registration_refused address={} error={}", address, quote_log_value(message.refusal()));
@@ -104,7 +103,7 @@ std::optional<std::string> ControlLink::apply_message(const std::string& address
     last_refusal_.clear();
   }
   transport_.get_delay_monitor().record_remote_delay(Seconds(message.cluster_delay_seconds()));
-  handler_.handle_message(message);
+  handler_.handle_message(std::move(message));
   return std::nullopt;
 }
 

@@ -27,7 +27,7 @@ class ControlHandler {
   // A heartbeat that is not periodic needs to report only what has changed.
   virtual pb::Heartbeat create_heartbeat(bool is_periodic) = 0;
   // Receives the messages of the current leader.
-  virtual void handle_message(const pb::CoordinatorMessage& message) = 0;
+  virtual void handle_message(pb::CoordinatorMessage message) = 0;
 };
 
 // Keeps a worker connected to the leading coordinator: finds it, registers, sends heartbeats, rejects a deposed leader,
@@ -59,7 +59,7 @@ class ControlLink {
   std::unique_ptr<net::Channel> connect(const std::string& address);
   Events wait_for_events(Clock::time_point deadline, const std::stop_token& stop);
   // Returns the reason if the connection must end.
-  std::optional<std::string> apply_message(const std::string& address, const pb::CoordinatorMessage& message);
+  std::optional<std::string> apply_message(const std::string& address, pb::CoordinatorMessage message);
   void send_heartbeat(net::Channel& channel, bool is_periodic);
   Clock::duration get_timeout_fraction(double fraction) const;
 

@@ -20,6 +20,7 @@ class ParityService;
 
 namespace pipesort::worker {
 
+class HeapAllowance;
 class PeerMemory;
 class RoundService;
 
@@ -33,7 +34,9 @@ struct WorkerContext {
   RoundService* round_service = nullptr;
   storage::ParityService* parity_service = nullptr;
   PeerMemory* peer_memory = nullptr;
-  // As measured when the task was started.
+  // For memory that grows with the number of files, beyond TaskSpec.heap_bytes. Only Task::run() may use it.
+  HeapAllowance* heap = nullptr;
+  // As measured when the task was started. Its memory lacks the share of TaskSpec.heap_bytes.
   pb::NodeHardware hardware;
   // Absolute, with symbolic links resolved.
   std::vector<std::filesystem::path> import_roots;
@@ -85,6 +88,6 @@ class Task {
 
 // Creates the task for `spec`. The daemon calls create_round_task(context, spec.round()), declared in
 // worker/round/round_task.h, or create_dataset_task(context, spec.dataset()), declared in worker/tasks/dataset_task.h.
-using TaskFactory = std::function<std::unique_ptr<Task>(const WorkerContext& context, const pb::TaskSpec& spec)>;
+using TaskFactory = std::function<std::unique_ptr<Task>(const WorkerContext& context, pb::TaskSpec spec)>;
 
 }  // namespace pipesort::worker

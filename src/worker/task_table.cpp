@@ -11,6 +11,7 @@
 #include "util/logging.h"
 #include "util/random_id.h"
 #include "util/utf8.h"
+#include "worker/heap_allowance.h"
 #include "worker/node_usage.h"
 
 namespace pipesort::worker {
@@ -55,6 +56,9 @@ void wait_for_stop(const std::stop_token& stop) {
 struct TaskTable::Entry {
   std::uint64_t task_id = 0;
   pb::NodeUsage start_usage;
+  std::optional<HeapAllowance> heap;
+  // The task has only been announced, and its heap memory is available.
+  std::atomic<bool> needs_spec = false;
   // Null if its constructor threw. The control thread uses it until the release; then `thread` destroys it.
   std::unique_ptr<Task> task;
   std::atomic<bool> has_changed = true;
@@ -75,21 +79,48 @@ TaskTable::~TaskTable() {
   released_entries_.clear();
 }
 
-void TaskTable::start_task(const pb::TaskSpec& spec, WorkerContext context) {
-  if (entries_.contains(spec.task_id())) return;
-  spdlog::info("task_started task_id={} job_id={}", format_id(spec.task_id()), quote_log_value(spec.job_id()));
-  Entry& entry = *entries_.emplace(spec.task_id(), std::make_unique<Entry>()).first->second;
-  entry.task_id = spec.task_id();
-  entry.start_usage = get_usage_();
+void TaskTable::start_task(pb::TaskSpec spec, WorkerContext context) {
+  const bool is_announcement = spec.heap_bytes() > 0 && spec.kind_case() == pb::TaskSpec::KIND_NOT_SET;
+  std::unique_ptr<Entry>& slot = entries_[spec.task_id()];
+  if (!slot) {
+    spdlog::info("task_started task_id={} job_id={} heap_bytes={}", format_id(spec.task_id()),
+                 quote_log_value(spec.job_id()), spec.heap_bytes());
+    slot = std::make_unique<Entry>();
+    slot->task_id = spec.task_id();
+    slot->start_usage = get_usage_();
+    slot->heap.emplace(context.storage.arena, context.hardware.memory_bytes());
+  } else if (is_announcement || !slot->needs_spec.exchange(false)) {
+    return;
+  }
+  Entry& entry = *slot;
+  context.heap = &*entry.heap;
+  context.hardware.set_memory_bytes(context.hardware.memory_bytes() - plan::get_heap_memory_share(spec.heap_bytes()));
   context.notify = [this, &entry] { mark_changed(entry); };
   context.report_success = [this, &entry] { set_outcome(entry, nullptr); };
   try {
-    entry.task = factory_(context, spec);
+    if (is_announcement) return announce_task(entry, spec.heap_bytes());
+    // The thread of an announcement has nothing left to do but to exit.
+    entry.thread = {};
+    entry.has_exited = false;
+    entry.task = factory_(context, std::move(spec));
     entry.thread = std::jthread([this, &entry](const std::stop_token& release) { run_task(entry, release); });
   } catch (const std::exception&) {
     set_outcome(entry, std::current_exception());
     entry.has_exited = true;
   }
+}
+
+void TaskTable::announce_task(Entry& entry, std::size_t heap_bytes) {
+  entry.thread = std::jthread([this, &entry, heap_bytes] {
+    try {
+      entry.heap->add_bytes(heap_bytes, entry.stop_source.get_token());
+      entry.needs_spec = true;
+      mark_changed(entry);
+    } catch (const std::exception&) {
+      if (!entry.stop_source.stop_requested()) set_outcome(entry, std::current_exception());
+    }
+    entry.has_exited = true;
+  });
 }
 
 void TaskTable::update_task(const pb::TaskUpdate& update) {
@@ -126,6 +157,7 @@ void TaskTable::collect_reports(ReportScope scope, Reports& reports) {
     const bool is_due = scope == ReportScope::kRunning && report.state() == pb::TaskReport::running;
     if (!has_changed && !is_due && scope != ReportScope::kAll) continue;
     report.set_task_id(task_id);
+    report.set_needs_spec(entry->needs_spec);
     *report.mutable_usage() = subtract_usage(get_usage_(), entry->start_usage);
     if (entry->task) entry->task->fill_report(report, /*is_first_report=*/scope == ReportScope::kAll);
     *reports.Add() = std::move(report);
@@ -143,6 +175,7 @@ void TaskTable::run_task(Entry& entry, const std::stop_token& release) {
   }
   wait_for_stop(release);
   entry.task.reset();
+  entry.heap.reset();
   entry.has_exited = true;
 }
 

@@ -29,8 +29,9 @@ class TaskTable {
   // Stops all tasks and waits for them.
   ~TaskTable();
 
-  // Does nothing if the task exists. Sets `notify` and `report_success` in `context`.
-  void start_task(const pb::TaskSpec& spec, WorkerContext context);
+  // Does nothing if the task exists, unless it waits for this spec. Sets `heap`, `notify` and `report_success` in
+  // `context`.
+  void start_task(pb::TaskSpec spec, WorkerContext context);
 
   // Both ignore an unknown task ID.
   void update_task(const pb::TaskUpdate& update);
@@ -41,6 +42,7 @@ class TaskTable {
  private:
   struct Entry;
 
+  void announce_task(Entry& entry, std::size_t heap_bytes);
   void run_task(Entry& entry, const std::stop_token& release);
   void set_outcome(Entry& entry, const std::exception_ptr& error);
   void mark_changed(Entry& entry);

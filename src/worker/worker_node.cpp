@@ -125,9 +125,11 @@ void WorkerNode::reclaim_transfer_memory() {
   }
 }
 
-void WorkerNode::handle_message(const pb::CoordinatorMessage& message) {
+void WorkerNode::handle_message(pb::CoordinatorMessage message) {
   const std::chrono::milliseconds failure_timeout(message.failure_timeout_ms());
-  for (const pb::TaskSpec& spec : message.start_tasks()) tasks_.start_task(spec, create_context(failure_timeout));
+  for (pb::TaskSpec& spec : *message.mutable_start_tasks()) {
+    tasks_.start_task(std::move(spec), create_context(failure_timeout));
+  }
   for (const pb::TaskUpdate& update : message.update_tasks()) tasks_.update_task(update);
   for (const std::uint64_t task_id : message.release_task_ids()) tasks_.release_task(task_id);
   for (const pb::DatasetCommand& command : message.dataset_commands()) {

@@ -29,7 +29,7 @@ class WorkerNode final : private ControlHandler {
  private:
   pb::Registration create_registration() override;
   pb::Heartbeat create_heartbeat(bool is_periodic) override;
-  void handle_message(const pb::CoordinatorMessage& message) override;
+  void handle_message(pb::CoordinatorMessage message) override;
 
   WorkerContext create_context(Seconds failure_timeout);
   void apply_command(const pb::DatasetCommand& command, Clock::time_point arrival_time, const std::stop_token& stop);

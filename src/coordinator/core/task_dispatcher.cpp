@@ -2,7 +2,21 @@
 
 #include <utility>
 
+#include "plan/task_memory.h"
+
 namespace pipesort::coordinator {
+namespace {
+
+// Returns the heap memory that a worker needs for the parsed spec and for its own state of each file, or zero if that
+// fits in its spare memory. journal/many-files.md has the measurements.
+std::uint64_t estimate_heap_bytes(const pb::TaskSpec& spec) {
+  constexpr std::size_t kMaxHeapBytesPerSpecByte = 8;
+  constexpr std::size_t kRoundBytesPerFile = 128;
+  if (spec.ByteSizeLong() * kMaxHeapBytesPerSpecByte <= plan::kSpareTaskHeapBytes) return 0;
+  return spec.SpaceUsedLong() * 5 / 4 + 2 * spec.ByteSizeLong() + kRoundBytesPerFile * spec.round().input_files_size();
+}
+
+}  // namespace
 
 TaskDefinition define_task(TaskId task_id, const WorkerMap& workers, const std::string& worker, pb::TaskSpec spec,
                            TaskCallback callback) {
@@ -46,13 +60,31 @@ TaskId TaskDispatcher::start_task(TaskId task_id, const std::string& worker, pb:
   return task_id;
 }
 
-void TaskDispatcher::send_start(const Task& task) {
-  pb::CoordinatorMessage message;
+void TaskDispatcher::send_start(Task& task) {
   pb::TaskSpec& spec = task.definition.build_spec();
+  task.heap_bytes = estimate_heap_bytes(spec);
+  if (task.heap_bytes == 0) return send_spec(task, spec);
+  try {
+    plan::check_task_heap(task.heap_bytes,
+                          membership_.get_workers().at(task.definition.worker).hardware.memory_bytes());
+  } catch (const RefusedError& error) {
+    queue_failure(task, error.get_code(), error.what());
+    return;
+  }
+  pb::TaskSpec announcement;
+  announcement.set_job_id(spec.job_id());
+  send_spec(task, announcement);
+  task.is_spec_sent = false;
+}
+
+void TaskDispatcher::send_spec(Task& task, pb::TaskSpec& spec) {
+  spec.set_task_id(task.definition.task_id);
+  spec.set_heap_bytes(task.heap_bytes);
+  pb::CoordinatorMessage message;
   message.add_start_tasks()->Swap(&spec);
-  message.mutable_start_tasks(0)->set_task_id(task.definition.task_id);
   membership_.send(task.definition.worker, message);
   spec.Swap(message.mutable_start_tasks(0));
+  task.is_spec_sent = true;
 }
 
 void TaskDispatcher::send_update(TaskId task_id) {
@@ -88,7 +120,8 @@ void TaskDispatcher::reconcile_tasks(const WorkerInfo& worker, const pb::Registr
   if (!releases.release_task_ids().empty()) membership_.send(worker.name, releases);
 
   for (const TaskId task_id : expected_ids) {
-    const Task& task = *tasks_.at(task_id);
+    Task& task = *tasks_.at(task_id);
+    task.is_spec_sent = false;
     const bool is_reported = reported_ids.contains(task_id);
     if (task.is_finished) continue;
     if (task.definition.incarnation != worker.incarnation) {
@@ -106,6 +139,11 @@ void TaskDispatcher::handle_report(const WorkerInfo& worker, const pb::TaskRepor
   const std::shared_ptr<Task> task = find_task(report.task_id());
   if (!task || task->definition.worker != worker.name || task->definition.incarnation != worker.incarnation) return;
   task->is_acknowledged = true;
+  if (report.needs_spec() && !task->is_spec_sent && !task->is_finished) {
+    if (!task->definition.build_spec) return queue_loss(*task, "never got the task from the earlier leader");
+    send_spec(*task, task->definition.build_spec());
+    send_update(report.task_id());
+  }
   deliver_report(*task, report);
 }
 
@@ -121,14 +159,20 @@ void TaskDispatcher::handle_worker_lost(const std::string& worker) {
 }
 
 void TaskDispatcher::queue_loss(const Task& task, std::string_view reason) {
+  pb::TaskFailure& failure =
+      queue_failure(task, ErrorCode::kFailed, fmt::format("worker {} {}", task.definition.worker, reason));
+  failure.set_cause(pb::TaskFailure::transient);
+  failure.set_is_loss(true);
+}
+
+pb::TaskFailure& TaskDispatcher::queue_failure(const Task& task, ErrorCode code, const std::string& message) {
   pb::TaskReport& report = queued_losses_.emplace_back();
   report.set_task_id(task.definition.task_id);
   report.set_state(pb::TaskReport::failed);
   pb::TaskFailure& failure = *report.mutable_failure();
-  failure.set_cause(pb::TaskFailure::transient);
-  failure.set_is_loss(true);
-  failure.mutable_error()->set_code(static_cast<std::uint32_t>(ErrorCode::kFailed));
-  failure.mutable_error()->set_message(fmt::format("worker {} {}", task.definition.worker, reason));
+  failure.mutable_error()->set_code(static_cast<std::uint32_t>(code));
+  failure.mutable_error()->set_message(message);
+  return failure;
 }
 
 bool TaskDispatcher::deliver_losses() {

@@ -62,11 +62,18 @@ class TaskDispatcher {
     bool is_acknowledged = false;
     // The callback has had its last report.
     bool is_finished = false;
+    // See TaskSpec.heap_bytes.
+    std::uint64_t heap_bytes = 0;
+    // The whole spec has been sent on the current connection.
+    bool is_spec_sent = false;
   };
 
   std::shared_ptr<Task> find_task(TaskId task_id) const;
-  void send_start(const Task& task);
+  // Sends the spec, or first a request for memory if it is large.
+  void send_start(Task& task);
+  void send_spec(Task& task, pb::TaskSpec& spec);
   void queue_loss(const Task& task, std::string_view reason);
+  pb::TaskFailure& queue_failure(const Task& task, ErrorCode code, const std::string& message);
   static void deliver_report(Task& task, const pb::TaskReport& report);
 
   Membership& membership_;

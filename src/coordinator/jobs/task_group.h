@@ -32,6 +32,7 @@ std::string attribute_error(const std::string& worker, const std::string& messag
 std::string describe_first_failure(const TaskOutcomes& outcomes);
 
 // Runs one dataset task on each of several workers, and reports when all have ended. Destruction releases the tasks.
+// A long list of files is sent in consecutive batches, so that it costs the worker little memory.
 class TaskGroup {
  public:
   using Callback = std::function<void(const TaskOutcomes&)>;
@@ -52,12 +53,20 @@ class TaskGroup {
   std::uint64_t get_processed_bytes() const { return processed_bytes_; }
 
  private:
+  struct RunningTask {
+    TaskId task_id = 0;
+    // The first file of the next batch, or zero if this batch is the last.
+    int next_file_index = 0;
+    std::uint64_t earlier_processed_bytes = 0;
+  };
+
+  void start_batch(const std::string& worker, int first_file_index);
   void handle_report(const std::string& worker, const pb::TaskReport& report);
   void finish_if_done();
 
   JobContext& context_;
   const Release release_;
-  std::map<std::string, TaskId> running_tasks_;
+  std::map<std::string, RunningTask> running_tasks_;
   std::vector<TaskId> ended_task_ids_;
   TaskOutcomes outcomes_;
   Callback on_done_;

@@ -21,11 +21,11 @@ constexpr std::uint64_t kDescriptorsPerMember = 2;
 // A worker does not know the cluster's size at its start. One that cannot join even a small sort would fail them all.
 constexpr std::uint64_t kMinMemberCount = 128;
 
-std::unique_ptr<Task> create_task(const WorkerContext& context, const pb::TaskSpec& spec) {
-  if (spec.has_dataset()) return create_dataset_task(context, spec.dataset());
+std::unique_ptr<Task> create_task(const WorkerContext& context, pb::TaskSpec spec) {
+  if (spec.has_dataset()) return create_dataset_task(context, std::move(*spec.mutable_dataset()));
   if (!spec.has_round()) throw InvalidInputError("the task is of a kind that this version does not support");
   raise_descriptor_limit(kBaseDescriptorCount + kDescriptorsPerMember * spec.round().members_size());
-  return create_round_task(context, spec.round());
+  return create_round_task(context, std::move(*spec.mutable_round()));
 }
 
 void check_memory_limit(const WorkerConfig& config) {

@@ -1,13 +1,32 @@
 #include "worker/round/round_input.h"
 
 namespace pipesort::worker {
+namespace {
 
-RoundInput::RoundInput(storage::FileStore& store, const pb::RoundSpec& spec) : InputLayout(spec) {
-  for (const pb::InputFile& file : spec.input_files()) {
-    readers_.emplace_back(
-        store, storage::DataFileInfo{spec.input_dataset_id(), file.file_id(), spec.record_size(), file.record_count()},
-        file.replica());
+// A smaller file is read at once, and a reader for each of many such files would take more memory than their list.
+constexpr std::uint64_t kMinSharedReaderBytes = 256 * kKiB;
+
+}  // namespace
+
+RoundInput::RoundInput(storage::FileStore& store, const pb::RoundSpec& spec) : InputLayout(spec), store_(store) {
+  for (std::size_t index = 0; index < get_file_count(); ++index) {
+    const pb::InputFile& file = get_file(index);
+    if (file.replica().has_imported() || file.record_count() * spec.record_size() < kMinSharedReaderBytes) continue;
+    readers_.emplace(index, create_reader(index));
   }
+}
+
+storage::PendingRead RoundInput::read(const Chunk& chunk, Buffer buffer, storage::ReadMode mode) const {
+  const auto entry = readers_.find(chunk.file_index);
+  const storage::ReplicaReader reader = entry != readers_.end() ? entry->second : create_reader(chunk.file_index);
+  return reader.read(chunk.first_record, chunk.record_count, std::move(buffer), mode);
+}
+
+storage::ReplicaReader RoundInput::create_reader(std::size_t file_index) const {
+  const pb::InputFile& file = get_file(file_index);
+  return {store_,
+          {get_spec().input_dataset_id(), file.file_id(), get_spec().record_size(), file.record_count()},
+          file.replica()};
 }
 
 }  // namespace pipesort::worker

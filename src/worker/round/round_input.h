@@ -1,6 +1,6 @@
 #pragma once
 
-#include <vector>
+#include <unordered_map>
 
 #include "storage/replica_reader.h"
 #include "worker/round/input_layout.h"
@@ -13,12 +13,14 @@ class RoundInput : public InputLayout {
   // `spec` must outlive this object. Throws as InputLayout does.
   RoundInput(storage::FileStore& store, const pb::RoundSpec& spec);
 
-  storage::PendingRead read(const Chunk& chunk, Buffer buffer, storage::ReadMode mode) const {
-    return readers_[chunk.file_index].read(chunk.first_record, chunk.record_count, std::move(buffer), mode);
-  }
+  storage::PendingRead read(const Chunk& chunk, Buffer buffer, storage::ReadMode mode) const;
 
  private:
-  std::vector<storage::ReplicaReader> readers_;
+  storage::ReplicaReader create_reader(std::size_t file_index) const;
+
+  storage::FileStore& store_;
+  // By file index, for the files whose checksums are worth keeping between reads.
+  std::unordered_map<std::size_t, storage::ReplicaReader> readers_;
 };
 
 }  // namespace pipesort::worker

@@ -7,7 +7,7 @@ namespace {
 
 class DatasetTask final : public Task {
  public:
-  DatasetTask(const WorkerContext& context, const pb::DatasetTaskSpec& spec) : run_(context, spec) {}
+  DatasetTask(const WorkerContext& context, pb::DatasetTaskSpec spec) : run_(context, std::move(spec)) {}
 
   void run(const std::stop_token& stop) override {
     try {
@@ -62,8 +62,8 @@ class DatasetTask final : public Task {
 
 }  // namespace
 
-std::unique_ptr<Task> create_dataset_task(const WorkerContext& context, const pb::DatasetTaskSpec& spec) {
-  return std::make_unique<DatasetTask>(context, spec);
+std::unique_ptr<Task> create_dataset_task(const WorkerContext& context, pb::DatasetTaskSpec spec) {
+  return std::make_unique<DatasetTask>(context, std::move(spec));
 }
 
 }  // namespace pipesort::worker

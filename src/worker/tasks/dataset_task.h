@@ -7,6 +7,6 @@
 namespace pipesort::worker {
 
 // Creates the task for a step of any job other than sort.
-std::unique_ptr<Task> create_dataset_task(const WorkerContext& context, const pb::DatasetTaskSpec& spec);
+std::unique_ptr<Task> create_dataset_task(const WorkerContext& context, pb::DatasetTaskSpec spec);
 
 }  // namespace pipesort::worker

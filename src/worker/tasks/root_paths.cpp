@@ -19,6 +19,9 @@ namespace fs = std::filesystem;
 // Also ends a cycle of symbolic links.
 constexpr std::size_t kMaxDirectoryDepth = 32;
 
+// Of a string in a growing vector.
+constexpr std::size_t kEntryOverheadBytes = 80;
+
 using Components = std::span<const std::string>;
 
 std::vector<std::string> split_path(const fs::path& path) {
@@ -53,8 +56,9 @@ bool starts_with_root(Components pattern, Components root) {
 
 class GlobWalker {
  public:
-  GlobWalker(const std::string& glob, const PathList& roots, pb::SkippedPaths& skipped, std::stop_token stop)
-      : glob_(glob), roots_(roots), skipped_(skipped), stop_(std::move(stop)) {}
+  GlobWalker(const std::string& glob, const PathList& roots, pb::SkippedPaths& skipped, std::stop_token stop,
+             const MemoryCallback& reserve_memory)
+      : glob_(glob), roots_(roots), skipped_(skipped), stop_(std::move(stop)), reserve_memory_(reserve_memory) {}
 
   void walk_root(const fs::path& root, Components pattern) {
     // A root that has disappeared may be an unmounted disk, whose files would be left out silently.
@@ -64,7 +68,7 @@ class GlobWalker {
           "files",
           root.string());
     }
-    root_ = root;
+    root_ = &root;
     visit(root, pattern, 0);
   }
 
@@ -87,8 +91,7 @@ class GlobWalker {
     if (!pattern.empty() && !has_wildcard(pattern.front())) {
       return visit(path / pattern.front(), pattern.subspan(1), depth + 1);
     }
-    for (const std::string& name : list_names(path)) {
-      if (!pattern.empty() && !is_match(pattern.front(), name)) continue;
+    for (const std::string& name : list_names(path, pattern)) {
       if (storage::is_skipped_name(name)) {
         storage::add_skipped_path(skipped_, path / name);
       } else {
@@ -109,9 +112,14 @@ class GlobWalker {
   }
 
   // Returns a list instead of an iterator, so that the walk holds one descriptor at a time.
-  static std::vector<std::string> list_names(const fs::path& directory) {
+  std::vector<std::string> list_names(const fs::path& directory, Components pattern) const {
     std::vector<std::string> names;
-    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) names.push_back(entry.path().filename());
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+      std::string name = entry.path().filename();
+      if (!pattern.empty() && !is_match(pattern.front(), name)) continue;
+      reserve_memory_(name.size() + kEntryOverheadBytes);
+      names.push_back(std::move(name));
+    }
     return names;
   }
 
@@ -126,14 +134,16 @@ class GlobWalker {
     if (matches_.size() == kMaxMatchCount) {
       throw InvalidInputError("the pattern matches more than max_file_count={} files on one worker", kMaxMatchCount);
     }
-    matches_.push_back({path, path.lexically_relative(root_)});
+    reserve_memory_(path.native().size() + kEntryOverheadBytes);
+    matches_.push_back({path, root_});
   }
 
   const std::string& glob_;
   const PathList& roots_;
   pb::SkippedPaths& skipped_;
   const std::stop_token stop_;
-  fs::path root_;
+  const MemoryCallback& reserve_memory_;
+  const fs::path* root_ = nullptr;
   std::vector<GlobMatch> matches_;
 };
 
@@ -162,16 +172,15 @@ bool is_below_roots(const fs::path& path, const PathList& roots) {
 }
 
 std::vector<GlobMatch> match_glob(const std::string& pattern, const PathList& roots, pb::SkippedPaths& skipped,
-                                  const std::stop_token& stop) {
-  GlobWalker walker(pattern, roots, skipped, stop);
+                                  const std::stop_token& stop, const MemoryCallback& reserve_memory) {
+  GlobWalker walker(pattern, roots, skipped, stop, reserve_memory);
   try {
     walk_roots(walker, pattern, roots);
   } catch (const fs::filesystem_error& error) {
     throw InvalidInputError("cannot read path {:?}: {}", error.path1().string(), error.code().message());
   }
   std::vector<GlobMatch> matches = walker.take_matches();
-  std::ranges::sort(matches, NaturalLess(),
-                    [](const GlobMatch& match) -> const std::string& { return match.path.native(); });
+  std::ranges::sort(matches, NaturalLess(), &GlobMatch::path);
   // Nested roots give the same path twice.
   const auto has_same_path = [](const GlobMatch& left, const GlobMatch& right) { return left.path == right.path; };
   matches.erase(std::unique(matches.begin(), matches.end(), has_same_path), matches.end());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -17,10 +18,14 @@ inline constexpr std::size_t kMaxMatchCount = 200'000;
 using PathList = std::vector<std::filesystem::path>;
 
 struct GlobMatch {
-  // Absolute, with symbolic links not resolved.
-  std::filesystem::path path;
-  std::filesystem::path relative_path;
+  // Absolute, with symbolic links not resolved. A std::filesystem::path would also store each component.
+  std::string path;
+  // One of the roots that were passed to match_glob().
+  const std::filesystem::path* root = nullptr;
 };
+
+// Called before that many more bytes of heap memory are used.
+using MemoryCallback = std::function<void(std::size_t size)>;
 
 // Returns whether `path`, with its symbolic links resolved, is one of `roots` or lies below one. It need not exist.
 bool is_below_roots(const std::filesystem::path& path, const PathList& roots);
@@ -31,7 +36,8 @@ bool is_below_roots(const std::filesystem::path& path, const PathList& roots);
 // them to `skipped`. Throws InvalidInputError for a match that cannot be read, is unfinished, is neither file nor
 // directory, leaves the roots through a symbolic link or is not UTF-8, and above kMaxMatchCount matches. Throws
 // CancelledError.
-std::vector<GlobMatch> match_glob(const std::string& pattern, const PathList& roots, pb::SkippedPaths& skipped,
-                                  const std::stop_token& stop);
+std::vector<GlobMatch> match_glob(
+    const std::string& pattern, const PathList& roots, pb::SkippedPaths& skipped, const std::stop_token& stop,
+    const MemoryCallback& reserve_memory = [](std::size_t) {});
 
 }  // namespace pipesort::worker

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/pipeline_settings.h"
 #include "storage/parity_sources.h"
 #include "util/utf8.h"
 
@@ -9,7 +10,7 @@ namespace pipesort::worker {
 
 std::size_t TaskRun::get_stream_memory_bytes(std::size_t stream_count, std::size_t max_bytes) const {
   // The rest of the arena serves peers and clients.
-  const std::size_t task_bytes = context_.storage.arena->get_capacity() / 2;
+  const std::size_t task_bytes = plan::get_arena_bytes(context_.hardware.memory_bytes()) / 2;
   return std::min(task_bytes / stream_count, max_bytes);
 }
 

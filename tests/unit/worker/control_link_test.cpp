@@ -56,7 +56,7 @@ class RecordingHandler final : public ControlHandler {
     if (!is_periodic) ++requested_heartbeat_count;
     return {};
   }
-  void handle_message(const pb::CoordinatorMessage& message) override { last_revision = message.leader_revision(); }
+  void handle_message(pb::CoordinatorMessage message) override { last_revision = message.leader_revision(); }
 
   std::atomic<std::int64_t> last_revision = 0;
   std::atomic<int> requested_heartbeat_count = 0;

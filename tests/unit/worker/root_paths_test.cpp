@@ -34,7 +34,7 @@ class MatchGlobTest : public testing::Test {
     std::vector<std::string> paths;
     pb::SkippedPaths skipped;
     for (const GlobMatch& entry : match_glob(pattern, roots_, skipped, {})) {
-      paths.push_back(entry.path.lexically_relative(base_));
+      paths.push_back(std::filesystem::path(entry.path).lexically_relative(base_));
     }
     return paths;
   }

@@ -88,6 +88,37 @@ TEST_F(TaskTableTest, FinishedTaskIsReportedOncePerConnectionAndLivesUntilReleas
   EXPECT_TRUE(net::poll_until([&] { return live_count == 0; }));
 }
 
+TEST_F(TaskTableTest, AnnouncedTaskAsksForItsSpecOnceItHasMemory) {
+  WorkerContext context;
+  context.hardware.set_memory_bytes(128 * kMiB);
+  const auto arena = context.storage.arena = std::make_shared<MemoryArena>(100 * kMiB);
+  Buffer earlier_task = arena->allocate(90 * kMiB);
+  pb::TaskSpec spec;
+  spec.set_heap_bytes(40 * kMiB);
+  for (const std::uint64_t task_id : {2, 1}) {
+    spec.set_task_id(task_id);
+    table.start_task(spec, context);
+  }
+  table.release_task(2);
+  ASSERT_TRUE(net::poll_until([&] { return arena->has_waiting_allocation(); }));
+  EXPECT_FALSE(collect_reports(Scope::kAll).at(0).needs_spec());
+  earlier_task = {};
+  ASSERT_TRUE(net::poll_until([&] { return collect_reports(Scope::kAll).at(0).needs_spec(); }));
+
+  spec.mutable_dataset();
+  next_body = [](const WorkerContext& task_context, const std::stop_token&) {
+    EXPECT_LT(task_context.hardware.memory_bytes(), 88 * kMiB);
+  };
+  table.start_task(spec, context);
+  table.start_task(spec, context);
+  EXPECT_FALSE(wait_for_state(pb::TaskReport::succeeded).needs_spec());
+  EXPECT_EQ(live_count, 1);
+  EXPECT_LE(arena->get_free_bytes(), 60 * kMiB);
+  table.release_task(1);
+  EXPECT_TRUE(
+      net::poll_until([&] { return collect_reports(Scope::kAll).empty() && arena->get_free_bytes() == 100 * kMiB; }));
+}
+
 TEST_F(TaskTableTest, RunningTaskIsInEveryPeriodicReport) {
   start_task(1, run_until_stopped);
   EXPECT_EQ(collect_reports(Scope::kChanged).size(), 1);

@@ -1,0 +1,50 @@
+"""A worker stays within its memory limit whatever the number of its files, or refuses the job."""
+
+import os
+import re
+from pathlib import Path
+
+from harness.program import EXIT_REFUSED
+from harness.records import assert_same_records, make_records, sort_records
+
+FILE_COUNT = 20_000
+FILE_SIZE = 200
+# The other files are sparse, which makes them much faster to read and to delete.
+CONTENTS = [make_records(2, seed=index) if index % 100 == 99 else bytes(FILE_SIZE) for index in range(FILE_COUNT)]
+
+
+def write_files(cluster):
+    for index, content in enumerate(CONTENTS):
+        path = cluster.write_import_file(0, 0, f"night/part-{index}", content if any(content) else b"")
+        os.truncate(path, FILE_SIZE)
+
+
+def get_peak_rss_bytes(cluster):
+    status = Path(f"/proc/{cluster.get_process('worker', 0)['pid']}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024
+
+
+def test_list_of_files_is_paid_for_by_the_buffers(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1, memory="80MiB")
+    # Makes all pages of the buffers resident.
+    cluster.run("generate", "large", "--records", 1_000_000)
+    cluster.run("sort", "large", "large", "--replace")
+    write_files(cluster)
+    cluster.run("import", "input", "--glob", "night")
+    cluster.run("sort", "input", "output")
+    assert cluster.run_json("verify", "input")["checksum"] == cluster.run_json("verify", "output")["checksum"]
+    cluster.run("sort", "large", "large", "--replace")
+    assert get_peak_rss_bytes(cluster) <= 80 << 20
+    assert_same_records(cluster.get_bytes("output"), sort_records(b"".join(CONTENTS)))
+
+
+def test_worker_with_too_little_memory_refuses_the_import_and_the_sort(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1, memory="80MiB")
+    write_files(cluster)
+    cluster.run("import", "input", "--glob", "night")
+    cluster.configure("worker", 0, memory="48MiB")
+    cluster.restart("worker", 0)
+    for arguments in [("import", "again", "--glob", "night"), ("sort", "input", "output")]:
+        stderr = cluster.run(*arguments, expected_exit_code=EXIT_REFUSED).stderr
+        assert "worker-0" in stderr and "too many files for memory=50331648" in stderr
+    assert get_peak_rss_bytes(cluster) <= 48 << 20
