@@ -50,11 +50,11 @@ def test_copies_of_a_cancelled_repair_are_deleted(start_cluster):
     cluster.put_bytes("data", RECORDS, "--replicas", 2)
     original_files = list_data_files(cluster)
     cluster.run("nodes", "drain", "worker-0")
-    cluster.throttle(1, 0, "10kB/s")
+    cluster.set_disk_fault(1, 0, "hang")
     cluster.run("repair", "--job-id", "repair", "--detach")
     wait_until(lambda: list_data_files(cluster) - original_files, "the repair has copied a file")
     cluster.run("nodes", "undrain", "worker-0")
     assert cluster.run_json("cancel", "repair")["state"] == "cancelled"
-    cluster.throttle(1, 0, "1GB/s")
+    cluster.set_disk_fault(1, 0, "none")
     wait_until_only_listed_files_remain(cluster, "data")
     assert list_data_files(cluster) == original_files

@@ -45,6 +45,9 @@ void run_worker(const std::filesystem::path& config_path, const std::stop_token&
   check_memory_limit(config);
   // Each further malloc arena keeps freed memory of its own, outside the budget.
   mallopt(M_ARENA_MAX, 2);
+  // Otherwise one large control message raises these limits to its size, and that much freed memory stays resident.
+  mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
+  mallopt(M_TRIM_THRESHOLD, 2 * kMiB);
   try {
     WorkerNode(config, create_task, stop).run(stop);
   } catch (const CancelledError&) {
