@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "net/transport/message.h"
 #include "plan/task_memory.h"
 
 namespace pipesort::coordinator {
@@ -14,6 +15,16 @@ std::uint64_t estimate_heap_bytes(const pb::TaskSpec& spec) {
   constexpr std::size_t kRoundBytesPerFile = 128;
   if (spec.ByteSizeLong() * kMaxHeapBytesPerSpecByte <= plan::kSpareTaskHeapBytes) return 0;
   return spec.SpaceUsedLong() * 5 / 4 + 2 * spec.ByteSizeLong() + kRoundBytesPerFile * spec.round().input_files_size();
+}
+
+pb::TaskReport expand_listing(pb::TaskReport report) {
+  pb::DatasetTaskResult& result = *report.mutable_dataset_result();
+  result.MergeFrom(net::parse_message<pb::DatasetTaskResult>(result.serialized_listing()));
+  result.clear_serialized_listing();
+  for (pb::ListedFile& listed : *result.mutable_listed_files()) {
+    if (listed.matched_path().empty()) listed.set_matched_path(listed.file().path());
+  }
+  return report;
 }
 
 }  // namespace
@@ -144,7 +155,8 @@ void TaskDispatcher::handle_report(const WorkerInfo& worker, const pb::TaskRepor
     send_spec(*task, task->definition.build_spec());
     send_update(report.task_id());
   }
-  deliver_report(*task, report);
+  if (report.dataset_result().serialized_listing().empty()) return deliver_report(*task, report);
+  deliver_report(*task, expand_listing(report));
 }
 
 void TaskDispatcher::deliver_report(Task& task, const pb::TaskReport& report) {

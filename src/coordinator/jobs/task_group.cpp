@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "net/transport/message.h"
-
 namespace pipesort::coordinator {
 namespace {
 
@@ -28,14 +26,6 @@ int copy_batch(pb::DatasetTaskSpec& spec, int first_index, pb::DatasetTaskSpec& 
   if (spec.has_scan()) return copy([](auto& task) { return task.mutable_scan()->mutable_segments(); });
   batch = spec;
   return 0;
-}
-
-void expand_listing(pb::DatasetTaskResult& result) {
-  result.MergeFrom(net::parse_message<pb::DatasetTaskResult>(result.serialized_listing()));
-  result.clear_serialized_listing();
-  for (pb::ListedFile& listed : *result.mutable_listed_files()) {
-    if (listed.matched_path().empty()) listed.set_matched_path(listed.file().path());
-  }
 }
 
 std::string describe_failure(const std::string& worker, const pb::TaskReport& report) {
@@ -109,7 +99,6 @@ void TaskGroup::handle_report(const std::string& worker, const pb::TaskReport& r
   if (report.state() == pb::TaskReport::succeeded && task.next_file_index > 0) {
     return start_batch(worker, task.next_file_index);
   }
-  expand_listing(*total.mutable_dataset_result());
   running_tasks_.erase(worker);
   finish_if_done();
 }
