@@ -52,7 +52,8 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
                               src/sort/runs/record_sorter.cpp PROPERTIES COMPILE_OPTIONS -mprfchw)
 endif()
 # At -O2, GCC 12 otherwise vectorizes only loops whose iteration count it knows.
-set_property(SOURCE src/record/tally.cpp src/sort/runs/record_sorter.cpp APPEND PROPERTY COMPILE_OPTIONS -ftree-vectorize)
+set_property(SOURCE src/record/tally.cpp src/sort/merge/packed_sorter.cpp src/sort/runs/record_sorter.cpp
+             APPEND PROPERTY COMPILE_OPTIONS -ftree-vectorize)
 enable_testing()
 
 # Defines library pipesort_<layer> from src/<layer>, and test program <layer>_test from tests/unit/<layer>.

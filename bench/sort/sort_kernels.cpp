@@ -164,7 +164,8 @@ void form_runs_with_std_sort(benchmark::State& state) {
 void merge_slices(benchmark::State& state, const char* distribution, std::uint32_t prefix_size, CompressionMode mode) {
   const Workload workload(distribution, prefix_size);
   RunFactory factory(workload, mode);
-  std::vector<std::byte> output(4 * kBatchRecordCount * kRecordSize);
+  std::vector<std::byte> output(kBatchRecordCount * kRecordSize);
+  std::vector<std::uint64_t> ordinals(kBatchRecordCount);
   for ([[maybe_unused]] auto iteration : state) {
     state.PauseTiming();
     std::vector<MemoryRun> runs = factory.make_runs(state.range(0));
@@ -172,7 +173,8 @@ void merge_slices(benchmark::State& state, const char* distribution, std::uint32
     RunMerger merger(factory.get_context(), runs, nullptr, MergeLimit::make_infinite(workload.format), {});
     for (MergeSlice slice(factory.get_context(), 0); !merger.is_finished();) {
       merger.cut_slice(slice);
-      gather_records(slice.sort(), kRecordSize, output.data());
+      const SortedRecords records = slice.sort();
+      records.gather(0, kRecordSize, output.data(), std::span(ordinals).first(records.size()));
     }
   }
   report_time_per_record(state, kRecordCount);

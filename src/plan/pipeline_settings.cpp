@@ -171,9 +171,10 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
                    (shape.relay ? shape.relay->peer_count : shape.member_count) * kPeerOverheadBytes,
                kIoAlignment);
   const std::size_t index_bytes = std::min(shape.bytes_per_member / kDataBytesPerIndexByte, arena_bytes / 3);
+  const std::size_t batch_bytes = settings.batch_page_count * settings.page_bytes;
   settings.sort_heap_bytes =
-      round_up(index_bytes + (settings.sort_thread_count + (shape.may_reread ? settings.merge_thread_count : 1)) *
-                                 sort::get_sort_heap_bytes(format, settings.batch_page_count * settings.page_bytes),
+      round_up(index_bytes + settings.sort_thread_count * sort::get_sort_heap_bytes(format, batch_bytes) +
+                   sort::get_merge_heap_bytes(format, arena_bytes, batch_bytes, settings.merge_thread_count),
                kIoAlignment);
   const std::size_t relay_bytes =
       (settings.relay_receive_page_count + settings.relay_held_page_count) * settings.page_bytes;

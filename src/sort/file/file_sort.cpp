@@ -51,8 +51,9 @@ MemoryPlan plan_memory(const FileSortOptions& options, const record::SortKeyForm
   plan.thread_count = std::clamp<std::size_t>(usable_bytes / 3 / thread_bytes, 1, options.thread_count);
   plan.buffer_count = plan.thread_count * FileScanner::kBuffersPerThread;
   plan.sample_bytes = usable_bytes / kSampleDivisor;
-  const std::size_t fixed_bytes =
-      plan.thread_count * thread_bytes + heap_bytes + plan.sample_bytes + usable_bytes / kPageMetadataDivisor;
+  const std::size_t fixed_bytes = plan.thread_count * thread_bytes +
+                                  get_merge_heap_bytes(format, usable_bytes, batch_bytes, plan.thread_count) +
+                                  plan.sample_bytes + usable_bytes / kPageMetadataDivisor;
   if (usable_bytes < fixed_bytes + get_min_run_store_bytes(format)) {
     throw RefusedError(
         "memory={} is too small for record_size={}: at least {} bytes are needed", options.memory_bytes,

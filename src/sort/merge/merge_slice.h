@@ -3,6 +3,8 @@
 #include <memory>
 #include <vector>
 
+#include "sort/merge/packed_sorter.h"
+#include "sort/merge/sorted_records.h"
 #include "sort/runs/sort_context.h"
 
 namespace pipesort::sort {
@@ -13,11 +15,23 @@ class MergeSlice {
  public:
   // `context` must outlive the slice. Slices that exist at the same time need different thread indexes.
   MergeSlice(const SortContext& context, std::size_t thread_index)
-      : packing_(context.packing), buffer_(context.get_slice_buffer(thread_index)), sorter_(context.format) {}
+      : packing_(context.packing),
+        buffer_(context.get_slice_buffer(thread_index)),
+        sorter_(context.format),
+        packed_sorter_(packing_, buffer_, sorter_) {}
 
   // Returns the records in order, one for each sort key. They are valid until release_pages() or the next cut. Throws
   // ProofError if two records with one sort key differ.
-  RecordPointers sort() {
+  SortedRecords sort() {
+    if (raw_ranges_.empty() && !packed_ranges_.empty()) {
+      if (const std::optional<PackedOrder> order = packed_sorter_.try_sort(packed_ranges_, record_count_))
+        return SortedRecords(*order);
+    }
+    return SortedRecords(sort_tagged());
+  }
+
+  // Like sort(), but unpacks packed records first, and so can free their pages at once.
+  RecordPointers sort_tagged() {
     for (const Bytes range : raw_ranges_) sorter_.add(range);
     if (!packed_ranges_.empty()) sorter_.add({buffer_.data(), unpack_ranges(packing_, packed_ranges_, buffer_.data())});
     if (raw_ranges_.empty()) release_pages();
@@ -41,6 +55,7 @@ class MergeSlice {
   const RecordPacking& packing_;
   const MutableBytes buffer_;
   RecordSorter sorter_;
+  PackedSorter packed_sorter_;
   std::vector<Bytes> raw_ranges_;
   std::vector<PackedRange> packed_ranges_;
   std::size_t record_count_ = 0;

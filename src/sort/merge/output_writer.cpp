@@ -22,21 +22,22 @@ OutputWriter::OutputWriter(const record::SortKeyFormat& format, OutputSink& sink
       block_size_(sink.get_checksum_block_size()),
       order_checker_(format.get_record_size(), format.get_fields()) {}
 
-void OutputWriter::write(std::uint64_t first_index, RecordPointers records, OutputTimes& times,
+void OutputWriter::write(std::uint64_t first_index, const SortedRecords& records, OutputTimes& times,
                          const std::stop_token& stop) {
-  while (!records.empty()) {
-    const std::size_t count = std::min(records.size(), stripe_record_count_ - first_index % stripe_record_count_);
+  for (std::size_t record_index = 0; record_index < records.size();) {
+    const std::size_t count =
+        std::min(records.size() - record_index, stripe_record_count_ - first_index % stripe_record_count_);
     const Stopwatch stopwatch;
     Stripe& stripe = wait_for_stripe(first_index / stripe_record_count_, stop);
     times.sink_wait_seconds += stopwatch.get_seconds();
-    Part part = fill_part(stripe, first_index, records.first(count), times);
+    Part part = fill_part(stripe, first_index, records, record_index, count, times);
 
     const std::lock_guard lock(mutex_);
     stripe.parts.emplace(first_index, std::move(part));
     stripe.record_count += count;
     while (!stripes_.empty() && stripes_.front().record_count == stripe_record_count_) submit_first_stripe(stop);
     first_index += count;
-    records = records.subspan(count);
+    record_index += count;
   }
 }
 
@@ -68,7 +69,9 @@ OutputWriter::Stripe& OutputWriter::wait_for_stripe(std::uint64_t stripe_index, 
   }
 }
 
-OutputWriter::Part OutputWriter::fill_part(Stripe& stripe, std::uint64_t first_index, RecordPointers records,
+// Writes `record_count` of `records`, from `record_index` on, at `first_index` of the output.
+OutputWriter::Part OutputWriter::fill_part(Stripe& stripe, std::uint64_t first_index, const SortedRecords& records,
+                                           std::size_t record_index, std::size_t record_count,
                                            OutputTimes& times) const {
   const std::size_t record_size = format_.get_record_size();
   const std::size_t segment_record_count =
@@ -79,13 +82,11 @@ OutputWriter::Part OutputWriter::fill_part(Stripe& stripe, std::uint64_t first_i
   std::size_t block_index = block_size_ > 0 ? divide_rounding_up(offset, block_size_) : 0;
   std::array<std::uint64_t, kMaxSegmentRecordCount> ordinals;
   Stopwatch stopwatch;
-  while (!records.empty()) {
-    const std::size_t count = std::min(records.size(), segment_record_count);
+  for (const std::size_t end_index = record_index + record_count; record_index < end_index;) {
+    const std::size_t count = std::min(end_index - record_index, segment_record_count);
     const MutableBytes segment(stripe.buffer.data() + offset, count * record_size);
-    gather_records(records.first(count), record_size, segment.data());
-    for (std::size_t index = 0; index < count; ++index)
-      ordinals[index] = record::load_ordinal(records[index] + record_size);
-    records = records.subspan(count);
+    records.gather(record_index, record_size, segment.data(), std::span(ordinals).first(count));
+    record_index += count;
     offset += segment.size();
     times.copy_seconds += stopwatch.restart();
 

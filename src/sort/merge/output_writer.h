@@ -7,7 +7,7 @@
 
 #include "record/order_checker.h"
 #include "sort/merge/output_sink.h"
-#include "sort/runs/record_sorter.h"
+#include "sort/merge/sorted_records.h"
 
 namespace pipesort::sort {
 
@@ -26,10 +26,10 @@ class OutputWriter {
   // `format` and `sink` must outlive the writer.
   OutputWriter(const record::SortKeyFormat& format, OutputSink& sink);
 
-  // Writes tagged `records`, without their ordinals, at `first_index` of the output. Calls may run in any order, but
+  // Writes `records`, without their ordinals, at `first_index` of the output. Calls may run in any order, but
   // one may wait until those for lower indexes have returned. Throws ProofError unless the sort keys ascend strictly,
   // CancelledError, and the errors of the sink. No stripe from the failed one on is submitted.
-  void write(std::uint64_t first_index, RecordPointers records, OutputTimes& times, const std::stop_token& stop);
+  void write(std::uint64_t first_index, const SortedRecords& records, OutputTimes& times, const std::stop_token& stop);
 
   // Submits the last stripe. Call it once, after all write() calls. Throws as they do, and ProofError for a gap.
   OutputSummary finish(const std::stop_token& stop);
@@ -50,7 +50,8 @@ class OutputWriter {
   };
 
   Stripe& wait_for_stripe(std::uint64_t stripe_index, const std::stop_token& stop);
-  Part fill_part(Stripe& stripe, std::uint64_t first_index, RecordPointers records, OutputTimes& times) const;
+  Part fill_part(Stripe& stripe, std::uint64_t first_index, const SortedRecords& records, std::size_t record_index,
+                 std::size_t record_count, OutputTimes& times) const;
   void submit_first_stripe(const std::stop_token& stop);
 
   const record::SortKeyFormat& format_;

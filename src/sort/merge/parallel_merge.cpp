@@ -37,7 +37,7 @@ void ParallelMerge::merge_slices(RunMerger& merger, const Prefetcher& prefetcher
   double sort_seconds = 0;
   while (const std::optional<std::uint64_t> slice_index = cut_slice(merger, slice)) {
     const Stopwatch stopwatch;
-    const RecordPointers records = slice.sort();
+    const SortedRecords records = slice.sort();
     sort_seconds += stopwatch.get_seconds();
     writer_.write(reserve_output(*slice_index, records.size(), stop), records, times, stop);
     slice.release_pages();

@@ -36,6 +36,7 @@ void RunMerger::cut_slice(MergeSlice& slice) {
   throw_if_cancelled(stop_);
   begin_slice(slice);
   if (prefetcher_ != nullptr) prefetcher_->submit_reads();
+  prefetch_cursors();
   std::optional<Fence> bound;
   while (can_extend(slice)) {
     const std::size_t index = tree_.get_winner_index();
@@ -83,6 +84,31 @@ void RunMerger::begin_slice(MergeSlice& slice) {
   slice.used_pages_ = std::make_shared<MergeSlice::UsedPages>();
   if (const auto previous_pages = last_used_pages_.lock()) previous_pages->next = slice.used_pages_;
   last_used_pages_ = slice.used_pages_;
+}
+
+// The previous slices have evicted the runs' state from the CPU cache, and the tree would meet each miss by itself.
+[[gnu::always_inline]] inline void RunMerger::prefetch_cursors() const {
+  constexpr std::size_t kPrefetchDistance = 8;
+  for (std::size_t index = 0; index < cursors_.size() + kPrefetchDistance; ++index) {
+    if (index < cursors_.size()) {
+      record::prefetch_lines<2>(reinterpret_cast<const std::byte*>(cursors_[index].run));
+      record::prefetch_lines<3>(reinterpret_cast<const std::byte*>(cursors_[index].block));
+    }
+    if (index < kPrefetchDistance || cursors_[index - kPrefetchDistance].block == nullptr) continue;
+    const Cursor& cursor = cursors_[index - kPrefetchDistance];
+    const Block& block = *cursor.block;
+    const std::size_t end_index = std::min<std::size_t>(cursor.fence_end.index + fence_stride_, block.record_count);
+    if (block.encoding == BlockEncoding::kRaw) {
+      prefetch_record(block, end_index - 1);
+      continue;
+    }
+    PackedBlockView(context_.packing, block).prefetch_bit_fields(block.position.index, end_index);
+    if (cursor.fence_end.index < block.record_count || cursor.run->blocks.size() == 1) continue;
+    const Block& next_block = cursor.run->blocks[1];
+    if (next_block.encoding != BlockEncoding::kPacked) continue;
+    PackedBlockView(context_.packing, next_block)
+        .prefetch_bit_fields(0, std::min<std::size_t>(fence_stride_, next_block.record_count));
+  }
 }
 
 bool RunMerger::is_winner_below_limit() {
@@ -138,7 +164,7 @@ const std::byte* RunMerger::get_raw_record(const Block& block, std::size_t index
   return block.get_payload() + index * context_.layout.tagged_size;
 }
 
-inline void RunMerger::prefetch_record(const Block& block, std::size_t index) const {
+[[gnu::always_inline]] inline void RunMerger::prefetch_record(const Block& block, std::size_t index) const {
   if (block.encoding == BlockEncoding::kRaw) return prefetch_key_(get_raw_record(block, index));
   const PackedBlockView view(context_.packing, block);
   __builtin_prefetch(view.get_bit_fields(index));
@@ -164,20 +190,13 @@ std::uint64_t RunMerger::load_fence(Cursor& cursor) {
   if (cursor.block == nullptr) return FenceTree::kExhausted;
   const Block& block = *cursor.block;
   const std::size_t end_index = std::min<std::size_t>(block.position.index + fence_stride_, block.record_count);
-  const std::size_t next_end_index = std::min<std::size_t>(end_index + fence_stride_, block.record_count);
   if (block.encoding == BlockEncoding::kRaw) {
-    prefetch_record(block, next_end_index - 1);
     const std::byte* record = get_raw_record(block, end_index - 1);
     cursor.fence_end = {.index = end_index};
     cursor.fence = {record, {.prefix = context_.packing.get_prefix(context_.format.load_tagged_window(record))}};
     return cursor.fence.parts.prefix;
   }
   const PackedBlockView view(context_.packing, block);
-  view.prefetch_bit_fields(block.position.index, next_end_index);
-  if (end_index == block.record_count && blocks.size() > 1 && blocks[1].encoding == BlockEncoding::kPacked) {
-    PackedBlockView(context_.packing, blocks[1])
-        .prefetch_bit_fields(0, std::min<std::size_t>(fence_stride_, blocks[1].record_count));
-  }
   BlockPosition end = block.position;
   while (end.index < end_index) end = view.advance(end);
   cursor.fence_end = end;
@@ -237,18 +256,11 @@ RunMerger::Search RunMerger::begin_search(const Cursor& cursor, std::uint64_t bo
 // fence is below. The binary searches of all runs advance together, so that their cache misses overlap.
 template <typename IsTaken>
 void RunMerger::take_records_before_fences(Uint128 bound_window, IsTaken is_taken, MergeSlice& slice) {
-  constexpr std::size_t kPrefetchDistance = 8;
   const std::uint64_t bound_prefix = context_.packing.get_prefix(bound_window);
   searches_.clear();
-  for (std::size_t index = 0; index < cursors_.size(); ++index) {
-    __builtin_prefetch(cursors_[std::min(index + 2 * kPrefetchDistance, cursors_.size() - 1)].block);
-    const Block* later_block = cursors_[std::min(index + kPrefetchDistance, cursors_.size() - 1)].block;
-    if (later_block != nullptr && later_block->encoding == BlockEncoding::kPacked) {
-      record::prefetch_lines<3>(
-          PackedBlockView(context_.packing, *later_block).get_bit_fields(later_block->position.index));
-    }
-    if (cursors_[index].block == nullptr) continue;
-    const Search search = begin_search(cursors_[index], bound_prefix);
+  for (const Cursor& cursor : cursors_) {
+    if (cursor.block == nullptr) continue;
+    const Search search = begin_search(cursor, bound_prefix);
     if (search.count > 0) {
       searches_.push_back(search);
     } else {

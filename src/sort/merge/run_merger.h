@@ -76,6 +76,7 @@ class RunMerger {
   void advance_winner(MergeSlice& slice);
   void decompress_first_block(MemoryRun& run);
   void begin_slice(MergeSlice& slice);
+  void prefetch_cursors() const;
   bool is_winner_below_limit();
   bool can_extend(const MergeSlice& slice);
   void take_records(Block& block, BlockPosition end, MergeSlice& slice) const;

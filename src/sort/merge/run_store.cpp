@@ -13,13 +13,28 @@ pb::StageTime make_stage_time(const std::string& stage, double busy_seconds) {
   return time;
 }
 
+// Returns the heap for the records of a block, their transposed form and their compressed form, and the prefixes and
+// ordinals of a packed block; or for the copy of a record that ends a slice.
+std::size_t get_block_heap_bytes(const record::SortKeyFormat& format, std::size_t batch_bytes) {
+  const std::size_t page_size = choose_page_layout(format.get_tagged_size(), 100 * batch_bytes).page_size;
+  if (page_size > kMaxCompressedPageSize) return page_size;
+  return kMaxBlockExpansion * (3 * page_size + page_size / format.get_tagged_size() * 2 * sizeof(std::uint64_t));
+}
+
 }  // namespace
 
 std::size_t get_sort_heap_bytes(const record::SortKeyFormat& format, std::size_t batch_bytes) {
-  // The records of a block, their transposed form and their compressed form; or the copy of a record that ends a slice.
-  const std::size_t page_size = choose_page_layout(format.get_tagged_size(), 100 * batch_bytes).page_size;
-  const std::size_t block_bytes = page_size <= kMaxCompressedPageSize ? 3 * kMaxBlockExpansion * page_size : page_size;
-  return batch_bytes / format.get_tagged_size() * RecordSorter::kHeapBytesPerRecord + block_bytes;
+  return batch_bytes / format.get_tagged_size() * RecordSorter::kHeapBytesPerRecord +
+         get_block_heap_bytes(format, batch_bytes);
+}
+
+std::size_t get_merge_heap_bytes(const record::SortKeyFormat& format, std::size_t memory_bytes, std::size_t batch_bytes,
+                                 std::size_t merge_thread_count) {
+  // A slice has up to two ranges of each run.
+  const std::size_t range_count = 2 * estimate_merge_run_count(memory_bytes, batch_bytes);
+  const std::size_t record_count = choose_max_slice_record_count(format, memory_bytes, batch_bytes, merge_thread_count);
+  return merge_thread_count * (record_count * RecordSorter::kHeapBytesPerRecord + range_count * sizeof(PackedRange)) +
+         get_block_heap_bytes(format, batch_bytes);
 }
 
 std::uint64_t estimate_record_capacity(const record::SortKeyFormat& format, const RunStoreSettings& settings) {

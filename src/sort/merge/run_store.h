@@ -31,9 +31,12 @@ struct MergeResult {
   std::vector<pb::StageTime> stage_times;
 };
 
-// Returns the heap bytes, outside the arena, that one thread uses inside add_batch(). Budget this once for each thread
-// that calls add_batch(), and once more for the thread that spills and merges.
+// Returns the heap bytes, outside the arena, that one thread uses inside add_batch().
 std::size_t get_sort_heap_bytes(const record::SortKeyFormat& format, std::size_t batch_bytes);
+
+// Returns the heap bytes that all merge threads, or a spill, use in a store of at most `memory_bytes`.
+std::size_t get_merge_heap_bytes(const record::SortKeyFormat& format, std::size_t memory_bytes, std::size_t batch_bytes,
+                                 std::size_t merge_thread_count);
 
 // Returns how many incompressible records with uniform keys a store holds without spilling, if they arrive in
 // batches of settings.batch_bytes. All reserves are deducted. If settings.expected_bytes exceeds that, so are the pages

@@ -33,7 +33,7 @@ class Spill {
   void write_slice() {
     if (context_.pool->get_free_count() < kMergeStepPageCount) writer_.write_pending_blocks();
     merger_.cut_slice(slice_);
-    writer_.append(slice_.sort());
+    writer_.append(slice_.sort_tagged());
     slice_.release_pages();
   }
 

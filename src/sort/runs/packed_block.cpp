@@ -1,5 +1,6 @@
 #include "sort/runs/packed_block.h"
 
+#include <array>
 #include <bit>
 #include <cmath>
 #include <numbers>
@@ -23,7 +24,8 @@ std::uint64_t load_prefix(const RecordPacking& packing, const std::byte* record)
   return packing.field.load_word(record, 0) >> (64 - 8 * packing.prefix_size);
 }
 
-// `copy_suffix` copies the bytes that follow the prefix.
+// Writes the record without its ordinal. `copy_suffix` copies the bytes that follow the prefix. Up to 6 bytes past the
+// record are overwritten, if its prefix lies in its last 7 bytes.
 template <typename Copier>
 void store_record(const RecordPacking& packing, Copier copy_suffix, const PackedRecord& record,
                   std::byte* destination) {
@@ -33,7 +35,6 @@ void store_record(const RecordPacking& packing, Copier copy_suffix, const Packed
                              -static_cast<std::uint64_t>(packing.field.descending);
   std::memcpy(destination + offset, &word, sizeof word);
   copy_suffix(destination + offset + packing.prefix_size, record.body + offset);
-  record::store_ordinal(destination + packing.record_size, record.ordinal);
 }
 
 // Walks through ranges, which must outlive it, ahead of their reader.
@@ -110,6 +111,7 @@ double RecordPacking::estimate_block_record_count(const PageLayout& layout, doub
 
 void RecordPacking::unpack(const PackedRecord& record, std::byte* destination) const {
   store_record(*this, record::GeneralRecordCopier{get_suffix_size(*this)}, record, destination);
+  record::store_ordinal(destination + record_size, record.ordinal);
 }
 
 std::byte* unpack_ranges(const RecordPacking& packing, std::span<const PackedRange> ranges, std::byte* destination) {
@@ -124,8 +126,9 @@ std::byte* unpack_ranges(const RecordPacking& packing, std::span<const PackedRan
         record::prefetch_lines<Copier::kLineCount, /*kIsForWriting=*/true>(next + kLookaheadBytes);
         const std::size_t index = position.index;
         position = range.block.advance(position);
-        store_record(packing, copy_suffix,
-                     range.block.get_record(packing, index, range.block.get_previous_prefix(position)), next);
+        const PackedRecord record = range.block.get_record(packing, index, range.block.get_previous_prefix(position));
+        store_record(packing, copy_suffix, record, next);
+        record::store_ordinal(next + packing.record_size, record.ordinal);
         next += packing.record_size + record::kOrdinalSize;
       }
     }
@@ -134,43 +137,97 @@ std::byte* unpack_ranges(const RecordPacking& packing, std::span<const PackedRan
   return destination;
 }
 
+void PackedOrder::gather(std::size_t first_index, std::byte* destination, std::span<std::uint64_t> ordinals) const {
+  // The end of the last records' words would lie past the destination.
+  const std::size_t excess_size =
+      subtract_saturating(packing->field.offset + sizeof(std::uint64_t), packing->record_size);
+  const std::size_t direct_count =
+      subtract_saturating(ordinals.size(), divide_rounding_up(excess_size, packing->record_size));
+  record::run_with_record_copier(get_suffix_size(*packing), [=, order = *this,
+                                                             packing = *packing]<typename Copier>(Copier copy_suffix) {
+    const auto get_record = [&](std::size_t index) {
+      return &order.records[order.entries[std::min(first_index + index, order.entries.size() - 1)] & order.index_mask];
+    };
+    for (std::size_t index = 0; index < direct_count; ++index) {
+      __builtin_prefetch(get_record(index + 2 * kRecordPrefetchDistance));
+      const std::byte* upcoming_body = get_record(index + kRecordPrefetchDistance)->body;
+      record::prefetch_lines<Copier::kLineCount>(upcoming_body);
+      __builtin_prefetch(upcoming_body + packing.body_size - 1);
+      std::byte* next = destination + index * packing.record_size;
+      record::prefetch_lines<Copier::kLineCount, /*kIsForWriting=*/true>(next + kLookaheadBytes);
+      const PackedRecord record = *get_record(index);
+      store_record(packing, copy_suffix, record, next);
+      ordinals[index] = record.ordinal;
+    }
+  });
+  std::array<std::byte, kMaxPackedRecordSize + record::kOrdinalSize> tagged_record;
+  for (std::size_t index = direct_count; index < ordinals.size(); ++index) {
+    const PackedRecord& record = records[entries[first_index + index] & index_mask];
+    packing->unpack(record, tagged_record.data());
+    std::memcpy(destination + index * packing->record_size, tagged_record.data(), packing->record_size);
+    ordinals[index] = record.ordinal;
+  }
+}
+
 std::size_t PackedBlockWriter::append(RecordPointers records, std::byte* payload) {
   entries_.resize(kMaxBlockExpansion * layout_.records_per_page);
   const std::size_t initial_count = state_.record_count;
   if (initial_count == 0) state_.first_prefix = state_.last_prefix = load_prefix(packing_, records.front());
-  const std::size_t max_count = std::min(records.size(), entries_.size() - initial_count);
-  const std::size_t capacity_bit_count = 8 * layout_.get_payload_capacity();
-  record::run_with_record_copier(get_suffix_size(packing_), [=, packing = packing_, entries = entries_.data(),
-                                                             result = &state_]<typename Copier>(Copier copy_suffix) {
-    State state = *result;
-    const std::size_t offset = packing.field.offset;
-    for (std::size_t index = 0; index < max_count; ++index) {
-      const std::byte* upcoming_record = records[std::min(index + kRecordPrefetchDistance, records.size() - 1)];
-      record::prefetch_lines<Copier::kLineCount>(upcoming_record);
-      __builtin_prefetch(upcoming_record + packing.record_size + record::kOrdinalSize - 1);
-      const std::byte* record = records[index];
-      const std::uint64_t prefix = load_prefix(packing, record);
-      const Entry entry{prefix - state.last_prefix, record::load_ordinal(record + packing.record_size)};
-      const State next{state.record_count + 1,
-                       state.first_prefix,
-                       prefix,
-                       state.gap_bits | entry.gap,
-                       std::min(state.min_ordinal, entry.ordinal),
-                       std::max(state.max_ordinal, entry.ordinal)};
-      const std::size_t bit_count = 8 * packing.body_size + std::bit_width(next.gap_bits | 1) +
-                                    std::bit_width((next.max_ordinal - next.min_ordinal) | 1);
-      if (next.record_count * bit_count > capacity_bit_count) break;
-      std::byte* body = payload + state.record_count * packing.body_size;
-      // A store that misses the cache would block the stores behind it.
-      record::prefetch_lines<Copier::kLineCount, /*kIsForWriting=*/true>(body + kLookaheadBytes);
-      if (offset > 0) std::memcpy(body, record, offset);
-      copy_suffix(body + offset, record + offset + packing.prefix_size);
-      entries[state.record_count] = entry;
-      state = next;
+  // Records are copied as long as they would fit in the bit fields so far. Those that widen them may be given back.
+  for (std::size_t fitting_count = 0;
+       !records.empty() && state_.record_count < (fitting_count = count_fitting_records(state_));) {
+    const std::size_t free_count = fitting_count - state_.record_count;
+    const std::size_t count =
+        std::min(records.size(), state_.record_count == 0 ? layout_.records_per_page : free_count);
+    const State previous_state = state_;
+    copy_records(records, count, payload);
+    if (state_.record_count > count_fitting_records(state_)) {
+      shrink_to_fit(previous_state);
+      break;
     }
-    *result = state;
-  });
+    records = records.subspan(count);
+  }
   return state_.record_count - initial_count;
+}
+
+std::size_t PackedBlockWriter::count_fitting_records(const State& state) const {
+  const std::size_t ordinal_bit_count =
+      state.record_count > 0 ? std::bit_width(state.max_ordinal - state.min_ordinal) : 0;
+  const std::size_t bit_count = 8 * packing_.body_size + std::bit_width(state.gap_bits | 1) + ordinal_bit_count;
+  return std::min(8 * layout_.get_payload_capacity() / bit_count, entries_.size());
+}
+
+// Copies the bodies of the first `count` records, and prefetches the next few.
+void PackedBlockWriter::copy_records(RecordPointers records, std::size_t count, std::byte* payload) {
+  const std::span new_entries = std::span(entries_).subspan(state_.record_count, count);
+  std::byte* bodies = payload + state_.record_count * packing_.body_size;
+  record::run_with_record_copier(
+      get_suffix_size(packing_), [=, packing = packing_]<typename Copier>(Copier copy_suffix) {
+        const std::size_t offset = packing.field.offset;
+        for (std::size_t index = 0; index < count; ++index) {
+          const std::byte* upcoming_record = records[std::min(index + kRecordPrefetchDistance, records.size() - 1)];
+          record::prefetch_lines<Copier::kLineCount>(upcoming_record);
+          __builtin_prefetch(upcoming_record + packing.record_size + record::kOrdinalSize - 1);
+          std::byte* body = bodies + index * packing.body_size;
+          // A store that misses the cache would block the stores behind it.
+          record::prefetch_lines<Copier::kLineCount, /*kIsForWriting=*/true>(body + kLookaheadBytes);
+          const std::byte* record = records[index];
+          new_entries[index] = {load_prefix(packing, record), record::load_ordinal(record + packing.record_size)};
+          if (offset > 0) std::memcpy(body, record, offset);
+          copy_suffix(body + offset, record + offset + packing.prefix_size);
+        }
+      });
+  State state = state_;
+  for (const Entry& entry : new_entries) state.add(entry);
+  state_ = state;
+}
+
+// Keeps the records of `state`, and as many of the later ones as fit.
+void PackedBlockWriter::shrink_to_fit(State state) {
+  do {
+    state_ = state;
+    state.add(entries_[state.record_count]);
+  } while (state.record_count <= count_fitting_records(state));
 }
 
 BlockDescriptor PackedBlockWriter::finish(std::byte* payload) {
@@ -180,8 +237,9 @@ BlockDescriptor PackedBlockWriter::finish(std::byte* payload) {
   run_with_widest_vectors([=, entries = std::span(entries_).first(state.record_count),
                            bit_fields = payload + state.record_count * packing_.body_size] {
     BitWriter writer(bit_fields);
+    std::uint64_t previous_prefix = state.first_prefix;
     for (const Entry entry : entries) {
-      writer.append(entry.gap, gap_bit_count);
+      writer.append(entry.prefix - std::exchange(previous_prefix, entry.prefix), gap_bit_count);
       writer.append(entry.ordinal - state.min_ordinal, ordinal_bit_count);
     }
   });

@@ -69,7 +69,8 @@ class PackedBlockView {
   }
   const std::byte* get_bit_fields(std::size_t index) const { return bit_fields_ + index * record_bit_count_ / 8; }
 
-  void prefetch_bit_fields(std::size_t first_index, std::size_t end_index) const {
+  // GCC deletes a call to a function that only prefetches, unless it has been inlined.
+  [[gnu::always_inline]] void prefetch_bit_fields(std::size_t first_index, std::size_t end_index) const {
     const std::byte* end = get_bit_fields(end_index) + kCacheLineSize;
     for (const std::byte* line = get_bit_fields(first_index); line < end; line += kCacheLineSize)
       __builtin_prefetch(line);
@@ -106,6 +107,18 @@ struct PackedRange {
 // Writes the tagged records of all `ranges` to consecutive addresses at `destination`, and returns their end.
 std::byte* unpack_ranges(const RecordPacking& packing, std::span<const PackedRange> ranges, std::byte* destination);
 
+// Packed records in the order of `entries`, each of which has an index of `records` in the bits of `index_mask`.
+struct PackedOrder {
+  // Writes the records at [first_index, first_index + ordinals.size()) to consecutive addresses at `destination`,
+  // and their ordinals to `ordinals`. The next few records are prefetched for the following call.
+  void gather(std::size_t first_index, std::byte* destination, std::span<std::uint64_t> ordinals) const;
+
+  const RecordPacking* packing = nullptr;
+  const PackedRecord* records = nullptr;
+  std::span<const std::uint64_t> entries;
+  std::uint64_t index_mask = 0;
+};
+
 // Fills one packed block after another. Each holds at least the records of a raw block. Not thread-safe.
 class PackedBlockWriter {
  public:
@@ -119,11 +132,18 @@ class PackedBlockWriter {
 
  private:
   struct Entry {
-    std::uint64_t gap = 0;
+    std::uint64_t prefix = 0;
     std::uint64_t ordinal = 0;
   };
 
   struct State {
+    void add(const Entry& entry) {
+      ++record_count;
+      gap_bits |= entry.prefix - std::exchange(last_prefix, entry.prefix);
+      min_ordinal = std::min(min_ordinal, entry.ordinal);
+      max_ordinal = std::max(max_ordinal, entry.ordinal);
+    }
+
     std::size_t record_count = 0;
     std::uint64_t first_prefix = 0;
     std::uint64_t last_prefix = 0;
@@ -132,6 +152,10 @@ class PackedBlockWriter {
     std::uint64_t min_ordinal = UINT64_MAX;
     std::uint64_t max_ordinal = 0;
   };
+
+  std::size_t count_fitting_records(const State& state) const;
+  void copy_records(RecordPointers records, std::size_t count, std::byte* payload);
+  void shrink_to_fit(State state);
 
   const RecordPacking packing_;
   const PageLayout layout_;

@@ -23,7 +23,7 @@ struct RunStoreSettings {
   std::size_t batch_bytes = 2 * kMiB;
   // Threads that call add_batch(); at least 1.
   std::size_t thread_count = 1;
-  // Threads that merge() starts; from 1 to thread_count + 1, because they reuse the heap budget of the first pass.
+  // Threads that merge() starts; at least 1.
   std::size_t merge_thread_count = 1;
   // Size of a spill write, and so the largest contiguous part of a run on one disk when there are several disks.
   std::size_t spill_request_bytes = 4 * kMiB;

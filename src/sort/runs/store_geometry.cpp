@@ -22,16 +22,21 @@ CompressionMode choose_compression(const RunStoreSettings& settings, const PageL
   return layout.page_size <= kMaxCompressedPageSize ? settings.compression : CompressionMode::kOff;
 }
 
-std::size_t choose_slice_bytes(const RunStoreSettings& settings, std::size_t tagged_size) {
-  // A merge has up to twice the batches that memory holds.
-  const std::size_t run_count = 2 * settings.memory_bytes / std::max<std::size_t>(settings.batch_bytes, 1);
-  const std::size_t bytes = std::max(kCachedSliceBytes, kSliceRecordsPerRun * run_count * tagged_size);
-  // A slice no larger than a batch keeps the sorter's heap within get_sort_heap_bytes().
-  return std::min(
-      {bytes, settings.batch_bytes, settings.memory_bytes / kMemoryPerSliceBufferByte / settings.merge_thread_count});
+// Returns the bytes of a slice buffer for each record.
+std::size_t get_slice_record_size(const record::SortKeyFormat& format) {
+  return round_up(std::max(format.get_tagged_size(), kSliceBytesPerPackedRecord), sizeof(std::uint64_t));
 }
 
 }  // namespace
+
+std::size_t choose_max_slice_record_count(const record::SortKeyFormat& format, std::size_t memory_bytes,
+                                          std::size_t batch_bytes, std::size_t merge_thread_count) {
+  const std::size_t record_size = get_slice_record_size(format);
+  const std::size_t best_bytes = std::max(
+      kCachedSliceBytes, kSliceRecordsPerRun * estimate_merge_run_count(memory_bytes, batch_bytes) * record_size);
+  const std::size_t max_bytes = std::min(batch_bytes, memory_bytes / kMemoryPerSliceBufferByte / merge_thread_count);
+  return std::max(std::min(best_bytes, max_bytes) / record_size, kMinSliceRecordCount);
+}
 
 std::size_t get_min_run_store_bytes(const record::SortKeyFormat& format) {
   // One more page for the slice buffers.
@@ -49,11 +54,13 @@ StoreGeometry::StoreGeometry(const record::SortKeyFormat& format, const RunStore
                        get_min_run_store_bytes(format), format.get_record_size());
   }
   const std::size_t tagged_size = layout.tagged_size;
+  const std::size_t slice_record_size = get_slice_record_size(format);
   const std::size_t max_thread_count =
-      settings.memory_bytes / (kMinPageCount + 1) / (kMinSliceRecordCount * tagged_size);
+      settings.memory_bytes / (kMinPageCount + 1) / (kMinSliceRecordCount * slice_record_size);
   if (packing.is_enabled) merge_thread_count = std::min(merge_thread_count, max_thread_count);
-  max_slice_record_count = std::max(choose_slice_bytes(settings, tagged_size) / tagged_size, kMinSliceRecordCount);
-  if (packing.is_enabled) slice_buffer_size = max_slice_record_count * tagged_size;
+  max_slice_record_count =
+      choose_max_slice_record_count(format, settings.memory_bytes, settings.batch_bytes, merge_thread_count);
+  if (packing.is_enabled) slice_buffer_size = max_slice_record_count * slice_record_size;
   page_count =
       (settings.memory_bytes - round_up(merge_thread_count * slice_buffer_size, kIoAlignment)) / layout.page_size;
 
@@ -77,7 +84,7 @@ StoreGeometry::StoreGeometry(const record::SortKeyFormat& format, const RunStore
 }
 
 std::size_t StoreGeometry::get_merge_reserve(std::size_t decode_page_count) const {
-  // A slice frees the pages of packed blocks at once, and holds those of raw blocks until it has been written.
+  // A spill frees the pages of packed blocks at once, and holds those of raw blocks until it has been written.
   const bool has_raw_blocks = !packing.is_enabled || decode_page_count > 0;
   const std::size_t slice_page_count =
       has_raw_blocks ? std::min(max_slice_record_count / layout.records_per_page, page_count / 16) : 0;

@@ -11,8 +11,20 @@ inline constexpr std::size_t kMinPageCount = 32;
 // Free pages with which a merge can read and decompress the next block of any run, and then still write a block.
 inline constexpr std::size_t kMergeStepPageCount = kMaxBlockExpansion + 2;
 
+// A slice buffer holds either the tagged records of a slice, or this much for each, to sort them while packed.
+inline constexpr std::size_t kSliceBytesPerPackedRecord = 48;
+
 // Larger pages are not compressed, because the codec would need too much heap.
 inline constexpr std::size_t kMaxCompressedPageSize = 320 * kKiB;
+
+// Returns the runs of a merge that receives batches: up to twice as many as memory holds.
+inline std::size_t estimate_merge_run_count(std::size_t memory_bytes, std::size_t batch_bytes) {
+  return 2 * memory_bytes / std::max<std::size_t>(batch_bytes, 1);
+}
+
+// Returns the bound on the records of each merge thread's slice. The arguments are those of RunStoreSettings.
+std::size_t choose_max_slice_record_count(const record::SortKeyFormat& format, std::size_t memory_bytes,
+                                          std::size_t batch_bytes, std::size_t merge_thread_count);
 
 // How a run store divides its memory: its settings, converted to pages and records.
 struct StoreGeometry {
@@ -31,7 +43,7 @@ struct StoreGeometry {
   std::size_t merge_thread_count;
   // The initial size of the pool.
   std::size_t page_count;
-  // Of each merge thread, for the unpacked records of its slice.
+  // Of each merge thread, to sort its slice.
   std::size_t slice_buffer_size = 0;
   std::size_t max_slice_record_count;
   std::size_t batch_record_count;

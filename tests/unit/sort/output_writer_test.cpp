@@ -27,7 +27,7 @@ class ProofTest : public testing::TestWithParam<std::size_t> {
 
   void write_part(OutputWriter& writer, std::size_t first_index, std::size_t record_count) const {
     OutputTimes times;
-    writer.write(first_index, RecordPointers(records_).subspan(first_index, record_count), times, {});
+    writer.write(first_index, SortedRecords(RecordPointers(records_).subspan(first_index, record_count)), times, {});
   }
 
   OutputSummary write_records(OutputSink& sink) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "sort/merge/packed_sorter.h"
+#include "sort/runs/store_geometry.h"
 #include "sort/sort_test_support.h"
 
 namespace pipesort::sort {
@@ -65,6 +67,72 @@ TEST(PackedBlockTest, RestoresAnyRangesOfRecordsAndHoldsNoFewerThanARawBlock) {
     ASSERT_EQ(unpack_ranges(packing, ranges, restored.data()), restored.data() + restored.size());
     ASSERT_TRUE(restored == expected);
   }
+}
+
+// Packs each of `runs` into one block.
+std::vector<Block> pack_runs(const record::SortKeyFormat& format, const std::vector<ByteVector>& runs) {
+  const PageLayout layout = choose_page_layout(format.get_tagged_size(), 0);
+  const auto arena = std::make_shared<MemoryArena>(runs.size() * layout.page_size);
+  RecordSorter sorter(format);
+  PackedBlockWriter writer(RecordPacking(format), layout);
+  std::vector<Block> blocks;
+  for (const ByteVector& run : runs) {
+    Buffer page = arena->allocate(layout.page_size);
+    sorter.add(run);
+    EXPECT_EQ(writer.append(sorter.sort(), page.data()), run.size() / format.get_tagged_size());
+    blocks.push_back({writer.finish(page.data()), std::move(page)});
+  }
+  return blocks;
+}
+
+TEST(PackedSorterTest, MatchesStableSortWithFewTiesAndRepeats) {
+  std::size_t sorted_count = 0;
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    Random random(seed);
+    const record::SortKeyFormat format = draw_format(random, seed % 2 == 0 ? 12 : 100);
+    const RecordPacking packing(format);
+    if (!packing.is_enabled) continue;
+    const std::size_t record_size = format.get_record_size();
+    const std::size_t record_count = draw_between(random, 1, 300);
+    ByteVector records = draw_records(random, record_size, record_count, 5 * record_size, 256);
+    for (std::size_t count = 0; count < record_count / 30; ++count) {
+      const std::size_t offset = packing.field.offset;
+      std::memmove(&records[random() % record_count * record_size + offset],
+                   &records[random() % 3 * record_size + offset], packing.prefix_size);
+    }
+    const ByteVector tagged = tag_records(records, record_size);
+    // The last run repeats the first records.
+    const std::size_t run_size = 100 * format.get_tagged_size();
+    std::vector<ByteVector> runs;
+    for (std::size_t offset = 0; offset < tagged.size(); offset += run_size)
+      runs.emplace_back(&tagged[offset], tagged.data() + std::min(offset + run_size, tagged.size()));
+    const std::size_t repeat_count = 1 + record_count / 50;
+    runs.emplace_back(tagged.data(), tagged.data() + repeat_count * format.get_tagged_size());
+    const std::vector<Block> blocks = pack_runs(format, runs);
+    std::vector<PackedRange> ranges;
+    for (const Block& block : blocks) ranges.push_back({{packing, block}, {}, block.record_count});
+
+    ByteVector buffer(2 * record_count * (kSliceBytesPerPackedRecord + record_size));
+    RecordSorter tie_sorter(format);
+    const std::optional<PackedOrder> order =
+        PackedSorter(packing, buffer, tie_sorter).try_sort(ranges, record_count + repeat_count);
+    if (!order) continue;
+    ++sorted_count;
+    ASSERT_EQ(order->entries.size(), record_count);
+    EXPECT_EQ(tie_sorter.take_duplicate_count(), repeat_count);
+    const std::byte sentinel{0x5a};
+    ByteVector output(records.size() + 8, sentinel);
+    std::vector<std::uint64_t> ordinals(record_count);
+    order->gather(0, output.data(), ordinals);
+    ASSERT_EQ(std::count(output.end() - 8, output.end(), sentinel), 8);
+    output.resize(records.size());
+    ASSERT_TRUE(output == sort_stably(records, format));
+    for (std::size_t index = 0; index < record_count; ++index) {
+      ASSERT_EQ(std::memcmp(&output[index * record_size], &records[ordinals[index] * record_size], record_size), 0);
+    }
+  }
+  EXPECT_GT(sorted_count, 150);
 }
 
 }  // namespace
