@@ -10,6 +10,7 @@ import json
 import resource
 import secrets
 import shlex
+import shutil
 import subprocess
 import tempfile
 import time
@@ -21,6 +22,7 @@ from profiles import MIB, PROFILES, RECORD_SIZE, Profile
 from real_disk import measure_transfer_seconds
 
 CLIENT_MEMORY_BYTES = 512 * MIB
+MAX_GROUP_WIDTH = 16
 MIN_MEASURED_BYTES = 256 * MIB
 
 
@@ -31,6 +33,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--input-mb", type=float, help="data per node; default: the profile's")
     parser.add_argument("--record-size", type=int, default=RECORD_SIZE)
     parser.add_argument("--repair-only", action="store_true", help="time only the repair of a generated dataset")
+    parser.add_argument(
+        "--parity-repair",
+        choices=["replaced", "removed"],
+        help="time only the repair of sorted data with parity, after one node is replaced by an empty one or removed",
+    )
     parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build" / "pipesort")
     parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
     parser.add_argument(
@@ -74,6 +81,7 @@ class Benchmark:
             self.compute_bound_seconds(disk_passes, link_passes),
             seeks_per_disk=round(sum(disk["seek_count"] for disk in disks) / len(disks)),
             max_busy_seconds=round(max(disk["busy_seconds"] for disk in disks), 2),
+            phases={name: round(value, 2) for name, value in status["phases"].items()},
         )
 
     def time_client(self, label: str, script: str, passes: float = 1, min_seconds: float = 0) -> None:
@@ -91,7 +99,7 @@ def run_script(script: str, environment: dict[str, str] | None = None) -> tuple[
     return time.monotonic() - start_time, sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - initial_cpu_seconds
 
 
-def print_result(label: str, seconds: float, bound_seconds: float, **details: float) -> None:
+def print_result(label: str, seconds: float, bound_seconds: float, **details: object) -> None:
     times = {"seconds": round(seconds, 2), "bound_seconds": round(bound_seconds, 2)}
     print(json.dumps({"job": label, **times, "ratio": round(seconds / bound_seconds, 3), **details}), flush=True)
 
@@ -154,11 +162,45 @@ def run_jobs(benchmark: Benchmark, arguments: argparse.Namespace) -> None:
     time_repair(benchmark, "imported")
 
 
-def time_repair(benchmark: Benchmark, dataset_name: str) -> None:
-    cluster = benchmark.cluster
+def kill_first_worker(cluster: LocalCluster) -> None:
     cluster.kill("worker", 0)
     while all(node["state"] == "up" for node in cluster.run_json("nodes")["nodes"]):
         time.sleep(0.1)
+
+
+def time_parity_repair(benchmark: Benchmark, is_replaced: bool) -> None:
+    cluster, node_count = benchmark.cluster, benchmark.node_count
+    cluster.set_all_disk_rates(0)
+    cluster.run("generate", "input", *create_generate_options(benchmark), "--replicas", 1)
+    cluster.set_all_disk_rates(benchmark.profile.disk_rate)
+    cluster.run("sort", "input", "sorted", "--parity")
+    cluster.run("rm", "input")
+    kill_first_worker(cluster)
+    if is_replaced:
+        for disk in cluster.list_disks()[0]:
+            shutil.rmtree(disk / "data")
+        cluster.start()
+
+    # Each lost byte, of data or parity, needs one of each data column.
+    column_count = min(node_count, MAX_GROUP_WIDTH) - 2
+    lost_passes = (column_count + 2) / column_count
+    link_passes = column_count * lost_passes / (node_count - 1)
+    disk_passes = link_passes + lost_passes / (node_count - 1)
+    if node_count <= MAX_GROUP_WIDTH and is_replaced:
+        link_passes = disk_passes = lost_passes
+    elif node_count <= MAX_GROUP_WIDTH:
+        # No domain lies outside the groups, so all data is encoded again in narrower ones.
+        link_passes = (column_count + node_count * (1 + 1 / (column_count - 1))) / (node_count - 1)
+        disk_passes = (column_count + 1 + node_count * (1 + 2 / (column_count - 1))) / (node_count - 1)
+    benchmark.time_job("repair from parity", disk_passes, link_passes, "repair")
+    benchmark.time_job("repair --scrub", 2 * lost_passes, lost_passes, "repair", "--scrub")
+    cluster.set_all_disk_rates(0)
+    cluster.run("verify", "sorted")
+
+
+def time_repair(benchmark: Benchmark, dataset_name: str) -> None:
+    cluster = benchmark.cluster
+    kill_first_worker(cluster)
     lost_passes = 2 / (benchmark.node_count - 1)
     benchmark.time_job("repair, 1 node lost", 2 * lost_passes, lost_passes, "repair")
     cluster.set_all_disk_rates(0)
@@ -176,7 +218,9 @@ def main() -> None:
         if not profile.disk_rate:
             profile = measure_shared_disk(profile, arguments.nodes, cluster.directory)
         benchmark = Benchmark(cluster, profile, arguments.nodes, arguments.record_size)
-        if arguments.repair_only:
+        if arguments.parity_repair:
+            time_parity_repair(benchmark, arguments.parity_repair == "replaced")
+        elif arguments.repair_only:
             cluster.run("generate", "replicated", *create_generate_options(benchmark), "--replicas", 2)
             time_repair(benchmark, "replicated")
         else:

@@ -139,7 +139,12 @@ void ParityEncoding::start_attempt() {
   const DiskIdSet full_disks = find_full_disks(context_, tolerance + 1, plan_placement_space, avoided_workers_);
   const std::vector<ParityNode> nodes =
       choose_nodes(pending, make_placement(workers, avoided_workers_, full_disks), workers);
-  context_.reserve_space(plan_space(nodes));
+  try {
+    context_.reserve_space(plan_space(nodes));
+  } catch (const InsufficientSpaceError& error) {
+    result_.is_out_of_space = true;
+    return finish(error.what());
+  }
 
   pb::ParityPlan plan = make_parity_plan(nodes);
   plan.set_encoding_id(context_.generate_id());

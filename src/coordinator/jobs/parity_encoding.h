@@ -15,6 +15,8 @@ struct ParityEncodingResult {
   bool has_changed = false;
   // Not empty if some unit of a readable file is left below the required tolerance.
   std::string failure;
+  // The failure is a lack of disk space.
+  bool is_out_of_space = false;
 };
 
 // Computes parity for stored files: for each unit that has a usable replica and is in no group of the required
@@ -27,8 +29,7 @@ class ParityEncoding {
   explicit ParityEncoding(JobContext& context) : context_(context), tasks_(context) {}
 
   // `manifest` needs dataset_id and record_size, and gets parity_unit_record_count if that is zero. `on_done` may
-  // destroy this object or call start() again, and is called from inside start() if no task is needed. Throws
-  // InsufficientSpaceError, from task callbacks too.
+  // destroy this object or call start() again, and is called from inside start() if no task is needed.
   void start(pb::Manifest manifest, int required_tolerance, DrainPolicy policy, Callback on_done);
 
   // Returns the finished fraction of the latest attempt, or 0 if there has been none.

@@ -190,8 +190,11 @@ ScrubPlan plan_parity_scrubs(const storage::ParityIndex& index, const WorkerMap&
   }
   for (const auto& [worker, file_ids] : file_ids_by_worker) {
     pb::DatasetTaskSpec& spec = get_or_add_spec(plan.specs, worker, header);
-    add_source_addresses(*spec.mutable_worker_addresses(), workers,
-                         *spec.mutable_scrub_parity() = index.extract_sources(file_ids));
+    for (pb::DataFile* file : list_files(*spec.mutable_scrub_parity() = index.extract_sources(file_ids))) {
+      remove_replicas(*file,
+                      [&](const pb::Replica& replica) { return !is_replica_usable(workers, file->id(), replica); });
+      add_holder_addresses(spec, workers, *file);
+    }
   }
   return plan;
 }

@@ -52,6 +52,7 @@ void PreCommit::start_attempt() {
 void PreCommit::encode_parity() {
   encoding_.start(std::move(result_.manifest), kRequiredParityTolerance, DrainPolicy::kKeep,
                   [this](ParityEncodingResult result) {
+                    if (result.is_out_of_space) throw InsufficientSpaceError("{}", result.failure);
                     result_.manifest = std::move(result.manifest);
                     encoding_failure_ = std::move(result.failure);
                     // A holder may have been lost during the encoding. The confirmation finds unreadable files.
