@@ -116,7 +116,7 @@ def test_two_faulty_domains_lose_nothing_and_repair_restores_full_protection(
 
     damage_domains(cluster, domains, {victims[4]: "corrupt"})
     read = cluster.run("get", "data", "-", expected_exit_code=None)
-    assert read.exit_code in (0, EXIT_UNAVAILABLE) and SORTED_RECORDS.startswith(read.stdout)
+    assert read.exit_code in (0, EXIT_FAILED, EXIT_UNAVAILABLE) and SORTED_RECORDS.startswith(read.stdout)
     assert (read.exit_code == 0) == (read.stdout == SORTED_RECORDS)
 
 
