@@ -100,7 +100,7 @@ def compare_prediction(binary: Path, directory: Path | None, configuration: Conf
     arguments = sort_benchmark.parse_arguments(["standin", *configuration.options.split()])
     arguments.directory = directory
     arguments.threads = arguments.cores or 1
-    profile = sort_benchmark.apply_input_size(configuration.profile, arguments)
+    profile = sort_benchmark.apply_overrides(configuration.profile, arguments)
     prediction = predict_sort(binary, profile, arguments, configuration.fault_options)
     status = sort_benchmark.run_on_new_cluster(binary, profile, arguments, secrets.randbelow(1 << 31))
     return {

@@ -36,6 +36,7 @@ def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("profile", choices=PROFILES)
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--input-mb", type=float, help="input per node; default: the profile's")
+    parser.add_argument("--link-mb", type=float, help="link rate in MB/s; default: the profile's")
     parser.add_argument("--distribution", default="uniform")
     parser.add_argument("--record-size", type=int, default=RECORD_SIZE)
     parser.add_argument("--key", default="0:10")
@@ -171,13 +172,15 @@ def summarize(status: Document, profile: Profile, arguments: argparse.Namespace)
     return {**rounded, "phases": phases, "counters": status["counters"]}
 
 
-def apply_input_size(profile: Profile, arguments: argparse.Namespace) -> Profile:
+def apply_overrides(profile: Profile, arguments: argparse.Namespace) -> Profile:
+    if arguments.link_mb:
+        profile = replace(profile, link_rate=arguments.link_mb * 1e6)
     return replace(profile, input_bytes=arguments.input_mb * 1e6) if arguments.input_mb else profile
 
 
 def main() -> None:
     arguments = parse_arguments()
-    profile = apply_input_size(PROFILES[arguments.profile], arguments)
+    profile = apply_overrides(PROFILES[arguments.profile], arguments)
     run = run_on_existing_cluster if arguments.cluster else run_on_new_cluster
     for _ in range(arguments.runs):
         for binary in arguments.binary or [Path(__file__).resolve().parents[1] / "build" / "pipesort"]:

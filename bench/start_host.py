@@ -28,6 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--index", type=int, required=True, help="this host's workers start at index x --workers")
     parser.add_argument("--workers", type=int, default=1, help="workers on this host")
     parser.add_argument("--memory", type=int, help="bytes per worker; default: the profile's")
+    parser.add_argument("--link-mb", type=float, help="link rate in MB/s; default: the profile's")
     parser.add_argument("--disks", type=int, help="disks per worker; default: the profile's")
     parser.add_argument("--threads", type=int, default=1, help="threads per worker")
     parser.add_argument("--domain-per-worker", action="store_true", help="let replicas share a host")
@@ -86,6 +87,7 @@ class Host:
         arguments = self.arguments
         profile = PROFILES[arguments.profile]
         profile = replace(profile, memory_bytes=arguments.memory or profile.memory_bytes)
+        profile = replace(profile, link_rate=arguments.link_mb * 1e6 if arguments.link_mb else profile.link_rate)
         name = f"worker-{arguments.index * arguments.workers + local_index}"
         disks = [self.directory / name / f"disk-{index}" for index in range(arguments.disks or profile.disk_count)]
         for disk in disks:

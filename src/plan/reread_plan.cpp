@@ -15,7 +15,7 @@ constexpr double kMinStepBytesPerPair = 64 * kKiB;
 constexpr double kMinStepFraction = 1.0 / 64;
 constexpr double kMaxStepFraction = 1.0 / 16;
 // The part of memory that is left for the sampling errors of the size of a range and of its cuts.
-constexpr double kMemoryMargin = 0.02;
+constexpr double kMemoryMargin = 0.01;
 // A request for rereading is planned as if memory held no more than this.
 constexpr double kForcedRetainedFraction = 0.6;
 

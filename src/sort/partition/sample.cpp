@@ -75,8 +75,9 @@ std::string_view Sample::get_key(std::uint32_t key_index) const {
   return {reinterpret_cast<const char*>(storage_.data()) + key_index * key_size_, key_size_};
 }
 
-// Returns the variance that clustering adds to the key count per rank bin, summed over the bins. Differences between neighbouring strata
-// estimate it, so ordered input, which stratification samples well, scores lower than randomly clustered input.
+// Returns the variance that clustering adds to the key count per rank bin, summed over the bins. Differences between
+// neighbouring strata estimate it, so ordered input, which stratification samples well, scores lower than randomly
+// clustered input.
 double Sample::estimate_block_variance(std::span<const std::uint32_t> key_indexes, std::size_t bin_count) const {
   std::vector<float> counts(block_count_ * bin_count);
   for (std::size_t rank = 0; rank < key_indexes.size(); ++rank) {
@@ -88,7 +89,8 @@ double Sample::estimate_block_variance(std::span<const std::uint32_t> key_indexe
     sum += difference * difference;
   }
   // Independent keys have this variance too, and more blocks would not bring more keys.
-  const double independent_variance = static_cast<double>(key_indexes.size()) * (1 - 1 / static_cast<double>(bin_count));
+  const double independent_variance =
+      static_cast<double>(key_indexes.size()) * (1 - 1 / static_cast<double>(bin_count));
   return std::max(0.0, sum / 2 - independent_variance);
 }
 

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "util/error.h"
+#include "util/numeric.h"
 #include "util/random_id.h"
 
 namespace pipesort::worker {
@@ -15,6 +16,16 @@ constexpr double kMinStealGain = 1.5;
 // A disk is behind if it has more left than this multiple of the others' mean, plus a part of a disk's input.
 constexpr double kBehindFactor = 2;
 constexpr double kBehindFraction = 0.08;
+
+// The part of the input from which receivers learn how well the records compress.
+constexpr double kProbeFraction = 0.1;
+
+// Returns a step of about `fraction` x `count` that visits each of `count` indexes.
+std::size_t choose_stride(std::size_t count, double fraction) {
+  auto stride = static_cast<std::size_t>(static_cast<double>(count) * fraction);
+  while (std::gcd(stride, count) > 1) ++stride;
+  return stride;
+}
 
 }  // namespace
 
@@ -62,6 +73,25 @@ bool ChunkQueue::is_disk_behind(std::size_t disk_index) const {
   return static_cast<double>(get_first_read_bytes(disk_index)) >
          kBehindFactor * (other_bytes / (disk_count - 1) + chunk_bytes) +
              kBehindFraction * static_cast<double>(owned_bytes_) / disk_count;
+}
+
+void ChunkQueue::interleave_steps() {
+  for (std::size_t disk_index = 0; disk_index < queues_.size(); ++disk_index) {
+    if (find_first_step(disk_index) != 0U) continue;
+    std::vector<ChunkRead*> reads;
+    std::vector<double> fractions;
+    for (ChunkRead& read : queues_[disk_index].at(0).reads) {
+      if (read.tail_fraction > 1 - kProbeFraction) continue;
+      reads.push_back(&read);
+      fractions.push_back(read.tail_fraction);
+    }
+    // Another stride than that of the chunks, so that the steps of ordered input do not follow its keys.
+    const std::size_t stride = choose_stride(reads.size(), std::numbers::sqrt2 - 1);
+    const std::size_t offset = mix_bits(input_.get_spec().member_index() * queues_.size() + disk_index) >> 32;
+    for (std::size_t index = 0; index < reads.size(); ++index) {
+      reads[index]->tail_fraction = fractions[(offset + index * stride) % reads.size()];
+    }
+  }
 }
 
 ChunkRead ChunkQueue::take(std::size_t disk_index) {
@@ -161,8 +191,7 @@ ChunkRead ChunkQueue::remove(DiskQueue& queue, std::uint32_t step, std::size_t p
 void ChunkQueue::order_first_reads(std::size_t disk_index) {
   StepQueue& queue = queues_[disk_index].at(0);
   const std::size_t count = queue.reads.size();
-  auto stride = static_cast<std::size_t>(static_cast<double>(count) / std::numbers::phi);
-  while (std::gcd(stride, count) > 1) ++stride;
+  const std::size_t stride = choose_stride(count, 1 / std::numbers::phi);
   const pb::RoundSpec& spec = input_.get_spec();
   const std::size_t offset = count * spec.member_index() / spec.members().size();
   // The point of a chunk that selects its step differs for each disk, so that the disks' rounding errors cancel.

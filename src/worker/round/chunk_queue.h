@@ -16,7 +16,8 @@ struct ChunkRead {
   Chunk chunk;
   // Zero for a first read. A second read sends the records from the cut of its step on.
   std::uint32_t step = 0;
-  // Of a first read: the part of its disk's input that the owner reads later. It selects `cut_step`; 1 selects none.
+  // Of a first read: its position among its disk's chunks, counted from the last. It selects `cut_step`; 1 selects
+  // none.
   double tail_fraction = 1;
   // Of a first read that has been taken: it withholds the records from the cut of this step on, or none if zero.
   std::uint32_t cut_step = 0;
@@ -40,6 +41,10 @@ class ChunkQueue {
   std::uint64_t get_second_read_bytes() const;
   // Returns whether the disk's first reads will end long after those of the member's other disks.
   bool is_disk_behind(std::size_t disk_index) const;
+
+  // Permutes the tail fractions of all but the next first reads. Chunks that withhold much then alternate with those
+  // that withhold nothing, and the link has the same load during the whole pass.
+  void interleave_steps();
 
   // Removes a read of the disk's earliest step. The disk must have one.
   ChunkRead take(std::size_t disk_index);
