@@ -9,7 +9,7 @@ DatasetScan::DatasetScan(JobContext& context, ManifestPointer manifest, record::
 
 void DatasetScan::start(Callback on_done) {
   on_done_ = std::move(on_done);
-  segments_ = list_segments(*manifest_);
+  segments_ = list_segments(*manifest_, context_.get_workers());
   scan_pending_segments();
 }
 

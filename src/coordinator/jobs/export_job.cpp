@@ -62,8 +62,8 @@ class ExportJob final : public Job {
     std::vector<std::string> writers = participants_;
     std::erase_if(writers, [this](const std::string& worker) { return failed_writers_.contains(worker); });
     if (writers.empty()) writers = participants_;
-    assignment_ =
-        assign_segments(dataset_, list_segments(*dataset_), context_.get_workers(), {writers.begin(), writers.end()});
+    assignment_ = assign_segments(dataset_, list_segments(*dataset_, context_.get_workers()), context_.get_workers(),
+                                  {writers.begin(), writers.end()});
   }
 
   void run_step(pb::ExportTask::Step step, Continuation on_success) {

@@ -27,6 +27,7 @@ TaskSpecs plan_mirror_scans(const pb::Manifest& manifest) {
       pb::DataFile& file = *segment.mutable_content()->add_files();
       file.set_id(files[index]->id());
       file.set_record_count(files[index]->record_count());
+      segment.set_record_count(file.record_count());
       *file.add_replicas() = replica;
     }
   }

@@ -7,6 +7,9 @@
 // Plans the tasks that read the parity groups of a published dataset.
 namespace pipesort::coordinator {
 
+// The other columns of a file are on about this many workers, whose disks more rebuilders would only wait for.
+inline constexpr std::uint64_t kMaxRebuildShareCount = 16;
+
 // Adds the addresses of the live workers that hold files of `sources`.
 void add_source_addresses(storage::WorkerAddresses& addresses, const WorkerMap& workers, const pb::Manifest& sources);
 

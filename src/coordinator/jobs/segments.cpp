@@ -6,6 +6,8 @@
 #include "coordinator/jobs/file_replicas.h"
 #include "coordinator/jobs/parity_tasks.h"
 #include "coordinator/jobs/retry_budget.h"
+#include "coordinator/jobs/worker_selection.h"
+#include "storage/partition_reader.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -34,13 +36,13 @@ std::set<std::uint64_t> list_lost_files(const storage::ParityIndex& index, const
               describe_file(*unavailable_files.front()));
 }
 
-// Returns the reader that holds most of the records of `content`. Ties go to the first replica. If none holds any, it
+// Returns the reader that holds most of the records of `segment`. Ties go to the first replica. If none holds any, it
 // is the one that has the fewest records to fetch or rebuild so far.
-std::string choose_reader(const pb::Partition& content, const std::set<std::string>& readers,
+std::string choose_reader(const pb::Segment& segment, const std::set<std::string>& readers,
                           std::map<std::string, std::uint64_t>& remote_counts) {
   std::string reader;
   std::map<std::string, std::uint64_t> record_counts;
-  for (const pb::DataFile& file : content.files()) {
+  for (const pb::DataFile& file : segment.content().files()) {
     for (const pb::Replica& replica : file.replicas()) {
       if (!readers.contains(replica.worker())) continue;
       record_counts[replica.worker()] += file.record_count();
@@ -52,30 +54,46 @@ std::string choose_reader(const pb::Partition& content, const std::set<std::stri
   }
   if (!reader.empty()) return reader;
   reader = std::ranges::min(readers, {}, [&](const std::string& name) { return remote_counts[name]; });
-  remote_counts[reader] += storage::count_records(content);
+  remote_counts[reader] += segment.record_count();
   return reader;
+}
+
+// Returns the size of the segments that `content` is divided into.
+std::uint64_t choose_share_record_count(const pb::DatasetHeader& header, const pb::Partition& content,
+                                        const WorkerMap& workers) {
+  const std::uint64_t record_count = storage::count_records(content);
+  const auto is_lost = [&](const pb::DataFile& file) { return list_usable_replicas(workers, file).empty(); };
+  if (header.parity_unit_record_count() == 0 || !std::ranges::all_of(content.files(), is_lost)) return record_count;
+  const std::uint64_t share_count = std::min<std::uint64_t>(list_live_workers(workers).size(), kMaxRebuildShareCount);
+  return round_up(divide_rounding_up(record_count, share_count), header.parity_unit_record_count());
 }
 
 }  // namespace
 
-std::vector<pb::Segment> list_segments(const pb::Manifest& manifest) {
+std::vector<pb::Segment> list_segments(const pb::Manifest& manifest, const WorkerMap& workers) {
   std::vector<pb::Segment> segments;
-  const auto add_segment = [&](int partition_index, std::uint64_t first_record) -> pb::Partition& {
-    pb::Segment& segment = segments.emplace_back();
-    segment.set_index(segments.size() - 1);
-    segment.set_partition_index(partition_index);
-    segment.set_first_record(first_record);
-    return *segment.mutable_content();
+  const auto add_segments = [&](int partition_index, std::uint64_t first_record, const pb::Partition& content) {
+    const std::uint64_t record_count = storage::count_records(content);
+    const std::uint64_t share_size = choose_share_record_count(manifest.header(), content, workers);
+    for (std::uint64_t start = 0; start < record_count; start += share_size) {
+      pb::Segment& segment = segments.emplace_back();
+      segment.set_index(segments.size() - 1);
+      segment.set_partition_index(partition_index);
+      segment.set_first_record(first_record + start);
+      *segment.mutable_content() = content;
+      segment.set_first_content_record(start);
+      segment.set_record_count(std::min(share_size, record_count - start));
+    }
   };
   for (int partition_index = 0; partition_index < manifest.partitions_size(); ++partition_index) {
     const pb::Partition& partition = manifest.partitions(partition_index);
     if (!partition.stripe_file_indexes().empty()) {
-      add_segment(partition_index, 0) = partition;
+      add_segments(partition_index, 0, partition);
       continue;
     }
     std::uint64_t first_record = 0;
     for (const pb::DataFile& file : partition.files()) {
-      if (file.record_count() > 0) *add_segment(partition_index, first_record).add_files() = file;
+      add_segments(partition_index, first_record, storage::make_single_file_partition(file));
       first_record += file.record_count();
     }
   }
@@ -111,7 +129,7 @@ std::map<std::string, std::vector<pb::Segment>> assign_segments(const ManifestPo
       }
     }
     if (!rebuilt_file_ids.empty()) *segment.mutable_parity_sources() = index.extract_sources(rebuilt_file_ids);
-    const std::string reader = choose_reader(segment.content(), readers, remote_counts);
+    const std::string reader = choose_reader(segment, readers, remote_counts);
     const auto is_remote = [&](const pb::Replica& replica) { return replica.worker() != reader; };
     for (pb::DataFile& file : *segment.mutable_content()->mutable_files()) {
       if (!std::ranges::all_of(file.replicas(), is_remote)) remove_replicas(file, is_remote);

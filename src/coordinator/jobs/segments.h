@@ -13,8 +13,9 @@
 // Divides the reading of a dataset among its holders, for verify and export.
 namespace pipesort::coordinator {
 
-// Returns the nonempty segments of `manifest` in record order, with all their replicas.
-std::vector<pb::Segment> list_segments(const pb::Manifest& manifest);
+// Returns the nonempty segments of `manifest` in record order, with all their replicas. What has to be rebuilt from
+// parity is divided into several, so that workers share it.
+std::vector<pb::Segment> list_segments(const pb::Manifest& manifest, const WorkerMap& workers);
 
 // Returns the segments that each of `readers`, which must be live, should read. A file that the worker holds lists only
 // that replica, so that a bad replica fails the task and gets recorded instead of being hidden by failover. A file

@@ -7,9 +7,6 @@
 namespace pipesort::coordinator {
 namespace {
 
-// The other columns of a file are on about this many workers, whose disks more rebuilders would only wait for.
-constexpr std::uint64_t kMaxShareCount = 16;
-
 // Shares are made of whole stripes, or of whole units if the file is one stripe.
 std::uint64_t get_granularity(const SortParameters& parameters, const storage::FileOrdinals& entry) {
   return entry.stripe_first_ordinals.size() > 1 ? entry.stripe_record_count
@@ -47,11 +44,11 @@ void assign_rebuilders(const SortParameters& parameters, pb::RoundPlan& plan) {
     const storage::FileOrdinals& entry = parameters.files[index];
     const std::uint64_t block_count =
         divide_rounding_up(entry.file->record_count(), get_granularity(parameters, entry));
-    for (std::uint64_t count = std::min({block_count, member_count, kMaxShareCount}); count > 0; --count) {
+    for (std::uint64_t count = std::min({block_count, member_count, kMaxRebuildShareCount}); count > 0; --count) {
       plan.mutable_files(index)->add_rebuilder_indexes(next_index++ % member_count);
     }
     // Otherwise the same members would get the larger shares of all files.
-    next_index += member_count <= kMaxShareCount && block_count >= member_count ? 1 : 0;
+    next_index += member_count <= kMaxRebuildShareCount && block_count >= member_count ? 1 : 0;
   }
 }
 

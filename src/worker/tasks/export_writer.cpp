@@ -36,7 +36,7 @@ struct Piece {
 std::vector<Piece> cut_pieces(const pb::DatasetTaskSpec& spec, std::size_t destination_count) {
   std::vector<Piece> pieces;
   for (const pb::Segment& segment : spec.export_().segments()) {
-    const std::uint64_t record_count = storage::count_records(segment.content());
+    const std::uint64_t record_count = segment.record_count();
     const std::uint64_t max_piece_count = segment.content().files_size() > 1 ? destination_count : 1;
     const std::uint64_t piece_record_count = divide_rounding_up(
         record_count,
@@ -75,7 +75,7 @@ void write_piece(TaskRun& run, storage::PartitionReader::Options options, const 
       make_export_file_name(piece.segment->partition_index(), piece.segment->first_record() + piece.first_record);
   options.parity = storage::create_parity_sources(context.storage, piece.segment->parity_sources(),
                                                   run.get_spec().worker_addresses());
-  options.first_record = piece.first_record;
+  options.first_record = piece.segment->first_content_record() + piece.first_record;
   options.record_count = piece.record_count;
   PlainFileWriter writer(context.disks->get_disk(piece.destination->disk_index), pool,
                          directory.get_staging_path() / name, piece.record_count * options.record_size);

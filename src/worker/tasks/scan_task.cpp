@@ -13,12 +13,14 @@ constexpr std::uint32_t kStripedQueueIndex = std::numeric_limits<std::uint32_t>:
 
 using SegmentList = std::vector<const pb::Segment*>;
 
-pb::SegmentResult scan_segment(TaskRun& run, const storage::PartitionReader::Options& options,
-                               const pb::Segment& segment, const std::stop_token& stop) {
+pb::SegmentResult scan_segment(TaskRun& run, storage::PartitionReader::Options options, const pb::Segment& segment,
+                               const std::stop_token& stop) {
   const record::KeyFieldMessages& key = run.get_spec().scan().key();
   std::optional<record::OrderChecker> checker;
   if (!key.empty()) checker.emplace(options.record_size, record::SortKeyFormat(options.record_size, key).get_fields());
   record::Tally tally;
+  options.first_record = segment.first_content_record();
+  options.record_count = segment.record_count();
   storage::PartitionReader reader(run.get_context().storage, options, segment.content(),
                                   run.get_spec().worker_addresses(), stop);
   while (const Buffer buffer = reader.read_next(stop)) {

@@ -1,0 +1,122 @@
+#include "coordinator/jobs/parity_tasks.h"
+
+#include "coordinator/core/protection.h"
+#include "coordinator/jobs/fake_job_context.h"
+#include "coordinator/jobs/segments.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+constexpr int kMemberCount = 16;
+constexpr int kFilesPerMember = 4;
+constexpr std::uint32_t kUnitsPerFile = kMemberCount - 2;
+constexpr std::uint64_t kUnitRecordCount = 1000;
+
+// Workers w0 to w15 have one partition each, whose units are in the groups of all but the worker and its predecessor.
+class ParityTasksTest : public testing::Test {
+ protected:
+  void create_dataset(std::size_t worker_count) {
+    workers_ = FakeJobContext(worker_count).workers;
+    manifest_.mutable_header()->set_record_size(100);
+    manifest_.mutable_header()->set_replica_count(1);
+    manifest_.mutable_header()->set_parity_count(2);
+    manifest_.mutable_header()->set_parity_unit_record_count(kUnitRecordCount);
+    for (int member = 0; member < kMemberCount; ++member) {
+      pb::Partition& partition = *manifest_.add_partitions();
+      for (int disk = 0; disk < kFilesPerMember; ++disk) *partition.add_files() = make_file(member, disk);
+    }
+    for (int holder = 0; holder < kMemberCount; ++holder) {
+      pb::ParityGroup& group = *manifest_.add_parity_groups();
+      for (const int offset : {0, 1}) *group.add_files() = make_file((holder + offset) % kMemberCount, offset);
+      for (std::uint32_t index = 0; index < kUnitsPerFile; ++index) {
+        pb::ParityColumn& column = *group.add_columns();
+        for (const pb::DataFile& file :
+             manifest_.partitions((holder + 2 + static_cast<int>(index)) % kMemberCount).files()) {
+          column.add_file_ids(file.id());
+          column.add_file_numbers(column.file_ids_size());
+          column.add_unit_indexes(index);
+        }
+      }
+    }
+  }
+
+  pb::DataFile make_file(int worker_index, int disk_index) {
+    pb::DataFile file;
+    file.set_id(++last_file_id_);
+    file.set_record_count(kUnitsPerFile * kUnitRecordCount);
+    file.add_replicas()->set_worker(fmt::format("w{}", worker_index));
+    file.mutable_replicas(0)->set_disk_index(disk_index);
+    return file;
+  }
+
+  storage::ParityIndex make_index() const { return storage::ParityIndex(std::make_shared<pb::Manifest>(manifest_)); }
+
+  // Returns the names of the workers and disks that a plan writes each partition's files to.
+  std::map<int, std::multiset<std::string>> list_targets(const CopyPlan& plan) const {
+    std::map<int, std::multiset<std::string>> targets;
+    for (const auto& [worker, spec] : plan.specs) {
+      for (const pb::CopyTask::File& copy : spec.copy().files()) {
+        targets[static_cast<int>(copy.source().id() - 1) / kFilesPerMember].insert(
+            fmt::format("{}/{}", copy.target_worker().empty() ? worker : copy.target_worker(), copy.disk_index()));
+      }
+    }
+    return targets;
+  }
+
+  WorkerMap workers_;
+  pb::Manifest manifest_;
+  std::uint64_t last_file_id_ = 0;
+};
+
+TEST_F(ParityTasksTest, FilesOfTwoLostWorkersGoToTwoDomainsOutsideTheirGroups) {
+  create_dataset(kMemberCount + 2);
+  workers_.at("w3").is_live = workers_.at("w9").is_live = false;
+  const CopyPlan plan = plan_rebuilds(make_index(), workers_, {});
+  EXPECT_THAT(list_targets(plan),
+              testing::ElementsAre(testing::Pair(3, testing::ElementsAre("w16/0", "w16/1", "w16/2", "w16/3")),
+                                   testing::Pair(9, testing::ElementsAre("w17/0", "w17/1", "w17/2", "w17/3"))));
+  EXPECT_EQ(plan.specs.size(), 2 * kFilesPerMember);
+}
+
+TEST_F(ParityTasksTest, CorruptFileIsRebuiltOnTheWorkerOfItsPartition) {
+  create_dataset(kMemberCount + 2);
+  workers_.at("w3").bad_file_ids = {manifest_.partitions(3).files(0).id()};
+  EXPECT_THAT(list_targets(plan_rebuilds(make_index(), workers_, {})),
+              testing::ElementsAre(testing::Pair(3, testing::ElementsAre("w3/0"))));
+}
+
+TEST_F(ParityTasksTest, WithoutAFreeDomainFilesAreSpread) {
+  create_dataset(kMemberCount);
+  workers_.at("w3").is_live = false;
+  EXPECT_EQ(plan_rebuilds(make_index(), workers_, {}).space.size(), kFilesPerMember);
+}
+
+TEST_F(ParityTasksTest, NothingIsRebuiltAfterThreeLossesOrWithoutSpace) {
+  create_dataset(kMemberCount);
+  workers_.at("w1").is_live = false;
+  for (auto& [name, worker] : workers_) {
+    for (pb::DiskStatus& disk : worker.disks) disk.set_available_bytes(1000);
+  }
+  const CopyPlan plan = plan_rebuilds(make_index(), workers_, {});
+  EXPECT_TRUE(plan.specs.empty());
+  EXPECT_THAT(plan.space_shortage, testing::HasSubstr("available_bytes=1000"));
+  workers_.at("w5").is_live = workers_.at("w9").is_live = false;
+  EXPECT_EQ(Protection(make_index(), workers_).get_dataset_tolerance(), -1);
+  EXPECT_EQ(plan_rebuilds(make_index(), workers_, {}).space_shortage, "");
+}
+
+TEST_F(ParityTasksTest, WorkersShareTheLostSegmentsOfAScan) {
+  create_dataset(kMemberCount);
+  workers_.at("w3").is_live = false;
+  std::set<std::string> readers;
+  for (const WorkerInfo* worker : list_writable_workers(workers_)) readers.insert(worker->name);
+  const auto manifest = std::make_shared<pb::Manifest>(manifest_);
+  for (const auto& [reader, segments] :
+       assign_segments(manifest, list_segments(manifest_, workers_), workers_, readers)) {
+    const auto rebuilt_count = std::ranges::count_if(segments, &pb::Segment::has_parity_sources);
+    EXPECT_THAT(rebuilt_count, testing::AnyOf(3, 4)) << reader;
+  }
+}
+
+}  // namespace
+}  // namespace pipesort::coordinator
