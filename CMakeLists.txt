@@ -76,10 +76,10 @@ add_custom_command(OUTPUT layers.stamp DEPENDS ${source_files} scripts/check-lay
 add_custom_target(check_layers DEPENDS layers.stamp)
 
 add_layer(util pipesort_proto spdlog::spdlog Threads::Threads PkgConfig::toml PkgConfig::isal)
-add_layer(record pipesort_util)
 add_layer(io pipesort_util)
+add_layer(record pipesort_io)
 add_layer(sort pipesort_record pipesort_io PkgConfig::highway PkgConfig::lz4)
-add_layer(net pipesort_util OpenSSL::SSL)
+add_layer(net pipesort_io OpenSSL::SSL)
 # Asio 1.22 picks its allocator by a macro that depends on include order, so files could mix new with free.
 target_compile_definitions(pipesort_net PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)

@@ -1,13 +1,21 @@
-# Fails if a source file includes a header of a directory that is listed after its own, or lacks its layer's namespace.
+# Fails if a source file includes a header of a directory that is listed after its own, or lacks its layer's namespace,
+# or calls a file system other than through io::FileSystem.
 cmake_minimum_required(VERSION 3.25)
 
 set(directories
-  util record io
+  util io record
   sort/partition sort/runs sort/merge sort/file
   net/security net/transport net/rpc exchange storage/parity storage plan catalog
   worker worker/round worker/tasks worker/daemon
   coordinator/core coordinator/jobs coordinator/sort coordinator/leader coordinator/server
   client cli cli/local_cluster cli/commands)
+
+# The C functions that take a path or need a file. Sockets and event descriptors may use read() and write().
+string(JOIN "|" functions
+  [lf]?stat statx fstatat f?statv?fs access faccessat creat fopen openat opendir scandir n?ftw glob mkdir mkdirat
+  mko?stemp mkdtemp rmdir unlink unlinkat symlink readlink linkat rename renameat2? realpath f?chmod f?chown preadv?
+  pwritev? lseek ftruncate fallocate posix_fallocate posix_fadvise flock fsync fdatasync syncfs sync_file_range)
+set(file_call "([ (!]|[ (!]::|std::)((${functions})\\(|open\\(.*O_[A-Z])|fstream|(fs|filesystem)::[a-z]")
 
 set(root ${CMAKE_CURRENT_LIST_DIR}/../src)
 file(GLOB_RECURSE paths RELATIVE ${root} ${root}/*.h ${root}/*.cpp)
@@ -29,4 +37,13 @@ foreach(path ${paths})
       message(SEND_ERROR "src/${path} must use namespace pipesort::${layer}")
     endif()
   endforeach()
+  if(NOT path MATCHES "^io/file_system\\.")
+    file(STRINGS ${root}/${path} lines REGEX "${file_call}")
+    foreach(line IN LISTS lines)
+      string(REGEX REPLACE "//.*|(fs|filesystem)::(path|absolute)" "" code "${line}")
+      if(code MATCHES "${file_call}")
+        message(SEND_ERROR "src/${path} must call the file system through src/io: ${line}")
+      endif()
+    endforeach()
+  endif()
 endforeach()

@@ -2,10 +2,10 @@
 
 #include "catalog/catalog_format.h"
 #include "catalog/etcd_catalog_store.h"
+#include "io/small_file.h"
 #include "proto/catalog_store.pb.h"
 #include "util/error.h"
 #include "util/random_id.h"
-#include "util/small_file.h"
 
 namespace pipesort::catalog {
 namespace {
@@ -46,11 +46,11 @@ void write_backup_file(const std::filesystem::path& path, const CatalogCipher& c
   backup.set_crc32(compute_crc32(backup.content()));
   std::string bytes(kBackupMagic);
   backup.AppendToString(&bytes);
-  write_file_atomically(path, bytes, kPrivateFileMode);
+  io::write_file_atomically(path, bytes, io::kPrivateFileMode);
 }
 
 CatalogEntries read_backup_file(const std::filesystem::path& path, const CatalogCipher& cipher) {
-  const std::string bytes = read_small_file(path);
+  const std::string bytes = io::read_small_file(path);
   if (!bytes.starts_with(kBackupMagic)) throw InvalidInputError("{} is not a catalog backup", path.string());
   pb::CatalogBackup backup;
   if (!backup.ParseFromString(bytes.substr(kBackupMagic.size())) || backup.content().empty() ||

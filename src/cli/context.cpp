@@ -3,6 +3,7 @@
 #include <cstdlib>
 #include <iostream>
 
+#include "io/paths.h"
 #include "util/descriptor_limit.h"
 #include "util/error.h"
 #include "util/json.h"
@@ -37,7 +38,8 @@ const client::ClientConfig& Context::get_config() {
   std::filesystem::path path = cluster_path_;
   if (path.empty() && environment_value != nullptr) path = environment_value;
   if (path.empty()) throw InvalidInputError("no cluster is selected; pass --cluster FILE or set PIPESORT_CLUSTER");
-  return config_.emplace(client::load_client_config(std::filesystem::is_directory(path) ? path / "client.toml" : path));
+  return config_.emplace(
+      client::load_client_config(io::probe_file_type(path) == S_IFDIR ? path / "client.toml" : path));
 }
 
 client::ApiClient& Context::get_api() { return api_ ? *api_ : api_.emplace(get_config()); }

@@ -1,11 +1,12 @@
 #include "client/client_config.h"
 
+#include "io/config_file.h"
 #include "net/transport/address_config.h"
 
 namespace pipesort::client {
 
 ClientConfig load_client_config(const std::filesystem::path& path) {
-  const ConfigTable table = ConfigTable::load(path);
+  const ConfigTable table = io::load_config_file(path);
   ClientConfig config;
   config.coordinators = net::get_addresses(table, "coordinators");
   config.credentials_directory = table.get_path("credentials_directory");

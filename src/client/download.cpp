@@ -76,7 +76,7 @@ void verify_checksum(const std::string& subject, const record::Tally& actual, co
 
 void refuse_imported_output(ApiClient& api, const std::string& path, const std::stop_token& stop) {
   struct stat status {};
-  if (path == "-" || stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return;
+  if (path == "-" || io::get_file_system().stat(path, status) != 0 || !S_ISREG(status.st_mode)) return;
   pb::ImportedFile file;
   file.set_inode(status.st_ino);
   file.set_size(status.st_size);

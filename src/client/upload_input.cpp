@@ -50,8 +50,9 @@ class InputLister {
   // Throws if an earlier path has led to the same file or directory.
   struct stat visit_path(const std::string& path) {
     struct stat status {};
-    if (path == "-" ? fstat(STDIN_FILENO, &status) != 0
-                    : stat(path.c_str(), &status) != 0 || access(path.c_str(), R_OK) != 0) {
+    io::FileSystem& file_system = io::get_file_system();
+    if (path == "-" ? file_system.fstat(STDIN_FILENO, status) != 0
+                    : file_system.stat(path, status) != 0 || file_system.access(path, R_OK) != 0) {
       throw InvalidInputError("cannot read input {}: {}", path, describe_errno());
     }
     const auto [entry, is_new] = paths_by_inode_.try_emplace({status.st_dev, status.st_ino}, path);
@@ -65,12 +66,16 @@ class InputLister {
   std::vector<std::string> list_directory(const std::string& directory) {
     storage::reject_unfinished_directory(directory);
     std::vector<std::string> paths;
-    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-      if (storage::is_skipped_name(entry.path().filename().native())) {
-        storage::add_skipped_path(listing_.skipped, entry.path());
+    const auto add_name = [&](const std::string& name) {
+      const fs::path path = fs::path(directory) / name;
+      if (storage::is_skipped_name(name)) {
+        storage::add_skipped_path(listing_.skipped, path);
       } else {
-        paths.push_back(entry.path());
+        paths.push_back(path);
       }
+    };
+    if (io::get_file_system().scandir(directory, add_name) != 0) {
+      throw InvalidInputError("cannot read input {}: {}", directory, describe_errno());
     }
     std::ranges::sort(paths, NaturalLess());
     return paths;
@@ -100,11 +105,7 @@ class InputLister {
 
 UploadListing list_upload_inputs(const std::vector<std::string>& paths, const record::InputLayout& layout) {
   InputLister lister(layout);
-  try {
-    for (const std::string& path : paths) lister.add_argument(path);
-  } catch (const fs::filesystem_error& error) {
-    throw InvalidInputError("cannot read input {}: {}", error.path1().string(), error.code().message());
-  }
+  for (const std::string& path : paths) lister.add_argument(path);
   return lister.take_listing();
 }
 

@@ -33,10 +33,11 @@ std::size_t UploadReader::read(MutableBytes destination, const std::stop_token& 
 void UploadReader::open_input(const std::stop_token& stop) {
   const auto& [path, layout, size, line_terminator] = inputs_.front().file;
   // Without O_NONBLOCK, opening a FIFO would wait for its writer and ignore `stop`.
-  descriptor_ = FileDescriptor(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  descriptor_ =
+      path == "-" ? FileDescriptor(dup(STDIN_FILENO)) : io::get_file_system().open(path, O_RDONLY | O_NONBLOCK, 0);
   if (!descriptor_) throw InvalidInputError("cannot open input {}: {}", path, describe_errno());
   if (inputs_.front().status) {
-    lseek(descriptor_.get(), static_cast<off_t>(layout.header_bytes + offset_), SEEK_SET);
+    io::get_file_system().lseek(descriptor_.get(), static_cast<off_t>(layout.header_bytes + offset_), SEEK_SET);
     return;
   }
   enlarge_pipe(descriptor_.get());
@@ -113,11 +114,11 @@ std::size_t UploadReader::read_descriptor(MutableBytes destination, const std::s
     throw_if_cancelled(stop);
     pollfd request{.fd = descriptor_.get(), .events = POLLIN};
     if (poll(&request, 1, kStopPollIntervalMs) <= 0) continue;
-    const ssize_t size = ::read(descriptor_.get(), destination.data() + filled_size, destination.size() - filled_size);
+    const ssize_t size = io::get_file_system().read(descriptor_.get(), destination.subspan(filled_size));
     if (size == 0) break;
     if (size > 0) {
       filled_size += size;
-    } else if (errno != EINTR && errno != EAGAIN) {
+    } else if (errno != EAGAIN) {
       throw IoError("cannot read input {}: {}", inputs_.front().file.path, describe_errno());
     }
   }

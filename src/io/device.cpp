@@ -1,11 +1,13 @@
 #include "io/device.h"
 
+#include "io/paths.h"
+
 namespace pipesort::io {
 
 std::size_t RealDevice::execute(const DiskOperation& operation, const std::stop_token& /*stop*/) {
   const DiskRequest& request = operation.request;
   if (!operation.is_sync) return request.file->transfer(request.direction, request.offset, request.spans);
-  request.file->sync();
+  request.file->sync(operation.sync_site);
   return 0;
 }
 
@@ -13,9 +15,7 @@ std::size_t RealDevice::execute(const DiskOperation& operation, const std::stop_
 std::size_t RealDevice::get_queue_depth() const { return 4; }
 
 std::uint64_t RealDevice::get_available_bytes(const std::filesystem::path& directory) {
-  std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(directory, error);
-  return error ? 0 : space.available;
+  return get_space_bytes(directory).available;
 }
 
 }  // namespace pipesort::io

@@ -19,6 +19,7 @@ struct HeadPosition {
 struct DiskOperation {
   DiskRequest request;
   bool is_sync = false;
+  SyncSite sync_site;
   // Sum of the sizes of request.spans.
   std::size_t size = 0;
   Clock::time_point submit_time;

@@ -4,6 +4,7 @@
 
 #include "io/disk_dispatcher.h"
 #include "io/emulated_device.h"
+#include "io/paths.h"
 #include "util/numeric.h"
 
 namespace pipesort::io {
@@ -12,7 +13,7 @@ namespace {
 std::unique_ptr<Device> create_device(const DiskOptions& options) {
   if (options.emulation_file.empty()) return std::make_unique<RealDevice>();
   // An emulation file on the disk itself is missing while the disk is not mounted.
-  if (options.emulation_file.parent_path() != options.directory || std::filesystem::exists(options.emulation_file)) {
+  if (options.emulation_file.parent_path() != options.directory || is_present(options.emulation_file)) {
     read_disk_emulation(options.emulation_file);
   }
   return std::make_unique<EmulatedDevice>(options.emulation_file);
@@ -71,14 +72,11 @@ DiskFuture Disk::submit(DiskRequest request) {
   return future;
 }
 
-void Disk::submit_sync(std::shared_ptr<File> file, DiskCallback callback) {
-  DiskDispatcher& dispatcher = choose_dispatcher(*file);
-  dispatcher.submit({.request = {.file = std::move(file)}, .is_sync = true, .callback = std::move(callback)});
-}
-
-DiskFuture Disk::submit_sync(std::shared_ptr<File> file) {
+DiskFuture Disk::submit_sync(std::shared_ptr<File> file, SyncSite site) {
   DiskFuture future;
-  submit_sync(std::move(file), future.make_callback());
+  DiskDispatcher& dispatcher = choose_dispatcher(*file);
+  dispatcher.submit(
+      {.request = {.file = std::move(file)}, .is_sync = true, .sync_site = site, .callback = future.make_callback()});
   return future;
 }
 
@@ -100,7 +98,9 @@ Buffer Disk::write(std::shared_ptr<File> file, std::uint64_t offset, Buffer buff
   return std::move(*owner);
 }
 
-void Disk::sync(std::shared_ptr<File> file, const std::stop_token& stop) { submit_sync(std::move(file)).wait(stop); }
+void Disk::sync(std::shared_ptr<File> file, const std::stop_token& stop, SyncSite site) {
+  submit_sync(std::move(file), site).wait(stop);
+}
 
 std::shared_ptr<File> Disk::create_scratch_file() {
   dispatcher_->check_usable();
@@ -149,11 +149,7 @@ pb::DiskStatus Disk::get_status() const {
   status.set_failure(dispatcher_->get_failure());
   status.set_available_bytes(get_available_bytes());
   status.set_write_failure(dispatcher_->get_write_failure());
-  if (status.failure().empty()) {
-    std::error_code error;
-    const std::filesystem::space_info space = std::filesystem::space(directory_, error);
-    status.set_total_bytes(error ? 0 : space.capacity);
-  }
+  if (status.failure().empty()) status.set_total_bytes(get_space_bytes(directory_).total);
   status.set_file_system_id(file_system_id_);
   status.set_current_bytes_per_second(get_bytes_per_second());
   return status;

@@ -48,15 +48,14 @@ class Disk {
   DiskFuture submit(DiskRequest request);
 
   // Queues File::sync() of a file or directory. It covers only the writes that have completed before this call.
-  void submit_sync(std::shared_ptr<File> file, DiskCallback callback);
-  DiskFuture submit_sync(std::shared_ptr<File> file);
+  DiskFuture submit_sync(std::shared_ptr<File> file, SyncSite site = SyncSite::get_caller());
 
   // Blocking calls, which throw the request's error or CancelledError. Both transfer buffer.size() rounded up to
   // kIoAlignment, and return the buffer. read() shrinks it if the file ends earlier; write() pads with zeros.
   Buffer read(std::shared_ptr<File> file, std::uint64_t offset, Buffer buffer, const std::stop_token& stop = {},
               bool is_urgent = false);
   Buffer write(std::shared_ptr<File> file, std::uint64_t offset, Buffer buffer, const std::stop_token& stop = {});
-  void sync(std::shared_ptr<File> file, const std::stop_token& stop = {});
+  void sync(std::shared_ptr<File> file, const std::stop_token& stop = {}, SyncSite site = SyncSite::get_caller());
 
   // Creates an anonymous file in the directory. Throws DiskFailedError if the disk has failed.
   std::shared_ptr<File> create_scratch_file();

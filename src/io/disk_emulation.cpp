@@ -6,8 +6,8 @@
 #include <array>
 #include <sstream>
 
+#include "io/small_file.h"
 #include "util/error.h"
-#include "util/small_file.h"
 
 namespace pipesort::io {
 namespace {

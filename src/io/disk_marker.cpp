@@ -3,8 +3,9 @@
 #include <charconv>
 
 #include "io/io_error.h"
+#include "io/paths.h"
+#include "io/small_file.h"
 #include "util/random_id.h"
-#include "util/small_file.h"
 
 namespace pipesort::io {
 namespace {
@@ -21,8 +22,7 @@ std::filesystem::path get_disk_marker_path(const std::filesystem::path& director
 
 std::optional<std::uint64_t> read_disk_marker(const std::filesystem::path& directory) {
   const std::filesystem::path path = get_disk_marker_path(directory);
-  std::error_code error;
-  if (!std::filesystem::exists(path, error) && !error) return std::nullopt;
+  if (!is_present(path)) return std::nullopt;
   const std::string text = read_small_file(path);
   std::uint64_t disk_id = 0;
   if (text.starts_with(kMarkerPrefix)) {

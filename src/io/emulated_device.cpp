@@ -1,7 +1,7 @@
 #include "io/emulated_device.h"
 
+#include "io/small_file.h"
 #include "util/logging.h"
-#include "util/small_file.h"
 #include "util/wait.h"
 
 namespace pipesort::io {

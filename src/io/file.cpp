@@ -1,38 +1,27 @@
 #include "io/file.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-#include <sys/uio.h>
-
 #include <atomic>
 #include <climits>
 #include <vector>
 
 #include "util/logging.h"
 #include "util/numeric.h"
-#include "util/small_file.h"
 
 namespace pipesort::io {
 namespace {
 
 std::atomic<std::uint64_t> next_file_id = 1;
 
-[[noreturn]] void throw_errno(std::string_view verb, const std::filesystem::path& path) {
-  const int error_number = errno;
-  throw_io_error(error_number, fmt::format("cannot {} {}", verb, path.string()));
-}
-
 // O_NONBLOCK keeps open() from blocking on a FIFO, which the constructor then rejects.
 std::shared_ptr<File> open_file(const std::filesystem::path& path, int flags, std::string_view verb) {
-  const char* name = path.empty() ? "." : path.c_str();
-  FileDescriptor descriptor(::open(name, flags | O_CLOEXEC | O_NONBLOCK, kPrivateFileMode));
+  FileDescriptor descriptor = get_file_system().open(path.empty() ? "." : path, flags | O_NONBLOCK, kPrivateFileMode);
   if (!descriptor) throw_errno(verb, path);
   return std::make_shared<File>(std::move(descriptor), path);
 }
 
 struct stat read_stat(const FileDescriptor& descriptor, const std::filesystem::path& path) {
   struct stat status {};
-  if (::fstat(descriptor.get(), &status) != 0) throw_errno("stat", path);
+  if (get_file_system().fstat(descriptor.get(), status) != 0) throw_errno("stat", path);
   return status;
 }
 
@@ -90,7 +79,7 @@ std::shared_ptr<File> File::create_anonymous(const std::filesystem::path& direct
 }
 
 void File::require_anonymous_files(const std::filesystem::path& directory) {
-  const FileDescriptor probe(::open(directory.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, kPrivateFileMode));
+  const FileDescriptor probe = get_file_system().open(directory, O_RDWR | O_TMPFILE, kPrivateFileMode);
   // Other errors, such as a full disk, may pass, and are reported by the operation that meets them.
   if (probe || errno != EOPNOTSUPP) return;
   throw InvalidInputError(
@@ -112,7 +101,7 @@ File::File(FileDescriptor descriptor, std::filesystem::path path)
 }
 
 void File::enable_direct_io() {
-  is_direct_ = ::fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0;
+  is_direct_ = get_file_system().fcntl(descriptor_.get(), F_SETFL, O_DIRECT) == 0;
   if (is_direct_) return;
   if (errno != EINVAL) throw_errno("enable O_DIRECT for", path_);
   static std::once_flag warning;
@@ -121,13 +110,13 @@ void File::enable_direct_io() {
 
 std::size_t File::transfer(IoDirection direction, std::uint64_t offset, std::span<const MutableBytes> spans) {
   const bool is_read = direction == IoDirection::kRead;
-  const auto system_call = is_read ? ::preadv : ::pwritev;
+  const auto system_call = is_read ? &FileSystem::preadv : &FileSystem::pwritev;
   std::vector<iovec> vectors = make_io_vectors(path_, offset, spans);
   std::size_t total_bytes = 0;
   for (std::span<iovec> pending = vectors; !pending.empty();) {
-    const auto vector_count = static_cast<int>(std::min<std::size_t>(pending.size(), IOV_MAX));
+    const std::span<iovec> batch = pending.first(std::min<std::size_t>(pending.size(), IOV_MAX));
     const auto position = static_cast<off_t>(offset + total_bytes);
-    const ssize_t bytes = TEMP_FAILURE_RETRY(system_call(descriptor_.get(), pending.data(), vector_count, position));
+    const ssize_t bytes = (get_file_system().*system_call)(descriptor_.get(), batch, position);
     if (bytes < 0) {
       const int error_number = errno;
       throw_io_error(error_number,
@@ -145,14 +134,15 @@ std::size_t File::transfer(IoDirection direction, std::uint64_t offset, std::spa
 // The page cache counts toward the memory limit of the process's cgroup. Only clean pages can be evicted.
 void File::evict(IoDirection direction, std::uint64_t offset, std::size_t size) {
   constexpr unsigned kWriteBack = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-  if (direction == IoDirection::kWrite && ::sync_file_range(descriptor_.get(), offset, size, kWriteBack) != 0) {
+  if (direction == IoDirection::kWrite &&
+      get_file_system().sync_file_range(descriptor_.get(), offset, size, kWriteBack) != 0) {
     throw_errno("write back", path_);
   }
-  ::posix_fadvise(descriptor_.get(), offset, size, POSIX_FADV_DONTNEED);
+  get_file_system().posix_fadvise(descriptor_.get(), offset, size, POSIX_FADV_DONTNEED);
 }
 
 void File::allocate(int mode, std::uint64_t offset, std::uint64_t size) {
-  if (size == 0 || TEMP_FAILURE_RETRY(::fallocate(descriptor_.get(), mode, offset, size)) == 0) return;
+  if (size == 0 || get_file_system().fallocate(descriptor_.get(), mode, offset, size) == 0) return;
   const int error_number = errno;
   if (error_number == EOPNOTSUPP) return;
   throw_io_error(error_number, fmt::format("cannot {} size={} at offset={} of {}", mode == 0 ? "allocate" : "free",
@@ -166,18 +156,17 @@ void File::punch_hole(std::uint64_t offset, std::uint64_t size) {
 }
 
 void File::truncate(std::uint64_t size) {
-  if (TEMP_FAILURE_RETRY(::ftruncate(descriptor_.get(), size)) != 0) throw_errno("truncate", path_);
+  if (get_file_system().ftruncate(descriptor_.get(), size) != 0) throw_errno("truncate", path_);
 }
 
-void File::sync() {
+void File::sync(SyncSite site) {
   const std::lock_guard lock(sync_mutex_);
-  if (sync_error_number_ == 0 && ::fsync(descriptor_.get()) != 0) sync_error_number_ = errno;
+  if (sync_error_number_ == 0 && get_file_system().fsync(descriptor_.get(), site) != 0) sync_error_number_ = errno;
   if (sync_error_number_ != 0) throw_io_error(sync_error_number_, fmt::format("cannot sync {}", path_.string()));
 }
 
 void File::link(const std::filesystem::path& path) {
-  const std::string source = fmt::format("/proc/self/fd/{}", descriptor_.get());
-  if (::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) != 0) throw_errno("create", path);
+  if (get_file_system().link(descriptor_.get(), path) != 0) throw_errno("create", path);
 }
 
 }  // namespace pipesort::io

@@ -1,16 +1,14 @@
 #pragma once
 
-#include <sys/stat.h>
-
 #include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <mutex>
 #include <span>
 
+#include "io/file_system.h"
 #include "io/io_error.h"
 #include "util/buffer.h"
-#include "util/file_descriptor.h"
 
 namespace pipesort::io {
 
@@ -62,7 +60,7 @@ class File {
   // Sets the size, which need not be aligned. Use it to remove the padding of the last write.
   void truncate(std::uint64_t size);
   // Calls fsync. After one failure every later call fails too, because the kernel may have dropped the dirty data.
-  void sync();
+  void sync(SyncSite site = SyncSite::get_caller());
   // Gives a file from create_anonymous() the name `path`, which must not exist.
   void link(const std::filesystem::path& path);
 

@@ -19,4 +19,9 @@ void throw_io_error(int error_number, std::string_view operation) {
   }
 }
 
+void throw_errno(std::string_view verb, const std::filesystem::path& path) {
+  const int error_number = errno;
+  throw_io_error(error_number, fmt::format("cannot {} {}", verb, path.string()));
+}
+
 }  // namespace pipesort::io

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string_view>
 
 #include "util/error.h"
@@ -20,5 +21,7 @@ class DiskFailedError : public IoError {
 
 // Throws NoSpaceError, DiskFailedError or IoError, depending on `error_number`. `operation` starts the message.
 [[noreturn]] void throw_io_error(int error_number, std::string_view operation);
+// The same for errno, with the message "cannot <verb> <path>".
+[[noreturn]] void throw_errno(std::string_view verb, const std::filesystem::path& path);
 
 }  // namespace pipesort::io

@@ -3,9 +3,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
 #include <limits>
+#include <sstream>
 #include <string>
+
+#include "io/small_file.h"
 
 namespace pipesort::io {
 namespace {
@@ -15,7 +17,7 @@ constexpr std::uint64_t kUnlimited = std::numeric_limits<std::uint64_t>::max();
 // A missing file, or one that holds "max", sets no limit.
 std::uint64_t read_limit(const std::filesystem::path& path) {
   std::uint64_t limit = 0;
-  return std::ifstream(path) >> limit ? limit : kUnlimited;
+  return std::istringstream(try_read_small_file(path)) >> limit ? limit : kUnlimited;
 }
 
 // A container mounts only its own cgroup, so the directories of `cgroup` may be missing below `directory`.
@@ -34,7 +36,7 @@ std::uint64_t read_hierarchy_limit(std::filesystem::path directory, const std::f
 std::uint64_t get_usable_memory_bytes(const std::filesystem::path& root) {
   auto limit = static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
   const std::filesystem::path mount_point = root / "sys/fs/cgroup";
-  std::ifstream memberships(root / "proc/self/cgroup");
+  std::istringstream memberships(try_read_small_file(root / "proc/self/cgroup"));
   std::string hierarchy_id;
   std::string controllers;
   std::string cgroup;

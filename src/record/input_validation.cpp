@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <numeric>
 
+#include "io/small_file.h"
 #include "record/foreign_formats.h"
 #include "record/partial_record.h"
 #include "record/text_lines.h"
 #include "util/numeric.h"
-#include "util/small_file.h"
 
 namespace pipesort::record {
 namespace {
@@ -77,7 +77,7 @@ std::string describe_file(const InputFile& file) {
 // Returns up to `size` bytes, starting `offset` bytes after the header.
 std::string read_records(const InputFile& file, std::uint64_t offset, std::size_t size) {
   const std::uint64_t start = file.layout.header_bytes + offset;
-  return read_file_range(file.path, start, std::min<std::uint64_t>(size, file.get_trailer_offset() - start));
+  return io::read_file_range(file.path, start, std::min<std::uint64_t>(size, file.get_trailer_offset() - start));
 }
 
 // One line of another size shifts all later ones, and a file is not read in order. Returns a record up to
@@ -131,7 +131,7 @@ InputFile inspect_input_file(const std::filesystem::path& path, std::uint64_t si
   if (records_size == 0 || (layout.format == pb::binary && !has_partial_record)) return file;
   const std::string head = read_records(file, 0, InputStreamChecker::get_head_size(layout.record_size));
   const std::string header_start =
-      layout.header_bytes > 0 ? read_file_range(path, 0, std::min(layout.header_bytes, kMinHeadSize)) : "";
+      layout.header_bytes > 0 ? io::read_file_range(path, 0, std::min(layout.header_bytes, kMinHeadSize)) : "";
   file.line_terminator = inspect_head(describe_file(file), layout, header_start, head);
   if (has_partial_record) {
     const std::size_t tail_size = std::min(records_size, kPartialRecordContextSize);

@@ -1,9 +1,8 @@
 #include "storage/file_store.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 
+#include "io/paths.h"
 #include "util/numeric.h"
 #include "util/utf8.h"
 
@@ -31,7 +30,7 @@ bool is_within_directory(const fs::path& path, const fs::path& directory) {
 
 FileStore::FileStore(std::string worker_name, io::DiskSet& disks, const std::vector<fs::path>& import_roots)
     : worker_name_(std::move(worker_name)), disks_(disks) {
-  for (const fs::path& root : import_roots) import_roots_.push_back(fs::weakly_canonical(root));
+  for (const fs::path& root : import_roots) import_roots_.push_back(io::resolve_existing_prefix(root));
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
     directories_.push_back(std::make_unique<ManagedDirectory>(disks_.get_disk(index)));
   }
@@ -145,9 +144,7 @@ ManagedDirectory& FileStore::get_directory(std::uint32_t disk_index) const {
 }
 
 fs::path FileStore::resolve_import_path(const fs::path& path) const {
-  std::error_code error;
-  fs::path resolved_path = fs::canonical(path, error);
-  if (error) io::throw_io_error(error.value(), "cannot open " + path.string());
+  fs::path resolved_path = io::resolve_path(path);
   const auto contains_path = [&](const fs::path& root) { return is_within_directory(resolved_path, root); };
   if (std::ranges::none_of(import_roots_, contains_path)) {
     throw InvalidInputError("{} resolves to {}, which is not below an import root", path.string(),
@@ -158,7 +155,7 @@ fs::path FileStore::resolve_import_path(const fs::path& path) const {
 
 std::uint32_t FileStore::find_disk_index(const fs::path& path) const {
   struct stat status {};
-  if (stat(path.c_str(), &status) != 0) io::throw_io_error(errno, "cannot access " + path.string());
+  if (io::get_file_system().stat(path, status) != 0) io::throw_errno("access", path);
   std::vector<std::uint32_t> usable_indexes;
   std::vector<std::uint32_t> same_file_system_indexes;
   for (std::uint32_t index = 0; index < directories_.size(); ++index) {

@@ -6,6 +6,7 @@
 #include <array>
 #include <utility>
 
+#include "io/paths.h"
 #include "util/error.h"
 #include "util/utf8.h"
 
@@ -35,10 +36,7 @@ void list_path(pb::SkippedPaths& skipped, std::string path) {
   if (paths.size() > kMaxListedPathCount) paths.RemoveLast();
 }
 
-bool has_entry(const fs::path& directory, std::string_view name) {
-  std::error_code error;
-  return fs::exists(directory / name, error);
-}
+bool has_entry(const fs::path& directory, std::string_view name) { return io::is_accessible(directory / name); }
 
 }  // namespace
 

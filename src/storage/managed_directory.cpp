@@ -1,11 +1,9 @@
 #include "storage/managed_directory.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <optional>
 
+#include "io/paths.h"
 #include "storage/manifest_layout.h"
 #include "util/hex.h"
 #include "util/logging.h"
@@ -26,24 +24,13 @@ std::optional<std::uint64_t> parse_id(const std::string& name) {
 
 // Visits the entries of `directory`, if it exists. A list of paths would take about 1 KiB for each data file.
 void visit_entries(const fs::path& directory, const std::function<void(const fs::path&)>& visit) {
-  std::error_code error;
-  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator(); entry.increment(error)) {
-    visit(entry->path());
-  }
-  if (error && error.value() != ENOENT) io::throw_io_error(error.value(), "cannot list " + directory.string());
+  const auto visit_name = [&](const std::string& name) { visit(directory / name); };
+  if (io::get_file_system().scandir(directory, visit_name) != 0 && errno != ENOENT) io::throw_errno("list", directory);
 }
 
 bool is_service_file(const fs::path& path) {
   const fs::path extension = path.extension();
   return parse_id(path.stem()) && (extension == ".dat" || extension == ".crc" || extension == ".tmp");
-}
-
-void remove_file(const fs::path& path) {
-  if (unlink(path.c_str()) != 0 && errno != ENOENT) io::throw_io_error(errno, "cannot delete " + path.string());
-}
-
-void create_private_directory(const fs::path& path) {
-  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) io::throw_io_error(errno, "cannot create " + path.string());
 }
 
 // A name that an anonymous file has while it is synced. Some file systems persist a new link only with an fsync of the
@@ -56,11 +43,9 @@ class TemporaryLink {
   }
   TemporaryLink(const TemporaryLink&) = delete;
   TemporaryLink& operator=(const TemporaryLink&) = delete;
-  ~TemporaryLink() { unlink(path_.c_str()); }
+  ~TemporaryLink() { io::get_file_system().unlink(path_); }
 
-  void rename_to(const fs::path& path) const {
-    if (::rename(path_.c_str(), path.c_str()) != 0) io::throw_io_error(errno, "cannot create " + path.string());
-  }
+  void rename_to(const fs::path& path) const { io::rename_path(path_, path); }
 
  private:
   const fs::path path_;
@@ -79,7 +64,7 @@ ManagedDirectory::ManagedDirectory(io::Disk& disk) : disk_(disk) {
 void ManagedDirectory::scan() {
   const std::lock_guard directory_lock(directory_mutex_);
   const fs::path root = get_directory(0).parent_path();
-  create_private_directory(root);
+  io::make_directory(root, S_IRWXU);
   std::map<std::uint64_t, Dataset> datasets;
   visit_entries(root, [&](const fs::path& path) {
     try {
@@ -89,8 +74,8 @@ void ManagedDirectory::scan() {
     }
   });
   // The previous process may have ended before it synced these entries.
-  io::File::open_directory(root)->sync();
-  io::File::open_directory(disk_.get_directory())->sync();
+  io::sync_directory(root);
+  io::sync_directory(disk_.get_directory());
   const std::lock_guard lock(mutex_);
   datasets_ = std::move(datasets);
 }
@@ -103,14 +88,14 @@ ManagedDirectory::Dataset ManagedDirectory::scan_dataset(std::uint64_t dataset_i
     const auto file_id = parse_id(path.stem());
     if (!file_id) return;
     // This fails on a read-only file system, whose files are of use all the same.
-    if (path.extension() == ".tmp") unlink(path.c_str());
+    if (path.extension() == ".tmp") io::get_file_system().unlink(path);
     if (path.extension() == ".dat") dataset.commit_times[*file_id] = Clock::now();
     if (path.extension() == ".crc") checksum_file_ids.push_back(*file_id);
   });
   std::ranges::sort(checksum_file_ids);
   std::erase_if(dataset.commit_times,
                 [&](const auto& entry) { return !std::ranges::binary_search(checksum_file_ids, entry.first); });
-  io::File::open_directory(get_directory(dataset_id))->sync();
+  io::sync_directory(get_directory(dataset_id));
   return dataset;
 }
 
@@ -187,13 +172,15 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
                                    const std::stop_token& stop) {
   const fs::path directory = get_directory(dataset_id);
   std::unique_lock directory_lock = lock_for_commit(dataset_id);
-  create_private_directory(directory);
+  io::make_directory(directory, S_IRWXU);
   const TemporaryLink data_link(*data, directory);
   const TemporaryLink checksum_link(*checksums, directory);
   const bool is_new_directory = !datasets_.contains(dataset_id);
   directory_lock.unlock();
 
-  std::vector<io::DiskFuture> syncs{disk_.submit_sync(data), disk_.submit_sync(checksums)};
+  std::vector<io::DiskFuture> syncs;
+  syncs.push_back(disk_.submit_sync(data));
+  syncs.push_back(disk_.submit_sync(checksums));
   if (is_new_directory) syncs.push_back(disk_.submit_sync(io::File::open_directory(directory.parent_path())));
   for (const io::DiskFuture& sync : syncs) sync.wait(stop);
 
@@ -250,8 +237,8 @@ void ManagedDirectory::delete_files(std::uint64_t dataset_id, Clock::time_point 
       const std::lock_guard lock(mutex_);
       dataset.commit_times.erase(file_id);
     }
-    remove_file(get_checksum_path(dataset_id, file_id));
-    remove_file(get_data_path(dataset_id, file_id));
+    io::remove_file(get_checksum_path(dataset_id, file_id));
+    io::remove_file(get_data_path(dataset_id, file_id));
   }
 }
 
@@ -265,13 +252,13 @@ void ManagedDirectory::delete_dataset(std::uint64_t dataset_id, const std::stop_
   }
   if (!disk_.is_usable()) return;
   visit_entries(directory, [](const fs::path& path) {
-    if (is_service_file(path)) remove_file(path);
+    if (is_service_file(path)) io::remove_file(path);
   });
-  remove_file(directory / kPublishedMarker);
-  if (rmdir(directory.c_str()) != 0) {
+  io::remove_file(directory / kPublishedMarker);
+  if (io::get_file_system().rmdir(directory) != 0) {
     // Files that somebody else has put there keep the directory.
     if (errno == ENOENT || errno == ENOTEMPTY) return;
-    io::throw_io_error(errno, "cannot delete " + directory.string());
+    io::throw_errno("delete", directory);
   }
   directory_lock.unlock();
   disk_.sync(io::File::open_directory(directory.parent_path()), stop);

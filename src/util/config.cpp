@@ -6,7 +6,6 @@
 #include <sstream>
 
 #include "util/error.h"
-#include "util/small_file.h"
 #include "util/units.h"
 
 namespace pipesort {
@@ -95,12 +94,10 @@ struct ConfigTable::State {
   }
 };
 
-ConfigTable ConfigTable::load(const std::filesystem::path& path) {
+ConfigTable ConfigTable::parse(const std::filesystem::path& path, std::string_view text) {
   try {
-    auto document = std::make_shared<Document>(Document{.path = path, .root = toml::parse(read_small_file(path))});
+    auto document = std::make_shared<Document>(Document{.path = path, .root = toml::parse(text)});
     return ConfigTable(std::make_shared<State>(State{.document = document, .table = &document->root}));
-  } catch (const IoError& error) {
-    throw InvalidInputError("{}", error.what());
   } catch (const toml::parse_error& error) {
     throw InvalidInputError("{}:{}: {}", path.string(), error.source().begin.line, error.description());
   }

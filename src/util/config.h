@@ -15,14 +15,14 @@ namespace pipesort {
 // One table of a TOML configuration file. Every error is an InvalidInputError that names the file, the key and the
 // value. A getter without a default value requires its key. Not thread-safe.
 //
-//   const ConfigTable table = ConfigTable::load(path);
+//   const ConfigTable table = io::load_config_file(path);
 //   config.memory_bytes = table.get_size("memory");
 //   config.disk_directories = table.get_paths("disks");
 //   table.reject_unknown_keys();
 class ConfigTable {
  public:
-  // Accepts CRLF line ends and a byte order mark.
-  static ConfigTable load(const std::filesystem::path& path);
+  // Parses `text`, the contents of the file at `path`. Accepts CRLF line ends and a byte order mark.
+  static ConfigTable parse(const std::filesystem::path& path, std::string_view text);
 
   bool contains(std::string_view key) const;
 

@@ -1,11 +1,9 @@
 #include "worker/disk_identity.h"
 
-#include <fcntl.h>
 #include <sys/file.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include "io/disk_marker.h"
+#include "io/paths.h"
 #include "util/logging.h"
 #include "util/wait.h"
 
@@ -15,17 +13,10 @@ namespace {
 constexpr Seconds kMountPollInterval{0.25};
 
 FileDescriptor lock_directory(const std::filesystem::path& directory) {
-  FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (descriptor.get() >= 0 && flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return descriptor;
+  FileDescriptor descriptor = io::get_file_system().open(directory, O_RDONLY | O_DIRECTORY, 0);
+  if (descriptor && io::get_file_system().flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return descriptor;
   if (errno == EWOULDBLOCK) throw RefusedError("disk directory {} is in use by another worker", directory.string());
   io::throw_io_error(errno, "cannot lock " + directory.string());
-}
-
-bool is_same_file(const FileDescriptor& descriptor, const std::filesystem::path& path) {
-  struct stat open_status {};
-  struct stat path_status {};
-  return fstat(descriptor.get(), &open_status) == 0 && stat(path.c_str(), &path_status) == 0 &&
-         open_status.st_dev == path_status.st_dev && open_status.st_ino == path_status.st_ino;
 }
 
 }  // namespace
@@ -42,9 +33,8 @@ DiskIdentities::DiskIdentities(io::DiskSet& disks, const std::stop_token& stop)
 
 bool DiskIdentities::try_attach_all_disks() {
   for (std::size_t index = 0; index < attachments_.size(); ++index) {
-    std::error_code error;
     const std::filesystem::path marker_path = io::get_disk_marker_path(disks_.get_disk(index).get_directory());
-    if (std::filesystem::exists(marker_path, error)) new_disk_indexes_.clear();
+    if (io::is_accessible(marker_path)) new_disk_indexes_.clear();
   }
   bool has_usable_disk = false;
   for (std::size_t index = 0; index < attachments_.size(); ++index) {
@@ -66,7 +56,7 @@ void DiskIdentities::attach_disk(std::size_t disk_index) {
   Attachment attachment{.lock = lock_directory(directory)};
   attachment.disk_id = read_or_create_marker(disk_index);
   const std::filesystem::path marker_path = io::get_disk_marker_path(directory);
-  attachment.marker = FileDescriptor(open(marker_path.c_str(), O_PATH | O_CLOEXEC));
+  attachment.marker = io::get_file_system().open(marker_path, O_PATH, 0);
   if (!attachment.marker) io::throw_io_error(errno, "cannot open " + marker_path.string());
   const std::lock_guard lock(mutex_);
   attachments_[disk_index] = std::move(attachment);
@@ -79,7 +69,7 @@ std::uint64_t DiskIdentities::read_or_create_marker(std::size_t disk_index) {
     return *disk_id;
   }
   const std::filesystem::path request_path = directory / "initialize";
-  const bool is_requested = unlink(request_path.c_str()) == 0;
+  const bool is_requested = io::get_file_system().unlink(request_path) == 0;
   if (!new_disk_indexes_.contains(disk_index) && !is_requested) {
     throw IoError("{} has no disk marker, so it may not be mounted; for a new disk, create {}", directory.string(),
                   request_path.string());
@@ -112,7 +102,7 @@ void DiskIdentities::detect_unmounted_disks() {
     const io::Disk& disk = disks_.get_disk(index);
     std::unique_lock lock(mutex_);
     if (!disk.is_usable()) continue;
-    if (is_same_file(attachments_[index].marker, io::get_disk_marker_path(disk.get_directory()))) continue;
+    if (io::is_same_file(io::get_disk_marker_path(disk.get_directory()), attachments_[index].marker.get())) continue;
     lock.unlock();
     detach_disk(index,
                 fmt::format("{} has lost its disk marker, so it may not be mounted", disk.get_directory().string()));

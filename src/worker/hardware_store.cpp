@@ -3,11 +3,12 @@
 #include <algorithm>
 
 #include "io/calibration.h"
+#include "io/paths.h"
+#include "io/small_file.h"
 #include "net/rpc/link_calibration.h"
 #include "proto/storage.pb.h"
 #include "util/json.h"
 #include "util/logging.h"
-#include "util/small_file.h"
 
 namespace pipesort::worker {
 namespace {
@@ -19,9 +20,9 @@ std::filesystem::path get_calibration_path(const io::Disk& disk) { return disk.g
 
 std::optional<pb::StoredCalibration> read_calibration(const io::Disk& disk) {
   const std::filesystem::path path = get_calibration_path(disk);
-  if (std::error_code error; !std::filesystem::exists(path, error)) return std::nullopt;
+  if (!io::is_accessible(path)) return std::nullopt;
   try {
-    auto stored = parse_json<pb::StoredCalibration>(read_small_file(path));
+    auto stored = parse_json<pb::StoredCalibration>(io::read_small_file(path));
     if (stored.format_version() == kFormatVersion) return stored;
     throw CorruptionError("format_version={}, expected {}", stored.format_version(), kFormatVersion);
   } catch (const Error& error) {
@@ -92,7 +93,7 @@ void HardwareStore::store_hardware(const pb::NodeHardware& measured) {
     stored.set_format_version(kFormatVersion);
     *stored.mutable_disk() = measured.disks(index);
     stored.set_link_bytes_per_second(measured.link_bytes_per_second());
-    write_file_atomically(get_calibration_path(disk), format_json(stored) + "\n");
+    io::write_file_atomically(get_calibration_path(disk), format_json(stored) + "\n");
   }
 }
 

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "io/paths.h"
+#include "io/small_file.h"
 #include "proto/storage.pb.h"
 #include "util/clock.h"
 #include "util/error.h"
 #include "util/json.h"
 #include "util/logging.h"
-#include "util/small_file.h"
 
 namespace pipesort::worker {
 namespace {
@@ -21,7 +22,7 @@ constexpr std::chrono::seconds kWriteTimeout{1};
 void write_leader(const fs::path& path, const pb::StoredLeader& leader, std::future<void> previous_write) {
   if (previous_write.valid()) previous_write.get();
   try {
-    write_file_atomically(path, format_json(leader) + "\n");
+    io::write_file_atomically(path, format_json(leader) + "\n");
   } catch (const IoError& error) {
     spdlog::warn("leader_not_stored error={}", quote_log_value(error.what()));
   }
@@ -32,9 +33,9 @@ void write_leader(const fs::path& path, const pb::StoredLeader& leader, std::fut
 LeaderStore::LeaderStore(DirectoryLister list_directories) : list_directories_(std::move(list_directories)) {
   for (const fs::path& directory : list_directories_()) {
     const fs::path path = directory / kFileName;
-    if (std::error_code error; !fs::exists(path, error)) continue;
+    if (!io::is_accessible(path)) continue;
     try {
-      const auto leader = parse_json<pb::StoredLeader>(read_small_file(path));
+      const auto leader = parse_json<pb::StoredLeader>(io::read_small_file(path));
       if (leader.format_version() != kFormatVersion) {
         throw CorruptionError("format_version={}, expected {}", leader.format_version(), kFormatVersion);
       }

@@ -6,11 +6,12 @@
 #include <array>
 #include <climits>
 
+#include "io/config_file.h"
 #include "io/disk_limits.h"
+#include "io/file_system.h"
 #include "net/transport/address_config.h"
 #include "plan/pipeline_settings.h"
 #include "storage/file_store.h"
-#include "util/config.h"
 #include "util/cpu_count.h"
 #include "util/name.h"
 
@@ -48,8 +49,7 @@ std::vector<std::filesystem::path> get_resolved_paths(const ConfigTable& table, 
   std::vector<std::filesystem::path> paths = table.get_paths(key);
   for (std::filesystem::path& path : paths) {
     // The directory of a failed disk cannot be resolved, and must not prevent the start.
-    std::error_code error;
-    if (std::filesystem::path resolved = std::filesystem::weakly_canonical(path, error); !error) path = resolved;
+    path = io::get_file_system().weakly_canonical(path).value_or(path);
   }
   return paths;
 }
@@ -93,7 +93,7 @@ std::vector<io::DiskOptions> load_disks(const ConfigTable& table, const ConfigTa
 }  // namespace
 
 WorkerConfig load_worker_config(const std::filesystem::path& path) {
-  const ConfigTable table = ConfigTable::load(path);
+  const ConfigTable table = io::load_config_file(path);
   const ConfigTable emulation = table.get_table("emulation");
   WorkerConfig config;
   config.host_name = get_host_name();

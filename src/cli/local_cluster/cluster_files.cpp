@@ -3,10 +3,11 @@
 #include <fmt/format.h>
 
 #include "io/disk_emulation.h"
+#include "io/paths.h"
+#include "io/small_file.h"
 #include "net/security/credentials.h"
 #include "util/config.h"
 #include "util/cpu_count.h"
-#include "util/small_file.h"
 
 namespace pipesort::cli {
 namespace {
@@ -129,22 +130,22 @@ std::string format_process_config(const ClusterLayout& layout, ProcessSlot slot)
 
 void write_client_config(const ClusterLayout& layout) {
   const ClusterSettings& settings = layout.settings;
-  write_file_atomically(layout.get_client_config_path(),
-                        fmt::format("coordinators = {}\ncredentials_directory = \"credentials\"\ntls = {}\n",
-                                    format_addresses(layout, ProcessRole::kCoordinator, settings.coordinator_count,
-                                                     &ClusterLayout::get_service_address),
-                                    settings.tls));
+  io::write_file_atomically(layout.get_client_config_path(),
+                            fmt::format("coordinators = {}\ncredentials_directory = \"credentials\"\ntls = {}\n",
+                                        format_addresses(layout, ProcessRole::kCoordinator, settings.coordinator_count,
+                                                         &ClusterLayout::get_service_address),
+                                        settings.tls));
 }
 
 void write_process_files(const ClusterLayout& layout, ProcessSlot slot, bool overwrite) {
-  std::filesystem::create_directories(layout.get_process_directory(slot));
-  if (overwrite || !std::filesystem::exists(layout.get_config_path(slot))) {
-    write_file_atomically(layout.get_config_path(slot), format_process_config(layout, slot));
+  io::make_directories_durably(layout.get_process_directory(slot));
+  if (overwrite || !io::is_present(layout.get_config_path(slot))) {
+    io::write_file_atomically(layout.get_config_path(slot), format_process_config(layout, slot));
   }
   for (const std::filesystem::path& disk : layout.list_disks(slot)) {
-    std::filesystem::create_directories(disk / kImportRootName);
-    std::filesystem::create_directories(disk / kExportRootName);
-    if (overwrite || !std::filesystem::exists(disk / kEmulationFileName)) {
+    io::make_directories_durably(disk / kImportRootName);
+    io::make_directories_durably(disk / kExportRootName);
+    if (overwrite || !io::is_present(disk / kEmulationFileName)) {
       io::write_disk_emulation(disk / kEmulationFileName, {.bytes_per_second = layout.settings.disk_bytes_per_second,
                                                            .seek_seconds = layout.settings.seek_time.count()});
     }

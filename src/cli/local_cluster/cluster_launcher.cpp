@@ -1,11 +1,13 @@
 #include "cli/local_cluster/cluster_launcher.h"
 
 #include <deque>
-#include <fstream>
 #include <optional>
+#include <sstream>
 
 #include "cli/local_cluster/loopback_ports.h"
 #include "client/api_client.h"
+#include "io/paths.h"
+#include "io/small_file.h"
 #include "util/cpu_count.h"
 #include "util/error.h"
 #include "util/units.h"
@@ -26,16 +28,16 @@ int get_nice_increment(const ClusterLayout& layout, ProcessSlot slot) {
 }
 
 std::vector<std::string> get_command(const ClusterLayout& layout, ProcessSlot slot) {
-  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");
+  const std::filesystem::path program = io::resolve_path("/proc/self/exe");
   const std::string config_path = layout.get_config_path(slot).string();
   if (slot.role != ProcessRole::kEtcd) return {program.string(), get_role_name(slot.role), "--config", config_path};
   // The self-contained tarball has etcd beside pipesort.
   const std::filesystem::path bundled_etcd = program.parent_path() / "etcd";
-  return {std::filesystem::exists(bundled_etcd) ? bundled_etcd.string() : "etcd", "--config-file", config_path};
+  return {io::is_present(bundled_etcd) ? bundled_etcd.string() : "etcd", "--config-file", config_path};
 }
 
 std::string describe_log_tail(const std::filesystem::path& path) {
-  std::ifstream log(path);
+  std::istringstream log(io::try_read_small_file(path));
   std::deque<std::string> lines;
   for (std::string line; std::getline(log, line);) {
     lines.push_back(line);

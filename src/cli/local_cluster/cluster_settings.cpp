@@ -2,9 +2,9 @@
 
 #include <limits>
 
-#include "util/config.h"
+#include "io/config_file.h"
+#include "io/small_file.h"
 #include "util/error.h"
-#include "util/small_file.h"
 
 namespace pipesort::cli {
 namespace {
@@ -14,7 +14,7 @@ constexpr int kFormatVersion = 1;
 }  // namespace
 
 ClusterSettings load_cluster_settings(const std::filesystem::path& path) {
-  const ConfigTable table = ConfigTable::load(path);
+  const ConfigTable table = io::load_config_file(path);
   table.get_integer("format_version", kFormatVersion, kFormatVersion);
   constexpr std::uint16_t kMaxUint16 = std::numeric_limits<std::uint16_t>::max();
   ClusterSettings settings;
@@ -52,7 +52,7 @@ link_bandwidth = "{}B/s"
 failure_timeout = "{}s"
 tls = {}
 )";
-  write_file_atomically(
+  io::write_file_atomically(
       path,
       fmt::format(kTemplate, kFormatVersion, settings.host, settings.first_port, settings.node_count,
                   settings.coordinator_count, settings.etcd_member_count, settings.disk_count, settings.thread_count,

@@ -1,6 +1,5 @@
 #include "cli/local_cluster/local_cluster.h"
 
-#include <fcntl.h>
 #include <sys/file.h>
 
 #include <algorithm>
@@ -8,6 +7,7 @@
 #include "cli/local_cluster/cluster_files.h"
 #include "cli/local_cluster/loopback_ports.h"
 #include "io/disk_emulation.h"
+#include "io/paths.h"
 #include "net/security/credentials.h"
 #include "util/error.h"
 #include "util/file_descriptor.h"
@@ -20,22 +20,22 @@ namespace {
 constexpr std::size_t kFileWriterCount = 32;
 
 FileDescriptor lock_directory(const std::filesystem::path& directory) {
-  FileDescriptor lock(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock || TEMP_FAILURE_RETRY(::flock(lock.get(), LOCK_EX)) != 0) {
+  FileDescriptor lock = io::get_file_system().open(directory, O_RDONLY | O_DIRECTORY, 0);
+  if (!lock || io::get_file_system().flock(lock.get(), LOCK_EX) != 0) {
     throw InvalidInputError("cannot lock cluster directory {}: {}", directory.string(), describe_errno());
   }
   return lock;
 }
 
 bool holds_cluster(const std::filesystem::path& directory) {
-  return std::filesystem::exists(ClusterLayout{.directory = directory}.get_settings_path());
+  return io::is_present(ClusterLayout{.directory = directory}.get_settings_path());
 }
 
 ClusterLayout load_layout(const std::filesystem::path& directory) {
   if (!holds_cluster(directory)) {
     throw InvalidInputError("directory {} holds no cluster: cluster.toml is missing", directory.string());
   }
-  ClusterLayout layout{.directory = std::filesystem::canonical(directory)};
+  ClusterLayout layout{.directory = io::resolve_path(directory)};
   layout.settings = load_cluster_settings(layout.get_settings_path());
   return layout;
 }
@@ -59,7 +59,7 @@ void write_all_process_files(const ClusterLayout& layout, bool overwrite) {
 
 LocalCluster create_cluster(ClusterLayout layout) {
   for (const std::filesystem::path& path : {layout.get_client_config_path(), layout.get_process_table_path()}) {
-    if (std::filesystem::exists(path)) throw RefusedError("{} exists, and is not part of a cluster", path.string());
+    if (io::is_present(path)) throw RefusedError("{} exists, and is not part of a cluster", path.string());
   }
   const net::Address first_address = choose_loopback_ports(layout.get_port_count());
   layout.settings.host = first_address.host;
@@ -79,7 +79,7 @@ LocalCluster reopen_cluster(const ClusterLayout& stored, const std::function<voi
   validate_settings_change(stored.settings, requested.settings, is_running);
   const bool is_reconfigured = !is_running && requested.settings != stored.settings;
   if (is_reconfigured) processes.clear();
-  if (is_reconfigured || !std::filesystem::exists(requested.get_client_config_path())) write_client_config(requested);
+  if (is_reconfigured || !io::is_present(requested.get_client_config_path())) write_client_config(requested);
   write_all_process_files(requested, is_reconfigured);
   save_cluster_settings(requested.get_settings_path(), requested.settings);
   return {.layout = requested, .processes = processes};
@@ -95,13 +95,14 @@ LocalCluster start_local_cluster(const std::filesystem::path& directory,
   if (new_settings.node_count == 0 && !holds_cluster(directory)) {
     throw InvalidInputError("--nodes is required, because directory {} holds no cluster yet", directory.string());
   }
-  std::error_code error;
-  std::filesystem::create_directories(directory, error);
-  if (error) throw InvalidInputError("cannot create cluster directory {}: {}", directory.string(), error.message());
+  try {
+    io::make_directories_durably(directory);
+  } catch (const IoError& error) {
+    throw InvalidInputError("cannot create cluster directory {}: {}", directory.string(), error.what());
+  }
   const FileDescriptor lock = lock_directory(directory);
-  LocalCluster cluster = holds_cluster(directory)
-                             ? reopen_cluster(load_layout(directory), update_settings)
-                             : create_cluster({std::filesystem::canonical(directory), new_settings});
+  LocalCluster cluster = holds_cluster(directory) ? reopen_cluster(load_layout(directory), update_settings)
+                                                  : create_cluster({io::resolve_path(directory), new_settings});
   cluster.processes = launch_processes(cluster.layout, cluster.processes, on_wait, stop);
   return cluster;
 }

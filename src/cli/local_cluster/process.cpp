@@ -9,13 +9,12 @@
 #include <algorithm>
 #include <cmath>
 #include <csignal>
-#include <fstream>
 #include <iterator>
 #include <sstream>
 #include <thread>
 
+#include "io/small_file.h"
 #include "util/error.h"
-#include "util/small_file.h"
 
 namespace pipesort::cli {
 namespace {
@@ -34,8 +33,8 @@ constexpr std::uint64_t kExitingFlags = 0x4 | 0x400;
 
 // Returns the fields by number, or none if there is no such process.
 std::vector<std::string> read_stat_fields(pid_t pid) {
-  std::string line;
-  if (!std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line)) return {};
+  const std::string line = io::try_read_small_file(fmt::format("/proc/{}/stat", pid));
+  if (line.empty()) return {};
   // The second field is the program name in parentheses, which may contain spaces.
   std::istringstream stream(line.substr(line.rfind(')') + 1));
   std::vector<std::string> fields(kStateField);
@@ -84,7 +83,7 @@ ProcessId spawn_process(const std::vector<std::string>& command, const std::file
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND,
-                                   kPublicFileMode);
+                                   io::kPublicFileMode);
   posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   posix_spawn_file_actions_addchdir_np(&actions, working_directory.c_str());

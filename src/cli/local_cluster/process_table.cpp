@@ -2,9 +2,10 @@
 
 #include <sys/stat.h>
 
+#include "io/paths.h"
+#include "io/small_file.h"
 #include "util/error.h"
 #include "util/json.h"
-#include "util/small_file.h"
 
 namespace pipesort::cli {
 namespace {
@@ -17,10 +18,10 @@ constexpr Seconds kEtcdGracePeriod{1};
 // Process IDs are meaningful only for the boot and the directory that they were recorded for.
 std::string get_table_scope(const ClusterLayout& layout) {
   struct stat status {};
-  if (::stat(layout.directory.c_str(), &status) != 0) {
+  if (io::get_file_system().stat(layout.directory, status) != 0) {
     throw IoError("cannot stat {}: {}", layout.directory.string(), describe_errno());
   }
-  const std::string boot_id = read_small_file("/proc/sys/kernel/random/boot_id");
+  const std::string boot_id = io::read_small_file("/proc/sys/kernel/random/boot_id");
   return fmt::format("{}/{}", boot_id.substr(0, boot_id.find('\n')), status.st_ino);
 }
 
@@ -48,10 +49,10 @@ void terminate_role(const ProcessTable& table, ProcessRole role, Seconds grace_p
 
 ProcessTable load_process_table(const ClusterLayout& layout) {
   const std::filesystem::path path = layout.get_process_table_path();
-  if (!std::filesystem::exists(path)) return {};
+  if (!io::is_present(path)) return {};
   std::map<std::string, ProcessId> processes_by_name;
   try {
-    const Json document = Json::parse(read_small_file(path));
+    const Json document = Json::parse(io::read_small_file(path));
     if (document.at("format_version") != kFormatVersion) {
       throw InvalidInputError("{}: unsupported format_version={}", path.string(), document.at("format_version").dump());
     }
@@ -81,7 +82,7 @@ std::string format_process_table(const ClusterLayout& layout, const ProcessTable
 }
 
 void save_process_table(const ClusterLayout& layout, const ProcessTable& table) {
-  write_file_atomically(layout.get_process_table_path(), format_process_table(layout, table) + "\n");
+  io::write_file_atomically(layout.get_process_table_path(), format_process_table(layout, table) + "\n");
 }
 
 void terminate_in_order(const ProcessTable& table) {

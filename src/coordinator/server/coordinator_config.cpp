@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "io/config_file.h"
 #include "net/transport/address_config.h"
 
 namespace pipesort::coordinator {
@@ -46,7 +47,7 @@ CoordinatorOptions read_coordinator_options(const ConfigTable& table) {
 }  // namespace
 
 CoordinatorConfig load_coordinator_config(const std::filesystem::path& path) {
-  const ConfigTable table = ConfigTable::load(path);
+  const ConfigTable table = io::load_config_file(path);
   CoordinatorConfig config;
   config.credentials = net::load_credentials(table.get_path("credentials_directory"));
   config.listen_address = net::get_address(table, "listen_address", "127.0.0.1:7400");

@@ -7,9 +7,10 @@
 #include <iterator>
 #include <sstream>
 
+#include "io/paths.h"
+#include "io/small_file.h"
 #include "net/security/certificate.h"
 #include "net/security/tls_context.h"
-#include "util/small_file.h"
 
 namespace pipesort::net {
 namespace {
@@ -38,34 +39,28 @@ std::string generate_token() {
 // Writes the token last, so that a directory with a token is complete.
 void write_generation(const fs::path& directory, const std::vector<std::string>& hosts) {
   const IssuedCertificate issued = issue_certificate(hosts);
-  std::error_code error;
-  fs::create_directories(directory, error);
-  if (!error) fs::permissions(directory, fs::perms::owner_all, error);
-  if (error) throw IoError("credentials directory {}: {}", directory.string(), error.message());
-  write_file_atomically(directory / kCaFile, issued.ca, kPrivateFileMode);
-  write_file_atomically(directory / kCertificateFile, issued.certificate, kPrivateFileMode);
-  write_file_atomically(directory / kKeyFile, issued.key, kPrivateFileMode);
-  write_file_atomically(directory / kTokenFile, generate_token() + "\n", kPrivateFileMode);
-}
-
-fs::perms get_permissions(const fs::path& path) {
-  std::error_code error;
-  const fs::file_status status = fs::status(path, error);
-  if (error) throw InvalidInputError("credentials file {}: {}", path.string(), error.message());
-  return status.permissions();
+  io::make_directories_durably(directory);
+  if (io::get_file_system().chmod(directory, S_IRWXU) != 0) io::throw_errno("set the mode of", directory);
+  io::write_file_atomically(directory / kCaFile, issued.ca, io::kPrivateFileMode);
+  io::write_file_atomically(directory / kCertificateFile, issued.certificate, io::kPrivateFileMode);
+  io::write_file_atomically(directory / kKeyFile, issued.key, io::kPrivateFileMode);
+  io::write_file_atomically(directory / kTokenFile, generate_token() + "\n", io::kPrivateFileMode);
 }
 
 void check_private(const fs::path& path) {
-  const fs::perms permissions = get_permissions(path);
-  if ((permissions & fs::perms::others_all) == fs::perms::none) return;
+  struct stat status {};
+  if (io::get_file_system().stat(path, status) != 0) {
+    throw InvalidInputError("credentials file {}: {}", path.string(), describe_errno());
+  }
+  if ((status.st_mode & S_IRWXO) == 0) return;
   throw InvalidInputError("credentials file {}: mode={:04o} gives all users access, expected 0600", path.string(),
-                          static_cast<unsigned>(permissions));
+                          status.st_mode & ALLPERMS);
 }
 
 // Returns at least one token.
 std::vector<std::string> read_tokens(const fs::path& path) {
   check_private(path);
-  std::istringstream text(read_small_file(path));
+  std::istringstream text(io::read_small_file(path));
   std::vector<std::string> tokens{std::istream_iterator<std::string>(text), {}};
   const auto is_malformed = [](const std::string& token) {
     return token.size() != 2 * kTokenByteCount || token.find_first_not_of("0123456789abcdef") != std::string::npos;
@@ -80,33 +75,34 @@ std::string read_token(const fs::path& path) { return read_tokens(path).front();
 
 std::vector<std::string> read_retired_tokens(const fs::path& directory) {
   const fs::path path = directory / kRetiredTokensFile;
-  return fs::exists(path) ? read_tokens(path) : std::vector<std::string>();
+  return io::is_present(path) ? read_tokens(path) : std::vector<std::string>();
 }
 
 void copy_private_file(const fs::path& source, const fs::path& destination) {
-  write_file_atomically(destination, read_small_file(source), kPrivateFileMode);
+  io::write_file_atomically(destination, io::read_small_file(source), io::kPrivateFileMode);
 }
 
 // Returns whether the file contains the contents of `part_path`.
 bool contains_file(const fs::path& path, const fs::path& part_path) {
-  return read_small_file(path).find(read_small_file(part_path)) != std::string::npos;
+  return io::read_small_file(path).find(io::read_small_file(part_path)) != std::string::npos;
 }
 
 // In each stage the last change marks it as complete, so a stage that was interrupted is repeated.
 void prepare_rotation(const fs::path& directory, const std::vector<std::string>& added_hosts) {
-  std::vector<std::string> hosts = parse_certificate_hosts(read_small_file(directory / kCertificateFile));
+  std::vector<std::string> hosts = parse_certificate_hosts(io::read_small_file(directory / kCertificateFile));
   hosts.insert(hosts.end(), added_hosts.begin(), added_hosts.end());
   write_generation(directory / kNextDirectory, hosts);
-  write_file_atomically(directory / kCaFile,
-                        read_small_file(directory / kCaFile) + read_small_file(directory / kNextDirectory / kCaFile),
-                        kPrivateFileMode);
+  io::write_file_atomically(
+      directory / kCaFile,
+      io::read_small_file(directory / kCaFile) + io::read_small_file(directory / kNextDirectory / kCaFile),
+      io::kPrivateFileMode);
 }
 
 void activate_rotation(const fs::path& directory) {
   std::vector<std::string> retired_tokens = read_retired_tokens(directory);
   retired_tokens.push_back(read_token(directory / kTokenFile));
-  write_file_atomically(directory / kRetiredTokensFile, fmt::format("{}\n", fmt::join(retired_tokens, "\n")),
-                        kPrivateFileMode);
+  io::write_file_atomically(directory / kRetiredTokensFile, fmt::format("{}\n", fmt::join(retired_tokens, "\n")),
+                            io::kPrivateFileMode);
   copy_private_file(directory / kTokenFile, directory / kNextDirectory / kPreviousTokenFile);
   for (const char* const name : {kKeyFile, kCertificateFile, kTokenFile}) {
     copy_private_file(directory / kNextDirectory / name, directory / name);
@@ -115,9 +111,9 @@ void activate_rotation(const fs::path& directory) {
 
 void finish_rotation(const fs::path& directory) {
   copy_private_file(directory / kNextDirectory / kCaFile, directory / kCaFile);
-  fs::remove(directory / kNextDirectory / kPreviousTokenFile);
-  fs::remove_all(directory / kNextDirectory);
-  sync_directory(directory);
+  io::remove_file(directory / kNextDirectory / kPreviousTokenFile);
+  io::remove_tree(directory / kNextDirectory);
+  io::sync_directory(directory);
 }
 
 }  // namespace
@@ -130,7 +126,7 @@ bool Credentials::is_token_accepted(std::string_view candidate) const {
 }
 
 Credentials create_credentials(const fs::path& directory, const std::vector<std::string>& hosts) {
-  if (fs::exists(directory) && !fs::is_empty(directory)) {
+  if (!io::list_names(directory).empty()) {
     throw RefusedError("credentials directory {} exists and is not empty", directory.string());
   }
   std::vector<std::string> all_hosts = {"localhost", "127.0.0.1", "::1"};
@@ -151,7 +147,7 @@ Credentials load_credentials(const fs::path& directory) {
   credentials.accepted_tokens = {credentials.token};
   for (const char* const name : {kTokenFile, kPreviousTokenFile}) {
     const fs::path path = directory / kNextDirectory / name;
-    if (!fs::exists(path)) continue;
+    if (!io::is_present(path)) continue;
     std::string token = read_token(path);
     if (token != credentials.token) credentials.accepted_tokens.push_back(std::move(token));
   }
@@ -161,7 +157,7 @@ Credentials load_credentials(const fs::path& directory) {
 RotationStage rotate_credentials(const fs::path& directory, const std::vector<std::string>& added_hosts) {
   const std::string token = read_token(directory / kTokenFile);
   const fs::path next = directory / kNextDirectory;
-  if (!fs::exists(next / kTokenFile) || !fs::exists(next / kCaFile) ||
+  if (!io::is_present(next / kTokenFile) || !io::is_present(next / kCaFile) ||
       !contains_file(directory / kCaFile, next / kCaFile)) {
     prepare_rotation(directory, added_hosts);
     return RotationStage::kPrepared;

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "io/disk_set.h"
+#include "io/paths.h"
 #include "record/input_validation.h"
 #include "sort/file/file_scanner.h"
 #include "sort/file/file_targets.h"
@@ -74,8 +75,7 @@ void validate_options(const FileSortOptions& options) {
   if (options.thread_count == 0 || options.thread_count > kMaxThreadCount) {
     throw InvalidInputError("thread_count={} is not in [1, {}]", options.thread_count, kMaxThreadCount);
   }
-  std::error_code error;
-  if (options.input_path == "-" || !fs::is_regular_file(options.input_path, error)) {
+  if (options.input_path == "-" || io::probe_file_type(options.input_path) != S_IFREG) {
     throw InvalidInputError("input {} is not a regular file", options.input_path.string());
   }
 }

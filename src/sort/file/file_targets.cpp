@@ -1,39 +1,35 @@
 #include "sort/file/file_targets.h"
 
-#include <fcntl.h>
 #include <fmt/ranges.h>
-#include <sys/stat.h>
 
 #include <cstdlib>
 #include <map>
+
+#include "io/paths.h"
 
 namespace pipesort::sort {
 namespace {
 
 namespace fs = std::filesystem;
 
-bool is_open_as(const fs::path& path, int descriptor) {
-  struct stat path_status {};
-  struct stat descriptor_status {};
-  return ::stat(path.c_str(), &path_status) == 0 && ::fstat(descriptor, &descriptor_status) == 0 &&
-         path_status.st_dev == descriptor_status.st_dev && path_status.st_ino == descriptor_status.st_ino;
+bool is_stream(const fs::path& path) {
+  const mode_t type = io::probe_file_type(path);
+  return type != 0 && type != S_IFREG && type != S_IFDIR;
 }
 
 // Unlike canonical(), this also follows a link whose target does not exist yet.
 fs::path follow_links(const fs::path& link) {
   constexpr int kMaxLinkCount = 40;
   fs::path path = fs::absolute(link);
-  std::error_code error;
-  for (int count = 0; fs::is_symlink(path, error); ++count) {
+  for (int count = 0; const std::optional<fs::path> target = io::get_file_system().readlink(path); ++count) {
     if (count == kMaxLinkCount) throw InvalidInputError("output {} is a cycle of symbolic links", link.string());
-    path = path.parent_path() / fs::read_symlink(path);
+    path = path.parent_path() / *target;
   }
   return path;
 }
 
 void validate_directory(const fs::path& directory, std::string_view role) {
-  std::error_code error;
-  if (!fs::is_directory(directory, error)) {
+  if (io::probe_file_type(directory) != S_IFDIR) {
     throw InvalidInputError("{} {} is not a directory", role, directory.string());
   }
   io::File::require_anonymous_files(directory);
@@ -41,26 +37,25 @@ void validate_directory(const fs::path& directory, std::string_view role) {
 
 }  // namespace
 
-bool is_standard_output(const fs::path& path) { return path == "-" || is_open_as(path, STDOUT_FILENO); }
+bool is_standard_output(const fs::path& path) { return path == "-" || io::is_same_file(path, STDOUT_FILENO); }
 
 FileTargets resolve_file_targets(const fs::path& input_path, const fs::path& output_path,
                                  std::vector<fs::path> temp_directories) {
-  std::error_code error;
-  if (output_path == "-" ? is_open_as(input_path, STDOUT_FILENO) : fs::equivalent(input_path, output_path, error)) {
+  if (output_path == "-" ? io::is_same_file(input_path, STDOUT_FILENO) : io::is_same_file(input_path, output_path)) {
     throw InvalidInputError("output {} is the input file", output_path.string());
   }
   FileTargets targets{.output_path = output_path, .temp_directories = std::move(temp_directories)};
   fs::path default_temp_directory;
-  if (is_standard_output(output_path) || fs::is_other(output_path, error)) {
-    targets.output_stream = FileDescriptor(
-        is_standard_output(output_path) ? ::dup(STDOUT_FILENO) : ::open(output_path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (is_standard_output(output_path) || is_stream(output_path)) {
+    targets.output_stream = is_standard_output(output_path) ? FileDescriptor(::dup(STDOUT_FILENO))
+                                                            : io::get_file_system().open(output_path, O_WRONLY, 0);
     if (!targets.output_stream) {
       throw InvalidInputError("cannot write output {}: {}", output_path.string(), describe_errno());
     }
-    default_temp_directory = fs::temp_directory_path(error);
+    default_temp_directory = io::find_temp_directory();
   } else {
     targets.output_path = follow_links(output_path);
-    if (!targets.output_path.has_filename() || fs::is_directory(targets.output_path, error)) {
+    if (!targets.output_path.has_filename() || io::probe_file_type(targets.output_path) == S_IFDIR) {
       throw InvalidInputError("output {} is a directory", output_path.string());
     }
     default_temp_directory = targets.output_path.parent_path();

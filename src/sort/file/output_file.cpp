@@ -61,9 +61,9 @@ void OutputFile::commit(const std::stop_token& stop) {
   // link() cannot replace a file, and rename() cannot take an anonymous one.
   const std::filesystem::path temporary_path = disk_.get_directory() / (".pipesort-" + format_id(generate_random_id()));
   file_->link(temporary_path);
-  if (std::rename(temporary_path.c_str(), options_.path.c_str()) != 0) {
+  if (io::get_file_system().rename(temporary_path, options_.path) != 0) {
     const int error_number = errno;
-    std::filesystem::remove(temporary_path);
+    io::get_file_system().unlink(temporary_path);
     io::throw_io_error(error_number, "rename to " + options_.path.string());
   }
   disk_.sync(io::File::open_directory(disk_.get_directory()));

@@ -1,18 +1,18 @@
 #include "worker/tasks/export_directory.h"
 
 #include <fnmatch.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <optional>
 
 #include "io/file.h"
+#include "io/paths.h"
+#include "io/small_file.h"
 #include "util/attempt_id.h"
 #include "util/fingerprint.h"
 #include "util/hex.h"
 #include "util/json.h"
 #include "util/random_id.h"
-#include "util/small_file.h"
 
 namespace pipesort::worker {
 namespace {
@@ -34,43 +34,29 @@ std::optional<std::uint64_t> parse_staging_name(std::string_view name) {
 
 // A missing directory has no names.
 std::vector<std::string> list_names(const fs::path& directory) {
-  std::error_code error;
-  std::vector<std::string> names;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
-    names.push_back(entry.path().filename());
-  }
-  if (error == std::errc::not_a_directory) {
+  if (const mode_t type = io::get_file_type(directory); type != 0 && type != S_IFDIR) {
     throw RefusedError("export directory {} exists, and is not a directory", directory.string());
   }
-  if (error && error != std::errc::no_such_file_or_directory) {
-    throw IoError("cannot list {}: {}", directory.string(), error.message());
-  }
+  std::vector<std::string> names = io::list_names(directory);
   std::ranges::sort(names);
   return names;
-}
-
-void create_directories_durably(const fs::path& directory) {
-  PathList missing;
-  for (fs::path path = directory; !fs::exists(path); path = path.parent_path()) missing.push_back(path);
-  fs::create_directories(directory);
-  for (const fs::path& path : missing) sync_directory(path.parent_path());
 }
 
 // The marker of another program has no fields.
 std::optional<pb::ExportMarker> read_marker(const fs::path& path) {
   try {
-    return parse_json<pb::ExportMarker>(read_small_file(path), UnknownFields::kIgnore);
+    return parse_json<pb::ExportMarker>(io::read_small_file(path), UnknownFields::kIgnore);
   } catch (const InvalidInputError&) {
     return pb::ExportMarker();
   } catch (const IoError&) {
-    if (fs::exists(path)) throw;
+    if (io::is_present(path)) throw;
     return std::nullopt;
   }
 }
 
 std::optional<pb::ImportedFile> describe_file(const fs::path& path) {
   struct stat status {};
-  if (::stat(path.c_str(), &status) != 0) return std::nullopt;
+  if (io::get_file_system().stat(path, status) != 0) return std::nullopt;
   pb::ImportedFile file;
   file.set_path(path.filename());
   file.set_inode(status.st_ino);
@@ -85,7 +71,7 @@ PathList resolve_export_directories(const fs::path& directory, const PathList& r
   PathList directories;
   for (const fs::path& root : usable_roots) {
     // An absolute `directory` replaces the root.
-    const fs::path path = fs::weakly_canonical(root / directory);
+    const fs::path path = io::resolve_existing_prefix(root / directory);
     if (!is_below_roots(path, roots)) {
       throw InvalidInputError("directory={} is not below an export root of the worker, such as {}", directory.string(),
                               root.string());
@@ -105,20 +91,14 @@ ExportDirectory::ExportDirectory(fs::path path, const pb::ExportTask& task, cons
       staging_path_(path_ / fmt::format("{}{}-{}", kStagingPrefix, format_id(task.marker().attempt()),
                                         format_id(compute_fingerprint(worker)))) {}
 
-bool ExportDirectory::is_claimed() const {
-  std::error_code ignored;
-  return fs::exists(staging_path_, ignored);
-}
+bool ExportDirectory::is_claimed() const { return io::is_accessible(staging_path_); }
 
-bool ExportDirectory::has_complete_marker() const {
-  std::error_code ignored;
-  return fs::exists(path_ / kCompleteMarkerName, ignored);
-}
+bool ExportDirectory::has_complete_marker() const { return io::is_accessible(path_ / kCompleteMarkerName); }
 
 // Another worker may be replacing either marker with the other. It writes the new one first.
 bool ExportDirectory::holds_export() const {
   return std::ranges::any_of(std::array{kIncompleteMarkerName, kCompleteMarkerName, kIncompleteMarkerName},
-                             [this](const char* name) { return fs::exists(path_ / name); });
+                             [this](const char* name) { return io::is_present(path_ / name); });
 }
 
 pb::DatasetTaskResult ExportDirectory::inspect() const {
@@ -135,7 +115,7 @@ pb::DatasetTaskResult ExportDirectory::inspect() const {
     if (name.starts_with('_') || name.starts_with('.')) continue;
     if (is_export && is_export_file_name(name)) {
       if (const std::optional<pb::ImportedFile> file = describe_file(path_ / name)) *result.add_export_files() = *file;
-    } else if (fs::exists(fs::symlink_status(path_ / name))) {
+    } else if (io::get_entry_type(path_ / name) != 0) {
       throw RefusedError("export directory {} is not empty: it holds {:?}", path_.string(), name);
     }
   }
@@ -172,8 +152,8 @@ void ExportDirectory::check_attempt() const {
 // sees the later and gives up, or the later one sees the earlier and removes its claim.
 void ExportDirectory::claim() const {
   check_attempt();
-  create_directories_durably(path_);
-  fs::create_directory(staging_path_);
+  io::make_directories_durably(path_);
+  io::make_directory(staging_path_);
   try {
     check_attempt();
     inspect();
@@ -182,7 +162,7 @@ void ExportDirectory::claim() const {
     }
     write_marker(kIncompleteMarkerName, task_->marker());
     remove_entry(kCompleteMarkerName);
-    sync_directory(path_);
+    io::sync_directory(path_);
   } catch (const std::exception&) {
     release();
     throw;
@@ -195,7 +175,9 @@ void ExportDirectory::remove_files() const {
   }
 }
 
-void ExportDirectory::publish_file(const std::string& name) const { fs::rename(staging_path_ / name, path_ / name); }
+void ExportDirectory::publish_file(const std::string& name) const {
+  io::rename_path(staging_path_ / name, path_ / name);
+}
 
 void ExportDirectory::complete() const {
   pb::ExportMarker marker = task_->marker();
@@ -205,33 +187,36 @@ void ExportDirectory::complete() const {
   write_marker(kCompleteMarkerName, marker);
   remove_entry(kIncompleteMarkerName);
   release();
-  sync_directory(path_);
+  io::sync_directory(path_);
 }
 
 void ExportDirectory::remove() const {
-  sync_directory(path_);
+  io::sync_directory(path_);
   remove_entry(kIncompleteMarkerName);
   release();
-  ::rmdir(path_.c_str());
+  io::get_file_system().rmdir(path_);
 }
 
-void ExportDirectory::release() const { fs::remove_all(staging_path_); }
+void ExportDirectory::release() const { io::remove_tree(staging_path_); }
 
 void ExportDirectory::write_marker(const std::string& name, const pb::ExportMarker& marker) const {
-  write_file_atomically(staging_path_ / name, format_json(marker) + "\n");
+  io::write_file_atomically(staging_path_ / name, format_json(marker) + "\n");
   publish_file(name);
-  sync_directory(path_);
+  io::sync_directory(path_);
 }
 
 void ExportDirectory::remove_entry(const std::string& name) const {
   const fs::path removed_path = staging_path_ / ("removed-" + format_id(generate_random_id()));
-  std::error_code error;
-  fs::rename(path_ / name, removed_path, error);
-  if (error && (error != std::errc::no_such_file_or_directory || !is_claimed())) {
-    throw IoError("cannot remove {}: {}", (path_ / name).string(), error.message());
+  if (io::get_file_system().rename(path_ / name, removed_path) != 0) {
+    const int error_number = errno;
+    if (error_number == ENOENT && is_claimed()) return;
+    io::throw_io_error(error_number, "cannot remove " + (path_ / name).string());
   }
-  // A stale task may be deleting its files too. Whatever remains goes with the staging directory.
-  fs::remove_all(removed_path, error);
+  try {
+    io::remove_tree(removed_path);
+  } catch (const IoError&) {
+    // A stale task may be changing its files. Whatever remains goes with the staging directory.
+  }
 }
 
 }  // namespace pipesort::worker

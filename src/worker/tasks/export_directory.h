@@ -27,7 +27,7 @@ std::string make_export_file_name(std::uint32_t partition_index, std::uint64_t f
 // included, by a rename into or out of that staging directory, and a later attempt first removes it. So a stale task
 // changes nothing, between whichever two system calls it was paused.
 //
-// Methods throw IoError or filesystem_error if a system call fails, which includes a lost claim.
+// Methods throw IoError if a system call fails, which includes a lost claim.
 class ExportDirectory {
  public:
   // `task` must outlive the object.

@@ -1,10 +1,9 @@
-#include <sys/stat.h>
 
 #include <algorithm>
 
 #include "io/disk_set.h"
+#include "io/paths.h"
 #include "storage/file_store.h"
-#include "util/small_file.h"
 #include "util/utf8.h"
 #include "worker/tasks/export_writer.h"
 
@@ -17,7 +16,7 @@ namespace fs = std::filesystem;
 // the mount point.
 bool is_root_usable(const io::DiskSet& disks, const fs::path& root) {
   struct stat status {};
-  const bool exists = ::stat(root.c_str(), &status) == 0;
+  const bool exists = io::get_file_system().stat(root, status) == 0;
   bool has_failed_disk = false;
   bool has_usable_disk = false;
   for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
@@ -89,8 +88,6 @@ class ExportStep {
         return false;
       } catch (const IoError& error) {
         failure = error.what();
-      } catch (const fs::filesystem_error& error) {
-        failure = error.what();
       }
       if (is_required(directory)) throw IoError("{}", failure);
       record_skip(failure);
@@ -116,7 +113,7 @@ class ExportStep {
   void require_written_files() const {
     for (const fs::path path : task_.written_paths()) {
       const bool is_usable = std::ranges::count(directories_, path.parent_path(), &ExportDirectory::get_path) > 0;
-      if (std::error_code error; !is_usable || !fs::exists(path, error)) {
+      if (!is_usable || !io::is_accessible(path)) {
         throw IoError("exported file {} has been lost", path.string());
       }
     }
@@ -136,7 +133,7 @@ class ExportStep {
   void publish_files() {
     visit_directories([&](const ExportDirectory& directory) {
       for (const fs::path& path : list_written_paths(directory)) directory.publish_file(path.filename());
-      sync_directory(directory.get_path());
+      io::sync_directory(directory.get_path());
     });
     require_written_files();
   }

@@ -1,4 +1,3 @@
-#include <sys/stat.h>
 
 #include "net/rpc/channel.h"
 #include "record/input_validation.h"
@@ -20,7 +19,7 @@ pb::ListedFile describe_match(const storage::FileStore& store, const GlobMatch& 
                               const record::InputLayout& layout) {
   const pb::Replica replica = store.describe_imported_file(match.path, layout.header_bytes);
   struct stat status {};
-  if (::stat(match.path.c_str(), &status) != 0) {
+  if (io::get_file_system().stat(match.path, status) != 0) {
     throw InvalidInputError("cannot read path {}: {}", match.path, describe_errno());
   }
   pb::ListedFile listed;

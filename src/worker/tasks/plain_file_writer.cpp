@@ -1,7 +1,5 @@
 #include "worker/tasks/plain_file_writer.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <cstring>
 
@@ -16,13 +14,13 @@ PlainFileWriter::PlainFileWriter(io::Disk& disk, std::shared_ptr<BufferPool> poo
   try {
     file_->preallocate(0, round_up(size, kIoAlignment));
   } catch (const IoError&) {
-    ::unlink(path_.c_str());
+    io::get_file_system().unlink(path_);
     throw;
   }
 }
 
 PlainFileWriter::~PlainFileWriter() {
-  if (!is_finished_) ::unlink(path_.c_str());
+  if (!is_finished_) io::get_file_system().unlink(path_);
 }
 
 void PlainFileWriter::append(Bytes bytes, const std::stop_token& stop) {
@@ -58,9 +56,8 @@ void PlainFileWriter::finish(const std::stop_token& stop) {
   for (const io::DiskFuture& write : writes_) write.wait(stop);
   file_->truncate(submitted_bytes_);
   // Consumers in the worker's group may read the file.
-  std::error_code error;
-  fs::permissions(path_, fs::perms::group_read, fs::perm_options::add, error);
-  if (error) throw IoError("cannot set the mode of {}: {}", path_.string(), error.message());
+  if (io::get_file_system().chmod(path_, io::kPrivateFileMode | S_IRGRP) != 0)
+    io::throw_errno("set the mode of", path_);
   disk_.sync(file_, stop);
   is_finished_ = true;
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "io/paths.h"
 #include "storage/file_store.h"
 #include "storage/input_selection.h"
 #include "util/natural_order.h"
@@ -44,8 +45,7 @@ std::vector<std::string> resolve_literal_prefix(const std::vector<std::string>& 
   fs::path prefix = "/";
   std::for_each(components.begin(), first_wildcard, [&](const std::string& component) { prefix /= component; });
   // A prefix that cannot be resolved gives an empty path, and so matches no root.
-  std::error_code error;
-  std::vector<std::string> resolved = split_path(fs::weakly_canonical(prefix, error));
+  std::vector<std::string> resolved = split_path(io::get_file_system().weakly_canonical(prefix).value_or(""));
   resolved.insert(resolved.end(), first_wildcard, components.end());
   return resolved;
 }
@@ -62,7 +62,7 @@ class GlobWalker {
 
   void walk_root(const fs::path& root, Components pattern) {
     // A root that has disappeared may be an unmounted disk, whose files would be left out silently.
-    if (!fs::is_directory(root)) {
+    if (io::get_file_type(root) != S_IFDIR) {
       throw InvalidInputError(
           "import root {} is not a directory; mount its disk, or remove it from import_roots to import without its "
           "files",
@@ -78,10 +78,10 @@ class GlobWalker {
   // NOLINTNEXTLINE(misc-no-recursion): the depth is bounded by kMaxDirectoryDepth.
   void visit(const fs::path& path, Components pattern, std::size_t depth) {
     throw_if_cancelled(stop_);
-    const fs::file_status status = get_status(path);
-    if (status.type() == fs::file_type::not_found) return;
-    if (!fs::is_directory(status)) {
-      if (pattern.empty()) add_match(path, status);
+    const mode_t type = get_type(path);
+    if (type == 0) return;
+    if (type != S_IFDIR) {
+      if (pattern.empty()) add_match(path, type);
       return;
     }
     if (depth == kMaxDirectoryDepth) {
@@ -101,32 +101,32 @@ class GlobWalker {
   }
 
   // Follows a symbolic link if its target exists and is below a root.
-  fs::file_status get_status(const fs::path& path) const {
-    const fs::file_status link_status = fs::symlink_status(path);
-    if (!fs::is_symlink(link_status)) return link_status;
-    if (!is_below_roots(path, roots_) || !fs::exists(path)) {
+  mode_t get_type(const fs::path& path) const {
+    const mode_t entry_type = io::get_entry_type(path);
+    if (entry_type != S_IFLNK) return entry_type;
+    if (!is_below_roots(path, roots_) || !io::is_present(path)) {
       throw InvalidInputError("path {:?} is a symbolic link whose target is missing or outside the import roots",
                               path.string());
     }
-    return fs::status(path);
+    return io::get_file_type(path);
   }
 
   // Returns a list instead of an iterator, so that the walk holds one descriptor at a time.
   std::vector<std::string> list_names(const fs::path& directory, Components pattern) const {
     std::vector<std::string> names;
-    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-      std::string name = entry.path().filename();
-      if (!pattern.empty() && !is_match(pattern.front(), name)) continue;
+    const auto add_name = [&](std::string name) {
+      if (!pattern.empty() && !is_match(pattern.front(), name)) return;
       reserve_memory_(name.size() + kEntryOverheadBytes);
       names.push_back(std::move(name));
-    }
+    };
+    if (io::get_file_system().scandir(directory, add_name) != 0) io::throw_errno("list", directory);
     return names;
   }
 
-  void add_match(const fs::path& path, fs::file_status status) {
-    if (!fs::is_regular_file(status)) throw InvalidInputError("path {:?} is not a regular file", path.string());
+  void add_match(const fs::path& path, mode_t type) {
+    if (type != S_IFREG) throw InvalidInputError("path {:?} is not a regular file", path.string());
     storage::reject_unfinished_file(path, glob_);
-    for (const std::string& text : {path.string(), fs::canonical(path).string()}) {
+    for (const std::string& text : {path.string(), io::resolve_path(path).string()}) {
       if (replace_invalid_utf8(text) != text) {
         throw InvalidInputError("path {:?} is not valid UTF-8; rename the file", text);
       }
@@ -167,7 +167,7 @@ void walk_roots(GlobWalker& walker, const std::string& pattern, const PathList& 
 }  // namespace
 
 bool is_below_roots(const fs::path& path, const PathList& roots) {
-  const fs::path resolved = fs::weakly_canonical(path);
+  const fs::path resolved = io::resolve_existing_prefix(path);
   return std::ranges::any_of(roots, [&](const fs::path& root) { return storage::is_within_directory(resolved, root); });
 }
 
@@ -176,8 +176,8 @@ std::vector<GlobMatch> match_glob(const std::string& pattern, const PathList& ro
   GlobWalker walker(pattern, roots, skipped, stop, reserve_memory);
   try {
     walk_roots(walker, pattern, roots);
-  } catch (const fs::filesystem_error& error) {
-    throw InvalidInputError("cannot read path {:?}: {}", error.path1().string(), error.code().message());
+  } catch (const IoError& error) {
+    throw InvalidInputError("{}", error.what());
   }
   std::vector<GlobMatch> matches = walker.take_matches();
   std::ranges::sort(matches, NaturalLess(), &GlobMatch::path);

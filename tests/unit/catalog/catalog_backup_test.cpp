@@ -5,8 +5,8 @@
 #include <fstream>
 
 #include "catalog/etcd_process.h"
+#include "io/small_file.h"
 #include "util/error.h"
-#include "util/small_file.h"
 
 namespace pipesort::catalog {
 namespace {
@@ -19,16 +19,16 @@ TEST(CatalogBackupTest, FileIsPrivateAndEncryptedAndPreservesEntries) {
   const std::filesystem::path path = directory.get_path() / "backup";
   write_backup_file(path, kCipher, kEntries);
   EXPECT_EQ(read_backup_file(path, kCipher), kEntries);
-  EXPECT_EQ(read_small_file(path).find("value"), std::string::npos);
+  EXPECT_EQ(io::read_small_file(path).find("value"), std::string::npos);
   EXPECT_THROW(read_backup_file(path, CatalogCipher({.token = std::string(64, 'b')})), InvalidInputError);
-  EXPECT_EQ(static_cast<mode_t>(std::filesystem::status(path).permissions()), kPrivateFileMode);
+  EXPECT_EQ(static_cast<mode_t>(std::filesystem::status(path).permissions()), io::kPrivateFileMode);
 }
 
 TEST(CatalogBackupTest, EveryTruncationAndBitFlipIsRefused) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "backup";
   write_backup_file(path, kCipher, kEntries);
-  const std::string original = read_small_file(path);
+  const std::string original = io::read_small_file(path);
   for (std::size_t offset = 0; offset < original.size(); ++offset) {
     std::ofstream(path) << original.substr(0, offset);
     EXPECT_THROW(read_backup_file(path, kCipher), InvalidInputError) << "size=" << offset;

@@ -7,9 +7,9 @@
 
 #include <csignal>
 
+#include "io/small_file.h"
 #include "util/error.h"
 #include "util/file_descriptor.h"
-#include "util/small_file.h"
 
 namespace pipesort::catalog {
 namespace {
@@ -19,7 +19,8 @@ pid_t spawn_process(std::vector<std::string> arguments, const std::filesystem::p
   std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
-  ::posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(), O_WRONLY | O_CREAT, kPrivateFileMode);
+  ::posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(), O_WRONLY | O_CREAT,
+                                     io::kPrivateFileMode);
   ::posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
   pid_t process_id = 0;
   const int error_number = ::posix_spawnp(&process_id, pointers[0], &actions, nullptr, pointers.data(), environ);
@@ -50,7 +51,7 @@ EtcdProcess::EtcdProcess()
       return false;
     }
   });
-  if (!is_ready) throw UnavailableError("etcd did not start: {}", read_small_file(log_path));
+  if (!is_ready) throw UnavailableError("etcd did not start: {}", io::read_small_file(log_path));
 }
 
 EtcdProcess::~EtcdProcess() {

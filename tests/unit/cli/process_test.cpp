@@ -5,9 +5,9 @@
 
 #include <thread>
 
+#include "io/small_file.h"
 #include "temporary_directory.h"
 #include "util/error.h"
-#include "util/small_file.h"
 
 namespace pipesort::cli {
 namespace {
@@ -28,9 +28,9 @@ TEST(ProcessTest, ProcessThatIgnoresSigtermIsKilled) {
   const std::filesystem::path log_path = directory.get_path() / "log";
   const ProcessId process =
       spawn_process({"sh", "-c", "trap '' TERM; echo ready; exec sleep 60"}, directory.get_path(), log_path);
-  while (read_small_file(log_path).empty() && get_process_state(process) == ProcessState::kRunning)
+  while (io::read_small_file(log_path).empty() && get_process_state(process) == ProcessState::kRunning)
     std::this_thread::yield();
-  EXPECT_EQ(read_small_file(log_path), "ready\n");
+  EXPECT_EQ(io::read_small_file(log_path), "ready\n");
   terminate_processes({process}, Seconds(0.05));
   EXPECT_EQ(get_process_state(process), ProcessState::kExited);
 }

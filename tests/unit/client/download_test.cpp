@@ -2,9 +2,9 @@
 
 #include "client/download_output.h"
 #include "client/key_range.h"
+#include "io/small_file.h"
 #include "temporary_directory.h"
 #include "util/error.h"
-#include "util/small_file.h"
 
 namespace pipesort::client {
 namespace {
@@ -72,16 +72,16 @@ TEST_F(KeyRangeTest, KeysMustFitASortedDataset) {
 TEST(DownloadOutputTest, FileIsReplacedOnlyByACommit) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "output";
-  write_file_atomically(path, "old");
+  io::write_file_atomically(path, "old");
   const Bytes bytes = std::as_bytes(std::span("abcd", 4));
   DownloadOutput(path).write(0, bytes);
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory.get_path()), {}), 1);
   DownloadOutput output(path);
   output.write(2, bytes.subspan(2));
   output.write(0, bytes.first(2));
-  EXPECT_EQ(read_small_file(path), "old");
+  EXPECT_EQ(io::read_small_file(path), "old");
   output.commit();
-  EXPECT_EQ(read_small_file(path), "abcd");
+  EXPECT_EQ(io::read_small_file(path), "abcd");
 }
 
 TEST(DownloadOutputTest, DirectoryOrMissingParentIsInvalid) {

@@ -4,9 +4,9 @@
 
 #include <array>
 
+#include "io/small_file.h"
 #include "temporary_directory.h"
 #include "util/error.h"
-#include "util/small_file.h"
 
 namespace pipesort::client {
 namespace {
@@ -19,7 +19,7 @@ class UploadInputTest : public testing::Test {
   std::string create_file(const std::string& name, std::string_view contents) const {
     const std::filesystem::path path = directory.get_path() / name;
     std::filesystem::create_directories(path.parent_path());
-    write_file_atomically(path, contents);
+    io::write_file_atomically(path, contents);
     return path;
   }
 

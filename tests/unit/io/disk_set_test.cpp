@@ -4,8 +4,8 @@
 
 #include "io/calibration.h"
 #include "io/memory_limit.h"
+#include "io/small_file.h"
 #include "io_fixture.h"
-#include "util/small_file.h"
 
 namespace pipesort::io {
 namespace {

@@ -1,7 +1,7 @@
 #include "io/emulated_device.h"
 
+#include "io/small_file.h"
 #include "io_fixture.h"
-#include "util/small_file.h"
 
 namespace pipesort::io {
 namespace {

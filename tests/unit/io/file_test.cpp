@@ -4,8 +4,8 @@
 #include <sys/stat.h>
 
 #include "io/disk_marker.h"
+#include "io/small_file.h"
 #include "io_fixture.h"
-#include "util/small_file.h"
 
 namespace pipesort::io {
 namespace {

@@ -1,7 +1,7 @@
+#include "io/small_file.h"
 #include "net/security/certificate.h"
 #include "network_fixture.h"
 #include "util/error.h"
-#include "util/small_file.h"
 
 namespace pipesort::net {
 namespace {
@@ -35,7 +35,7 @@ TEST_F(CredentialsTest, RotationKeepsAndAddsHosts) {
   EXPECT_THROW(rotate_credentials(path, {"late.example.com"}), InvalidInputError);
   rotate_credentials(path);
   rotate_credentials(path);
-  EXPECT_THAT(parse_certificate_hosts(read_small_file(original.certificate_path)),
+  EXPECT_THAT(parse_certificate_hosts(io::read_small_file(original.certificate_path)),
               UnorderedElementsAre("localhost", "127.0.0.1", "::1", "*.example.com", "10.0.0.1", "fd00::1"));
   EXPECT_FALSE(load_credentials(path).is_token_accepted(original.token));
   EXPECT_EQ(rotate_credentials(path), RotationStage::kPrepared);
@@ -51,7 +51,7 @@ TEST_F(CredentialsTest, LoadRejectsMissingMalformedAndPublicFiles) {
   const std::vector<std::function<void(const fs::path&)>> faults = {
       [](const fs::path& path) { fs::remove(path / "ca.pem"); },
       [](const fs::path& path) { fs::remove(path / "token"); },
-      [](const fs::path& path) { write_file_atomically(path / "token", "short", kPrivateFileMode); },
+      [](const fs::path& path) { io::write_file_atomically(path / "token", "short", io::kPrivateFileMode); },
       [](const fs::path& path) { fs::permissions(path / "key.pem", fs::perms::others_read, fs::perm_options::add); },
       [&](const fs::path& path) {
         fs::copy(credentials.key_path, path / "key.pem", fs::copy_options::overwrite_existing);

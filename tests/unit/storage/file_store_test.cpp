@@ -22,7 +22,7 @@ class FileStoreTest : public StorageTest {
   }
 
   pb::DataFile import_records(const std::string& header = "") {
-    write_file_atomically(import_path, header + records);
+    io::write_file_atomically(import_path, header + records);
     pb::DataFile file;
     file.set_id(1);
     file.set_record_count(records.size() / 100);
@@ -42,7 +42,7 @@ class FileStoreTest : public StorageTest {
 
 TEST_F(FileStoreTest, FinishedFileHoldsRawRecordsAndSurvivesARestart) {
   const pb::DataFile file = write_local_file(1);
-  EXPECT_EQ(read_small_file(node->get_data_path(1)), records);
+  EXPECT_EQ(io::read_small_file(node->get_data_path(1)), records);
   restart_node();
   EXPECT_THAT(node->list_file_ids(), ElementsAre(1));
   EXPECT_EQ(read_file(*node, file), records);
@@ -112,7 +112,7 @@ TEST_F(FileStoreTest, DatasetIsReportedOnceAfterEachNewFileAndAfterItsPublicatio
 
 TEST_F(FileStoreTest, PathThatIsNotUtf8IsNotImported) {
   const fs::path path = node->root / "import/caf\xe9";
-  write_file_atomically(path, records);
+  io::write_file_atomically(path, records);
   EXPECT_THAT([&] { node->store.describe_imported_file(path, 0); },
               ThrowsMessage<InvalidInputError>(HasSubstr("UTF-8")));
 }
@@ -131,7 +131,7 @@ TEST_F(FileStoreTest, AbandonSparesAPublishedDatasetOnEveryDisk) {
 
 TEST_F(FileStoreTest, RemoveKeepsFilesThatTheServiceDidNotCreate) {
   write_local_file(1);
-  write_file_atomically(dataset_directory / "notes.dat", "mine");
+  io::write_file_atomically(dataset_directory / "notes.dat", "mine");
   node->store.apply_command(make_command(pb::DatasetCommand::remove));
   EXPECT_THAT(std::vector<fs::path>(fs::directory_iterator(dataset_directory), {}),
               ElementsAre(dataset_directory / "notes.dat"));
@@ -243,7 +243,7 @@ TEST_F(FileStoreTest, ImportedFileThatChangesDuringAReadFailsIt) {
 
 TEST_F(FileStoreTest, ReplacedOrMissingImportedFileIsABadReplica) {
   const pb::DataFile file = import_records();
-  write_file_atomically(import_path, records);
+  io::write_file_atomically(import_path, records);
   EXPECT_THROW(read_file(*node, file), BadReplicaError);
   EXPECT_THROW(confirm(file), BadReplicaError);
   fs::remove(import_path);
@@ -252,7 +252,7 @@ TEST_F(FileStoreTest, ReplacedOrMissingImportedFileIsABadReplica) {
 
 TEST_F(FileStoreTest, ImportsStayBelowTheImportRoots) {
   const fs::path outside_path = node->root / "import-other";
-  write_file_atomically(outside_path, records);
+  io::write_file_atomically(outside_path, records);
   fs::create_symlink(outside_path, node->root / "import" / "link");
   for (const fs::path& path : {outside_path, node->root / "import/link", node->root / "import/../import-other"}) {
     EXPECT_THAT([&] { node->store.describe_imported_file(path, 0); },
@@ -264,7 +264,7 @@ TEST_F(FileStoreTest, ImportsStayBelowTheImportRoots) {
 }
 
 TEST_F(FileStoreTest, PartialRecordErrorNamesThePathAndTheCause) {
-  write_file_atomically(import_path, std::string(300, 'x') + "\n");
+  io::write_file_atomically(import_path, std::string(300, 'x') + "\n");
   EXPECT_THAT([&] { record::inspect_input_file(import_path, 301, {100}); },
               ThrowsMessage<InvalidInputError>(testing::AllOf(HasSubstr(import_path), HasSubstr("newline"))));
   EXPECT_EQ(record::inspect_input_file(import_path, 301, {.record_size = 100, .header_bytes = 100, .trailer_bytes = 1})

@@ -200,7 +200,7 @@ TEST_F(ReplicationTest, FileWithoutALiveHolderIsUnavailable) {
 
 TEST_F(ReplicationTest, RemoteReadReportsAChangedImportedFile) {
   const std::filesystem::path path = first->root / "import/input";
-  write_file_atomically(path, "head" + records);
+  io::write_file_atomically(path, "head" + records);
   pb::DataFile file;
   file.set_record_count(records.size() / 100);
   *file.add_replicas() = first->store.describe_imported_file(path, 4);

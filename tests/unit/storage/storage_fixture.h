@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "io/disk_emulation.h"
+#include "io/small_file.h"
 #include "net/network_fixture.h"
 #include "record/generator.h"
 #include "storage/file_writer.h"
@@ -10,7 +11,6 @@
 #include "storage/peer_client.h"
 #include "storage/peer_service.h"
 #include "storage/replica_reader.h"
-#include "util/small_file.h"
 
 namespace pipesort::storage {
 

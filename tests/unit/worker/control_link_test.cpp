@@ -2,11 +2,11 @@
 
 #include <atomic>
 
+#include "io/small_file.h"
 #include "net/network_fixture.h"
 #include "net/transport/delay_monitor.h"
 #include "net/transport/message.h"
 #include "temporary_directory.h"
-#include "util/small_file.h"
 
 namespace pipesort::worker {
 namespace {
@@ -117,7 +117,7 @@ TEST_F(ControlLinkTest, RejectsADeposedLeaderAfterARestartWithADamagedDisk) {
   start_link({new_leader.get_listen_address()});
   ASSERT_TRUE(wait_for_revision(9));
   thread = {};
-  write_file_atomically(disks[0].get_path() / "leader.json", "{");
+  io::write_file_atomically(disks[0].get_path() / "leader.json", "{");
   start_link({old_leader.get_listen_address()});
   ASSERT_TRUE(net::poll_until([&] { return old_leader.registration_count >= 2; }));
   EXPECT_EQ(handler.last_revision, 9);

@@ -6,10 +6,10 @@
 #include <latch>
 #include <thread>
 
+#include "io/small_file.h"
 #include "record/sort_key.h"
 #include "temporary_directory.h"
 #include "util/json.h"
-#include "util/small_file.h"
 
 namespace pipesort::worker {
 namespace {
@@ -35,7 +35,7 @@ class ExportDirectoryTest : public testing::Test {
   // Returns the steps of an export of one file.
   std::vector<Step> list_steps(const ExportDirectory& directory, const std::string& contents) const {
     return {[=] { directory.claim(); }, [=] { directory.remove_files(); },
-            [=, this] { write_file_atomically(directory.get_staging_path() / file_name_, contents); },
+            [=, this] { io::write_file_atomically(directory.get_staging_path() / file_name_, contents); },
             [=, this] { directory.publish_file(file_name_); }, [=] { directory.complete(); }};
   }
 
@@ -58,7 +58,7 @@ class ExportDirectoryTest : public testing::Test {
   std::map<std::string, std::string> read_directory() const {
     std::map<std::string, std::string> entries;
     for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
-      entries[entry.path().filename()] = entry.is_directory() ? "" : read_small_file(entry.path());
+      entries[entry.path().filename()] = entry.is_directory() ? "" : io::read_small_file(entry.path());
     }
     return entries;
   }

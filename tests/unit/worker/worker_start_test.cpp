@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "io/disk_marker.h"
+#include "io/small_file.h"
 #include "temporary_directory.h"
 #include "util/numeric.h"
-#include "util/small_file.h"
 #include "worker/disk_identity.h"
 #include "worker/hardware_store.h"
 #include "worker/worker_config.h"
@@ -29,7 +29,7 @@ class WorkerStartTest : public testing::Test {
                       {"memory", R"("256MiB")"}});
     std::string text;
     for (const auto& [key, value] : overrides) text += fmt::format("{} = {}\n", key, value);
-    write_file_atomically(root / "worker.toml", text);
+    io::write_file_atomically(root / "worker.toml", text);
     return load_worker_config(root / "worker.toml");
   }
 
@@ -74,7 +74,7 @@ TEST_F(WorkerStartTest, DiskWithoutAMarkerFailsUntilTheOperatorInitializesIt) {
     EXPECT_THAT(disks.get_disk(1).get_status().failure(), HasSubstr("may not be mounted"));
     EXPECT_TRUE(fs::is_empty(root / "b"));
   }
-  write_file_atomically(root / "b/initialize", "");
+  io::write_file_atomically(root / "b/initialize", "");
   io::DiskSet disks(load_config().disks);
   EXPECT_NE(DiskIdentities(disks).get_disk_status(1).disk_id(), 0);
   EXPECT_FALSE(fs::exists(root / "b/initialize"));

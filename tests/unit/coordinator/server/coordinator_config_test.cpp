@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "io/small_file.h"
 #include "temporary_directory.h"
 #include "util/error.h"
-#include "util/small_file.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -16,7 +16,7 @@ class CoordinatorConfigTest : public testing::Test {
  protected:
   CoordinatorConfig load(const std::string& text) const {
     const std::filesystem::path path = directory.get_path() / "coordinator.toml";
-    write_file_atomically(path, "credentials_directory = 'credentials'\n" + text);
+    io::write_file_atomically(path, "credentials_directory = 'credentials'\n" + text);
     return load_coordinator_config(path);
   }
 

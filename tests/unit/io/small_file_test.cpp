@@ -1,11 +1,11 @@
-#include "util/small_file.h"
+#include "io/small_file.h"
 
 #include <gtest/gtest.h>
 
 #include "temporary_directory.h"
 #include "util/error.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 TEST(SmallFileTest, ReplacementHasTheNewContentsAndMode) {
@@ -26,4 +26,4 @@ TEST(SmallFileTest, FailedWriteLeavesNoTemporaryFile) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -1,21 +1,19 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <filesystem>
 #include <string>
 #include <string_view>
 
-#include "util/file_descriptor.h"
+#include "io/file_system.h"
 
 // Whole-file access to configuration, markers and other metadata. All functions throw IoError, and are thread-safe.
-namespace pipesort {
-
-inline constexpr mode_t kPrivateFileMode = 0600;
-inline constexpr mode_t kPublicFileMode = 0644;
+namespace pipesort::io {
 
 // Also reads pipes and files below /proc, whose size is unknown.
 std::string read_small_file(const std::filesystem::path& path);
+
+// Returns an empty string if the file cannot be read.
+std::string try_read_small_file(const std::filesystem::path& path);
 
 // Returns `size` bytes at `offset`, or fewer at the end of the file.
 std::string read_file_range(const std::filesystem::path& path, std::uint64_t offset, std::size_t size);
@@ -27,7 +25,4 @@ void write_fully(const FileDescriptor& file, const std::filesystem::path& path, 
 // its old or its new contents.
 void write_file_atomically(const std::filesystem::path& path, std::string_view contents, mode_t mode = kPublicFileMode);
 
-// Makes the entries of `directory` durable. An empty path means the working directory.
-void sync_directory(const std::filesystem::path& directory);
-
-}  // namespace pipesort
+}  // namespace pipesort::io

@@ -1,12 +1,12 @@
-#include "util/config.h"
+#include "io/config_file.h"
 
 #include <gmock/gmock.h>
 
+#include "io/small_file.h"
 #include "temporary_directory.h"
 #include "util/error.h"
-#include "util/small_file.h"
 
-namespace pipesort {
+namespace pipesort::io {
 namespace {
 
 using testing::ElementsAre;
@@ -19,7 +19,7 @@ class ConfigTest : public testing::Test {
  protected:
   ConfigTable load_text(std::string_view text) const {
     write_file_atomically(get_directory() / "test.toml", text);
-    return ConfigTable::load(get_directory() / "test.toml");
+    return load_config_file(get_directory() / "test.toml");
   }
 
   const std::filesystem::path& get_directory() const { return directory_.get_path(); }
@@ -62,7 +62,7 @@ TEST_F(ConfigTest, UnknownNestedKeyIsRefused) {
 
 TEST_F(ConfigTest, MalformedAndMissingFilesAreInvalidInput) {
   EXPECT_THAT([&] { load_text("a = 1\nb = \n"); }, throws_with("test.toml:2"));
-  EXPECT_THAT([&] { ConfigTable::load(get_directory() / "absent.toml"); }, throws_with("absent.toml"));
+  EXPECT_THAT([&] { load_config_file(get_directory() / "absent.toml"); }, throws_with("absent.toml"));
 }
 
 TEST_F(ConfigTest, QuotedStringsRoundTrip) {
@@ -71,4 +71,4 @@ TEST_F(ConfigTest, QuotedStringsRoundTrip) {
 }
 
 }  // namespace
-}  // namespace pipesort
+}  // namespace pipesort::io

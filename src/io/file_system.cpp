@@ -1,0 +1,127 @@
+#include "io/file_system.h"
+
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <atomic>
+
+namespace pipesort::io {
+namespace {
+
+std::atomic<FileSystem*>& get_current_file_system() {
+  // Never destroyed, because the thread of a hung disk may outlive main().
+  static std::atomic<FileSystem*> file_system = new FileSystem();
+  return file_system;
+}
+
+std::optional<FileSystem::Path> convert_result(FileSystem::Path path, const std::error_code& error) {
+  if (!error) return path;
+  errno = error.value();
+  return std::nullopt;
+}
+
+}  // namespace
+
+FileDescriptor FileSystem::open(const Path& path, int flags, mode_t mode) {
+  return FileDescriptor(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, mode)));
+}
+
+int FileSystem::mkdir(const Path& path, mode_t mode) { return ::mkdir(path.c_str(), mode); }
+
+int FileSystem::rmdir(const Path& path) { return ::rmdir(path.c_str()); }
+
+int FileSystem::unlink(const Path& path) { return ::unlink(path.c_str()); }
+
+int FileSystem::rename(const Path& old_path, const Path& new_path) {
+  return ::rename(old_path.c_str(), new_path.c_str());
+}
+
+int FileSystem::link(int descriptor, const Path& path) {
+  const std::string source = fmt::format("/proc/self/fd/{}", descriptor);
+  return ::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW);
+}
+
+int FileSystem::chmod(const Path& path, mode_t mode) { return ::chmod(path.c_str(), mode); }
+
+int FileSystem::stat(const Path& path, struct stat& status) { return ::stat(path.c_str(), &status); }
+
+int FileSystem::lstat(const Path& path, struct stat& status) { return ::lstat(path.c_str(), &status); }
+
+int FileSystem::fstat(int descriptor, struct stat& status) { return ::fstat(descriptor, &status); }
+
+int FileSystem::statvfs(const Path& path, struct statvfs& status) {
+  return TEMP_FAILURE_RETRY(::statvfs(path.c_str(), &status));
+}
+
+int FileSystem::access(const Path& path, int mode) { return ::access(path.c_str(), mode); }
+
+int FileSystem::scandir(const Path& path, const std::function<void(std::string)>& visit) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
+    visit(entry->path().filename());
+  }
+  errno = error.value();
+  return error ? -1 : 0;
+}
+
+std::optional<FileSystem::Path> FileSystem::readlink(const Path& path) {
+  std::error_code error;
+  return convert_result(std::filesystem::read_symlink(path, error), error);
+}
+
+std::optional<FileSystem::Path> FileSystem::realpath(const Path& path) {
+  std::error_code error;
+  return convert_result(std::filesystem::canonical(path, error), error);
+}
+
+std::optional<FileSystem::Path> FileSystem::weakly_canonical(const Path& path) {
+  std::error_code error;
+  return convert_result(std::filesystem::weakly_canonical(path, error), error);
+}
+
+ssize_t FileSystem::read(int descriptor, std::span<std::byte> bytes) {
+  return TEMP_FAILURE_RETRY(::read(descriptor, bytes.data(), bytes.size()));
+}
+
+ssize_t FileSystem::write(int descriptor, std::span<const std::byte> bytes) {
+  return TEMP_FAILURE_RETRY(::write(descriptor, bytes.data(), bytes.size()));
+}
+
+ssize_t FileSystem::preadv(int descriptor, std::span<const iovec> vectors, off_t offset) {
+  return TEMP_FAILURE_RETRY(::preadv(descriptor, vectors.data(), static_cast<int>(vectors.size()), offset));
+}
+
+ssize_t FileSystem::pwritev(int descriptor, std::span<const iovec> vectors, off_t offset) {
+  return TEMP_FAILURE_RETRY(::pwritev(descriptor, vectors.data(), static_cast<int>(vectors.size()), offset));
+}
+
+off_t FileSystem::lseek(int descriptor, off_t offset, int origin) { return ::lseek(descriptor, offset, origin); }
+
+int FileSystem::fallocate(int descriptor, int mode, off_t offset, off_t size) {
+  return TEMP_FAILURE_RETRY(::fallocate(descriptor, mode, offset, size));
+}
+
+int FileSystem::ftruncate(int descriptor, off_t size) { return TEMP_FAILURE_RETRY(::ftruncate(descriptor, size)); }
+
+int FileSystem::fcntl(int descriptor, int command, int argument) { return ::fcntl(descriptor, command, argument); }
+
+int FileSystem::flock(int descriptor, int operation) { return TEMP_FAILURE_RETRY(::flock(descriptor, operation)); }
+
+int FileSystem::posix_fadvise(int descriptor, off_t offset, off_t size, int advice) {
+  return ::posix_fadvise(descriptor, offset, size, advice);
+}
+
+int FileSystem::sync_file_range(int descriptor, off_t offset, off_t size, unsigned flags) {
+  return ::sync_file_range(descriptor, offset, size, flags);
+}
+
+int FileSystem::fsync(int descriptor, SyncSite /*site*/) { return TEMP_FAILURE_RETRY(::fsync(descriptor)); }
+
+FileSystem& get_file_system() { return *get_current_file_system(); }
+
+ScopedFileSystem::ScopedFileSystem(FileSystem& file_system)
+    : previous_(get_current_file_system().exchange(&file_system)) {}
+
+ScopedFileSystem::~ScopedFileSystem() { get_current_file_system() = previous_; }
+
+}  // namespace pipesort::io
