@@ -797,6 +797,7 @@ components:
         mtime_ns: {type: integer, format: int64}
         inode: {type: integer, format: int64, minimum: 0}
         ctime_ns: {type: integer, format: int64}
+        is_external: {type: boolean, description: "The file is not on the disk whose queue serves it."}
         lines:
           description: "Absent for binary records. The file may lack the terminator of its last record."
           type: object

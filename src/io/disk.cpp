@@ -43,7 +43,7 @@ Disk::~Disk() {
 }
 
 DiskDispatcher& Disk::choose_dispatcher(const File& file) {
-  if (file.get_file_system_id() == file_system_id_ || file_system_id_ == 0) return *dispatcher_;
+  if (file.get_file_system_id() == file_system_id_) return *dispatcher_;
   const std::lock_guard lock(mutex_);
   std::shared_ptr<DiskDispatcher>& dispatcher = external_dispatchers_[file.get_file_system_id()];
   if (!dispatcher) {
@@ -156,6 +156,8 @@ pb::DiskStatus Disk::get_status() const {
 }
 
 bool Disk::is_usable() const { return dispatcher_->get_failure().empty(); }
+
+void Disk::check_readable(const File& file) { choose_dispatcher(file).check_usable(); }
 
 void Disk::mark_failed(const std::string& reason) { dispatcher_->mark_failed(reason); }
 

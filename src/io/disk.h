@@ -83,6 +83,8 @@ class Disk {
   const std::filesystem::path& get_directory() const { return directory_; }
 
   bool is_usable() const;
+  // Throws IoError if requests for `file` fail now, because its disk has failed or its file system hangs.
+  void check_readable(const File& file);
   // Only the first `reason` is kept.
   void mark_failed(const std::string& reason);
   // Takes a DiskFailedError of a system call on the directory's file system that was not a request. Blocks.

@@ -49,7 +49,7 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   std::string get_failure() const;
   // Empty unless a write has failed.
   std::string get_write_failure() const;
-  // Throws DiskFailedError if the disk has failed.
+  // Throws the error that a request would get.
   void check_usable() const;
 
   void set_rates(const pb::DiskRates& rates);

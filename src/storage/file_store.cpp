@@ -17,7 +17,7 @@ void verify_identity(const io::File& file, const pb::ImportedFile& imported) {
       status.inode == imported.inode()) {
     return;
   }
-  throw IoError(
+  throw ChangedFileError(
       "imported file {} has changed: size={} mtime_ns={} ctime_ns={} inode={}, but at the import size={} mtime_ns={} "
       "ctime_ns={} inode={}",
       imported.path(), status.size, status.mtime_ns, status.ctime_ns, status.inode, imported.size(),
@@ -64,14 +64,11 @@ bool FileStore::is_published(std::uint64_t dataset_id) const {
 void FileStore::confirm_replica(const DataFileInfo& file, const pb::Replica& replica) const {
   try {
     const ManagedDirectory& directory = get_directory(replica.disk_index());
-    if (!directory.get_disk().is_usable()) {
+    if (!directory.get_disk().is_usable() && !replica.imported().is_external()) {
       throw io::DiskFailedError("the disk has failed: {}", directory.get_disk().get_status().failure());
     }
-    if (directory.is_corrupt(file.file_id)) throw CorruptionError("an earlier read did not match its checksum");
-    if (replica.has_imported()) {
-      open_imported_file(replica.imported());
-      return;
-    }
+    if (directory.is_corrupt(file.file_id)) throw CorruptionError("an earlier read met a bad sector or checksum");
+    if (replica.has_imported()) return directory.get_disk().check_readable(*open_imported_file(replica.imported()));
     directory.open_data(file.dataset_id, file.file_id, file.record_count * file.record_size);
     directory.open_checksums(file.dataset_id, file.file_id);
   } catch (const Error&) {
@@ -101,6 +98,8 @@ pb::Replica FileStore::describe_imported_file(const fs::path& path, std::uint64_
   imported.set_mtime_ns(status.mtime_ns);
   imported.set_ctime_ns(status.ctime_ns);
   imported.set_inode(status.inode);
+  imported.set_is_external(status.file_system_id !=
+                           disks_.get_disk(replica.disk_index()).get_status().file_system_id());
   return replica;
 }
 

@@ -24,9 +24,12 @@ void rethrow_as_replica_error(const DataFileInfo& file, const pb::Replica& repli
   } catch (const CancelledError&) {
     throw;
   } catch (const Error& error) {
+    const bool is_damaged = dynamic_cast<const CorruptionError*>(&error) != nullptr ||
+                            dynamic_cast<const ChangedFileError*>(&error) != nullptr;
     throw BadReplicaError(file.file_id,
                           fmt::format("replica of file_id={} on worker={} disk_index={}: {}", format_id(file.file_id),
-                                      replica.worker(), replica.disk_index(), error.what()));
+                                      replica.worker(), replica.disk_index(), error.what()),
+                          is_damaged);
   }
 }
 

@@ -60,13 +60,22 @@ std::vector<ReplicaTarget> get_replica_targets(const pb::DataFile& file, const W
 // This worker's replica of a file is missing, corrupt, changed or on a failed disk. Another replica may be usable.
 class BadReplicaError : public Error {
  public:
-  BadReplicaError(std::uint64_t file_id, const std::string& message)
-      : Error(ErrorCode::kFailed, "{}", message), file_id_(file_id) {}
+  BadReplicaError(std::uint64_t file_id, const std::string& message, bool is_damaged = false)
+      : Error(ErrorCode::kFailed, "{}", message), file_id_(file_id), is_damaged_(is_damaged) {}
 
   std::uint64_t get_file_id() const { return file_id_; }
+  // The file is corrupt or has changed, whereas a missing or unreachable one may return.
+  bool is_damaged() const { return is_damaged_; }
 
  private:
   std::uint64_t file_id_;
+  bool is_damaged_;
+};
+
+// An imported file was modified or replaced after the import.
+class ChangedFileError : public IoError {
+ public:
+  using IoError::IoError;
 };
 
 // Rethrows the exception being handled. A failure of the replica becomes a BadReplicaError that names it.

@@ -14,6 +14,8 @@ RECORDS = make_records(120_000)
 SORTED_RECORDS = sort_records(RECORDS)
 NODE_COUNT = 3
 DISK_COUNT = 2
+# Enough that each disk queue of a worker serves some.
+SHARED_FILE_COUNT = 24
 
 
 @pytest.fixture
@@ -136,11 +138,13 @@ def test_disk_with_write_errors_still_serves_its_only_copy(cluster):
 
 @pytest.fixture
 def shared_root(cluster, tmp_path):
-    """An import root of all workers on another file system. Returns the root, and the process that serves it."""
+    """Imports "input" from a root that all workers share. Returns the root, and the process that serves it."""
     backing_directory, root = tmp_path / "backing", tmp_path / "shared"
-    backing_directory.mkdir()
+    (backing_directory / "night").mkdir(parents=True)
     root.mkdir()
-    (backing_directory / "part-0").write_bytes(RECORDS)
+    file_size = len(RECORDS) // SHARED_FILE_COUNT
+    for index in range(SHARED_FILE_COUNT):
+        (backing_directory / "night" / f"part-{index}").write_bytes(RECORDS[index * file_size:(index + 1) * file_size])
     server = subprocess.Popen(["bindfs", "-f", "--no-allow-other", backing_directory, root])
     wait_until(lambda: os.path.ismount(root) or server.poll() is not None, "bindfs has started")
     if server.poll() is not None:
@@ -149,7 +153,46 @@ def shared_root(cluster, tmp_path):
         cluster.configure("worker", index, import_roots=[str(root)], io_timeout="3s")
         cluster.kill("worker", index)
     cluster.start()
+    cluster.run("import", "input", "--glob", "night/part-*", "--shared")
     yield root, server
     server.send_signal(signal.SIGCONT)
     server.terminate()
     server.wait()
+
+
+def set_all_disk_faults(cluster, fault):
+    for node_index in range(NODE_COUNT):
+        for disk_index in range(DISK_COUNT):
+            cluster.set_disk_fault(node_index, disk_index, fault)
+
+
+def test_sort_outlasts_a_pause_of_its_import_root(cluster, shared_root):
+    root, server = shared_root
+    # The emulated hang holds the first reads in their queues until the server is paused.
+    set_all_disk_faults(cluster, "hang")
+    cluster.run("sort", "input", "output", "--job-id", "sort", "--detach")
+    wait_until(lambda: all(str(root) in str(cluster.list_descriptors("worker", index)) for index in range(NODE_COUNT)),
+               "each worker has opened the input")
+    server.send_signal(signal.SIGSTOP)
+    set_all_disk_faults(cluster, "none")
+    wait_until(lambda: any("exceeded io_timeout" in path.read_text() for path in cluster.list_logs()),
+               "a read has timed out")
+    server.send_signal(signal.SIGCONT)
+    assert_sorted_output(cluster)
+    assert not any(disk.get("failure") for node in cluster.list_nodes().values() for disk in node["disks"])
+
+
+def test_sort_outlasts_the_absence_of_its_imported_files(cluster, shared_root):
+    root, _ = shared_root
+    with unmount(root / "night"):
+        cluster.run("sort", "input", "output", "--job-id", "sort", "--detach")
+        wait_for_input_wait(cluster)
+    assert_sorted_output(cluster)
+    wait_for_health(cluster, "input", "healthy")
+
+
+def test_file_on_another_file_system_does_not_depend_on_a_disk(cluster, shared_root):
+    cluster.run("import", "input", "--glob", "night/part-*", "--worker", "worker-1", "--replace")
+    with unmount(cluster.list_disks(1)[0]):
+        wait_for_disk_failure(cluster, 1, 0)
+        assert_sorted_output(cluster)

@@ -17,6 +17,11 @@ std::vector<std::uint32_t> WorkerInfo::list_writable_disks(const DiskIdSet& full
   return disk_indexes;
 }
 
+const ImportFailure* WorkerInfo::find_import_failure(std::uint64_t file_id) const {
+  const auto entry = import_failures.find(file_id);
+  return entry == import_failures.end() ? nullptr : &entry->second;
+}
+
 bool WorkerInfo::accepts_data() const {
   return is_live && !is_draining &&
          std::ranges::any_of(disks, [](const pb::DiskStatus& disk) { return disk.failure().empty(); });
@@ -26,7 +31,9 @@ bool is_replica_usable(const WorkerMap& workers, std::uint64_t file_id, const pb
   const auto entry = workers.find(replica.worker());
   if (entry == workers.end()) return false;
   const WorkerInfo& worker = entry->second;
-  return worker.is_live && worker.is_disk_usable(replica.disk_index()) && !worker.bad_file_ids.contains(file_id);
+  const bool has_disk = worker.is_disk_usable(replica.disk_index()) ||
+                        (replica.imported().is_external() && !worker.list_writable_disks({}).empty());
+  return worker.is_live && has_disk && !worker.bad_file_ids.contains(file_id);
 }
 
 std::vector<const WorkerInfo*> list_writable_workers(const WorkerMap& workers) {

@@ -16,6 +16,12 @@ namespace pipesort::coordinator {
 using DiskId = std::pair<std::string, std::uint32_t>;
 using DiskIdSet = std::set<DiskId>;
 
+struct ImportFailure {
+  std::string message;
+  // The file is corrupt or has changed. Otherwise it may return with its file system.
+  bool is_damaged = false;
+};
+
 // What the coordinator knows about one worker.
 struct WorkerInfo {
   std::string name;
@@ -35,10 +41,14 @@ struct WorkerInfo {
   bool is_draining = false;
   // Files of published datasets whose replica on this worker is missing or corrupt.
   std::set<std::uint64_t> bad_file_ids;
+  // Why those of them that are imported could not be read, once the worker has checked them.
+  std::map<std::uint64_t, ImportFailure> import_failures;
 
   bool is_disk_usable(std::size_t disk_index) const;
   // Returns the indexes of the usable disks that are not in `full_disks`.
   std::vector<std::uint32_t> list_writable_disks(const DiskIdSet& full_disks) const;
+  // Returns null if `import_failures` has no such file.
+  const ImportFailure* find_import_failure(std::uint64_t file_id) const;
   // Live, not draining, and with at least one usable disk.
   bool accepts_data() const;
 };
@@ -48,7 +58,7 @@ using WorkerMap = std::map<std::string, WorkerInfo>;
 // Bytes by worker name and disk index.
 using SpaceRequirement = std::map<std::string, std::vector<std::uint64_t>>;
 
-// Returns whether the replica of `file_id` is on a usable disk of a live worker, and not known to be bad.
+// Returns whether the replica of `file_id` is on a live worker, not on a failed disk, and not known to be bad.
 bool is_replica_usable(const WorkerMap& workers, std::uint64_t file_id, const pb::Replica& replica);
 
 // Returns the workers that accept data, in name order.

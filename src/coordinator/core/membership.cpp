@@ -120,6 +120,7 @@ void Membership::replace_incarnation(WorkerInfo& worker, std::uint64_t incarnati
   if (superseded.size() > kMaxSupersededIncarnationCount) superseded.pop_front();
   // An operator may have repaired the disks. A replica that is still bad is reported again by its next reader.
   worker.bad_file_ids.clear();
+  worker.import_failures.clear();
   worker.usage.Clear();
 }
 
@@ -240,6 +241,13 @@ void Membership::set_replica_bad(const std::string& name, std::uint64_t file_id,
   if (entry == workers_.end()) return;
   std::set<std::uint64_t>& bad_file_ids = entry->second.bad_file_ids;
   if (is_bad ? bad_file_ids.insert(file_id).second : bad_file_ids.erase(file_id) > 0) ++version_;
+  if (!is_bad) entry->second.import_failures.erase(file_id);
+}
+
+void Membership::record_import_failure(const std::string& name, const pb::FileResult& result) {
+  WorkerInfo& worker = get_worker(name);
+  if (!worker.bad_file_ids.contains(result.file_id())) return;
+  worker.import_failures[result.file_id()] = {result.failure(), result.is_damaged()};
 }
 
 WorkerInfo& Membership::get_worker(const std::string& name) {

@@ -54,6 +54,8 @@ class Membership {
   void send(const std::string& name, pb::CoordinatorMessage& message);
 
   void set_replica_bad(const std::string& name, std::uint64_t file_id, bool is_bad);
+  // Records why an imported replica that is marked bad cannot be read. The worker must be known.
+  void record_import_failure(const std::string& name, const pb::FileResult& result);
   // These throw NotFoundError, and forget_worker() throws RefusedError unless the worker is down.
   void set_draining(const std::string& name, bool is_draining);
   void forget_worker(const std::string& name);

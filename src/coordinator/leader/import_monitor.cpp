@@ -149,6 +149,7 @@ void ImportMonitor::apply_result(const WorkerInfo& worker, WorkerCheck& check, c
       ++restored_count;
     }
   }
+  for (const pb::FileResult& file : result.files()) cluster_.membership.record_import_failure(worker.name, file);
   check.known_bad_count += new_failures.size() - restored_count;
   if (!new_failures.empty()) {
     cluster_.term.record_event("", "imported_files_lost",

@@ -127,9 +127,22 @@ std::string describe_missing_files(const WorkerMap& workers,
   return description;
 }
 
-bool may_replica_return(const WorkerMap& workers, const pb::Replica& replica) {
+bool may_replica_return(const WorkerMap& workers, std::uint64_t file_id, const pb::Replica& replica) {
   const auto entry = workers.find(replica.worker());
-  return entry == workers.end() || !entry->second.is_live || !entry->second.is_disk_usable(replica.disk_index());
+  if (entry == workers.end() || !entry->second.is_live || !entry->second.is_disk_usable(replica.disk_index()))
+    return true;
+  const ImportFailure* failure = entry->second.find_import_failure(file_id);
+  return replica.has_imported() && (failure == nullptr || !failure->is_damaged);
+}
+
+// Returns the reason for which a holder could not read the imported `file`, with a separator, or else nothing.
+std::string describe_import_failure(const WorkerMap& workers, const pb::DataFile& file) {
+  for (const pb::Replica& replica : file.replicas()) {
+    const auto entry = workers.find(replica.worker());
+    const ImportFailure* failure = entry == workers.end() ? nullptr : entry->second.find_import_failure(file.id());
+    if (failure != nullptr) return "; " + failure->message;
+  }
+  return "";
 }
 
 }  // namespace
@@ -198,6 +211,7 @@ std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const Wo
   const Protection protection(*parameters.parity_index, workers);
   Obstacle obstacle;
   std::size_t missing_count = 0;
+  std::string import_failure;
   std::map<std::string, std::vector<std::string>> files_by_worker;
   for (const storage::FileOrdinals& entry : parameters.files) {
     const pb::DataFile& file = *entry.file;
@@ -207,8 +221,9 @@ std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const Wo
     // Parity may suffice again when the holder of another column returns.
     obstacle.is_transient &= !parameters.parity_index->get_group_indexes(file.id()).empty() ||
                              std::ranges::any_of(file.replicas(), [&](const pb::Replica& replica) {
-                               return may_replica_return(workers, replica);
+                               return may_replica_return(workers, file.id(), replica);
                              });
+    if (import_failure.empty()) import_failure = describe_import_failure(workers, file);
     for (const pb::Replica& replica : file.replicas()) {
       files_by_worker[replica.worker()].push_back(replica.has_imported() ? replica.imported().path()
                                                                          : format_id(file.id()) + ".dat");
@@ -217,7 +232,7 @@ std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const Wo
   if (missing_count > 0) {
     obstacle.description =
         fmt::format("{} files of dataset {} have no usable replica{}", missing_count, parameters.input->header().name(),
-                    describe_missing_files(workers, files_by_worker));
+                    describe_missing_files(workers, files_by_worker) + import_failure);
     return obstacle;
   }
   if (count_writable_failure_domains(workers) > 0) return std::nullopt;

@@ -55,7 +55,7 @@ pb::Prediction check_and_predict_sort(const SortParameters& parameters, const Wo
 struct Obstacle {
   // Names the workers and files.
   std::string description;
-  // False if all holders of some file are up, and have lost it.
+  // False if all holders of some file are up, and have lost it. A missing imported file may return.
   bool is_transient = true;
 };
 

@@ -37,6 +37,8 @@ void TaskRun::add_file_failure(std::uint64_t file_id, const Error& error) {
   file.set_file_id(file_id);
   file.set_failure(replace_invalid_utf8(error.what()));
   file.set_is_source_unavailable(error.get_code() == ErrorCode::kUnavailable);
+  const auto* replica_error = dynamic_cast<const storage::BadReplicaError*>(&error);
+  file.set_is_damaged(replica_error != nullptr && replica_error->is_damaged());
 }
 
 pb::DatasetTaskResult TaskRun::get_result() const {
