@@ -1,6 +1,6 @@
 """Partitions, hung disks, corruption, a wrong sample, and the loss of a worker that helps or is helped by another."""
 
-import os
+import mmap
 import subprocess
 from contextlib import ExitStack, closing
 
@@ -113,13 +113,21 @@ def test_disk_that_hangs_forever_is_given_up(cluster, phase):
     assert "io_timeout" in cluster.list_nodes()[f"worker-{FAULTY_INDEX}"]["disks"][0]["failure"]
 
 
-def test_lost_replicas_are_not_copied_to_a_full_disk(cluster):
+def has_output_everywhere(status):
+    """Returns whether each worker has merged a tenth of its range, so that its peers hold replicas of some of it."""
+    return all(node["output_record_count"] > status["record_count"] / WORKER_COUNT / 10 for node in status["nodes"])
+
+
+@pytest.mark.parametrize("has_replicas, counter", [(False, "full_disks_skipped"), (True, "replicas_copied")])
+def test_full_disks_get_neither_redone_output_nor_lost_replicas(cluster, has_replicas, counter):
     load_input(cluster)
     submit_sort(cluster, output_replica_count=2)
     wait_for_phase(cluster, "exchange")
+    if has_replicas:
+        cluster.wait_for_status(JOB_ID, has_output_everywhere, "each worker has written output")
     for disk_index in range(DISK_COUNT):
         cluster.set_disk_fault(FAULTY_INDEX, disk_index, "no_space")
-    assert finish_sort(cluster)["replicas_copied"] >= 1
+    assert finish_sort(cluster)[counter] >= 1
     assert cluster.list_datasets()["output"]["health"] == "healthy"
 
 
@@ -172,11 +180,13 @@ def mount_small_disk():
         yield mount
 
 
-def replace_contents_unnoticed(path, data):
-    status = path.stat()
-    with open(path, "r+b") as file:
-        file.write(data)
-    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+def create_mapped_file(path, data):
+    """On a tmpfs, later writes to the returned mapping change no timestamp of the file."""
+    with open(path, "w+b") as file:
+        file.truncate(len(data))
+        mapping = mmap.mmap(file.fileno(), len(data))
+    mapping[:] = data
+    return mapping
 
 
 def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_small_disk, cluster, tmp_path):
@@ -186,13 +196,14 @@ def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_smal
         disks = [tmp_path / f"worker-{index}" / f"disk-{disk_index}" for disk_index in range(DISK_COUNT)]
         for disk in disks:
             mount_small_disk(disk, disk_bytes)
-        cluster.configure("worker", index, disks=list(map(str, disks)))
+        mount_small_disk(tmp_path / f"import-{index}", len(RECORDS))
+        cluster.configure("worker", index, disks=list(map(str, disks)), import_roots=[f"{tmp_path}/import-{index}"])
     restart_workers(cluster)
     records = make_records(len(RECORDS) // 100)
     sampled_records = split_records(records).copy()
     sampled_records[:, :3] = 0
-    paths = [
-        cluster.write_import_file(index, 0, "part", part.tobytes())
+    mappings = [
+        create_mapped_file(tmp_path / f"import-{index}" / "part", part.tobytes())
         for index, part in enumerate(numpy.split(sampled_records, WORKER_COUNT))
     ]
     cluster.run("import", "input", "--glob", "part")
@@ -201,7 +212,8 @@ def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_smal
     wait_for_phase(cluster, "exchange")
     for index, part in enumerate(numpy.split(split_records(records), WORKER_COUNT)):
         cluster.pause("worker", index)
-        replace_contents_unnoticed(paths[index], part.tobytes())
+        with mappings[index] as mapping:
+            mapping[:] = part.tobytes()
         cluster.resume("worker", index)
     counters = finish_sort(cluster, records)
     assert counters["range_overflow"] == 1 and "task_failed" not in counters
