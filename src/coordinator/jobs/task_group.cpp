@@ -67,9 +67,9 @@ TaskGroup::~TaskGroup() {
 void TaskGroup::run(TaskSpecs specs, Callback on_done) {
   on_done_ = std::move(on_done);
   processed_bytes_ = 0;
-  for (auto& [worker, spec] : specs) {
-    outcomes_[worker].spec = std::move(spec);
-    start_batch(worker, /*first_file_index=*/0);
+  for (auto& entry : specs) {
+    outcomes_[entry.first].spec = std::move(entry.second);
+    start_batch(entry.first, /*first_file_index=*/0);
   }
   finish_if_done();
 }
