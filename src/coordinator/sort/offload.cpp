@@ -8,17 +8,27 @@ namespace {
 
 // An offloaded partition depends on more machines, so the lag must exceed this time and this part of the whole merge.
 constexpr double kMinLagSeconds = 1;
-constexpr double kMinLagFraction = 0.04;
+constexpr double kMinLagFraction = 0.05;
 // A member whose disks are less busy is limited by something else.
-constexpr double kMinBusyFraction = 0.7;
-// Each multiple of the minimum lag adds this much. A writer that compares only queues would give away far more than
-// evens out the load, because one of several peers nearly always has a shorter queue.
-constexpr double kOffloadFractionStep = 1.0 / 3;
-constexpr std::size_t kMaxTargetCount = 8;
+constexpr double kMinBusyFraction = 0.5;
+// The offload starts with one step, and grows by another for each further third of the minimum lag. A writer that only
+// compares queues would give away far more than evens out the load, because one of its peers nearly always has less.
+constexpr double kOffloadStepCount = 6;
+constexpr double kOffloadStepsPerMinLag = 3;
 
-// Returns the disk time of the whole merge, at the member's rate so far.
-double project_disk_seconds(const MergeProgress& member) {
-  return member.merged_fraction > 0 ? member.disk_seconds / member.merged_fraction : HUGE_VAL;
+// Returns the disk time for reading or writing a whole range once, at the member's rate so far.
+double get_pass_seconds(const MergeProgress& member) {
+  const double fraction = member.merged_fraction + member.reread_fraction;
+  return fraction > 0 ? member.disk_seconds / fraction : HUGE_VAL;
+}
+
+template <typename Projection>
+double find_median(std::span<const MergeProgress> members, Projection get_value) {
+  std::vector<double> values(members.size());
+  std::ranges::transform(members, values.begin(), get_value);
+  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
 }
 
 std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, const pb::RoundPlan& plan) {
@@ -29,11 +39,15 @@ std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, cons
                                           ? progress.received_record_count()
                                           : plan.reread().ranges(static_cast<int>(index)).record_count();
     if (range_count == 0) continue;
-    const double fraction = static_cast<double>(progress.output_record_count()) / static_cast<double>(range_count);
+    const auto get_fraction = [&](std::uint64_t count) {
+      return static_cast<double>(count) / static_cast<double>(range_count);
+    };
+    const bool has_merged = progress.phase() > pb::RoundProgress::merge;
     merges.push_back({.member_index = index,
-                      .merged_fraction = progress.phase() > pb::RoundProgress::merge ? 1 : std::min(1.0, fraction),
+                      .merged_fraction = has_merged ? 1 : std::min(1.0, get_fraction(progress.output_record_count())),
                       .elapsed_seconds = progress.merge_seconds(),
-                      .disk_seconds = progress.merge_disk_seconds()});
+                      .disk_seconds = progress.merge_disk_seconds(),
+                      .reread_fraction = get_fraction(progress.reread_record_count())});
   }
   return merges;
 }
@@ -42,21 +56,26 @@ std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, cons
 
 std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> members) {
   if (members.empty()) return {};
-  std::vector<MergeProgress> ordered(members.begin(), members.end());
-  const auto median = ordered.begin() + (std::ssize(ordered) - 1) / 2;
-  std::ranges::nth_element(ordered, median, {}, project_disk_seconds);
-  if (!(median->merged_fraction > 0)) return {};
+  const double pass_seconds = find_median(members, get_pass_seconds);
+  const double merge_seconds = find_median(members, [](const MergeProgress& member) {
+    return member.merged_fraction > 0 ? member.elapsed_seconds / member.merged_fraction : HUGE_VAL;
+  });
+  if (std::isinf(merge_seconds)) return {};
+  // Unlike a ratio of time to output, this does not depend on how the cuts divide a member's range.
+  const auto project_disk_seconds = [&](const MergeProgress& member) {
+    return member.disk_seconds + (1 - member.merged_fraction) * pass_seconds;
+  };
+  const double median_seconds = find_median(members, project_disk_seconds);
+  const double min_seconds = std::max(kMinLagSeconds, kMinLagFraction * merge_seconds);
 
-  const double min_seconds =
-      std::max(kMinLagSeconds, kMinLagFraction * median->elapsed_seconds / median->merged_fraction);
   std::vector<LaggingMember> lagging_members;
   for (const MergeProgress& member : members) {
-    const double lag_seconds = member.disk_seconds - member.merged_fraction * project_disk_seconds(*median);
-    const double remaining_seconds = project_disk_seconds(member) - member.disk_seconds;
+    const double lag_seconds = project_disk_seconds(member) - median_seconds;
+    const double remaining_seconds = (1 - member.merged_fraction) * get_pass_seconds(member);
     if (std::min(lag_seconds, remaining_seconds) > min_seconds &&
         member.disk_seconds > kMinBusyFraction * member.elapsed_seconds) {
-      const double fraction = std::min(1.0, kOffloadFractionStep * std::floor(lag_seconds / min_seconds));
-      lagging_members.push_back({member.member_index, lag_seconds, fraction});
+      const double step_count = 1 + std::floor(kOffloadStepsPerMinLag * (lag_seconds / min_seconds - 1));
+      lagging_members.push_back({member.member_index, lag_seconds, std::min(1.0, step_count / kOffloadStepCount)});
     }
   }
   return lagging_members;
@@ -73,7 +92,7 @@ std::vector<LaggingMember> raise_offloads(const RoundMembers& members, const Wor
   if (lagging_members.empty()) return {};
 
   const std::vector<std::vector<pb::OutputCandidate>> candidates = plan_output_candidates(plan, workers, replica_count);
-  std::size_t turn = plan.offloads().size() * kMaxTargetCount;
+  std::size_t turn = plan.offloads().size() * plan::kMaxReplicaPeerCount;
   for (const LaggingMember& member : lagging_members) {
     (*plan.mutable_offloads())[member.member_index].set_fraction(member.offload_fraction);
   }
@@ -82,7 +101,8 @@ std::vector<LaggingMember> raise_offloads(const RoundMembers& members, const Wor
                 [&](std::uint32_t index) { return plan.offloads().contains(index) || candidates[index].empty(); });
   for (const LaggingMember& member : lagging_members) {
     pb::Offload& offload = plan.mutable_offloads()->at(member.member_index);
-    for (; std::cmp_less(offload.candidates_size(), std::min(target_indexes.size(), kMaxTargetCount)); ++turn) {
+    for (; std::cmp_less(offload.candidates_size(), std::min(target_indexes.size(), plan::kMaxReplicaPeerCount));
+         ++turn) {
       const std::vector<pb::OutputCandidate>& target = candidates[target_indexes[turn % target_indexes.size()]];
       *offload.add_candidates() = target[turn / target_indexes.size() % target.size()];
     }

@@ -17,11 +17,13 @@ struct MergeProgress {
   // The part of that for which its average disk has been busy. Steps keep all merges at one position, so only this
   // shows which member the others wait for.
   double disk_seconds = 0;
+  // What it has read a second time, as a part of its range.
+  double reread_fraction = 0;
 };
 
 struct LaggingMember {
   std::uint32_t member_index = 0;
-  // The disk time that the member has needed beyond what the median member needs for the same part of its range.
+  // How much more disk time than the median member it will have needed, if it writes the rest at the usual rate.
   double lag_seconds = 0;
   // The part of its output that it should offload. It grows with the lag, until that stops growing.
   double offload_fraction = 0;

@@ -87,14 +87,15 @@ void RoundController::handle_tick() {
 }
 
 void RoundController::offload_output() {
+  const google::protobuf::Map<std::uint32_t, pb::Offload> previous_offloads = plan_.offloads();
   const std::vector<LaggingMember> lagging_members =
       raise_offloads(members_, context_.get_workers(), parameters_.shape.output_replica_count, plan_);
   if (lagging_members.empty()) return;
-  for (const auto& [index, lag_seconds, fraction] : lagging_members) {
-    context_.add_event(
-        "output_offloaded",
-        fmt::format("the disks of worker {} lag by {:.1f} s, so it may write {:.0f}% of its output to its peers' disks",
-                    members_.get_name(index), lag_seconds, 100 * fraction));
+  for (const LaggingMember& member : lagging_members) {
+    if (previous_offloads.contains(member.member_index)) continue;
+    context_.add_event("output_offloaded",
+                       fmt::format("the disks of worker {} lag by {:.1f} s, so it may write to its peers' disks",
+                                   members_.get_name(member.member_index), member.lag_seconds));
   }
   context_.commit_progress(progress_);
   for (const LaggingMember& member : lagging_members) tasks_.send_update(member.member_index);

@@ -34,7 +34,7 @@ TEST(OffloadTest, MemberThatIsBehindBecauseItWaitsForInputDoesNotLag) {
 }
 
 TEST(OffloadTest, MemberWithIdleDisksDoesNotLag) {
-  EXPECT_THAT(list_lagging_indexes(10, {{0.2, 6}, {0.2, 2}, {0.2, 2}}), IsEmpty());
+  EXPECT_THAT(list_lagging_indexes(10, {{0.2, 4.9}, {0.2, 1}, {0.2, 1}}), IsEmpty());
 }
 
 TEST(OffloadTest, OffloadGrowsWithTheLag) {
@@ -42,9 +42,14 @@ TEST(OffloadTest, OffloadGrowsWithTheLag) {
     const std::vector<MergeProgress> members = {{0, 0.2, 10, 10}, {1, 0.2, 10, median_disk_seconds}};
     return find_lagging_members(members).at(0).offload_fraction;
   };
-  EXPECT_DOUBLE_EQ(get_fraction(7.5), 1.0 / 3);
-  EXPECT_DOUBLE_EQ(get_fraction(5.5), 2.0 / 3);
+  EXPECT_DOUBLE_EQ(get_fraction(7.4), 1.0 / 6);
+  EXPECT_DOUBLE_EQ(get_fraction(5.5), 0.5);
   EXPECT_DOUBLE_EQ(get_fraction(1), 1);
+}
+
+TEST(OffloadTest, MemberWhoseCutsLieLowerDoesNotLag) {
+  const std::vector<MergeProgress> members = {{0, 0.3, 19, 17, 0.55}, {1, 0.4, 19, 19, 0.55}, {2, 0.4, 19, 19, 0.55}};
+  EXPECT_THAT(find_lagging_members(members), IsEmpty());
 }
 
 TEST(OffloadTest, SmallOrEarlyDifferencesAreNoLag) {
