@@ -7,6 +7,7 @@
 #include "plan/node_model.h"
 #include "plan/parity_settings.h"
 #include "plan/range_sizes.h"
+#include "plan/recovery_choice.h"
 #include "plan/replica_peers.h"
 #include "plan/reread_plan.h"
 #include "plan/space.h"
@@ -22,6 +23,8 @@ constexpr double kCoordinationSecondsPerNode = 0.001;
 constexpr double kMaxRereadTimeFraction = 0.99;
 // The largest range relative to its planned size.
 constexpr double kRangeImbalance = 1.01;
+// What the busiest disk adopts of a lost node's files, relative to the mean of its replica peers' disks.
+constexpr double kAdoptionImbalance = 2;
 
 struct RoundPrediction {
   ResourceSeconds sample;
@@ -30,6 +33,8 @@ struct RoundPrediction {
   ResourceSeconds commit;
   SpillEstimate largest_spill;
   double largest_range_bytes = 0;
+  // The part of the merge that follows the last step.
+  double sealed_fraction = 1;
 };
 
 void validate_factor(std::string_view name, double value) {
@@ -101,7 +106,7 @@ RoundPrediction predict_round(std::span<const NodeModel> nodes, const SortShape&
   }
   const double first_fraction = 1 - schedule.get_withheld_fraction();
 
-  RoundPrediction round;
+  RoundPrediction round{.sealed_fraction = (1 - schedule.merged_fraction) / (1 + schedule.get_reread_fraction())};
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const NodeModel& node = nodes[index];
     const double rate_share = node.get_scan_rate() / total_scan_rate;
@@ -123,18 +128,6 @@ RoundPrediction predict_round(std::span<const NodeModel> nodes, const SortShape&
   return round;
 }
 
-// Returns the time that the loss of the last node adds to `round`.
-double predict_loss_delay(const RoundPrediction& round, const SortScenario& scenario, double node_count) {
-  const double scan_end_seconds = round.sample.get_seconds() + round.exchange.get_seconds();
-  const double round_seconds = scan_end_seconds + round.merge.get_seconds();
-  const double loss_seconds = scenario.node_loss_progress.value_or(1) * round_seconds;
-  if (loss_seconds >= scan_end_seconds)
-    return std::max(0.0, loss_seconds + scenario.failure_timeout_seconds - round_seconds);
-  // The exchange stalls until the loss is detected, and then the lost node's peers scan all of its input.
-  return scenario.failure_timeout_seconds +
-         round.exchange.get_seconds() / 2 / std::min<double>(kMaxReplicaPeerCount, node_count - 1);
-}
-
 void add_phase(pb::Prediction& prediction, const std::string& name, const ResourceSeconds& resources,
                double fixed_seconds) {
   const double seconds = resources.get_seconds();
@@ -142,6 +135,38 @@ void add_phase(pb::Prediction& prediction, const std::string& name, const Resour
   phase.set_name(name);
   phase.set_seconds(seconds + fixed_seconds);
   phase.set_bottleneck(seconds == resources.disk ? "disk" : seconds == resources.link ? "link" : "cpu");
+  prediction.set_seconds(prediction.seconds() + phase.seconds());
+}
+
+pb::Prediction predict_route(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                             const SortScenario& scenario, pb::ExchangeRoute route);
+
+// Adds the phase for the loss of the last node to `prediction`, which has the phases of `round` up to its merge.
+void add_recovery_phase(std::span<const pb::NodeHardware> nodes, const SortShape& shape, SortScenario scenario,
+                        pb::ExchangeRoute route, const RoundPrediction& round, pb::Prediction& prediction) {
+  const auto node_count = static_cast<double>(nodes.size());
+  RoundLoss loss{.remaining_seconds = (1 - scenario.node_loss_progress.value_or(1)) * prediction.seconds(),
+                 .lost_fraction = 1 / node_count};
+  // Members that still need input stall until the loss is detected, and sealed ones go on.
+  const bool is_sealed = loss.remaining_seconds <= round.sealed_fraction * round.merge.get_seconds();
+  const double stall_seconds =
+      std::max(0.0, scenario.failure_timeout_seconds - (is_sealed ? loss.remaining_seconds : 0));
+  if (!is_sealed) {
+    loss.adopted_fraction = 1 / node_count;
+    loss.adopter_load = std::min(1.0, kAdoptionImbalance / std::min<double>(kMaxReplicaPeerCount, node_count - 1));
+  }
+  scenario.node_loss_progress.reset();
+  pb::PlanPhase& phase = *prediction.add_phases();
+  const RecoveryPrediction recovery = predict_recovery(loss, [&](double sorted_fraction) {
+    SortShape round_shape = shape;
+    round_shape.sorted_fraction = sorted_fraction;
+    pb::Prediction next_round = predict_route(nodes.first(nodes.size() - 1), round_shape, scenario, route);
+    phase.set_bottleneck(next_round.bottleneck());
+    return next_round;
+  });
+  const double seconds = !is_sealed && recovery.should_restart() ? recovery.restart_seconds : recovery.continue_seconds;
+  phase.set_name("recovery");
+  phase.set_seconds(stall_seconds + seconds - loss.remaining_seconds);
   prediction.set_seconds(prediction.seconds() + phase.seconds());
 }
 
@@ -164,10 +189,7 @@ pb::Prediction predict_route(std::span<const pb::NodeHardware> nodes, const Sort
   add_phase(prediction, "exchange", round.exchange, 0);
   add_phase(prediction, "merge", round.merge, 0);
   if (scenario.node_loss_progress && shape.record_count > 0) {
-    const RoundPrediction recovery = predict_round(std::span(models).first(nodes.size() - 1), shape, 1 / node_count);
-    add_phase(prediction, "recovery", recovery.exchange,
-              predict_loss_delay(round, scenario, node_count) + recovery.sample.get_seconds() +
-                  recovery.merge.get_seconds() + coordination_seconds);
+    add_recovery_phase(nodes, shape, scenario, route, round, prediction);
   }
   add_phase(prediction, "commit", round.commit, coordination_seconds);
 

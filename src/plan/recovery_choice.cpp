@@ -1,9 +1,5 @@
 #include "plan/recovery_choice.h"
 
-#include <algorithm>
-
-#include "plan/replica_peers.h"
-
 namespace pipesort::plan {
 namespace {
 
@@ -25,10 +21,9 @@ bool RecoveryPrediction::should_restart() const { return restart_seconds + kMinR
 RecoveryPrediction predict_recovery(const RoundLoss& loss,
                                     const std::function<pb::Prediction(double sorted_fraction)>& predict_round) {
   const pb::Prediction recovery = predict_round(loss.lost_fraction);
-  // All nodes share the scan of a recovery round, but only a lost node's replica peers share its files.
-  const double node_count = recovery.node_count();
-  const double adoption_seconds = get_scan_seconds(recovery) * loss.adopted_fraction * node_count /
-                                  std::min<double>(kMaxReplicaPeerCount, node_count);
+  // All members wait for the busiest adopter. Adopted files withhold nothing, so about half of their records are
+  // spilled and read back.
+  const double adoption_seconds = get_scan_seconds(recovery) * (loss.adopter_load + loss.adopted_fraction);
   return {.continue_seconds = loss.remaining_seconds + adoption_seconds + recovery.seconds(),
           .restart_seconds = predict_round(loss.sorted_fraction).seconds()};
 }

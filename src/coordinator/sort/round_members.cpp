@@ -89,7 +89,6 @@ std::vector<std::uint32_t> RoundMembers::list_unsealed_members() const {
 }
 
 std::optional<Adoption> RoundMembers::adopt_orphaned_files() {
-  std::uint64_t record_count = 0;
   std::vector<std::size_t> file_indexes;
   std::vector<std::vector<std::uint32_t>> candidates;
   for (int file_index = 0; file_index < plan_.files_size(); ++file_index) {
@@ -97,11 +96,20 @@ std::optional<Adoption> RoundMembers::adopt_orphaned_files() {
     if (!std::ranges::all_of(rebuilder_indexes, std::bind_front(&RoundMembers::is_active, this))) return std::nullopt;
     if (!rebuilder_indexes.empty() || is_active(plan_.files(file_index).owner_index())) continue;
     file_indexes.push_back(file_index);
-    record_count += parameters_.files[file_index].file->record_count();
     if (candidates.emplace_back(list_other_holders(file_index)).empty()) return std::nullopt;
   }
   assign_owners(parameters_, file_indexes, candidates, plan_);
-  return Adoption{file_indexes.size(), record_count};
+
+  Adoption adoption{.file_count = file_indexes.size()};
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint64_t> counts_by_disk;
+  for (const std::size_t file_index : file_indexes) {
+    const pb::DataFile& file = *parameters_.files[file_index].file;
+    const std::uint32_t owner_index = plan_.files(static_cast<int>(file_index)).owner_index();
+    std::uint64_t& count = counts_by_disk[{owner_index, get_replica_on(file, get_name(owner_index)).disk_index()}];
+    adoption.record_count += file.record_count();
+    adoption.max_disk_record_count = std::max(adoption.max_disk_record_count, count += file.record_count());
+  }
+  return adoption;
 }
 
 }  // namespace pipesort::coordinator

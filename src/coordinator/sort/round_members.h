@@ -13,6 +13,8 @@ namespace pipesort::coordinator {
 struct Adoption {
   std::size_t file_count = 0;
   std::uint64_t record_count = 0;
+  // On the disk that has most of them.
+  std::uint64_t max_disk_record_count = 0;
 };
 
 // The state of each member of a round, and the rules by which members leave it. It keeps `plan` up to date, and sends

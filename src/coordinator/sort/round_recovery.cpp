@@ -9,14 +9,18 @@
 namespace pipesort::coordinator {
 namespace {
 
-plan::RoundLoss describe_loss(const SortParameters& parameters, const RoundMembers& members,
-                              const pb::SortProgress& progress, std::uint64_t adopted_record_count) {
+plan::RoundLoss describe_loss(const SortParameters& parameters, const RoundMembers& members, const WorkerMap& workers,
+                              const pb::SortProgress& progress, const Adoption& adoption) {
+  double disk_count = 0;
+  for (const WorkerInfo* worker : list_receivers(progress.round(), workers))
+    disk_count += static_cast<double>(worker->disks.size());
   const auto record_count = static_cast<double>(parameters.shape.record_count);
   const double sorted_fraction = 1 - static_cast<double>(count_finished_records(progress)) / record_count;
   return {.remaining_seconds = predict_remaining_seconds(progress, members, parameters.shape.record_count),
           .sorted_fraction = sorted_fraction,
           .lost_fraction = sorted_fraction * progress.round().lost_member_indexes_size() / members.get_count(),
-          .adopted_fraction = static_cast<double>(adopted_record_count) / record_count};
+          .adopted_fraction = static_cast<double>(adoption.record_count) / record_count,
+          .adopter_load = static_cast<double>(adoption.max_disk_record_count) * disk_count / record_count};
 }
 
 // Returns zeros if no remaining member could take a range.
@@ -33,12 +37,16 @@ plan::RecoveryPrediction predict_recovery(const ResumableJobContext& context, co
   });
 }
 
+std::string describe_prediction(const plan::RecoveryPrediction& prediction) {
+  return fmt::format("going on should take {:.0f} s, and a new round {:.0f} s", prediction.continue_seconds,
+                     prediction.restart_seconds);
+}
+
 void abandon_round(JobContext& context, const plan::RecoveryPrediction& prediction, RoundMembers& members) {
   for (std::uint32_t index = 0; index < members.get_count(); ++index) {
     if (members.is_active(index) && !members.get_result(index)) members.remove_member(index);
   }
-  context.add_event("round_abandoned", fmt::format("a new round should take {:.0f} s, and going on {:.0f} s",
-                                                   prediction.restart_seconds, prediction.continue_seconds));
+  context.add_event("round_abandoned", describe_prediction(prediction));
 }
 
 void handle_lost_input(JobContext& context, std::span<const std::uint32_t> unsealed_indexes, RoundMembers& members,
@@ -63,7 +71,8 @@ void recover_round(ResumableJobContext& context, const SortParameters& parameter
   if (plan.is_input_lost()) return;
   const std::vector<std::uint32_t> unsealed_indexes = members.list_unsealed_members();
   const std::optional<Adoption> adoption = unsealed_indexes.empty() ? Adoption() : members.adopt_orphaned_files();
-  const plan::RoundLoss loss = describe_loss(parameters, members, progress, adoption ? adoption->record_count : 0);
+  const plan::RoundLoss loss =
+      describe_loss(parameters, members, context.get_workers(), progress, adoption.value_or(Adoption()));
   const plan::RecoveryPrediction prediction = predict_recovery(context, parameters, plan, loss);
   plan.set_predicted_recovery_seconds(std::max(0.0, prediction.continue_seconds - loss.remaining_seconds));
   if (unsealed_indexes.empty()) return;
@@ -72,7 +81,8 @@ void recover_round(ResumableJobContext& context, const SortParameters& parameter
   } else if (may_abandon && prediction.should_restart()) {
     abandon_round(context, prediction, members);
   } else {
-    context.add_event("files_adopted", fmt::format("other members scan file_count={} again", adoption->file_count));
+    context.add_event("files_adopted", fmt::format("other members scan file_count={} again; {}", adoption->file_count,
+                                                   describe_prediction(prediction)));
   }
 }
 

@@ -9,7 +9,8 @@ constexpr std::size_t kFaultyIndex = 2;
 // it has decided. The checked catalog compares every published output with the stable sort of its input.
 class RoundRecoveryTest : public ClusterTest, public testing::WithParamInterface<bool> {
  protected:
-  RoundRecoveryTest() : ClusterTest(make_short_timeouts(), kSlowDiskBytesPerSecond) {}
+  explicit RoundRecoveryTest(double disk_bytes_per_second = kFastDiskBytesPerSecond)
+      : ClusterTest(make_short_timeouts(), disk_bytes_per_second) {}
 
   void submit_sort(std::uint32_t input_replica_count, std::uint32_t output_replica_count = 1) {
     generate_input(input_replica_count);
@@ -44,10 +45,17 @@ class RoundRecoveryTest : public ClusterTest, public testing::WithParamInterface
   int count_partitions() { return get_leader().get_manifest("output").partitions_size(); }
 };
 
-INSTANTIATE_TEST_SUITE_P(RoundRecovery, RoundRecoveryTest, testing::Bool(),
-                         [](const auto& info) { return info.param ? "Failover" : "OneLeader"; });
+class RoundRestartTest : public RoundRecoveryTest {
+ protected:
+  RoundRestartTest() : RoundRecoveryTest(kSlowDiskBytesPerSecond) {}
+};
 
-TEST_P(RoundRecoveryTest, LossEarlyInTheFirstPassRestartsTheRound) {
+std::string get_test_name(const testing::TestParamInfo<bool>& info) { return info.param ? "Failover" : "OneLeader"; }
+
+INSTANTIATE_TEST_SUITE_P(RoundRecovery, RoundRecoveryTest, testing::Bool(), get_test_name);
+INSTANTIATE_TEST_SUITE_P(RoundRecovery, RoundRestartTest, testing::Bool(), get_test_name);
+
+TEST_P(RoundRestartTest, LossEarlyInTheFirstPassRestartsTheRound) {
   submit_sort(/*input_replica_count=*/2);
   run_until_all([](const pb::RoundProgress& progress) { return progress.phase() == pb::RoundProgress::exchange; });
   cluster_.stop_worker(kFaultyIndex);

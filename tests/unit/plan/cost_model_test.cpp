@@ -106,10 +106,13 @@ TEST(CostModelTest, InputReplicasHideASlowDisk) {
 TEST(CostModelTest, LostNodeCostsAboutOneScan) {
   Cluster cluster("ledger", 400);
   cluster.shape.input_replica_count = 2;
-  for (const double progress : {0.2, 0.95}) {
+  for (const double progress : {0.5, 0.95}) {
     EXPECT_THAT(cluster.predict_t2_ratio({.node_loss_progress = progress}) - cluster.predict_t2_ratio(),
                 AllOf(Ge(0.25), Le(0.35)));
   }
+  // A restart loses the time so far and the failure timeout.
+  const double seconds = cluster.predict().seconds();
+  EXPECT_NEAR(cluster.predict({.node_loss_progress = 0.2}).seconds(), 1.2 * seconds + 10, 0.01 * seconds);
 }
 
 TEST(CostModelTest, RereadsOnlyWhereThatIsFaster) {
