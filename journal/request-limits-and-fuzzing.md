@@ -29,8 +29,8 @@ beyond 32 KiB by their count and checksum.
 ## Fuzzing
 
 libFuzzer needs clang, and the product is built with GCC. Compiling all of it again would add minutes to CI. So
-`scripts/fuzz.sh` compiles only the 15 parser files with clang and its sanitizers, and links the rest from the ordinary
-build. That takes about 130 s of CPU time on a loaded machine; each of the six fuzzers then runs for 5 s.
+`scripts/fuzz.sh` compiles only the 17 parser files with clang and its sanitizers, and links the rest from the ordinary
+build. That takes 115 s of CPU time on a loaded machine, with 5 s for each of the six fuzzers.
 
 A run of 30 s each (130,000 to 990,000 inputs) found one fault: the address `[[]]:8` was accepted, and its formatted form
 was not. Writing the properties exposed another, that `1e300PB/s` parsed to infinity.
