@@ -58,3 +58,25 @@ input 0.4 s. The margin is 2%. An unplanned spill of under 1 MB stalls its merge
 Layouts whose sample is poor (`clustered`, `periodic`, `sorted-runs`) took 68.1 to 68.4 s, against 73.3 s for `clustered`
 in 0.2.0. Of the 6 s over uniform, 2.5 s are the longer sample, and the rest is a largest range of 1.03 to 1.06 x the mean.
 Withholding more for that range would not help: it costs every sender 1/m per byte, and spilling costs that receiver 2.
+
+## Tuning
+
+All on `ratio --nodes 16`, one run each, against 62.6 s unless stated.
+
+| Change | Seconds | Kept |
+| --- | --- | --- |
+| Memory margin 0.5% instead of 2% | 62.1 | 1%, after unplanned spills became cheaper |
+| 128 steps instead of 64 | 63.0 | No: fewer bytes, but the disks idle at the barriers |
+| Send reserve of half a request instead of two | 62.4 | Yes |
+| Batches half as large | 62.2 | See the engine's entries |
+| Five stripe buffers instead of six | 62.5 | No: within noise |
+| Steps mixed through pass 1, with a quarter of the link | 72.7 instead of 75.0 (0.2.0: 81.5) | Yes |
+
+The last row corrects a wrong assumption. Reading the chunks without a step first loads the link fully for half of pass 1, and
+hardly at all at its end, while the model had used the mean. Only the first tenth now comes first.
+
+Uniform input on `tenth` extended its sample, for 1.5 s and no gain: the variance estimate included that of independent keys,
+which more blocks cannot lower, because the number of keys is fixed. It is now subtracted.
+
+`payments` took 49.0 to 49.2 s, slightly more than in 0.2.0. Its runs compress about 2x, so a spilled byte costs 1.05 and a
+reread one 1.03 to 1.25. The schedule now divides the cost of spilling by the announced capacity factor.

@@ -141,8 +141,10 @@ SpillEstimate NodeModel::estimate_spill(double range_bytes) const {
 
 sort::RereadSchedule NodeModel::choose_schedule(double range_bytes) const {
   if (!round_shape_.may_reread) return {};
-  return choose_reread_schedule(
-      make_reread_conditions(get_capacity(0), range_bytes, shape_, round_shape_.member_count));
+  sort::RereadConditions conditions =
+      make_reread_conditions(get_capacity(0), range_bytes, shape_, round_shape_.member_count);
+  conditions.compression_ratio = spill_compression_ratio_;
+  return choose_reread_schedule(conditions);
 }
 
 ResourceSeconds NodeModel::predict_sample(double scan_bytes) const {

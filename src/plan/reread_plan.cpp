@@ -113,6 +113,7 @@ sort::RereadSchedule choose_reread_schedule(const pb::RereadPlan& plan, double c
   if (plan.step_count() == 0) return {};
   sort::RereadConditions conditions = get_conditions(plan);
   conditions.retained_fraction *= capacity_factor;
+  conditions.compression_ratio = std::max(1.0, capacity_factor);
   conditions.max_merged_fraction = (plan.step_count() - 1e-6) * plan.step_fraction();
   return choose_reread_schedule(conditions);
 }

@@ -20,7 +20,7 @@ double compute_cost(const RereadConditions& conditions, const RereadSchedule& sc
   const double ratio = schedule.resend_ratio;
   const double end = schedule.merged_fraction;
   const double first_withheld = get_first_withheld_fraction(schedule.step_fraction);
-  const double spill_cost = kSpillCost * schedule.spilled_fraction;
+  const double spill_cost = kSpillCost * schedule.spilled_fraction / conditions.compression_ratio;
   const double merge_disk_cost = conditions.output_disk_factor + spill_cost;
   const double merge_link_cost = conditions.link_cost * conditions.output_link_factor;
   const double link_cost = merge_link_cost + conditions.link_cost * ratio;
@@ -68,6 +68,11 @@ RereadSchedule choose_reread_schedule(const RereadConditions& conditions) {
       const RereadSchedule schedule = make_schedule(fraction, max_ratio * ratio_index / kResendRatioCount);
       if (schedule.cost < best.cost) best = schedule;
     }
+  }
+  if (best.merged_fraction > 0) {
+    const double spare_fraction = conditions.retained_fraction - (1 - best.get_withheld_fraction());
+    best.lookahead_step_count +=
+        static_cast<std::uint32_t>(std::clamp(spare_fraction, 0.0, 1.0) / (best.resend_ratio * best.step_fraction));
   }
   return best;
 }

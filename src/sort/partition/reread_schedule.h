@@ -18,6 +18,8 @@ struct RereadConditions {
   double step_fraction = 1.0 / 64;
   // The part of its range that a receiver's memory holds.
   double retained_fraction = 1;
+  // Of spilled runs. Input is read again uncompressed.
+  double compression_ratio = 1;
   // The time to send a node's whole input, divided by the time to read it.
   double link_cost = 0;
   // The bytes that a node writes, and sends, for each byte of its output.
@@ -35,6 +37,8 @@ struct RereadSchedule {
   double resend_ratio = 0;
   // What a receiver spills nevertheless.
   double spilled_fraction = 0;
+  // At least kLookaheadStepCount, and more if memory has room for further steps.
+  std::uint32_t lookahead_step_count = kLookaheadStepCount;
   // Of both passes, as a multiple of the time to read the input.
   double cost = 0;
 

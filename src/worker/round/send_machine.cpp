@@ -160,7 +160,7 @@ bool SendMachine::has_read(std::size_t disk_index) const {
 void SendMachine::advance_steps() {
   if (!has_ranges_) return;
   open_step_ =
-      std::max(open_step_, std::min(marker_.step_count, completed_step_count_ + sort::kLookaheadStepCount - 1));
+      std::max(open_step_, std::min(marker_.step_count, completed_step_count_ + schedule_.lookahead_step_count - 1));
   for (std::size_t index = 0; index < disks_.size(); ++index) {
     DiskState& disk = disks_[index];
     // A running first read may still add a read to any step.

@@ -11,7 +11,7 @@ namespace {
 // Returns the most that a receiver holds, if senders are as far ahead of its merge as they may be.
 double find_peak_memory(const RereadSchedule& schedule) {
   constexpr int kChunkCount = 20'000;
-  std::vector<double> withheld_by_step(schedule.get_step_count() + kLookaheadStepCount + 1);
+  std::vector<double> withheld_by_step(schedule.get_step_count() + schedule.lookahead_step_count + 1);
   double held = 1 - schedule.spilled_fraction;
   for (int index = 0; index < kChunkCount; ++index) {
     const std::uint32_t step = schedule.choose_step((index + 0.5) / kChunkCount);
@@ -21,10 +21,10 @@ double find_peak_memory(const RereadSchedule& schedule) {
     held -= withheld;
   }
   double peak = held;
-  for (std::uint32_t step = 1; step < kLookaheadStepCount; ++step) held += withheld_by_step[step];
+  for (std::uint32_t step = 1; step < schedule.lookahead_step_count; ++step) held += withheld_by_step[step];
   for (std::uint32_t step = 1; step <= schedule.get_step_count(); ++step) {
     // The merge waits at the cut of `step`.
-    held += withheld_by_step[step + kLookaheadStepCount - 1];
+    held += withheld_by_step[step + schedule.lookahead_step_count - 1];
     peak = std::max(peak, held - (1 - schedule.spilled_fraction) * get_cut_fraction(step, schedule.step_fraction));
   }
   return peak;
@@ -47,6 +47,10 @@ TEST(RereadScheduleTest, CostIsNearTheLogarithmOfTheRetainedFraction) {
     EXPECT_NEAR(schedule.cost, 2.02 - std::log(retained_fraction), 0.02);
     EXPECT_LT(schedule.spilled_fraction, 0.01);
   }
+}
+
+TEST(RereadScheduleTest, CompressibleRecordsAreSpilled) {
+  EXPECT_EQ(choose_reread_schedule({.retained_fraction = 0.8, .compression_ratio = 2.5}).get_step_count(), 0);
 }
 
 TEST(RereadScheduleTest, DataThatFitsIsWithheldOnlyForASlowLink) {
