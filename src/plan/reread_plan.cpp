@@ -14,6 +14,10 @@ namespace {
 constexpr double kMinStepBytesPerPair = 64 * kKiB;
 constexpr double kMinStepFraction = 1.0 / 64;
 constexpr double kMaxStepFraction = 1.0 / 16;
+// The coordinator sends all cuts to every member, so many members or long keys get fewer steps.
+constexpr std::size_t kMaxTotalPlanBytes = 80 * kMiB;
+constexpr double kCoarseningFactor = 1.25;
+constexpr double kMaxCoarseStepFraction = 1.0 / 6;
 // The part of memory that is left for the sampling errors of the size of a range and of its cuts.
 constexpr double kMemoryMargin = 0.01;
 // A request for rereading is planned as if memory held no more than this.
@@ -47,6 +51,20 @@ sort::RereadConditions get_conditions(const pb::RereadPlan& plan) {
           .link_cost = plan.link_cost(),
           .output_disk_factor = plan.output_disk_factor(),
           .output_link_factor = plan.output_link_factor()};
+}
+
+void set_cuts(std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> ranges,
+              std::span<const double> record_counts, pb::RereadPlan& plan) {
+  plan.clear_ranges();
+  QuantileMerger merger(summaries);
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    if (sort::is_empty_range(ranges[index])) {
+      pb::RangeCuts& cuts = *plan.add_ranges();
+      while (cuts.keys_size() < static_cast<int>(plan.step_count())) cuts.add_keys(ranges[index].lower());
+    } else {
+      *plan.add_ranges() = cut_range(ranges[index], record_counts[index], plan, merger);
+    }
+  }
 }
 
 }  // namespace
@@ -94,19 +112,14 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
   const auto median = conditions.begin() + std::ssize(conditions) / 2;
   std::ranges::nth_element(conditions, median, {}, &sort::RereadConditions::link_cost);
   plan.set_link_cost(median->link_cost);
-  plan.set_step_count(choose_reread_schedule(get_conditions(plan)).get_step_count());
-  if (plan.step_count() == 0) return {};
-
-  QuantileMerger merger(summaries);
-  for (std::size_t index = 0; index < ranges.size(); ++index) {
-    if (sort::is_empty_range(ranges[index])) {
-      pb::RangeCuts& cuts = *plan.add_ranges();
-      while (cuts.keys_size() < static_cast<int>(plan.step_count())) cuts.add_keys(ranges[index].lower());
-    } else {
-      *plan.add_ranges() = cut_range(ranges[index], record_counts[index], plan, merger);
-    }
+  for (; plan.step_fraction() <= kMaxCoarseStepFraction;
+       plan.set_step_fraction(kCoarseningFactor * plan.step_fraction())) {
+    plan.set_step_count(choose_reread_schedule(get_conditions(plan)).get_step_count());
+    if (plan.step_count() == 0) break;
+    set_cuts(summaries, ranges, record_counts, plan);
+    if (plan.ByteSizeLong() * ranges.size() <= kMaxTotalPlanBytes) return plan;
   }
-  return plan;
+  return {};
 }
 
 sort::RereadSchedule choose_reread_schedule(const pb::RereadPlan& plan, double capacity_factor) {
