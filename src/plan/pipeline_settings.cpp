@@ -6,6 +6,7 @@
 
 #include "plan/parity_settings.h"
 #include "sort/merge/run_store.h"
+#include "sort/runs/block.h"
 #include "storage/parity_holder.h"
 #include "storage/piece_rebuild.h"
 #include "storage/striped_partition_writer.h"
@@ -74,6 +75,18 @@ std::size_t choose_page_bytes(const RoundShape& shape) {
   return round_up(std::max(tagged_size, round_down(target_bytes, tagged_size)), kIoAlignment);
 }
 
+// Every sort thread has a batch and a quarter as much heap, and one more batch is being received. With rereading, each
+// batch of the range also wastes a page of the run store. The sum is smallest where the two are equal.
+std::size_t choose_batch_bytes(std::size_t arena_bytes, std::size_t sort_thread_count, const RoundShape& shape) {
+  constexpr double kTypicalRangeToMemoryRatio = 1.75;
+  const auto page_size =
+      static_cast<double>(sort::choose_page_layout(shape.record_size + record::kOrdinalSize, arena_bytes).page_size);
+  const auto balanced_bytes =
+      static_cast<std::size_t>(std::sqrt(kTypicalRangeToMemoryRatio * static_cast<double>(arena_bytes) * page_size /
+                                         (1.25 * static_cast<double>(sort_thread_count) + 1)));
+  return std::clamp(std::min(arena_bytes / 64, shape.may_reread ? balanced_bytes : SIZE_MAX), kMiB, 32 * kMiB);
+}
+
 std::size_t choose_held_page_count(std::size_t queue_count, std::size_t page_bytes, std::size_t arena_bytes) {
   const std::size_t missing_batch_bytes = kExchangeBatchBytes - std::min(kExchangeBatchBytes, 2 * page_bytes);
   return std::min(queue_count * missing_batch_bytes / 2, get_max_held_bytes(arena_bytes)) / page_bytes;
@@ -135,11 +148,12 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   settings.held_page_count = choose_held_page_count(shape.relay ? shape.relay->group_count : shape.member_count,
                                                     settings.page_bytes, arena_bytes);
   // With uniform keys the open pages fill at about the same time.
-  settings.send_page_count = open_page_count + std::max(open_page_count / 2, settings.held_page_count) +
-                             count_pages(2 * settings.request_bytes);
+  settings.send_page_count =
+      open_page_count + std::max(open_page_count / 2, settings.held_page_count) +
+      count_pages(shape.may_reread ? std::max(kMiB, settings.request_bytes / 2) : 2 * settings.request_bytes);
   settings.min_send_page_count = open_page_count / settings.partition_thread_count + settings.held_page_count +
                                  count_pages(2 * kExchangeBatchBytes);
-  settings.batch_page_count = count_pages(std::clamp(arena_bytes / 64, kMiB, 32 * kMiB));
+  settings.batch_page_count = count_pages(choose_batch_bytes(arena_bytes, settings.sort_thread_count, shape));
   settings.receive_page_count = settings.batch_page_count * (settings.sort_thread_count + 1);
   if (shape.relay) {
     settings.relay_receive_page_count = settings.batch_page_count;
