@@ -15,7 +15,7 @@ JOB_COUNT = int(os.environ.get("PIPESORT_CHAOS_JOB_COUNT", 24))
 PARALLEL_CLUSTER_COUNT = max(1, len(os.sched_getaffinity(0)) // 2)
 
 LONG_RUN_JOB_COUNT = 200
-SHORT_RUN_EVENTS = {"finished_ranges_lost", "recovery_round", "two_hop_exchange"}
+SHORT_RUN_EVENTS = {"finished_ranges_lost", "parity_encoded", "recovery_round", "two_hop_exchange"}
 LONG_RUN_EVENTS = SHORT_RUN_EVENTS | {
     "bad_replica",
     "coordinator_failover",

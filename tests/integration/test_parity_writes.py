@@ -19,8 +19,8 @@ FAST_BANDWIDTH = "1GB/s"
 WAIT_TIMEOUT_SECONDS = 120
 
 
-def start_small_cluster(start_cluster, nodes=WORKER_COUNT, **options):
-    return start_cluster(nodes=nodes, disks=2, memory="64MiB", failure_timeout="3s", **options)
+def start_small_cluster(start_cluster, nodes=WORKER_COUNT):
+    return start_cluster(nodes=nodes, disks=2, memory="64MiB", failure_timeout="3s")
 
 
 @pytest.fixture
@@ -62,10 +62,10 @@ def assert_output_survives(cluster, indexes):
     assert_same_records(read_without_workers(cluster, indexes), sort_records(RECORDS))
 
 
-def test_sort_on_sixteen_nodes_encodes_during_the_merge_in_a_sixth_more_space(start_cluster):
+def test_default_sort_on_sixteen_nodes_encodes_during_the_merge_in_a_sixth_more_space(start_cluster):
     cluster = start_cluster(nodes=16, disks=1, memory="96MiB")
     cluster.run("generate", "input", "--records", 3_200_000, "--replicas", 1)
-    status = cluster.run_json("sort", "input", "output", "--parity")
+    status = cluster.run_json("sort", "input", "output")
     assert "parity_encoded" not in status["counters"]
     cluster.run("rm", "input")
     wait_until(
@@ -81,7 +81,7 @@ def test_sort_on_sixteen_nodes_encodes_during_the_merge_in_a_sixth_more_space(st
 
 @pytest.mark.parametrize("record_size, record_count", [(1, 700_001), (1001, 20_000), (1 << 20, 23), (100, 1)])
 def test_each_command_protects_any_record_size(start_cluster, record_size, record_count):
-    cluster = start_small_cluster(start_cluster, nodes=5)
+    cluster = start_cluster(nodes=5, disks=2, memory="80MiB")
     records = make_records(record_count, record_size)
     cluster.put_bytes("uploaded", records, "--record-size", record_size, "--parity")
     cluster.run("generate", "generated", "--records", record_count, "--record-size", record_size, "--parity")
@@ -96,6 +96,24 @@ def test_each_command_protects_any_record_size(start_cluster, record_size, recor
     cluster.kill("worker", 3)
     for name, expected_records in expected.items():
         assert_same_records(cluster.get_bytes(name), expected_records, record_size)
+
+
+def test_default_follows_the_failure_domains_and_the_input(start_cluster):
+    cluster = start_small_cluster(start_cluster, nodes=5)
+
+    def sort_and_get_protection(input_replica_count, *options):
+        cluster.run("generate", "input", "--records", 1000, "--replicas", input_replica_count, "--replace")
+        cluster.run("sort", "input", "output", "--replace", *options)
+        dataset = cluster.list_datasets()["output"]
+        return dataset["replica_count"], dataset["parity_count"]
+
+    assert sort_and_get_protection(1) == sort_and_get_protection(3) == (1, 2)
+    assert sort_and_get_protection(4) == (4, 0)
+    assert sort_and_get_protection(1, "--replicas", 1) == (1, 0)
+    assert cluster.run_json("plan", "input") == cluster.run_json("plan", "input", "--parity")
+    cluster.configure("worker", 0, failure_domain=cluster.list_nodes()["worker-1"]["failure_domain"])
+    cluster.restart("worker", 0)
+    assert sort_and_get_protection(1) == (2, 0)
 
 
 def test_parity_needs_three_domains_and_excludes_replicas(start_cluster):

@@ -95,7 +95,8 @@ std::uint64_t select_record_count(const PlanArguments& arguments) {
 
 // Each node counts as a failure domain.
 void resolve_protection(const PlanArguments& arguments, std::size_t node_count, plan::SortShape& shape) {
-  if (arguments.has_output_parity) {
+  if (arguments.has_output_parity ||
+      (!arguments.output_replica_count && plan::is_parity_default(shape.input_replica_count, node_count))) {
     plan::validate_parity_domain_count(node_count);
     shape.has_output_parity = true;
     shape.output_parity_fraction = plan::estimate_parity_fraction(node_count);

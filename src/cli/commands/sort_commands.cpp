@@ -33,7 +33,8 @@ void add_sort_command(Context& context, Command root) {
   command.add_string("INPUT", "", "Dataset to sort", *request.mutable_input()).require();
   command.add_string("OUTPUT", "", "Name of the sorted dataset", *request.mutable_output()).require();
   add_key_option(command, *request.mutable_key());
-  add_output_dataset_options(command, request, "2, or the input's if it has more");
+  add_output_dataset_options(command, request,
+                             "--parity from 5 failure domains on, otherwise 2; never less safe than INPUT");
   command.add_option("--exchange", "ROUTE", "auto, direct, two-hop or deferred (default: auto, the planner's choice)",
                      [&request](const std::string& value) { request.set_exchange_route(parse_exchange_route(value)); });
   const auto dry_run = std::make_shared<bool>();

@@ -49,9 +49,7 @@ void validate_parity_request(std::uint32_t requested_replica_count, const Worker
   if (requested_replica_count != 0) {
     throw InvalidInputError("parity cannot be combined with replica_count={}", requested_replica_count);
   }
-  std::set<std::string_view> domains;
-  for (const auto& [name, worker] : workers) domains.insert(worker.failure_domain);
-  plan::validate_parity_domain_count(domains.size());
+  plan::validate_parity_domain_count(count_known_failure_domains(workers));
 }
 
 void resolve_protection(std::uint32_t requested_replica_count, bool has_parity, const WorkerMap& workers,

@@ -26,6 +26,9 @@ DiskIdSet find_full_disks(const JobContext& context, std::uint32_t replica_count
                           const std::function<SpaceRequirement(const ReplicaPlacement&)>& plan_space,
                           const std::set<std::string>& avoided_workers = {});
 
+// Counts those of workers that are down too.
+std::size_t count_known_failure_domains(const WorkerMap& workers);
+
 // Returns the names of the live workers in natural order. Throws RefusedError if there is none.
 std::vector<std::string> list_live_workers(const WorkerMap& workers);
 

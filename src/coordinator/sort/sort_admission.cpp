@@ -5,8 +5,10 @@
 
 #include "coordinator/core/protection.h"
 #include "coordinator/jobs/encoding_tasks.h"
+#include "coordinator/jobs/worker_selection.h"
 #include "net/transport/address.h"
 #include "plan/cost_model.h"
+#include "plan/parity_settings.h"
 #include "plan/space.h"
 #include "storage/parity/codec.h"
 #include "util/random_id.h"
@@ -22,20 +24,21 @@ constexpr double kMaxSpaceFactor = 1024;
 
 std::uint32_t resolve_replica_count(std::uint32_t requested_count, const pb::DatasetHeader& input,
                                     const WorkerMap& workers) {
-  std::set<std::string_view> domains;
-  for (const auto& [name, worker] : workers) domains.insert(worker.failure_domain);
-  if (requested_count == 0) return plan::choose_default_replica_count(input.replica_count(), domains.size());
-  if (requested_count > std::max<std::size_t>({1, domains.size(), input.replica_count()})) {
-    throw InvalidInputError("replica_count={} exceeds failure_domain_count={}", requested_count, domains.size());
+  const std::size_t domain_count = count_known_failure_domains(workers);
+  if (requested_count == 0) return plan::choose_default_replica_count(input.replica_count(), domain_count);
+  if (requested_count > std::max<std::size_t>({1, domain_count, input.replica_count()})) {
+    throw InvalidInputError("replica_count={} exceeds failure_domain_count={}", requested_count, domain_count);
   }
   return requested_count;
 }
 
-bool resolve_parity(const pb::SortRequest& request, const WorkerMap& workers, const pb::SortProgress& progress) {
-  if (progress.parity_unit_record_count() > 0 || progress.round_count() > 0)
-    return progress.parity_unit_record_count() > 0;
+bool resolve_parity(const pb::SortRequest& request, const pb::DatasetHeader& input, const WorkerMap& workers,
+                    const pb::SortProgress& progress) {
+  if (progress.parity_unit_record_count() > 0) return true;
+  if (progress.round_count() > 0) return false;
   if (request.parity()) validate_parity_request(request.replica_count(), workers);
-  return request.parity();
+  return request.parity() || (request.replica_count() == 0 &&
+                              plan::is_parity_default(input.replica_count(), count_known_failure_domains(workers)));
 }
 
 pb::NodeHardware get_usable_hardware(const WorkerInfo& worker) {
@@ -150,7 +153,7 @@ std::string describe_import_failure(const WorkerMap& workers, const pb::DataFile
 SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestPointer input, const WorkerMap& workers,
                                        const pb::SortProgress& progress) {
   const pb::DatasetHeader& header = input->header();
-  const bool has_parity = resolve_parity(request, workers, progress);
+  const bool has_parity = resolve_parity(request, header, workers, progress);
   SortParameters parameters{.input = std::move(input), .key = request.key()};
   if (parameters.key.empty()) parameters.key.Add()->set_length(kDefaultKeyLength);
   const record::SortKeyFormat format(header.record_size(), parameters.key);

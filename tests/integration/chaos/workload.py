@@ -32,6 +32,7 @@ INPUTS = (
     Input("put-large", "put", 90_000_000, "2"),
     Input("put-small", "put", 3_000_000, "2"),
     Input("put-single", "put", 20_000_000, "1"),
+    Input("put-parity", "put", 30_000_000, PARITY),
     Input("import-large", "import", 70_000_000, "2"),
     Input("import-single", "import", 30_000_000, "1"),
 )

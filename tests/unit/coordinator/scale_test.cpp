@@ -6,6 +6,7 @@
 
 #include "coordinator/leader/coordinator.h"
 #include "coordinator/simulation/world.h"
+#include "storage/parity/topology.h"
 #include "util/clock.h"
 
 namespace pipesort::coordinator::simulation {
@@ -125,11 +126,50 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
       result.set_file_id(file.file_id());
       *result.mutable_tally() = make_tally(file.record_count());
     }
+    if (spec.has_finish_parity()) add_parity_groups(connection - 1, *report.mutable_dataset_result());
     replies_.emplace_back(connection, [report = std::move(report)] { return report; });
+  }
+
+  void send_parity_units(std::uint32_t member_index, const pb::Partition& partition) {
+    for (int index = 0; index < partition.files_size(); ++index) {
+      const pb::DataFile& file = partition.files(index);
+      const std::uint32_t layout_index = index / kDiskCount % parity_plan_.layout_count();
+      const std::vector<std::uint32_t> holder_indexes = topologies_[layout_index].list_holders(member_index);
+      for (std::uint32_t unit = 0; unit * parity_plan_.unit_record_count() < file.record_count(); ++unit) {
+        const std::uint32_t holder_index = holder_indexes[(index + unit) % holder_indexes.size()];
+        pb::ParityColumn& column = columns_[{holder_index, layout_index}][member_index];
+        if (column.file_ids().empty() || *column.file_ids().rbegin() != file.id()) column.add_file_ids(file.id());
+        column.add_file_numbers(column.file_ids_size());
+        column.add_unit_indexes(unit);
+      }
+    }
+  }
+
+  void add_parity_groups(std::uint32_t holder_index, pb::DatasetTaskResult& result) {
+    for (std::uint32_t layout_index = 0; layout_index < topologies_.size(); ++layout_index) {
+      pb::ParityGroup& group = *result.add_parity_groups();
+      for (auto& [member_index, column] : columns_[{holder_index, layout_index}])
+        *group.add_columns() = std::move(column);
+      const int row_count =
+          std::ranges::max(group.columns(), {}, &pb::ParityColumn::file_numbers_size).file_numbers_size();
+      for (pb::ParityColumn& column : *group.mutable_columns()) {
+        column.mutable_file_numbers()->Resize(row_count, 0);
+        column.mutable_unit_indexes()->Resize(row_count, 0);
+      }
+      const storage::HolderRole role = topologies_[layout_index].get_role(holder_index).value_or(storage::HolderRole());
+      for (const std::uint32_t index : {holder_index, role.partner_index.value_or(holder_index)}) {
+        pb::DataFile& file = *group.add_files();
+        file.set_id(generate_id());
+        file.set_record_count(row_count * parity_plan_.unit_record_count());
+        file.add_replicas()->set_worker(get_name(index));
+      }
+    }
   }
 
   void start_round(ConnectionId connection, std::uint64_t task_id, const pb::RoundSpec& spec) {
     MemberState& member = members_[connection] = {{spec.output_candidates().begin(), spec.output_candidates().end()}};
+    if (topologies_.size() < spec.parity().layout_count()) parity_plan_ = spec.parity();
+    while (topologies_.size() < parity_plan_.layout_count()) topologies_.emplace_back(parity_plan_, topologies_.size());
     for (const pb::InputFile& file : spec.input_files()) {
       if (file.owner_index() != spec.member_index()) continue;
       member.scanned_count += file.record_count();
@@ -150,22 +190,29 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
     });
   }
 
+  void add_file(const pb::OutputCandidate& candidate, pb::Partition& partition) {
+    pb::DataFile& file = *partition.add_files();
+    file.set_id(generate_id());
+    for (const pb::OutputTarget& target : candidate.targets()) {
+      pb::Replica& replica = *file.add_replicas();
+      replica.set_worker(get_name(target.member_index()));
+      replica.set_disk_index(target.disk_index());
+    }
+  }
+
   pb::Partition make_partition(const MemberState& member) {
     pb::Partition partition;
     *partition.mutable_tally() = make_tally(member.scanned_count);
     partition.set_stripe_record_count(GetParam().stripe_record_count);
-    for (const pb::OutputCandidate& candidate : member.candidates) {
-      pb::DataFile& file = *partition.add_files();
-      file.set_id(generate_id());
-      file.set_record_count(member.scanned_count / member.candidates.size());
-      for (const pb::OutputTarget& target : candidate.targets()) {
-        pb::Replica& replica = *file.add_replicas();
-        replica.set_worker(get_name(target.member_index()));
-        replica.set_disk_index(target.disk_index());
-      }
-    }
-    for (std::uint64_t index = 0; index < member.scanned_count / GetParam().stripe_record_count; ++index) {
-      partition.add_stripe_file_indexes(index % member.candidates.size());
+    const std::uint64_t stripe_count = member.scanned_count / GetParam().stripe_record_count;
+    const std::uint64_t segment_count = std::max(1U, parity_plan_.segment_count());
+    for (std::uint64_t index = 0; index < stripe_count; ++index) {
+      const auto file_index = static_cast<int>(index * segment_count / stripe_count * kDiskCount + index % kDiskCount);
+      while (partition.files_size() <= file_index)
+        add_file(member.candidates[partition.files_size() % kDiskCount], partition);
+      partition.add_stripe_file_indexes(file_index);
+      pb::DataFile& file = *partition.mutable_files(file_index);
+      file.set_record_count(file.record_count() + GetParam().stripe_record_count);
     }
     return partition;
   }
@@ -178,6 +225,7 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
       pb::TaskReport report = make_report(task_id, pb::TaskReport::succeeded);
       pb::RoundResult& result = *report.mutable_round_result();
       *result.mutable_partition() = make_partition(member);
+      if (!topologies_.empty()) send_parity_units(connection - 1, result.partition());
       result.set_first_sort_key(first_key);
       result.set_last_sort_key(first_key);
       *result.mutable_scan_tally() = make_tally(member.scanned_count);
@@ -188,6 +236,10 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
 
   std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is repeatable.
   std::map<ConnectionId, MemberState> members_;
+  pb::ParityPlan parity_plan_;
+  std::vector<storage::ParityTopology> topologies_;
+  // By holder index and layout index, and then by the sender's index.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::map<std::uint32_t, pb::ParityColumn>> columns_;
   std::deque<std::pair<ConnectionId, std::function<pb::TaskReport()>>> replies_;
 };
 
@@ -201,6 +253,7 @@ TEST_P(ScaleTest, MessagesAreLinearAndReplicasEven) {
 
   request.mutable_sort()->set_input("input");
   request.mutable_sort()->set_output("output");
+  request.mutable_sort()->set_replica_count(2);
   const pb::JobStatus status = run_job(request);
   ASSERT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
   EXPECT_EQ(status.record_count(), GetParam().record_count);
@@ -224,6 +277,35 @@ TEST_P(ScaleTest, MessagesAreLinearAndReplicasEven) {
   EXPECT_EQ(replica_counts.size(), kWorkerCount * kDiskCount);
   for (const auto& [disk, replica_count] : replica_counts) ASSERT_EQ(replica_count, 2) << disk.first;
 }
+
+using ParityScaleTest = ScaleTest;
+
+TEST_P(ParityScaleTest, ParityAddsOneTaskPerWorkerAndABoundedManifest) {
+  coordinator_ = std::make_unique<Coordinator>(*this, *this, /*leader_revision=*/1);
+  register_workers();
+  pb::JobRequest request;
+  request.mutable_generate()->set_name("input");
+  request.mutable_generate()->set_record_count(GetParam().record_count);
+  request.mutable_generate()->set_replica_count(1);
+  ASSERT_EQ(run_job(request).state(), pb::JobStatus::succeeded);
+
+  request.mutable_sort()->set_input("input");
+  request.mutable_sort()->set_output("output");
+  const pb::JobStatus status = run_job(request);
+  ASSERT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
+  EXPECT_FALSE(status.counters().contains("parity_encoded"));
+  EXPECT_LE(message_count_, 8 * kWorkerCount);
+  EXPECT_LE(max_message_bytes_, 128 * kKiB);
+  EXPECT_LE(commit_count_, 4);
+  EXPECT_EQ(coordinator_->list_datasets().datasets(1).tolerated_loss_count(), 2);
+  const pb::Manifest manifest = coordinator_->get_manifest("output");
+  fmt::print("manifest_bytes={} unit_record_count={}\n", manifest.ByteSizeLong(),
+             manifest.header().parity_unit_record_count());
+  EXPECT_LE(manifest.ByteSizeLong(), 16 * kMiB);
+}
+
+INSTANTIATE_TEST_SUITE_P(ThousandWorkers, ParityScaleTest,
+                         testing::Values(ScaleCase{20'000'000'000, 10'000, 256 * kMiB}));
 
 // 2 TB on small nodes with stripes of 1 MB, and 400 TB on large nodes with stripes of 62.5 MB.
 INSTANTIATE_TEST_SUITE_P(ThousandWorkers, ScaleTest,

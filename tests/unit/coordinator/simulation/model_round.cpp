@@ -76,6 +76,8 @@ bool ModelRound::advance() {
   worker::RoundMachine& machine = member_.machine;
   scanner_.advance();
   if (!machine.has_ranges()) {
+    // Members do not contact each other before they have ranges, so no silence counts yet.
+    std::ranges::fill(contact_seconds_, member_.world.seconds);
     if (!sample_ || sample_->stage() != machine.get_update().sample_stage()) take_sample();
     return !is_sample_reported_;
   }
