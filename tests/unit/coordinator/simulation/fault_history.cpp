@@ -35,7 +35,10 @@ class FaultHistory {
 
   Counters run() {
     const std::uint64_t record_count = world_.choose(world_.choose_percent(10) ? 4 : 100);
-    cluster_.run_job(make_generate_request("input", record_count, replica_count_));
+    const bool has_parity = replica_count_ > 1 && choose_parity();
+    pb::JobRequest request = make_generate_request("input", record_count, has_parity ? 0 : replica_count_);
+    request.mutable_generate()->set_parity(has_parity);
+    cluster_.run_job(request);
     run_main_job();
     injector_.heal_all();
     check_outcomes();
@@ -228,7 +231,8 @@ class FaultHistory {
   SimulatedCluster cluster_;
   World& world_;
   const std::uint32_t replica_count_;
-  // Faults hit only the coordinator and one worker, whose files all have another replica, so the sort must succeed.
+  // Faults hit only the coordinator and one worker, whose files all have another replica or parity, so the sort must
+  // succeed.
   const bool has_one_faulty_worker_;
   FaultInjector injector_;
   bool is_submitted_ = false;
