@@ -188,6 +188,8 @@ class FaultHistory {
   void check_parity_repair() {
     const auto has_parity = [](const auto& entry) { return entry.second.header().parity_count() > 0; };
     if (std::ranges::none_of(world_.manifests, has_parity)) return;
+    // A worker that is still restarting would miss the confirmation that finds its corrupt files.
+    cluster_.run_for(2 * kFailureTimeoutSeconds);
     pb::JobRequest request;
     request.mutable_repair();
     if (cluster_.run_job(request).state() != pb::JobStatus::succeeded) return;
