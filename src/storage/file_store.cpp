@@ -115,7 +115,8 @@ void FileStore::apply_command(const pb::DatasetCommand& command, Clock::time_poi
       if (deletes) directory->delete_dataset(dataset_id, stop);
       if (!directory->get_disk().is_usable()) continue;
       if (command.action() == pb::DatasetCommand::publish) {
-        directory->publish_dataset(dataset_id, file_ids, arrival_time, stop);
+        directory->publish_dataset(dataset_id, file_ids,
+                                   command.keeps_files() ? Clock::time_point::min() : arrival_time, stop);
       }
       if (command.action() == pb::DatasetCommand::discard && directory.get() == &get_directory(command.disk_index())) {
         directory->discard_files(dataset_id, file_ids, arrival_time);

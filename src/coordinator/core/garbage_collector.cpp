@@ -83,15 +83,7 @@ void GarbageCollector::reconcile_inventory(const pb::Registration& registration,
       commands[dataset_id] = entry->second.command();
     } else if (!stored.published() && find_dataset(dataset_id)) {
       commands[dataset_id] = make_command(dataset_id, pb::DatasetCommand::publish);
-    }
-  }
-  // Every file of the manifest is kept, whoever is listed as its holder: a repair may be about to add this replica.
-  for (const pb::StoredDataset& stored : registration.datasets()) {
-    const DatasetPin dataset = find_dataset(stored.dataset_id());
-    const auto entry = commands.find(stored.dataset_id());
-    if (!dataset || entry == commands.end()) continue;
-    for (const std::uint64_t file_id : stored.file_ids()) {
-      if (dataset->find_file(file_id) != nullptr) entry->second.add_file_ids(file_id);
+      commands[dataset_id].set_keeps_files(true);
     }
   }
   for (const auto& entry : commands) send_command(registration.worker(), entry.second);

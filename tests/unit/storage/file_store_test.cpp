@@ -75,6 +75,15 @@ TEST_F(FileStoreTest, PublishDeletesUnlistedFilesOnlyOnce) {
   EXPECT_THAT(node->list_file_ids(), ElementsAre(1, 3));
 }
 
+TEST_F(FileStoreTest, PublishAfterARegistrationOnlyWritesTheMarker) {
+  write_local_file(1);
+  pb::DatasetCommand command = make_command(pb::DatasetCommand::publish);
+  command.set_keeps_files(true);
+  node->store.apply_command(command);
+  EXPECT_TRUE(node->store.is_published(kDatasetId));
+  EXPECT_EQ(node->list_file_ids().size(), 1);
+}
+
 TEST_F(FileStoreTest, DelayedPublishKeepsAFileThatALaterRepairWrote) {
   write_local_file(1);
   const Clock::time_point arrival_time = Clock::now();

@@ -157,7 +157,7 @@ void ModelWorker::apply_command(const pb::DatasetCommand& command) {
       continue;
     }
     std::erase_if(directory.file_ids, [&](std::uint64_t file_id) {
-      if (std::ranges::count(command.file_ids(), file_id) > 0) return false;
+      if (command.keeps_files() || std::ranges::count(command.file_ids(), file_id) > 0) return false;
       check_deletion(disk_index, dataset_id, file_id);
       return true;
     });
