@@ -1,6 +1,7 @@
 #include "io/paths.h"
 
 #include <cstdlib>
+#include <ranges>
 
 namespace pipesort::io {
 namespace {
@@ -85,12 +86,15 @@ void make_directory(const fs::path& directory, mode_t mode) {
 }
 
 void make_directories_durably(const fs::path& directory) {
-  fs::path path;
-  for (const fs::path& component : directory) {
-    path /= component;
-    if (probe_file_type(path) == S_IFDIR) continue;
+  std::vector<fs::path> paths{fs::absolute(directory)};
+  while (probe_file_type(paths.back()) != S_IFDIR && paths.back().has_relative_path()) {
+    paths.push_back(paths.back().parent_path());
+  }
+  // The last path exists, but an earlier call may have been interrupted before it synced that entry.
+  for (const fs::path& path : paths | std::views::reverse) {
     make_directory(path);
-    sync_directory(path.parent_path());
+    const fs::path parent = path / "..";
+    if (get_file_system().access(parent, R_OK | W_OK) == 0) sync_directory(parent);
   }
 }
 

@@ -44,7 +44,7 @@ std::vector<std::string> list_names(const std::filesystem::path& directory);
 
 // Accepts an existing directory.
 void make_directory(const std::filesystem::path& directory, mode_t mode = ACCESSPERMS);
-// Also creates missing parents, and syncs the entry of each directory that it creates.
+// Also creates missing parents, and syncs the entry of each directory that it, or an interrupted call, has created.
 void make_directories_durably(const std::filesystem::path& directory);
 
 void rename_path(const std::filesystem::path& old_path, const std::filesystem::path& new_path);

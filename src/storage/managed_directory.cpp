@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "io/paths.h"
+#include "io/temporary_link.h"
 #include "storage/manifest_layout.h"
 #include "util/hex.h"
 #include "util/logging.h"
@@ -33,23 +34,9 @@ bool is_service_file(const fs::path& path) {
   return parse_id(path.stem()) && (extension == ".dat" || extension == ".crc" || extension == ".tmp");
 }
 
-// A name that an anonymous file has while it is synced. Some file systems persist a new link only with an fsync of the
-// file itself, so the file is linked first and renamed afterwards.
-class TemporaryLink {
- public:
-  TemporaryLink(io::File& file, const fs::path& directory)
-      : path_(directory / (format_id(generate_random_id()) + ".tmp")) {
-    file.link(path_);
-  }
-  TemporaryLink(const TemporaryLink&) = delete;
-  TemporaryLink& operator=(const TemporaryLink&) = delete;
-  ~TemporaryLink() { io::get_file_system().unlink(path_); }
-
-  void rename_to(const fs::path& path) const { io::rename_path(path_, path); }
-
- private:
-  const fs::path path_;
-};
+fs::path make_temporary_path(const fs::path& directory) {
+  return directory / (format_id(generate_random_id()) + ".tmp");
+}
 
 }  // namespace
 
@@ -95,6 +82,8 @@ ManagedDirectory::Dataset ManagedDirectory::scan_dataset(std::uint64_t dataset_i
   std::ranges::sort(checksum_file_ids);
   std::erase_if(dataset.commit_times,
                 [&](const auto& entry) { return !std::ranges::binary_search(checksum_file_ids, entry.first); });
+  // The previous process may have ended before it synced the marker or the entries.
+  if (dataset.is_published) io::File::open_for_reading(get_directory(dataset_id) / kPublishedMarker)->sync();
   io::sync_directory(get_directory(dataset_id));
   return dataset;
 }
@@ -173,8 +162,8 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
   const fs::path directory = get_directory(dataset_id);
   std::unique_lock directory_lock = lock_for_commit(dataset_id);
   io::make_directory(directory, S_IRWXU);
-  const TemporaryLink data_link(*data, directory);
-  const TemporaryLink checksum_link(*checksums, directory);
+  const io::TemporaryLink data_link(*data, make_temporary_path(directory));
+  const io::TemporaryLink checksum_link(*checksums, make_temporary_path(directory));
   const bool is_new_directory = !datasets_.contains(dataset_id);
   directory_lock.unlock();
 
@@ -255,13 +244,12 @@ void ManagedDirectory::delete_dataset(std::uint64_t dataset_id, const std::stop_
     if (is_service_file(path)) io::remove_file(path);
   });
   io::remove_file(directory / kPublishedMarker);
-  if (io::get_file_system().rmdir(directory) != 0) {
-    // Files that somebody else has put there keep the directory.
-    if (errno == ENOENT || errno == ENOTEMPTY) return;
-    io::throw_errno("delete", directory);
-  }
+  const bool is_removed = io::get_file_system().rmdir(directory) == 0;
+  if (!is_removed && errno == ENOENT) return;
+  // Files that somebody else has put there keep the directory.
+  if (!is_removed && errno != ENOTEMPTY) io::throw_errno("delete", directory);
   directory_lock.unlock();
-  disk_.sync(io::File::open_directory(directory.parent_path()), stop);
+  disk_.sync(io::File::open_directory(is_removed ? directory.parent_path() : directory), stop);
 }
 
 std::unique_lock<std::mutex> ManagedDirectory::lock_for_commit(std::uint64_t dataset_id) {

@@ -143,8 +143,10 @@ void write_process_files(const ClusterLayout& layout, ProcessSlot slot, bool ove
     io::write_file_atomically(layout.get_config_path(slot), format_process_config(layout, slot));
   }
   for (const std::filesystem::path& disk : layout.list_disks(slot)) {
-    io::make_directories_durably(disk / kImportRootName);
-    io::make_directories_durably(disk / kExportRootName);
+    io::make_directories_durably(disk);
+    // The worker syncs its disk directories when it starts.
+    io::make_directory(disk / kImportRootName);
+    io::make_directory(disk / kExportRootName);
     if (overwrite || !io::is_present(disk / kEmulationFileName)) {
       io::write_disk_emulation(disk / kEmulationFileName, {.bytes_per_second = layout.settings.disk_bytes_per_second,
                                                            .seek_seconds = layout.settings.seek_time.count()});

@@ -112,6 +112,8 @@ void activate_rotation(const fs::path& directory) {
 void finish_rotation(const fs::path& directory) {
   copy_private_file(directory / kNextDirectory / kCaFile, directory / kCaFile);
   io::remove_file(directory / kNextDirectory / kPreviousTokenFile);
+  // If it outlasted the other files, the next rotation would accept the old token again.
+  io::sync_directory(directory / kNextDirectory);
   io::remove_tree(directory / kNextDirectory);
   io::sync_directory(directory);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/temporary_link.h"
 #include "util/random_id.h"
 
 namespace pipesort::sort {
@@ -56,16 +57,9 @@ void OutputFile::submit(Buffer stripe, KnownCrcs /*block_crcs*/, const std::stop
 void OutputFile::commit(const std::stop_token& stop) {
   for (const io::DiskFuture& write : writes_) write.wait(stop);
   file_->truncate(submitted_bytes_);
+  const io::TemporaryLink link(*file_, disk_.get_directory() / (".pipesort-" + format_id(generate_random_id())));
   disk_.sync(file_, stop);
-
-  // link() cannot replace a file, and rename() cannot take an anonymous one.
-  const std::filesystem::path temporary_path = disk_.get_directory() / (".pipesort-" + format_id(generate_random_id()));
-  file_->link(temporary_path);
-  if (io::get_file_system().rename(temporary_path, options_.path) != 0) {
-    const int error_number = errno;
-    io::get_file_system().unlink(temporary_path);
-    io::throw_io_error(error_number, "rename to " + options_.path.string());
-  }
+  link.rename_to(options_.path);
   disk_.sync(io::File::open_directory(disk_.get_directory()));
 }
 

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "io/file.h"
+#include "io/paths.h"
+
+namespace pipesort::io {
+
+// A name that an anonymous file has while it is synced. Some file systems persist a new link only with an fsync of the
+// file itself, and link() cannot replace a file. So the file is linked, synced and then renamed.
+class TemporaryLink {
+ public:
+  TemporaryLink(File& file, std::filesystem::path path) : path_(std::move(path)) { file.link(path_); }
+  TemporaryLink(const TemporaryLink&) = delete;
+  TemporaryLink& operator=(const TemporaryLink&) = delete;
+  ~TemporaryLink() { get_file_system().unlink(path_); }
+
+  void rename_to(const std::filesystem::path& path) const { rename_path(path_, path); }
+
+ private:
+  const std::filesystem::path path_;
+};
+
+}  // namespace pipesort::io
