@@ -101,6 +101,14 @@ add_executable(pipesort src/cli/commands/main.cpp)
 target_link_libraries(pipesort PRIVATE pipesort_cli)
 add_dependencies(pipesort check_layers)
 
+file(GLOB power_loss_sources CONFIGURE_DEPENDS tests/unit/power_loss/*.cpp)
+add_executable(power_loss_test ${power_loss_sources} tests/unit/catalog/etcd_process.cpp)
+target_include_directories(power_loss_test PRIVATE tests/unit)
+target_link_libraries(power_loss_test PRIVATE pipesort_cli GTest::gtest_main)
+set_source_files_properties(tests/unit/power_loss/power_loss_test.cpp PROPERTIES
+                            COMPILE_DEFINITIONS PIPESORT_SOURCE_DIRECTORY="${CMAKE_SOURCE_DIR}/src")
+add_test(NAME power_loss_test COMMAND power_loss_test)
+
 # Wraps each file of the status page in a string literal, which status_page.cpp includes.
 file(GLOB status_page_files CONFIGURE_DEPENDS src/coordinator/server/status_page/*)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${status_page_files})

@@ -21,4 +21,7 @@ void add_plan_command(Context& context, Command root);
 // coordinator, worker, credentials and catalog.
 void add_service_commands(Context& context, Command root);
 
+// The global options, and all of the above.
+void add_all_commands(Context& context, Command root);
+
 }  // namespace pipesort::cli

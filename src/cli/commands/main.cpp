@@ -4,24 +4,6 @@
 #include "util/error.h"
 #include "util/logging.h"
 
-namespace pipesort::cli {
-namespace {
-
-void declare_commands(Context& context, Command root) {
-  context.add_client_options(root);
-  add_cluster_commands(context, root);
-  add_input_commands(context, root);
-  add_sort_commands(context, root);
-  add_dataset_commands(context, root);
-  add_job_commands(context, root);
-  add_node_commands(context, root);
-  add_plan_command(context, root);
-  add_service_commands(context, root);
-}
-
-}  // namespace
-}  // namespace pipesort::cli
-
 int main(int argument_count, char** arguments) {
   // A closed pipe or socket becomes EPIPE, which is reported like any other write error.
   std::signal(SIGPIPE, SIG_IGN);
@@ -30,7 +12,7 @@ int main(int argument_count, char** arguments) {
   pipesort::cli::Context context;
   try {
     pipesort::cli::run_command_line(argument_count, arguments, [&](pipesort::cli::Command root) {
-      pipesort::cli::declare_commands(context, root);
+      pipesort::cli::add_all_commands(context, root);
     });
     return 0;
   } catch (const std::exception& exception) {

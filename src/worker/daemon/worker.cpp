@@ -48,6 +48,10 @@ void run_worker(const std::filesystem::path& config_path, const std::stop_token&
   // Otherwise one large control message raises these limits to its size, and that much freed memory stays resident.
   mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
   mallopt(M_TRIM_THRESHOLD, 2 * kMiB);
+  serve_worker(config, stop);
+}
+
+void serve_worker(const WorkerConfig& config, const std::stop_token& stop) {
   try {
     WorkerNode(config, create_task, stop).run(stop);
   } catch (const CancelledError&) {
