@@ -471,7 +471,7 @@ components:
         input: {type: string}
         output: {type: string}
         key: {type: array, items: {$ref: "#/components/schemas/KeyField"}, description: "Default: offset 0, length 10."}
-        replica_count: {type: integer, minimum: 0, description: "Default: 2, or the input's count if that is higher."}
+        replica_count: {type: integer, minimum: 0, description: "Default: parity from five failure domains on, otherwise 2; the input's count if that is safer."}
         replace: {type: boolean}
         parity: {type: boolean, description: "One copy with Reed-Solomon parity. Excludes replica_count."}
         exchange_route: {type: string, enum: [automatic, direct, two_hop, deferred], description: "Default: automatic."}
