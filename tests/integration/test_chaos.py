@@ -61,5 +61,6 @@ def test_guarantees_hold_under_random_faults(tmp_path, profile):
 
     violations = [violation for history in histories for violation in list_violations(history)]
     assert not violations, "\n".join(violations)
+    assert {"export", "feed"} <= {operation.command for operation in operations if operation.exit_code == 0}
     assert spilled_sort_count > 0 or not profile.must_spill
     assert (LONG_RUN_EVENTS if JOB_COUNT >= LONG_RUN_JOB_COUNT else SHORT_RUN_EVENTS) <= set(event_counts)

@@ -26,8 +26,13 @@ def operations():
         "fast_read": make_read(5, 6, "new"),
         "next_read": make_read(7, 8, "new"),
         "late_cancel": Operation("cancel", 10, 11, 3, job_id="second", response={"state": "succeeded"}),
+        "repeated_sort": make_sort("second", 11, 12, "new"),
+        "export": Operation("export", 12, 13, 0, "output", response={"digest": "new"}),
+        "export_read": Operation("read_export", 14, 15, 0, "output", response={"digest": "new"}),
+        "feed_import": Operation("feed", 14, 15, 0, "feed", request={"digest": "v2"}, response={"digest": "v2"}),
         "final_read": make_read(21, 22, "new"),
         "removal": Operation("rm", 23, 24, 0, "output"),
+        "repeated_export": Operation("export", 25, 26, 0, "output", response={"digest": "new"}),
     }
 
 
@@ -62,6 +67,13 @@ def test_correct_history_is_accepted(history):
         pytest.param("fast_read", {"exit_code": 4, "response": {}}, "atomic_publication", id="gap in replacement"),
         pytest.param("final_read", {"start": 25, "end": 26}, "atomic_publication", id="read after removal"),
         pytest.param("slow_read", {"exit_code": 1}, "atomic_publication", id="partial file"),
+        pytest.param("repeated_sort", {"start": 25, "end": 26}, "atomic_publication", id="success after removal"),
+        pytest.param("export", {"response": {"digest": "old"}}, "atomic_publication", id="stale export"),
+        pytest.param("feed_import", {"response": {"digest": "v1"}}, "reruns", id="stale import"),
+        pytest.param("export_read", {"response": {"digest": "absent"}}, "exports", id="erased export"),
+        pytest.param("repeated_export", {"response": {"digest": "absent"}}, "exports", id="missing export"),
+        pytest.param("repeated_export", {"exit_code": 3, "response": {}}, "exports", id="refused retry"),
+        pytest.param("export", {"exit_code": 1, "response": {}}, "availability", id="failed export"),
         pytest.param("final_read", {"exit_code": 5, "response": {}}, "durability", id="lost data"),
         pytest.param("next_read", {"exit_code": 5, "response": {}}, "availability", id="failed read"),
         pytest.param("second_sort", {"exit_code": 1, "response": {}}, "availability", id="failed sort"),
@@ -73,6 +85,8 @@ def test_correct_history_is_accepted(history):
     ],
 )
 def test_wrong_response_is_rejected(history, operations, name, changes, check_name):
+    if name == "second_sort":
+        history.operations.remove(operations["repeated_sort"])
     vars(operations[name]).update(changes)
     assert_violation(history, check_name)
 
@@ -89,6 +103,7 @@ def test_refusal_after_the_start_is_rejected(history, operations):
 
 def test_output_of_a_failed_job_is_rejected(history, operations):
     vars(operations["second_sort"]).update(exit_code=1, response={"state": "failed"})
+    history.operations.remove(operations["repeated_sort"])
     history.final_jobs["second"]["state"] = "failed"
     assert_violation(history, "atomic_publication")
 
@@ -101,6 +116,7 @@ def test_output_of_a_failed_job_is_rejected(history, operations):
         ({"crashed_processes": ["worker-1"]}, "termination"),
         ({"final_file_digests": {"part": "changed"}}, "imported_files"),
         ({"final_file_digests": {}}, "imported_files"),
+        ({"export_errors": ["the markers differ"]}, "exports"),
         ({"leftover_files": ["1.dat"]}, "cleanup"),
     ],
 )

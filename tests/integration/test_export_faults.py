@@ -4,7 +4,13 @@ import shutil
 
 import pytest
 
-from harness.exports import list_export_directories, read_export, snapshot_files
+from harness.exports import (
+    add_shared_export_root,
+    get_shared_export_root,
+    list_export_directories,
+    read_export,
+    snapshot_files,
+)
 from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_REFUSED
 from harness.records import assert_same_records, make_records
 from harness.waiting import wait_until
@@ -20,16 +26,6 @@ def cluster(start_cluster):
     cluster = start_cluster(nodes=WORKER_COUNT, disks=2, failure_timeout="2s")
     cluster.put_bytes("data", RECORDS)
     return cluster
-
-
-def share_export_root(cluster):
-    root = cluster.list_disks(0)[0].parent / "disk-shared"
-    root.mkdir()
-    for index in range(WORKER_COUNT):
-        cluster.configure("worker", index, export_roots=[str(root)])
-        cluster.kill("worker", index)
-    cluster.start()
-    return root
 
 
 def wait_until_idle(cluster, node_index):
@@ -56,9 +52,11 @@ def list_names(directories):
 
 @pytest.mark.parametrize("phase", ["submission", "write"])
 def test_resumed_worker_leaves_the_finished_export_alone(cluster, phase):
-    root = share_export_root(cluster)
+    add_shared_export_root(cluster)
+    cluster.stop()
+    cluster.start()
     for index in range(PAUSE_COUNT if phase == "submission" else 1):
-        directory = root / f"night-{index}"
+        directory = get_shared_export_root(cluster) / f"night-{index}"
         if phase == "write":
             start_blocked_export(cluster, directory)
         cluster.pause("worker", 2)

@@ -1,28 +1,21 @@
 """A week of the nightly script in docs/operations.md, with a different disruption each night."""
 
 import os
-import re
 import shutil
 import signal
-import subprocess
 
-from harness.program import BINARY, EXIT_CANCELLED, EXIT_FAILED, EXIT_INVALID_INPUT, REPOSITORY
+from harness.nightly_script import SCRIPT_TIMEOUT_SECONDS, NightlyScript
+from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_INVALID_INPUT
 from harness.records import assert_same_records, make_records_with_ties, sort_records
 from harness.waiting import wait_until
 
 WORKER_COUNT = 3
-SCRIPT_TIMEOUT_SECONDS = 120
 
 
 class Scheduler:
     def __init__(self, cluster, directory):
         self.cluster = cluster
-        guide = (REPOSITORY / "docs" / "operations.md").read_text()
-        script = re.search(r"## The nightly job.*?```sh\n(.*?)```", guide, re.DOTALL).group(1)
-        script = script.replace("--expect-files 1600", f"--expect-files {WORKER_COUNT}")
-        self.script = re.sub(r"--older-than \w+", "--older-than 0s", script)
-        (directory / "pipesort").symlink_to(BINARY)
-        self.environment = {**os.environ, "PIPESORT_CLUSTER": cluster.client_config, "PATH": directory}
+        self.script = NightlyScript(cluster, directory, WORKER_COUNT)
 
     @staticmethod
     def make_part(night, node_index):
@@ -32,17 +25,13 @@ class Scheduler:
         for node_index in node_indexes:
             self.cluster.write_import_file(node_index, 0, f"{night}/part-0", self.make_part(night, node_index))
 
-    def start_script(self, night):
-        command = ["/bin/sh", "-c", self.script, "nightly-sort", night]
-        return subprocess.Popen(command, env=self.environment, start_new_session=True)
-
     def run_script(self, night):
-        return self.start_script(night).wait(SCRIPT_TIMEOUT_SECONDS)
+        return self.script.start(night).wait(SCRIPT_TIMEOUT_SECONDS)
 
     def start_blocked_sort(self, night):
         """Returns the script's process. The sort continues after unblock_sort()."""
         self.cluster.throttle(0, 0, "20kB/s")
-        process = self.start_script(night)
+        process = self.script.start(night)
         wait_until(lambda: self.list_job_states(night).get("sort") == "running", "the sort runs")
         return process
 

@@ -64,6 +64,14 @@ def list_transitions(history):
     for job, end in list_published_jobs(history):
         required_state = ANY if job.request["replace"] else ABSENT
         transitions[job.name].append(Transition(job.start, end, required_state, job.request["digest"]))
+    for operation in select_operations(history, *WRITE_COMMANDS):
+        # A repeated job too succeeds only while its output exists.
+        if operation.exit_code == 0:
+            transitions[operation.name].append(Transition(operation.start, operation.end, operation.request["digest"]))
+    for operation in select_operations(history, "export"):
+        if operation.exit_code == 0 and "digest" not in operation.request:
+            read = Transition(operation.start, operation.end, operation.response["digest"], outlives_removal=True)
+            transitions[operation.name].append(read)
     for operation in select_operations(history, "get", "rm"):
         start, end = operation.start, operation.end
         if operation.exit_code == EXIT_NOT_FOUND:
@@ -85,6 +93,33 @@ def check_atomic_publication(history):
     for operation in select_operations(history, "get"):
         if operation.exit_code != 0 and "digest" in operation.response:
             yield f"a failed read left a file: {operation}"
+
+
+def check_reruns(history):
+    """After the feed was corrected or a result removed, a step that succeeds has the result of the present feed."""
+    for operation in select_operations(history, "feed", "export"):
+        expected_digest, digest = operation.request.get("digest"), operation.response.get("digest")
+        if operation.exit_code == 0 and expected_digest and digest and digest != expected_digest:
+            yield f"exit_code=0 with a stale or missing result: {operation}"
+
+
+def check_exports(history):
+    """A confirmed export is complete, and stays as it is until another attempt is admitted."""
+    confirmed_digests = {}
+    for operation in sorted(select_operations(history, "export", "read_export"), key=lambda operation: operation.start):
+        digest = operation.response.get("digest")
+        if operation.command == "read_export":
+            if confirmed_digests.get(operation.name, digest) != digest:
+                yield f"a confirmed export has changed: {operation}"
+        elif operation.exit_code == 0:
+            confirmed_digests[operation.name] = digest
+            if digest == ABSENT:
+                yield f"exit_code=0 without a complete export: {operation}"
+        elif operation.exit_code not in (EXIT_REFUSED, EXIT_NOT_FOUND):
+            confirmed_digests.pop(operation.name, None)
+        if operation.exit_code == EXIT_REFUSED:
+            yield f"a retry was refused: {operation}"
+    yield from history.export_errors
 
 
 def may_lack_replicas(history, read):
@@ -109,10 +144,10 @@ def check_availability(history):
     """With one faulty worker, nothing fails whose input is protected. A put has parity only after its upload."""
     if not history.has_one_faulty_worker:
         return
-    for operation in select_operations(history, "sort", "put", "get"):
+    for operation in select_operations(history, "sort", "put", "get", "export"):
         if operation.exit_code not in (EXIT_FAILED, EXIT_UNAVAILABLE):
             continue
-        if operation.command == "get":
+        if operation.command in ("get", "export"):
             is_protected = not may_lack_replicas(history, operation)
         elif operation.command == "sort":
             is_protected = operation.request["input_protection"] != "1"
@@ -157,6 +192,8 @@ CHECKS = (
     check_reported_tallies,
     check_job_outcomes,
     check_atomic_publication,
+    check_reruns,
+    check_exports,
     check_durability,
     check_availability,
     check_refusals,

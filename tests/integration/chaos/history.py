@@ -21,6 +21,7 @@ class Operation:
     request: dict = field(default_factory=dict)
     # For a job: state, checksum, record_count, has_started and has_spilled.
     # For `get`: the digest of the output file, if one exists.
+    # For `export`, `feed` and `read_export`: that of the result.
     response: dict = field(default_factory=dict)
     error: str = ""
 
@@ -50,6 +51,8 @@ class History:
     final_file_digests: dict = field(default_factory=dict)
     # What remained on the workers' disks after all datasets were removed.
     leftover_files: list = field(default_factory=list)
+    # What is wrong with the exports that have a marker at the end.
+    export_errors: list = field(default_factory=list)
     crashed_processes: list = field(default_factory=list)
     # The number of events in the coordinators' logs, by kind.
     event_counts: dict = field(default_factory=dict)

@@ -19,9 +19,13 @@ class Transition:
     new_state: str | None = None
     # The client did not learn whether the step happened.
     is_optional: bool = False
+    # The step is also possible in the state ABSENT.
+    outlives_removal: bool = False
 
     def is_enabled(self, state):
-        return self.required_state in (ANY, state) or (self.required_state == PRESENT and state != ABSENT)
+        if state == ABSENT:
+            return self.required_state in (ANY, ABSENT) or self.outlives_removal
+        return self.required_state in (ANY, PRESENT, state)
 
 
 def find_impossible_transition(transitions):

@@ -9,8 +9,10 @@ from random import Random
 
 from chaos.faults import FaultInjector
 from chaos.history import History, get_time
+from chaos.reruns import RerunClients
 from chaos.workload import INPUTS, OUTPUT_NAMES, Workload, compute_digest
 from harness.cluster import Cluster
+from harness.exports import add_shared_export_root
 from harness.network import Network
 from harness.waiting import wait_until
 
@@ -37,6 +39,7 @@ def start_cluster(cluster, profile):
         cluster.configure("coordinator", index, **COORDINATOR_OPTIONS)
     for index, memory_mebibytes in enumerate(profile.memory_mebibytes):
         cluster.configure("worker", index, io_timeout="3s", memory=f"{memory_mebibytes}MiB")
+    add_shared_export_root(cluster)
     network = Network(cluster)
     for process in cluster.list_processes("coordinator") + cluster.list_processes("worker"):
         cluster.kill(process["role"], process["index"])
@@ -57,7 +60,7 @@ def sort_with_lost_range(workload, injector):
         sort.result()
 
 
-def run_actors(workload, injector, job_count):
+def run_actors(workload, reruns, injector, job_count):
     """Runs clients and faults until `job_count` sorts have ended and each kind of worker fault has occurred."""
     history, stop = workload.history, injector.stop
 
@@ -84,7 +87,7 @@ def run_actors(workload, injector, job_count):
     for _ in range(fault_thread_count):
         actors.append((make_fault_action(injector.inject_worker_faults), 2 * fault_thread_count))
         actors.append((make_fault_action(injector.inject_control_faults), 10 * fault_thread_count))
-    actors.append((workload.stream_output, 3))
+    actors += [(workload.stream_output, 3), (reruns.export_output, 3), (reruns.rerun_feed, 2)]
     with ThreadPoolExecutor(len(actors)) as executor:
         futures = [executor.submit(repeat_action, action, Random(seeds.random()), gap) for action, gap in actors]
         for future in futures:
@@ -112,7 +115,7 @@ def count_events(cluster):
     return Counter(json.loads(line)["event"] for log in logs for line in log.read_text().splitlines())
 
 
-def observe_final_state(workload):
+def observe_final_state(workload, reruns):
     """Reads and removes every dataset after the faults. The checker reports what a timeout here leaves behind."""
     cluster, history = workload.cluster, workload.history
     for process in cluster.list_processes():
@@ -128,6 +131,9 @@ def observe_final_state(workload):
 
     with suppress(AssertionError):
         wait_until(have_jobs_ended, "all jobs have ended", CLEANUP_TIMEOUT_SECONDS)
+    with suppress(AssertionError):
+        wait_until(lambda: not reruns.list_export_errors(), "all exports are cleaned up", CLEANUP_TIMEOUT_SECONDS)
+    reruns.observe_final_exports()
     for name in [source.name for source in INPUTS] + list(OUTPUT_NAMES):
         workload.read_dataset(name)
         workload.remove_dataset(name)
@@ -156,6 +162,7 @@ def record_history(directory, profile, seed, job_count):
         injector = FaultInjector(cluster, network, history, faulty_index, threading.Event(), profile.disk_bandwidth)
         sort_with_lost_range(workload, injector)
         workload.last_sort_time = get_time()
-        run_actors(workload, injector, job_count)
-        observe_final_state(workload)
+        reruns = RerunClients(workload)
+        run_actors(workload, reruns, injector, job_count)
+        observe_final_state(workload, reruns)
     return history

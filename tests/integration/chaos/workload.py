@@ -83,9 +83,12 @@ class Workload:
         for index, (start, end) in enumerate(itertools.pairwise(bounds)):
             self.cluster.write_import_file(*divmod(index, disk_count), f"{source.name}/part", data[start:end])
 
-    def run_command(self, command, *arguments, kill_delay_seconds=None, output_file=None, **fields):
-        """Records and returns the Operation. `fields` are those of Operation. `output_file` receives stdout."""
-        operation = Operation(command, get_time(), 0, None, **fields)
+    def run_command(self, command, *arguments, kill_delay_seconds=None, output_file=None, label=None, **fields):
+        """Records and returns the Operation. `fields` are those of Operation. `output_file` receives stdout.
+
+        A `label` is recorded instead of the command, which keeps the operation from the checks of that command.
+        """
+        operation = Operation(label or command, get_time(), 0, None, **fields)
         options = ["--quiet"] if output_file else ["--json", "--quiet"]
         process = self.cluster.spawn(command, *arguments, *options, stdout=output_file or subprocess.PIPE).process
         with suppress(subprocess.TimeoutExpired):

@@ -1,26 +1,70 @@
 """Reads exports as docs/datasets.md tells a consumer to."""
 
 import json
+from contextlib import suppress
 
 from harness.records import compute_checksum
+
+
+def get_shared_export_root(cluster):
+    return cluster.directory / "worker-0" / "disk-shared" / "export"
+
+
+def add_shared_export_root(cluster):
+    """Gives all workers one more root, from their next start."""
+    get_shared_export_root(cluster).mkdir(parents=True)
+    for index in range(len(cluster.list_processes("worker"))):
+        roots = [*(disk / "export" for disk in cluster.list_disks(index)), get_shared_export_root(cluster)]
+        cluster.configure("worker", index, export_roots=[str(root) for root in roots])
 
 
 def list_export_directories(cluster, name="night", node_pattern="*"):
     return sorted(cluster.directory.glob(f"worker-{node_pattern}/disk-*/export/{name}"))
 
 
-def read_export(directories):
-    """Checks that the directories hold one complete export and nothing else, and returns its records."""
-    paths, summaries = [], []
+def read_markers(directories):
+    """Returns the _SUCCESS marker of each directory that has one."""
+    markers = {}
     for directory in directories:
-        marker = json.loads((directory / "_SUCCESS").read_text())
-        file_names = marker.pop("file_names")
-        assert sorted(path.name for path in directory.iterdir()) == ["_SUCCESS", *file_names]
-        paths += [directory / name for name in file_names]
-        summaries.append(marker)
-    assert summaries and all(summary == marker for summary in summaries), summaries
+        with suppress(FileNotFoundError):
+            markers[directory] = json.loads((directory / "_SUCCESS").read_text())
+    return markers
+
+
+def read_latest_export(directories):
+    """Returns the records under the markers of the highest attempt, or None unless they are a complete export."""
+    markers = read_markers(directories)
+    if not markers:
+        return None
+    latest = max(markers.values(), key=lambda marker: marker.get("attempt", 0))
+    paths = [
+        directory / name
+        for directory, marker in markers.items()
+        if marker.get("attempt") == latest.get("attempt")
+        for name in marker["file_names"]
+    ]
+    if len(paths) != latest["file_count"] or not all(path.exists() for path in paths):
+        return None
     data = b"".join(path.read_bytes() for path in sorted(paths, key=lambda path: path.name))
-    assert (len(paths), compute_checksum(data, marker["record_size"])) == (marker["file_count"], marker["checksum"])
+    return data if compute_checksum(data, latest["record_size"]) == latest["checksum"] else None
+
+
+def find_export_error(directories):
+    """Returns None if the directories hold the markers and files of one export, and nothing else."""
+    markers = read_markers(directories)
+    for directory in directories:
+        names = sorted(path.name for path in directory.glob("*"))
+        if directory not in markers or names != ["_SUCCESS", *markers[directory]["file_names"]]:
+            return f"{directory} holds {names}, and its marker is {markers.get(directory)}"
+    summaries = {json.dumps({**marker, "file_names": None}) for marker in markers.values()}
+    return None if len(summaries) == 1 else f"the markers differ: {summaries}"
+
+
+def read_export(directories):
+    """Returns the records of directories that hold one complete export and nothing else."""
+    assert find_export_error(directories) is None
+    data = read_latest_export(directories)
+    assert data is not None
     return data
 
 

@@ -1,0 +1,14 @@
+"""Under random faults, the nightly script gives the exact export, or a true error and then the export on its retry."""
+
+import os
+
+from chaos.nights import run_nights
+
+NIGHT_COUNT = int(os.environ.get("PIPESORT_NIGHT_COUNT", 6))
+SEED = int(os.environ.get("PIPESORT_CHAOS_FIRST_SEED", 0))
+
+
+def test_nights_under_random_faults(start_cluster, tmp_path):
+    outcomes = run_nights(start_cluster, tmp_path, SEED, NIGHT_COUNT)
+    for (fault_name, exit_code), night_count in sorted(outcomes.items()):
+        print(f"{fault_name}: {exit_code=} {night_count=}")
