@@ -27,12 +27,12 @@ def cluster(start_cluster):
     return start_small_cluster(start_cluster)
 
 
-def start_sort(cluster, progress, input_replica_count=2, output_options=("--replicas", 1)):
+def start_sort(cluster, progress, input_replica_count=2, protection="--replicas=1"):
     """Returns once the job has passed `progress`."""
     cluster.throttle_workers("1GB/s")
     cluster.put_bytes("input", RECORDS, "--replicas", input_replica_count)
     cluster.throttle_workers(SLOW_BANDWIDTH)
-    cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--exchange", "deferred", *output_options, "--detach")
+    cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--exchange", "deferred", protection, "--detach")
     cluster.wait_for_status(JOB_ID, lambda status: status["progress"] > progress, f"progress > {progress}")
 
 
@@ -52,8 +52,13 @@ def finish_sort(cluster, recovery_round_count=1):
     cluster.throttle_workers("1GB/s")
     assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS))
     assert status["recovery_round_count"] == recovery_round_count
-    assert cluster.list_datasets()["output"]["health"] == "healthy"
     return status["counters"]
+
+
+def assert_output_is_protected(cluster, protection):
+    """Parity that covers the output of a lost range survives one more loss, until repair restores the second."""
+    assert cluster.list_datasets()["output"]["tolerated_loss_count"] >= (0 if protection == "--replicas=1" else 1)
+    assert cluster.list_datasets()["output"]["health"] == "healthy" or protection == "--parity"
 
 
 def count_partitions(cluster):
@@ -71,16 +76,22 @@ def test_loss_early_in_the_first_pass_restarts_the_round(start_cluster):
 
 
 @pytest.mark.parametrize(
-    "fault, output_replica_count", [pytest.param("kill", 1, marks=pytest.mark.sanitizer), ("pause", 2)]
+    "fault, protection",
+    [
+        pytest.param("kill", "--replicas=1", marks=pytest.mark.sanitizer),
+        ("pause", "--replicas=2"),
+        ("kill", "--parity"),
+    ],
 )
-def test_loss_in_the_second_pass_costs_only_the_lost_range(cluster, fault, output_replica_count):
-    start_sort(cluster, SECOND_PASS_PROGRESS, output_options=("--replicas", output_replica_count))
+def test_loss_in_the_second_pass_costs_only_the_lost_range(cluster, fault, protection):
+    start_sort(cluster, SECOND_PASS_PROGRESS, protection=protection)
     getattr(cluster, fault)("worker", FAULTY_INDEX)
     wait_for_event(cluster, "files_adopted")
     counters = finish_sort(cluster)
     assert counters["bytes_reread"] > 0 and counters["duplicates_dropped"] > 0
     assert "task_failed" not in counters
     assert count_partitions(cluster) == 2 * (WORKER_COUNT - 1)
+    assert_output_is_protected(cluster, protection)
 
 
 def test_partition_in_the_second_pass_evicts_one_worker(cluster):
@@ -104,13 +115,16 @@ def test_replica_that_is_corrupted_after_its_first_read_is_not_used(cluster):
     assert counters["bad_replica"] == 1 and counters["files_adopted"] == 1
 
 
-@pytest.mark.parametrize("output_replica_count", [pytest.param(1, marks=pytest.mark.sanitizer), 2])
-def test_restart_of_the_only_holder_keeps_what_is_merged(cluster, output_replica_count):
-    start_sort(cluster, SECOND_PASS_PROGRESS, 1, ("--replicas", output_replica_count))
+@pytest.mark.parametrize(
+    "protection", [pytest.param("--replicas=1", marks=pytest.mark.sanitizer), "--replicas=2", "--parity"]
+)
+def test_restart_of_the_only_holder_keeps_what_is_merged(cluster, protection):
+    start_sort(cluster, SECOND_PASS_PROGRESS, input_replica_count=1, protection=protection)
     cluster.restart("worker", FAULTY_INDEX)
     counters = finish_sort(cluster)
     assert counters["round_truncated"] == 1 and "truncated_ranges_discarded" not in counters
     assert count_partitions(cluster) > WORKER_COUNT
+    assert_output_is_protected(cluster, protection)
 
 
 def test_truncated_ranges_outlast_the_wait_for_the_holder_and_a_failover(cluster):

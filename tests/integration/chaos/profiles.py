@@ -18,9 +18,14 @@ class Profile:
     exchange_routes: tuple = ("deferred", "direct", "two-hop")
     # What some sort of every run must do.
     must_spill: bool = False
+    must_reread: bool = False
+    # Keys of DIRECTED_FAULTS.
+    directed_faults: tuple = ()
 
 
-SMALL_WORKERS = Profile("small_workers", (48,) * 5, "40MB/s", {"threads": 2}, must_spill=True)
+SMALL_WORKERS = Profile(
+    "small_workers", (48,) * 5, "40MB/s", {"threads": 2}, must_spill=True, directed_faults=("full_receiver",)
+)
 
 SLOW_NETWORK = Profile(
     "slow_network",
@@ -30,6 +35,18 @@ SLOW_NETWORK = Profile(
     record_size=77,
     keys=(("0:10",), ("0:1",), ("5:5", "50:1:desc"), ("70:7:desc", "0:30")),
     exchange_routes=("deferred", "deferred", "deferred", "auto", "two-hop"),
+    directed_faults=("early_lost_input",),
+)
+
+# Every sort rereads, on disks so slow that many faults fall between its first and second reads.
+REREADING = Profile(
+    "rereading",
+    (48, 64, 48, 56, 64),
+    "20MB/s",
+    {"threads": 2},
+    exchange_routes=("deferred",),
+    must_reread=True,
+    directed_faults=("late_lost_sender", "late_lost_input"),
 )
 
 # Each stage has several threads, on all workers but one.
@@ -40,6 +57,7 @@ FAST_WORKERS = Profile(
     {"threads": 6, "tls": True},
     record_size=37,
     keys=(("0:10",), ("0:1:desc",), ("5:5", "36:1:desc"), ("0:3", "9:20:desc")),
+    directed_faults=("lost_sampler",),
 )
 
-PROFILES = (SMALL_WORKERS, SLOW_NETWORK, FAST_WORKERS)
+PROFILES = (SMALL_WORKERS, SLOW_NETWORK, REREADING, FAST_WORKERS)

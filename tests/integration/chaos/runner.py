@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from random import Random
 
+from chaos.directed import DIRECTED_FAULTS, sort_with_directed_fault
 from chaos.faults import FaultInjector
 from chaos.history import History, get_time
 from chaos.reruns import RerunClients
@@ -144,7 +145,7 @@ def observe_final_state(workload, reruns):
     history.event_counts = dict(count_events(cluster))
 
 
-def record_history(directory, profile, seed, job_count):
+def record_history(directory, profile, seed, job_count, directed_faults):
     """Returns the History of one run, and saves it in `directory`. An even `seed` has one faulty worker."""
     cluster = Cluster(directory)
     history = History(seed, has_one_faulty_worker=seed % 2 == 0)
@@ -161,6 +162,9 @@ def record_history(directory, profile, seed, job_count):
         faulty_index = seed % WORKER_COUNT
         injector = FaultInjector(cluster, network, history, faulty_index, threading.Event(), profile.disk_bandwidth)
         sort_with_lost_range(workload, injector)
+        for kind in directed_faults:
+            source = next(source for source in INPUTS if source.name == DIRECTED_FAULTS[kind].input_name)
+            sort_with_directed_fault(workload, injector, kind, source, OUTPUT_NAMES[0])
         workload.last_sort_time = get_time()
         reruns = RerunClients(workload)
         run_actors(workload, reruns, injector, job_count)
