@@ -8,6 +8,9 @@ namespace {
 
 // A spilled byte is transferred with its ordinal, and read back in smaller requests than input is.
 constexpr double kSpillCost = 1.03;
+// Where a planned part is spilled and another is withheld, each receiver's spills stall the steps of all.
+constexpr double kMixedCostFactor = 1.06;
+constexpr double kMinMixedFraction = 0.01;
 constexpr int kMergedFractionCount = 512;
 constexpr int kResendRatioCount = 8;
 
@@ -53,6 +56,7 @@ RereadSchedule choose_reread_schedule(const RereadConditions& conditions) {
     RereadSchedule schedule{conditions.step_fraction, merged_fraction, resend_ratio};
     schedule.spilled_fraction = std::max(0.0, 1 - schedule.get_withheld_fraction() - conditions.retained_fraction);
     schedule.cost = compute_cost(conditions, schedule);
+    if (merged_fraction > 0 && schedule.spilled_fraction > kMinMixedFraction) schedule.cost *= kMixedCostFactor;
     return schedule;
   };
   RereadSchedule best = make_schedule(0, 0);
