@@ -321,7 +321,7 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/JobNodeStatus"}}
         events: {type: array, items: {$ref: "#/components/schemas/JobEvent"}}
         counters: {type: object, additionalProperties: {type: integer, format: int64, minimum: 0}}
-        bottleneck: {type: string, description: "disk, link or cpu. Empty while all are nearly idle."}
+        bottleneck: {type: string, description: "disk, link, cpu, or the disk that holds most of an uneven input. Empty while all are nearly idle."}
         stragglers:
           type: array
           items: {type: string}
@@ -585,7 +585,7 @@ components:
       properties:
         name: {type: string}
         seconds: {type: number}
-        bottleneck: {type: string, description: "disk, link or cpu."}
+        bottleneck: {type: string, description: "disk, link, cpu, or the disk that holds most of an uneven input."}
     DataFile:
       description: "The unit of replication: whole raw records, identical in all replicas."
       type: object

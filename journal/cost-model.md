@@ -54,3 +54,24 @@ further quiet run to check it on. Two guesses are unchecked: that three or four 
 small batches and more runs cost more at 256 MiB. On the busy machine the one-core `cpu` sort took 9.9 s against 6.2 and
 6.6 s, and eight of nine predictions were low, by up to 47%. Constants cannot follow that. The next step is to let
 `calibrate` time the kernels.
+
+## One model for every decision
+
+Six places estimated time with their own formulas: the node model, range sizes, the route, the relay check, the deferral
+trigger and offload. They disagreed: range sizes knew no seeks, no CPU and no replicas, and the route had its own idea of
+what memory retains.
+
+| Decision | Now |
+| --- | --- |
+| Range sizes | `NodeModel` is evaluated at 20 sizes for each member, and the search interpolates between them. Calling the model inside the search would take about 10^7 evaluations at 1,000 members |
+| Route | The candidate with the shortest prediction |
+| Relay check | The busiest relay's link time against the round's predicted exchange |
+| Deferral | Deleted |
+| Offload | Progress only |
+
+All tolerances for noisy rates are in `plan/calibration_noise`. One departs from "plan from calibration": a disk whose
+first reads of a round are 1.7 x slower than its calibration is planned with that rate. Without it, a node that is slow
+from the start would get a full range, and could only offload its output.
+
+The model now takes the real bytes on each disk. With most input on one disk, pass 1 is that disk's time, spilling in it is
+free, and the model therefore chooses not to reread.

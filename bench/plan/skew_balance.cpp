@@ -39,7 +39,7 @@ std::vector<pb::KeyRange> choose_ranges(const record::RecordGenerator& generator
     summaries.push_back(
         sample.summarize({all_keys.begin(), all_keys.end()}, kRecordsPerMember, member_count, kQuantileCount, random));
   }
-  return select_ranges(summaries, all_keys, kRecordSize, record::kMaxRecordCount);
+  return select_ranges(summaries, all_keys);
 }
 
 void measure_balance(benchmark::State& state, const std::string& distribution) {

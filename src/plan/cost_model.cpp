@@ -2,10 +2,11 @@
 
 #include <cmath>
 #include <limits>
+#include <numeric>
 
+#include "plan/calibration_noise.h"
 #include "plan/exchange_route.h"
 #include "plan/node_model.h"
-#include "plan/parity_settings.h"
 #include "plan/range_sizes.h"
 #include "plan/recovery_choice.h"
 #include "plan/replica_peers.h"
@@ -21,6 +22,8 @@ constexpr double kCoordinationSeconds = 0.03;
 constexpr double kCoordinationSecondsPerNode = 0.001;
 // Rereading couples the merges and makes a loss during them more expensive, so it has to gain something.
 constexpr double kMaxRereadTimeFraction = 0.99;
+// The model does not know what the small frames of a direct exchange without batches cost.
+constexpr double kMaxTwoHopTimeFactor = 1.02;
 // The largest range relative to its planned size.
 constexpr double kRangeImbalance = 1.01;
 // What the busiest disk adopts of a lost node's files, relative to the mean of its replica peers' disks.
@@ -57,46 +60,39 @@ void validate_scenario(const SortScenario& scenario, const SortShape& shape, std
   }
 }
 
-// Returns the shape of the first node. Nodes on one host are grouped like nodes on separate ones.
-exchange::RelayShape predict_relay_shape(std::vector<std::string> hosts, std::size_t node_count) {
-  hosts.resize(node_count);
-  return exchange::RelayTopology(assign_relay_groups(hosts)).get_shape(0);
-}
-
-RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
-                            const SortScenario& scenario, pb::ExchangeRoute route) {
-  RoundShape round{.record_size = shape.record_size,
-                   .member_count = nodes.size(),
-                   .bytes_per_member = static_cast<std::uint64_t>(shape.get_bytes()) / nodes.size(),
-                   .output_replica_count = shape.output_replica_count,
-                   .min_memory_bytes = std::ranges::min(nodes, {}, &pb::NodeHardware::memory_bytes).memory_bytes(),
-                   .may_reread = route == pb::ExchangeRoute::deferred};
-  if (route == pb::ExchangeRoute::two_hop) round.relay = predict_relay_shape(scenario.hosts, nodes.size());
-  if (shape.has_output_parity) {
-    round.parity_unit_bytes =
-        choose_parity_unit_record_count(nodes, shape.record_count, shape.record_size) * shape.record_size;
-  }
-  return round;
-}
-
-// Predicts a round that scans the whole input and sorts `sorted_fraction` of it.
-RoundPrediction predict_round(std::span<const NodeModel> nodes, const SortShape& shape, double sorted_fraction) {
-  const auto node_count = static_cast<double>(nodes.size());
-  const double input_bytes_per_node = shape.get_bytes() / node_count;
+// Predicts a round that scans the whole input and sorts shape.sorted_fraction of it.
+RoundPrediction predict_round(std::span<const pb::NodeHardware> hardware, const SortShape& shape,
+                              const SortScenario& scenario, pb::ExchangeRoute route) {
+  const double sorted_fraction = shape.sorted_fraction;
   const double sorted_bytes = shape.get_bytes() * sorted_fraction;
-  std::vector<pb::MemberCapacity> capacities;
+  const double input_bytes_per_node = shape.get_bytes() / static_cast<double>(hardware.size());
+  RangeReceivers receivers{.nodes = {hardware.begin(), hardware.end()}};
+  pb::DiskRates& slow_disk = *receivers.nodes.front().mutable_disks(0);
+  slow_disk.set_read_bytes_per_second(slow_disk.read_bytes_per_second() / scenario.slow_disk_factor);
+  slow_disk.set_write_bytes_per_second(slow_disk.write_bytes_per_second() / scenario.slow_disk_factor);
+
+  const RoundShape round_shape = make_round_shape(hardware, shape, scenario, route);
+  std::vector<NodeModel> nodes;
   double total_scan_rate = 0;
-  for (const NodeModel& node : nodes) {
-    capacities.push_back(node.get_capacity(input_bytes_per_node));
-    total_scan_rate += node.get_scan_rate();
+  for (const pb::NodeHardware& node : receivers.nodes)
+    total_scan_rate += nodes.emplace_back(node, shape, scenario, round_shape).get_scan_rate();
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (shape.input_replica_count > 1) {
+      receivers.inputs.push_back({.bytes = shape.get_bytes() * nodes[index].get_scan_rate() / total_scan_rate});
+    } else {
+      receivers.inputs.push_back(scenario.disk_input_bytes.empty()
+                                     ? nodes[index].make_even_input(input_bytes_per_node)
+                                     : nodes[index].make_input(scenario.disk_input_bytes[index]));
+    }
   }
-  const std::vector<double> range_sizes = choose_range_sizes(capacities, sorted_bytes, sorted_bytes);
+  const std::vector<double> range_sizes =
+      choose_range_sizes(receivers, shape, scenario, route, sorted_bytes, sorted_bytes);
 
   sort::RereadSchedule schedule;
   if (sorted_fraction >= kMinRereadSortedFraction) {
     // The node whose memory holds the smallest part of its range decides.
     const auto get_retained_fraction = [&](std::size_t index) {
-      return static_cast<double>(capacities[index].retained_bytes()) / (range_sizes[index] + 1);
+      return nodes[index].get_retained_bytes() / (range_sizes[index] + 1);
     };
     std::size_t fullest_index = 0;
     for (std::size_t index = 1; index < nodes.size(); ++index) {
@@ -110,13 +106,13 @@ RoundPrediction predict_round(std::span<const NodeModel> nodes, const SortShape&
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const NodeModel& node = nodes[index];
     const double rate_share = node.get_scan_rate() / total_scan_rate;
-    const double scan_bytes = shape.input_replica_count > 1 ? shape.get_bytes() * rate_share : input_bytes_per_node;
+    const NodeInput& input = receivers.inputs[index];
     const double range_bytes = std::min(sorted_bytes, range_sizes[index] * kRangeImbalance);
     round.sample.raise_to(node.predict_sample(input_bytes_per_node));
     ResourceSeconds exchange =
-        node.predict_exchange(scan_bytes, sorted_fraction * first_fraction, range_bytes * first_fraction);
+        node.predict_exchange(input, sorted_fraction * first_fraction, range_bytes * first_fraction);
     ResourceSeconds merge = node.predict_merge(
-        range_bytes, sorted_bytes * (shape.output_replica_count - 1) * rate_share, scan_bytes, schedule);
+        range_bytes, sorted_bytes * (shape.output_replica_count - 1) * rate_share, input.bytes, schedule);
     round.exchange.raise_to(exchange);
     round.merge.raise_to(merge);
     round.commit.raise_to(node.predict_commit());
@@ -172,17 +168,11 @@ void add_recovery_phase(std::span<const pb::NodeHardware> nodes, const SortShape
 
 pb::Prediction predict_route(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
                              const SortScenario& scenario, pb::ExchangeRoute route) {
-  const RoundShape round_shape = make_round_shape(nodes, shape, scenario, route);
-  std::vector<NodeModel> models;
-  double total_disk_rate = 0;
-  for (const pb::NodeHardware& hardware : nodes) {
-    models.emplace_back(hardware, shape, scenario, round_shape, models.empty() ? scenario.slow_disk_factor : 1);
-    total_disk_rate += models.back().get_nominal_rate();
-  }
+  const double total_disk_rate = std::transform_reduce(nodes.begin(), nodes.end(), 0.0, std::plus(), get_nominal_rate);
   const auto node_count = static_cast<double>(nodes.size());
   const double coordination_seconds = kCoordinationSeconds + kCoordinationSecondsPerNode * node_count;
   const RoundPrediction round =
-      shape.record_count > 0 ? predict_round(models, shape, shape.sorted_fraction) : RoundPrediction{};
+      shape.record_count > 0 ? predict_round(nodes, shape, scenario, route) : RoundPrediction{};
 
   pb::Prediction prediction;
   add_phase(prediction, "sample", round.sample, coordination_seconds);
@@ -206,29 +196,39 @@ pb::Prediction predict_route(std::span<const pb::NodeHardware> nodes, const Sort
 
 }  // namespace
 
+pb::ExchangeRoute choose_exchange_route(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                                        const SortScenario& scenario) {
+  const pb::ExchangeRoute request = shape.exchange_route;
+  if (request == pb::ExchangeRoute::direct || request == pb::ExchangeRoute::two_hop) return request;
+  // The planner knows of no fault.
+  SortScenario known_scenario = scenario;
+  known_scenario.node_loss_progress.reset();
+  known_scenario.slow_disk_factor = 1;
+  const std::vector<pb::NodeHardware> known_nodes = ignore_slowest_links(nodes);
+  const auto predict_seconds = [&](pb::ExchangeRoute route) {
+    try {
+      return predict_route(known_nodes, shape, known_scenario, route).seconds();
+    } catch (const RefusedError&) {
+      return HUGE_VAL;
+    }
+  };
+  const double direct_seconds = predict_seconds(pb::ExchangeRoute::direct);
+  if (request == pb::ExchangeRoute::automatic && lacks_batch_memory(nodes) &&
+      predict_seconds(pb::ExchangeRoute::two_hop) <=
+          kMaxTwoHopTimeFactor * direct_seconds + kCoordinationSecondsPerNode * static_cast<double>(nodes.size())) {
+    return pb::ExchangeRoute::two_hop;
+  }
+  const double max_seconds =
+      request == pb::ExchangeRoute::deferred ? HUGE_VAL : kMaxRereadTimeFraction * direct_seconds;
+  return predict_seconds(pb::ExchangeRoute::deferred) < max_seconds ? pb::ExchangeRoute::deferred
+                                                                    : pb::ExchangeRoute::direct;
+}
+
 pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
                             const SortScenario& scenario) {
   shape.validate();
   validate_scenario(scenario, shape, nodes.size());
-  const pb::ExchangeRoute route = choose_exchange_route(nodes, shape);
-  const bool may_choose = route == pb::ExchangeRoute::direct && shape.exchange_route == pb::ExchangeRoute::automatic;
-  if (route == pb::ExchangeRoute::two_hop || (route == pb::ExchangeRoute::direct && !may_choose))
-    return predict_route(nodes, shape, scenario, route);
-  try {
-    const auto predict_seconds = [&](pb::ExchangeRoute candidate) {
-      // The planner knows of no fault.
-      SortScenario known_scenario = scenario;
-      known_scenario.node_loss_progress.reset();
-      known_scenario.slow_disk_factor = 1;
-      return predict_route(nodes, shape, known_scenario, candidate).seconds();
-    };
-    if (!may_choose || predict_seconds(pb::ExchangeRoute::deferred) < kMaxRereadTimeFraction * predict_seconds(route)) {
-      return predict_route(nodes, shape, scenario, pb::ExchangeRoute::deferred);
-    }
-  } catch (const RefusedError&) {
-    // The memory has no room for the exchange beside the merge.
-  }
-  return predict_route(nodes, shape, scenario, pb::ExchangeRoute::direct);
+  return predict_route(nodes, shape, scenario, choose_exchange_route(nodes, shape, scenario));
 }
 
 }  // namespace pipesort::plan

@@ -24,9 +24,16 @@ struct SortScenario {
   bool uses_tls = false;
   // The host of each node. Empty if each has its own.
   std::vector<std::string> hosts;
+  // For each node, the input bytes that each of its disks has to read. Empty if they are equal, or replicated.
+  std::vector<std::vector<double>> disk_input_bytes;
 };
 
-// Predicts the time of a sort whose input is spread evenly over `nodes` and their disks. The phases are sample,
+// Returns shape.exchange_route unless it is automatic, or rereading does not fit in memory. Otherwise returns the route
+// with the shortest prediction. Two hops are considered only where a direct exchange lacks the memory for its batches.
+pb::ExchangeRoute choose_exchange_route(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                                        const SortScenario& scenario = {});
+
+// Predicts the time of a sort on `nodes`. The phases are sample,
 // exchange, merge and commit, with recovery before commit if a node is lost. Disks without rates are left out, or count
 // as kUnmeasuredBytesPerSecond if a node has no others; a link without a rate is unlimited. Takes linear time.
 // Throws InvalidInputError if there are fewer nodes than replicas, a node has no disk, or a parameter is out of range,

@@ -5,15 +5,13 @@
 #include <string>
 #include <vector>
 
-#include "plan/sort_shape.h"
 #include "proto/common.pb.h"
 
 namespace pipesort::plan {
 
-// Returns shape.exchange_route unless it is automatic. Otherwise returns two_hop if the connections and batches of a
-// direct exchange would take a large part of some node's memory, and nearly all links can carry the second hop; else
-// direct. A link without a rate is unlimited. journal/two-hop-exchange.md has the measurements.
-pb::ExchangeRoute choose_exchange_route(std::span<const pb::NodeHardware> nodes, const SortShape& shape);
+// Returns whether the connections and batches of a direct exchange would take a large part of some node's memory.
+// journal/two-hop-exchange.md has the measurements.
+bool lacks_batch_memory(std::span<const pb::NodeHardware> nodes);
 
 // Returns the group index of each member of a two-hop exchange, given the host of its address. The members of one host
 // form a group, so that the second hop stays inside it. The members of hosts with fewer than three are pooled. A host

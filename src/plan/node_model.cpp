@@ -4,6 +4,8 @@
 #include <limits>
 
 #include "io/rate_estimator.h"
+#include "plan/exchange_route.h"
+#include "plan/parity_settings.h"
 #include "plan/reread_plan.h"
 #include "record/sort_key.h"
 #include "sort/runs/compression_policy.h"
@@ -57,6 +59,14 @@ bool has_rates(const pb::DiskRates& disk) {
   return disk.read_bytes_per_second() > 0 && disk.write_bytes_per_second() > 0;
 }
 
+// Returns the shape of the first node. Nodes on one host are grouped like nodes on separate ones.
+exchange::RelayShape predict_relay_shape(std::vector<std::string> hosts, std::size_t node_count) {
+  hosts.resize(node_count);
+  return exchange::RelayTopology(assign_relay_groups(hosts)).get_shape(0);
+}
+
+}  // namespace
+
 std::vector<pb::DiskRates> select_disks(const pb::NodeHardware& hardware) {
   if (hardware.disks().empty()) throw InvalidInputError("a node has disk_count=0");
   std::vector<pb::DiskRates> disks;
@@ -69,10 +79,31 @@ std::vector<pb::DiskRates> select_disks(const pb::NodeHardware& hardware) {
   return disks;
 }
 
-}  // namespace
+double get_nominal_rate(const pb::NodeHardware& hardware) {
+  double rate = 0;
+  for (const pb::DiskRates& disk : select_disks(hardware))
+    rate += (disk.read_bytes_per_second() + disk.write_bytes_per_second()) / 2;
+  return rate;
+}
+
+RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                            const SortScenario& scenario, pb::ExchangeRoute route) {
+  RoundShape round{.record_size = shape.record_size,
+                   .member_count = nodes.size(),
+                   .bytes_per_member = static_cast<std::uint64_t>(shape.get_bytes()) / nodes.size(),
+                   .output_replica_count = shape.output_replica_count,
+                   .min_memory_bytes = std::ranges::min(nodes, {}, &pb::NodeHardware::memory_bytes).memory_bytes(),
+                   .may_reread = route == pb::ExchangeRoute::deferred};
+  if (route == pb::ExchangeRoute::two_hop) round.relay = predict_relay_shape(scenario.hosts, nodes.size());
+  if (shape.has_output_parity) {
+    round.parity_unit_bytes =
+        choose_parity_unit_record_count(nodes, shape.record_count, shape.record_size) * shape.record_size;
+  }
+  return round;
+}
 
 NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, const SortScenario& scenario,
-                     const RoundShape& round_shape, double slow_disk_factor)
+                     const RoundShape& round_shape)
     : shape_(shape),
       disks_(select_disks(hardware)),
       round_shape_(round_shape),
@@ -81,6 +112,7 @@ NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, c
           record::SortKeyFormat(shape.record_size,
                                 {{.offset = 0, .length = std::min(shape.record_size, kAssumedKeySize)}}),
           settings_, round_shape_))),
+      nominal_rate_(get_nominal_rate(hardware)),
       link_rate_(hardware.link_bytes_per_second() > 0
                      ? hardware.link_bytes_per_second() / scenario.network_oversubscription
                      : std::numeric_limits<double>::infinity()),
@@ -90,11 +122,8 @@ NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, c
                                    : get_remote_fraction(round_shape.member_count)),
       uses_tls_(scenario.uses_tls || hardware.uses_tls()) {
   for (const pb::DiskRates& disk : disks_) {
-    nominal_rate_ += (disk.read_bytes_per_second() + disk.write_bytes_per_second()) / 2;
     mean_seek_seconds_ += disk.seek_seconds() / static_cast<double>(disks_.size());
   }
-  disks_.front().set_read_bytes_per_second(disks_.front().read_bytes_per_second() / slow_disk_factor);
-  disks_.front().set_write_bytes_per_second(disks_.front().write_bytes_per_second() / slow_disk_factor);
   const auto get_compression_ratio = [&](std::size_t compressing_thread_count) {
     const double cost = kCompressPerByte * 1e-9 * nominal_rate_ / static_cast<double>(compressing_thread_count);
     const double ratio = estimate_run_compression_ratio(shape, scenario.compression_ratio);
@@ -104,15 +133,20 @@ NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, c
   spill_compression_ratio_ = get_compression_ratio(1);
 }
 
-pb::MemberCapacity NodeModel::get_capacity(double scan_bytes) const {
-  pb::MemberCapacity capacity;
-  capacity.set_disk_bytes_per_second(get_scan_rate());
-  capacity.set_link_bytes_per_second(std::isinf(link_rate_) ? 0 : link_rate_);
-  capacity.set_scan_bytes(static_cast<std::uint64_t>(scan_bytes));
-  capacity.set_scan_seconds(get_slowest_scan_seconds(scan_bytes));
-  capacity.set_retained_bytes(static_cast<std::uint64_t>(retained_bytes_ * compression_ratio_));
-  capacity.set_can_steal(shape_.input_replica_count > 1);
-  return capacity;
+NodeInput NodeModel::make_input(std::span<const double> disk_bytes) const {
+  NodeInput input;
+  for (std::size_t index = 0; index < disk_bytes.size(); ++index) {
+    const pb::DiskRates& disk = disks_[std::min(index, disks_.size() - 1)];
+    const double rate = get_effective_rate(disk.read_bytes_per_second(), disk.seek_seconds(),
+                                           static_cast<double>(settings_.request_bytes));
+    input.bytes += disk_bytes[index];
+    input.slowest_disk_seconds = std::max(input.slowest_disk_seconds, disk_bytes[index] / rate);
+  }
+  return input;
+}
+
+NodeInput NodeModel::make_even_input(double bytes) const {
+  return make_input(std::vector(disks_.size(), bytes / static_cast<double>(disks_.size())));
 }
 
 // Follows the sort engine: runs are as large as its memory, and at the barrier it trades retained records for prefetch
@@ -120,8 +154,7 @@ pb::MemberCapacity NodeModel::get_capacity(double scan_bytes) const {
 SpillEstimate NodeModel::estimate_spill(double range_bytes) const {
   const auto memory_bytes = static_cast<double>(settings_.run_memory_bytes);
   const auto extra_bytes = static_cast<double>(settings_.merge_extra_bytes);
-  const double overflow_bytes =
-      (range_bytes - retained_bytes_ * compression_ratio_) * get_run_bytes_per_byte(compression_ratio_);
+  const double overflow_bytes = (range_bytes - get_retained_bytes()) * get_run_bytes_per_byte(compression_ratio_);
   if (overflow_bytes <= 0) return {};
   const double seek_bytes = mean_seek_seconds_ * nominal_rate_ / static_cast<double>(disks_.size());
   const double max_fan_in = std::max(2.0, memory_bytes / std::max(kMinMergeBytesPerRun, seek_bytes / 4));
@@ -141,8 +174,11 @@ SpillEstimate NodeModel::estimate_spill(double range_bytes) const {
 
 sort::RereadSchedule NodeModel::choose_schedule(double range_bytes) const {
   if (!round_shape_.may_reread) return {};
-  sort::RereadConditions conditions =
-      make_reread_conditions(get_capacity(0), range_bytes, shape_, round_shape_.member_count);
+  pb::MemberCapacity capacity;
+  capacity.set_disk_bytes_per_second(get_scan_rate());
+  capacity.set_link_bytes_per_second(std::isinf(link_rate_) ? 0 : link_rate_);
+  capacity.set_retained_bytes(static_cast<std::uint64_t>(get_retained_bytes()));
+  sort::RereadConditions conditions = make_reread_conditions(capacity, range_bytes, shape_, round_shape_.member_count);
   conditions.compression_ratio = spill_compression_ratio_;
   return choose_reread_schedule(conditions);
 }
@@ -152,10 +188,9 @@ ResourceSeconds NodeModel::predict_sample(double scan_bytes) const {
   return {.disk = sample_bytes / get_read_rate(kSampleBlockBytes), .cpu = get_cpu_seconds(sample_bytes, 0, 200)};
 }
 
-ResourceSeconds NodeModel::predict_exchange(double scan_bytes, double sent_fraction, double range_bytes) const {
+ResourceSeconds NodeModel::predict_exchange(const NodeInput& input, double sent_fraction, double range_bytes) const {
+  const double scan_bytes = input.bytes;
   const double spilled_bytes = estimate_spill(range_bytes).spilled_bytes;
-  // Peers that hold replicas take over the chunks of a slow disk.
-  const double min_scan_seconds = shape_.input_replica_count > 1 ? 0 : get_slowest_scan_seconds(scan_bytes);
   const double link_bytes = std::max(scan_bytes * sent_fraction, range_bytes) * get_tagged_factor() * hop_count_;
   const double spilled_raw_bytes = spilled_bytes / get_run_bytes_per_byte(spill_compression_ratio_);
   const double compression_seconds = get_cpu_seconds(range_bytes, kCompressPerByte, 0) +
@@ -167,7 +202,7 @@ ResourceSeconds NodeModel::predict_exchange(double scan_bytes, double sent_fract
   const double io_cpu_seconds = get_cpu_seconds(scan_bytes + spilled_bytes, kDiskPerByte, 0);
   const double cpu_seconds = io_cpu_seconds + scan_seconds + network_seconds + sort_seconds + spill_seconds +
                              (compression_ratio_ > 1 && spilled_bytes > 0 ? compression_seconds : 0);
-  return {.disk = std::max(min_scan_seconds,
+  return {.disk = std::max(input.slowest_disk_seconds,
                            scan_bytes / get_scan_rate() + spilled_bytes / get_write_rate(settings_.request_bytes)),
           .link = link_bytes / link_rate_,
           .cpu = std::max({cpu_seconds / get_parallel_speedup(),
@@ -226,13 +261,6 @@ double NodeModel::get_write_rate(std::size_t request_bytes) const {
     rate += get_effective_rate(disk.write_bytes_per_second(), disk.seek_seconds(), static_cast<double>(request_bytes));
   }
   return rate;
-}
-
-double NodeModel::get_slowest_scan_seconds(double scan_bytes) const {
-  const pb::DiskRates& disk = *std::ranges::min_element(disks_, {}, &pb::DiskRates::read_bytes_per_second);
-  return scan_bytes / static_cast<double>(disks_.size()) /
-         get_effective_rate(disk.read_bytes_per_second(), disk.seek_seconds(),
-                            static_cast<double>(settings_.request_bytes));
 }
 
 double NodeModel::get_run_bytes_per_byte(double compression_ratio) const {

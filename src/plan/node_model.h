@@ -31,16 +31,39 @@ struct SpillEstimate {
   double remerged_bytes = 0;
 };
 
-// The cost of one round on one node, with the settings that the node would choose. Immutable.
+// What a node scans.
+struct NodeInput {
+  double bytes = 0;
+  // The time that its most loaded disk needs. Zero if peers that hold replicas can take over chunks.
+  double slowest_disk_seconds = 0;
+};
+
+// Returns the disks of `hardware` that have rates, or else all with kUnmeasuredBytesPerSecond. Throws InvalidInputError
+// if it has none.
+std::vector<pb::DiskRates> select_disks(const pb::NodeHardware& hardware);
+
+// Returns the sum of the sequential rates of select_disks().
+double get_nominal_rate(const pb::NodeHardware& hardware);
+
+// Returns the shape of the first member of a round on `nodes`.
+RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                            const SortScenario& scenario, pb::ExchangeRoute route);
+
+// The cost model: every prediction and every decision of the planner takes its times from here. The cost of one round
+// on one node, with the settings that the node would choose. Immutable.
 class NodeModel {
  public:
-  // `round_shape` is that of the first member. The first disk is `slow_disk_factor` times slower than `hardware` says.
+  // `round_shape` is that of the first member.
   // Throws as choose_pipeline_settings() does, and InvalidInputError if there is no disk.
   NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, const SortScenario& scenario,
-            const RoundShape& round_shape, double slow_disk_factor);
+            const RoundShape& round_shape);
 
-  // Returns what the node would report to the coordinator if it held `scan_bytes` of input.
-  pb::MemberCapacity get_capacity(double scan_bytes) const;
+  // Returns the bytes of records that stay in memory.
+  double get_retained_bytes() const { return retained_bytes_ * compression_ratio_; }
+
+  // `disk_bytes` has the input of each disk.
+  NodeInput make_input(std::span<const double> disk_bytes) const;
+  NodeInput make_even_input(double bytes) const;
 
   SpillEstimate estimate_spill(double range_bytes) const;
 
@@ -48,8 +71,8 @@ class NodeModel {
   sort::RereadSchedule choose_schedule(double range_bytes) const;
 
   ResourceSeconds predict_sample(double scan_bytes) const;
-  // The node scans `scan_bytes` and receives `range_bytes`. It sends the `sent_fraction` of what it scans.
-  ResourceSeconds predict_exchange(double scan_bytes, double sent_fraction, double range_bytes) const;
+  // The node receives `range_bytes`. It sends the `sent_fraction` of what it scans.
+  ResourceSeconds predict_exchange(const NodeInput& input, double sent_fraction, double range_bytes) const;
   // The node writes `range_bytes` of its own output and `replica_bytes` for its peers.
   // Meanwhile it reads a part of its `scan_bytes` again.
   ResourceSeconds predict_merge(double range_bytes, double replica_bytes, double scan_bytes,
@@ -58,14 +81,11 @@ class NodeModel {
 
   // Returns the total rate of the disks for reads of input chunks.
   double get_scan_rate() const { return get_read_rate(static_cast<double>(settings_.request_bytes)); }
-  // Returns the sum of the disks' sequential rates, as `hardware` states them.
-  double get_nominal_rate() const { return nominal_rate_; }
 
  private:
   double get_read_rate(double request_bytes) const;
   double get_write_rate(std::size_t request_bytes) const;
   double get_tagged_factor() const { return 1 + static_cast<double>(record::kOrdinalSize) / shape_.record_size; }
-  double get_slowest_scan_seconds(double scan_bytes) const;
   double get_run_bytes_per_byte(double compression_ratio) const;
   // `nanoseconds_per_byte` applies to `bytes`, and `nanoseconds_per_record` to the records in them.
   double get_cpu_seconds(double bytes, double nanoseconds_per_byte, double nanoseconds_per_record) const;
@@ -78,7 +98,7 @@ class NodeModel {
   PipelineSettings settings_;
   // Of incompressible records.
   double retained_bytes_;
-  double nominal_rate_ = 0;
+  double nominal_rate_;
   double mean_seek_seconds_ = 0;
   double link_rate_;
   double thread_count_;

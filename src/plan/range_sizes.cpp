@@ -2,139 +2,133 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <numeric>
+
+#include "plan/calibration_noise.h"
 
 namespace pipesort::plan {
 namespace {
 
-// Rates differ by this factor through measurement noise alone. Output offload covers smaller differences that are real.
-constexpr double kDiskRateTolerance = 1.15;
-// A link is measured against two peers, whose speed and load enter the result.
-constexpr double kLinkRateTolerance = 2;
-// A short measurement cannot justify a larger difference from the median.
-constexpr double kMaxRateFactor = 8;
-// If the cluster's disks need less time than this per pass, their measured rates are mostly noise, and ranges are
-// equal.
+// If the cluster's disks need less time than this per pass, unequal ranges cannot gain what a wrong rate would cost.
 constexpr double kMinPassSeconds = 15;
-constexpr int kExchangeStepCount = 100;
-constexpr int kBisectionStepCount = 40;
+// Ranges stay equal if no member would then need this much longer than another.
+constexpr double kMinTimeFactor = 1.02;
+// The sizes at which the model is evaluated, as multiples of the mean.
+constexpr double kSizeFactors[] = {0,   0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8,
+                                   0.9, 1,    1.1, 1.2, 1.4, 1.7, 2,   3,   5,   8};
+constexpr std::size_t kMeanSizeIndex = 11;
+constexpr int kExchangeStepCount = 50;
+constexpr int kBisectionStepCount = 20;
 
-struct Member {
-  double disk_rate;
-  double link_rate;
-  double scan_bytes;
-  double retained_bytes;
+// The seconds of one pass of one member at each of kSizeFactors. They do not descend.
+struct PassTimes {
+  std::vector<double> seconds;
+
+  void add(const ResourceSeconds& time) {
+    seconds.push_back(std::max(time.get_seconds(), seconds.empty() ? 0 : seconds.back()));
+  }
+
+  // Returns the largest size factor that takes at most `max_seconds`.
+  double find_size(double max_seconds) const {
+    const std::size_t index = std::ranges::upper_bound(seconds, max_seconds) - seconds.begin();
+    if (index == 0 || index == seconds.size()) return kSizeFactors[index == 0 ? 0 : index - 1];
+    return std::lerp(kSizeFactors[index - 1], kSizeFactors[index],
+                     (max_seconds - seconds[index - 1]) / (seconds[index] - seconds[index - 1]));
+  }
 };
 
-// Replaces missing and nearly median values of one field by the median.
-void remove_noise(std::vector<Member>& members, double Member::*field, double tolerance) {
-  std::vector<double> values;
-  for (const Member& member : members) {
-    if (member.*field > 0) values.push_back(member.*field);
+struct MemberTimes {
+  PassTimes exchange;
+  PassTimes merge;
+
+  double get_mean_size_seconds() const { return exchange.seconds[kMeanSizeIndex] + merge.seconds[kMeanSizeIndex]; }
+};
+
+std::vector<double> find_sizes(std::span<const MemberTimes> members, double exchange_seconds, double merge_seconds,
+                               double max_size) {
+  std::vector<double> sizes;
+  sizes.reserve(members.size());
+  for (const MemberTimes& member : members) {
+    sizes.push_back(
+        std::min({max_size, member.exchange.find_size(exchange_seconds), member.merge.find_size(merge_seconds)}));
   }
-  std::ranges::sort(values);
-  const double median = values.empty() ? std::numeric_limits<float>::max() : values[values.size() / 2];
-  for (Member& member : members) {
-    double& value = member.*field;
-    const bool is_typical = !(value > 0) || std::max(value / median, median / value) < tolerance;
-    value = is_typical ? median : std::clamp(value, median / kMaxRateFactor, median * kMaxRateFactor);
-  }
+  return sizes;
 }
 
-// Returns the most bytes that `member` can receive and merge in the given times.
-double get_capacity(const Member& member, double exchange_seconds, double merge_seconds) {
-  const double spill_bytes = std::max(0.0, member.disk_rate * exchange_seconds - member.scan_bytes);
-  const double merge_io_bytes = member.disk_rate * merge_seconds;
-  return std::min({member.retained_bytes + spill_bytes, member.link_rate * exchange_seconds, merge_io_bytes,
-                   (merge_io_bytes + member.retained_bytes) / 2});
-}
-
-class SizeSearch {
- public:
-  SizeSearch(std::vector<Member> members, double total_bytes, double max_bytes)
-      : members_(std::move(members)), total_bytes_(total_bytes), max_bytes_(max_bytes) {}
-
-  std::vector<double> find_best_sizes(double min_exchange_seconds) const {
-    double slowest_rate = std::numeric_limits<double>::max();
-    for (const Member& member : members_) slowest_rate = std::min({slowest_rate, member.disk_rate, member.link_rate});
-    // Equal sizes fit in this much time per pass.
-    const double equal_seconds = 2 * total_bytes_ / static_cast<double>(members_.size()) / slowest_rate;
-
-    double best_seconds = std::numeric_limits<double>::max();
-    std::vector<double> best_sizes(members_.size(), 1);
-    for (int step = 0; step <= kExchangeStepCount; ++step) {
-      const double exchange_seconds = min_exchange_seconds + equal_seconds * step / kExchangeStepCount;
-      if (!is_feasible(exchange_seconds, 2 * equal_seconds)) continue;
-      const double merge_seconds = find_merge_seconds(exchange_seconds, 2 * equal_seconds);
-      if (exchange_seconds + merge_seconds >= best_seconds) continue;
-      best_seconds = exchange_seconds + merge_seconds;
-      best_sizes = get_sizes(exchange_seconds, merge_seconds);
-    }
-    const double scale = total_bytes_ / std::reduce(best_sizes.begin(), best_sizes.end());
-    for (double& size : best_sizes) size *= scale;
-    return best_sizes;
+// Returns size factors whose sum is at least the member count.
+std::vector<double> find_best_sizes(std::span<const MemberTimes> members, double max_size) {
+  double min_exchange_seconds = 0;
+  double max_exchange_seconds = 0;
+  double best_seconds = 0;
+  for (const MemberTimes& member : members) {
+    min_exchange_seconds = std::max(min_exchange_seconds, member.exchange.seconds.front());
+    max_exchange_seconds = std::max(max_exchange_seconds, member.exchange.seconds[kMeanSizeIndex]);
+    best_seconds = std::max(best_seconds, member.merge.seconds[kMeanSizeIndex]);
   }
-
- private:
-  std::vector<double> get_sizes(double exchange_seconds, double merge_seconds) const {
-    std::vector<double> sizes;
-    sizes.reserve(members_.size());
-    for (const Member& member : members_) {
-      sizes.push_back(std::min(max_bytes_, get_capacity(member, exchange_seconds, merge_seconds)));
-    }
-    return sizes;
-  }
-
-  bool is_feasible(double exchange_seconds, double merge_seconds) const {
-    const std::vector<double> sizes = get_sizes(exchange_seconds, merge_seconds);
-    return std::reduce(sizes.begin(), sizes.end()) >= total_bytes_;
-  }
-
-  double find_merge_seconds(double exchange_seconds, double feasible_seconds) const {
+  best_seconds += max_exchange_seconds;
+  std::vector<double> best_sizes(members.size(), 1);
+  for (int step = 0; step <= kExchangeStepCount; ++step) {
+    const double exchange_seconds =
+        std::lerp(min_exchange_seconds, max_exchange_seconds, 1.0 * step / kExchangeStepCount);
+    const auto is_feasible = [&](double merge_seconds) {
+      const std::vector<double> sizes = find_sizes(members, exchange_seconds, merge_seconds, max_size);
+      return std::reduce(sizes.begin(), sizes.end()) >= static_cast<double>(members.size());
+    };
+    double merge_seconds = best_seconds - exchange_seconds;
+    if (!is_feasible(merge_seconds)) continue;
     double infeasible_seconds = 0;
-    for (int step = 0; step < kBisectionStepCount; ++step) {
-      const double middle = std::midpoint(infeasible_seconds, feasible_seconds);
-      (is_feasible(exchange_seconds, middle) ? feasible_seconds : infeasible_seconds) = middle;
+    for (int bisection = 0; bisection < kBisectionStepCount; ++bisection) {
+      const double middle = std::midpoint(infeasible_seconds, merge_seconds);
+      (is_feasible(middle) ? merge_seconds : infeasible_seconds) = middle;
     }
-    return feasible_seconds;
+    best_seconds = exchange_seconds + merge_seconds;
+    best_sizes = find_sizes(members, exchange_seconds, merge_seconds, max_size);
   }
-
-  std::vector<Member> members_;
-  double total_bytes_;
-  double max_bytes_;
-};
+  return best_sizes;
+}
 
 }  // namespace
 
-std::vector<double> choose_range_sizes(std::span<const pb::MemberCapacity> capacities, double total_bytes,
-                                       double max_bytes) {
-  std::vector<Member> members;
-  double total_scan_bytes = 0;
-  for (const pb::MemberCapacity& capacity : capacities) {
-    members.push_back({capacity.disk_bytes_per_second(), capacity.link_bytes_per_second(),
-                       static_cast<double>(capacity.scan_bytes()), static_cast<double>(capacity.retained_bytes())});
-    total_scan_bytes += members.back().scan_bytes;
+void RangeReceivers::add_member(pb::NodeHardware hardware, const pb::MemberCapacity& capacity) {
+  double calibrated_rate = 0;
+  for (const pb::DiskRates& disk : hardware.disks()) calibrated_rate += disk.read_bytes_per_second();
+  if (calibrated_rate > 0 && capacity.disk_bytes_per_second() > 0) {
+    scale_disk_rates(hardware, capacity.disk_bytes_per_second() / calibrated_rate);
   }
-  remove_noise(members, &Member::disk_rate, kDiskRateTolerance);
-  remove_noise(members, &Member::link_rate, kLinkRateTolerance);
-  double total_disk_rate = 0;
-  for (const Member& member : members) total_disk_rate += member.disk_rate;
-  if (2 * total_bytes / total_disk_rate < kMinPassSeconds) {
-    std::vector<double> equal_sizes(members.size(), total_bytes / static_cast<double>(members.size()));
-    return equal_sizes;
-  }
+  nodes.push_back(std::move(hardware));
+  inputs.push_back({static_cast<double>(capacity.scan_bytes()), capacity.can_steal() ? 0 : capacity.scan_seconds()});
+}
 
-  double min_exchange_seconds = total_scan_bytes / total_disk_rate;
-  for (std::size_t index = 0; index < members.size(); ++index) {
-    Member& member = members[index];
-    if (capacities[index].can_steal()) {
-      member.scan_bytes = total_scan_bytes * member.disk_rate / total_disk_rate;
-    } else {
-      min_exchange_seconds = std::max(min_exchange_seconds, capacities[index].scan_seconds());
+std::vector<double> choose_range_sizes(const RangeReceivers& receivers, const SortShape& shape,
+                                       const SortScenario& scenario, pb::ExchangeRoute route, double total_bytes,
+                                       double max_bytes) {
+  const std::vector<pb::NodeHardware> nodes = remove_calibration_noise(receivers.nodes);
+  const double mean_bytes = total_bytes / static_cast<double>(nodes.size());
+  std::vector<double> sizes(nodes.size(), mean_bytes);
+  const double total_rate = std::transform_reduce(nodes.begin(), nodes.end(), 0.0, std::plus(), get_nominal_rate);
+  if (2 * total_bytes / total_rate < kMinPassSeconds) return sizes;
+
+  const RoundShape round_shape = make_round_shape(nodes, shape, scenario, route);
+  std::vector<MemberTimes> members(nodes.size());
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const NodeModel model(nodes[index], shape, scenario, round_shape);
+    const double rate_share = get_nominal_rate(nodes[index]) / total_rate;
+    NodeInput input = receivers.inputs[index];
+    if (input.slowest_disk_seconds == 0 && input.bytes > 0) input.bytes = shape.get_bytes() * rate_share;
+    // Rereading costs a member about what spilling does, so the sizes are chosen without it.
+    for (const double factor : kSizeFactors) {
+      members[index].exchange.add(model.predict_exchange(input, total_bytes / shape.get_bytes(), factor * mean_bytes));
+      members[index].merge.add(model.predict_merge(
+          factor * mean_bytes, total_bytes * (shape.output_replica_count - 1) * rate_share, input.bytes, {}));
     }
   }
-  return SizeSearch(std::move(members), total_bytes, max_bytes).find_best_sizes(min_exchange_seconds);
+  const auto [fastest, slowest] = std::ranges::minmax_element(members, {}, &MemberTimes::get_mean_size_seconds);
+  if (slowest->get_mean_size_seconds() < kMinTimeFactor * fastest->get_mean_size_seconds()) return sizes;
+
+  sizes = find_best_sizes(members, max_bytes / mean_bytes);
+  const double scale = total_bytes / std::reduce(sizes.begin(), sizes.end());
+  for (double& size : sizes) size *= scale;
+  return sizes;
 }
 
 }  // namespace pipesort::plan

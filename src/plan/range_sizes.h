@@ -3,20 +3,24 @@
 #include <span>
 #include <vector>
 
-#include "proto/sort_round.pb.h"
+#include "plan/node_model.h"
 
 namespace pipesort::plan {
 
-// Returns the rate that a disk will sustain. An idle disk can exceed its calibration for a while, and an estimate from
-// few requests can fall short of it by chance, so `live_rate` counts only if it is more than `noise_factor` times
-// lower. A `calibrated_rate` of zero is unknown.
-inline double estimate_sustained_rate(double live_rate, double calibrated_rate, double noise_factor) {
-  return calibrated_rate > 0 && live_rate * noise_factor >= calibrated_rate ? calibrated_rate : live_rate;
-}
+// The members of a round that get a range.
+struct RangeReceivers {
+  std::vector<pb::NodeHardware> nodes;
+  // One for each node.
+  std::vector<NodeInput> inputs;
+
+  // Adds a member with the rates and the input that it reported with its sample.
+  void add_member(pb::NodeHardware hardware, const pb::MemberCapacity& capacity);
+};
 
 // Returns the bytes that each member should receive so that the sum of the two passes is shortest. The values add up
 // to `total_bytes`, and exceed `max_bytes` only if equal sizes would. Rates close to the median count as equal.
-std::vector<double> choose_range_sizes(std::span<const pb::MemberCapacity> capacities, double total_bytes,
+std::vector<double> choose_range_sizes(const RangeReceivers& receivers, const SortShape& shape,
+                                       const SortScenario& scenario, pb::ExchangeRoute route, double total_bytes,
                                        double max_bytes);
 
 }  // namespace pipesort::plan

@@ -37,7 +37,7 @@ std::vector<double> estimate_relayed_records(const exchange::RelayTopology& topo
 }  // namespace
 
 bool has_overloaded_relay(const exchange::RelayTopology& topology, std::span<const pb::SampleSummary> summaries,
-                          std::span<const pb::KeyRange> ranges, std::size_t record_size) {
+                          std::span<const pb::KeyRange> ranges, std::size_t record_size, double exchange_seconds) {
   const std::vector<double> record_counts = estimate_relayed_records(topology, summaries, ranges);
   const auto member_count = static_cast<double>(summaries.size());
   const auto bytes_per_record = static_cast<double>(record_size);
@@ -46,12 +46,8 @@ bool has_overloaded_relay(const exchange::RelayTopology& topology, std::span<con
     const pb::MemberCapacity& capacity = summaries[index].capacity();
     const double relayed_bytes = record_counts[index] * bytes_per_record;
     if (relayed_bytes <= kMinOverloadFactor * mean_bytes || capacity.link_bytes_per_second() == 0) continue;
-    const double spilled_bytes = std::max(0.0, mean_bytes - static_cast<double>(capacity.retained_bytes()));
-    const double direct_seconds =
-        std::max((static_cast<double>(capacity.scan_bytes()) + spilled_bytes) / capacity.disk_bytes_per_second(),
-                 mean_bytes / capacity.link_bytes_per_second());
     const double relay_seconds = (mean_bytes + relayed_bytes) / capacity.link_bytes_per_second();
-    if (relay_seconds > direct_seconds + kRestartSecondsPerMember * member_count) return true;
+    if (relay_seconds > exchange_seconds + kRestartSecondsPerMember * member_count) return true;
   }
   return false;
 }

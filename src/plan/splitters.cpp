@@ -6,7 +6,6 @@
 #include <string_view>
 
 #include "plan/quantile_merger.h"
-#include "plan/range_sizes.h"
 #include "sort/partition/key_range.h"
 #include "util/error.h"
 
@@ -16,8 +15,6 @@ namespace {
 constexpr std::uint32_t kMaxSampleBlockCount = 8192;
 // An excess byte of the largest range is written to a run, read back and written to the output.
 constexpr double kTransfersPerExcessByte = 3;
-// Planned sizes leave this part of max_output_record_count for sampling error.
-constexpr double kPlannedSizeLimit = 0.9;
 
 // Gives each range one member, and each further member to the range with the most weight per member.
 std::vector<std::size_t> apportion_members(std::span<const double> range_weights, std::size_t member_count) {
@@ -81,23 +78,19 @@ std::uint32_t choose_sample_block_count(std::span<const pb::SampleSummary> summa
 }
 
 std::vector<pb::KeyRange> select_ranges(std::span<const pb::SampleSummary> summaries,
-                                        std::span<const pb::KeyRange> unfinished_ranges, std::size_t record_size,
-                                        std::uint64_t max_output_record_count) {
-  std::vector<pb::MemberCapacity> capacities;
-  for (const pb::SampleSummary& summary : summaries) {
-    if (!summary.is_scan_only()) capacities.push_back(summary.capacity());
-  }
-  unfinished_ranges = unfinished_ranges.first(std::min(unfinished_ranges.size(), capacities.size()));
+                                        std::span<const pb::KeyRange> unfinished_ranges,
+                                        const std::function<std::vector<double>(double record_count)>& choose_sizes) {
+  const std::size_t receiver_count = std::ranges::count(summaries, false, &pb::SampleSummary::is_scan_only);
+  unfinished_ranges = unfinished_ranges.first(std::min(unfinished_ranges.size(), receiver_count));
   std::vector<double> range_weights;
   QuantileMerger weighing_merger(summaries);
   for (const pb::KeyRange& range : unfinished_ranges) range_weights.push_back(weighing_merger.consume(range, HUGE_VAL));
 
-  const auto bytes_per_record = static_cast<double>(record_size);
-  const std::vector<double> sizes = choose_range_sizes(
-      capacities, std::max(1.0, std::reduce(range_weights.begin(), range_weights.end())) * bytes_per_record,
-      kPlannedSizeLimit * static_cast<double>(max_output_record_count) * bytes_per_record);
+  const std::vector<double> sizes =
+      choose_sizes ? choose_sizes(std::max(1.0, std::reduce(range_weights.begin(), range_weights.end())))
+                   : std::vector<double>(receiver_count, 1);
 
-  const std::vector<std::size_t> member_counts = apportion_members(range_weights, capacities.size());
+  const std::vector<std::size_t> member_counts = apportion_members(range_weights, receiver_count);
   std::vector<pb::KeyRange> ranges;
   QuantileMerger merger(summaries);
   for (std::size_t index = 0; index < unfinished_ranges.size(); ++index) {

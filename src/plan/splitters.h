@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -13,12 +14,13 @@ namespace pipesort::plan {
 std::uint32_t choose_sample_block_count(std::span<const pb::SampleSummary> summaries, std::size_t record_size);
 
 // Divides `unfinished_ranges` among the members, and returns one range per summary, for RoundUpdate.ranges.
-// The sizes follow the members' capacities, and stay below `max_output_record_count` as far as the sample tells.
+// `choose_sizes` gets the records in these ranges, and returns relative sizes for the members that are not scan-only.
+// Without it they are equal.
 // A member's range lies inside one unfinished range, and ranges that are not empty ascend with the member index.
 // `unfinished_ranges` must not be empty. If there are more unfinished ranges than members, the last ones are left for
 // another round. Throws CorruptionError if a summary is malformed.
-std::vector<pb::KeyRange> select_ranges(std::span<const pb::SampleSummary> summaries,
-                                        std::span<const pb::KeyRange> unfinished_ranges, std::size_t record_size,
-                                        std::uint64_t max_output_record_count);
+std::vector<pb::KeyRange> select_ranges(
+    std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> unfinished_ranges,
+    const std::function<std::vector<double>(double record_count)>& choose_sizes = {});
 
 }  // namespace pipesort::plan

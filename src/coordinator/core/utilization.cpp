@@ -140,7 +140,7 @@ void UtilizationTracker::fill_job_status(pb::JobStatus& status) const {
   status.mutable_utilization()->Assign(history_.begin(), history_.end());
   const std::vector<std::string> stragglers = find_stragglers();
   status.mutable_stragglers()->Assign(stragglers.begin(), stragglers.end());
-  if (history_.empty()) return;
+  if (history_.empty() || !status.bottleneck().empty()) return;
   const pb::UtilizationSample& sample = history_.back();
   // The job waits for something else, such as a lost worker or one slow disk.
   if (std::max({sample.disk(), sample.link(), sample.cpu()}) < kMinBottleneckUtilization) return;

@@ -29,8 +29,8 @@ class UtilizationTracker {
   // Sets disk_utilization, link_utilization and cpu_utilization, over the last few seconds.
   void fill_node_status(const std::string& worker, pb::NodeStatus& status) const;
 
-  // Sets bottleneck, stragglers and utilization for the time since start_job(). Takes time proportional to the number
-  // of disks in the cluster.
+  // Sets bottleneck, unless the job has, and stragglers and utilization for the time since start_job(). Takes time
+  // proportional to the number of disks in the cluster.
   void fill_job_status(pb::JobStatus& status) const;
 
  private:

@@ -2,17 +2,26 @@
 
 #include <utility>
 
+#include "coordinator/sort/sort_admission.h"
+#include "net/transport/address.h"
+#include "plan/range_sizes.h"
 #include "plan/relay_load.h"
 #include "plan/reread_plan.h"
 #include "plan/splitters.h"
 
 namespace pipesort::coordinator {
+namespace {
+
+// Planned sizes leave the rest of max_output_record_count for sampling error.
+constexpr double kPlannedSizeLimit = 0.9;
+
+}  // namespace
 
 void RangeSelector::add_summary(std::uint32_t member_index, const pb::SampleSummary& summary) {
   if (summary.stage() == stage_) summaries_[member_index] = summary;
 }
 
-RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec) {
+RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec, const WorkerMap& workers) {
   std::vector<pb::SampleSummary> summaries;
   for (auto& [index, summary] : std::exchange(summaries_, {})) summaries.push_back(std::move(summary));
   block_count_ = plan::choose_sample_block_count(summaries, shape_.record_size);
@@ -23,16 +32,37 @@ RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec) {
 
   for (const std::uint32_t index : plan_.scan_only_member_indexes()) summaries[index].set_is_scan_only(true);
   const std::vector<pb::KeyRange> unfinished_ranges(spec.unfinished_ranges().begin(), spec.unfinished_ranges().end());
-  const std::vector<pb::KeyRange> ranges =
-      plan::select_ranges(summaries, unfinished_ranges, shape_.record_size, spec.max_output_record_count());
+  const std::vector<pb::KeyRange> ranges = plan::select_ranges(summaries, unfinished_ranges, [&](double record_count) {
+    return choose_sizes(summaries, spec, workers, record_count);
+  });
   const std::optional<exchange::RelayTopology> topology = exchange::make_relay_topology(spec);
   if (topology && shape_.exchange_route == pb::ExchangeRoute::automatic &&
-      plan::has_overloaded_relay(*topology, summaries, ranges, shape_.record_size)) {
+      plan::has_overloaded_relay(*topology, summaries, ranges, shape_.record_size, plan_.predicted_scan_seconds())) {
     return Outcome::kRelayOverloaded;
   }
   plan_.mutable_ranges()->Add(ranges.begin(), ranges.end());
   if (spec.may_reread()) *plan_.mutable_reread() = plan::plan_rereading(summaries, ranges, shape_);
   return Outcome::kSelected;
+}
+
+std::vector<double> RangeSelector::choose_sizes(std::span<const pb::SampleSummary> summaries, const pb::RoundSpec& spec,
+                                                const WorkerMap& workers, double record_count) const {
+  plan::RangeReceivers receivers;
+  plan::SortScenario scenario;
+  for (int index = 0; index < plan_.members_size(); ++index) {
+    if (summaries[index].is_scan_only()) continue;
+    const WorkerInfo& worker = workers.at(plan_.members(index).worker());
+    pb::NodeHardware hardware = get_usable_hardware(worker);
+    // Its task will fail.
+    if (hardware.disks().empty()) hardware.add_disks();
+    receivers.add_member(std::move(hardware), summaries[index].capacity());
+    scenario.hosts.push_back(net::parse_address(worker.address).host);
+  }
+  const pb::ExchangeRoute route =
+      spec.relay_group_indexes().empty() ? pb::ExchangeRoute::direct : pb::ExchangeRoute::two_hop;
+  return plan::choose_range_sizes(
+      receivers, shape_, scenario, route, record_count * shape_.record_size,
+      kPlannedSizeLimit * static_cast<double>(spec.max_output_record_count()) * shape_.record_size);
 }
 
 }  // namespace pipesort::coordinator

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <span>
 
+#include "coordinator/core/cluster_view.h"
 #include "plan/sort_shape.h"
 #include "proto/catalog.pb.h"
 
@@ -26,12 +28,15 @@ class RangeSelector {
   void add_summary(std::uint32_t member_index, const pb::SampleSummary& summary);
   bool has_all_summaries() const { return std::cmp_equal(summaries_.size(), plan_.members_size()); }
   // Consumes the summaries, which must be complete.
-  Outcome select_ranges(const pb::RoundSpec& spec);
+  Outcome select_ranges(const pb::RoundSpec& spec, const WorkerMap& workers);
 
   std::uint32_t get_stage() const { return stage_; }
   std::uint32_t get_block_count() const { return block_count_; }
 
  private:
+  std::vector<double> choose_sizes(std::span<const pb::SampleSummary> summaries, const pb::RoundSpec& spec,
+                                   const WorkerMap& workers, double record_count) const;
+
   const plan::SortShape& shape_;
   pb::RoundPlan& plan_;
   std::map<std::uint32_t, pb::SampleSummary> summaries_;

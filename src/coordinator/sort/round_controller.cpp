@@ -56,7 +56,7 @@ void RoundController::handle_report(std::uint32_t index, const pb::TaskReport& r
 }
 
 void RoundController::select_ranges() {
-  switch (range_selector_.select_ranges(tasks_.get_spec())) {
+  switch (range_selector_.select_ranges(tasks_.get_spec(), context_.get_workers())) {
     case RangeSelector::Outcome::kSampleExtended:
       context_.add_event("sample_extended",
                          fmt::format("each member samples block_count={}", range_selector_.get_block_count()));

@@ -32,7 +32,7 @@ plan::RecoveryPrediction predict_recovery(const ResumableJobContext& context, co
   return plan::predict_recovery(loss, [&](double sorted_fraction) {
     const auto finished_count =
         static_cast<std::uint64_t>((1 - sorted_fraction) * static_cast<double>(parameters.shape.record_count));
-    return plan_admission(parameters.shape, receivers, context.get_space_ledger(), context.get_job_id(), finished_count)
+    return plan_admission(parameters, receivers, context.get_space_ledger(), context.get_job_id(), finished_count)
         .prediction;
   });
 }

@@ -1,6 +1,7 @@
 #include "coordinator/sort/sort_admission.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "coordinator/core/protection.h"
@@ -21,6 +22,9 @@ constexpr std::size_t kMaxNamedWorkerCount = 8;
 constexpr std::size_t kMaxNamedFileCount = 4;
 // Limits the range of a member to this multiple of its reservation, which keeps the arithmetic in range.
 constexpr double kMaxSpaceFactor = 1024;
+// A disk with this multiple of the mean input, and at least this much, determines the time of the first pass.
+constexpr double kUnevenInputFactor = 1.5;
+constexpr double kMinUnevenInputBytes = 64 * kMiB;
 
 std::uint32_t resolve_replica_count(std::uint32_t requested_count, const pb::DatasetHeader& input,
                                     const WorkerMap& workers) {
@@ -39,16 +43,6 @@ bool resolve_parity(const pb::SortRequest& request, const pb::DatasetHeader& inp
   if (request.parity()) validate_parity_request(request.replica_count(), workers);
   return request.parity() || (request.replica_count() == 0 &&
                               plan::is_parity_default(input.replica_count(), count_known_failure_domains(workers)));
-}
-
-pb::NodeHardware get_usable_hardware(const WorkerInfo& worker) {
-  pb::NodeHardware hardware = worker.hardware;
-  hardware.clear_disks();
-  for (int index = 0; index < std::ssize(worker.disks); ++index) {
-    if (!worker.is_disk_usable(index)) continue;
-    *hardware.add_disks() = index < worker.hardware.disks_size() ? worker.hardware.disks(index) : pb::DiskRates();
-  }
-  return hardware;
 }
 
 // Returns the shape with the replicas and the parity that `receivers` can have.
@@ -107,6 +101,20 @@ DiskIdSet find_full_disks(const plan::SortShape& shape, WorkerList candidates, c
   });
 }
 
+using DiskInputBytes = std::map<std::pair<std::string_view, std::uint32_t>, double>;
+
+// Counts each file on the disk of its first replica.
+DiskInputBytes sum_input_by_disk(const SortParameters& parameters) {
+  DiskInputBytes bytes_by_disk;
+  for (const storage::FileOrdinals& entry : parameters.files) {
+    if (entry.file->replicas().empty()) continue;
+    const pb::Replica& replica = entry.file->replicas(0);
+    bytes_by_disk[{replica.worker(), replica.disk_index()}] +=
+        static_cast<double>(entry.file->record_count() * parameters.shape.record_size);
+  }
+  return bytes_by_disk;
+}
+
 std::string describe_worker_state(const WorkerMap& workers, const std::string& name) {
   const auto entry = workers.find(name);
   return entry != workers.end() && entry->second.is_live
@@ -148,7 +156,44 @@ std::string describe_import_failure(const WorkerMap& workers, const pb::DataFile
   return "";
 }
 
+// Returns, for each of `receivers`, the bytes of unreplicated input on each of its usable disks.
+std::vector<std::vector<double>> list_disk_input_bytes(const SortParameters& parameters, WorkerList receivers) {
+  const DiskInputBytes bytes_by_disk = sum_input_by_disk(parameters);
+  std::vector<std::vector<double>> nodes;
+  for (const WorkerInfo* worker : receivers) {
+    std::vector<double>& disks = nodes.emplace_back();
+    for (int index = 0; index < std::ssize(worker->disks); ++index) {
+      const auto entry = bytes_by_disk.find({worker->name, index});
+      if (worker->is_disk_usable(index)) disks.push_back(entry == bytes_by_disk.end() ? 0 : entry->second);
+    }
+  }
+  return nodes;
+}
+
 }  // namespace
+
+pb::NodeHardware get_usable_hardware(const WorkerInfo& worker) {
+  pb::NodeHardware hardware = worker.hardware;
+  hardware.clear_disks();
+  for (int index = 0; index < std::ssize(worker.disks); ++index) {
+    if (!worker.is_disk_usable(index)) continue;
+    *hardware.add_disks() = index < worker.hardware.disks_size() ? worker.hardware.disks(index) : pb::DiskRates();
+  }
+  return hardware;
+}
+
+std::string describe_uneven_input(const SortParameters& parameters, const WorkerMap& workers) {
+  const DiskInputBytes bytes_by_disk = sum_input_by_disk(parameters);
+  if (parameters.shape.input_replica_count > 1 || bytes_by_disk.empty()) return "";
+  const auto& [disk, bytes] = *std::ranges::max_element(bytes_by_disk, {}, &DiskInputBytes::value_type::second);
+  double disk_count = 0;
+  for (const WorkerInfo* worker : list_writable_workers(workers))
+    disk_count += static_cast<double>(worker->disks.size());
+  const double fraction = bytes / parameters.shape.get_bytes();
+  if (fraction * disk_count < kUnevenInputFactor || bytes < kMinUnevenInputBytes) return "";
+  return fmt::format("{} disk {}: holds {:.0f}% of the input, {:.1f} x its share", disk.first, disk.second,
+                     100 * fraction, fraction * disk_count);
+}
 
 SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestPointer input, const WorkerMap& workers,
                                        const pb::SortProgress& progress) {
@@ -170,8 +215,9 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestP
   return parameters;
 }
 
-SortAdmission plan_admission(const plan::SortShape& requested_shape, WorkerList candidates, const SpaceLedger& ledger,
+SortAdmission plan_admission(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
                              const std::string& job_id, std::uint64_t finished_record_count) {
+  const plan::SortShape& requested_shape = parameters.shape;
   plan::SortShape unfinished_shape = requested_shape;
   unfinished_shape.record_count -= std::min(finished_record_count, requested_shape.record_count);
   SortAdmission admission{.full_disks = find_full_disks(unfinished_shape, candidates, ledger, job_id)};
@@ -195,6 +241,12 @@ SortAdmission plan_admission(const plan::SortShape& requested_shape, WorkerList 
   const auto usable_bytes = static_cast<std::uint64_t>(factor * static_cast<double>(reservation.bytes));
   admission.max_output_record_count =
       std::max(reservation.max_output_record_count, plan::get_max_output_record_count(shape, usable_bytes));
+  scenario.disk_input_bytes = list_disk_input_bytes(parameters, receivers);
+  double placed_bytes = 0;
+  for (const std::vector<double>& disks : scenario.disk_input_bytes)
+    placed_bytes += std::reduce(disks.begin(), disks.end());
+  // The rest is rebuilt from parity, or scanned by members without a range.
+  if (placed_bytes < shape.get_bytes()) scenario.disk_input_bytes.clear();
   admission.prediction = plan::predict_sort(nodes, shape, scenario);
   admission.prediction.set_reserved_bytes_per_node(reservation.bytes);
   return admission;
@@ -205,9 +257,12 @@ pb::Prediction check_and_predict_sort(const SortParameters& parameters, const Wo
   if (const std::optional<Obstacle> obstacle = find_obstacle(parameters, workers)) {
     throw Error(ErrorCode::kFailed, "{}", obstacle->description);
   }
-  const SortAdmission admission = plan_admission(parameters.shape, list_writable_workers(workers), ledger, "");
+  const SortAdmission admission = plan_admission(parameters, list_writable_workers(workers), ledger, "");
   ledger.check_space("", admission.requirement);
-  return admission.prediction;
+  pb::Prediction prediction = admission.prediction;
+  if (std::string cause = describe_uneven_input(parameters, workers); !cause.empty())
+    prediction.set_bottleneck(std::move(cause));
+  return prediction;
 }
 
 std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const WorkerMap& workers) {

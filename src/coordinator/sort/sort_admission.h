@@ -44,8 +44,14 @@ using WorkerList = std::span<const WorkerInfo* const>;
 
 // `candidates` must not be empty, and each must have a usable disk. Does not check that the requirement fits.
 // The output of `finished_record_count` records is on the disks already.
-SortAdmission plan_admission(const plan::SortShape& shape, WorkerList candidates, const SpaceLedger& ledger,
+SortAdmission plan_admission(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
                              const std::string& job_id, std::uint64_t finished_record_count = 0);
+
+// Returns the calibration of `worker` without its unusable disks.
+pb::NodeHardware get_usable_hardware(const WorkerInfo& worker);
+
+// Names the disk that holds far more than its share of an input without replicas. Returns nothing if there is none.
+std::string describe_uneven_input(const SortParameters& parameters, const WorkerMap& workers);
 
 // The dry run. Throws InsufficientSpaceError, and Error if no worker accepts data or some input has no usable replica.
 pb::Prediction check_and_predict_sort(const SortParameters& parameters, const WorkerMap& workers,

@@ -40,7 +40,7 @@ void SortJob::start() {
 double SortJob::predict_seconds() const {
   const std::vector<const WorkerInfo*> receivers = list_writable_workers(context_.get_workers());
   if (receivers.empty()) return 0;
-  return plan_admission(parameters_.shape, receivers, context_.get_space_ledger(), context_.get_job_id())
+  return plan_admission(parameters_, receivers, context_.get_space_ledger(), context_.get_job_id())
       .prediction.seconds();
 }
 
@@ -160,7 +160,7 @@ void SortJob::start_round() {
         "truncated_ranges_discarded",
         fmt::format("range_count={} would leave member_count={} unequal parts", range_count, receivers.size()));
   }
-  const SortAdmission admission = plan_admission(parameters_.shape, receivers, context_.get_space_ledger(),
+  const SortAdmission admission = plan_admission(parameters_, receivers, context_.get_space_ledger(),
                                                  context_.get_job_id(), count_finished_records(progress_));
   exclude_full_disks(admission.full_disks, context_.get_workers(), plan);
   if (!admission.full_disks.empty()) {
@@ -172,6 +172,8 @@ void SortJob::start_round() {
   // The first reservation includes a recovery round.
   if (progress_.round_count() == 0) {
     context_.reserve_space(admission.requirement);
+    uneven_input_ = describe_uneven_input(parameters_, context_.get_workers());
+    if (!uneven_input_.empty()) context_.add_event("uneven_input", uneven_input_);
   } else {
     context_.add_event("recovery_round",
                        fmt::format("round {} redoes range_count={} on member_count={}", progress_.round_count() + 1,
@@ -218,6 +220,7 @@ void SortJob::handle_pre_commit(PreCommitResult result) {
 
 void SortJob::fill_status(pb::JobStatus& status) const {
   status.set_record_count(parameters_.shape.record_count);
+  if (round_ && round_->get_members().get_phase() == pb::RoundProgress::exchange) status.set_bottleneck(uneven_input_);
   if (progress_.has_input_tally())
     status.set_checksum(record::Tally::from_message(progress_.input_tally()).format_checksum());
   const std::uint32_t started_count = progress_.round_count() + (round_ && !round_->has_ranges() ? 1 : 0);

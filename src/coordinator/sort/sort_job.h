@@ -45,6 +45,8 @@ class SortJob final : public Job {
   std::optional<double> wait_start_seconds_;
   // Unknown for a round that an earlier leader has started.
   std::optional<double> round_start_seconds_;
+  // The result of describe_uneven_input().
+  std::string uneven_input_;
 };
 
 }  // namespace pipesort::coordinator

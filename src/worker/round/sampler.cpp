@@ -7,7 +7,7 @@
 #include <map>
 
 #include "io/disk_set.h"
-#include "plan/range_sizes.h"
+#include "plan/calibration_noise.h"
 #include "sort/partition/sample.h"
 #include "util/random_id.h"
 
@@ -28,8 +28,6 @@ constexpr std::size_t kClusterQuantileBytes = 48 * kMiB;
 constexpr std::size_t kClusterSplitterBytes = 4 * kMiB;
 // The disk traffic that one processor can keep up with.
 constexpr double kDiskRatePerThread = 1e9;
-// Equal disks under a token-bucket limit gave first rates of 0.7 to 12 times their calibration.
-constexpr double kFirstReadsNoiseFactor = 1.7;
 
 class Sampler {
  public:
@@ -139,8 +137,7 @@ class Sampler {
 
   // Only the sample and the first chunks have been read.
   static double estimate_disk_rate(const io::Disk& disk) {
-    return plan::estimate_sustained_rate(disk.get_bytes_per_second(), disk.get_rates().read_bytes_per_second(),
-                                         kFirstReadsNoiseFactor);
+    return plan::estimate_sustained_rate(disk.get_bytes_per_second(), disk.get_rates().read_bytes_per_second());
   }
 
   double estimate_node_rate() const {

@@ -137,6 +137,16 @@ TEST(CostModelTest, RereadingLetsASlowLinkWorkDuringTheMerge) {
   EXPECT_THAT(deferred.seconds(), AllOf(Ge(direct.phases(1).seconds()), Le(0.95 * direct.seconds())));
 }
 
+TEST(CostModelTest, UnevenInputIsLimitedByItsFullestDiskAndNotReread) {
+  const Cluster cluster("ratio", 4);
+  const double bytes = cluster.shape.get_bytes();
+  SortScenario scenario{.disk_input_bytes = std::vector(4, std::vector(4, 0.53 * bytes / 15))};
+  scenario.disk_input_bytes[1][2] = 0.47 * bytes;
+  const pb::Prediction prediction = cluster.predict(scenario);
+  EXPECT_THAT(prediction.phases(1).seconds() / (0.47 * bytes / 5e6), AllOf(Ge(1), Le(1.05)));
+  EXPECT_EQ(prediction.exchange_route(), pb::ExchangeRoute::direct);
+}
+
 TEST(CostModelTest, NamesTheBottleneck) {
   Cluster cluster("ledger", 400);
   EXPECT_EQ(cluster.predict().bottleneck(), "disk");

@@ -23,9 +23,9 @@ struct RoutedSort {
 };
 
 TEST(ExchangeRouteTest, OnlyLargeClustersOfSmallNodesUseTwoHops) {
-  EXPECT_EQ(RoutedSort("ledger", 400).choose_route(), ExchangeRoute::direct);
-  EXPECT_EQ(RoutedSort("ledger", 1000).choose_route(), ExchangeRoute::direct);
-  EXPECT_EQ(RoutedSort("ratio", 100).choose_route(), ExchangeRoute::direct);
+  EXPECT_EQ(RoutedSort("ledger", 400).choose_route(), ExchangeRoute::deferred);
+  EXPECT_EQ(RoutedSort("ledger", 1000).choose_route(), ExchangeRoute::deferred);
+  EXPECT_EQ(RoutedSort("ratio", 100).choose_route(), ExchangeRoute::deferred);
   EXPECT_EQ(RoutedSort("ratio", 400).choose_route(), ExchangeRoute::two_hop);
   EXPECT_EQ(RoutedSort("thousand", 1000).choose_route(), ExchangeRoute::two_hop);
 }

@@ -30,13 +30,12 @@ class RelayLoadTest : public testing::Test {
       }
       summary.set_quantile_size(1);
       summary.set_quantile_weight(static_cast<double>(input_bytes) / kRecordSize / kMemberCount);
-      summary.mutable_capacity()->set_scan_bytes(input_bytes);
-      summary.mutable_capacity()->set_retained_bytes(170'000'000);
-      summary.mutable_capacity()->set_disk_bytes_per_second(20e6);
       summary.mutable_capacity()->set_link_bytes_per_second(link_bytes_per_second);
     }
     const exchange::RelayTopology topology(assign_relay_groups(std::vector<std::string>(kMemberCount, "host")));
-    return has_overloaded_relay(topology, summaries, ranges, kRecordSize);
+    return has_overloaded_relay(
+        topology, summaries, ranges, kRecordSize,
+        /*exchange_seconds=*/static_cast<double>(input_bytes) / std::min(12.5e6, link_bytes_per_second + 1));
   }
 
   // All senders that share a relay send only to its group.

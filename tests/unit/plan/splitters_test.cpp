@@ -4,7 +4,6 @@
 
 #include <functional>
 
-#include "plan/range_sizes.h"
 #include "sort/partition/sample.h"
 #include "util/memory_arena.h"
 
@@ -21,15 +20,6 @@ constexpr std::size_t kRecordsPerBlock = 750;
 
 // Returns the key of the record with an ordinal.
 using KeyFunction = std::function<std::uint64_t(std::uint64_t)>;
-
-pb::MemberCapacity make_capacity(double disk_bytes_per_second) {
-  pb::MemberCapacity capacity;
-  capacity.set_disk_bytes_per_second(disk_bytes_per_second);
-  capacity.set_scan_bytes(kRecordsPerMember * kRecordSize);
-  capacity.set_scan_seconds(kRecordsPerMember * kRecordSize / disk_bytes_per_second);
-  capacity.set_retained_bytes(180'000'000);
-  return capacity;
-}
 
 std::vector<pb::SampleSummary> sample_members(std::size_t member_count, const KeyFunction& get_key,
                                               const std::vector<pb::KeyRange>& ranges) {
@@ -52,7 +42,7 @@ std::vector<pb::SampleSummary> sample_members(std::size_t member_count, const Ke
     summaries.push_back(
         sample.summarize({ranges.begin(), ranges.end()}, kRecordsPerMember, member_count, 1024, random));
     summaries.back().set_seconds_per_block(0.003);
-    *summaries.back().mutable_capacity() = make_capacity(80e6);
+    summaries.back().mutable_capacity()->set_disk_bytes_per_second(80e6);
   }
   return summaries;
 }
@@ -76,7 +66,7 @@ TEST(SplittersTest, BalancesUniformKeysWithOneSampleStage) {
   const std::vector<pb::KeyRange> all_keys(1);
   const auto summaries = sample_members(16, mix_bits, all_keys);
   EXPECT_EQ(choose_sample_block_count(summaries, kRecordSize), 0);
-  const auto ranges = select_ranges(summaries, all_keys, kRecordSize, 2 * kRecordsPerMember);
+  const auto ranges = select_ranges(summaries, all_keys);
   EXPECT_THAT(get_key_space_fractions(ranges), Each(DoubleNear(1.0 / 16, 0.03 / 16)));
 }
 
@@ -87,8 +77,7 @@ TEST(SplittersTest, AsksForMoreBlocksIfInputIsClustered) {
 
 TEST(SplittersTest, DividesMembersAmongUnfinishedRangesByWeight) {
   const std::vector unfinished = {sort::make_key_range("\x10", "\x20"), sort::make_key_range("\xd0", "")};
-  const auto ranges =
-      select_ranges(sample_members(8, mix_bits, unfinished), unfinished, kRecordSize, kRecordsPerMember);
+  const auto ranges = select_ranges(sample_members(8, mix_bits, unfinished), unfinished);
   EXPECT_THAT(get_key_space_fractions(ranges), Each(DoubleNear(1.0 / 32, 0.1 / 32)));
   EXPECT_EQ(ranges[0].lower(), "\x10");
   EXPECT_EQ(ranges[1].upper(), "\x20");
@@ -97,21 +86,8 @@ TEST(SplittersTest, DividesMembersAmongUnfinishedRangesByWeight) {
 }
 
 TEST(SplittersTest, GivesAllKeysToOneMemberIfTheSampleIsEmpty) {
-  const auto ranges = select_ranges(std::vector<pb::SampleSummary>(3), std::vector<pb::KeyRange>(1), kRecordSize, 0);
+  const auto ranges = select_ranges(std::vector<pb::SampleSummary>(3), std::vector<pb::KeyRange>(1));
   EXPECT_THAT(get_key_space_fractions(ranges), testing::ElementsAre(1, 0, 0));
-}
-
-TEST(RangeSizesTest, IgnoresMeasurementNoise) {
-  const std::vector capacities = {make_capacity(77e6), make_capacity(80e6), make_capacity(83e6)};
-  EXPECT_THAT(choose_range_sizes(capacities, 6e9, 4e9), Each(DoubleNear(2e9, 1e4)));
-}
-
-TEST(RangeSizesTest, LeavesASlowMemberTimeToScanItsInput) {
-  std::vector capacities(8, make_capacity(80e6));
-  capacities[0] = capacities[1] = make_capacity(40e6);
-  const std::vector<double> sizes = choose_range_sizes(capacities, 16e9, 4e9);
-  EXPECT_LT(sizes[0], sizes[2] / 4);
-  EXPECT_THAT(choose_range_sizes(capacities, 16e9, 2.2e9), Each(testing::Le(2.2e9)));
 }
 
 }  // namespace

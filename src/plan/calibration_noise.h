@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "proto/common.pb.h"
+
+namespace pipesort::plan {
+
+// The planner's only treatment of noisy rates. Everything that happens during a job reacts to progress instead.
+
+// Returns the rate to plan with for a disk whose first reads of a round gave `live_rate`. That counts only if it is far
+// below the calibration. A `calibrated_rate` of zero is unknown.
+double estimate_sustained_rate(double live_rate, double calibrated_rate);
+
+// Returns `nodes`, where disks and links whose rates are missing or close to the median have the median's.
+std::vector<pb::NodeHardware> remove_calibration_noise(std::span<const pb::NodeHardware> nodes);
+
+// Returns `nodes`, where the slowest tenth of the links has the next higher rate. Among hundreds of nodes, a few
+// measure their link while their machine is busy.
+std::vector<pb::NodeHardware> ignore_slowest_links(std::span<const pb::NodeHardware> nodes);
+
+// Multiplies the rates of all disks.
+void scale_disk_rates(pb::NodeHardware& node, double factor);
+
+}  // namespace pipesort::plan
