@@ -80,3 +80,15 @@ which more blocks cannot lower, because the number of keys is fixed. It is now s
 
 `payments` took 49.0 to 49.2 s, slightly more than in 0.2.0. Its runs compress about 2x, so a spilled byte costs 1.05 and a
 reread one 1.03 to 1.25. The schedule now divides the cost of spilling by the announced capacity factor.
+
+That alone made `payments` slower still, 50.0 s: it now spilled one half of the excess and reread the other. A round that
+plans to do both keeps its disks only 93% to 96% busy, because each receiver's spills and prefetching stall the steps of all.
+
+| Mixed round | Rereading and spilling | Spilling only |
+| --- | --- | --- |
+| `standin --nodes 4` (m = 0.1) | 109.6 s, 3.92 bytes per byte | 102.3 s, 3.89 |
+| `ratio --nodes 8 --input-mb 700` (m = 0.27) | 127.0 s, 3.33 | 125.7 s, 3.47 |
+
+So the design's gain below m = 1/e exists in bytes but not in time. The schedule charges mixed rounds 6%, and they are
+chosen only on slow links or by `--exchange deferred`. Not tried: keeping the prefetch pages and the pages for second reads
+in separate pools.

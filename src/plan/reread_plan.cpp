@@ -20,8 +20,6 @@ constexpr double kCoarseningFactor = 1.25;
 constexpr double kMaxCoarseStepFraction = 1.0 / 6;
 // The part of memory that is left for the sampling errors of the size of a range and of its cuts.
 constexpr double kMemoryMargin = 0.01;
-// A request for rereading is planned as if memory held no more than this.
-constexpr double kForcedRetainedFraction = 0.6;
 
 // Returns the shortest prefix of `key` that is above `previous_key`, plus two bytes for precision.
 std::string_view shorten_cut(std::string_view key, std::string_view previous_key) {
@@ -50,7 +48,8 @@ sort::RereadConditions get_conditions(const pb::RereadPlan& plan) {
           .retained_fraction = plan.retained_fraction(),
           .link_cost = plan.link_cost(),
           .output_disk_factor = plan.output_disk_factor(),
-          .output_link_factor = plan.output_link_factor()};
+          .output_link_factor = plan.output_link_factor(),
+          .is_forced = plan.is_forced()};
 }
 
 void set_cuts(std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> ranges,
@@ -78,9 +77,7 @@ sort::RereadConditions make_reread_conditions(const pb::MemberCapacity& capacity
       .retained_fraction = (1 - kMemoryMargin) * static_cast<double>(capacity.retained_bytes()) / (range_bytes + 1),
       .output_disk_factor = shape.output_replica_count + shape.output_parity_fraction,
       .output_link_factor = shape.get_output_link_factor()};
-  if (shape.exchange_route == pb::ExchangeRoute::deferred) {
-    conditions.retained_fraction = std::min(conditions.retained_fraction, kForcedRetainedFraction);
-  }
+  conditions.is_forced = shape.exchange_route == pb::ExchangeRoute::deferred;
   if (capacity.link_bytes_per_second() > 0) {
     const double tagged_factor = 1 + static_cast<double>(record::kOrdinalSize) / shape.record_size;
     conditions.link_cost =
@@ -106,6 +103,7 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
   pb::RereadPlan plan;
   plan.set_step_fraction(conditions.front().step_fraction);
   plan.set_output_disk_factor(conditions.front().output_disk_factor);
+  plan.set_is_forced(conditions.front().is_forced);
   plan.set_output_link_factor(conditions.front().output_link_factor);
   plan.set_retained_fraction(
       std::ranges::min(conditions, {}, &sort::RereadConditions::retained_fraction).retained_fraction);

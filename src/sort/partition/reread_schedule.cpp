@@ -11,6 +11,7 @@ constexpr double kSpillCost = 1.03;
 // Where a planned part is spilled and another is withheld, each receiver's spills stall the steps of all.
 constexpr double kMixedCostFactor = 1.06;
 constexpr double kMinMixedFraction = 0.01;
+constexpr double kMaxForcedRetainedFraction = 0.6;
 constexpr int kMergedFractionCount = 512;
 constexpr int kResendRatioCount = 8;
 
@@ -51,12 +52,17 @@ std::uint32_t RereadSchedule::choose_step(double tail_fraction) const {
   return std::min(get_step_count(), 1 + static_cast<std::uint32_t>(position / step_fraction));
 }
 
-RereadSchedule choose_reread_schedule(const RereadConditions& conditions) {
+RereadSchedule choose_reread_schedule(RereadConditions conditions) {
+  if (conditions.is_forced) {
+    conditions.retained_fraction = std::min(conditions.retained_fraction, kMaxForcedRetainedFraction);
+    conditions.compression_ratio = 1;
+  }
   const auto make_schedule = [&](double merged_fraction, double resend_ratio) {
     RereadSchedule schedule{conditions.step_fraction, merged_fraction, resend_ratio};
     schedule.spilled_fraction = std::max(0.0, 1 - schedule.get_withheld_fraction() - conditions.retained_fraction);
     schedule.cost = compute_cost(conditions, schedule);
-    if (merged_fraction > 0 && schedule.spilled_fraction > kMinMixedFraction) schedule.cost *= kMixedCostFactor;
+    if (!conditions.is_forced && merged_fraction > 0 && schedule.spilled_fraction > kMinMixedFraction)
+      schedule.cost *= kMixedCostFactor;
     return schedule;
   };
   RereadSchedule best = make_schedule(0, 0);

@@ -25,6 +25,8 @@ struct RereadConditions {
   // The bytes that a node writes, and sends, for each byte of its output.
   double output_disk_factor = 1;
   double output_link_factor = 0;
+  // Rereads even if memory holds everything, or spilling would be faster.
+  bool is_forced = false;
   // Limits RereadSchedule::merged_fraction.
   double max_merged_fraction = 0.9;
 };
@@ -52,6 +54,6 @@ struct RereadSchedule {
 };
 
 // Returns the schedule that takes the least time. It withholds nothing if that is no slower.
-RereadSchedule choose_reread_schedule(const RereadConditions& conditions);
+RereadSchedule choose_reread_schedule(RereadConditions conditions);
 
 }  // namespace pipesort::sort
