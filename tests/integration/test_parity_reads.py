@@ -249,3 +249,24 @@ def test_parity_files_have_the_documented_format(start_cluster):
                 for file, parity in zip(group["files"], (p, q), strict=True):
                     assert contents[file["id"]][offset:offset + PARITY_CELL_SIZE] == parity.tobytes() + crcs
     assert encoded_size >= len(RECORDS)
+
+
+@pytest.mark.parametrize(
+    "record_size, record_count, route",
+    [(13, 3_000_000, "deferred"), (70_001, 700, "two-hop"), (1 << 20, 40, "direct"), (100, 3, "direct")],
+)
+def test_generated_records_of_any_size_are_rebuilt_while_two_workers_are_paused(
+    start_cluster, record_size, record_count, route
+):
+    cluster = start_cluster(nodes=6, disks=2, memory="96MiB", failure_timeout="4s")
+    cluster.run("generate", "data", "--records", record_count, "--record-size", record_size, "--parity")
+    records = cluster.get_bytes("data")
+    for index in (0, 1):
+        cluster.pause("worker", index)
+    wait_until(lambda: get_condition(cluster) == ("degraded", 0), "the paused workers are down")
+    assert_same_records(cluster.get_bytes("data"), records, record_size)
+    cluster.run("sort", "data", "sorted", "--exchange", route, "--replicas", 1)
+    assert_same_records(cluster.get_bytes("sorted"), sort_records(records, record_size), record_size)
+    cluster.run("repair", "--scrub")
+    kill_workers(cluster, [2, 3])
+    assert_same_records(cluster.get_bytes("data"), records, record_size)
