@@ -39,7 +39,8 @@ std::vector<const pb::Replica*> ParitySources::list_replicas(const pb::DataFile*
   for (const pb::Replica& replica : file->replicas()) {
     if (context_.is_local(replica.worker()) || addresses_.contains(replica.worker())) replicas.push_back(&replica);
   }
-  std::ranges::stable_partition(replicas, [&](const pb::Replica* replica) { return !is_suspect(*replica); });
+  std::stable_partition(replicas.begin(), replicas.end(),
+                        [&](const pb::Replica* replica) { return !is_suspect(*replica); });
   return replicas;
 }
 

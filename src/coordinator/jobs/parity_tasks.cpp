@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <ranges>
 #include <tuple>
 
 #include "coordinator/core/protection.h"
@@ -180,10 +179,11 @@ ScrubPlan plan_parity_scrubs(const storage::ParityIndex& index, const WorkerMap&
     const pb::DataFile* file = index.find_file(file_id);
     return file != nullptr && !list_usable_replicas(workers, *file).empty();
   };
+  const auto is_column_usable = [&](const auto& file_ids) { return std::ranges::all_of(file_ids, is_usable); };
   ScrubPlan plan;
   std::map<std::string, std::vector<std::uint64_t>> file_ids_by_worker;
   for (const pb::ParityGroup& group : index.get_manifest().parity_groups()) {
-    if (group.files().empty() || !std::ranges::all_of(list_columns(group) | std::views::join, is_usable)) continue;
+    if (group.files().empty() || !std::ranges::all_of(list_columns(group), is_column_usable)) continue;
     const pb::DataFile& file = group.files(0);
     file_ids_by_worker[list_usable_replicas(workers, file).front().worker()].push_back(file.id());
     plan.byte_count += file.record_count() * header.record_size() * (group.columns_size() + group.files_size());
