@@ -7,6 +7,7 @@ of `cat | cat`. On `unthrottled`, the disk bound comes from the write rate that 
 
 import argparse
 import json
+import math
 import resource
 import secrets
 import shlex
@@ -181,8 +182,8 @@ def time_parity_repair(benchmark: Benchmark, is_replaced: bool) -> None:
             shutil.rmtree(disk / "data")
         cluster.start()
 
-    # Each lost byte, of data or parity, needs one of each data column.
-    column_count = min(node_count, MAX_GROUP_WIDTH) - 2
+    # Each lost byte, of data or parity, needs one of each data column. The bounds divide that among all nodes.
+    column_count = node_count / math.ceil(node_count / MAX_GROUP_WIDTH) - 2
     lost_passes = (column_count + 2) / column_count
     link_passes = column_count * lost_passes / (node_count - 1)
     disk_passes = link_passes + lost_passes / (node_count - 1)
@@ -193,7 +194,8 @@ def time_parity_repair(benchmark: Benchmark, is_replaced: bool) -> None:
         link_passes = (column_count + node_count * (1 + 1 / (column_count - 1))) / (node_count - 1)
         disk_passes = (column_count + 1 + node_count * (1 + 2 / (column_count - 1))) / (node_count - 1)
     benchmark.time_job("repair from parity", disk_passes, link_passes, "repair")
-    benchmark.time_job("repair --scrub", 2 * lost_passes, lost_passes, "repair", "--scrub")
+    if is_replaced:
+        benchmark.time_job("repair --scrub", 2 * lost_passes, lost_passes, "repair", "--scrub")
     cluster.set_all_disk_rates(0)
     cluster.run("verify", "sorted")
 

@@ -109,9 +109,9 @@ std::size_t choose_parity_rows(const RoundShape& shape, std::size_t arena_bytes,
 
 std::size_t choose_rebuild_bytes(const RoundShape& shape, std::size_t arena_bytes) {
   if (shape.rebuilt_unit_bytes == 0) return 0;
-  const std::size_t useful_bytes =
-      storage::kRebuildBufferCount *
-      storage::get_rebuild_capacity(std::min(shape.rebuilt_unit_bytes, storage::kMaxRebuildSize));
+  // A chunk waits for the slowest of its columns, so one at a time leaves the disks idle.
+  constexpr std::size_t kConcurrentChunkCount = 4;
+  const std::size_t useful_bytes = kConcurrentChunkCount * storage::get_useful_rebuild_bytes(shape.rebuilt_unit_bytes);
   const std::size_t min_bytes = storage::kMinRebuildBufferCount * storage::get_rebuild_capacity(shape.record_size);
   return round_up(std::max({std::min(useful_bytes, arena_bytes / 8), min_bytes, kMiB}), kIoAlignment);
 }

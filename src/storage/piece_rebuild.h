@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 
@@ -22,6 +23,11 @@ inline constexpr std::size_t kMinRebuildBufferCount = 3;
 
 // The most bytes whose parity cells fit in one request.
 inline constexpr std::size_t kMaxRebuildSize = (kMaxTransferSize / kParityCellSize - 1) * kCellSize;
+
+// Returns the memory with which a reader has one request for each column of a row.
+constexpr std::size_t get_useful_rebuild_bytes(std::size_t unit_size) {
+  return kRebuildBufferCount * get_rebuild_capacity(std::min(unit_size, kMaxRebuildSize));
+}
 
 // A pending reconstruction of bytes of one unit from the other columns of its row. Columns are added to the result as
 // they arrive, so any number of buffers suffices. Destruction cancels it. Not thread-safe.

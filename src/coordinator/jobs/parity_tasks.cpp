@@ -38,6 +38,9 @@ class RebuildPlanner {
       if (holders_.contains(file->id())) continue;
       if (!replicas.empty() || protection.can_rebuild(file->id())) files.push_back(file);
     }
+    for (const pb::DataFile* file : files) {
+      if (list_usable_replicas(workers_, *file).empty()) add_source_reads(*file);
+    }
     std::ranges::stable_sort(files, std::greater(), &pb::DataFile::record_count);
     std::vector<std::pair<const pb::DataFile*, pb::Replica>> targets;
     for (const pb::DataFile* file : files) {
@@ -85,6 +88,18 @@ class RebuildPlanner {
     return neighbors;
   }
 
+  // Assumes that the file's units are spread evenly over its groups.
+  void add_source_reads(const pb::DataFile& file) {
+    const std::span<const int> group_indexes = index_.get_group_indexes(file.id());
+    for (const int group_index : group_indexes) {
+      for (const std::vector<std::uint64_t>& column : list_columns(index_.get_manifest().parity_groups(group_index))) {
+        const auto holder = column.empty() ? holders_.end() : holders_.find(column.front());
+        if (holder == holders_.end()) continue;
+        disk_bytes_[holder->second->name] += file.record_count() * header_.record_size() / group_indexes.size();
+      }
+    }
+  }
+
   // Keeping a column on one worker leaves the other free domains to other columns.
   std::optional<pb::Replica> choose_target(const pb::DataFile& file) {
     const std::uint64_t byte_count = file.record_count() * header_.record_size();
@@ -97,7 +112,7 @@ class RebuildPlanner {
         const DiskId disk{worker->name, disk_index};
         if (!space_.has_room(disk, byte_count)) continue;
         const std::tuple cost{column_count, avoided_workers_.contains(worker->name), is_apart,
-                              received_bytes_[worker->name], written_bytes_[disk]};
+                              disk_bytes_[worker->name], written_bytes_[disk]};
         if (!best || cost < best->first) best.emplace(cost, disk);
       }
     }
@@ -108,6 +123,7 @@ class RebuildPlanner {
     const DiskId& disk = best->second;
     space_.add_file(disk, byte_count);
     received_bytes_[disk.first] += byte_count;
+    disk_bytes_[disk.first] += byte_count;
     written_bytes_[disk] += byte_count;
     holders_[file.id()] = &workers_.at(disk.first);
     pb::Replica target;
@@ -150,7 +166,9 @@ class RebuildPlanner {
   PlannedSpace space_{workers_};
   // By file ID: a worker that has a usable replica and is not draining, or the planned target.
   std::unordered_map<std::uint64_t, const WorkerInfo*> holders_;
+  // What each worker receives over its link, and what it reads and writes.
   std::map<std::string, std::uint64_t> received_bytes_;
+  std::map<std::string, std::uint64_t> disk_bytes_;
   std::map<DiskId, std::uint64_t> written_bytes_;
   std::map<std::string, std::vector<std::uint64_t>> rebuilt_file_ids_;
   CopyPlan plan_;

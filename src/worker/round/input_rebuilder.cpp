@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "storage/partition_reader.h"
+#include "storage/piece_rebuild.h"
 #include "util/random_id.h"
 
 namespace pipesort::worker {
@@ -28,12 +29,14 @@ void InputRebuilder::rebuild(const Chunk& chunk, MutableBytes records, const std
   if (file == nullptr) throw CorruptionError("input file {} is in no parity group", format_id(share.file_id()));
   pb::Partition partition = storage::make_single_file_partition(*file);
   partition.mutable_files(0)->clear_replicas();
+  const std::size_t memory_bytes = std::min(context_.arena->get_capacity(),
+                                            storage::get_useful_rebuild_bytes(sources_->get_index().get_unit_size()));
   storage::PartitionReader reader(context_,
                                   {.dataset_id = input_.get_spec().input_dataset_id(),
                                    .record_size = input_.get_spec().record_size(),
                                    .first_record = share.first_rebuilt_record() + chunk.first_record,
                                    .record_count = chunk.record_count,
-                                   .memory_bytes = context_.arena->get_capacity(),
+                                   .memory_bytes = memory_bytes,
                                    .parity = sources_},
                                   partition, {}, stop);
   while (const Buffer piece = reader.read_next(stop)) {

@@ -15,8 +15,8 @@ class InputRebuilder {
   InputRebuilder(const storage::StorageContext& context, const InputLayout& input, std::size_t memory_bytes,
                  const std::stop_token& stop);
 
-  // The chunk is rebuilt when the caller waits for it, one chunk at a time. That throws UnavailableError if too many
-  // columns are lost. `buffer` needs room for the records.
+  // The chunk is rebuilt when the caller waits for it, as many at a time as the memory allows. That throws
+  // UnavailableError if too many columns are lost. `buffer` needs room for the records.
   storage::PendingRead read(const Chunk& chunk, Buffer buffer) const;
 
  private:
