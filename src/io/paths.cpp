@@ -1,7 +1,6 @@
 #include "io/paths.h"
 
 #include <cstdlib>
-#include <ranges>
 
 namespace pipesort::io {
 namespace {
@@ -91,9 +90,9 @@ void make_directories_durably(const fs::path& directory) {
     paths.push_back(paths.back().parent_path());
   }
   // The last path exists, but an earlier call may have been interrupted before it synced that entry.
-  for (const fs::path& path : paths | std::views::reverse) {
-    make_directory(path);
-    const fs::path parent = path / "..";
+  for (; !paths.empty(); paths.pop_back()) {
+    make_directory(paths.back());
+    const fs::path parent = paths.back() / "..";
     if (get_file_system().access(parent, R_OK | W_OK) == 0) sync_directory(parent);
   }
 }

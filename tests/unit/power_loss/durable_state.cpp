@@ -79,7 +79,8 @@ Image DurableState::get_image(const fs::path& directory, const Changes& kept_cha
     stack.pop_back();
     if (history_.is_directory[id]) {
       image[path] = nullptr;
-      for (const auto& [name, child] : get_entries(id, kept_changes)) stack.emplace_back(path + "/" + name, child);
+      for (const auto& [name, child] : get_entries(id, kept_changes))
+        stack.emplace_back(fmt::format("{}/{}", path, name), child);
     } else if (keeps_links || inodes_[id].has_durable_link) {
       image[path] = inodes_[id].contents ? inodes_[id].contents : no_contents;
     }
