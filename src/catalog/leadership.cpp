@@ -32,7 +32,7 @@ Leadership::~Leadership() {
 }
 
 bool Leadership::is_valid() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return Clock::now() < deadline_;
 }
 
@@ -44,7 +44,7 @@ void Leadership::renew_until_expired(const std::stop_token& stop) {
       const bool is_renewed = client_.renew_lease(leader_entry_.lease_id);
       const std::optional<EtcdEntry> entry = client_.get(leader_entry_.key);
       const bool is_leader = is_renewed && entry && entry->create_revision == leader_entry_.create_revision;
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       // A late answer must not revive a term that another thread has begun to end.
       if (Clock::now() < deadline_) deadline_ = is_leader ? start + ttl_ : start;
     } catch (const Error& error) {

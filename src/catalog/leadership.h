@@ -1,10 +1,10 @@
 #pragma once
 
-#include <mutex>
 #include <stop_token>
 #include <thread>
 
 #include "catalog/etcd_client.h"
+#include "util/mutex.h"
 
 namespace pipesort::catalog {
 
@@ -37,8 +37,8 @@ class Leadership {
   const EtcdEntry leader_entry_;
   const std::chrono::seconds ttl_;
   EtcdClient client_;
-  mutable std::mutex mutex_;
-  Clock::time_point deadline_;
+  mutable Mutex mutex_;
+  Clock::time_point deadline_ GUARDED_BY(mutex_);
   std::jthread renewal_thread_;
 };
 

@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <mutex>
 #include <set>
 
 #include "client/api_client.h"
@@ -18,6 +17,7 @@
 #include "storage/partition_reader.h"
 #include "storage/piece_read.h"
 #include "util/logging.h"
+#include "util/mutex.h"
 
 namespace pipesort::client {
 namespace {
@@ -187,7 +187,7 @@ class Downloader {
   void copy_segments(const std::vector<Segment>& segments, std::size_t stream_count, std::size_t reader_bytes,
                      const WriteFunction& write, const std::stop_token& stop) {
     std::vector<record::Tally> range_tallies(ranges_.size());
-    std::mutex tally_mutex;
+    Mutex tally_mutex;
     const auto copy_segment = [&](std::size_t index, const std::stop_token& stream_stop) {
       const Segment& segment = segments[index];
       const RecordRange& range = segment.records;
@@ -197,7 +197,7 @@ class Downloader {
       while (const Buffer records = reader->read_next(stream_stop)) {
         const record::Tally tally = transfer_.add_records(records.get_bytes());
         write(index, std::exchange(offset, offset + records.size()), records.get_bytes(), stream_stop);
-        const std::lock_guard lock(tally_mutex);
+        const MutexLock lock(tally_mutex);
         range_tallies[segment.range_index] += tally;
       }
     };

@@ -33,7 +33,7 @@ void DownloadOutput::write(std::uint64_t offset, Bytes bytes) const {
   io::FileSystem& file_system = io::get_file_system();
   while (!bytes.empty()) {
     const iovec vector{const_cast<std::byte*>(bytes.data()), bytes.size()};
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     const ssize_t size = is_seekable()
                              ? file_system.pwritev(descriptor_.get(), {&vector, 1}, static_cast<off_t>(offset))
                              : file_system.write(descriptor_.get(), bytes);

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <filesystem>
-#include <mutex>
 #include <string>
 
 #include "util/buffer.h"
 #include "util/file_descriptor.h"
+#include "util/mutex.h"
 
 namespace pipesort::client {
 
@@ -31,7 +31,7 @@ class DownloadOutput {
   std::filesystem::path temporary_path_;
   FileDescriptor descriptor_;
   // The kernel serializes buffered writes of a file anyway, but with a lock on which the waiting threads spin.
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
 };
 
 }  // namespace pipesort::client

@@ -8,7 +8,7 @@ namespace pipesort::client {
 
 void ReorderBuffer::write(std::uint64_t offset, Bytes bytes, const std::stop_token& stop) {
   if (bytes.empty()) return;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (Buffer copy = wait_for_memory(offset, bytes.size(), lock, stop)) {
     lock.unlock();
     std::memcpy(copy.data(), bytes.data(), bytes.size());
@@ -26,20 +26,20 @@ void ReorderBuffer::write(std::uint64_t offset, Bytes bytes, const std::stop_tok
 
 void ReorderBuffer::wait_until_consumed(std::uint64_t size, const std::stop_token& stop) {
   std::condition_variable_any condition;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto waiter = progress_waiters_.emplace(size, &condition);
-  condition.wait(lock, stop, [&] { return consumed_size_ >= size; });
+  condition.wait(lock, stop, [&]() REQUIRES(mutex_) { return consumed_size_ >= size; });
   progress_waiters_.erase(waiter);
   throw_if_cancelled(stop);
 }
 
 // Returns an empty buffer if the piece is the next one, and so needs no memory.
-Buffer ReorderBuffer::wait_for_memory(std::uint64_t offset, std::size_t size, std::unique_lock<std::mutex>& lock,
+Buffer ReorderBuffer::wait_for_memory(std::uint64_t offset, std::size_t size, MutexLock& lock,
                                       const std::stop_token& stop) {
   std::condition_variable_any condition;
   const auto waiter = waiters_.emplace(offset, &condition).first;
   Buffer memory;
-  condition.wait(lock, stop, [&] {
+  condition.wait(lock, stop, [&]() REQUIRES(mutex_) {
     if (offset != consumed_size_ && !memory && waiter == waiters_.begin()) memory = arena_->try_allocate(size);
     return offset == consumed_size_ || memory;
   });
@@ -50,12 +50,12 @@ Buffer ReorderBuffer::wait_for_memory(std::uint64_t offset, std::size_t size, st
 }
 
 // `owner` is released before the waiters are notified.
-void ReorderBuffer::consume_piece(Bytes bytes, Buffer owner, std::unique_lock<std::mutex>& lock) {
+void ReorderBuffer::consume_piece(Bytes bytes, Buffer owner, MutexLock& lock) {
   const std::uint64_t offset = consumed_size_;
-  lock.unlock();
-  consume_(offset, bytes);
-  owner = {};
-  lock.lock();
+  run_unlocked(lock, [&] {
+    consume_(offset, bytes);
+    owner = {};
+  });
   consumed_size_ += bytes.size();
   notify_first_waiter();
   for (const auto& [size, condition] : progress_waiters_) {

@@ -3,10 +3,10 @@
 #include <condition_variable>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <stop_token>
 
 #include "util/memory_arena.h"
+#include "util/mutex.h"
 
 namespace pipesort::client {
 
@@ -30,21 +30,21 @@ class ReorderBuffer {
   void wait_until_consumed(std::uint64_t size, const std::stop_token& stop);
 
  private:
-  Buffer wait_for_memory(std::uint64_t offset, std::size_t size, std::unique_lock<std::mutex>& lock,
-                         const std::stop_token& stop);
-  void consume_piece(Bytes bytes, Buffer owner, std::unique_lock<std::mutex>& lock);
-  void notify_first_waiter();
+  Buffer wait_for_memory(std::uint64_t offset, std::size_t size, MutexLock& lock, const std::stop_token& stop)
+      REQUIRES(mutex_);
+  void consume_piece(Bytes bytes, Buffer owner, MutexLock& lock) REQUIRES(mutex_);
+  void notify_first_waiter() REQUIRES(mutex_);
 
   const std::shared_ptr<MemoryArena> arena_;
   const Consumer consume_;
-  std::mutex mutex_;
+  Mutex mutex_;
   // It grows only after the consumer has returned, so no other thread finds a piece at this offset meanwhile.
-  std::uint64_t consumed_size_ = 0;
+  std::uint64_t consumed_size_ GUARDED_BY(mutex_) = 0;
   // Both by offset. One condition for all waiters would wake dozens of threads for each piece.
-  std::map<std::uint64_t, Buffer> stored_pieces_;
-  std::map<std::uint64_t, std::condition_variable_any*> waiters_;
+  std::map<std::uint64_t, Buffer> stored_pieces_ GUARDED_BY(mutex_);
+  std::map<std::uint64_t, std::condition_variable_any*> waiters_ GUARDED_BY(mutex_);
   // The callers of wait_until_consumed(), by size.
-  std::multimap<std::uint64_t, std::condition_variable_any*> progress_waiters_;
+  std::multimap<std::uint64_t, std::condition_variable_any*> progress_waiters_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::client

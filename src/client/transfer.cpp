@@ -18,7 +18,7 @@ Transfer::Transfer(net::Transport& transport, std::size_t record_size, ProgressC
           .arena = std::make_shared<MemoryArena>(kTransferMemoryBytes), .transport = &transport, .peers = &peers_} {}
 
 void Transfer::set_total_bytes(std::uint64_t total_bytes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   total_bytes_ = total_bytes;
 }
 
@@ -29,14 +29,14 @@ record::Tally Transfer::add_records(Bytes records, std::optional<std::uint64_t> 
   } else {
     tally.add_without_ordinals(records, record_size_);
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   tally_ += tally;
   if (on_progress_) on_progress_(tally_.record_count * record_size_, total_bytes_);
   return tally;
 }
 
 record::Tally Transfer::get_tally() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return tally_;
 }
 

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 
 #include "record/tally.h"
 #include "storage/peer_client.h"
 #include "storage/storage_context.h"
+#include "util/mutex.h"
 
 namespace pipesort::client {
 
@@ -35,9 +35,9 @@ class Transfer {
   const ProgressCallback on_progress_;
   storage::PeerClient peers_;
   const storage::StorageContext context_;
-  mutable std::mutex mutex_;
-  std::uint64_t total_bytes_ = 0;
-  record::Tally tally_;
+  mutable Mutex mutex_;
+  std::uint64_t total_bytes_ GUARDED_BY(mutex_) = 0;
+  record::Tally tally_ GUARDED_BY(mutex_);
 };
 
 // Enlarges the buffer of `descriptor` if it is a pipe. With the default of 64 KiB, the processes at its ends spend most

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <deque>
-#include <mutex>
 
 #include "client/api_client.h"
 #include "client/transfer.h"
@@ -14,6 +13,7 @@
 #include "util/buffer_pool.h"
 #include "util/crc32.h"
 #include "util/logging.h"
+#include "util/mutex.h"
 #include "util/random_id.h"
 #include "util/utf8.h"
 
@@ -155,7 +155,7 @@ class Uploader {
   void start_finish(std::size_t file_index, std::unique_ptr<storage::FileWriter> writer, const std::stop_token& stop) {
     writer->start_finish();
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       unfinished_files_.push_back({file_index, std::move(writer)});
       unfinished_bytes_ += files_[file_index].record_count() * layout_.record_size;
     }
@@ -164,7 +164,7 @@ class Uploader {
 
   void finish_oldest_files(std::size_t max_unfinished_count, const std::stop_token& stop) {
     while (true) {
-      std::unique_lock lock(mutex_);
+      MutexLock lock(mutex_);
       if (unfinished_files_.size() <= max_unfinished_count && unfinished_bytes_ <= kMaxUnfinishedBytes) return;
       const UnfinishedFile file = std::move(unfinished_files_.front());
       unfinished_files_.pop_front();
@@ -233,10 +233,10 @@ class Uploader {
   storage::WorkerAddresses addresses_;
   // As allocated, and then as written.
   std::vector<pb::DataFile> files_;
-  std::mutex mutex_;
+  Mutex mutex_;
   // Files whose records have all been appended, oldest first, and their allocated size. Guarded by mutex_.
-  std::deque<UnfinishedFile> unfinished_files_;
-  std::uint64_t unfinished_bytes_ = 0;
+  std::deque<UnfinishedFile> unfinished_files_ GUARDED_BY(mutex_);
+  std::uint64_t unfinished_bytes_ GUARDED_BY(mutex_) = 0;
 };
 
 // Reads all of `inputs`.

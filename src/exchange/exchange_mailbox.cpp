@@ -5,7 +5,7 @@
 namespace pipesort::exchange {
 
 void ExchangeMailbox::publish_pages(std::vector<ExchangePage> pages, bool is_exhausted) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (ExchangePage& page : pages) pages_.push_back(std::move(page.buffer));
   is_exhausted_ = is_exhausted;
   if (!is_batch_ready(awaited_page_count_)) return;
@@ -14,15 +14,15 @@ void ExchangeMailbox::publish_pages(std::vector<ExchangePage> pages, bool is_exh
 }
 
 void ExchangeMailbox::publish_status(ExchangeStatus status) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   status_ = std::move(status);
   pages_changed_.notify_all();
   status_changed_.notify_all();
 }
 
 std::vector<Buffer> ExchangeMailbox::receive(std::size_t max_page_count, const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  wait_until(pages_changed_, lock, stop, [&] {
+  MutexLock lock(mutex_);
+  wait_until(pages_changed_, lock, stop, [&]() REQUIRES(mutex_) {
     if (is_batch_ready(max_page_count)) return true;
     awaited_page_count_ = std::min(awaited_page_count_, max_page_count);
     return false;
@@ -35,23 +35,23 @@ std::vector<Buffer> ExchangeMailbox::receive(std::size_t max_page_count, const s
 }
 
 void ExchangeMailbox::wait_until_delivered(std::uint32_t epoch, const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  wait_until(status_changed_, lock, stop, [&] { return status_.is_delivered(epoch); });
+  MutexLock lock(mutex_);
+  wait_until(status_changed_, lock, stop, [&]() REQUIRES(mutex_) { return status_.is_delivered(epoch); });
 }
 
 ExchangeStatus ExchangeMailbox::get_status() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return status_;
 }
 
 std::uint64_t ExchangeMailbox::get_published_page_count() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return taken_page_count_ + pages_.size();
 }
 
 void ExchangeMailbox::drop_pages() {
   std::deque<Buffer> pages;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   pages.swap(pages_);
 }
 

@@ -5,6 +5,7 @@
 
 #include "exchange/exchange_page.h"
 #include "exchange/exchange_status.h"
+#include "util/mutex.h"
 #include "util/wait.h"
 
 namespace pipesort::exchange {
@@ -25,17 +26,17 @@ class ExchangeMailbox {
   void drop_pages();
 
  private:
-  bool is_batch_ready(std::size_t page_count) const;
+  bool is_batch_ready(std::size_t page_count) const REQUIRES(mutex_);
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::condition_variable_any pages_changed_;
   std::condition_variable_any status_changed_;
-  std::deque<Buffer> pages_;
-  std::uint64_t taken_page_count_ = 0;
+  std::deque<Buffer> pages_ GUARDED_BY(mutex_);
+  std::uint64_t taken_page_count_ GUARDED_BY(mutex_) = 0;
   // The smallest batch that a thread has waited for since the last notification. Smaller batches wake nobody.
-  std::size_t awaited_page_count_ = SIZE_MAX;
-  bool is_exhausted_ = false;
-  ExchangeStatus status_;
+  std::size_t awaited_page_count_ GUARDED_BY(mutex_) = SIZE_MAX;
+  bool is_exhausted_ GUARDED_BY(mutex_) = false;
+  ExchangeStatus status_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::exchange

@@ -12,7 +12,7 @@ PageBatcher::PageBatcher(std::size_t queue_count, std::size_t max_held_page_coun
       queues_(queue_count) {}
 
 void PageBatcher::add(std::uint32_t queue_index, ExchangePage page) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   queues_[queue_index].push_back(std::move(page));
   ++held_page_count_;
   if (queues_[queue_index].size() >= max_batch_page_count_) {
@@ -28,7 +28,7 @@ void PageBatcher::add(std::uint32_t queue_index, ExchangePage page) {
 }
 
 void PageBatcher::flush() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (std::uint32_t index = 0; index < queues_.size(); ++index) {
     if (!queues_[index].empty()) send_queue(index);
   }

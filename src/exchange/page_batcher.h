@@ -1,10 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <mutex>
 #include <vector>
 
 #include "exchange/exchange_page.h"
+#include "util/mutex.h"
 
 namespace pipesort::exchange {
 
@@ -26,15 +26,15 @@ class PageBatcher {
   void flush();
 
  private:
-  void send_queue(std::uint32_t queue_index);
+  void send_queue(std::uint32_t queue_index) REQUIRES(mutex_);
 
   const std::size_t max_held_page_count_;
   // Limits the batch of a queue that gets more than its share of the records.
   const std::size_t max_batch_page_count_;
   const SendPages send_pages_;
-  std::mutex mutex_;
-  std::vector<std::vector<ExchangePage>> queues_;
-  std::size_t held_page_count_ = 0;
+  Mutex mutex_;
+  std::vector<std::vector<ExchangePage>> queues_ GUARDED_BY(mutex_);
+  std::size_t held_page_count_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace pipesort::exchange

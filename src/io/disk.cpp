@@ -44,7 +44,7 @@ Disk::~Disk() {
 
 DiskDispatcher& Disk::choose_dispatcher(const File& file) {
   if (file.get_file_system_id() == file_system_id_) return *dispatcher_;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::shared_ptr<DiskDispatcher>& dispatcher = external_dispatchers_[file.get_file_system_id()];
   if (!dispatcher) {
     dispatcher = std::make_shared<DiskDispatcher>(directory_, io_timeout_, device_, FileSystemRole::kExternal);
@@ -54,7 +54,7 @@ DiskDispatcher& Disk::choose_dispatcher(const File& file) {
 }
 
 std::vector<std::shared_ptr<DiskDispatcher>> Disk::list_external_dispatchers() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<std::shared_ptr<DiskDispatcher>> dispatchers;
   dispatchers.reserve(external_dispatchers_.size());
   for (const auto& [file_system_id, dispatcher] : external_dispatchers_) dispatchers.push_back(dispatcher);

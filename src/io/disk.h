@@ -3,7 +3,6 @@
 #include <filesystem>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 
 #include "io/declared_bytes.h"
@@ -11,6 +10,7 @@
 #include "io/disk_request.h"
 #include "proto/common.pb.h"
 #include "util/clock.h"
+#include "util/mutex.h"
 
 namespace pipesort::io {
 
@@ -108,9 +108,9 @@ class Disk {
   std::atomic<std::uint64_t> file_system_id_ = 0;
   const std::shared_ptr<DeclaredBytes::Counter> declared_read_bytes_ = std::make_shared<DeclaredBytes::Counter>(0);
   const std::shared_ptr<DiskDispatcher> dispatcher_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   // By file system ID. Entries are never removed.
-  std::map<std::uint64_t, std::shared_ptr<DiskDispatcher>> external_dispatchers_;
+  std::map<std::uint64_t, std::shared_ptr<DiskDispatcher>> external_dispatchers_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::io

@@ -12,20 +12,20 @@ std::size_t DiskRequest::get_size() const {
 
 DiskCallback DiskFuture::make_callback() const {
   return [state = state_](const DiskResult& result) {
-    const std::lock_guard lock(state->mutex);
+    const MutexLock lock(state->mutex);
     state->result = result;
     state->completed.notify_all();
   };
 }
 
 bool DiskFuture::is_ready() const {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   return state_->result.has_value();
 }
 
 std::size_t DiskFuture::wait(const std::stop_token& stop) const {
-  std::unique_lock lock(state_->mutex);
-  wait_until(state_->completed, lock, stop, [&] { return state_->result.has_value(); });
+  MutexLock lock(state_->mutex);
+  wait_until(state_->completed, lock, stop, [&]() REQUIRES(state_->mutex) { return state_->result.has_value(); });
   if (state_->result->error) std::rethrow_exception(state_->result->error);
   return state_->result->transferred_bytes;
 }

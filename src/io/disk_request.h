@@ -4,12 +4,12 @@
 #include <exception>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <vector>
 
 #include "io/file.h"
+#include "util/mutex.h"
 
 namespace pipesort::io {
 
@@ -57,9 +57,9 @@ class DiskFuture {
 
  private:
   struct State {
-    std::mutex mutex;
+    Mutex mutex;
     std::condition_variable_any completed;
-    std::optional<DiskResult> result;
+    std::optional<DiskResult> result GUARDED_BY(mutex);
   };
   std::shared_ptr<State> state_ = std::make_shared<State>();
 };

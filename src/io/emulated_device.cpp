@@ -43,7 +43,7 @@ std::uint64_t EmulatedDevice::get_available_bytes(const std::filesystem::path& d
 
 // Compares contents, because two rewrites can leave the same size, inode and timestamp.
 DiskEmulation EmulatedDevice::reload_emulation() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   try {
     std::string text = read_small_file(emulation_file_);
     if (text != emulation_text_) {
@@ -80,7 +80,7 @@ DiskEmulation EmulatedDevice::apply_fault(const DiskOperation& operation, const 
 }
 
 Clock::time_point EmulatedDevice::reserve_head(const DiskOperation& operation, const DiskEmulation& emulation) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Seconds cost(operation.continues(head_position_) ? 0 : emulation.seek_seconds);
   if (emulation.bytes_per_second > 0) cost += Seconds(static_cast<double>(operation.size) / emulation.bytes_per_second);
   const Clock::time_point start_time =

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <atomic>
-#include <mutex>
 #include <string>
 
 #include "io/device.h"
 #include "io/disk_emulation.h"
+#include "util/mutex.h"
 
 namespace pipesort::io {
 
@@ -47,13 +47,13 @@ class EmulatedDevice final : public Device {
   RealDevice real_device_;
   std::atomic<bool> is_throttled_ = false;
 
-  std::mutex mutex_;
-  DiskEmulation emulation_;
+  Mutex mutex_;
+  DiskEmulation emulation_ GUARDED_BY(mutex_);
   // Contents of the file from which emulation_ was parsed.
-  std::string emulation_text_;
-  std::string reload_error_;
-  HeadPosition head_position_;
-  Clock::time_point head_free_time_;
+  std::string emulation_text_ GUARDED_BY(mutex_);
+  std::string reload_error_ GUARDED_BY(mutex_);
+  HeadPosition head_position_ GUARDED_BY(mutex_);
+  Clock::time_point head_free_time_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::io

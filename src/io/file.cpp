@@ -160,7 +160,7 @@ void File::truncate(std::uint64_t size) {
 }
 
 void File::sync(SyncSite site) {
-  const std::lock_guard lock(sync_mutex_);
+  const MutexLock lock(sync_mutex_);
   if (sync_error_number_ == 0 && get_file_system().fsync(descriptor_.get(), site) != 0) sync_error_number_ = errno;
   if (sync_error_number_ != 0) throw_io_error(sync_error_number_, fmt::format("cannot sync {}", path_.string()));
 }

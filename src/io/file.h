@@ -3,12 +3,12 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
-#include <mutex>
 #include <span>
 
 #include "io/file_system.h"
 #include "io/io_error.h"
 #include "util/buffer.h"
+#include "util/mutex.h"
 
 namespace pipesort::io {
 
@@ -80,8 +80,8 @@ class File {
   const std::uint64_t id_;
   std::uint64_t file_system_id_ = 0;
   bool is_direct_ = false;
-  std::mutex sync_mutex_;
-  int sync_error_number_ = 0;
+  Mutex sync_mutex_;
+  int sync_error_number_ GUARDED_BY(sync_mutex_) = 0;
 };
 
 }  // namespace pipesort::io

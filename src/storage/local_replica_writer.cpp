@@ -1,9 +1,9 @@
 #include <atomic>
-#include <mutex>
 
 #include "storage/block_checksums.h"
 #include "storage/file_store.h"
 #include "storage/replica_writer.h"
+#include "util/mutex.h"
 #include "util/numeric.h"
 #include "util/random_id.h"
 
@@ -55,7 +55,7 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
     if (directory_.is_deleted(write_.dataset_id())) {
       throw RefusedError("dataset_id={} has been deleted", format_id(write_.dataset_id()));
     }
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!file_) {
       std::shared_ptr<io::File> file = disk_.create_scratch_file();
       if (write_.expected_size() > 0) file->preallocate(0, write_.expected_size());
@@ -87,7 +87,7 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
     disk_.submit(make_write_request(checksum_file, 0, checksums)).wait(stop);
     checksum_file->truncate(checksums->size());
     directory_.commit_file(write_.dataset_id(), write_.file_id(), data_file, checksum_file, stop);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     file_.reset();
   }
 
@@ -96,9 +96,9 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
   const pb::ReplicaWrite write_;
   std::stop_source stop_source_;
   std::atomic<std::uint64_t> written_bytes_ = 0;
-  std::mutex mutex_;
+  Mutex mutex_;
   // Anonymous until the commit, so that neither a crash nor a cancellation leaves anything behind.
-  std::shared_ptr<io::File> file_;
+  std::shared_ptr<io::File> file_ GUARDED_BY(mutex_);
 };
 
 }  // namespace

@@ -49,7 +49,7 @@ ManagedDirectory::ManagedDirectory(io::Disk& disk) : disk_(disk) {
 }
 
 void ManagedDirectory::scan() {
-  const std::lock_guard directory_lock(directory_mutex_);
+  const MutexLock directory_lock(directory_mutex_);
   const fs::path root = get_directory(0).parent_path();
   io::make_directory(root, S_IRWXU);
   std::map<std::uint64_t, Dataset> datasets;
@@ -63,7 +63,7 @@ void ManagedDirectory::scan() {
   // The previous process may have ended before it synced these entries.
   io::sync_directory(root);
   io::sync_directory(disk_.get_directory());
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   datasets_ = std::move(datasets);
 }
 
@@ -100,7 +100,7 @@ pb::StoredDataset ManagedDirectory::describe_dataset(std::uint64_t dataset_id) c
 }
 
 std::vector<pb::StoredDataset> ManagedDirectory::list_datasets() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<pb::StoredDataset> stored_datasets;
   stored_datasets.reserve(datasets_.size());
   for (const auto& entry : datasets_) stored_datasets.push_back(describe_dataset(entry.first));
@@ -108,7 +108,7 @@ std::vector<pb::StoredDataset> ManagedDirectory::list_datasets() const {
 }
 
 std::vector<pb::StoredDataset> ManagedDirectory::take_changed_datasets() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<pb::StoredDataset> stored_datasets;
   for (const std::uint64_t dataset_id : std::exchange(changed_dataset_ids_, {})) {
     if (datasets_.contains(dataset_id)) stored_datasets.push_back(describe_dataset(dataset_id));
@@ -117,12 +117,12 @@ std::vector<pb::StoredDataset> ManagedDirectory::take_changed_datasets() {
 }
 
 bool ManagedDirectory::is_published(std::uint64_t dataset_id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return datasets_.contains(dataset_id) && datasets_.at(dataset_id).is_published;
 }
 
 bool ManagedDirectory::is_deleted(std::uint64_t dataset_id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return deleted_dataset_ids_.contains(dataset_id);
 }
 
@@ -130,7 +130,7 @@ std::shared_ptr<io::File> ManagedDirectory::open_data(std::uint64_t dataset_id, 
                                                       std::uint64_t expected_size) const {
   const fs::path path = get_data_path(dataset_id, file_id);
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!datasets_.contains(dataset_id) || !datasets_.at(dataset_id).commit_times.contains(file_id)) {
       throw IoError("{} is missing or incomplete", path.string());
     }
@@ -147,12 +147,12 @@ std::shared_ptr<io::File> ManagedDirectory::open_checksums(std::uint64_t dataset
 }
 
 void ManagedDirectory::mark_corrupt(std::uint64_t file_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   corrupt_file_ids_.insert(file_id);
 }
 
 bool ManagedDirectory::is_corrupt(std::uint64_t file_id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return corrupt_file_ids_.contains(file_id);
 }
 
@@ -160,7 +160,8 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
                                    const std::shared_ptr<io::File>& data, const std::shared_ptr<io::File>& checksums,
                                    const std::stop_token& stop) {
   const fs::path directory = get_directory(dataset_id);
-  std::unique_lock directory_lock = lock_for_commit(dataset_id);
+  MutexLock directory_lock(directory_mutex_);
+  refuse_deleted_dataset(dataset_id);
   io::make_directory(directory, S_IRWXU);
   const io::TemporaryLink data_link(*data, make_temporary_path(directory));
   const io::TemporaryLink checksum_link(*checksums, make_temporary_path(directory));
@@ -173,20 +174,22 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
   if (is_new_directory) syncs.push_back(disk_.submit_sync(io::File::open_directory(directory.parent_path())));
   for (const io::DiskFuture& sync : syncs) sync.wait(stop);
 
-  directory_lock = lock_for_commit(dataset_id);
+  directory_lock.lock();
+  refuse_deleted_dataset(dataset_id);
   data_link.rename_to(get_data_path(dataset_id, file_id));
   checksum_link.rename_to(get_checksum_path(dataset_id, file_id));
   if (datasets_.contains(dataset_id) && datasets_.at(dataset_id).commit_times.contains(file_id)) {
     // A decision about the replaced copy must not delete this one while the directory is synced.
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     datasets_.at(dataset_id).commit_times[file_id] = Clock::now();
   }
   const std::shared_ptr<io::File> directory_file = io::File::open_directory(directory);
   directory_lock.unlock();
   disk_.sync(directory_file, stop);
 
-  directory_lock = lock_for_commit(dataset_id);
-  const std::lock_guard lock(mutex_);
+  directory_lock.lock();
+  refuse_deleted_dataset(dataset_id);
+  const MutexLock lock(mutex_);
   datasets_[dataset_id].commit_times[file_id] = Clock::now();
   corrupt_file_ids_.erase(file_id);
   changed_dataset_ids_.insert(dataset_id);
@@ -194,13 +197,13 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
 
 void ManagedDirectory::publish_dataset(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids,
                                        Clock::time_point decision_time, const std::stop_token& stop) {
-  std::unique_lock directory_lock(directory_mutex_);
+  MutexLock directory_lock(directory_mutex_);
   if (!datasets_.contains(dataset_id) || datasets_.at(dataset_id).is_published) return;
   delete_files(dataset_id, decision_time, [&](std::uint64_t file_id) { return !file_ids.contains(file_id); });
   const std::shared_ptr<io::File> marker = io::File::create(get_directory(dataset_id) / kPublishedMarker);
   const std::shared_ptr<io::File> directory_file = io::File::open_directory(get_directory(dataset_id));
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     datasets_.at(dataset_id).is_published = true;
     changed_dataset_ids_.insert(dataset_id);
   }
@@ -211,7 +214,7 @@ void ManagedDirectory::publish_dataset(std::uint64_t dataset_id, const std::set<
 
 void ManagedDirectory::discard_files(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids,
                                      Clock::time_point decision_time) {
-  const std::lock_guard directory_lock(directory_mutex_);
+  const MutexLock directory_lock(directory_mutex_);
   if (!datasets_.contains(dataset_id)) return;
   // No sync is needed: a file that a power loss brings back is in the next inventory, and is discarded again.
   delete_files(dataset_id, decision_time, [&](std::uint64_t file_id) { return file_ids.contains(file_id); });
@@ -223,7 +226,7 @@ void ManagedDirectory::delete_files(std::uint64_t dataset_id, Clock::time_point 
   for (const auto& [file_id, commit_time] : std::map(dataset.commit_times)) {
     if (!is_selected(file_id) || commit_time > decision_time) continue;
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       dataset.commit_times.erase(file_id);
     }
     io::remove_file(get_checksum_path(dataset_id, file_id));
@@ -233,9 +236,9 @@ void ManagedDirectory::delete_files(std::uint64_t dataset_id, Clock::time_point 
 
 void ManagedDirectory::delete_dataset(std::uint64_t dataset_id, const std::stop_token& stop) {
   const fs::path directory = get_directory(dataset_id);
-  std::unique_lock directory_lock(directory_mutex_);
+  MutexLock directory_lock(directory_mutex_);
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     deleted_dataset_ids_.insert(dataset_id);
     datasets_.erase(dataset_id);
   }
@@ -252,10 +255,8 @@ void ManagedDirectory::delete_dataset(std::uint64_t dataset_id, const std::stop_
   disk_.sync(io::File::open_directory(is_removed ? directory.parent_path() : directory), stop);
 }
 
-std::unique_lock<std::mutex> ManagedDirectory::lock_for_commit(std::uint64_t dataset_id) {
-  std::unique_lock lock(directory_mutex_);
+void ManagedDirectory::refuse_deleted_dataset(std::uint64_t dataset_id) const {
   if (is_deleted(dataset_id)) throw RefusedError("dataset_id={} has been deleted", format_id(dataset_id));
-  return lock;
 }
 
 fs::path ManagedDirectory::get_directory(std::uint64_t dataset_id) const {

@@ -4,12 +4,12 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <vector>
 
 #include "io/disk.h"
 #include "proto/control.pb.h"
+#include "util/mutex.h"
 #include "util/thread_pool.h"
 
 namespace pipesort::storage {
@@ -69,27 +69,27 @@ class ManagedDirectory {
     bool is_published = false;
   };
 
-  // Requires mutex_ and a known dataset.
-  pb::StoredDataset describe_dataset(std::uint64_t dataset_id) const;
+  // Requires a known dataset.
+  pb::StoredDataset describe_dataset(std::uint64_t dataset_id) const REQUIRES(mutex_);
   Dataset scan_dataset(std::uint64_t dataset_id) const;
-  // Deletes the selected files that were complete at `decision_time`. Requires directory_mutex_ and a known dataset.
+  // Deletes the selected files that were complete at `decision_time`. Requires a known dataset.
   void delete_files(std::uint64_t dataset_id, Clock::time_point decision_time,
-                    const std::function<bool(std::uint64_t)>& is_selected);
-  // Returns a lock on directory_mutex_. Throws RefusedError if the dataset has been deleted.
-  std::unique_lock<std::mutex> lock_for_commit(std::uint64_t dataset_id);
+                    const std::function<bool(std::uint64_t)>& is_selected) REQUIRES(directory_mutex_);
+  // Throws RefusedError if the dataset has been deleted. The result holds while directory_mutex_ is held.
+  void refuse_deleted_dataset(std::uint64_t dataset_id) const REQUIRES(directory_mutex_);
   std::filesystem::path get_directory(std::uint64_t dataset_id) const;
   std::filesystem::path get_data_path(std::uint64_t dataset_id, std::uint64_t file_id) const;
   std::filesystem::path get_checksum_path(std::uint64_t dataset_id, std::uint64_t file_id) const;
 
   io::Disk& disk_;
   // Orders changes of directory entries. It is held across system calls, and taken before mutex_.
-  std::mutex directory_mutex_;
-  mutable std::mutex mutex_;
+  Mutex directory_mutex_;
+  mutable Mutex mutex_;
   // Their directory entries are synced. Changed under both mutexes, so either one suffices for reading.
   std::map<std::uint64_t, Dataset> datasets_;
-  std::set<std::uint64_t> deleted_dataset_ids_;
-  std::set<std::uint64_t> changed_dataset_ids_;
-  std::set<std::uint64_t> corrupt_file_ids_;
+  std::set<std::uint64_t> deleted_dataset_ids_ GUARDED_BY(mutex_);
+  std::set<std::uint64_t> changed_dataset_ids_ GUARDED_BY(mutex_);
+  std::set<std::uint64_t> corrupt_file_ids_ GUARDED_BY(mutex_);
   ThreadPool commit_threads_{4};
 };
 

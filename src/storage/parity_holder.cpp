@@ -10,6 +10,7 @@
 #include "storage/parity_group_writer.h"
 #include "storage/parity_service.h"
 #include "util/buffer_pool.h"
+#include "util/mutex.h"
 #include "util/thread_group.h"
 #include "util/wait.h"
 
@@ -53,8 +54,8 @@ class Mailbox final : public ParityEndpoint {
   std::vector<pb::ParityGroup> finish(const std::vector<std::string>& lost_workers,
                                       const std::stop_token& stop) override {
     post([&](Events& events) { events.lost_workers = lost_workers; });
-    std::unique_lock lock(mutex_);
-    wait_until(changed_, lock, stop, [&] { return is_closed_ && has_ended_; });
+    MutexLock lock(mutex_);
+    wait_until(changed_, lock, stop, [&]() REQUIRES(mutex_) { return is_closed_ && has_ended_; });
     if (error_) std::rethrow_exception(error_);
     return groups_;
   }
@@ -62,7 +63,7 @@ class Mailbox final : public ParityEndpoint {
   // Does nothing after close(). A call that is dropped this way fails.
   template <typename Function>
   void post(Function add_event) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (is_closed_) return;
     add_event(events_);
     has_events_ = true;
@@ -70,22 +71,22 @@ class Mailbox final : public ParityEndpoint {
   }
 
   Events wait_for_events(bool has_timeout, const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
-    if (has_timeout) changed_.wait_for(lock, stop, kRetryInterval, [&] { return has_events_; });
-    wait_until(changed_, lock, stop, [&] { return has_events_ || has_timeout; });
+    MutexLock lock(mutex_);
+    if (has_timeout) changed_.wait_for(lock, stop, kRetryInterval, [&]() REQUIRES(mutex_) { return has_events_; });
+    wait_until(changed_, lock, stop, [&]() REQUIRES(mutex_) { return has_events_ || has_timeout; });
     has_events_ = false;
     return std::exchange(events_, {});
   }
 
   // Returns the last events.
   Events close() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_closed_ = true;
     return std::exchange(events_, {});
   }
 
   void set_result(std::vector<pb::ParityGroup> groups, const std::exception_ptr& error) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     groups_ = std::move(groups);
     error_ = error;
     has_ended_ = true;
@@ -93,14 +94,14 @@ class Mailbox final : public ParityEndpoint {
   }
 
  private:
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable_any changed_;
-  Events events_;
-  bool has_events_ = false;
-  bool is_closed_ = false;
-  bool has_ended_ = false;
-  std::vector<pb::ParityGroup> groups_;
-  std::exception_ptr error_;
+  Events events_ GUARDED_BY(mutex_);
+  bool has_events_ GUARDED_BY(mutex_) = false;
+  bool is_closed_ GUARDED_BY(mutex_) = false;
+  bool has_ended_ GUARDED_BY(mutex_) = false;
+  std::vector<pb::ParityGroup> groups_ GUARDED_BY(mutex_);
+  std::exception_ptr error_ GUARDED_BY(mutex_);
 };
 
 // Posts a unit when its payload has arrived, or when the connection drops the callback that owns this object.

@@ -36,7 +36,7 @@ ParitySender::~ParitySender() {
 void ParitySender::send_units(const Source& source, std::uint32_t first_unit_index,
                               const std::shared_ptr<const Buffer>& owner, MutableBytes bytes) {
   const std::size_t unit_bytes = plan_.unit_record_count() * plan_.record_size();
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   Rotation& rotation = find_or_add_rotation(source);
   pending_unit_count_ += divide_rounding_up(bytes.size(), unit_bytes);
   lock.unlock();
@@ -87,7 +87,7 @@ ParitySender::Holder* ParitySender::choose_holder(Rotation& rotation) {
 
 void ParitySender::send_unit(Rotation& rotation, const std::string& request,
                              const std::shared_ptr<const Buffer>& unit) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   Holder* holder = choose_holder(rotation);
   if (holder != nullptr) ++holder->pending_count;
   lock.unlock();
@@ -95,7 +95,7 @@ void ParitySender::send_unit(Rotation& rotation, const std::string& request,
   auto on_response = [this, &rotation, holder, request, unit](const std::exception_ptr& error,
                                                               const net::RpcResponse&) {
     {
-      const std::lock_guard response_lock(mutex_);
+      const MutexLock response_lock(mutex_);
       --holder->pending_count;
     }
     if (!error) return finish_unit();
@@ -107,12 +107,12 @@ void ParitySender::send_unit(Rotation& rotation, const std::string& request,
 }
 
 void ParitySender::finish_unit() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (--pending_unit_count_ == 0) sent_.notify_all();
 }
 
 void ParitySender::drop_worker(const std::string& worker) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   dropped_workers_.push_back(worker);
   for (auto& [key, holder] : holders_) {
     if (std::ranges::find(holder.workers, worker) != holder.workers.end()) holder.failure.request_stop();
@@ -120,8 +120,8 @@ void ParitySender::drop_worker(const std::string& worker) {
 }
 
 void ParitySender::wait_until_sent(const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  wait_until(sent_, lock, stop, [&] { return pending_unit_count_ == 0; });
+  MutexLock lock(mutex_);
+  wait_until(sent_, lock, stop, [&]() REQUIRES(mutex_) { return pending_unit_count_ == 0; });
 }
 
 }  // namespace pipesort::storage

@@ -3,7 +3,6 @@
 #include <condition_variable>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -11,6 +10,7 @@
 #include "storage/parity/topology.h"
 #include "storage/peer_client.h"
 #include "storage/storage_context.h"
+#include "util/mutex.h"
 
 namespace pipesort::storage {
 
@@ -63,8 +63,7 @@ class ParitySender {
     std::size_t next_index = 0;
   };
 
-  // These require mutex_.
-  Rotation& find_or_add_rotation(const Source& source);
+  Rotation& find_or_add_rotation(const Source& source) REQUIRES(mutex_);
   static Holder* choose_holder(Rotation& rotation);
 
   void send_unit(Rotation& rotation, const std::string& request, const std::shared_ptr<const Buffer>& unit);
@@ -72,13 +71,13 @@ class ParitySender {
 
   const pb::ParityPlan plan_;
   const Seconds failure_timeout_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable_any sent_;
   // By layout index and member index.
-  std::map<std::pair<std::uint32_t, std::uint32_t>, Holder> holders_;
-  std::map<std::pair<std::uint32_t, std::string>, Rotation> rotations_;
-  std::vector<std::string> dropped_workers_;
-  std::size_t pending_unit_count_ = 0;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Holder> holders_ GUARDED_BY(mutex_);
+  std::map<std::pair<std::uint32_t, std::string>, Rotation> rotations_ GUARDED_BY(mutex_);
+  std::vector<std::string> dropped_workers_ GUARDED_BY(mutex_);
+  std::size_t pending_unit_count_ GUARDED_BY(mutex_) = 0;
   // A unit that waits for a row blocks its connection. On the worker's shared connections it would block the parity
   // writes that free rows, and holders could wait for each other in a cycle.
   PeerClient peers_;

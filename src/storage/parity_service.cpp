@@ -17,22 +17,22 @@ std::vector<pb::ParityGroup> ParityService::finish_holder(std::uint64_t encoding
 }
 
 bool ParityService::has_holder() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return !endpoints_.empty();
 }
 
 void ParityService::add_endpoint(std::uint64_t encoding_id, std::shared_ptr<ParityEndpoint> endpoint) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   endpoints_.emplace(encoding_id, std::move(endpoint));
 }
 
 void ParityService::remove_endpoint(std::uint64_t encoding_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   endpoints_.erase(encoding_id);
 }
 
 std::shared_ptr<ParityEndpoint> ParityService::get_endpoint(std::uint64_t encoding_id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto entry = endpoints_.find(encoding_id);
   if (entry == endpoints_.end()) throw UnavailableError("encoding_id={} has no holder here", format_id(encoding_id));
   return entry->second;

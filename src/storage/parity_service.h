@@ -2,12 +2,12 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <stop_token>
 
 #include "net/rpc/rpc_server.h"
 #include "proto/dataset.pb.h"
 #include "proto/parity.pb.h"
+#include "util/mutex.h"
 
 namespace pipesort::storage {
 
@@ -46,8 +46,8 @@ class ParityService {
  private:
   std::shared_ptr<ParityEndpoint> get_endpoint(std::uint64_t encoding_id) const;
 
-  mutable std::mutex mutex_;
-  std::map<std::uint64_t, std::shared_ptr<ParityEndpoint>> endpoints_;
+  mutable Mutex mutex_;
+  std::map<std::uint64_t, std::shared_ptr<ParityEndpoint>> endpoints_ GUARDED_BY(mutex_);
   net::RpcMethod method_;
 };
 

@@ -43,7 +43,7 @@ void PeerClient::start_call(net::RpcRequest request, Seconds failure_timeout, co
                             net::RpcClient::Callback callback) {
   std::stop_token failure_token;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     Peer& peer = peers_[request.address];
     if (peer.pending_call_count++ == 0) peer.last_contact_time = Clock::now();
     peer.failure_timeout = failure_timeout;
@@ -67,7 +67,7 @@ void PeerClient::start_call(net::RpcRequest request, Seconds failure_timeout, co
 }
 
 void PeerClient::finish_call(const std::string& address, const std::exception_ptr& error) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Peer& peer = peers_[address];
   --peer.pending_call_count;
   if (!error) {
@@ -79,18 +79,18 @@ void PeerClient::finish_call(const std::string& address, const std::exception_pt
 }
 
 bool PeerClient::is_unreachable(const std::string& address) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return peers_.contains(address) && peers_.at(address).is_unreachable;
 }
 
 void PeerClient::record_write_start(const std::string& address, std::uint32_t disk_index, std::size_t size) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   peers_[address].disks[disk_index].unacknowledged_bytes += size;
 }
 
 void PeerClient::record_write_end(const std::string& address, std::uint32_t disk_index, std::size_t size,
                                   const pb::WriteFileReply* reply) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   RemoteDisk& disk = peers_[address].disks[disk_index];
   disk.unacknowledged_bytes -= size;
   if (reply == nullptr) return;
@@ -99,7 +99,7 @@ void PeerClient::record_write_end(const std::string& address, std::uint32_t disk
 }
 
 double PeerClient::estimate_write_seconds(const std::string& address, std::uint32_t disk_index, std::size_t size) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const RemoteDisk& disk = peers_[address].disks[disk_index];
   return std::max(0.0, Seconds(disk.idle_time - Clock::now()).count()) +
          static_cast<double>(disk.unacknowledged_bytes + size) / disk.bytes_per_second;
@@ -108,7 +108,7 @@ double PeerClient::estimate_write_seconds(const std::string& address, std::uint3
 // Runs only while calls are pending.
 void PeerClient::monitor_peers(const std::stop_token& stop) {
   std::condition_variable_any timer;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (is_monitoring_) {
     timer.wait_for(lock, stop, kMonitorInterval, [] { return false; });
     if (stop.stop_requested()) return;
@@ -131,7 +131,7 @@ void PeerClient::monitor_peers(const std::stop_token& stop) {
 void PeerClient::probe_peer(const std::string& address, Seconds timeout) {
   const Clock::time_point start_time = Clock::now();
   const auto on_response = [this, address, start_time](const std::exception_ptr& error, const net::RpcResponse&) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     Peer& peer = peers_[address];
     peer.is_probing = false;
     if (!error) peer.last_contact_time = Clock::now();

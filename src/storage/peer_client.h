@@ -2,12 +2,12 @@
 
 #include <condition_variable>
 #include <map>
-#include <mutex>
 #include <string>
 
 #include "net/rpc/rpc_client.h"
 #include "proto/storage.pb.h"
 #include "util/clock.h"
+#include "util/mutex.h"
 #include "util/thread_pool.h"
 
 namespace pipesort::storage {
@@ -61,9 +61,9 @@ class PeerClient {
   void monitor_peers(const std::stop_token& stop);
   void probe_peer(const std::string& address, Seconds timeout);
 
-  mutable std::mutex mutex_;
-  std::map<std::string, Peer> peers_;
-  bool is_monitoring_ = false;
+  mutable Mutex mutex_;
+  std::map<std::string, Peer> peers_ GUARDED_BY(mutex_);
+  bool is_monitoring_ GUARDED_BY(mutex_) = false;
   ThreadPool monitor_thread_{1};
   // Last, because its destructor runs the callbacks of pending calls.
   net::RpcClient rpc_client_;

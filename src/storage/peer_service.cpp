@@ -12,6 +12,7 @@
 #include "storage/reader_cache.h"
 #include "storage/replica_writer.h"
 #include "storage/transfer_memory.h"
+#include "util/mutex.h"
 
 namespace pipesort::storage {
 namespace {
@@ -118,7 +119,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   }
 
   std::set<std::uint64_t> list_unfinished_dataset_ids() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     std::set<std::uint64_t> dataset_ids;
     for (const auto& entry : unfinished_files_) dataset_ids.insert(entry.second.write.dataset_id());
     return dataset_ids;
@@ -178,7 +179,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
 
   std::shared_ptr<ReplicaWriter> find_or_create_writer(const pb::ReplicaWrite& write) {
     const Clock::time_point now = Clock::now();
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!unfinished_files_.contains(write.write_id())) {
       std::erase_if(unfinished_files_,
                     [&](const auto& entry) { return now - entry.second.last_request_time > kIdleWriteTimeout; });
@@ -195,7 +196,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   std::vector<std::shared_ptr<ReplicaWriter>> remove_writes(
       const std::function<bool(const pb::ReplicaWrite&)>& predicate) {
     std::vector<std::shared_ptr<ReplicaWriter>> writers;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     std::erase_if(unfinished_files_, [&](const auto& entry) {
       if (!predicate(entry.second.write)) return false;
       writers.push_back(entry.second.writer);
@@ -209,9 +210,9 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   const std::shared_ptr<TransferMemory> memory_;
   std::atomic<bool> has_memory_shortage_ = false;
   std::deque<ThreadPool> disk_threads_;
-  std::mutex mutex_;
+  Mutex mutex_;
   // By write ID.
-  std::map<std::uint64_t, UnfinishedFile> unfinished_files_;
+  std::map<std::uint64_t, UnfinishedFile> unfinished_files_ GUARDED_BY(mutex_);
 };
 
 PeerService::PeerService(net::Transport& transport, FileStore& store, std::shared_ptr<MemoryArena> arena)

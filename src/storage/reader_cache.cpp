@@ -14,7 +14,7 @@ ReplicaReader ReaderCache::get_reader(pb::ReadFileRequest request) {
   request.clear_first_record();
   request.clear_record_count();
   const std::string key = request.SerializeAsString();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto entry = std::ranges::find(entries_, key, &Entry::key); entry != entries_.end()) {
     entries_.splice(entries_.begin(), entries_, entry);
     return entry->reader;
@@ -31,7 +31,7 @@ ReplicaReader ReaderCache::get_reader(pb::ReadFileRequest request) {
 }
 
 void ReaderCache::clear() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   entries_.clear();
   total_size_ = 0;
 }

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <list>
-#include <mutex>
 #include <string>
 
 #include "proto/storage.pb.h"
 #include "storage/replica_reader.h"
+#include "util/mutex.h"
 
 namespace pipesort::storage {
 
@@ -30,10 +30,10 @@ class ReaderCache {
 
   FileStore& store_;
   const std::size_t max_bytes_;
-  std::mutex mutex_;
+  Mutex mutex_;
   // Most recently used first.
-  std::list<Entry> entries_;
-  std::size_t total_size_ = 0;
+  std::list<Entry> entries_ GUARDED_BY(mutex_);
+  std::size_t total_size_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace pipesort::storage

@@ -1,12 +1,12 @@
 #include "storage/replica_reader.h"
 
-#include <mutex>
 #include <optional>
 
 #include "record/input_validation.h"
 #include "storage/block_checksums.h"
 #include "storage/buffers.h"
 #include "storage/file_store.h"
+#include "util/mutex.h"
 
 namespace pipesort::storage {
 namespace {
@@ -39,7 +39,7 @@ struct ReplicaReader::Source {
   ManagedDirectory& get_directory() const { return store.get_directory(replica.disk_index()); }
 
   std::shared_ptr<io::File> open_file() {
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     std::shared_ptr<io::File> file = shared_file.lock();
     if (file) return file;
     file = replica.has_imported() ? store.open_imported_file(replica.imported())
@@ -49,7 +49,7 @@ struct ReplicaReader::Source {
   }
 
   void request_checksums() {
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     if (checksum_read) return;
     std::shared_ptr<io::File> file = get_directory().open_checksums(info.dataset_id, info.file_id);
     const std::size_t size = std::clamp<std::size_t>(file->get_status().size, 1, kMaxChecksumFileSize);
@@ -61,8 +61,9 @@ struct ReplicaReader::Source {
 
   // Requires an earlier request_checksums().
   const pb::ChecksumFile& wait_for_checksums(const std::stop_token& stop) {
-    const std::size_t size = checksum_read->wait(stop);
-    const std::lock_guard lock(mutex);
+    MutexLock lock(mutex);
+    const io::DiskFuture read = *checksum_read;
+    const std::size_t size = run_unlocked(lock, [&] { return read.wait(stop); });
     if (!checksums) {
       pb::ChecksumFile parsed = parse_checksums({checksum_buffer->data(), size}, info.file_id);
       if (parsed.size() != get_size()) {
@@ -77,11 +78,11 @@ struct ReplicaReader::Source {
   FileStore& store;
   const DataFileInfo info;
   const pb::Replica replica;
-  std::mutex mutex;
-  std::weak_ptr<io::File> shared_file;
-  std::optional<io::DiskFuture> checksum_read;
-  std::shared_ptr<Buffer> checksum_buffer;
-  std::optional<pb::ChecksumFile> checksums;
+  Mutex mutex;
+  std::weak_ptr<io::File> shared_file GUARDED_BY(mutex);
+  std::optional<io::DiskFuture> checksum_read GUARDED_BY(mutex);
+  std::shared_ptr<Buffer> checksum_buffer GUARDED_BY(mutex);
+  std::optional<pb::ChecksumFile> checksums GUARDED_BY(mutex);
 };
 
 struct PendingRead::State {

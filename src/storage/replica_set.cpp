@@ -31,7 +31,7 @@ ReplicaSet::ReplicaSet(const StorageContext& context, const DataFileInfo& file,
 void ReplicaSet::write(std::uint64_t offset, const std::shared_ptr<const Buffer>& bytes) {
   for (Member& member : members_) {
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       throw_if_all_failed();
       if (member.state != State::kWriting) continue;
       ++member.pending_write_count;
@@ -39,7 +39,7 @@ void ReplicaSet::write(std::uint64_t offset, const std::shared_ptr<const Buffer>
     member.writer->write(offset, bytes, [self = shared_from_this(), &member](const std::exception_ptr& error) {
       if (error) return self->drop_replica(member, error);
       {
-        const std::lock_guard lock(self->mutex_);
+        const MutexLock lock(self->mutex_);
         --member.pending_write_count;
       }
       self->finish_if_ready(member);
@@ -49,30 +49,32 @@ void ReplicaSet::write(std::uint64_t offset, const std::shared_ptr<const Buffer>
 
 void ReplicaSet::start_finish(std::shared_ptr<const Buffer> checksums) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     checksums_ = std::move(checksums);
   }
   for (Member& member : members_) finish_if_ready(member);
 }
 
 void ReplicaSet::finish_if_ready(Member& member) {
+  std::shared_ptr<const Buffer> checksums;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!checksums_ || member.state != State::kWriting || member.pending_write_count > 0) return;
     member.state = State::kSyncing;
+    checksums = checksums_;
   }
-  member.writer->finish(checksums_, [self = shared_from_this(), &member](const std::exception_ptr& error) {
+  member.writer->finish(std::move(checksums), [self = shared_from_this(), &member](const std::exception_ptr& error) {
     if (error) return self->drop_replica(member, error);
-    const std::lock_guard lock(self->mutex_);
+    const MutexLock lock(self->mutex_);
     if (member.state == State::kSyncing) member.state = State::kSynced;
     self->state_changed_.notify_all();
   });
 }
 
 std::vector<pb::Replica> ReplicaSet::wait_until_finished(const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto is_finished = [](const Member& member) { return member.state >= State::kSynced; };
-  wait_until(state_changed_, lock, stop, [&] { return std::ranges::all_of(members_, is_finished); });
+  wait_until(state_changed_, lock, stop, [&]() REQUIRES(mutex_) { return std::ranges::all_of(members_, is_finished); });
   throw_if_all_failed();
   std::vector<pb::Replica> replicas;
   for (const Member& member : members_) {
@@ -95,12 +97,12 @@ void ReplicaSet::cancel() {
 }
 
 bool ReplicaSet::has_failed_replica() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::ranges::any_of(members_, [](const Member& member) { return member.state == State::kFailed; });
 }
 
 double ReplicaSet::estimate_write_seconds(std::size_t size) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::optional<double> seconds;
   for (const Member& member : members_) {
     if (member.state == State::kFailed) continue;
@@ -111,7 +113,7 @@ double ReplicaSet::estimate_write_seconds(std::size_t size) const {
 
 bool ReplicaSet::mark_failed(Member& member, const std::string& reason) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (member.state >= State::kSynced) return false;
     member.state = State::kFailed;
     member.failure = reason;

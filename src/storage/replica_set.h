@@ -2,10 +2,10 @@
 
 #include <condition_variable>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "storage/replica_writer.h"
+#include "util/mutex.h"
 
 namespace pipesort::storage {
 
@@ -44,15 +44,14 @@ class ReplicaSet final : public std::enable_shared_from_this<ReplicaSet> {
   // Returns false if the replica was already synced or failed.
   bool mark_failed(Member& member, const std::string& reason);
   void drop_replica(Member& member, const std::exception_ptr& error);
-  // Requires mutex_.
-  void throw_if_all_failed() const;
+  void throw_if_all_failed() const REQUIRES(mutex_);
 
   const std::uint64_t file_id_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::condition_variable_any state_changed_;
-  // Only state, pending_write_count and failure change after construction.
+  // Only state, pending_write_count and failure change after construction, under mutex_.
   std::vector<Member> members_;
-  std::shared_ptr<const Buffer> checksums_;
+  std::shared_ptr<const Buffer> checksums_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::storage

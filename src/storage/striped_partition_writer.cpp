@@ -87,7 +87,7 @@ void StripedPartitionWriter::start_segment_if_due() {
   }
   ++segment_index_;
   for (FileWriter* file : files_) file->start_finish();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (auto& candidate : candidates_) {
     retired_candidates_.push_back(std::exchange(candidate, create_candidate(candidate->targets)));
   }
@@ -118,7 +118,7 @@ Buffer StripedPartitionWriter::send_parity_units(const Candidate& candidate, Buf
 // file has to be copied again before the commit.
 StripedPartitionWriter::Candidate& StripedPartitionWriter::choose_candidate(std::size_t stripe_size) {
   const std::size_t preferred_disk_index = context_.store->get_disks().choose_write_disk(stripe_size);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (candidates_.empty()) throw IoError("dataset_id={} has no output candidate", format_id(options_.dataset_id));
   remote_credit_ = std::min(2.0, remote_credit_ + remote_fraction_);
   std::vector<std::tuple<bool, bool, bool, double, std::size_t>> costs;
@@ -135,7 +135,7 @@ StripedPartitionWriter::Candidate& StripedPartitionWriter::choose_candidate(std:
 }
 
 void StripedPartitionWriter::add_candidates(const std::vector<StripeCandidate>& candidates, double remote_fraction) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   remote_fraction_ = remote_fraction;
   for (const StripeCandidate& targets : candidates) {
     if (std::ranges::any_of(candidates_, [&](const auto& existing) { return existing->targets == targets; })) continue;
@@ -157,7 +157,7 @@ std::unique_ptr<StripedPartitionWriter::Candidate> StripedPartitionWriter::creat
 }
 
 void StripedPartitionWriter::drop_worker(const std::string& worker) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!dropped_workers_.insert(worker).second) return;
   for (const auto& candidate : candidates_) candidate->writer->drop_worker(worker);
   for (const auto& candidate : retired_candidates_) candidate->writer->drop_worker(worker);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <stop_token>
@@ -11,6 +10,7 @@
 #include "storage/file_writer.h"
 #include "storage/parity_sender.h"
 #include "util/buffer_pool.h"
+#include "util/mutex.h"
 
 namespace pipesort::storage {
 
@@ -70,8 +70,7 @@ class StripedPartitionWriter {
  private:
   struct Candidate;
 
-  // Requires mutex_.
-  std::unique_ptr<Candidate> create_candidate(const StripeCandidate& targets) const;
+  std::unique_ptr<Candidate> create_candidate(const StripeCandidate& targets) const REQUIRES(mutex_);
   Candidate& choose_candidate(std::size_t stripe_size);
   void start_segment_if_due();
   Buffer send_parity_units(const Candidate& candidate, Buffer stripe);
@@ -79,14 +78,14 @@ class StripedPartitionWriter {
   const StorageContext context_;
   const Options options_;
   const std::shared_ptr<BufferPool> pool_;
-  std::mutex mutex_;
-  std::vector<std::unique_ptr<Candidate>> candidates_;
+  Mutex mutex_;
+  std::vector<std::unique_ptr<Candidate>> candidates_ GUARDED_BY(mutex_);
   // Those of earlier segments.
-  std::vector<std::unique_ptr<Candidate>> retired_candidates_;
-  std::set<std::string> dropped_workers_;
-  double remote_fraction_ = 1;
+  std::vector<std::unique_ptr<Candidate>> retired_candidates_ GUARDED_BY(mutex_);
+  std::set<std::string> dropped_workers_ GUARDED_BY(mutex_);
+  double remote_fraction_ GUARDED_BY(mutex_) = 1;
   // The stripes that may go to candidates without a local replica now.
-  double remote_credit_ = 0;
+  double remote_credit_ GUARDED_BY(mutex_) = 0;
   std::optional<ParitySender> parity_sender_;
   std::uint32_t segment_index_ = 0;
   // The candidates that have stripes, in the order of Partition.files.

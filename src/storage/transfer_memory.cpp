@@ -22,7 +22,7 @@ void TransferMemory::request(std::size_t size, Callback callback) {
     throw InvalidInputError("transfer size={} exceeds the limit of {}", size, kPeerServiceReserveBytes);
   }
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (requests_.size() >= kMaxWaitingRequestCount) {
       throw UnavailableError("the worker has reached its limit of {} waiting transfers", kMaxWaitingRequestCount);
     }
@@ -32,18 +32,18 @@ void TransferMemory::request(std::size_t size, Callback callback) {
 }
 
 bool TransferMemory::has_waiting_request() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return !requests_.empty();
 }
 
 void TransferMemory::clear() {
   std::deque<Request> requests;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   requests.swap(requests_);
 }
 
 void TransferMemory::grant_requests() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (std::exchange(is_granting_, true)) return;
   while (!requests_.empty()) {
     const std::size_t size = requests_.front().size;
@@ -57,7 +57,7 @@ void TransferMemory::grant_requests() {
     lock.unlock();
     std::exchange(callback, nullptr)(observe_release(std::move(buffer), [self = shared_from_this(), size] {
       {
-        const std::lock_guard release_lock(self->mutex_);
+        const MutexLock release_lock(self->mutex_);
         self->granted_bytes_ -= size;
       }
       self->grant_requests();

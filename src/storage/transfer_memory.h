@@ -3,9 +3,9 @@
 #include <deque>
 #include <functional>
 #include <memory>
-#include <mutex>
 
 #include "util/buffer_pool.h"
+#include "util/mutex.h"
 
 namespace pipesort::storage {
 
@@ -41,11 +41,11 @@ class TransferMemory final : public std::enable_shared_from_this<TransferMemory>
   const std::shared_ptr<MemoryArena> arena_;
   const std::shared_ptr<BufferPool> reserve_;
   const std::size_t max_granted_bytes_;
-  std::mutex mutex_;
-  std::deque<Request> requests_;
-  std::size_t granted_bytes_ = 0;
+  Mutex mutex_;
+  std::deque<Request> requests_ GUARDED_BY(mutex_);
+  std::size_t granted_bytes_ GUARDED_BY(mutex_) = 0;
   // One call of grant_requests() does the work of all, which keeps the order and bounds the recursion.
-  bool is_granting_ = false;
+  bool is_granting_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace pipesort::storage

@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "util/mutex.h"
 #include "util/wait.h"
 
 namespace pipesort {
@@ -12,22 +13,22 @@ template <typename Item>
 class BlockingQueue {
  public:
   void push(Item item) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     items_.push_back(std::move(item));
     changed_.notify_one();
   }
 
   // Declares that no more items will be pushed.
   void close() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     closed_ = true;
     changed_.notify_all();
   }
 
   // Returns the next item, or nothing once the queue is closed and empty. Throws CancelledError.
   std::optional<Item> pop(const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
-    wait_until(changed_, lock, stop, [&] { return closed_ || !items_.empty(); });
+    MutexLock lock(mutex_);
+    wait_until(changed_, lock, stop, [&]() REQUIRES(mutex_) { return closed_ || !items_.empty(); });
     if (items_.empty()) return std::nullopt;
     std::optional<Item> item = std::move(items_.front());
     items_.pop_front();
@@ -35,10 +36,10 @@ class BlockingQueue {
   }
 
  private:
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable_any changed_;
-  std::deque<Item> items_;
-  bool closed_ = false;
+  std::deque<Item> items_ GUARDED_BY(mutex_);
+  bool closed_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace pipesort

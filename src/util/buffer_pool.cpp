@@ -20,7 +20,7 @@ void BufferPool::grow(std::size_t buffer_count, const std::stop_token& stop) {
     for (std::size_t offset = 0; offset < slab.size(); offset += buffer_size_)
       addresses.push_back(slab.data() + offset);
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::ranges::move(slabs, std::back_inserter(slabs_));
   buffer_count_ += buffer_count;
   free_addresses_.reserve(buffer_count_);
@@ -29,30 +29,30 @@ void BufferPool::grow(std::size_t buffer_count, const std::stop_token& stop) {
 }
 
 Buffer BufferPool::acquire(const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  wait_until(released_, lock, stop, [&] { return !free_addresses_.empty(); });
+  MutexLock lock(mutex_);
+  wait_until(released_, lock, stop, [&]() REQUIRES(mutex_) { return !free_addresses_.empty(); });
   return take_free_buffer();
 }
 
 Buffer BufferPool::try_acquire() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return free_addresses_.empty() ? Buffer() : take_free_buffer();
 }
 
 std::vector<Buffer> BufferPool::try_acquire_many(std::size_t count, std::size_t reserved_count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<Buffer> buffers(free_addresses_.size() >= count + reserved_count ? count : 0);
   for (Buffer& buffer : buffers) buffer = take_free_buffer();
   return buffers;
 }
 
 std::size_t BufferPool::get_buffer_count() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return buffer_count_;
 }
 
 std::size_t BufferPool::get_free_count() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return free_addresses_.size();
 }
 
@@ -64,7 +64,7 @@ Buffer BufferPool::take_free_buffer() {
 
 void BufferPool::release(MutableBytes memory) noexcept {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     free_addresses_.push_back(memory.data());
     released_.notify_all();
   }

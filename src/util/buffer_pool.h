@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "util/memory_arena.h"
+#include "util/mutex.h"
 
 namespace pipesort {
 
@@ -35,18 +36,18 @@ class BufferPool final : public BufferOwner, public std::enable_shared_from_this
   std::size_t get_free_count() const;
 
  private:
-  Buffer take_free_buffer();
+  Buffer take_free_buffer() REQUIRES(mutex_);
   void release(MutableBytes memory) noexcept override;
 
   const std::shared_ptr<MemoryArena> arena_;
   const std::size_t buffer_size_;
   std::function<void()> release_callback_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::condition_variable_any released_;
-  std::vector<Buffer> slabs_;
-  std::size_t buffer_count_ = 0;
+  std::vector<Buffer> slabs_ GUARDED_BY(mutex_);
+  std::size_t buffer_count_ GUARDED_BY(mutex_) = 0;
   // Used as a stack, so that a lightly loaded stage touches few pages.
-  std::vector<std::byte*> free_addresses_;
+  std::vector<std::byte*> free_addresses_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort

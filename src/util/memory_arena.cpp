@@ -56,9 +56,9 @@ std::vector<Buffer> MemoryArena::allocate_multiple(std::size_t size, std::size_t
   }
   // Declared before the lock: after an exception, the slabs must be released after the mutex.
   std::vector<Buffer> slabs;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   ++waiter_count_;
-  released_.wait(lock, stop, [&] { return sum_free_ranges() >= count * unit; });
+  released_.wait(lock, stop, [&]() REQUIRES(mutex_) { return sum_free_ranges() >= count * unit; });
   --waiter_count_;
   throw_if_cancelled(stop);
   for (; count > 0; count -= slabs.back().capacity() / unit) {
@@ -71,7 +71,7 @@ std::vector<Buffer> MemoryArena::allocate_multiple(std::size_t size, std::size_t
 
 Buffer MemoryArena::try_borrow(std::size_t size) {
   const std::size_t capacity = get_aligned_capacity(size);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto range = std::find_if(free_ranges_.rbegin(), free_ranges_.rend(),
                                   [&](const auto& entry) { return entry.second >= capacity; });
   if (waiter_count_ > 0 || range == free_ranges_.rend()) return {};
@@ -89,17 +89,17 @@ Buffer MemoryArena::withhold(std::size_t size, const std::stop_token& stop) {
 }
 
 Buffer MemoryArena::try_allocate(std::size_t size) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return take_first_fit(size, 1);
 }
 
 std::size_t MemoryArena::get_free_bytes() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return sum_free_ranges();
 }
 
 bool MemoryArena::has_waiting_allocation() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return waiter_count_ > 0;
 }
 
@@ -137,9 +137,9 @@ Buffer MemoryArena::replace_fragments(std::size_t size) {
 }
 
 void MemoryArena::release(MutableBytes memory) noexcept {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto range = free_ranges_.emplace(memory.data(), memory.size()).first;
-  const auto coalesce_with_next = [&](auto first) {
+  const auto coalesce_with_next = [&](auto first) REQUIRES(mutex_) {
     const auto next = std::next(first);
     if (next == free_ranges_.end() || first->first + first->second != next->first) return;
     first->second += next->second;

@@ -2,11 +2,11 @@
 
 #include <condition_variable>
 #include <map>
-#include <mutex>
 #include <stop_token>
 #include <vector>
 
 #include "util/buffer.h"
+#include "util/mutex.h"
 
 namespace pipesort {
 
@@ -49,17 +49,17 @@ class MemoryArena final : public BufferOwner, public std::enable_shared_from_thi
   bool has_waiting_allocation() const;
 
  private:
-  Buffer take_first_fit(std::size_t size, std::size_t max_count);
-  Buffer replace_fragments(std::size_t size);
-  std::size_t sum_free_ranges() const;
+  Buffer take_first_fit(std::size_t size, std::size_t max_count) REQUIRES(mutex_);
+  Buffer replace_fragments(std::size_t size) REQUIRES(mutex_);
+  std::size_t sum_free_ranges() const REQUIRES(mutex_);
   void release(MutableBytes memory) noexcept override;
 
   MutableBytes memory_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::condition_variable_any released_;
   // Sizes of the free ranges by address. Adjacent ranges are coalesced.
-  std::map<std::byte*, std::size_t> free_ranges_;
-  std::size_t waiter_count_ = 0;
+  std::map<std::byte*, std::size_t> free_ranges_ GUARDED_BY(mutex_);
+  std::size_t waiter_count_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace pipesort

@@ -22,7 +22,7 @@ void ThreadGroup::spawn(const std::string& name, std::function<void(const std::s
       function(stop_source_.get_token());
     } catch (...) {
       {
-        const std::lock_guard lock(mutex_);
+        const MutexLock lock(mutex_);
         if (!first_exception_) first_exception_ = std::current_exception();
       }
       stop_source_.request_stop();
@@ -32,6 +32,7 @@ void ThreadGroup::spawn(const std::string& name, std::function<void(const std::s
 
 void ThreadGroup::join() {
   threads_.clear();
+  const MutexLock lock(mutex_);
   if (first_exception_) std::rethrow_exception(std::exchange(first_exception_, nullptr));
 }
 

@@ -2,11 +2,12 @@
 
 #include <exception>
 #include <functional>
-#include <mutex>
 #include <stop_token>
 #include <string>
 #include <thread>
 #include <vector>
+
+#include "util/mutex.h"
 
 namespace pipesort {
 
@@ -30,8 +31,8 @@ class ThreadGroup {
  private:
   std::stop_source stop_source_;
   std::stop_callback<std::function<void()>> parent_callback_;
-  std::mutex mutex_;
-  std::exception_ptr first_exception_;
+  Mutex mutex_;
+  std::exception_ptr first_exception_ GUARDED_BY(mutex_);
   std::vector<std::jthread> threads_;
 };
 

@@ -3,7 +3,7 @@
 namespace pipesort {
 
 void ThreadPool::post(Function function) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (stop_source_.stop_requested()) return;
   queue_.push_back(std::move(function));
   if (thread_count_ == max_thread_count_) return;
@@ -18,7 +18,7 @@ void ThreadPool::shut_down() {
   stop_source_.request_stop();
   // Destroyed, and so joined, after the lock is released.
   std::vector<std::future<void>> threads;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   threads.swap(threads_);
 }
 
@@ -26,7 +26,7 @@ void ThreadPool::run_queue() {
   while (true) {
     Function function;
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       if (queue_.empty()) {
         --thread_count_;
         return;

@@ -3,9 +3,10 @@
 #include <deque>
 #include <functional>
 #include <future>
-#include <mutex>
 #include <stop_token>
 #include <vector>
+
+#include "util/mutex.h"
 
 namespace pipesort {
 
@@ -30,10 +31,10 @@ class ThreadPool {
 
   const std::size_t max_thread_count_;
   std::stop_source stop_source_;
-  std::mutex mutex_;
-  std::deque<Function> queue_;
-  std::size_t thread_count_ = 0;
-  std::vector<std::future<void>> threads_;
+  Mutex mutex_;
+  std::deque<Function> queue_ GUARDED_BY(mutex_);
+  std::size_t thread_count_ GUARDED_BY(mutex_) = 0;
+  std::vector<std::future<void>> threads_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort

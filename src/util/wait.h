@@ -1,11 +1,11 @@
 #pragma once
 
 #include <condition_variable>
-#include <mutex>
 #include <stop_token>
 
 #include "util/clock.h"
 #include "util/error.h"
+#include "util/mutex.h"
 
 namespace pipesort {
 
@@ -15,7 +15,7 @@ inline void throw_if_cancelled(const std::stop_token& stop) {
 
 // Waits until `predicate` holds. Throws CancelledError if `stop` is requested, even if the predicate holds.
 template <typename Predicate>
-void wait_until(std::condition_variable_any& condition, std::unique_lock<std::mutex>& lock, const std::stop_token& stop,
+void wait_until(std::condition_variable_any& condition, MutexLock& lock, const std::stop_token& stop,
                 Predicate predicate) {
   condition.wait(lock, stop, predicate);
   throw_if_cancelled(stop);
@@ -23,8 +23,8 @@ void wait_until(std::condition_variable_any& condition, std::unique_lock<std::mu
 
 // Returns true after `duration`, or false as soon as `stop` is requested. It is the condition of a periodic loop.
 inline bool sleep_unless_stopped(Seconds duration, const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
+  Mutex mutex;
+  MutexLock lock(mutex);
   std::condition_variable_any().wait_for(lock, stop, duration, [] { return false; });
   return !stop.stop_requested();
 }

@@ -49,7 +49,7 @@ void ControlLink::run(const std::stop_token& stop) {
 }
 
 void ControlLink::request_heartbeat() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   events_.is_heartbeat_requested = true;
   event_arrived_.notify_one();
 }
@@ -116,17 +116,17 @@ void ControlLink::send_heartbeat(net::Channel& channel, bool is_periodic) {
 
 std::unique_ptr<net::Channel> ControlLink::connect(const std::string& address) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     events_ = {};
   }
   const auto on_message = [this](const std::string& bytes) {
     auto message = net::parse_message<pb::CoordinatorMessage>(bytes);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     events_.messages.push_back(std::move(message));
     event_arrived_.notify_one();
   };
   const auto on_close = [this](const std::string& reason) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     events_.close_reason = reason;
     event_arrived_.notify_one();
   };
@@ -134,8 +134,8 @@ std::unique_ptr<net::Channel> ControlLink::connect(const std::string& address) {
 }
 
 ControlLink::Events ControlLink::wait_for_events(Clock::time_point deadline, const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  event_arrived_.wait_until(lock, stop, deadline, [&] {
+  MutexLock lock(mutex_);
+  event_arrived_.wait_until(lock, stop, deadline, [&]() REQUIRES(mutex_) {
     return !events_.messages.empty() || events_.close_reason || events_.is_heartbeat_requested;
   });
   throw_if_cancelled(stop);

@@ -2,7 +2,6 @@
 
 #include <condition_variable>
 #include <deque>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -11,6 +10,7 @@
 #include "net/rpc/channel.h"
 #include "proto/control.pb.h"
 #include "util/clock.h"
+#include "util/mutex.h"
 #include "worker/leader_store.h"
 
 namespace pipesort::worker {
@@ -71,9 +71,9 @@ class ControlLink {
   // The leader has answered on the current connection.
   bool is_registered_ = false;
   std::string last_refusal_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable_any event_arrived_;
-  Events events_;
+  Events events_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::worker

@@ -23,7 +23,7 @@ FileDescriptor lock_directory(const std::filesystem::path& directory) {
 
 DiskIdentities::DiskIdentities(io::DiskSet& disks, const std::stop_token& stop)
     : disks_(disks), attachments_(disks.get_disk_count()) {
-  for (std::size_t index = 0; index < attachments_.size(); ++index) new_disk_indexes_.insert(index);
+  for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) new_disk_indexes_.insert(index);
   if (try_attach_all_disks()) return;
   spdlog::error("waiting_for_disks disk_count={}", attachments_.size());
   do {
@@ -32,12 +32,12 @@ DiskIdentities::DiskIdentities(io::DiskSet& disks, const std::stop_token& stop)
 }
 
 bool DiskIdentities::try_attach_all_disks() {
-  for (std::size_t index = 0; index < attachments_.size(); ++index) {
+  for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
     const std::filesystem::path marker_path = io::get_disk_marker_path(disks_.get_disk(index).get_directory());
     if (io::is_accessible(marker_path)) new_disk_indexes_.clear();
   }
   bool has_usable_disk = false;
-  for (std::size_t index = 0; index < attachments_.size(); ++index) {
+  for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
     try {
       attach_disk(index);
       has_usable_disk |= disks_.get_disk(index).try_recover();
@@ -58,7 +58,7 @@ void DiskIdentities::attach_disk(std::size_t disk_index) {
   const std::filesystem::path marker_path = io::get_disk_marker_path(directory);
   attachment.marker = io::get_file_system().open(marker_path, O_PATH, 0);
   if (!attachment.marker) io::throw_io_error(errno, "cannot open " + marker_path.string());
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   attachments_[disk_index] = std::move(attachment);
 }
 
@@ -82,7 +82,7 @@ std::uint64_t DiskIdentities::read_or_create_marker(std::size_t disk_index) {
 
 void DiskIdentities::detach_disk(std::size_t disk_index, const std::string& failure) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     attachments_[disk_index] = {.failure = failure};
   }
   disks_.get_disk(disk_index).mark_failed(failure);
@@ -90,7 +90,7 @@ void DiskIdentities::detach_disk(std::size_t disk_index, const std::string& fail
 
 pb::DiskStatus DiskIdentities::get_disk_status(std::size_t disk_index) const {
   pb::DiskStatus status = disks_.get_disk(disk_index).get_status();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const Attachment& attachment = attachments_[disk_index];
   status.set_disk_id(attachment.disk_id);
   if (!attachment.failure.empty()) status.set_failure(attachment.failure);
@@ -98,9 +98,9 @@ pb::DiskStatus DiskIdentities::get_disk_status(std::size_t disk_index) const {
 }
 
 void DiskIdentities::detect_unmounted_disks() {
-  for (std::size_t index = 0; index < attachments_.size(); ++index) {
+  for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
     const io::Disk& disk = disks_.get_disk(index);
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (!disk.is_usable()) continue;
     if (io::is_same_file(io::get_disk_marker_path(disk.get_directory()), attachments_[index].marker.get())) continue;
     lock.unlock();
@@ -110,7 +110,7 @@ void DiskIdentities::detect_unmounted_disks() {
 }
 
 bool DiskIdentities::may_disk_return(std::size_t disk_index) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return !attachments_[disk_index].failure.empty() || disks_.get_disk(disk_index).has_resumed();
 }
 

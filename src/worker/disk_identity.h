@@ -2,12 +2,12 @@
 
 #include <cstdint>
 #include <functional>
-#include <mutex>
 #include <set>
 #include <vector>
 
 #include "io/disk_set.h"
 #include "util/file_descriptor.h"
+#include "util/mutex.h"
 
 namespace pipesort::worker {
 
@@ -56,8 +56,8 @@ class DiskIdentities {
   io::DiskSet& disks_;
   // The disks that get a marker without the operator's request.
   std::set<std::size_t> new_disk_indexes_;
-  mutable std::mutex mutex_;
-  std::vector<Attachment> attachments_;
+  mutable Mutex mutex_;
+  std::vector<Attachment> attachments_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::worker

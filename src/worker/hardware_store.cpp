@@ -51,6 +51,7 @@ HardwareStore::HardwareStore(const WorkerConfig& config, io::DiskSet& disks, Mem
 }
 
 bool HardwareStore::load_calibration() {
+  const MutexLock lock(mutex_);
   for (std::size_t index = 0; index < disks_.get_disk_count(); ++index) {
     io::Disk& disk = disks_.get_disk(index);
     pb::DiskRates& rates = *hardware_.add_disks();
@@ -68,7 +69,7 @@ bool HardwareStore::load_calibration() {
 void HardwareStore::add_disk(std::size_t disk_index) {
   io::Disk& disk = disks_.get_disk(disk_index);
   const std::optional<pb::StoredCalibration> stored = read_calibration(disk);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   pb::DiskRates& rates = *hardware_.mutable_disks(static_cast<int>(disk_index));
   if (rates.read_bytes_per_second() > 0) return;
   rates = stored ? stored->disk() : std::ranges::max(hardware_.disks(), {}, &pb::DiskRates::read_bytes_per_second);
@@ -76,13 +77,13 @@ void HardwareStore::add_disk(std::size_t disk_index) {
 }
 
 pb::NodeHardware HardwareStore::get_hardware() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return hardware_;
 }
 
 void HardwareStore::store_hardware(const pb::NodeHardware& measured) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     *hardware_.mutable_disks() = measured.disks();
     hardware_.set_link_bytes_per_second(measured.link_bytes_per_second());
   }

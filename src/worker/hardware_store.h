@@ -1,11 +1,11 @@
 #pragma once
 
-#include <mutex>
 #include <stop_token>
 
 #include "io/disk_set.h"
 #include "net/transport/transport.h"
 #include "util/memory_arena.h"
+#include "util/mutex.h"
 #include "worker/worker_config.h"
 
 namespace pipesort::worker {
@@ -30,8 +30,8 @@ class HardwareStore {
   bool load_calibration();
 
   io::DiskSet& disks_;
-  mutable std::mutex mutex_;
-  pb::NodeHardware hardware_;
+  mutable Mutex mutex_;
+  pb::NodeHardware hardware_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::worker

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <mutex>
-
 #include "util/memory_arena.h"
+#include "util/mutex.h"
 
 namespace pipesort::worker {
 
@@ -14,7 +13,7 @@ class PeerMemory {
 
   // Waits until the arena has room. Throws CancelledError.
   void resize(std::size_t size, const std::stop_token& stop) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (withheld_.size() == size) return;
     withheld_ = {};
     withheld_ = arena_->withhold(size, stop);
@@ -22,8 +21,8 @@ class PeerMemory {
 
  private:
   const std::shared_ptr<MemoryArena> arena_;
-  std::mutex mutex_;
-  Buffer withheld_;
+  Mutex mutex_;
+  Buffer withheld_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::worker

@@ -2,10 +2,10 @@
 
 #include <functional>
 #include <map>
-#include <mutex>
 
 #include "net/rpc/rpc_server.h"
 #include "proto/sort_round.pb.h"
+#include "util/mutex.h"
 
 namespace pipesort::worker {
 
@@ -35,8 +35,8 @@ class RoundService {
  private:
   void dispatch_call(const std::shared_ptr<net::RpcCall>& call);
 
-  std::mutex mutex_;
-  std::map<std::uint64_t, Handler> handlers_;
+  Mutex mutex_;
+  std::map<std::uint64_t, Handler> handlers_ GUARDED_BY(mutex_);
   const net::RpcMethod method_;
 };
 

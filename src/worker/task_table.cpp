@@ -4,11 +4,11 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <mutex>
 #include <optional>
 #include <thread>
 
 #include "util/logging.h"
+#include "util/mutex.h"
 #include "util/random_id.h"
 #include "util/utf8.h"
 #include "worker/heap_allowance.h"
@@ -46,8 +46,8 @@ pb::TaskFailure describe_failure(const std::exception_ptr& exception) {
 }
 
 void wait_for_stop(const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
+  Mutex mutex;
+  MutexLock lock(mutex);
   std::condition_variable_any().wait(lock, stop, [] { return false; });
 }
 
@@ -63,9 +63,9 @@ struct TaskTable::Entry {
   std::unique_ptr<Task> task;
   std::atomic<bool> has_changed = true;
   std::atomic<bool> has_exited = false;
-  std::mutex mutex;
-  pb::TaskReport::State state = pb::TaskReport::running;
-  std::optional<pb::TaskFailure> failure;
+  Mutex mutex;
+  pb::TaskReport::State state GUARDED_BY(mutex) = pb::TaskReport::running;
+  std::optional<pb::TaskFailure> failure GUARDED_BY(mutex);
   // Stops run(). The stop token of `thread` signals the release.
   std::stop_source stop_source;
   std::jthread thread;
@@ -150,7 +150,7 @@ void TaskTable::collect_reports(ReportScope scope, Reports& reports) {
     const bool has_changed = entry->has_changed.exchange(false);
     pb::TaskReport report;
     {
-      const std::lock_guard lock(entry->mutex);
+      const MutexLock lock(entry->mutex);
       report.set_state(entry->state);
       if (entry->failure) *report.mutable_failure() = *entry->failure;
     }
@@ -181,7 +181,7 @@ void TaskTable::run_task(Entry& entry, const std::stop_token& release) {
 
 void TaskTable::set_outcome(Entry& entry, const std::exception_ptr& error) {
   {
-    const std::lock_guard lock(entry.mutex);
+    const MutexLock lock(entry.mutex);
     if (entry.state == pb::TaskReport::failed) return;
     entry.state = error ? pb::TaskReport::failed : pb::TaskReport::succeeded;
     if (error) {

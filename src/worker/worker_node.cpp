@@ -78,7 +78,7 @@ pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
   tasks_.collect_reports(is_periodic ? TaskTable::ReportScope::kRunning : TaskTable::ReportScope::kChanged,
                          *heartbeat.mutable_tasks());
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const std::uint64_t id : std::exchange(settled_dataset_ids_, {})) heartbeat.add_settled_dataset_ids(id);
     if (std::exchange(has_new_hardware_, false)) *heartbeat.mutable_hardware() = hardware_.get_hardware();
     if (std::exchange(has_new_disk_, false)) fill_inventory(*heartbeat.mutable_inventory());
@@ -112,7 +112,7 @@ void WorkerNode::start_attaching_disks() {
 void WorkerNode::attach_disk(std::size_t disk_index) {
   if (!identities_.try_attach_disk(disk_index, [&] { store_.get_directory(disk_index).scan(); })) return;
   hardware_.add_disk(disk_index);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   has_new_disk_ = has_new_hardware_ = true;
   link_.request_heartbeat();
 }
@@ -153,7 +153,7 @@ WorkerContext WorkerNode::create_context(Seconds failure_timeout) {
   context.export_roots = config_.export_roots;
   context.store_hardware = [this](const pb::NodeHardware& hardware) {
     hardware_.store_hardware(hardware);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     has_new_hardware_ = true;
     link_.request_heartbeat();
   };
@@ -178,7 +178,7 @@ void WorkerNode::apply_command(const pb::DatasetCommand& command, Clock::time_po
     return;
   }
   spdlog::info("dataset_command_applied action={} dataset_id={}", action, format_id(command.dataset_id()));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   settled_dataset_ids_.push_back(command.dataset_id());
   link_.request_heartbeat();
 }

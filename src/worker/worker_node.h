@@ -1,11 +1,11 @@
 #pragma once
 
-#include <mutex>
 #include <vector>
 
 #include "storage/parity_service.h"
 #include "storage/peer_client.h"
 #include "storage/peer_service.h"
+#include "util/mutex.h"
 #include "worker/control_link.h"
 #include "worker/disk_identity.h"
 #include "worker/hardware_store.h"
@@ -54,11 +54,11 @@ class WorkerNode final : private ControlHandler {
   HardwareStore hardware_;
   LeaderStore leaders_;
   ControlLink link_;
-  std::mutex mutex_;
+  Mutex mutex_;
   // What the next heartbeat has to report.
-  std::vector<std::uint64_t> settled_dataset_ids_;
-  bool has_new_hardware_ = false;
-  bool has_new_disk_ = false;
+  std::vector<std::uint64_t> settled_dataset_ids_ GUARDED_BY(mutex_);
+  bool has_new_hardware_ GUARDED_BY(mutex_) = false;
+  bool has_new_disk_ GUARDED_BY(mutex_) = false;
   std::atomic<bool> is_attaching_disks_ = false;
   // One thread, so that commands apply in order.
   ThreadPool command_thread_{1};

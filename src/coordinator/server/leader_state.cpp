@@ -5,7 +5,7 @@
 namespace pipesort::coordinator {
 
 void LeaderState::attach(Coordinator& coordinator, const catalog::Leadership& leadership) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   coordinator_ = &coordinator;
   leadership_ = &leadership;
   is_attached_ = true;
@@ -13,7 +13,7 @@ void LeaderState::attach(Coordinator& coordinator, const catalog::Leadership& le
 
 void LeaderState::detach() {
   is_attached_ = false;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   state_changed_.notify_all();
 }
 
@@ -24,8 +24,8 @@ void LeaderState::discard_coordinator(const std::exception& error) {
 }
 
 void LeaderState::wait_until(const std::function<bool(const Coordinator&)>& condition, Seconds timeout) {
-  std::unique_lock lock(mutex_);
-  state_changed_.wait_for(lock, timeout, [&] { return condition(get_coordinator()); });
+  MutexLock lock(mutex_);
+  state_changed_.wait_for(lock, timeout, [&]() REQUIRES(mutex_) { return condition(get_coordinator()); });
 }
 
 void LeaderState::check_imports(ImportCheckScope scope) {

@@ -2,11 +2,11 @@
 
 #include <condition_variable>
 #include <functional>
-#include <mutex>
 
 #include "catalog/leadership.h"
 #include "coordinator/leader/coordinator.h"
 #include "util/error.h"
+#include "util/mutex.h"
 
 namespace pipesort::coordinator {
 
@@ -27,7 +27,7 @@ class LeaderState {
   // this process does not lead, or stops leading during the call, and passes on any Error.
   template <typename Function, typename... Arguments>
   auto call(Function function, const Arguments&... arguments) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     try {
       return std::invoke(function, get_coordinator(), arguments...);
     } catch (const Error&) {
@@ -49,13 +49,13 @@ class LeaderState {
   void notify_waiters() { state_changed_.notify_all(); }
 
  private:
-  Coordinator& get_coordinator() const;
+  Coordinator& get_coordinator() const REQUIRES(mutex_);
   [[noreturn]] void discard_coordinator(const std::exception& error);
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable state_changed_;
   std::atomic<bool> is_attached_ = false;
-  Coordinator* coordinator_ = nullptr;
+  Coordinator* coordinator_ GUARDED_BY(mutex_) = nullptr;
   const catalog::Leadership* leadership_ = nullptr;
 };
 

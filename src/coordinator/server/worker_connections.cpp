@@ -10,7 +10,7 @@ WorkerConnections::WorkerConnections(net::Transport& transport) : transport_(tra
 }
 
 net::ChannelCallbacks WorkerConnections::accept(std::unique_ptr<net::Channel> channel) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const ConnectionId connection = ++last_connection_id_;
   connections_[connection].channel = std::move(channel);
   return {.on_message =
@@ -41,7 +41,7 @@ void WorkerConnections::wait_for_backlog(const std::stop_token& stop) {
 
 void WorkerConnections::send(ConnectionId connection, const pb::CoordinatorMessage& message) {
   auto bytes = std::make_shared<const std::string>(message.SerializeAsString());
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = connections_.find(connection);
   if (found == connections_.end()) return;
   found->second.channel->send(std::move(bytes));
@@ -53,7 +53,7 @@ void WorkerConnections::send(ConnectionId connection, const pb::CoordinatorMessa
 }
 
 void WorkerConnections::close(ConnectionId connection) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto closed_connection = connections_.extract(connection);
   // The channel's destructor waits for the event loop, which takes the mutex in accept().
   lock.unlock();
@@ -61,18 +61,18 @@ void WorkerConnections::close(ConnectionId connection) {
 
 void WorkerConnections::close_all() {
   listener_.reset();
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto closed_connections = std::exchange(connections_, {});
   lock.unlock();
 }
 
 void WorkerConnections::set_cluster_delay(Seconds delay) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   heartbeat_.set_cluster_delay_seconds(static_cast<float>(delay.count()));
 }
 
 void WorkerConnections::send_heartbeats(Seconds interval) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto bytes = std::make_shared<const std::string>(heartbeat_.SerializeAsString());
   const Clock::time_point now = Clock::now();
   for (auto& [id, connection] : connections_) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <optional>
 #include <variant>
 
@@ -9,6 +8,7 @@
 #include "net/rpc/channel.h"
 #include "util/blocking_queue.h"
 #include "util/clock.h"
+#include "util/mutex.h"
 
 namespace pipesort::coordinator {
 
@@ -58,10 +58,10 @@ class WorkerConnections {
   // An empty entry is a marker of wait_for_backlog().
   BlockingQueue<std::optional<WorkerEvent>> events_;
   BlockingQueue<std::monostate> reached_markers_;
-  std::mutex mutex_;
-  ConnectionId last_connection_id_ = 0;
-  std::map<ConnectionId, Connection> connections_;
-  pb::CoordinatorMessage heartbeat_;
+  Mutex mutex_;
+  ConnectionId last_connection_id_ GUARDED_BY(mutex_) = 0;
+  std::map<ConnectionId, Connection> connections_ GUARDED_BY(mutex_);
+  pb::CoordinatorMessage heartbeat_ GUARDED_BY(mutex_);
   std::optional<net::ChannelListener> listener_;
 };
 

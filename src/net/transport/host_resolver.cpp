@@ -50,7 +50,7 @@ HostLookup HostResolver::start_lookup(const std::string& host) {
     return lookup;
   }
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto entry = lookups_.find(host); entry != lookups_.end()) {
     const HostLookup& last = entry->second;
     if (!last.is_finished()) return last;

@@ -4,11 +4,11 @@
 #include <future>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
 #include "util/clock.h"
+#include "util/mutex.h"
 #include "util/thread_pool.h"
 
 namespace pipesort::net {
@@ -64,8 +64,8 @@ class HostResolver {
 
   const LookupFunction look_up_host_;
   const Seconds max_age_;
-  std::mutex mutex_;
-  std::map<std::string, HostLookup> lookups_;
+  Mutex mutex_;
+  std::map<std::string, HostLookup> lookups_ GUARDED_BY(mutex_);
   ThreadPool threads_{kMaxThreadCount};
 };
 

@@ -32,7 +32,7 @@ CutChooser::CutChooser(const record::SortKeyFormat& format, RunStore& store, std
 
 MergeLimit CutChooser::choose_cut(Bytes records, std::uint64_t first_ordinal) {
   if (sample_stride_ == 0) return MergeLimit::make_infinite(format_);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   add_samples(records, first_ordinal);
   update_schedule();
   const std::uint64_t middle_ordinal = first_ordinal + records.size() / format_.get_record_size() / 2;

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <mutex>
 #include <optional>
 
 #include "sort/merge/run_store.h"
 #include "sort/partition/reread_schedule.h"
 #include "sort/runs/merge_limit.h"
+#include "util/mutex.h"
 
 namespace pipesort::sort {
 
@@ -22,8 +22,8 @@ class CutChooser {
   MergeLimit choose_cut(Bytes records, std::uint64_t first_ordinal);
 
  private:
-  void add_samples(Bytes records, std::uint64_t first_ordinal);
-  void update_schedule();
+  void add_samples(Bytes records, std::uint64_t first_ordinal) REQUIRES(mutex_);
+  void update_schedule() REQUIRES(mutex_);
 
   const record::SortKeyFormat& format_;
   RunStore& store_;
@@ -31,13 +31,13 @@ class CutChooser {
   // The sample has one of every so many consecutive records. Zero if there is no sample.
   std::uint64_t sample_stride_ = 0;
 
-  std::mutex mutex_;
-  std::vector<std::string> sample_;
-  double record_capacity_ = 0;
-  RereadSchedule schedule_;
+  Mutex mutex_;
+  std::vector<std::string> sample_ GUARDED_BY(mutex_);
+  double record_capacity_ GUARDED_BY(mutex_) = 0;
+  RereadSchedule schedule_ GUARDED_BY(mutex_);
   // The latest step, and its cut.
-  std::uint32_t step_ = 0;
-  MergeLimit cut_;
+  std::uint32_t step_ GUARDED_BY(mutex_) = 0;
+  MergeLimit cut_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::sort

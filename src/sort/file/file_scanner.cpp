@@ -25,6 +25,7 @@ record::Tally FileScanner::scan(std::size_t thread_count, const std::stop_token&
   run_on_threads(thread_count, std::bind_front(&FileScanner::scan_chunks, this), stop);
   std::ranges::sort(withheld_chunks_, {}, &WithheldChunk::lowest_key);
   if (!withheld_chunks_.empty()) store_.raise_merge_limit(withheld_chunks_.front().lowest_key);
+  const MutexLock lock(mutex_);
   return tally_;
 }
 
@@ -66,7 +67,7 @@ void FileScanner::scan_chunks(const std::stop_token& stop) {
     read_ahead();
     store_.add_batch({&batch, 1}, stop);
     options_.report_chunk(tally.record_count);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     tally_ += tally;
     if (!lowest_withheld.is_infinite()) withheld_chunks_.push_back({first_ordinal, lowest_withheld.get_sort_key()});
   }
@@ -97,7 +98,7 @@ void FileScanner::rescan_chunks(const std::stop_token& stop) {
 
 void FileScanner::finish_second_read(std::size_t withheld_index) {
   const std::size_t limit_stride = divide_rounding_up(withheld_chunks_.size(), kMaxLimitCount);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   withheld_chunks_[withheld_index].is_added = true;
   while (added_count_ < withheld_chunks_.size() && withheld_chunks_[added_count_].is_added) ++added_count_;
   if (added_count_ < withheld_chunks_.size())

@@ -8,6 +8,7 @@
 #include "record/input_validation.h"
 #include "sort/file/cut_chooser.h"
 #include "util/buffer_pool.h"
+#include "util/mutex.h"
 
 namespace pipesort::sort {
 
@@ -85,12 +86,12 @@ class FileScanner {
   std::atomic<std::size_t> next_withheld_index_ = 0;
   std::atomic<std::uint64_t> reread_bytes_ = 0;
 
-  std::mutex mutex_;
-  record::Tally tally_;
-  // Ordered by lowest_key after the first read.
+  Mutex mutex_;
+  record::Tally tally_ GUARDED_BY(mutex_);
+  // The first read appends under mutex_, and then orders them by lowest_key. Later only is_added changes, under mutex_.
   std::vector<WithheldChunk> withheld_chunks_;
   // All withheld chunks before this index have been added.
-  std::size_t added_count_ = 0;
+  std::size_t added_count_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace pipesort::sort

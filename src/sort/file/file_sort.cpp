@@ -11,6 +11,7 @@
 #include "sort/file/output_stream.h"
 #include "sort/merge/run_store.h"
 #include "sort/runs/block.h"
+#include "util/mutex.h"
 #include "util/thread_group.h"
 
 namespace pipesort::sort {
@@ -106,21 +107,21 @@ class ProgressReporter {
       : report_(options.report_progress), progress_{.total_record_count = record_count} {}
 
   void add_read_records(std::uint64_t record_count) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     progress_.read_record_count += record_count;
     if (report_) report_(progress_);
   }
 
   void set_written_records(std::uint64_t record_count) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     progress_.written_record_count = record_count;
     if (report_) report_(progress_);
   }
 
  private:
   const std::function<void(const FileSortProgress&)> report_;
-  std::mutex mutex_;
-  FileSortProgress progress_;
+  Mutex mutex_;
+  FileSortProgress progress_ GUARDED_BY(mutex_);
 };
 
 // Runs on disks of their own cost less time than second reads from the input's disk.

@@ -32,7 +32,7 @@ void OutputWriter::write(std::uint64_t first_index, const SortedRecords& records
     times.sink_wait_seconds += stopwatch.get_seconds();
     Part part = fill_part(stripe, first_index, records, record_index, count, times);
 
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     stripe.parts.emplace(first_index, std::move(part));
     stripe.record_count += count;
     while (!stripes_.empty() && stripes_.front().record_count == stripe_record_count_) submit_first_stripe(stop);
@@ -42,7 +42,7 @@ void OutputWriter::write(std::uint64_t first_index, const SortedRecords& records
 }
 
 OutputSummary OutputWriter::finish(const std::stop_token& stop) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (stripes_.size() > 1) {
     throw ProofError("output stripe_index={} has record_count={}, expected {}", submitted_stripe_count_,
                      stripes_.front().record_count, stripe_record_count_);
@@ -53,10 +53,10 @@ OutputSummary OutputWriter::finish(const std::stop_token& stop) {
 
 // Stripes are acquired in order, and without the mutex, because the sink may be waiting for an earlier one.
 OutputWriter::Stripe& OutputWriter::wait_for_stripe(std::uint64_t stripe_index, const std::stop_token& stop) {
-  const auto is_acquired = [&] { return stripe_index < submitted_stripe_count_ + stripes_.size(); };
-  std::unique_lock lock(mutex_);
+  const auto is_acquired = [&]() REQUIRES(mutex_) { return stripe_index < submitted_stripe_count_ + stripes_.size(); };
+  MutexLock lock(mutex_);
   while (true) {
-    wait_until(stripe_acquired_, lock, stop, [&] { return is_acquired() || !is_acquiring_; });
+    wait_until(stripe_acquired_, lock, stop, [&]() REQUIRES(mutex_) { return is_acquired() || !is_acquiring_; });
     if (is_acquired()) return stripes_.at(stripe_index - submitted_stripe_count_);
     is_acquiring_ = true;
     lock.unlock();

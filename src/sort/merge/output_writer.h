@@ -3,11 +3,11 @@
 #include <condition_variable>
 #include <deque>
 #include <map>
-#include <mutex>
 
 #include "record/order_checker.h"
 #include "sort/merge/output_sink.h"
 #include "sort/merge/sorted_records.h"
+#include "util/mutex.h"
 
 namespace pipesort::sort {
 
@@ -52,22 +52,22 @@ class OutputWriter {
   Stripe& wait_for_stripe(std::uint64_t stripe_index, const std::stop_token& stop);
   Part fill_part(Stripe& stripe, std::uint64_t first_index, const SortedRecords& records, std::size_t record_index,
                  std::size_t record_count, OutputTimes& times) const;
-  void submit_first_stripe(const std::stop_token& stop);
+  void submit_first_stripe(const std::stop_token& stop) REQUIRES(mutex_);
 
   const record::SortKeyFormat& format_;
   OutputSink& sink_;
   const std::size_t stripe_record_count_;
   const std::size_t block_size_;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable_any stripe_acquired_;
   // The stripes from index submitted_stripe_count_ on.
-  std::deque<Stripe> stripes_;
-  std::uint64_t submitted_stripe_count_ = 0;
-  bool is_acquiring_ = false;
+  std::deque<Stripe> stripes_ GUARDED_BY(mutex_);
+  std::uint64_t submitted_stripe_count_ GUARDED_BY(mutex_) = 0;
+  bool is_acquiring_ GUARDED_BY(mutex_) = false;
   // Of the submitted stripes.
-  record::OrderChecker order_checker_;
-  record::Tally tally_;
+  record::OrderChecker order_checker_ GUARDED_BY(mutex_);
+  record::Tally tally_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::sort

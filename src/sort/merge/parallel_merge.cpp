@@ -14,7 +14,10 @@ void ParallelMerge::merge_below(const MergeLimit& limit, const std::stop_token& 
   merger.emplace(context_, runs.memory_runs, &*prefetcher, limit, threads.get_stop_token());
   report_.merge_seconds += stopwatch.get_seconds();
   spiller_.report_merge_progress(prefetcher->get_held_page_count());
-  has_ended_ = false;
+  {
+    const MutexLock lock(cut_mutex_);
+    has_ended_ = false;
+  }
   for (std::size_t index = 0; index < context_.merge_thread_count; ++index) {
     threads.spawn(
         "merge", std::bind_front(&ParallelMerge::merge_slices, this, std::ref(*merger), std::cref(*prefetcher), index));
@@ -43,7 +46,7 @@ void ParallelMerge::merge_slices(RunMerger& merger, const Prefetcher& prefetcher
     slice.release_pages();
     spiller_.report_merge_progress(prefetcher.get_held_page_count());
   }
-  const std::lock_guard lock(cut_mutex_);
+  const MutexLock lock(cut_mutex_);
   report_.duplicate_record_count += slice.take_duplicate_count();
   report_.merge_seconds += sort_seconds + times.copy_seconds;
   report_.check_seconds += times.check_seconds;
@@ -52,7 +55,7 @@ void ParallelMerge::merge_slices(RunMerger& merger, const Prefetcher& prefetcher
 
 // Returns the index of the slice, or nothing at the end.
 std::optional<std::uint64_t> ParallelMerge::cut_slice(RunMerger& merger, MergeSlice& slice) {
-  const std::lock_guard lock(cut_mutex_);
+  const MutexLock lock(cut_mutex_);
   // The flag stays set after an exception, which keeps the other threads out of the merger.
   if (std::exchange(has_ended_, true)) return std::nullopt;
   const Stopwatch stopwatch;
@@ -65,8 +68,9 @@ std::optional<std::uint64_t> ParallelMerge::cut_slice(RunMerger& merger, MergeSl
 // Returns the output index of a slice's first record. It is known once all earlier slices have dropped their repeats.
 std::uint64_t ParallelMerge::reserve_output(std::uint64_t slice_index, std::size_t record_count,
                                             const std::stop_token& stop) {
-  std::unique_lock lock(output_mutex_);
-  wait_until(output_reserved_, lock, stop, [&] { return reserved_slice_count_ == slice_index; });
+  MutexLock lock(output_mutex_);
+  wait_until(output_reserved_, lock, stop,
+             [&]() REQUIRES(output_mutex_) { return reserved_slice_count_ == slice_index; });
   ++reserved_slice_count_;
   output_reserved_.notify_all();
   return std::exchange(reserved_record_count_, reserved_record_count_ + record_count);

@@ -2,6 +2,7 @@
 
 #include "sort/merge/output_writer.h"
 #include "sort/merge/spiller.h"
+#include "util/mutex.h"
 
 namespace pipesort::sort {
 
@@ -42,15 +43,16 @@ class ParallelMerge {
   Spiller& spiller_;
   OutputWriter writer_;
 
-  std::mutex cut_mutex_;
-  bool has_ended_ = false;
-  std::uint64_t cut_slice_count_ = 0;
+  Mutex cut_mutex_;
+  bool has_ended_ GUARDED_BY(cut_mutex_) = false;
+  std::uint64_t cut_slice_count_ GUARDED_BY(cut_mutex_) = 0;
+  // The merge threads change it under cut_mutex_, and the owner while none of them runs.
   MergeReport report_;
 
-  std::mutex output_mutex_;
+  Mutex output_mutex_;
   std::condition_variable_any output_reserved_;
-  std::uint64_t reserved_slice_count_ = 0;
-  std::uint64_t reserved_record_count_ = 0;
+  std::uint64_t reserved_slice_count_ GUARDED_BY(output_mutex_) = 0;
+  std::uint64_t reserved_record_count_ GUARDED_BY(output_mutex_) = 0;
 };
 
 }  // namespace pipesort::sort

@@ -2,6 +2,7 @@
 
 #include "sort/merge/batch_sorter.h"
 #include "sort/merge/parallel_merge.h"
+#include "util/mutex.h"
 
 namespace pipesort::sort {
 namespace {
@@ -52,7 +53,7 @@ class RunStore::Implementation {
     const Stopwatch stopwatch;
     std::unique_ptr<BatchSorter> sorter = take_idle_sorter();
     const BatchReport report = sorter->sort_batch(pages, stop);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     idle_sorters_.push_back(std::move(sorter));
     batch_totals_.duplicate_record_count += report.duplicate_record_count;
     batch_totals_.memory_wait_seconds += report.memory_wait_seconds;
@@ -84,7 +85,7 @@ class RunStore::Implementation {
     }
     const SpillStatistics spill = spiller_.finish();
     const MergeReport report = merge.finish(stop);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return {.output = report.output,
             .duplicate_record_count =
                 batch_totals_.duplicate_record_count + spill.duplicate_record_count + report.duplicate_record_count,
@@ -109,14 +110,15 @@ class RunStore::Implementation {
 
  private:
   std::unique_ptr<BatchSorter> take_idle_sorter() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (idle_sorters_.empty()) return std::make_unique<BatchSorter>(context_, spiller_, limit_);
     std::unique_ptr<BatchSorter> sorter = std::move(idle_sorters_.back());
     idle_sorters_.pop_back();
     return sorter;
   }
 
-  std::vector<pb::StageTime> make_stage_times(const SpillStatistics& spill, const MergeReport& report) const {
+  std::vector<pb::StageTime> make_stage_times(const SpillStatistics& spill, const MergeReport& report) const
+      REQUIRES(mutex_) {
     pb::StageTime sort = make_stage_time("sort", batch_seconds_ - batch_totals_.memory_wait_seconds);
     sort.set_memory_wait_seconds(batch_totals_.memory_wait_seconds);
     pb::StageTime merge = make_stage_time("merge", report.merge_seconds);
@@ -128,11 +130,11 @@ class RunStore::Implementation {
   const SortContext context_;
   SharedMergeLimit limit_;
   Spiller spiller_;
-  std::mutex mutex_;
+  Mutex mutex_;
   // Sorters keep their heap memory and compression statistics from batch to batch.
-  std::vector<std::unique_ptr<BatchSorter>> idle_sorters_;
-  BatchReport batch_totals_;
-  double batch_seconds_ = 0;
+  std::vector<std::unique_ptr<BatchSorter>> idle_sorters_ GUARDED_BY(mutex_);
+  BatchReport batch_totals_ GUARDED_BY(mutex_);
+  double batch_seconds_ GUARDED_BY(mutex_) = 0;
 };
 
 RunStore::RunStore(const record::SortKeyFormat& format, const std::shared_ptr<MemoryArena>& arena, io::DiskSet& disks,

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <condition_variable>
-#include <mutex>
 #include <optional>
 
 #include "sort/runs/merge_limit.h"
+#include "util/mutex.h"
 #include "util/wait.h"
 
 namespace pipesort::sort {
@@ -16,13 +16,13 @@ class SharedMergeLimit {
   explicit SharedMergeLimit(const record::SortKeyFormat& format) : limit_(format, {}) {}
 
   MergeLimit get() const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return limit_;
   }
 
   // Has no effect if the limit is final or not below `limit`. An infinite limit is final.
   void raise(MergeLimit limit) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (is_final_ || !limit.is_above(limit_)) return;
     limit_ = std::move(limit);
     is_final_ = limit_.is_infinite();
@@ -30,7 +30,7 @@ class SharedMergeLimit {
   }
 
   void make_final() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_final_ = true;
     changed_.notify_all();
   }
@@ -39,8 +39,8 @@ class SharedMergeLimit {
   // Throws CancelledError.
   std::optional<MergeLimit> wait_until_above(const MergeLimit& reached, const std::function<void()>& on_wait,
                                              const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
-    const auto is_decided = [&] { return is_final_ || limit_.is_above(reached); };
+    MutexLock lock(mutex_);
+    const auto is_decided = [&]() REQUIRES(mutex_) { return is_final_ || limit_.is_above(reached); };
     if (!is_decided()) {
       on_wait();
       current_wait_.emplace();
@@ -53,17 +53,17 @@ class SharedMergeLimit {
 
   // Includes a wait that is in progress.
   double get_wait_seconds() const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return wait_seconds_ + (current_wait_ ? current_wait_->get_seconds() : 0);
   }
 
  private:
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::condition_variable_any changed_;
-  MergeLimit limit_;
-  bool is_final_ = false;
-  std::optional<Stopwatch> current_wait_;
-  double wait_seconds_ = 0;
+  MergeLimit limit_ GUARDED_BY(mutex_);
+  bool is_final_ GUARDED_BY(mutex_) = false;
+  std::optional<Stopwatch> current_wait_ GUARDED_BY(mutex_);
+  double wait_seconds_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace pipesort::sort

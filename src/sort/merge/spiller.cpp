@@ -18,14 +18,14 @@ std::size_t choose_extent_page_count(const SortContext& context, std::size_t pag
 
 void Spiller::Monitor::end_write(std::size_t page_count, const std::exception_ptr& write_error) {
   if (write_error) fail(write_error);
-  const std::lock_guard lock(mutex);
+  const MutexLock lock(mutex);
   state.writing_page_count -= page_count;
   spiller_wakeup.notify_one();
   sorter_wakeup.notify_one();
 }
 
 void Spiller::Monitor::fail(const std::exception_ptr& new_error) {
-  const std::lock_guard lock(mutex);
+  const MutexLock lock(mutex);
   if (!error) error = new_error;
   spiller_wakeup.notify_one();
   sorter_wakeup.notify_all();
@@ -53,11 +53,11 @@ Spiller::~Spiller() { finish(); }
 
 std::vector<Buffer> Spiller::acquire_pages(std::size_t record_count, const std::stop_token& stop) {
   const std::size_t page_count = divide_rounding_up(record_count, context_.layout.records_per_page);
-  Lock lock(monitor_->mutex);
+  MutexLock lock(monitor_->mutex);
   throw_if_cancelled(stop);
   // All pages are taken at once, so that no two callers can each hold a part of what they need.
   std::vector<Buffer> pages;
-  const auto try_acquire = [&] {
+  const auto try_acquire = [&]() REQUIRES(monitor_->mutex) {
     if (monitor_->error || is_input_closed_) return true;
     pages = context_.pool->try_acquire_many(page_count, make_policy().count_reserved_pages());
     return !pages.empty();
@@ -79,7 +79,7 @@ std::vector<Buffer> Spiller::acquire_pages(std::size_t record_count, const std::
 }
 
 void Spiller::add_run(MemoryRun run, std::size_t record_count) {
-  const std::lock_guard lock(monitor_->mutex);
+  const MutexLock lock(monitor_->mutex);
   --state_.building_batch_count;
   if (record_count > 0 && !is_finished_) {
     state_.decode_page_count += run.decode_page_count;
@@ -93,51 +93,52 @@ void Spiller::add_run(MemoryRun run, std::size_t record_count) {
 }
 
 void Spiller::close_input() {
-  const std::lock_guard lock(monitor_->mutex);
+  const MutexLock lock(monitor_->mutex);
   is_input_closed_ = true;
   monitor_->sorter_wakeup.notify_all();
 }
 
 void Spiller::set_expected_record_count(std::uint64_t record_count) {
-  const std::lock_guard lock(monitor_->mutex);
+  const MutexLock lock(monitor_->mutex);
   state_.expected_record_count = record_count;
   notify_runnable_threads();
 }
 
 RunDensity Spiller::measure_density() const {
-  const std::lock_guard lock(monitor_->mutex);
+  const MutexLock lock(monitor_->mutex);
   return make_policy().measure_density();
 }
 
 void Spiller::report_merge_waiting() {
-  const std::lock_guard lock(monitor_->mutex);
+  const MutexLock lock(monitor_->mutex);
   state_.merge_state = MergeState::kIdle;
   mark_merge_started();
   notify_runnable_threads();
 }
 
 BorrowedRuns Spiller::borrow_runs(const MergeLimit& limit, const std::stop_token& stop) {
-  Lock lock(monitor_->mutex);
+  MutexLock lock(monitor_->mutex);
   limit_ = limit;
   state_.runs.append(std::exchange(later_runs_, {}));
   later_runs_ = state_.runs.take_runs_beyond(limit_);
   state_.merge_state = MergeState::kPreparing;
   state_.expected_record_count = state_.admitted_record_count;
   monitor_->spiller_wakeup.notify_one();
-  wait_until(monitor_->merge_wakeup, lock, stop, [&] { return monitor_->error || lent_runs_; });
+  wait_until(monitor_->merge_wakeup, lock, stop,
+             [&]() REQUIRES(monitor_->mutex) { return monitor_->error || lent_runs_; });
   monitor_->rethrow_error();
   return *std::exchange(lent_runs_, std::nullopt);
 }
 
 void Spiller::report_merge_progress(std::size_t prefetched_page_count) {
-  const std::lock_guard lock(monitor_->mutex);
+  const MutexLock lock(monitor_->mutex);
   state_.merge_reserve =
       lent_budget_.reserved_page_count + subtract_saturating(lent_budget_.max_page_count, prefetched_page_count);
   notify_runnable_threads();
 }
 
 void Spiller::return_runs(RunSet runs) {
-  const std::lock_guard lock(monitor_->mutex);
+  const MutexLock lock(monitor_->mutex);
   take_back_runs(std::move(runs));
 }
 
@@ -145,7 +146,7 @@ SpillStatistics Spiller::finish() {
   thread_.reset();
   spill_.reset();
   declared_writes_ = {};
-  const std::lock_guard lock(monitor_->mutex);
+  const MutexLock lock(monitor_->mutex);
   is_finished_ = true;
   state_.runs = {};
   return statistics_;
@@ -163,11 +164,11 @@ void Spiller::mark_merge_started() {
 }
 
 void Spiller::run_actions(const std::stop_token& stop) {
-  Lock lock(monitor_->mutex);
+  MutexLock lock(monitor_->mutex);
   while (true) {
     notify_runnable_threads();
     SpillAction action = SpillAction::kNone;
-    wait_until(monitor_->spiller_wakeup, lock, stop, [&] {
+    wait_until(monitor_->spiller_wakeup, lock, stop, [&]() REQUIRES(monitor_->mutex) {
       action = make_policy().choose_action();
       return monitor_->error || action != SpillAction::kNone;
     });
@@ -193,7 +194,7 @@ void Spiller::lend_runs() {
   monitor_->merge_wakeup.notify_one();
 }
 
-void Spiller::begin_spill(Lock& lock, const std::stop_token& stop) {
+void Spiller::begin_spill(MutexLock& lock, const std::stop_token& stop) {
   const SpillPolicy policy = make_policy();
   const SpillSelection selection = policy.select_spill();
   declared_writes_ = context_.disks.declare_writes(policy.estimate_remaining_pages() * context_.layout.page_size);
@@ -204,32 +205,32 @@ void Spiller::begin_spill(Lock& lock, const std::stop_token& stop) {
   while (spill_ && !selection.takes_oldest_runs) write_slice(lock);
 }
 
-void Spiller::open_spill(Lock& lock, RunSet inputs, std::size_t extent_page_count, const std::stop_token& stop) {
+void Spiller::open_spill(MutexLock& lock, RunSet inputs, std::size_t extent_page_count, const std::stop_token& stop) {
   state_.has_open_spill = true;
-  lock.unlock();
-  spill_.emplace(
-      context_, scratch_, std::move(inputs),
-      Spill::Options{std::bind_front(&Spiller::write_extent, this), extent_page_count, statistics_.run_count++}, stop);
-  lock.lock();
+  run_unlocked(lock, [&] {
+    spill_.emplace(
+        context_, scratch_, std::move(inputs),
+        Spill::Options{std::bind_front(&Spiller::write_extent, this), extent_page_count, statistics_.run_count++},
+        stop);
+  });
   write_slice(lock);
 }
 
-void Spiller::write_slice(Lock& lock) {
-  lock.unlock();
-  spill_->write_slice();
-  lock.lock();
+void Spiller::write_slice(MutexLock& lock) {
+  run_unlocked(lock, [&] { spill_->write_slice(); });
   if (spill_->is_finished()) end_spill(lock);
 }
 
 // What the spill has not reached stays in memory.
-void Spiller::end_spill(Lock& lock) {
-  lock.unlock();
-  RunSet runs = spill_->finish();
-  statistics_.duplicate_record_count += spill_->take_duplicate_count();
-  statistics_.busy_seconds -= spill_->get_read_wait_seconds();
-  spill_.reset();
-  declared_writes_ = {};
-  lock.lock();
+void Spiller::end_spill(MutexLock& lock) {
+  RunSet runs;
+  run_unlocked(lock, [&] {
+    runs = spill_->finish();
+    statistics_.duplicate_record_count += spill_->take_duplicate_count();
+    statistics_.busy_seconds -= spill_->get_read_wait_seconds();
+    spill_.reset();
+    declared_writes_ = {};
+  });
   state_.has_open_spill = false;
   state_.open_spill_page_count = 0;
   take_back_runs(std::move(runs));
@@ -244,21 +245,21 @@ void Spiller::take_back_runs(RunSet runs) {
   state_.decode_page_count = sum_decode_pages(state_.runs.memory_runs);
 }
 
-void Spiller::unload_disk_runs(Lock& lock, const std::stop_token& stop) {
+void Spiller::unload_disk_runs(MutexLock& lock, const std::stop_token& stop) {
   RunSet runs{.disk_runs = std::exchange(state_.runs.disk_runs, {})};
-  lock.unlock();
-  for (DiskRun& run : runs.disk_runs) {
-    while (!run.reads.empty()) run.load_block(scratch_, stop);
-    MemoryRun& loaded_run = runs.memory_runs.emplace_back();
-    loaded_run.blocks.swap(run.blocks);
-    loaded_run.decode_page_count = run.decode_page_count;
-  }
-  lock.lock();
+  run_unlocked(lock, [&] {
+    for (DiskRun& run : runs.disk_runs) {
+      while (!run.reads.empty()) run.load_block(scratch_, stop);
+      MemoryRun& loaded_run = runs.memory_runs.emplace_back();
+      loaded_run.blocks.swap(run.blocks);
+      loaded_run.decode_page_count = run.decode_page_count;
+    }
+  });
   take_back_runs(std::move(runs));
 }
 
 // Replaces the shortest runs by one. No blocks may be in memory.
-void Spiller::merge_disk_runs(Lock& lock, const std::stop_token& stop) {
+void Spiller::merge_disk_runs(MutexLock& lock, const std::stop_token& stop) {
   const std::size_t run_count = make_policy().choose_intermediate_fan_in();
   std::vector<DiskRun>& runs = state_.runs.disk_runs;
   std::ranges::sort(runs, std::greater(), &DiskRun::count_unread_pages);
@@ -267,15 +268,16 @@ void Spiller::merge_disk_runs(Lock& lock, const std::stop_token& stop) {
   open_spill(lock, std::move(inputs), context_.extent_page_count, stop);
   while (spill_) {
     // A longer queue would take the pages of the prefetcher, and make its reads small.
-    wait_until(monitor_->spiller_wakeup, lock, stop,
-               [&] { return monitor_->error || state_.writing_page_count <= context_.spill_queue_page_count; });
+    wait_until(monitor_->spiller_wakeup, lock, stop, [&]() REQUIRES(monitor_->mutex) {
+      return monitor_->error || state_.writing_page_count <= context_.spill_queue_page_count;
+    });
     monitor_->rethrow_error();
     write_slice(lock);
   }
 }
 
 ScratchExtent Spiller::write_extent(std::vector<Block> blocks) {
-  Lock lock(monitor_->mutex);
+  MutexLock lock(monitor_->mutex);
   monitor_->rethrow_error();
   state_.writing_page_count += blocks.size();
   state_.open_spill_page_count += blocks.size();

@@ -6,6 +6,7 @@
 
 #include "sort/merge/spill.h"
 #include "sort/merge/spill_policy.h"
+#include "util/mutex.h"
 #include "util/thread_group.h"
 
 namespace pipesort::sort {
@@ -61,32 +62,32 @@ class Spiller {
  private:
   // Shared with the callbacks of writes, which may outlive the spiller.
   struct Monitor {
-    std::mutex mutex;
+    Mutex mutex;
     // Separate, because a wake-up costs as much as sorting hundreds of records.
     std::condition_variable_any spiller_wakeup;
     std::condition_variable_any sorter_wakeup;
     std::condition_variable_any merge_wakeup;
-    SpillState state;
-    std::exception_ptr error;
+    SpillState state GUARDED_BY(mutex);
+    std::exception_ptr error GUARDED_BY(mutex);
 
     void end_write(std::size_t page_count, const std::exception_ptr& write_error);
     void fail(const std::exception_ptr& new_error);
-    void rethrow_error() const;
+    void rethrow_error() const REQUIRES(mutex);
   };
-  using Lock = std::unique_lock<std::mutex>;
 
-  // The functions in this paragraph need the monitor's mutex. Those that take `lock` release it while they work.
-  SpillPolicy make_policy() const { return {context_, state_}; }
-  void notify_runnable_threads();
-  void mark_merge_started();
-  void lend_runs();
-  void begin_spill(Lock& lock, const std::stop_token& stop);
-  void write_slice(Lock& lock);
-  void end_spill(Lock& lock);
-  void unload_disk_runs(Lock& lock, const std::stop_token& stop);
-  void merge_disk_runs(Lock& lock, const std::stop_token& stop);
-  void open_spill(Lock& lock, RunSet inputs, std::size_t extent_page_count, const std::stop_token& stop);
-  void take_back_runs(RunSet runs);
+  // The functions that take `lock` release it while they work.
+  SpillPolicy make_policy() const REQUIRES(monitor_->mutex) { return {context_, state_}; }
+  void notify_runnable_threads() REQUIRES(monitor_->mutex);
+  void mark_merge_started() REQUIRES(monitor_->mutex);
+  void lend_runs() REQUIRES(monitor_->mutex);
+  void begin_spill(MutexLock& lock, const std::stop_token& stop) REQUIRES(monitor_->mutex);
+  void write_slice(MutexLock& lock) REQUIRES(monitor_->mutex);
+  void end_spill(MutexLock& lock) REQUIRES(monitor_->mutex);
+  void unload_disk_runs(MutexLock& lock, const std::stop_token& stop) REQUIRES(monitor_->mutex);
+  void merge_disk_runs(MutexLock& lock, const std::stop_token& stop) REQUIRES(monitor_->mutex);
+  void open_spill(MutexLock& lock, RunSet inputs, std::size_t extent_page_count, const std::stop_token& stop)
+      REQUIRES(monitor_->mutex);
+  void take_back_runs(RunSet runs) REQUIRES(monitor_->mutex);
 
   void run_actions(const std::stop_token& stop);
   ScratchExtent write_extent(std::vector<Block> blocks);
@@ -94,15 +95,14 @@ class Spiller {
   const SortContext& context_;
   const std::shared_ptr<Monitor> monitor_ = std::make_shared<Monitor>();
 
-  // Guarded by the monitor's mutex.
-  SpillState& state_ = monitor_->state;
-  bool is_input_closed_ = false;
-  bool is_finished_ = false;
+  SpillState& state_ GUARDED_BY(monitor_->mutex) = monitor_->state;
+  bool is_input_closed_ GUARDED_BY(monitor_->mutex) = false;
+  bool is_finished_ GUARDED_BY(monitor_->mutex) = false;
   // Of the latest borrow_runs(), and the runs on disk that it does not need. They take no pages.
-  MergeLimit limit_ = MergeLimit::make_infinite(context_.format);
-  RunSet later_runs_;
-  std::optional<BorrowedRuns> lent_runs_;
-  PrefetchBudget lent_budget_;
+  MergeLimit limit_ GUARDED_BY(monitor_->mutex) = MergeLimit::make_infinite(context_.format);
+  RunSet later_runs_ GUARDED_BY(monitor_->mutex);
+  std::optional<BorrowedRuns> lent_runs_ GUARDED_BY(monitor_->mutex);
+  PrefetchBudget lent_budget_ GUARDED_BY(monitor_->mutex);
 
   // Used by the spill thread until it ends.
   ScratchSpace scratch_;

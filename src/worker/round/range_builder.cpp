@@ -55,14 +55,14 @@ pb::RoundResult RangeBuilder::build(const std::stop_token& stop) {
 void RangeBuilder::fill_progress(pb::RoundProgress& progress) const {
   progress.set_received_record_count(received_record_count_);
   progress.set_output_record_count(output_record_count_);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   progress.MergeFrom(store_progress_);
 }
 
 // The store exists only during build(), so the control thread gets a copy of its counters.
 void RangeBuilder::follow_progress(const sort::RunStore& store, const std::stop_token& stop) {
   while (sleep_unless_stopped(kProgressInterval, stop)) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     store_progress_.set_work_bytes(store.get_progress_bytes());
     if (!merge_stopwatch_) continue;
     store_progress_.set_merge_seconds(merge_stopwatch_->get_seconds());
@@ -74,7 +74,7 @@ void RangeBuilder::follow_progress(const sort::RunStore& store, const std::stop_
 
 void RangeBuilder::receive_batches(sort::RunStore& store, const std::stop_token& stop) {
   while (true) {
-    std::unique_lock lock(receive_mutex_);
+    MutexLock lock(receive_mutex_);
     const std::vector<Buffer> pages = exchange_.receive(round_.settings.batch_page_count, stop);
     if (pages.empty()) return;
     const std::uint64_t batch =
@@ -101,7 +101,7 @@ void RangeBuilder::count_received_records(std::uint64_t record_count) {
 
 // Senders withhold as much as the receiver needs whose records compress least.
 void RangeBuilder::announce_capacity(const sort::RunStore& store) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (plan_.step_count() == 0 || merge_stopwatch_) return;
   const double factor =
       static_cast<double>(store.estimate_record_capacity()) / static_cast<double>(planned_record_capacity_);
@@ -144,7 +144,7 @@ pb::RoundResult RangeBuilder::merge_runs(sort::RunStore& store, const std::stop_
   round_.context.notify();
   if (!has_output) return {};
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     merge_stopwatch_.emplace();
     merge_start_busy_seconds_ = round_.context.disks->get_busy_seconds();
   }

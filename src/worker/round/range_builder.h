@@ -4,6 +4,7 @@
 
 #include "exchange/exchange.h"
 #include "sort/merge/run_store.h"
+#include "util/mutex.h"
 #include "worker/round/partition_sink.h"
 
 namespace pipesort::worker {
@@ -36,17 +37,17 @@ class RangeBuilder {
   std::atomic<std::uint64_t> received_record_count_ = 0;
   std::atomic<std::uint64_t> output_record_count_ = 0;
   // Held while a thread takes a batch, so that the machine learns the batches in the exchange's order.
-  std::mutex receive_mutex_;
+  Mutex receive_mutex_;
 
   pb::RereadPlan plan_;
   std::uint64_t planned_record_capacity_ = 0;
 
-  mutable std::mutex mutex_;
-  double merge_start_busy_seconds_ = 0;
-  pb::RoundProgress store_progress_;
-  std::optional<Stopwatch> merge_stopwatch_;
+  mutable Mutex mutex_;
+  double merge_start_busy_seconds_ GUARDED_BY(mutex_) = 0;
+  pb::RoundProgress store_progress_ GUARDED_BY(mutex_);
+  std::optional<Stopwatch> merge_stopwatch_ GUARDED_BY(mutex_);
   // As last announced.
-  double capacity_factor_ = 0;
+  double capacity_factor_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace pipesort::worker

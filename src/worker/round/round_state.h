@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "util/mutex.h"
 #include "util/wait.h"
 #include "worker/round/round_machine.h"
 
@@ -28,13 +29,13 @@ class SharedRoundState {
 
   template <typename Function>
   auto read(Function function) const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return function(state_);
   }
 
   template <typename Function>
   auto modify(Function function) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const Notifier notifier{*this};
     return function(state_);
   }
@@ -48,9 +49,9 @@ class SharedRoundState {
   // Runs `function` while `predicate` still holds.
   template <typename Predicate, typename Function>
   auto wait_and_modify(const std::stop_token& stop, Predicate predicate, Function function) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     const auto waiter = waiters_.emplace(waiters_.end());
-    waiter->is_ready = [&] { return predicate(std::as_const(state_)); };
+    waiter->is_ready = [&]() REQUIRES(mutex_) { return predicate(std::as_const(state_)); };
     waiter->condition.wait(lock, stop, waiter->is_ready);
     waiters_.erase(waiter);
     throw_if_cancelled(stop);
@@ -74,9 +75,9 @@ class SharedRoundState {
     }
   };
 
-  mutable std::mutex mutex_;
-  std::list<Waiter> waiters_;
-  RoundState state_;
+  mutable Mutex mutex_;
+  std::list<Waiter> waiters_ GUARDED_BY(mutex_);
+  RoundState state_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::worker

@@ -63,6 +63,7 @@ void Scanner::scan(std::size_t lane_count, const std::stop_token& stop) {
     threads.spawn("read", std::bind_front(&Scanner::read_disk, this, index % chunk_pools_.size()));
   }
   for (PartitionLane& lane : lanes) {
+    const MutexLock lock(lane.mutex);
     lane.partitioner.emplace(round_.spec.members().size(),
                              std::bind_front(&Scanner::acquire_page, this, threads.get_stop_token()),
                              std::bind_front(&exchange::Exchange::send, &exchange_));
@@ -146,8 +147,8 @@ ChunkOutcome Scanner::partition_chunk(const LoadedChunk& chunk, const sort::Rang
   const ChunkRead& read = chunk.read;
   ChunkOutcome outcome;
   std::uint64_t ordinal = round_.input.get_first_ordinal(read.chunk);
-  const std::lock_guard lock(lane.mutex);
-  chunk.records.visit_records([&](Bytes records) {
+  const MutexLock lock(lane.mutex);
+  chunk.records.visit_records([&](Bytes records) REQUIRES(lane.mutex) {
     if (read.cut_step != 0 || read.crc) outcome.crc = compute_crc32(records, outcome.crc);
     outcome.sent_record_count +=
         lane.partitioner->add_records(table, records, ordinal, read.step == 0 ? &outcome.tally : nullptr);
@@ -164,12 +165,13 @@ ChunkOutcome Scanner::partition_chunk(const LoadedChunk& chunk, const sort::Rang
   return outcome;
 }
 
-void Scanner::send_markers(std::span<PartitionLane> lanes, const std::stop_token& stop) {
+// The analysis cannot follow a container of locks.
+void Scanner::send_markers(std::span<PartitionLane> lanes, const std::stop_token& stop) NO_THREAD_SAFETY_ANALYSIS {
   for (exchange::Marker marker; marker.step_count != exchange::kAllSteps;) {
     // The lanes are locked first, because taking the marker opens the next step, whose pages could block the flush.
     const auto has_marker = [](const RoundState& state) { return state.machine.get_sender().has_marker(); };
     round_.state.wait(stop, has_marker);
-    std::vector<std::unique_lock<std::mutex>> locks;
+    std::list<MutexLock> locks;
     for (PartitionLane& lane : lanes) locks.emplace_back(lane.mutex);
     const std::optional<exchange::Marker> taken = round_.state.modify([&](RoundState& state) {
       return has_marker(state) ? std::optional(state.machine.take_marker()) : std::nullopt;

@@ -7,6 +7,7 @@
 #include "io/declared_bytes.h"
 #include "sort/partition/partitioner.h"
 #include "util/buffer_pool.h"
+#include "util/mutex.h"
 #include "worker/round/round.h"
 #include "worker/round_service.h"
 
@@ -35,8 +36,8 @@ class Scanner {
 
   // The open pages of one thread. The mutex lets the thread that sends markers flush them.
   struct PartitionLane {
-    std::mutex mutex;
-    std::optional<sort::Partitioner> partitioner;
+    Mutex mutex;
+    std::optional<sort::Partitioner> partitioner GUARDED_BY(mutex);
   };
 
   void allocate_buffers(ScanMemory memory, const std::stop_token& stop);

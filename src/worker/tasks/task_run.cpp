@@ -27,12 +27,12 @@ storage::PartitionReader::Options TaskRun::get_reader_options(std::size_t stream
 }
 
 void TaskRun::add_result(const pb::DatasetTaskResult& result) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   result_.MergeFrom(result);
 }
 
 void TaskRun::add_file_failure(std::uint64_t file_id, const Error& error) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   pb::FileResult& file = *result_.add_files();
   file.set_file_id(file_id);
   file.set_failure(replace_invalid_utf8(error.what()));
@@ -42,7 +42,7 @@ void TaskRun::add_file_failure(std::uint64_t file_id, const Error& error) {
 }
 
 pb::DatasetTaskResult TaskRun::get_result() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return result_;
 }
 

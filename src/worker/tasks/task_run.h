@@ -2,10 +2,10 @@
 
 #include <atomic>
 #include <map>
-#include <mutex>
 #include <vector>
 
 #include "storage/partition_reader.h"
+#include "util/mutex.h"
 #include "util/thread_group.h"
 #include "worker/task.h"
 
@@ -43,8 +43,8 @@ class TaskRun {
   const WorkerContext context_;
   const pb::DatasetTaskSpec spec_;
   std::atomic<std::uint64_t> processed_bytes_ = 0;
-  mutable std::mutex mutex_;
-  pb::DatasetTaskResult result_;
+  mutable Mutex mutex_;
+  pb::DatasetTaskResult result_ GUARDED_BY(mutex_);
 };
 
 // Work items by the index of the disk that limits them.
