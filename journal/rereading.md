@@ -92,3 +92,6 @@ plans to do both keeps its disks only 93% to 96% busy, because each receiver's s
 So the design's gain below m = 1/e exists in bytes but not in time. The schedule charges mixed rounds 6%, and they are
 chosen only on slow links or by `--exchange deferred`. Not tried: keeping the prefetch pages and the pages for second reads
 in separate pools.
+
+With one disk 3x slower from the start and one input replica, `ratio` took 107.9 s: the other nodes idled for 42 s of pass 1,
+and then reread. When the sample shows such a disk, the round now has no steps, and they spill in that time.

@@ -66,6 +66,20 @@ void set_cuts(std::span<const pb::SampleSummary> summaries, std::span<const pb::
   }
 }
 
+// Returns whether the other members could spill while they wait for the slowest disk's first pass.
+bool has_time_to_spill(std::span<const pb::SampleSummary> summaries, double retained_fraction) {
+  double slowest_seconds = 0;
+  double total_bytes = 0;
+  double total_rate = 0;
+  for (const pb::SampleSummary& summary : summaries) {
+    const pb::MemberCapacity& capacity = summary.capacity();
+    if (!capacity.can_steal()) slowest_seconds = std::max(slowest_seconds, capacity.scan_seconds());
+    total_bytes += static_cast<double>(capacity.scan_bytes());
+    total_rate += capacity.disk_bytes_per_second();
+  }
+  return retained_fraction < 1 && slowest_seconds * total_rate > (2 - retained_fraction) * total_bytes;
+}
+
 }  // namespace
 
 sort::RereadConditions make_reread_conditions(const pb::MemberCapacity& capacity, double range_bytes,
@@ -107,6 +121,7 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
   plan.set_output_link_factor(conditions.front().output_link_factor);
   plan.set_retained_fraction(
       std::ranges::min(conditions, {}, &sort::RereadConditions::retained_fraction).retained_fraction);
+  if (!plan.is_forced() && has_time_to_spill(summaries, plan.retained_fraction())) return {};
   const auto median = conditions.begin() + std::ssize(conditions) / 2;
   std::ranges::nth_element(conditions, median, {}, &sort::RereadConditions::link_cost);
   plan.set_link_cost(median->link_cost);
