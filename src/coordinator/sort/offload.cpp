@@ -57,8 +57,9 @@ std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, cons
 std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> members) {
   if (members.empty()) return {};
   const double pass_seconds = find_median(members, get_pass_seconds);
+  // Elapsed time would include the waits for a lagging member.
   const double merge_seconds = find_median(members, [](const MergeProgress& member) {
-    return member.merged_fraction > 0 ? member.elapsed_seconds / member.merged_fraction : HUGE_VAL;
+    return member.merged_fraction > 0 ? member.disk_seconds / member.merged_fraction : HUGE_VAL;
   });
   if (std::isinf(merge_seconds)) return {};
   // Unlike a ratio of time to output, this does not depend on how the cuts divide a member's range.
@@ -92,7 +93,7 @@ std::vector<LaggingMember> raise_offloads(const RoundMembers& members, const Wor
   if (lagging_members.empty()) return {};
 
   const std::vector<std::vector<pb::OutputCandidate>> candidates = plan_output_candidates(plan, workers, replica_count);
-  std::size_t turn = plan.offloads().size() * plan::kMaxReplicaPeerCount;
+  std::size_t rotation = plan.offloads().size() * plan::kMaxReplicaPeerCount;
   for (const LaggingMember& member : lagging_members) {
     (*plan.mutable_offloads())[member.member_index].set_fraction(member.offload_fraction);
   }
@@ -102,9 +103,9 @@ std::vector<LaggingMember> raise_offloads(const RoundMembers& members, const Wor
   for (const LaggingMember& member : lagging_members) {
     pb::Offload& offload = plan.mutable_offloads()->at(member.member_index);
     for (; std::cmp_less(offload.candidates_size(), std::min(target_indexes.size(), plan::kMaxReplicaPeerCount));
-         ++turn) {
-      const std::vector<pb::OutputCandidate>& target = candidates[target_indexes[turn % target_indexes.size()]];
-      *offload.add_candidates() = target[turn / target_indexes.size() % target.size()];
+         ++rotation) {
+      const std::vector<pb::OutputCandidate>& target = candidates[target_indexes[rotation % target_indexes.size()]];
+      *offload.add_candidates() = target[rotation / target_indexes.size() % target.size()];
     }
   }
   return lagging_members;

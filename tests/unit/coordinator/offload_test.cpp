@@ -42,8 +42,8 @@ TEST(OffloadTest, OffloadGrowsWithTheLag) {
     const std::vector<MergeProgress> members = {{0, 0.2, 10, 10}, {1, 0.2, 10, median_disk_seconds}};
     return find_lagging_members(members).at(0).offload_fraction;
   };
-  EXPECT_DOUBLE_EQ(get_fraction(7.4), 1.0 / 6);
-  EXPECT_DOUBLE_EQ(get_fraction(5.5), 0.5);
+  EXPECT_DOUBLE_EQ(get_fraction(7.9), 1.0 / 6);
+  EXPECT_DOUBLE_EQ(get_fraction(7), 0.5);
   EXPECT_DOUBLE_EQ(get_fraction(1), 1);
 }
 

@@ -89,13 +89,13 @@ bool ModelRound::advance() {
   check_peers();
   exchange::ExchangeStatus status = member_.exchange.get_status();
   status.unreachable_member_indexes = unreachable_indexes_;
-  bool has_news = status != status_;
-  if (has_news) machine.apply_exchange_status(status_ = std::move(status));
-  has_news |= builder_.advance();
+  bool has_changes = status != status_;
+  if (has_changes) machine.apply_exchange_status(status_ = std::move(status));
+  has_changes |= builder_.advance();
   if (member_.has_full_scan && member_.has_running_merge && !member_.spec.may_reread()) {
     throw InvariantViolation("a scan and a merge need the same memory");
   }
-  if (result_ || !machine.has_result()) return has_news;
+  if (result_ || !machine.has_result()) return has_changes;
   result_ = machine.get_result();
   if (!result_->range_upper_bound().empty()) ++member_.world.path_counts["range_truncated"];
   return true;

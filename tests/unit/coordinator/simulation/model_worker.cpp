@@ -81,8 +81,9 @@ pb::WorkerMessage ModelWorker::make_registration() {
 }
 
 std::optional<pb::WorkerMessage> ModelWorker::make_heartbeat() {
-  const bool has_news = std::ranges::any_of(tasks_, [](const auto& entry) { return entry.second.has_changed; });
-  if (!has_news && settled_dataset_ids_.empty() && world_.seconds - heartbeat_seconds_ < kHeartbeatSeconds) return {};
+  const bool has_changes = std::ranges::any_of(tasks_, [](const auto& entry) { return entry.second.has_changed; });
+  if (!has_changes && settled_dataset_ids_.empty() && world_.seconds - heartbeat_seconds_ < kHeartbeatSeconds)
+    return {};
   heartbeat_seconds_ = world_.seconds;
   pb::WorkerMessage message;
   pb::Heartbeat& heartbeat = *message.mutable_heartbeat();
