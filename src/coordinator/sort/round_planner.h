@@ -11,7 +11,7 @@ namespace pipesort::coordinator {
 
 using WorkerFaultMap = google::protobuf::Map<std::string, pb::WorkerFaults>;
 
-// Chooses the members of a round and the owner of each file. find_obstacle() must have found nothing.
+// Chooses the members of a round and the owner of each file. find_unmet_precondition() must have found nothing.
 //
 // A worker is left out, unless it holds the only usable replica of some file, if it is draining, has no control
 // connection, was evicted earlier in the job, or keeps crashing. One whose tasks keep failing scans its files but gets

@@ -254,8 +254,8 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
 
 pb::Prediction check_and_predict_sort(const SortParameters& parameters, const WorkerMap& workers,
                                       const SpaceLedger& ledger) {
-  if (const std::optional<Obstacle> obstacle = find_obstacle(parameters, workers)) {
-    throw Error(ErrorCode::kFailed, "{}", obstacle->description);
+  if (const std::optional<UnmetPrecondition> precondition = find_unmet_precondition(parameters, workers)) {
+    throw Error(ErrorCode::kFailed, "{}", precondition->description);
   }
   const SortAdmission admission = plan_admission(parameters, list_writable_workers(workers), ledger, "");
   ledger.check_space("", admission.requirement);
@@ -265,9 +265,9 @@ pb::Prediction check_and_predict_sort(const SortParameters& parameters, const Wo
   return prediction;
 }
 
-std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const WorkerMap& workers) {
+std::optional<UnmetPrecondition> find_unmet_precondition(const SortParameters& parameters, const WorkerMap& workers) {
   const Protection protection(*parameters.parity_index, workers);
-  Obstacle obstacle;
+  UnmetPrecondition precondition;
   std::size_t missing_count = 0;
   std::string import_failure;
   std::map<std::string, std::vector<std::string>> files_by_worker;
@@ -277,10 +277,10 @@ std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const Wo
     if (std::ranges::any_of(file.replicas(), is_usable) || protection.can_rebuild(file.id())) continue;
     ++missing_count;
     // Parity may suffice again when the holder of another column returns.
-    obstacle.is_transient &= !parameters.parity_index->get_group_indexes(file.id()).empty() ||
-                             std::ranges::any_of(file.replicas(), [&](const pb::Replica& replica) {
-                               return may_replica_return(workers, file.id(), replica);
-                             });
+    precondition.is_transient &= !parameters.parity_index->get_group_indexes(file.id()).empty() ||
+                                 std::ranges::any_of(file.replicas(), [&](const pb::Replica& replica) {
+                                   return may_replica_return(workers, file.id(), replica);
+                                 });
     if (import_failure.empty()) import_failure = describe_import_failure(workers, file);
     for (const pb::Replica& replica : file.replicas()) {
       files_by_worker[replica.worker()].push_back(replica.has_imported() ? replica.imported().path()
@@ -288,13 +288,13 @@ std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const Wo
     }
   }
   if (missing_count > 0) {
-    obstacle.description =
+    precondition.description =
         fmt::format("{} files of dataset {} have no usable replica{}", missing_count, parameters.input->header().name(),
                     describe_missing_files(workers, files_by_worker) + import_failure);
-    return obstacle;
+    return precondition;
   }
   if (count_writable_failure_domains(workers) > 0) return std::nullopt;
-  return Obstacle{.description = "every worker is down, draining or without a usable disk"};
+  return UnmetPrecondition{.description = "every worker is down, draining or without a usable disk"};
 }
 
 }  // namespace pipesort::coordinator

@@ -58,7 +58,7 @@ pb::Prediction check_and_predict_sort(const SortParameters& parameters, const Wo
                                       const SpaceLedger& ledger);
 
 // Why a round cannot start.
-struct Obstacle {
+struct UnmetPrecondition {
   // Names the workers and files.
   std::string description;
   // False if all holders of some file are up, and have lost it. A missing imported file may return.
@@ -66,6 +66,6 @@ struct Obstacle {
 };
 
 // Returns nothing if every input file has a usable replica or can be rebuilt, and some worker accepts data.
-std::optional<Obstacle> find_obstacle(const SortParameters& parameters, const WorkerMap& workers);
+std::optional<UnmetPrecondition> find_unmet_precondition(const SortParameters& parameters, const WorkerMap& workers);
 
 }  // namespace pipesort::coordinator

@@ -107,9 +107,10 @@ void SortJob::choose_next_step() {
   if (is_output_complete()) {
     wait_start_seconds_.reset();
     start_commit();
-  } else if (const std::optional<Obstacle> obstacle = find_obstacle(parameters_, context_.get_workers())) {
+  } else if (const std::optional<UnmetPrecondition> precondition =
+                 find_unmet_precondition(parameters_, context_.get_workers())) {
     // Unreachable ranges are kept meanwhile: the worker that the job waits for may bring them back.
-    wait_for_workers(*obstacle);
+    wait_for_workers(*precondition);
   } else {
     wait_start_seconds_.reset();
     remove_ranges_to_redo();
@@ -117,17 +118,17 @@ void SortJob::choose_next_step() {
   }
 }
 
-void SortJob::wait_for_workers(const Obstacle& obstacle) {
-  if (!obstacle.is_transient) throw Error(ErrorCode::kFailed, "{}", obstacle.description);
+void SortJob::wait_for_workers(const UnmetPrecondition& precondition) {
+  if (!precondition.is_transient) throw Error(ErrorCode::kFailed, "{}", precondition.description);
   if (!wait_start_seconds_) {
     wait_start_seconds_ = context_.get_seconds();
     context_.set_phase("waiting_for_input");
-    context_.add_event("input_wait", obstacle.description);
+    context_.add_event("input_wait", precondition.description);
   }
   context_.record_progress();
   const double timeout_seconds = context_.get_options().input_wait_seconds;
   if (context_.get_seconds() - *wait_start_seconds_ >= timeout_seconds) {
-    throw Error(ErrorCode::kFailed, "after input_wait_timeout={} s, {}", timeout_seconds, obstacle.description);
+    throw Error(ErrorCode::kFailed, "after input_wait_timeout={} s, {}", timeout_seconds, precondition.description);
   }
 }
 

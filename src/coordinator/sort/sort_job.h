@@ -27,7 +27,7 @@ class SortJob final : public Job {
   // Starts the next round or the commit, or goes on waiting.
   void choose_next_step();
   bool is_output_complete() const;
-  void wait_for_workers(const Obstacle& obstacle);
+  void wait_for_workers(const UnmetPrecondition& precondition);
   void remove_ranges_to_redo();
   void start_round();
 
