@@ -27,8 +27,8 @@ std::uint64_t load_prefix(const RecordPacking& packing, const std::byte* record)
 // Writes the record without its ordinal. `copy_suffix` copies the bytes that follow the prefix. Up to 6 bytes past the
 // record are overwritten, if its prefix lies in its last 7 bytes.
 template <typename Copier>
-void store_record(const RecordPacking& packing, Copier copy_suffix, const PackedRecord& record,
-                  std::byte* destination) {
+[[gnu::always_inline]] inline void store_record(const RecordPacking& packing, Copier copy_suffix,
+                                                const PackedRecord& record, std::byte* destination) {
   const std::size_t offset = packing.field.offset;
   if (offset > 0) std::memcpy(destination, record.body, offset);
   const std::uint64_t word = __builtin_bswap64(record.prefix << (64 - 8 * packing.prefix_size)) ^
