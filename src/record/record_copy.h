@@ -15,8 +15,23 @@ struct ShortRecordCopier {
   static constexpr std::size_t kLineCount = divide_rounding_up(2 * kPartSize, kCacheLineSize);
 
   void operator()(std::byte* destination, const std::byte* source) const {
-    std::memcpy(destination, source, kPartSize);
-    std::memcpy(destination + size - kPartSize, source + size - kPartSize, kPartSize);
+    copy_part(destination, source);
+    copy_part(destination + size - kPartSize, source + size - kPartSize);
+  }
+
+  // GCC 12 expands memcpy() with 16-byte moves even for AVX2.
+  static void copy_part(std::byte* destination, const std::byte* source) {
+    using Vector [[gnu::vector_size(32)]] = char;
+    if constexpr (kPartSize < sizeof(Vector)) {
+      std::memcpy(destination, source, kPartSize);
+    } else {
+#pragma GCC unroll 2
+      for (std::size_t offset = 0; offset < kPartSize; offset += sizeof(Vector)) {
+        Vector vector;
+        std::memcpy(&vector, source + offset, sizeof vector);
+        std::memcpy(destination + offset, &vector, sizeof vector);
+      }
+    }
   }
 
   std::size_t size;
