@@ -38,7 +38,7 @@ DiskDispatcher::DiskDispatcher(std::filesystem::path directory, Seconds io_timeo
 void DiskDispatcher::submit(DiskOperation operation) {
   operation.size = operation.request.get_size();
   operation.submit_time = Clock::now();
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!failure_.empty() || stop_source_.stop_requested()) {
     const DiskResult result{.error = make_failure_error()};
     lock.unlock();
@@ -56,10 +56,10 @@ void DiskDispatcher::submit(DiskOperation operation) {
 
 void DiskDispatcher::run_thread() {
   ::pthread_setname_np(::pthread_self(), "disk");
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (true) {
     work_available_.wait_for(lock, kThreadIdleTimeout,
-                             [&] { return can_start_operation() || stop_source_.stop_requested(); });
+                             [&]() REQUIRES(mutex_) { return can_start_operation() || stop_source_.stop_requested(); });
     // If operations are queued, the queue depth is exhausted, and the threads that exhaust it will serve them.
     if (!can_start_operation()) break;
     run_next_operation(lock);
@@ -67,32 +67,26 @@ void DiskDispatcher::run_thread() {
   --thread_count_;
 }
 
-void DiskDispatcher::run_next_operation(std::unique_lock<std::mutex>& lock) {
+void DiskDispatcher::run_next_operation(MutexLock& lock) {
   const Clock::time_point now = Clock::now();
   if (running_.empty()) accounted_time_ = now;
   RequestQueue::Selection selection = queue_.pop(now);
   const auto running = running_.insert(running_.end(), {std::move(selection.operation), selection.needs_seek});
   ++busy_thread_count_;
   const std::stop_token failure_stop = stop_source_.get_token();
-  lock.unlock();
-  const DiskResult result = execute(running->operation, failure_stop);
-  lock.lock();
+  const DiskResult result = run_unlocked(lock, [&] { return execute(running->operation, failure_stop); });
   record_completion(*running, result);
   DiskOperation operation = std::move(running->operation);
   running_.erase(running);
   const bool has_hang_ended = running_.empty() && std::exchange(is_hung_, false);
   if (has_hang_ended && role_ == FileSystemRole::kExternal) clear_failure();
   ++active_callback_count_;
-  lock.unlock();
-  complete_operation(std::move(operation), result);
-  lock.lock();
+  run_unlocked(lock, [&] { complete_operation(std::move(operation), result); });
   --active_callback_count_;
   --busy_thread_count_;
   operation_finished_.notify_all();
   if (!has_hang_ended || role_ == FileSystemRole::kExternal) return;
-  lock.unlock();
-  const bool has_answered = probe_device();
-  lock.lock();
+  const bool has_answered = run_unlocked(lock, [&] { return probe_device(); });
   has_resumed_ = has_answered && !failure_.empty();
 }
 
@@ -120,7 +114,7 @@ void DiskDispatcher::handle_device_error(IoDirection direction, const std::strin
   if (!get_failure().empty()) return;
   if (!probe_device()) return mark_failed(message);
   const bool is_read = direction == IoDirection::kRead;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!is_read && !write_failure_.empty()) return;
   if (!is_read) write_failure_ = message;
   spdlog::error("{} directory={} reason={}", is_read ? "disk_read_failed" : "disk_read_only",
@@ -156,8 +150,7 @@ void DiskDispatcher::record_completion(const RunningOperation& running, const Di
   rate_estimator_.add_request(result.transferred_bytes, busy_seconds, running.needs_seek);
 }
 
-void DiskDispatcher::fail_operations(std::unique_lock<std::mutex>& lock, const std::exception_ptr& error,
-                                     bool includes_running) {
+void DiskDispatcher::fail_operations(MutexLock& lock, const std::exception_ptr& error, bool includes_running) {
   std::list<DiskOperation> operations = queue_.take_all();
   for (const DiskOperation& operation : operations) get_queued_bytes(operation) -= operation.size;
   if (includes_running) {
@@ -169,29 +162,29 @@ void DiskDispatcher::fail_operations(std::unique_lock<std::mutex>& lock, const s
   stop_source_.request_stop();
   work_available_.notify_all();
   ++active_callback_count_;
-  lock.unlock();
-  for (DiskOperation& operation : operations) complete_operation(std::move(operation), {.error = error});
-  lock.lock();
+  run_unlocked(lock, [&] {
+    for (DiskOperation& operation : operations) complete_operation(std::move(operation), {.error = error});
+  });
   --active_callback_count_;
   operation_finished_.notify_all();
 }
 
 void DiskDispatcher::shut_down() {
   shutdown_source_.request_stop();
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   fail_operations(lock, make_failure_error(), /*includes_running=*/false);
-  const bool is_idle =
-      operation_finished_.wait_for(lock, io_timeout_, [&] { return running_.empty() || !failure_.empty(); });
+  const bool is_idle = operation_finished_.wait_for(
+      lock, io_timeout_, [&]() REQUIRES(mutex_) { return running_.empty() || !failure_.empty(); });
   if (!is_idle) fail_operations(lock, make_failure_error(), /*includes_running=*/true);
-  operation_finished_.wait(lock, [&] { return active_callback_count_ == 0; });
+  operation_finished_.wait(lock, [&]() REQUIRES(mutex_) { return active_callback_count_ == 0; });
 }
 
 void DiskDispatcher::mark_failed(const std::string& reason) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   mark_failed(lock, reason);
 }
 
-void DiskDispatcher::mark_failed(std::unique_lock<std::mutex>& lock, const std::string& reason) {
+void DiskDispatcher::mark_failed(MutexLock& lock, const std::string& reason) {
   if (!failure_.empty()) return;
   failure_ = reason.empty() ? "unspecified failure" : reason;
   if (role_ == FileSystemRole::kExternal) {
@@ -204,7 +197,7 @@ void DiskDispatcher::mark_failed(std::unique_lock<std::mutex>& lock, const std::
 }
 
 void DiskDispatcher::enforce_deadline() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!failure_.empty()) return;
   for (RunningOperation& running : running_) ++running.deadline_check_count;
   if (running_.empty() || running_.front().deadline_check_count <= kChecksPerIoTimeout) return;
@@ -217,12 +210,12 @@ void DiskDispatcher::enforce_deadline() {
 }
 
 bool DiskDispatcher::has_resumed() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return has_resumed_;
 }
 
 bool DiskDispatcher::try_recover() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!running_.empty()) return false;
   clear_failure();
   return true;
@@ -239,17 +232,17 @@ void DiskDispatcher::clear_failure() {
 }
 
 std::string DiskDispatcher::get_write_failure() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return write_failure_;
 }
 
 std::string DiskDispatcher::get_failure() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return failure_;
 }
 
 void DiskDispatcher::check_usable() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!failure_.empty()) std::rethrow_exception(make_failure_error());
 }
 
@@ -260,14 +253,14 @@ std::exception_ptr DiskDispatcher::make_failure_error() const {
 }
 
 void DiskDispatcher::set_rates(const pb::DiskRates& rates) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   statistics_.calibrated_rates = rates;
   rate_estimator_.reset(rates);
   queue_.set_time_slice(choose_time_slice(rates.seek_seconds()));
 }
 
 DiskDispatcher::Statistics DiskDispatcher::get_statistics() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Statistics statistics = statistics_;
   statistics.bytes_per_second = rate_estimator_.get_bytes_per_second();
   if (!running_.empty() && failure_.empty()) {

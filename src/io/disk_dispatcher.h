@@ -6,6 +6,7 @@
 
 #include "io/rate_estimator.h"
 #include "io/request_queue.h"
+#include "util/mutex.h"
 
 namespace pipesort::io {
 
@@ -64,20 +65,22 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   };
 
   void run_thread();
-  void run_next_operation(std::unique_lock<std::mutex>& lock);
+  void run_next_operation(MutexLock& lock) REQUIRES(mutex_);
   DiskResult execute(const DiskOperation& operation, const std::stop_token& failure_stop);
   DiskResult classify_device_error(const DiskOperation& operation, const DiskFailedError& error);
   // Blocks. Returns whether the disk marker can be read from the device.
   bool probe_device() const;
-  void clear_failure();
-  void mark_failed(std::unique_lock<std::mutex>& lock, const std::string& reason);
-  void record_completion(const RunningOperation& running, const DiskResult& result);
+  void clear_failure() REQUIRES(mutex_);
+  void mark_failed(MutexLock& lock, const std::string& reason) REQUIRES(mutex_);
+  void record_completion(const RunningOperation& running, const DiskResult& result) REQUIRES(mutex_);
   // Takes the callbacks of all queued operations, and of running ones if `includes_running`, and fails them.
-  void fail_operations(std::unique_lock<std::mutex>& lock, const std::exception_ptr& error, bool includes_running);
-  std::exception_ptr make_failure_error() const;
-  std::size_t get_queue_depth() const;
-  bool can_start_operation() const { return queue_.get_size() > 0 && running_.size() < get_queue_depth(); }
-  std::uint64_t& get_queued_bytes(const DiskOperation& operation);
+  void fail_operations(MutexLock& lock, const std::exception_ptr& error, bool includes_running) REQUIRES(mutex_);
+  std::exception_ptr make_failure_error() const REQUIRES(mutex_);
+  std::size_t get_queue_depth() const REQUIRES(mutex_);
+  bool can_start_operation() const REQUIRES(mutex_) {
+    return queue_.get_size() > 0 && running_.size() < get_queue_depth();
+  }
+  std::uint64_t& get_queued_bytes(const DiskOperation& operation) REQUIRES(mutex_);
 
   const std::filesystem::path directory_;
   const Seconds io_timeout_;
@@ -85,27 +88,27 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   const FileSystemRole role_;
   std::stop_source shutdown_source_;
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   // Requested on failure and shutdown, and replaced on recovery.
-  std::stop_source stop_source_;
+  std::stop_source stop_source_ GUARDED_BY(mutex_);
   std::condition_variable work_available_;
   std::condition_variable operation_finished_;
-  RequestQueue queue_;
-  std::list<RunningOperation> running_;
-  std::size_t thread_count_ = 0;
+  RequestQueue queue_ GUARDED_BY(mutex_);
+  std::list<RunningOperation> running_ GUARDED_BY(mutex_);
+  std::size_t thread_count_ GUARDED_BY(mutex_) = 0;
   // Threads that are in the device or in a callback.
-  std::size_t busy_thread_count_ = 0;
-  std::size_t active_callback_count_ = 0;
-  std::string failure_;
-  std::string write_failure_;
-  int timeout_count_ = 0;
+  std::size_t busy_thread_count_ GUARDED_BY(mutex_) = 0;
+  std::size_t active_callback_count_ GUARDED_BY(mutex_) = 0;
+  std::string failure_ GUARDED_BY(mutex_);
+  std::string write_failure_ GUARDED_BY(mutex_);
+  int timeout_count_ GUARDED_BY(mutex_) = 0;
   // The failure is a missed deadline, and a request from before it is still running.
-  bool is_hung_ = false;
-  bool has_resumed_ = false;
-  RateEstimator rate_estimator_;
-  Statistics statistics_;
+  bool is_hung_ GUARDED_BY(mutex_) = false;
+  bool has_resumed_ GUARDED_BY(mutex_) = false;
+  RateEstimator rate_estimator_ GUARDED_BY(mutex_);
+  Statistics statistics_ GUARDED_BY(mutex_);
   // While operations run: the time up to which statistics_ includes their busy time.
-  Clock::time_point accounted_time_;
+  Clock::time_point accounted_time_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::io

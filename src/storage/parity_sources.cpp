@@ -47,12 +47,12 @@ std::vector<const pb::Replica*> ParitySources::list_replicas(const pb::DataFile*
 bool ParitySources::is_suspect(const pb::Replica& replica) const {
   if (!context_.is_local(replica.worker()) && context_.peers->is_unreachable(addresses_.at(replica.worker())))
     return true;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return suspect_replicas_.contains(&replica);
 }
 
 void ParitySources::set_suspect(const pb::Replica& replica, bool is_suspect) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (is_suspect) {
     suspect_replicas_.insert(&replica);
   } else {
@@ -70,7 +70,7 @@ std::unique_ptr<PieceRead> ParitySources::start_read(const FileRange& range, con
                                        make_read_request(file, replica, range.offset, range.size), std::move(buffer));
   }
   const ReplicaReader reader = [&] {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return local_readers_.try_emplace(&replica, *context_.store, file, replica).first->second;
   }();
   return std::make_unique<PieceRead>(reader.read(range.offset, range.size, std::move(buffer)));

@@ -2,11 +2,11 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <set>
 
 #include "storage/parity/index.h"
 #include "storage/piece_read.h"
+#include "util/mutex.h"
 
 namespace pipesort::storage {
 
@@ -46,9 +46,9 @@ class ParitySources {
   const StorageContext context_;
   const ParityIndex index_;
   const WorkerAddresses addresses_;
-  mutable std::mutex mutex_;
-  std::set<const pb::Replica*> suspect_replicas_;
-  std::map<const pb::Replica*, ReplicaReader> local_readers_;
+  mutable Mutex mutex_;
+  std::set<const pb::Replica*> suspect_replicas_ GUARDED_BY(mutex_);
+  std::map<const pb::Replica*, ReplicaReader> local_readers_ GUARDED_BY(mutex_);
 };
 
 // Returns null if `manifest` has no parity group.
