@@ -30,7 +30,7 @@ false laggards on `heavy-keys` wrote 150 to 350 MB of their 420 MB, and their pe
 
 A member may now offload a sixth of its stripes, and another sixth for each further third of the minimum lag. The lag stops
 growing once the quota is large enough, so this is a proportional controller without state. A worker that is 3x slower
-reaches the full quota after 13% of the merge's time has been lost. A false alarm among 400 workers costs each of its 16
+reaches the full quota after 13% of a healthy merge's time has been lost. A false alarm among 400 workers costs each of its 16
 peers 1% of their remaining writes.
 
 Not tried: withdrawing an offload when the lag has gone.

@@ -32,7 +32,7 @@ resources, not records:
 - Three in ten sealed merges stand still until all other members have sealed. A scan that waits for its own member's merge
   then deadlocks, which turns a delay into a violation.
 
-A history takes 1.2 ms of CPU, as before, although it now has about a thousand frames.
+A history takes 1.2 ms of CPU, as before.
 
 ## Does it detect bugs?
 
@@ -67,7 +67,7 @@ With constant disk rates a refusal was final. Thieves now report a random rate w
 The last bug needs a stolen first read with the very first cut, in a later epoch, before any receiver has completed the
 first pass. `SendMachineTest` covers it directly.
 
-The simulation found no bug in the state machines, which were written together with it in mind.
+The simulation found no bug in the unmodified state machines.
 
 ## A mistake in the directed tests
 
