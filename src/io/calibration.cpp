@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
+#include <optional>
 
 #include "util/logging.h"
 #include "util/numeric.h"
@@ -16,6 +18,14 @@ constexpr std::size_t kMaxRequestBytes = 2 * kMiB;
 constexpr std::size_t kRequestsInFlight = 2;
 // The time of the first requests of a stream is not measured, because it includes a seek.
 constexpr std::size_t kMinRequestsPerStream = 4;
+
+// A sync of one block waits for at least one revolution of a hard disk, and no hard disk exceeds SATA's rate.
+constexpr double kMinHardDiskSyncSeconds = 0.004;
+constexpr double kMaxHardDiskBytesPerSecond = 600e6;
+constexpr std::size_t kSyncCount = 3;
+constexpr std::size_t kHardDiskRequestBytes = kMiB;
+// Half a revolution at 7,200 rpm and a seek of medium length. A scratch file spans too few tracks to measure that.
+constexpr double kHardDiskSeekSeconds = 0.008;
 
 struct Effort {
   double stream_seconds;
@@ -44,6 +54,7 @@ class DiskProbe {
   }
 
   pb::DiskRates measure_rates() {
+    if (const std::optional<pb::DiskRates> rates = measure_hard_disk()) return *rates;
     const std::size_t request_bytes = choose_request_bytes();
     std::size_t request_count = effort_.max_file_bytes / request_bytes;
     pb::DiskRates rates;
@@ -56,6 +67,33 @@ class DiskProbe {
   }
 
  private:
+  // The drive's cache can hold the whole scratch file, so only a write and a sync take the time of the platters, whose
+  // read and write rates are equal. Returns nothing for other devices.
+  std::optional<pb::DiskRates> measure_hard_disk() {
+    if (!disk_.is_reported_rotational()) return std::nullopt;
+    double sync_seconds = HUGE_VAL;
+    for (std::size_t index = 0; index < kSyncCount; ++index) {
+      const Stopwatch stopwatch;
+      time_request(IoDirection::kWrite, index * kIoAlignment, kIoAlignment);
+      disk_.sync(file_, stop_);
+      sync_seconds = std::min(sync_seconds, stopwatch.get_seconds());
+      if (sync_seconds < kMinHardDiskSyncSeconds) return std::nullopt;
+    }
+    // The cache takes the stream at about twice the platters' rate.
+    std::size_t request_count = 2 * effort_.max_file_bytes / kHardDiskRequestBytes;
+    const Stopwatch stopwatch;
+    measure_stream(IoDirection::kWrite, kHardDiskRequestBytes, request_count);
+    disk_.sync(file_, stop_);
+    const auto bytes = static_cast<double>(request_count * kHardDiskRequestBytes);
+    const double seconds = stopwatch.get_seconds() - sync_seconds;
+    if (bytes > kMaxHardDiskBytesPerSecond * seconds) return std::nullopt;
+    pb::DiskRates rates;
+    rates.set_read_bytes_per_second(bytes / seconds);
+    rates.set_write_bytes_per_second(bytes / seconds);
+    rates.set_seek_seconds(kHardDiskSeekSeconds);
+    return rates;
+  }
+
   DiskRequest make_request(IoDirection direction, std::uint64_t offset, std::size_t size, std::size_t slot = 0) const {
     const MutableBytes span = buffer_->get_bytes().subspan(slot * kMaxRequestBytes, size);
     return {direction, file_, offset, {span}, buffer_, /*is_urgent=*/false, stop_};
@@ -114,7 +152,10 @@ class DiskProbe {
   const std::shared_ptr<Buffer> buffer_;
 };
 
-pb::DiskRates measure_disk(Disk& disk, MemoryArena& arena, const Effort& effort, const std::stop_token& stop) {
+}  // namespace
+
+pb::DiskRates measure_disk(Disk& disk, MemoryArena& arena, CalibrationMode mode, const std::stop_token& stop) {
+  const Effort& effort = mode == CalibrationMode::kQuick ? kQuickEffort : kFullEffort;
   try {
     pb::DiskRates best = DiskProbe(disk, arena, effort, stop).measure_rates();
     for (std::size_t count = 1; count < effort.attempt_count; ++count) {
@@ -130,20 +171,17 @@ pb::DiskRates measure_disk(Disk& disk, MemoryArena& arena, const Effort& effort,
   }
 }
 
-}  // namespace
-
 DiskCalibration calibrate_disks(DiskSet& disks, MemoryArena& arena, CalibrationMode mode, const std::stop_token& stop) {
-  const Effort& effort = mode == CalibrationMode::kQuick ? kQuickEffort : kFullEffort;
   DiskCalibration calibration{.together = std::vector<pb::DiskRates>(disks.get_disk_count())};
   if (mode == CalibrationMode::kFull) {
     for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
-      calibration.alone.push_back(measure_disk(disks.get_disk(index), arena, effort, stop));
+      calibration.alone.push_back(measure_disk(disks.get_disk(index), arena, mode, stop));
     }
   }
   ThreadGroup threads(stop);
   for (std::size_t index = 0; index < disks.get_disk_count(); ++index) {
     threads.spawn("calibrate", [&, index](const std::stop_token& thread_stop) {
-      calibration.together[index] = measure_disk(disks.get_disk(index), arena, effort, thread_stop);
+      calibration.together[index] = measure_disk(disks.get_disk(index), arena, mode, thread_stop);
       disks.get_disk(index).set_rates(calibration.together[index]);
     });
   }

@@ -22,8 +22,11 @@ struct DiskCalibration {
   std::vector<pb::DiskRates> together;
 };
 
-// Measures sequential read and write rates and the seek time with scratch files, and passes `together` to each disk's
-// set_rates(). Takes at most 4 MiB per disk from `arena`. The disks should be idle. Throws CancelledError.
+// Measures sequential read and write rates and the seek time with a scratch file. Takes at most 4 MiB from `arena`. The
+// disk should be idle. Returns zeros after an IoError. Throws CancelledError.
+pb::DiskRates measure_disk(Disk& disk, MemoryArena& arena, CalibrationMode mode, const std::stop_token& stop = {});
+
+// Calls measure_disk() for each disk, and passes `together` to its set_rates().
 DiskCalibration calibrate_disks(DiskSet& disks, MemoryArena& arena, CalibrationMode mode,
                                 const std::stop_token& stop = {});
 

@@ -46,6 +46,10 @@ class Device {
   // Returns how many operations the device can usefully execute at once. Does not block.
   virtual std::size_t get_queue_depth() const = 0;
 
+  // Returns whether the kernel reports the block device with `file_system_id` as rotational. Many virtual disks are
+  // reported so, although they are flash.
+  virtual bool is_reported_rotational(std::uint64_t /*file_system_id*/) const { return false; }
+
   // Returns the free space of the file system of `directory`, or zero if it cannot be accessed.
   virtual std::uint64_t get_available_bytes(const std::filesystem::path& directory) = 0;
 };
@@ -55,6 +59,7 @@ class RealDevice final : public Device {
  public:
   std::size_t execute(const DiskOperation& operation, const std::stop_token& stop) override;
   std::size_t get_queue_depth() const override;
+  bool is_reported_rotational(std::uint64_t file_system_id) const override;
   std::uint64_t get_available_bytes(const std::filesystem::path& directory) override;
 };
 

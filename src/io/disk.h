@@ -71,6 +71,8 @@ class Disk {
   void set_rates(const pb::DiskRates& rates);
   // Returns what set_rates() was given, or zeros.
   pb::DiskRates get_rates() const;
+  // See Device::is_reported_rotational().
+  bool is_reported_rotational() const { return device_->is_reported_rotational(file_system_id_); }
   // Running estimate of the transfer rate without seeks. Always positive.
   double get_bytes_per_second() const;
   // Cumulative since construction. seek_count counts the requests that did not continue the previous one.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "io/disk_limits.h"
 #include "io/disk_marker.h"
 #include "util/logging.h"
 #include "util/numeric.h"
@@ -14,8 +15,7 @@ namespace pipesort::io {
 namespace {
 
 constexpr Seconds kThreadIdleTimeout{2};
-// A disk with slower seeks has a head. Concurrent requests would make the kernel interleave streams on it.
-constexpr double kRotationalSeekSeconds = 0.002;
+// More concurrent requests would make the kernel interleave streams on a head.
 constexpr std::size_t kRotationalQueueDepth = 2;
 
 // Seeks between slices then take about 3% of the time.
