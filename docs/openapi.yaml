@@ -826,3 +826,4 @@ components:
         read_bytes_per_second: {type: number}
         write_bytes_per_second: {type: number}
         seek_seconds: {type: number}
+        is_hard_disk: {type: boolean}

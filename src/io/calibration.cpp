@@ -91,6 +91,7 @@ class DiskProbe {
     rates.set_read_bytes_per_second(bytes / seconds);
     rates.set_write_bytes_per_second(bytes / seconds);
     rates.set_seek_seconds(kHardDiskSeekSeconds);
+    rates.set_is_hard_disk(true);
     return rates;
   }
 
@@ -163,6 +164,7 @@ pb::DiskRates measure_disk(Disk& disk, MemoryArena& arena, CalibrationMode mode,
       best.set_read_bytes_per_second(std::max(best.read_bytes_per_second(), rates.read_bytes_per_second()));
       best.set_write_bytes_per_second(std::max(best.write_bytes_per_second(), rates.write_bytes_per_second()));
       best.set_seek_seconds(std::min(best.seek_seconds(), rates.seek_seconds()));
+      best.set_is_hard_disk(best.is_hard_disk() && rates.is_hard_disk());
     }
     return best;
   } catch (const IoError& error) {

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "io/disk_limits.h"
 #include "io/disk_marker.h"
 #include "util/logging.h"
 #include "util/numeric.h"
@@ -15,7 +14,8 @@ namespace pipesort::io {
 namespace {
 
 constexpr Seconds kThreadIdleTimeout{2};
-// More concurrent requests would make the kernel interleave streams on a head.
+// A disk with slower seeks has a head. Concurrent requests would make the kernel interleave streams on it.
+constexpr double kRotationalSeekSeconds = 0.002;
 constexpr std::size_t kRotationalQueueDepth = 2;
 
 // Seeks between slices then take about 3% of the time.

@@ -5,9 +5,8 @@ namespace pipesort::io {
 // The most disks that one worker may have.
 inline constexpr int kMaxDiskCount = 256;
 
-// A disk with slower seeks has a head.
-inline constexpr double kRotationalSeekSeconds = 0.002;
-// The ratio of the rates of its outer and inner tracks.
-inline constexpr double kZoneRateFactor = 2;
+// Two measurements of healthy, equal hard disks differ by up to this factor: 2 between the outer and the inner tracks,
+// and some noise.
+inline constexpr double kZoneRateFactor = 2.3;
 
 }  // namespace pipesort::io

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/disk_limits.h"
 #include "plan/node_model.h"
 
 namespace pipesort::plan {
@@ -33,8 +34,28 @@ double remove_noise(double rate, double median, double tolerance) {
 
 }  // namespace
 
-double estimate_sustained_rate(double live_rate, double calibrated_rate) {
-  return calibrated_rate > 0 && live_rate * kFirstReadsTolerance >= calibrated_rate ? calibrated_rate : live_rate;
+double estimate_sustained_rate(double live_rate, const pb::DiskRates& calibration) {
+  const double rate = calibration.read_bytes_per_second();
+  const double tolerance = calibration.is_hard_disk() ? io::kZoneRateFactor : kFirstReadsTolerance;
+  return rate > 0 && live_rate * tolerance >= rate ? rate : live_rate;
+}
+
+std::vector<pb::NodeHardware> remove_zone_differences(std::span<const pb::NodeHardware> nodes) {
+  std::vector<pb::NodeHardware> results(nodes.begin(), nodes.end());
+  std::vector<pb::DiskRates*> hard_disks;
+  for (pb::NodeHardware& node : results) {
+    for (pb::DiskRates& disk : *node.mutable_disks()) {
+      if (disk.is_hard_disk()) hard_disks.push_back(&disk);
+    }
+  }
+  if (hard_disks.empty()) return results;
+  std::ranges::sort(hard_disks, {}, &pb::DiskRates::read_bytes_per_second);
+  const pb::DiskRates median = *hard_disks[hard_disks.size() / 2];
+  const double median_rate = median.read_bytes_per_second();
+  for (pb::DiskRates* disk : hard_disks) {
+    if (remove_noise(disk->read_bytes_per_second(), median_rate, io::kZoneRateFactor) == median_rate) *disk = median;
+  }
+  return results;
 }
 
 std::vector<pb::NodeHardware> remove_calibration_noise(std::span<const pb::NodeHardware> nodes) {

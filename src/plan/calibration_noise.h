@@ -10,8 +10,12 @@ namespace pipesort::plan {
 // The planner's only treatment of noisy rates. Everything that happens during a job reacts to progress instead.
 
 // Returns the rate to plan with for a disk whose first reads of a round gave `live_rate`. That counts only if it is far
-// below the calibration. A `calibrated_rate` of zero is unknown.
-double estimate_sustained_rate(double live_rate, double calibrated_rate);
+// below the calibration. Calibrated rates of zero are unknown.
+double estimate_sustained_rate(double live_rate, const pb::DiskRates& calibration);
+
+// Returns `nodes`, where each hard disk has the rates of the median one, if its tracks can explain the difference. The
+// file system decides anew for each file on which tracks it lies.
+std::vector<pb::NodeHardware> remove_zone_differences(std::span<const pb::NodeHardware> nodes);
 
 // Returns `nodes`, where disks and links whose rates are missing or close to the median have the median's.
 std::vector<pb::NodeHardware> remove_calibration_noise(std::span<const pb::NodeHardware> nodes);

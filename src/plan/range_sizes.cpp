@@ -92,9 +92,8 @@ std::vector<double> find_best_sizes(std::span<const MemberTimes> members, double
 void RangeReceivers::add_member(pb::NodeHardware hardware, const pb::MemberCapacity& capacity) {
   double calibrated_rate = 0;
   for (const pb::DiskRates& disk : hardware.disks()) calibrated_rate += disk.read_bytes_per_second();
-  if (calibrated_rate > 0 && capacity.disk_bytes_per_second() > 0) {
-    scale_disk_rates(hardware, capacity.disk_bytes_per_second() / calibrated_rate);
-  }
+  const bool is_measured = calibrated_rate > 0 && capacity.disk_bytes_per_second() > 0;
+  rate_factors.push_back(is_measured ? capacity.disk_bytes_per_second() / calibrated_rate : 1);
   nodes.push_back(std::move(hardware));
   inputs.push_back({static_cast<double>(capacity.scan_bytes()), capacity.can_steal() ? 0 : capacity.scan_seconds()});
 }
@@ -102,7 +101,11 @@ void RangeReceivers::add_member(pb::NodeHardware hardware, const pb::MemberCapac
 std::vector<double> choose_range_sizes(const RangeReceivers& receivers, const SortShape& shape,
                                        const SortScenario& scenario, pb::ExchangeRoute route, double total_bytes,
                                        double max_bytes) {
-  const std::vector<pb::NodeHardware> nodes = remove_calibration_noise(receivers.nodes);
+  std::vector<pb::NodeHardware> nodes = remove_zone_differences(receivers.nodes);
+  for (std::size_t index = 0; index < receivers.rate_factors.size(); ++index) {
+    scale_disk_rates(nodes[index], receivers.rate_factors[index]);
+  }
+  nodes = remove_calibration_noise(nodes);
   const double mean_bytes = total_bytes / static_cast<double>(nodes.size());
   std::vector<double> sizes(nodes.size(), mean_bytes);
   const double total_rate = std::transform_reduce(nodes.begin(), nodes.end(), 0.0, std::plus(), get_nominal_rate);

@@ -12,6 +12,8 @@ struct RangeReceivers {
   std::vector<pb::NodeHardware> nodes;
   // One for each node.
   std::vector<NodeInput> inputs;
+  // For each node that add_member() has added, the ratio of its reported disk rate to the calibrated one.
+  std::vector<double> rate_factors;
 
   // Adds a member with the rates and the input that it reported with its sample.
   void add_member(pb::NodeHardware hardware, const pb::MemberCapacity& capacity);

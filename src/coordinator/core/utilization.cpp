@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "io/disk_limits.h"
+
 namespace pipesort::coordinator {
 namespace {
 
@@ -37,8 +39,9 @@ void add_straggler(Stragglers& stragglers, const std::string& name, double rate,
 }
 
 void add_slow_disks(Stragglers& stragglers, const std::string& worker, const std::vector<double>& rates,
-                    double median_rate) {
-  const auto is_slow = [&](double rate) { return rate > 0 && rate < kStragglerRatio * median_rate; };
+                    double median_rate, bool has_hard_disks) {
+  const double min_rate = has_hard_disks ? median_rate / io::kZoneRateFactor : kStragglerRatio * median_rate;
+  const auto is_slow = [&](double rate) { return rate > 0 && rate < min_rate; };
   if (rates.size() > 1 && std::ranges::all_of(rates, is_slow)) {
     add_straggler(stragglers, worker + " all disks", get_median(rates), median_rate);
     return;
@@ -71,6 +74,7 @@ void UtilizationTracker::add_heartbeat(const std::string& worker, double now, co
   utilization_sum_.add(node.utilization, 1);
 
   node.link_bytes_per_second = hardware.link_bytes_per_second();
+  node.has_hard_disks = std::ranges::any_of(hardware.disks(), &pb::DiskRates::is_hard_disk);
   node.disk_bytes_per_second.resize(std::min<std::size_t>(heartbeat.disks_size(), node.disk_utilization.size()));
   for (std::size_t index = 0; index < node.disk_bytes_per_second.size(); ++index) {
     // The estimate of a mostly idle disk is stale, or dominated by the latency of small requests.
@@ -166,7 +170,7 @@ std::vector<std::string> UtilizationTracker::find_stragglers() const {
 
   Stragglers stragglers;
   for (const auto& [worker, node] : nodes_) {
-    add_slow_disks(stragglers, worker, node.disk_bytes_per_second, median_disk_rate);
+    add_slow_disks(stragglers, worker, node.disk_bytes_per_second, median_disk_rate, node.has_hard_disks);
     if (node.utilization.link > kBusyUtilization && node.link_bytes_per_second < kStragglerRatio * median_link_rate) {
       add_straggler(stragglers, worker + " link", node.link_bytes_per_second, median_link_rate);
     }

@@ -55,6 +55,7 @@ class UtilizationTracker {
     // Rate of each disk that has been busy during the job, otherwise zero.
     std::vector<double> disk_bytes_per_second;
     double link_bytes_per_second = 0;
+    bool has_hard_disks = false;
   };
 
   static void update_utilization(Node& node, const pb::NodeHardware& hardware);

@@ -137,7 +137,7 @@ class Sampler {
 
   // Only the sample and the first chunks have been read.
   static double estimate_disk_rate(const io::Disk& disk) {
-    return plan::estimate_sustained_rate(disk.get_bytes_per_second(), disk.get_rates().read_bytes_per_second());
+    return plan::estimate_sustained_rate(disk.get_bytes_per_second(), disk.get_rates());
   }
 
   double estimate_node_rate() const {

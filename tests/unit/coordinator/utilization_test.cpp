@@ -18,6 +18,7 @@ struct Load {
   double link_capacity = 100e6;
   double link_bytes_per_second = 25e6;
   double cpu_utilization = 0.1;
+  bool has_hard_disks = false;
 };
 
 class UtilizationTrackerTest : public testing::Test {
@@ -43,6 +44,11 @@ class UtilizationTrackerTest : public testing::Test {
     usage.set_cpu_seconds(now_ * load.cpu_utilization);
     pb::NodeHardware hardware;
     hardware.set_thread_count(1);
+    for (std::size_t disk = 0; disk < 2; ++disk) {
+      pb::DiskRates& rates = *hardware.add_disks();
+      rates.set_read_bytes_per_second(20e6);
+      rates.set_is_hard_disk(load.has_hard_disks);
+    }
     hardware.set_link_bytes_per_second(load.link_capacity);
     tracker_.add_heartbeat(fmt::format("w{}", index), now_, heartbeat, hardware);
   }
@@ -75,6 +81,13 @@ TEST_F(UtilizationTrackerTest, NamesStragglersSlowestFirst) {
   loads_[4].cpu_utilization = 1;
   EXPECT_THAT(run_for(10).stragglers(), ElementsAre(StartsWith("w4 cpu"), StartsWith("w3 link"),
                                                     StartsWith("w1 disk 1: 7.0 MB/s"), StartsWith("w2 all disks")));
+}
+
+TEST_F(UtilizationTrackerTest, HardDiskIsAStragglerOnlyBelowTheRateOfInnerTracks) {
+  for (Load& load : loads_) load.has_hard_disks = true;
+  loads_[1].disk_bytes_per_second[1] = 7e6;
+  loads_[2].disk_bytes_per_second = {10e6, 10e6};
+  EXPECT_THAT(run_for(10).stragglers(), ElementsAre(StartsWith("w1 disk 1: 7.0 MB/s")));
 }
 
 TEST_F(UtilizationTrackerTest, IgnoresStaleRateOfIdleDisk) {

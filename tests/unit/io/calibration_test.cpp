@@ -2,7 +2,6 @@
 
 #include <atomic>
 
-#include "io/disk_limits.h"
 #include "io_fixture.h"
 #include "util/wait.h"
 
@@ -40,7 +39,8 @@ TEST_F(CalibrationTest, MeasuresThePlattersBehindADriveCache) {
     EXPECT_GT(rate, kPlatterBytesPerSecond / 4);
     EXPECT_LT(rate, 2 * kPlatterBytesPerSecond);
   }
-  EXPECT_GE(rates.seek_seconds(), kRotationalSeekSeconds);
+  EXPECT_GE(rates.seek_seconds(), 0.004);
+  EXPECT_TRUE(rates.is_hard_disk());
 }
 
 }  // namespace

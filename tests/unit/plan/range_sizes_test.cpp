@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "plan/calibration_noise.h"
 #include "plan/profiles.h"
 
 namespace pipesort::plan {
@@ -24,6 +25,35 @@ std::vector<double> choose_sizes(const std::vector<double>& disk_rates, double m
   }
   const SortShape shape{.record_count = disk_rates.size() * kBytesPerMember / 100};
   return choose_range_sizes(receivers, shape, {}, pb::ExchangeRoute::direct, shape.get_bytes(), max_bytes);
+}
+
+// Returns the sizes for eight `standin` nodes with hard disks. The disks of the first were calibrated at
+// `calibration_factor` times the others' rate, and its first reads ran at `read_factor` times that of the others.
+std::vector<double> choose_hard_disk_sizes(double calibration_factor, double read_factor) {
+  RangeReceivers receivers;
+  for (int index = 0; index < 8; ++index) {
+    pb::NodeHardware hardware = find_profile("standin").to_hardware();
+    for (pb::DiskRates& disk : *hardware.mutable_disks()) disk.set_is_hard_disk(true);
+    const double live_rate = hardware.disks(0).read_bytes_per_second() * (index == 0 ? read_factor : 1);
+    if (index == 0) scale_disk_rates(hardware, calibration_factor);
+    pb::MemberCapacity capacity;
+    capacity.set_disk_bytes_per_second(hardware.disks_size() * estimate_sustained_rate(live_rate, hardware.disks(0)));
+    capacity.set_scan_bytes(kBytesPerMember);
+    capacity.set_scan_seconds(kBytesPerMember / capacity.disk_bytes_per_second());
+    receivers.add_member(hardware, capacity);
+  }
+  const SortShape shape{.record_count = 8 * kBytesPerMember / 100};
+  return choose_range_sizes(receivers, shape, {}, pb::ExchangeRoute::direct, shape.get_bytes(), 4e9);
+}
+
+TEST(RangeSizesTest, InnerTracksOfHardDisksLeaveRangesEqual) {
+  EXPECT_THAT(choose_hard_disk_sizes(0.5, 1), Each(DoubleNear(2e9, 2e7)));
+  EXPECT_THAT(choose_hard_disk_sizes(1, 0.5), Each(DoubleNear(2e9, 2e7)));
+}
+
+TEST(RangeSizesTest, HardDisksSlowerThanInnerTracksGetASmallerRange) {
+  EXPECT_LT(choose_hard_disk_sizes(1.0 / 3, 1.0 / 3).front(), 1e9);
+  EXPECT_LT(choose_hard_disk_sizes(1, 1.0 / 3).front(), 1e9);
 }
 
 TEST(RangeSizesTest, IgnoresMeasurementNoise) {

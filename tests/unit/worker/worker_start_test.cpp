@@ -135,5 +135,22 @@ TEST_F(WorkerStartTest, StoredCalibrationReplacesTheQuickOne) {
   EXPECT_EQ(disks.get_disk(1).get_rates().read_bytes_per_second(), 123);
 }
 
+TEST_F(WorkerStartTest, ReadsCalibrationOfRelease020) {
+  const WorkerConfig config = load_config();
+  for (const io::DiskOptions& disk : config.disks) {
+    io::write_file_atomically(disk.directory / "calibration.json",
+                              R"({"format_version":1,"disk":{"read_bytes_per_second":123.5,)"
+                              R"("write_bytes_per_second":45.0,"seek_seconds":0.006},"link_bytes_per_second":789.0})");
+  }
+  io::DiskSet disks(config.disks);
+  const auto arena = std::make_shared<MemoryArena>(32 * kMiB);
+  net::Transport transport({.credentials = net::create_credentials(config.credentials_directory)});
+  const pb::NodeHardware hardware = HardwareStore(config, disks, *arena, transport, {}).get_hardware();
+  EXPECT_EQ(hardware.disks(1).read_bytes_per_second(), 123.5);
+  EXPECT_EQ(hardware.disks(1).write_bytes_per_second(), 45);
+  EXPECT_EQ(hardware.disks(1).seek_seconds(), 0.006);
+  EXPECT_EQ(hardware.link_bytes_per_second(), 789);
+}
+
 }  // namespace
 }  // namespace pipesort::worker
