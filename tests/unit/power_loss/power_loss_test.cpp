@@ -65,6 +65,8 @@ TEST(SyncSiteTest, RemovingAnyOneViolatesAGuarantee) {
   ASSERT_FALSE(sites.empty());
   const std::vector<Scenario> scenarios = list_scenarios();
   for (const std::string& site : sites) {
+    // These syncs of a scratch file are timed, and store nothing. CalibrationTest needs them.
+    if (site.starts_with("calibration.cpp:")) continue;
     const auto detecting = std::ranges::find_if(scenarios, [&](const Scenario& scenario) {
       HistoryChecker& checker = get_checker(scenario);
       return checker.list_sync_sites().contains(site) && checker.find_violation(site) && !checker.find_violation();
