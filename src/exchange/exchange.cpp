@@ -155,7 +155,7 @@ class Exchange::State : public std::enable_shared_from_this<State> {
   net::EventLoop& loop_;
   const SendPlan send_plan_;
   PageBatcher batcher_;
-  // For the event loop thread only.
+  // For event loop handlers only.
   std::unique_ptr<ExchangeHops> hops_;
   std::mutex mutex_;
   Pages pages_;

@@ -49,7 +49,7 @@ struct ExchangeOptions {
   std::size_t max_granted_bytes = 4 * kMiB;
   // Further senders are admitted only while less than 256 KiB is granted.
   std::size_t max_grantee_count = 4;
-  // Optional. Runs on the event loop thread when the status changes.
+  // Optional. Runs on the event loop when the status changes.
   std::function<void(const ExchangeStatus&)> on_change;
 };
 

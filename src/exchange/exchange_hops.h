@@ -7,7 +7,7 @@
 namespace pipesort::exchange {
 
 // The event loop's side of an Exchange: one session for each hop, and the relay between them. Member indexes are those
-// of the round. For the event loop thread only.
+// of the round. For event loop handlers only.
 //
 // The relay forwards its receive pages without a copy, and an end marker once its own senders have all finished. It
 // never seals, because a member of its group may need the pages of a later epoch. The two hops share no connection and

@@ -42,7 +42,7 @@ class RoundHandler {
 };
 
 // Keeps one connection per pair of members, across rounds, and passes each frame to its round. Frames of unknown rounds
-// are discarded. For the event loop thread only.
+// are discarded. For event loop handlers only.
 class ExchangeRouter {
  public:
   static constexpr net::Service kService = net::Service::kExchange;

@@ -15,7 +15,7 @@ ExchangeSession::ExchangeSession(net::EventLoop& loop, ExchangeRouter& router, E
       peers_(options_.members.size()),
       receiver_(options_, std::move(pool)),
       silence_detector_(peers_.size()),
-      tick_timer_(loop.get_context()) {
+      tick_timer_(loop) {
   const std::uint64_t local = options_.members[options_.member_index].incarnation;
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
     const ExchangeMember& member = options_.members[index];
@@ -306,10 +306,8 @@ void ExchangeSession::log_unreachable_peer(std::uint32_t index) const {
 }
 
 void ExchangeSession::start_tick_timer() {
-  tick_timer_.expires_after(std::chrono::duration_cast<Clock::duration>(options_.failure_timeout) /
-                            SilenceDetector::kTicksPerTimeout);
-  tick_timer_.async_wait([this, session = weak_from_this()](std::error_code) {
-    if (session.expired()) return;
+  const Clock::duration interval = Clock::duration(options_.failure_timeout) / SilenceDetector::kTicksPerTimeout;
+  tick_timer_.start(Clock::now() + interval, [this] {
     for (std::uint32_t index = 0; index < peers_.size(); ++index) {
       if (index != options_.member_index) check_peer(index);
     }

@@ -34,11 +34,11 @@ struct HopConsumer {
 };
 
 // One member's end of one hop of an Exchange: connects the senders and the receiver to the connections. `options` lists
-// only the members of the hop. The member itself is a peer whose frames are handed over directly. For the event loop
-// thread only.
-class ExchangeSession final : public RoundHandler, public std::enable_shared_from_this<ExchangeSession> {
+// only the members of the hop. The member itself is a peer whose frames are handed over directly. For event loop
+// handlers only.
+class ExchangeSession final : public RoundHandler {
  public:
-  // Use std::make_shared, and then start(). Throws InvalidInputError for invalid members.
+  // Call start() next. Throws InvalidInputError for invalid members.
   ExchangeSession(net::EventLoop& loop, ExchangeRouter& router, ExchangeOptions options,
                   std::shared_ptr<BufferPool> pool, HopConsumer consumer);
   ~ExchangeSession() override;
@@ -111,7 +111,7 @@ class ExchangeSession final : public RoundHandler, public std::enable_shared_fro
   std::unordered_map<std::uint64_t, std::uint32_t> indexes_by_incarnation_;
   ExchangeReceiver receiver_;
   SilenceDetector silence_detector_;
-  asio::steady_timer tick_timer_;
+  net::Timer tick_timer_;
   std::vector<std::uint32_t> due_header_indexes_;
   std::deque<std::uint32_t> blocked_frame_indexes_;
   std::vector<ExchangePage> unpublished_pages_;

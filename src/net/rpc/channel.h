@@ -13,7 +13,7 @@ namespace pipesort::net {
 
 inline constexpr std::size_t kMaxChannelMessageSize = 64 * kMiB;
 
-// Both run on the event loop thread. They may destroy the channel.
+// Both run on the event loop. They may destroy the channel.
 struct ChannelCallbacks {
   // Receives each message in order. An exception closes the channel, with its text as the reason.
   std::function<void(std::string message)> on_message;
@@ -45,7 +45,7 @@ std::unique_ptr<Channel> connect_channel(Transport& transport, const std::string
 // channels are closed. Destruction does not close the accepted channels.
 class ChannelListener {
  public:
-  // Runs on the event loop thread for each authenticated channel, and returns the channel's callbacks.
+  // Runs on the event loop for each authenticated channel, and returns the channel's callbacks.
   using AcceptCallback = std::function<ChannelCallbacks(std::unique_ptr<Channel> channel)>;
 
   ChannelListener(Transport& transport, AcceptCallback on_accept);

@@ -51,10 +51,10 @@ class RpcClient {
   // Cancels the pending calls, and runs their callbacks.
   ~RpcClient();
 
-  // Returns at once. `callback` runs exactly once, on the event loop thread, and must not throw.
+  // Returns at once. `callback` runs exactly once, on the event loop, and must not throw.
   void start_call(RpcRequest request, Callback callback, const std::stop_token& stop = {});
 
-  // Waits for the response, or throws the error. Must not be called on the event loop thread.
+  // Waits for the response, or throws the error. Must not be called on the event loop.
   RpcResponse call(RpcRequest request, const std::stop_token& stop = {});
 
  private:

@@ -36,7 +36,7 @@ struct RpcClientSession::PendingCall {
 };
 
 RpcClientSession::RpcClientSession(ConnectionContext& context, Address address)
-    : context_(context), address_(std::move(address)), idle_timer_(context.loop.get_context()) {}
+    : context_(context), address_(std::move(address)), idle_timer_(context.loop) {}
 
 RpcClientSession::~RpcClientSession() = default;
 
@@ -119,10 +119,9 @@ void RpcClientSession::finish_call(std::uint64_t call_id, const std::exception_p
 }
 
 void RpcClientSession::start_idle_timer() {
-  idle_timer_.expires_after(kIdleTimeout);
-  idle_timer_.async_wait([session = weak_from_this()](std::error_code error) {
-    const std::shared_ptr<RpcClientSession> self = session.lock();
-    if (!error && self && self->calls_.empty()) self->close(nullptr);
+  idle_timer_.start(Clock::now() + kIdleTimeout, [this] {
+    // Closing the connection releases its reference to this session.
+    if (calls_.empty()) shared_from_this()->close(nullptr);
   });
 }
 

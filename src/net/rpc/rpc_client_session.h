@@ -18,7 +18,7 @@ struct OutgoingCall {
   std::stop_token stop;
 };
 
-// The client's end of one connection, and the calls that wait for a response on it. For the event loop thread only.
+// The client's end of one connection, and the calls that wait for a response on it. For event loop handlers only.
 //
 // A call that times out or is cancelled may leave its payload in the connection. The session is then retired: it takes
 // no new calls, and closes the connection, which frees that payload, when its other calls have ended.
@@ -52,7 +52,7 @@ class RpcClientSession final : public ConnectionHandler, public std::enable_shar
   std::map<std::uint64_t, std::unique_ptr<PendingCall>> calls_;
   // The call whose payload is being read.
   std::uint64_t receiving_call_id_ = 0;
-  asio::steady_timer idle_timer_;
+  Timer idle_timer_;
   bool is_retired_ = false;
 };
 

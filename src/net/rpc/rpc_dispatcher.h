@@ -19,7 +19,7 @@ inline constexpr std::uint32_t kDiscardMethodId = 200;
 // Returns the frame of a request or response. `payload` may be null. Throws InvalidInputError if a limit is exceeded.
 OutgoingFrame make_rpc_frame(const google::protobuf::MessageLite& header, std::shared_ptr<const Buffer> payload);
 
-// The RPC methods of a transport. For the event loop thread only.
+// The RPC methods of a transport. For event loop handlers only.
 class RpcDispatcher {
  public:
   static constexpr Service kService = Service::kRpc;

@@ -27,7 +27,7 @@ class RpcCall {
 
   // Reads the payload into `buffer`, whose capacity() must suffice; an empty handle discards it. Call it at most once.
   // Until this, reply() or fail() is called, later payloads from the same client wait, which is the back-pressure.
-  // `on_received` runs on the event loop thread, with the checksum verified; an exception from it fails the call.
+  // `on_received` runs on the event loop, with the checksum verified; an exception from it fails the call.
   // If the connection breaks first, it is destroyed without being called.
   virtual void receive_payload(Buffer buffer, std::function<void(Buffer payload)> on_received) = 0;
 
@@ -42,7 +42,7 @@ class RpcCall {
 // Method IDs 1 to 99 belong to storage, 100 to 199 to worker tasks, and 200 and above to this layer.
 class RpcMethod {
  public:
-  // Runs on the event loop thread. An exception fails the call.
+  // Runs on the event loop. An exception fails the call.
   using Handler = std::function<void(const std::shared_ptr<RpcCall>& call)>;
 
   // Throws InvalidInputError if `method_id` is already registered.

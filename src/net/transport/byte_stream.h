@@ -47,6 +47,7 @@ class ByteStream {
 
   // Writes accepted bytes to the socket. Returns false if some remain; wait until the socket is writable.
   bool flush();
+  bool is_flushed() const { return unsent_.empty(); }
 
  private:
   // Connects OpenSSL to unsent_ and unread_, so that one system call moves many records.

@@ -1,7 +1,6 @@
 #include "net/transport/connection.h"
 
 #include <asio/connect.hpp>
-#include <asio/steady_timer.hpp>
 
 #include "net/transport/failure_timer.h"
 #include "net/transport/socket_options.h"
@@ -15,6 +14,8 @@ using asio::ip::tcp;
 // After this many bytes, or transfers, a step yields to the other connections.
 constexpr std::size_t kMaxStepSize = 512 * kKiB;
 constexpr int kMaxStepTransferCount = 16;
+// A connection with only smaller transfers gains nothing from another thread.
+constexpr std::size_t kMinShardedTransferSize = 32 * kKiB;
 constexpr std::chrono::milliseconds kMinLookupPollInterval{1};
 constexpr std::chrono::milliseconds kMaxLookupPollInterval{50};
 
@@ -24,16 +25,15 @@ ConnectionContext::ConnectionContext(EventLoop& event_loop, TransportOptions tra
     : loop(event_loop),
       options(std::move(transport_options)),
       tls_context(create_tls_context(options.credentials)),
-      send_link(loop.get_context(), options.link_bytes_per_second),
-      receive_link(loop.get_context(), options.link_bytes_per_second),
-      delay_monitor(loop),
-      transfer_pool(loop, options.cpu_count, options.transfer_pool_activation_load) {}
+      send_link(loop, options.link_bytes_per_second),
+      receive_link(loop, options.link_bytes_per_second),
+      delay_monitor(loop) {}
 
 struct Connection::Setup {
-  explicit Setup(asio::io_context& context) : lookup_timer(context) {}
+  explicit Setup(EventLoop& loop) : lookup_timer(loop) {}
 
   std::optional<FailureTimer> timer;
-  asio::steady_timer lookup_timer;
+  Timer lookup_timer;
   std::optional<Handshake> handshake;
 };
 
@@ -65,9 +65,8 @@ void Connection::connect(const Address& address, const ServiceRequest& request) 
 void Connection::connect_when_resolved(const HostLookup& lookup, std::uint16_t port,
                                        std::chrono::milliseconds poll_interval) {
   if (!lookup.is_ready()) {
-    setup_->lookup_timer.expires_after(poll_interval);
-    setup_->lookup_timer.async_wait([this, self = shared_from_this(), lookup, port, poll_interval](std::error_code) {
-      if (handler_) connect_when_resolved(lookup, port, std::min(2 * poll_interval, kMaxLookupPollInterval));
+    setup_->lookup_timer.start(Clock::now() + poll_interval, [this, lookup, port, poll_interval] {
+      connect_when_resolved(lookup, port, std::min(2 * poll_interval, kMaxLookupPollInterval));
     });
     return;
   }
@@ -117,18 +116,20 @@ void Connection::close() {
   // Keeps run_guarded() from reporting a write error to the handler.
   const std::shared_ptr<ConnectionHandler> handler = std::move(handler_);
   run_guarded([this] {
-    // After an error in that transfer, the stream cannot be used.
-    if (submitted_transfer_.valid()) submitted_transfer_.get();
-    if (!reader_ || !stream_->flush()) return;
-    const std::size_t size = writer_.start_write(context_.send_link.get_allowance(/*has_priority=*/true));
-    context_.send_link.charge(write_bytes(size).size);
+    const std::lock_guard lock(transfer_mutex_);
+    if (is_stream_broken_ || !reader_ || !stream_->flush()) return;
+    Link& link = context_.send_link;
+    const std::size_t size =
+        writer_.write(*stream_, writer_.start_write(link.get_allowance(/*has_priority=*/true))).size;
+    link.reserve(size);
+    link.settle(size, size);
   });
   release_resources();
 }
 
 void Connection::start_setup() {
   context_.connections.insert(shared_from_this());
-  setup_ = std::make_unique<Setup>(context_.loop.get_context());
+  setup_ = std::make_unique<Setup>(context_.loop);
   setup_->timer.emplace(context_.loop, context_.delay_monitor, context_.options.handshake_timeout, [this] {
     const std::shared_ptr<Connection> self = shared_from_this();
     fail(fmt::format("no answer within handshake_timeout={}ms", context_.options.handshake_timeout.count()));
@@ -136,11 +137,11 @@ void Connection::start_setup() {
 }
 
 void Connection::connect_to(const std::vector<tcp::endpoint>& endpoints) {
-  asio::async_connect(socket_, endpoints,
-                      [this, self = shared_from_this()](std::error_code error, const tcp::endpoint& peer) {
-                        if (error) return fail("connect: " + error.message());
-                        start_handshake(Role::kClient, peer);
-                      });
+  auto on_connect = [this, self = shared_from_this()](std::error_code error, const tcp::endpoint& peer) {
+    if (error) return fail("connect: " + error.message());
+    start_handshake(Role::kClient, peer);
+  };
+  asio::async_connect(socket_, endpoints, context_.loop.make_handler(std::move(on_connect)));
 }
 
 void Connection::start_handshake(Role role, const tcp::endpoint& peer) {
@@ -175,41 +176,66 @@ bool Connection::advance_handshake() {
 }
 
 void Connection::run_step(Step step, bool has_turn) {
-  if (submitted_transfer_.valid()) {
-    deferred_step_ = {step, has_turn};
-  } else {
-    run_guarded([&] { (this->*step)(has_turn); });
-  }
+  // A step that was pending when the connection moved arrives on shard 0.
+  if (!context_.loop.is_current_shard(shard_index_)) return post_step(step);
+  run_guarded([&] { (this->*step)(has_turn); });
 }
 
 void Connection::post_step(Step step) {
-  context_.loop.post([self = shared_from_this(), step] { self->run_step(step, /*has_turn=*/false); });
+  context_.loop.post([self = shared_from_this(), step] { self->run_step(step, /*has_turn=*/false); }, shard_index_);
 }
 
 // A socket error is reported by the step's next system call.
 void Connection::wait_for_socket(asio::socket_base::wait_type type, Step step) {
-  socket_.async_wait(type,
-                     [self = shared_from_this(), step](std::error_code) { self->run_step(step, /*has_turn=*/false); });
+  socket_.async_wait(type, context_.loop.make_handler([self = shared_from_this(), step](std::error_code) {
+    self->run_step(step, /*has_turn=*/false);
+  }));
 }
 
 void Connection::wait_for_link(Link& link, bool has_priority, Step step) {
-  link.wait_for_turn(has_priority, [self = shared_from_this(), step, has_priority] {
-    self->run_step(step, /*has_turn=*/!has_priority);
+  link.wait_for_turn(has_priority, [this, self = shared_from_this(), &link, step, has_turn = !has_priority] {
+    if (shard_index_ == 0) return run_step(step, has_turn);
+    // Keeps the link from giving this turn to the next connection too.
+    link.reserve(link.get_turn_size());
+    auto take_turn = [self, &link, step, has_turn] {
+      link.settle(link.get_turn_size(), 0);
+      self->run_step(step, has_turn);
+    };
+    context_.loop.post(std::move(take_turn), shard_index_);
   });
 }
 
-bool Connection::try_submit_transfer(std::size_t size, TransferFunction transfer, ResultFunction finish) {
-  if (!context_.transfer_pool.should_submit(this, size)) return false;
-  const auto finish_transfer = [this, finish] {
-    const TransferResult result = submitted_transfer_.get();
-    // The other direction goes first, so that the two alternate.
-    if (const auto [step, has_turn] = std::exchange(deferred_step_, {}); step != nullptr) run_step(step, has_turn);
-    if (stream_) (this->*finish)(result);
-  };
-  submitted_transfer_ = context_.transfer_pool.submit(
-      [this, size, transfer] { return (this->*transfer)(size); },
-      [self = shared_from_this(), finish_transfer] { self->run_guarded(finish_transfer); });
+bool Connection::try_move_to_shard(std::size_t size) {
+  if (size < kMinShardedTransferSize || std::exchange(has_assigned_shard_, true)) return false;
+  // Shard 0 comes last, because it also runs the posted functions.
+  const std::size_t index = ++context_.assigned_connection_counts[request_.service] % context_.loop.get_shard_count();
+  if (index == 0) return false;
+  tcp::socket socket(context_.loop.get_context(index));
+  const tcp protocol = socket_.local_endpoint().protocol();
+  // This completes the wait of the other direction's step.
+  const int descriptor = socket_.release();
+  try {
+    socket.assign(protocol, descriptor);
+  } catch (...) {
+    ::close(descriptor);
+    throw;
+  }
+  socket_ = std::move(socket);
+  shard_index_ = index;
   return true;
+}
+
+template <typename Function>
+std::optional<TransferResult> Connection::run_transfer(Link& link, std::size_t max_size, const Function& transfer) {
+  link.reserve(max_size);
+  const TransferResult result = context_.loop.run_unlocked(transfer_mutex_, [&] {
+    is_stream_broken_ = true;
+    const TransferResult transferred = transfer();
+    is_stream_broken_ = false;
+    return transferred;
+  });
+  link.settle(max_size, result.size);
+  return stream_ ? std::optional(result) : std::nullopt;
 }
 
 // The write is deferred, so that the frames queued by one handler leave in one system call.
@@ -222,7 +248,7 @@ bool Connection::is_busy() const { return writer_.has_payload() || (reader_ && !
 bool Connection::is_waiting_for_peer() const { return is_reading_paused_ ? writer_.has_payload() : is_busy(); }
 
 void Connection::write_frames(bool has_turn) {
-  if (!stream_->flush()) return wait_for_socket(tcp::socket::wait_write, &Connection::write_frames);
+  if (!flush_stream()) return;
   if (!reader_ || writer_.is_empty()) {
     is_writing_ = false;
     return;
@@ -233,16 +259,23 @@ void Connection::write_frames(bool has_turn) {
   if (allowance == 0) allowance = std::min(context_.send_link.get_allowance(/*has_priority=*/true), control_size);
   if (allowance == 0) return wait_for_link(context_.send_link, control_size != 0, &Connection::write_frames);
   const std::size_t size = writer_.start_write(std::min(allowance, kMaxStepSize));
-  if (!try_submit_transfer(size, &Connection::write_bytes, &Connection::finish_write)) finish_write(write_bytes(size));
-}
-
-void Connection::finish_write(TransferResult result) {
+  if (try_move_to_shard(size)) return post_step(&Connection::write_frames);
+  const auto result = run_transfer(context_.send_link, size, [&] { return writer_.write(*stream_, size); });
+  if (!result) return;
   writer_.finish_write();
-  context_.send_link.charge(result.size);
-  sent_byte_count_ += result.size;
-  if (result.is_blocked) return wait_for_socket(tcp::socket::wait_write, &Connection::write_frames);
+  sent_byte_count_ += result->size;
+  if (result->is_blocked) return wait_for_socket(tcp::socket::wait_write, &Connection::write_frames);
   is_writing_ = false;
   if (!writer_.is_empty()) start_writing();
+}
+
+// The link was charged when the stream accepted these bytes.
+bool Connection::flush_stream() {
+  if (stream_->is_flushed()) return true;
+  const auto result =
+      run_transfer(context_.send_link, 0, [&] { return TransferResult{.is_blocked = !stream_->flush()}; });
+  if (result && result->is_blocked) wait_for_socket(tcp::socket::wait_write, &Connection::write_frames);
+  return result && !result->is_blocked;
 }
 
 void Connection::read_frames(bool has_turn) {
@@ -254,10 +287,13 @@ void Connection::read_frames(bool has_turn) {
     const std::size_t allowance = context_.receive_link.get_allowance(std::exchange(has_turn, false) || is_control);
     if (allowance == 0) return wait_for_link(context_.receive_link, is_control, &Connection::read_frames);
     const std::size_t size = std::min({allowance, reader_->get_read_size(), kMaxStepSize});
-    if (try_submit_transfer(size, &Connection::read_bytes, &Connection::finish_read)) return;
-    const TransferResult result = read_bytes(size);
-    if (!handle_read(result)) return;
-    step_size += result.size;
+    if (try_move_to_shard(size)) break;
+    const auto result = run_transfer(context_.receive_link, size, [&] { return read_bytes(size); });
+    if (!result) return;
+    received_byte_count_ += result->size;
+    if (!dispatch_events()) return;
+    if (result->is_blocked) return wait_for_socket(tcp::socket::wait_read, &Connection::read_frames);
+    step_size += result->size;
   }
   post_step(&Connection::read_frames);
 }
@@ -268,18 +304,6 @@ TransferResult Connection::read_bytes(std::size_t max_size) {
   const std::size_t size = stream_->read(vector.get_pieces());
   reader_->commit_read(size);
   return {.size = size, .is_blocked = size < vector.get_size()};
-}
-
-bool Connection::handle_read(TransferResult result) {
-  context_.receive_link.charge(result.size);
-  received_byte_count_ += result.size;
-  if (!dispatch_events()) return false;
-  if (result.is_blocked) wait_for_socket(tcp::socket::wait_read, &Connection::read_frames);
-  return !result.is_blocked;
-}
-
-void Connection::finish_read(TransferResult result) {
-  if (handle_read(result)) run_step(&Connection::read_frames, /*has_turn=*/false);
 }
 
 bool Connection::dispatch_events() {
@@ -309,13 +333,17 @@ void Connection::fail(const std::string& reason, bool is_corrupt) {
 }
 
 void Connection::release_resources() {
-  if (submitted_transfer_.valid()) std::exchange(submitted_transfer_, {}).wait();
+  // Waits for a running transfer. No other can start before this handler ends.
+  transfer_mutex_.lock();
+  transfer_mutex_.unlock();
   setup_.reset();
   reader_.reset();
   stream_.reset();
   writer_ = {};
   std::error_code ignored_error;
   socket_.close(ignored_error);
+  // Queued handlers may keep this object longer than its shard exists.
+  socket_ = tcp::socket(context_.loop.get_context());
   context_.connections.erase(shared_from_this());
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <asio/ip/tcp.hpp>
+#include <map>
 #include <optional>
 #include <unordered_set>
 
@@ -9,7 +10,6 @@
 #include "net/transport/frame_writer.h"
 #include "net/transport/handshake.h"
 #include "net/transport/link.h"
-#include "net/transport/transfer_pool.h"
 #include "net/transport/transport.h"
 
 namespace pipesort::net {
@@ -26,7 +26,8 @@ struct ConnectionContext {
   Link send_link;
   Link receive_link;
   DelayMonitor delay_monitor;
-  TransferPool transfer_pool;
+  // Connections that have been assigned to a shard. Each service spreads its own.
+  std::map<Service, std::size_t> assigned_connection_counts;
   // Keeps each connection alive until it is closed.
   std::unordered_set<std::shared_ptr<Connection>> connections;
 };
@@ -50,8 +51,11 @@ class ConnectionHandler {
   virtual void on_close(const std::string& reason, bool is_corrupt) = 0;
 };
 
-// An authenticated stream of frames over TCP. For the event loop thread only. Use std::make_shared, and then connect()
+// An authenticated stream of frames over TCP. For event loop handlers only. Use std::make_shared, and then connect()
 // or accept().
+//
+// It starts on shard 0 of the event loop, and is assigned to a shard by its first large transfer. That shard runs its
+// transfers without the loop's lock, and delivers its events.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(ConnectionContext& context, std::shared_ptr<ConnectionHandler> handler, FrameLimits limits);
@@ -71,11 +75,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Answers on_header(): see FrameReader::set_payload_buffers().
   void receive_payload(std::vector<Buffer> buffers);
 
-  // Releases the handler and all buffers, after waiting for a transfer that another thread runs. Queued frames get one
+  // Releases the handler and all buffers, after waiting for a transfer that another shard runs. Queued frames get one
   // last attempt at a non-blocking write.
   void close();
 
   const ServiceRequest& get_request() const { return request_; }
+  std::size_t get_shard_index() const { return shard_index_; }
   std::uint64_t get_received_byte_count() const { return received_byte_count_; }
   std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
   // Returns whether a frame is partly read, or one with a payload is queued.
@@ -86,8 +91,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   struct Setup;
   using Step = void (Connection::*)(bool has_turn);
-  using TransferFunction = TransferResult (Connection::*)(std::size_t max_size);
-  using ResultFunction = void (Connection::*)(TransferResult result);
 
   void start_setup();
   void connect_when_resolved(const HostLookup& lookup, std::uint16_t port, std::chrono::milliseconds poll_interval);
@@ -99,25 +102,26 @@ class Connection : public std::enable_shared_from_this<Connection> {
   template <typename Function>
   void run_guarded(const Function& function);
 
-  // Reading and writing each have at most one pending step, which waits for the loop, the socket, the link or the
-  // transfer pool.
+  // Reading and writing each have at most one pending step, which waits for the loop, the socket or the link. Steps run
+  // on the connection's shard.
   void run_step(Step step, bool has_turn);
   void post_step(Step step);
   void wait_for_socket(asio::socket_base::wait_type type, Step step);
   void wait_for_link(Link& link, bool has_priority, Step step);
-  // Returns false if the caller should run the transfer itself. `finish` runs on the loop's thread.
-  bool try_submit_transfer(std::size_t size, TransferFunction transfer, ResultFunction finish);
+  // Returns true if a transfer of `size` bytes has moved the connection to another shard.
+  bool try_move_to_shard(std::size_t size);
+  // Runs `transfer` of up to `max_size` bytes without the loop's lock. Returns nothing if the connection was closed
+  // meanwhile.
+  template <typename Function>
+  std::optional<TransferResult> run_transfer(Link& link, std::size_t max_size, const Function& transfer);
 
   void start_writing();
   void write_frames(bool has_turn);
-  TransferResult write_bytes(std::size_t max_size) { return writer_.write(*stream_, max_size); }
-  void finish_write(TransferResult result);
+  // Returns false if writing has to wait for the socket, or the connection is closed.
+  bool flush_stream();
 
   void read_frames(bool has_turn);
   TransferResult read_bytes(std::size_t max_size);
-  // Dispatches the events. Returns false if reading has to pause, or waits for the socket.
-  bool handle_read(TransferResult result);
-  void finish_read(TransferResult result);
   // Returns false if reading has to pause.
   bool dispatch_events();
 
@@ -141,10 +145,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   FrameWriter writer_;
   std::uint64_t sent_byte_count_ = 0;
   bool is_writing_ = false;
-  // Valid while the transfer pool uses stream_, and reader_ or writer_. The other direction's step waits meanwhile.
-  std::future<TransferResult> submitted_transfer_;
-  // The arguments of run_step().
-  std::pair<Step, bool> deferred_step_;
+  std::size_t shard_index_ = 0;
+  bool has_assigned_shard_ = false;
+  // Held while a transfer uses stream_, and reader_ or writer_, without the loop's lock.
+  std::mutex transfer_mutex_;
+  // A transfer has thrown, so the stream cannot be used. Guarded by transfer_mutex_.
+  bool is_stream_broken_ = false;
 };
 
 }  // namespace pipesort::net

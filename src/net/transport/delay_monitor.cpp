@@ -19,7 +19,7 @@ void RecentPeak::add_sample(Seconds sample, Clock::time_point time) {
   current_peak_ = std::max(current_peak_, sample);
 }
 
-DelayMonitor::DelayMonitor(EventLoop& loop) : timer_(loop.get_context()) {
+DelayMonitor::DelayMonitor(EventLoop& loop) : timer_(loop) {
   loop.run_and_wait([this] { take_sample(); });
 }
 
@@ -51,10 +51,7 @@ void DelayMonitor::take_sample() {
   // A remote delay expires unless it is reported again.
   remote_delay_.add_sample(Seconds(0), now);
   next_sample_time_ = now + kSampleInterval;
-  timer_.expires_at(next_sample_time_);
-  timer_.async_wait([this](std::error_code error) {
-    if (!error) take_sample();
-  });
+  timer_.start(next_sample_time_, [this] { take_sample(); });
 }
 
 }  // namespace pipesort::net

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <asio/steady_timer.hpp>
 #include <mutex>
 
-#include "net/transport/event_loop.h"
+#include "net/transport/timer.h"
 #include "util/clock.h"
 
 namespace pipesort::net {
@@ -42,7 +41,7 @@ class DelayMonitor {
  private:
   void take_sample();
 
-  asio::steady_timer timer_;
+  Timer timer_;
   mutable std::mutex mutex_;
   Clock::time_point next_sample_time_ = Clock::now();
   RecentPeak local_delay_;

@@ -1,32 +1,21 @@
 #include "net/transport/failure_timer.h"
 
-namespace pipesort::net {
+#include <utility>
 
-struct FailureTimer::State {
-  asio::steady_timer timer;
-  const DelayMonitor& monitor;
-  Seconds timeout;
-  std::function<void()> on_timeout;
-  Stopwatch stopwatch;
-};
+namespace pipesort::net {
 
 FailureTimer::FailureTimer(EventLoop& loop, const DelayMonitor& monitor, Seconds timeout,
                            std::function<void()> on_timeout)
-    : state_(std::make_shared<State>(
-          State{asio::steady_timer(loop.get_context()), monitor, timeout, std::move(on_timeout), {}})) {
-  wait_for_timeout(state_, timeout);
+    : timer_(loop), monitor_(monitor), timeout_(timeout), on_timeout_(std::move(on_timeout)) {
+  wait_for_timeout(timeout);
 }
 
-void FailureTimer::wait_for_timeout(const std::shared_ptr<State>& state, Seconds duration) {
-  state->timer.expires_after(std::chrono::ceil<Clock::duration>(duration));
-  state->timer.async_wait([weak_state = std::weak_ptr(state)](std::error_code) {
-    const std::shared_ptr<State> live_state = weak_state.lock();
-    if (!live_state) return;
-    const Seconds remaining_time =
-        live_state->monitor.get_extended_timeout(live_state->timeout) - Seconds(live_state->stopwatch.get_seconds());
-    if (remaining_time <= Seconds(0)) return live_state->on_timeout();
+void FailureTimer::wait_for_timeout(Seconds duration) {
+  timer_.start(Clock::now() + std::chrono::ceil<Clock::duration>(duration), [this] {
+    const Seconds remaining_time = monitor_.get_extended_timeout(timeout_) - Seconds(stopwatch_.get_seconds());
+    if (remaining_time <= Seconds(0)) return std::exchange(on_timeout_, nullptr)();
     // The extension shrinks when the overload ends.
-    wait_for_timeout(live_state, std::min(remaining_time, live_state->timeout));
+    wait_for_timeout(std::min(remaining_time, timeout_));
   });
 }
 

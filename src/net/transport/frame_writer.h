@@ -22,7 +22,7 @@ class FrameWriter {
   // Writes up to the `size` bytes that start_write() returned. Requires a flushed stream. Throws UnavailableError.
   TransferResult write(ByteStream& stream, std::size_t size);
 
-  // Releases the frames that are completely written. Their buffers' owners thus never run on the thread of write().
+  // Releases the frames that are completely written. Their buffers' owners thus never run within write().
   void finish_write();
 
   bool is_empty() const { return started_frames_.empty() && queued_frames_.empty(); }

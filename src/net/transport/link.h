@@ -1,11 +1,10 @@
 #pragma once
 
-#include <asio/steady_timer.hpp>
 #include <atomic>
 #include <deque>
 #include <functional>
 
-#include "util/clock.h"
+#include "net/transport/timer.h"
 
 namespace pipesort::net {
 
@@ -13,27 +12,33 @@ namespace pipesort::net {
 //
 // The emulated link transfers the charged bytes in order, and is never credited for idle time. Like a device queue, it
 // accepts bytes up to kQueueTime ahead, so a late timer does not leave it idle. Connections take turns.
-// Only get_byte_count() may be called outside the event loop thread.
+// Only get_byte_count() may be called outside event loop handlers.
 class Link {
  public:
   static constexpr std::chrono::milliseconds kQueueTime{10};
 
   // A rate of zero disables the emulation.
-  Link(asio::io_context& context, double bytes_per_second);
+  Link(EventLoop& loop, double bytes_per_second);
 
   // Returns how many bytes one transfer may move now. If it is zero, call wait_for_turn(). Only a caller with priority
   // may overtake the waiting ones.
   std::size_t get_allowance(bool has_priority) const;
 
-  void charge(std::size_t size);
+  std::size_t get_turn_size() const { return turn_size_; }
 
-  // Runs `callback` when the link has room. It may then ask for one allowance with priority.
+  // A transfer reserves the link for its largest size before it starts, because those of other shards run beside it.
+  void reserve(std::size_t size);
+  // Counts the bytes of a finished transfer, and frees the rest of its reservation.
+  void settle(std::size_t reserved_size, std::size_t transferred_size);
+
+  // Runs `callback` when the link has room. It must transfer or reserve, with priority, before it returns.
   void wait_for_turn(bool has_priority, std::function<void()> callback);
 
   std::uint64_t get_byte_count() const { return byte_count_.load(std::memory_order_relaxed); }
 
  private:
   bool has_room() const { return busy_until_ <= Clock::now() + kQueueTime; }
+  Clock::duration get_transfer_time(std::size_t size) const;
   void start_timer();
 
   const double bytes_per_second_;
@@ -41,7 +46,7 @@ class Link {
   std::atomic<std::uint64_t> byte_count_ = 0;
   Clock::time_point busy_until_;
   std::deque<std::function<void()>> waiters_;
-  asio::steady_timer timer_;
+  Timer timer_;
   bool is_timer_running_ = false;
 };
 

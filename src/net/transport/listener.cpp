@@ -17,7 +17,7 @@ constexpr std::chrono::seconds kWarningInterval = 1s;
 }  // namespace
 
 Listener::Listener(ConnectionContext& context)
-    : context_(context), acceptor_(context.loop.get_context()), pause_timer_(context.loop.get_context()) {}
+    : context_(context), acceptor_(context.loop.get_context()), pause_timer_(context.loop) {}
 
 std::uint16_t Listener::listen(const Address& address) {
   try {
@@ -38,7 +38,7 @@ bool Listener::add_service(Service service, ServiceCallback callback) {
 
 void Listener::accept_connection() {
   if (handshake_count_ == kMaxHandshakeCount) return pause_accepting(kHandshakeLimitDelay);
-  acceptor_.async_accept(accepted_endpoint_, [this](std::error_code error, tcp::socket socket) {
+  auto on_accept = [this](std::error_code error, tcp::socket socket) {
     if (error) {
       spdlog::warn("accept_failed reason={}", quote_log_value(error.message()));
       return pause_accepting(kAcceptErrorDelay);
@@ -47,12 +47,12 @@ void Listener::accept_connection() {
     std::make_shared<Connection>(context_, shared_from_this(), FrameLimits{})
         ->accept(std::move(socket), accepted_endpoint_);
     accept_connection();
-  });
+  };
+  acceptor_.async_accept(accepted_endpoint_, context_.loop.make_handler(on_accept));
 }
 
 void Listener::pause_accepting(std::chrono::milliseconds delay) {
-  pause_timer_.expires_after(delay);
-  pause_timer_.async_wait([this](std::error_code) { accept_connection(); });
+  pause_timer_.start(Clock::now() + delay, [this] { accept_connection(); });
 }
 
 void Listener::on_open(Connection& connection) {

@@ -6,7 +6,7 @@
 
 namespace pipesort::net {
 
-// Accepts connections, and passes each authenticated one to its service. For the event loop thread only.
+// Accepts connections, and passes each authenticated one to its service. For event loop handlers only.
 class Listener final : public ConnectionHandler, public std::enable_shared_from_this<Listener> {
  public:
   // Must set the connection's handler, or close it.
@@ -33,7 +33,7 @@ class Listener final : public ConnectionHandler, public std::enable_shared_from_
   ConnectionContext& context_;
   asio::ip::tcp::acceptor acceptor_;
   asio::ip::tcp::endpoint accepted_endpoint_;
-  asio::steady_timer pause_timer_;
+  Timer pause_timer_;
   std::map<Service, ServiceCallback> services_;
   std::size_t handshake_count_ = 0;
   Clock::time_point next_warning_time_;

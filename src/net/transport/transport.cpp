@@ -3,9 +3,22 @@
 #include "net/transport/transport_core.h"
 
 namespace pipesort::net {
+namespace {
+
+// Enough for 10 Gb/s each way with TLS and without AVX-512.
+constexpr std::size_t kMaxShardCount = 4;
+
+// With two CPUs, one for the network leaves one for the sort.
+std::size_t choose_shard_count(std::size_t cpu_count) {
+  return cpu_count <= 2 ? 1 : std::min(cpu_count, kMaxShardCount);
+}
+
+}  // namespace
 
 TransportCore::TransportCore(TransportOptions options)
-    : context(loop, std::move(options)), listener(std::make_shared<Listener>(context)) {
+    : loop(choose_shard_count(options.cpu_count)),
+      context(loop, std::move(options)),
+      listener(std::make_shared<Listener>(context)) {
   if (!context.options.listen_address) return;
   try {
     loop.run_and_wait([this] { listen_port = listener->listen(*context.options.listen_address); });

@@ -22,10 +22,8 @@ struct TransportOptions {
   double link_bytes_per_second = 0;
   // Limit for name resolution, connection and authentication together.
   std::chrono::milliseconds handshake_timeout{10'000};
-  // With 4 or more CPUs, further threads take over the socket I/O and encryption of large frames once the event loop
-  // uses this fraction of a CPU.
+  // The socket I/O, encryption and checksums of large frames use one thread with 1 or 2 CPUs, and otherwise up to 4.
   std::size_t cpu_count = get_cpu_count();
-  double transfer_pool_activation_load = 0.9;
   // Must outlive the transport.
   HostResolver* resolver = &get_system_resolver();
 };
@@ -39,11 +37,12 @@ struct LinkUsage {
 class DelayMonitor;
 class TransportCore;
 
-// The event loop thread, listener and link that all connections of a process share. It must outlive every Channel,
+// The event loop, listener and link that all connections of a process share. It must outlive every Channel,
 // ChannelListener, RpcClient, RpcMethod, RpcCall and Exchange that uses it. Thread-safe.
 //
-// Callbacks of those classes run on the event loop thread and must not block. Their destructors wait for the event
-// loop, so that no callback runs afterwards: do not hold a lock that a callback takes while destroying one.
+// Callbacks of those classes run one at a time, on any thread of the event loop, and must not block. Their destructors
+// wait for the event loop, so that no callback runs afterwards: do not hold a lock that a callback takes while
+// destroying one.
 class Transport {
  public:
   // Throws UnavailableError if `listen_address` cannot be bound, and InvalidInputError for unusable credentials.

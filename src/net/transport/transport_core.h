@@ -7,8 +7,8 @@
 
 namespace pipesort::net {
 
-// The parts of a Transport. Apart from `loop`, the delay monitor and the links' byte counts, they are for the event
-// loop thread only.
+// The parts of a Transport. Apart from `loop`, the delay monitor and the links' byte counts, they are for event
+// loop handlers only.
 class TransportCore {
  public:
   explicit TransportCore(TransportOptions options);

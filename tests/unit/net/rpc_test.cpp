@@ -1,4 +1,5 @@
 #include <future>
+#include <set>
 
 #include "net/rpc/link_calibration.h"
 #include "net/rpc/rpc_client.h"
@@ -61,6 +62,57 @@ TEST_P(RpcTest, CarriesBodyAndPayloadBothWays) {
     EXPECT_EQ(parse_message<pb::Error>(response.body).message(), body.message());
     EXPECT_TRUE(convert_to_string(response.payload) == expected_payload) << "payload_size=" << payload_size;
   }
+}
+
+TEST_P(RpcTest, ConnectionsWithLargePayloadsSpreadOverTheThreads) {
+  for (const auto& [cpu_count, expected_thread_count] : {std::pair(2U, 1U), {3U, 3U}, {32U, 4U}}) {
+    const std::unique_ptr<Transport> sharded_server =
+        create_transport({.force_tls = GetParam(), .cpu_count = cpu_count});
+    std::set<std::thread::id> thread_ids;
+    const RpcMethod method(*sharded_server, kEchoMethodId, [&](const std::shared_ptr<RpcCall>& call) {
+      call->receive_payload(arena->allocate(kMiB), [&, call](Buffer payload) {
+        thread_ids.insert(std::this_thread::get_id());
+        call->reply(pb::Error(), std::move(payload));
+      });
+    });
+    const auto send_payloads = [&] {
+      RpcClient own_client(*client_transport);
+      const auto payload = std::make_shared<const Buffer>(create_random_buffer(kMiB, 1));
+      for (int index = 0; index < 4; ++index) {
+        const RpcResponse response = own_client.call({.address = get_address(*sharded_server),
+                                                      .method_id = kEchoMethodId,
+                                                      .payload = payload,
+                                                      .response_buffer = arena->allocate(kMiB)});
+        EXPECT_TRUE(convert_to_string(response.payload) == convert_to_string(*payload));
+      }
+    };
+    std::vector<std::future<void>> clients(8);
+    for (std::future<void>& result : clients) result = std::async(std::launch::async, send_payloads);
+    for (std::future<void>& result : clients) result.get();
+    EXPECT_EQ(thread_ids.size(), expected_thread_count);
+  }
+}
+
+TEST_P(RpcTest, CancellationDuringTransfersOfAnotherThreadFreesTheBuffers) {
+  const std::unique_ptr<Transport> sharded_transport = create_transport({.cpu_count = 4});
+  const auto payload = std::make_shared<const Buffer>(create_random_buffer(8 * kMiB, 1));
+  const std::size_t free_bytes = arena->get_free_bytes();
+  for (std::size_t attempt = 0; attempt < 16; ++attempt) {
+    const LinkUsage usage = sharded_transport->get_link_usage();
+    RpcClient cancelled_client(*sharded_transport);
+    cancelled_client.start_call({.address = address,
+                                 .method_id = kEchoMethodId,
+                                 .payload = payload,
+                                 .response_buffer = arena->allocate(8 * kMiB)},
+                                [](const std::exception_ptr& /*error*/, RpcResponse /*response*/) {});
+    // The first attempts end within the request, and the others within the response.
+    ASSERT_TRUE(poll_until([&] {
+      const LinkUsage current = sharded_transport->get_link_usage();
+      return current.bytes_sent + current.bytes_received > usage.bytes_sent + usage.bytes_received + attempt * kMiB;
+    }));
+  }
+  EXPECT_EQ(payload.use_count(), 1);
+  EXPECT_TRUE(poll_until([&] { return arena->get_free_bytes() == free_bytes; }));
 }
 
 TEST_P(RpcTest, ResolvesHostNames) {
