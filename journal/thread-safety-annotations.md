@@ -17,3 +17,5 @@ Limits of Clang 14:
   warning, and found the deadlock only by reading the caller. Prefer `REQUIRES` to a new lock.
 - It cannot express "written under two mutexes, read under either" (`ManagedDirectory::datasets_`), or a container whose
   elements are only partly guarded (`ReplicaSet::members_`). These keep their comments.
+- The event loop's lock is held across type-erased handlers, and is exchanged for a connection's lock during a transfer. These two
+  remain `std::mutex`, without annotations.

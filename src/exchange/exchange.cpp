@@ -2,6 +2,7 @@
 
 #include "exchange/exchange_hops.h"
 #include "net/transport/transport_core.h"
+#include "util/mutex.h"
 
 namespace pipesort::exchange {
 namespace {
@@ -93,14 +94,14 @@ class Exchange::State : public std::enable_shared_from_this<State> {
 
   void close() {
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       // Stays set, so that nothing is posted any more.
       is_update_requested_ = true;
       is_closed_ = true;
     }
     loop_.run_and_wait([this] { hops_.reset(); });
     flush();
-    pages_.clear();
+    take_pages().clear();
     mailbox.drop_pages();
   }
 
@@ -124,25 +125,29 @@ class Exchange::State : public std::enable_shared_from_this<State> {
   using Pages = std::vector<std::pair<std::uint32_t, ExchangePage>>;
 
   void queue_pages(std::uint32_t queue_index, std::vector<ExchangePage> pages) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (ExchangePage& page : pages) pages_.emplace_back(send_plan_.next_member_indexes[queue_index], std::move(page));
     post_update();
   }
 
   void request_update() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     post_update();
   }
 
-  // Requires mutex_.
-  void post_update() {
+  Pages take_pages() {
+    const MutexLock lock(mutex_);
+    return std::exchange(pages_, {});
+  }
+
+  void post_update() REQUIRES(mutex_) {
     if (!std::exchange(is_update_requested_, true)) run_command(nullptr);
   }
 
   void update(const Command& command) {
     Pages pages;
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       if (is_closed_) return;
       is_update_requested_ = false;
       pages.swap(pages_);
@@ -157,10 +162,10 @@ class Exchange::State : public std::enable_shared_from_this<State> {
   PageBatcher batcher_;
   // For event loop handlers only.
   std::unique_ptr<ExchangeHops> hops_;
-  std::mutex mutex_;
-  Pages pages_;
-  bool is_update_requested_ = false;
-  bool is_closed_ = false;
+  Mutex mutex_;
+  Pages pages_ GUARDED_BY(mutex_);
+  bool is_update_requested_ GUARDED_BY(mutex_) = false;
+  bool is_closed_ GUARDED_BY(mutex_) = false;
 };
 
 Exchange::Exchange(net::Transport& transport, const std::shared_ptr<MemoryArena>& arena, const ExchangeOptions& options,

@@ -24,28 +24,28 @@ DelayMonitor::DelayMonitor(EventLoop& loop) : timer_(loop) {
 }
 
 void DelayMonitor::record_local_delay(Seconds delay) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   local_delay_.add_sample(delay, Clock::now());
 }
 
 void DelayMonitor::record_remote_delay(Seconds delay) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   remote_delay_.add_sample(delay, Clock::now());
 }
 
 Seconds DelayMonitor::get_local_delay() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::max<Seconds>(local_delay_.get_peak(), Clock::now() - next_sample_time_);
 }
 
 Seconds DelayMonitor::get_extended_timeout(Seconds timeout) const {
   const Seconds local_delay = get_local_delay();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return Seconds(extend_timeout(timeout.count(), std::max(local_delay, remote_delay_.get_peak()).count()));
 }
 
 void DelayMonitor::take_sample() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const Clock::time_point now = Clock::now();
   local_delay_.add_sample(now - next_sample_time_, now);
   // A remote delay expires unless it is reported again.

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <mutex>
-
 #include "net/transport/timer.h"
 #include "util/clock.h"
+#include "util/mutex.h"
 
 namespace pipesort::net {
 
@@ -42,10 +41,10 @@ class DelayMonitor {
   void take_sample();
 
   Timer timer_;
-  mutable std::mutex mutex_;
-  Clock::time_point next_sample_time_ = Clock::now();
-  RecentPeak local_delay_;
-  RecentPeak remote_delay_;
+  mutable Mutex mutex_;
+  Clock::time_point next_sample_time_ GUARDED_BY(mutex_) = Clock::now();
+  RecentPeak local_delay_ GUARDED_BY(mutex_);
+  RecentPeak remote_delay_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::net
