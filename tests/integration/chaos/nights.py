@@ -19,7 +19,8 @@ from harness.program import assert_no_sanitizer_report
 from harness.records import make_records_with_ties, sort_records, split_records
 from harness.waiting import wait_until
 
-WORKER_COUNT = 4
+# Enough failure domains for the output to have parity.
+WORKER_COUNT = 5
 DISK_COUNT = 2
 RECORDS_PER_FILE = 4000
 DISK_BANDWIDTH = "2MB/s"
