@@ -83,6 +83,21 @@ def test_export_finishes_without_a_worker_that_had_written_its_part(cluster):
     assert_same_records(read_export(list_export_directories(cluster)), RECORDS)
 
 
+@pytest.mark.parametrize("name", ["night/", "."])
+def test_worker_that_was_lost_before_its_first_marker_cleans_up(cluster, name):
+    cluster.kill("worker", 0)
+    roots = [disk / "export" for disk in cluster.list_disks(0)]
+    (roots[0] / name).mkdir(exist_ok=True)
+    (roots[1] / name / ".attempt-0000000000000001-0000000000000001").mkdir(parents=True)
+    cluster.run("export", "data", name)
+    cluster.start()
+    wait_until(lambda: not list_names(roots), "worker 0 has removed its leftovers")
+    wait_until_idle(cluster, 0)
+    assert all(root.exists() for root in roots)
+    directories = [root / name for root in list_export_directories(cluster, "", node_pattern="[12]")]
+    assert_same_records(read_export(directories), RECORDS)
+
+
 def test_worker_that_missed_a_rerun_removes_the_earlier_export(cluster):
     cluster.run(*EXPORT)
     corrected_records = make_records(1000, seed=1)
@@ -156,4 +171,13 @@ def test_export_avoids_a_root_that_cannot_be_written(cluster):
     root.symlink_to(root.parent / "unmounted" / "export")
     status = cluster.run_json(*EXPORT)
     assert status["counters"]["export_root_skipped"] == 1
+    assert_same_records(read_export(list_export_directories(cluster)), RECORDS)
+
+
+def test_export_writes_nothing_below_the_mount_point_of_a_disk_that_has_just_gone(cluster):
+    disk = cluster.list_disks(1)[0]
+    disk.rename(disk.with_name("disk-unmounted"))
+    disk.mkdir()
+    cluster.run(*EXPORT)
+    assert list(disk.iterdir()) == []
     assert_same_records(read_export(list_export_directories(cluster)), RECORDS)

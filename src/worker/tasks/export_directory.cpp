@@ -190,11 +190,10 @@ void ExportDirectory::complete() const {
   io::sync_directory(path_);
 }
 
-void ExportDirectory::remove() const {
+void ExportDirectory::abandon() const {
   io::sync_directory(path_);
   remove_entry(kIncompleteMarkerName);
   release();
-  io::get_file_system().rmdir(path_);
 }
 
 void ExportDirectory::release() const { io::remove_tree(staging_path_); }

@@ -37,8 +37,6 @@ class ExportDirectory {
   const std::filesystem::path& get_staging_path() const { return staging_path_; }
   bool is_claimed() const;
   bool has_complete_marker() const;
-  // Whether it has either marker.
-  bool holds_export() const;
 
   // Lists the files that the attempt would replace. Throws RefusedError if the directory holds foreign files, or a
   // completed export that the task may not replace. Changes nothing.
@@ -54,11 +52,13 @@ class ExportDirectory {
   void publish_file(const std::string& name) const;
   // Replaces _INCOMPLETE with the task's marker, which gets the directory's file names, and releases the claim.
   void complete() const;
-  // Removes _INCOMPLETE, releases the claim, and removes the directory if that leaves it empty.
-  void remove() const;
+  // Removes _INCOMPLETE, and releases the claim.
+  void abandon() const;
   void release() const;
 
  private:
+  // Whether it has either marker.
+  bool holds_export() const;
   void check_attempt() const;
   void write_marker(const std::string& name, const pb::ExportMarker& marker) const;
   // Ignores a missing entry.

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "io/disk_set.h"
+#include "io/file_system.h"
 #include "io/paths.h"
 #include "storage/file_store.h"
 #include "util/utf8.h"
@@ -63,9 +64,9 @@ class ExportStep {
       case pb::ExportTask::complete:
         return write_markers();
       case pb::ExportTask::revoke:
-        return clear_directories(&ExportDirectory::release);
+        return clear_directories(std::mem_fn(&ExportDirectory::release));
       case pb::ExportTask::remove:
-        return clear_directories(&ExportDirectory::remove);
+        return clear_directories([this](const ExportDirectory& directory) { remove_directory(directory); });
       default:
         throw InvalidInputError("export has unknown step={}", static_cast<int>(task_.step()));
     }
@@ -144,11 +145,12 @@ class ExportStep {
                       [&](const ExportDirectory& directory) { return !list_written_paths(directory).empty(); });
   }
 
-  // Leaves later exports, those of other jobs, and foreign files.
-  void clear_directories(void (ExportDirectory::*finish)() const) {
+  // Leaves later exports, those of other jobs, and foreign files. A directory has no marker yet if its worker was lost
+  // in the step prepare.
+  void clear_directories(const std::function<void(const ExportDirectory&)>& finish) {
     visit_directories([&](const ExportDirectory& directory) {
       try {
-        if (!directory.holds_export()) return;
+        if (!io::is_present(directory.get_path())) return;
         directory.claim();
       } catch (const SupersededError&) {
         return;
@@ -156,8 +158,15 @@ class ExportStep {
         return;
       }
       directory.remove_files();
-      (directory.*finish)();
+      finish(directory);
     });
+  }
+
+  // Keeps a directory that is not empty, or is a root.
+  void remove_directory(const ExportDirectory& directory) const {
+    directory.abandon();
+    if (std::ranges::count(run_.get_context().export_roots, directory.get_path()) > 0) return;
+    io::get_file_system().rmdir(directory.get_path());
   }
 
   TaskRun& run_;

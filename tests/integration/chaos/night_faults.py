@@ -11,6 +11,7 @@ import time
 from contextlib import contextmanager
 
 from harness.api import Api, wait_for_leader
+from harness.nightly_script import SCRIPT_TIMEOUT_SECONDS
 from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.waiting import wait_until
 
@@ -29,6 +30,16 @@ def get_disk(night):
 def expect_missing_input(night):
     """The input has one copy, so the import and the sort need every worker."""
     night.expect_error(EXIT_FAILED, rf"job (import|sort)-.*worker-{night.worker_index}\b")
+
+
+def post_to_leader(night, path, document=None):
+    """Returns the HTTP status. Repeats the request after a 503, as docs/api.md says."""
+
+    def post():
+        status = Api(night.cluster, wait_for_leader(night.cluster)).request("POST", path, document).status
+        return status != 503 and status
+
+    return wait_until(post, f"a leader answers POST {path}")
 
 
 def wait_until_imported(night):
@@ -236,9 +247,11 @@ def unmount_disk_after_sort(night):
     night.wait_for_random_time("export")
     moved_disk = disk.rename(disk.with_name("unmounted"))
     disk.mkdir()
-    yield
+    # The disk may have gone only after the export, whose files are then on it.
+    night.process.wait(SCRIPT_TIMEOUT_SECONDS)
     assert list(disk.iterdir()) == []
     moved_disk.rename(disk)
+    yield
 
 
 @contextmanager
@@ -287,14 +300,13 @@ def restart_leader(night):
 
 @contextmanager
 def send_absurd_requests(night):
-    api = Api(night.cluster, wait_for_leader(night.cluster))
     night.start_script()
     night.wait_for_random_time()
     for request in [
         {"put": {"name": "absurd", "record_size": 2**20, "expected_bytes": 2**64 - 1}},
         {"generate": {"name": "absurd", "record_size": 2**20, "record_count": 2**64 - 1}},
     ]:
-        assert api.request("POST", "/v1/jobs", request).status == 400
+        assert post_to_leader(night, "/v1/jobs", request) == 400
     yield
 
 
@@ -302,10 +314,10 @@ def send_absurd_requests(night):
 def flood_job_history(night):
     """The night's job IDs must outlast jobs that are large, but far fewer than the history holds."""
     night.run_script()
-    api = Api(night.cluster, wait_for_leader(night.cluster))
     request = {"put": {"name": "flood", "record_size": 100, "source_paths": ["p" * 4000] * 50}}
-    for _ in range(50):
-        api.call("POST", f"/v1/jobs/{api.call('POST', '/v1/jobs', request)['job_id']}/cancel")
+    for job_id in (f"flood-{night.name}-{index}" for index in range(50)):
+        assert post_to_leader(night, "/v1/jobs", {"job_id": job_id, **request}) == 200
+        assert post_to_leader(night, f"/v1/jobs/{job_id}/cancel") == 200
     assert night.cluster.run_json("status", f"import-{night.name}")["state"] == "succeeded"
     night.start_script()
     yield

@@ -122,7 +122,8 @@ class Night:
         self.run_script()
         with suppress(AssertionError):
             wait_until(lambda: not find_export_error(self.list_export_directories()), "no leftovers remain")
-        assert find_export_error(self.list_export_directories()) is None
+        error = find_export_error(self.list_export_directories())
+        assert error is None, error
         return exit_code
 
     def is_cluster_healthy(self):

@@ -213,7 +213,7 @@ History record_export_retry() {
   }
   const ExportAttempt cleanup(path, ++attempt_number);
   cleanup.claim();
-  cleanup.directory.remove();
+  cleanup.directory.abandon();
   file_system.add_crash_point("after the cleanup");
   return file_system.get_history();
 }
