@@ -15,7 +15,7 @@ namespace {
 
 constexpr std::size_t kRecordSize = 100;
 constexpr std::size_t kBatchRecordCount = 5'000;
-constexpr io::DiskEmulation kDisk{.bytes_per_second = 200e6, .seek_seconds = 0.008};
+const io::DiskEmulation kDisk{.bytes_per_second = 200e6, .seek_seconds = 0.008};
 // The part of the memory limit that is left for code and heap.
 constexpr std::size_t kProcessOverheadBytes = 20 * kMiB;
 

@@ -90,7 +90,7 @@ void RunMerger::begin_slice(MergeSlice& slice) {
 [[gnu::always_inline]] inline void RunMerger::prefetch_cursors() const {
   constexpr std::size_t kPrefetchDistance = 8;
   for (std::size_t index = 0; index < cursors_.size() + kPrefetchDistance; ++index) {
-    if (index < cursors_.size()) {
+    if (index < cursors_.size() && cursors_[index].block != nullptr) {
       record::prefetch_lines<2>(reinterpret_cast<const std::byte*>(cursors_[index].run));
       record::prefetch_lines<3>(reinterpret_cast<const std::byte*>(cursors_[index].block));
     }

@@ -47,7 +47,9 @@ class RunStore::Implementation {
  public:
   Implementation(const record::SortKeyFormat& format, const std::shared_ptr<MemoryArena>& arena, io::DiskSet& disks,
                  const RunStoreSettings& settings, const std::stop_token& stop)
-      : context_(format, arena, disks, settings, stop), limit_(context_.format), spiller_(context_) {}
+      : context_(format, arena, disks, settings, stop),
+        spiller_(context_),
+        limit_(context_.format, std::bind_front(&Spiller::report_merge_waiting, &spiller_)) {}
 
   void add_batch(std::span<const Bytes> pages, const std::stop_token& stop) {
     const Stopwatch stopwatch;
@@ -77,8 +79,7 @@ class RunStore::Implementation {
     context_.pool->grow(extra_memory_bytes / context_.layout.page_size, stop);
     ParallelMerge merge(context_, spiller_, sink);
     for (MergeLimit reached(context_.format, {});;) {
-      std::optional<MergeLimit> limit = limit_.wait_until_above(
-          reached, [this] { spiller_.report_merge_waiting(); }, stop);
+      std::optional<MergeLimit> limit = limit_.wait_until_above(reached, stop);
       if (!limit) break;
       merge.merge_below(*limit, stop);
       reached = std::move(*limit);
@@ -128,8 +129,8 @@ class RunStore::Implementation {
   }
 
   const SortContext context_;
-  SharedMergeLimit limit_;
   Spiller spiller_;
+  SharedMergeLimit limit_;
   Mutex mutex_;
   // Sorters keep their heap memory and compression statistics from batch to batch.
   std::vector<std::unique_ptr<BatchSorter>> idle_sorters_ GUARDED_BY(mutex_);

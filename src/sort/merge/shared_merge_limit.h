@@ -12,8 +12,10 @@ namespace pipesort::sort {
 // The current merge limit of a store. Thread-safe.
 class SharedMergeLimit {
  public:
-  // `format` must outlive the object.
-  explicit SharedMergeLimit(const record::SortKeyFormat& format) : limit_(format, {}) {}
+  // `format` must outlive the object. `report_waiting` is called with true when wait_until_above() begins to wait, and
+  // with false as soon as the limit rises during that wait. It must not call back.
+  SharedMergeLimit(const record::SortKeyFormat& format, std::function<void(bool)> report_waiting)
+      : report_waiting_(std::move(report_waiting)), limit_(format, {}) {}
 
   MergeLimit get() const {
     const MutexLock lock(mutex_);
@@ -26,6 +28,7 @@ class SharedMergeLimit {
     if (is_final_ || !limit.is_above(limit_)) return;
     limit_ = std::move(limit);
     is_final_ = limit_.is_infinite();
+    if (current_wait_) report_waiting_(false);
     changed_.notify_all();
   }
 
@@ -35,14 +38,12 @@ class SharedMergeLimit {
     changed_.notify_all();
   }
 
-  // Returns the limit once it is above `reached`, or nothing if it never will be. Calls `on_wait` if it has to wait.
-  // Throws CancelledError.
-  std::optional<MergeLimit> wait_until_above(const MergeLimit& reached, const std::function<void()>& on_wait,
-                                             const std::stop_token& stop) {
+  // Returns the limit once it is above `reached`, or nothing if it never will be. Throws CancelledError.
+  std::optional<MergeLimit> wait_until_above(const MergeLimit& reached, const std::stop_token& stop) {
     MutexLock lock(mutex_);
     const auto is_decided = [&]() REQUIRES(mutex_) { return is_final_ || limit_.is_above(reached); };
     if (!is_decided()) {
-      on_wait();
+      report_waiting_(true);
       current_wait_.emplace();
       changed_.wait(lock, stop, is_decided);
       wait_seconds_ += std::exchange(current_wait_, std::nullopt)->get_seconds();
@@ -58,6 +59,7 @@ class SharedMergeLimit {
   }
 
  private:
+  const std::function<void(bool)> report_waiting_;
   mutable Mutex mutex_;
   std::condition_variable_any changed_;
   MergeLimit limit_ GUARDED_BY(mutex_);

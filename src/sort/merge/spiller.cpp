@@ -109,9 +109,9 @@ RunDensity Spiller::measure_density() const {
   return make_policy().measure_density();
 }
 
-void Spiller::report_merge_waiting() {
+void Spiller::report_merge_waiting(bool is_waiting) {
   const MutexLock lock(monitor_->mutex);
-  state_.merge_state = MergeState::kIdle;
+  state_.merge_state = is_waiting ? MergeState::kIdle : MergeState::kRunning;
   mark_merge_started();
   notify_runnable_threads();
 }

@@ -42,8 +42,8 @@ class Spiller {
   void set_expected_record_count(std::uint64_t record_count);
   RunDensity measure_density() const;
 
-  // Allows spills until the next borrow_runs().
-  void report_merge_waiting();
+  // Spills are allowed only while the merge waits at its limit. After that, it must call borrow_runs().
+  void report_merge_waiting(bool is_waiting);
   // Spills and merges until the pool has room to merge all runs with records below `limit` at once, and returns them.
   // They include the runs of all batches that had pages before the call. No batch gets pages until
   // report_merge_progress(). Throws as acquire_pages() does.

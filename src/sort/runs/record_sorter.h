@@ -23,7 +23,6 @@ class RecordSorter {
 
   // Adds whole tagged records, which must stay valid while the result of sort() is in use.
   void add(Bytes records);
-  std::size_t get_record_count() const { return records_.size(); }
 
   // Returns the records added since the previous call in ascending order, one for each sort key. The result is valid
   // until the next call. Throws ProofError as drop_duplicate() does.

@@ -96,8 +96,11 @@ class MergeLimitTest : public RunStoreTest {
     store_->set_expected_record_count(std::ranges::count(steps, 0));
     for (std::size_t step = 0; step <= kStepCount; ++step) {
       add_selected([&](std::size_t ordinal, std::size_t /*rank*/) { return steps[ordinal] == step; });
+      if (step == 0) {
+        start_merge(1000);
+        wait_for_merge_to_wait();
+      }
       if (step < kStepCount) store_->raise_merge_limit(get_sort_key((step + 1) * step_size));
-      if (step == 0) start_merge(1000);
     }
     store_->finish_input();
     return finish_merge(record_count);
@@ -235,6 +238,23 @@ TEST_F(MergeLimitTest, CancelsWhileItWaitsAtTheLimit) {
   wait_for_merge_to_wait();
   stop_.request_stop();
   EXPECT_THROW(merge_.get(), CancelledError);
+}
+
+TEST_F(MergeLimitTest, SpillsAndMergesInSeveralPassesWhileItWaitsAtTheLimit) {
+  set_records(record::generate_records({.record_count = 150'000}));
+  RunStoreSettings settings = kSmallSettings;
+  settings.memory_bytes = get_min_run_store_bytes(format_);
+  open_store(settings);
+  start_merge(1000);
+  add_selected([](std::size_t /*ordinal*/, std::size_t rank) { return rank < 100'000; });
+  const std::uint64_t spilled_bytes = store_->get_progress_bytes();
+  EXPECT_GT(spilled_bytes, 9'000'000);
+  store_->raise_merge_limit(get_sort_key(50'000));
+  // These batches get no pages before the intermediate merges have ended.
+  add_selected([](std::size_t /*ordinal*/, std::size_t rank) { return rank >= 100'000; });
+  EXPECT_GT(store_->get_progress_bytes(), spilled_bytes + 6'000'000);
+  store_->finish_input();
+  finish_merge(ranks_.size());
 }
 
 TEST_F(MergeLimitTest, RereadingAtTheEstimatedCapacitySpillsNothing) {

@@ -111,6 +111,7 @@ TEST(PackedSorterTest, MatchesStableSortWithFewTiesAndRepeats) {
     runs.emplace_back(tagged.data(), tagged.data() + repeat_count * format.get_tagged_size());
     const std::vector<Block> blocks = pack_runs(format, runs);
     std::vector<PackedRange> ranges;
+    ranges.reserve(blocks.size());
     for (const Block& block : blocks) ranges.push_back({{packing, block}, {}, block.record_count});
 
     ByteVector buffer(2 * record_count * (kSliceBytesPerPackedRecord + record_size));
