@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Many senders and one receiver through a switch with a small buffer, with and without grant limits.
 
-Needs root and iproute2. It creates three network namespaces, and deletes them when it ends.
+Needs root and iproute2. It creates two network namespaces, and deletes them when it ends.
 """
 
 import argparse
@@ -22,7 +22,6 @@ PAYLOAD_FRACTION = 1448 / 1514
 @dataclass(frozen=True)
 class Namespaces:
     receiver: str
-    switch: str
     senders: str
 
 
@@ -30,74 +29,71 @@ def run_command(command: str) -> str:
     return subprocess.run(command.split(), check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def connect_to_switch(namespace: str, switch: str, port: str, host: str) -> None:
-    run_command(f"ip -n {switch} link add {port} type veth peer name eth0 netns {namespace}")
-    run_command(f"ip -n {switch} link set {port} master bridge0 up")
-    run_command(f"ip -n {namespace} address add {host}/16 dev eth0")
-    # Without segmentation offload the switch queues and drops single packets.
-    run_command(f"ip -n {namespace} link set eth0 gso_max_segs 1 up")
-
-
 @contextlib.contextmanager
-def create_network(megabits_per_second: int, buffer_bytes: int) -> Iterator[Namespaces]:
-    namespaces = Namespaces(*(f"pipesort-incast-{os.getpid()}-{role}" for role in ("receiver", "switch", "senders")))
+def create_namespaces(congestion_control: str) -> Iterator[Namespaces]:
+    namespaces = Namespaces(*(f"pipesort-incast-{os.getpid()}-{role}" for role in ("receiver", "senders")))
     with contextlib.ExitStack() as stack:
-        for namespace in (namespaces.receiver, namespaces.switch, namespaces.senders):
+        for namespace, host in ((namespaces.receiver, RECEIVER_HOST), (namespaces.senders, SENDER_HOST)):
             run_command(f"ip netns add {namespace}")
             stack.callback(run_command, f"ip netns delete {namespace}")
-        run_command(f"ip -n {namespaces.switch} link add bridge0 up type bridge")
-        connect_to_switch(namespaces.receiver, namespaces.switch, "port0", RECEIVER_HOST)
-        connect_to_switch(namespaces.senders, namespaces.switch, "port1", SENDER_HOST)
-        run_command(
-            f"tc -n {namespaces.switch} qdisc add dev port0 root tbf "
-            f"rate {megabits_per_second}mbit burst 32k limit {buffer_bytes}"
-        )
+            run_command(f"ip -n {namespace} tuntap add eth0 mode tun")
+            run_command(f"ip -n {namespace} address add {host}/32 dev eth0")
+            # Only the switch drops packets.
+            run_command(f"ip -n {namespace} link set eth0 txqueuelen 30000 up")
+            run_command(f"ip -n {namespace} route add default dev eth0 congctl {congestion_control}")
         yield namespaces
 
 
-def read_network_counters(namespaces: Namespaces) -> dict[str, int]:
-    queue = json.loads(run_command(f"tc -n {namespaces.switch} -s -j qdisc show dev port0"))[0]
-    tcp = json.loads(run_command(f"ip netns exec {namespaces.senders} nstat -aszj"))["kernel"]
-    return {
-        "packets": queue["packets"],
-        "drops": queue["drops"],
-        "retransmits": tcp["TcpRetransSegs"],
-        "loss_probes": tcp["TcpExtTCPLossProbes"],
-        "timeouts": tcp["TcpExtTCPTimeouts"],
-    }
+def read_tcp_counters(namespace: str) -> dict[str, int]:
+    tcp = json.loads(run_command(f"ip netns exec {namespace} nstat -aszj"))["kernel"]
+    return {"retransmits": tcp["TcpRetransSegs"], "timeouts": tcp["TcpExtTCPTimeouts"]}
 
 
 def measure_incast(arguments: argparse.Namespace, grant_options: str) -> dict[str, float]:
-    with create_network(arguments.megabits_per_second, arguments.buffer_bytes) as namespaces:
-        output = run_command(
-            f"{arguments.program} --incast --members {arguments.senders + 1} --page-size {arguments.page_size} "
-            f"--bytes-per-sender {arguments.bytes_per_sender} --send-pages {arguments.send_pages} {grant_options} "
-            f"--namespaces {namespaces.receiver} {namespaces.senders} --hosts {RECEIVER_HOST} {SENDER_HOST}"
+    bytes_per_second = arguments.megabits_per_second * 1e6 / 8
+    with create_namespaces(arguments.congestion_control) as namespaces:
+        switch_command = (
+            f"{arguments.build}/packet_switch --namespaces {namespaces.senders} {namespaces.receiver} "
+            f"--bytes-per-second {bytes_per_second} --buffer-bytes {arguments.buffer_bytes} "
+            f"--round-trip-seconds {arguments.round_trip_ms / 1000}"
         )
-        result: dict[str, float] = json.loads(output) | read_network_counters(namespaces)
-    link_fraction = result["received_megabytes_per_second"] * 8 / arguments.megabits_per_second
-    result["link_fraction"] = round(link_fraction, 3)
-    result["tcp_limit_fraction"] = round(link_fraction / PAYLOAD_FRACTION, 3)
+        with subprocess.Popen(switch_command.split(), stdin=subprocess.PIPE, stdout=subprocess.PIPE) as switch:
+            if switch.stdout is None or switch.stdout.readline() != b"ready\n":
+                raise RuntimeError(f"{switch_command} did not start")
+            output = run_command(
+                f"{arguments.build}/exchange_benchmark --incast --members {arguments.senders + 1} --cpus 1 "
+                f"--page-size {arguments.page_size} --bytes-per-sender {arguments.bytes_per_sender} "
+                f"--send-pages {arguments.send_pages} {grant_options} "
+                f"--namespaces {namespaces.receiver} {namespaces.senders} --hosts {RECEIVER_HOST} {SENDER_HOST}"
+            )
+            result: dict[str, float] = json.loads(output) | json.loads(switch.communicate()[0])
+        result |= read_tcp_counters(namespaces.senders)
+    result["link_fraction"] = round(result["received_megabytes_per_second"] * 1e6 / bytes_per_second, 3)
     return result
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--program", type=Path, default=Path("build/exchange_benchmark"), help="benchmark binary")
+    parser.add_argument("--build", type=Path, default=Path("build"), help="directory of the two programs")
     parser.add_argument("--senders", type=int, default=400, help="number of sender processes")
-    parser.add_argument("--megabits-per-second", type=int, default=1000, help="rate of the switch port")
+    parser.add_argument("--megabits-per-second", type=int, default=250, help="rate of the switch port")
+    parser.add_argument("--round-trip-ms", type=float, default=0.4, help="round-trip time without queueing")
+    parser.add_argument("--congestion-control", default="cubic", help="TCP algorithm of both ends")
     parser.add_argument("--buffer-bytes", type=int, default=128 * 1024, help="buffer of the switch port")
-    parser.add_argument("--bytes-per-sender", type=int, default=3_000_000, help="bytes that each sender sends")
+    parser.add_argument("--bytes-per-sender", type=int, default=1_500_000, help="bytes that each sender sends")
     parser.add_argument("--page-size", type=int, default=32 * 1024, help="bytes per page")
     parser.add_argument("--send-pages", type=int, default=16, help="pages that each sender can queue")
+    parser.add_argument("--calibration-factor", type=float, default=1, help="calibrated over real rate; 0: unknown")
     parser.add_argument("--grant-options", default="", help="benchmark options that override the default limits")
     parser.add_argument("--mode", choices=["grants", "unlimited"], help="run only this mode")
     arguments = parser.parse_args()
 
     # With limits above all that the senders can queue, each announced page is granted at once.
     queued_page_count = arguments.senders * arguments.send_pages
+    calibrated_rate = arguments.megabits_per_second * 1e6 / 8 * PAYLOAD_FRACTION * arguments.calibration_factor
     modes = {
-        "grants": f"--receive-pages {2**24 // arguments.page_size} {arguments.grant_options}",
+        "grants": f"--receive-pages {2**25 // arguments.page_size} --calibrated-bytes-per-second {calibrated_rate} "
+        f"{arguments.grant_options}",
         "unlimited": f"--receive-pages {4 * queued_page_count} --max-grantees {arguments.senders} "
         f"--max-granted-bytes {2 * queued_page_count * arguments.page_size}",
     }

@@ -11,21 +11,31 @@ namespace {
 constexpr std::size_t kWindowShareCount = 4;
 // This much in flight causes almost no drops at a switch port, however many senders it comes from.
 constexpr std::size_t kMinInFlightBytes = 256 * kKiB;
+// Slow start needs about 7 round trips for a grant, and the window is 3.3 times the bandwidth-delay product of 10 Gb/s
+// and 1 ms.
+constexpr std::size_t kCreditWindowFactor = 4;
+// A saturated link must earn less credit than its grants use.
+constexpr double kCreditLinkFraction = 0.95;
+
+std::size_t count_window_pages(const ExchangeOptions& options, std::size_t window_bytes) {
+  return std::max<std::size_t>(1, std::min(window_bytes / options.page_size, options.receive_page_count / 2));
+}
 
 GrantLimits choose_grant_limits(const ExchangeOptions& options) {
-  const std::size_t window_page_count =
-      std::max<std::size_t>(1, std::min(options.max_granted_bytes / options.page_size, options.receive_page_count / 2));
+  const std::size_t window_page_count = count_window_pages(options, options.max_granted_bytes);
   const std::size_t share_count = std::clamp<std::size_t>(options.members.size() - 1, 1, kWindowShareCount);
   return {.window_page_count = window_page_count,
           .sender_page_count = divide_rounding_up(window_page_count, share_count),
           .max_grantee_count = options.max_grantee_count,
-          .min_in_flight_page_count = kMinInFlightBytes / options.page_size};
+          .min_in_flight_page_count = kMinInFlightBytes / options.page_size,
+          .credit_window_page_count = count_window_pages(options, kCreditWindowFactor * options.max_granted_bytes)};
 }
 
 }  // namespace
 
 ExchangeReceiver::ExchangeReceiver(const ExchangeOptions& options, std::shared_ptr<BufferPool> pool)
     : page_size_(options.page_size),
+      credit_pages_per_second_(kCreditLinkFraction * options.link_bytes_per_second / static_cast<double>(page_size_)),
       pool_(std::move(pool)),
       grants_(options.members.size(), choose_grant_limits(options)),
       senders_(options.members.size()) {}
@@ -53,6 +63,7 @@ void ExchangeReceiver::fill_header(std::uint32_t sender_index, pb::ExchangeHeade
 }
 
 std::optional<std::uint32_t> ExchangeReceiver::issue_grant() {
+  grants_.add_link_credit(credit_stopwatch_.restart() * credit_pages_per_second_);
   return is_sealed() ? std::nullopt : grants_.issue_grant(pool_->get_free_count());
 }
 

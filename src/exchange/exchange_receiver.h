@@ -4,6 +4,7 @@
 #include "exchange/grant_scheduler.h"
 #include "proto/net.pb.h"
 #include "util/buffer_pool.h"
+#include "util/clock.h"
 
 namespace pipesort::exchange {
 
@@ -71,6 +72,8 @@ class ExchangeReceiver {
   bool try_acknowledge(std::uint32_t sender_index);
 
   const std::size_t page_size_;
+  const double credit_pages_per_second_;
+  Stopwatch credit_stopwatch_;
   // Null once sealed.
   std::shared_ptr<BufferPool> pool_;
   GrantScheduler grants_;

@@ -13,6 +13,11 @@ void GrantScheduler::announce(std::uint32_t sender_index, std::uint64_t page_cou
   enqueue_if_eligible(sender_index);
 }
 
+void GrantScheduler::add_link_credit(double page_count) {
+  link_credit_ = std::clamp(link_credit_ + page_count, -static_cast<double>(limits_.window_page_count),
+                            static_cast<double>(limits_.sender_page_count));
+}
+
 std::optional<std::uint32_t> GrantScheduler::issue_grant(std::size_t free_page_count) {
   while (!queue_.empty() && !is_eligible(senders_[queue_.front()])) {
     senders_[queue_.front()].is_queued = false;
@@ -21,16 +26,19 @@ std::optional<std::uint32_t> GrantScheduler::issue_grant(std::size_t free_page_c
   if (queue_.empty()) return std::nullopt;
   const std::uint32_t sender_index = queue_.front();
   Sender& sender = senders_[sender_index];
+  const bool has_credit = link_credit_ > 0;
   const bool admits_grantee =
-      grantee_count_ < limits_.max_grantee_count || in_flight_count_ < limits_.min_in_flight_page_count;
+      has_credit || grantee_count_ < limits_.max_grantee_count || in_flight_count_ < limits_.min_in_flight_page_count;
   if (sender.in_flight_count == 0 && !admits_grantee) return std::nullopt;
   const std::size_t sender_limit = get_sender_limit();
+  const std::size_t window = has_credit ? limits_.credit_window_page_count : limits_.window_page_count;
   const auto page_count = std::min<std::size_t>(
       {sender.announced_count - sender.granted_count, sender_limit - std::min(sender_limit, sender.in_flight_count),
-       limits_.window_page_count - in_flight_count_, free_page_count - reserved_count_});
+       window - std::min(window, in_flight_count_), free_page_count - reserved_count_});
   if (page_count == 0) return std::nullopt;
 
   sender.granted_count += page_count;
+  add_link_credit(-static_cast<double>(page_count));
   update_counts(sender, sender.in_flight_count + page_count, sender.reserved_count + page_count);
   sender.is_queued = false;
   queue_.pop_front();

@@ -13,6 +13,8 @@ struct GrantLimits {
   std::size_t max_grantee_count = 1;
   // max_grantee_count applies only while at least this many pages are in flight, so that small grants can overlap.
   std::size_t min_in_flight_page_count = 0;
+  // Replaces window_page_count and max_grantee_count while the link has credit.
+  std::size_t credit_window_page_count = 0;
 };
 
 // Decides which senders may send how many pages to one receiver. It does no I/O.
@@ -26,6 +28,10 @@ class GrantScheduler {
 
   // `page_count` is cumulative.
   void announce(std::uint32_t sender_index, std::uint64_t page_count);
+
+  // Adds the pages that the link could have carried since the previous call. Every grant uses credit, so credit remains
+  // only while the limits leave the link idle: with long round trips, small grants, or senders in TCP slow start.
+  void add_link_credit(double page_count);
 
   // Raises the granted count of the next sender and returns its index, or nothing if no grant is possible.
   std::optional<std::uint32_t> issue_grant(std::size_t free_page_count);
@@ -69,6 +75,8 @@ class GrantScheduler {
   std::size_t in_flight_count_ = 0;
   std::size_t reserved_count_ = 0;
   std::size_t grantee_count_ = 0;
+  // In pages, from minus the window to the limit of one sender.
+  double link_credit_ = 0;
 };
 
 }  // namespace pipesort::exchange

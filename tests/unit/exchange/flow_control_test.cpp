@@ -55,6 +55,31 @@ TEST(GrantSchedulerTest, ExpiredGrantFreesItsPagesAndStaysUsable) {
   EXPECT_EQ(scheduler.issue_grant(100), 0);
 }
 
+TEST(GrantSchedulerTest, LinkCreditAdmitsFurtherGranteesUpToTheLargerWindow) {
+  GrantScheduler scheduler(
+      100, {.window_page_count = 8, .sender_page_count = 4, .max_grantee_count = 2, .credit_window_page_count = 12});
+  for (std::uint32_t index = 0; index < 100; ++index) scheduler.announce(index, 1);
+  const auto issue_grants = [&](double credit) {
+    scheduler.add_link_credit(credit);
+    while (scheduler.issue_grant(/*free_page_count=*/100)) continue;
+    return scheduler.get_in_flight_count();
+  };
+  EXPECT_EQ(issue_grants(0), 2);
+  // The first two grants have used two pages of credit.
+  EXPECT_EQ(issue_grants(2), 2);
+  EXPECT_EQ(issue_grants(1), 3);
+  // An idle link saves credit for at most sender_page_count pages.
+  EXPECT_EQ(issue_grants(1000), 7);
+  EXPECT_EQ(issue_grants(1000), 11);
+  EXPECT_EQ(issue_grants(1000), 12);
+  // Without credit, the smaller limits apply to what is in flight.
+  scheduler.add_link_credit(-1000);
+  ASSERT_TRUE(scheduler.try_start_frame(0, 1, 100));
+  scheduler.finish_frame(0, 1);
+  scheduler.announce(1, 4);
+  EXPECT_EQ(issue_grants(0), 11);
+}
+
 TEST(GrantSchedulerTest, SmallGrantsExceedTheGranteeLimit) {
   GrantScheduler scheduler(10, {.window_page_count = 32, .max_grantee_count = 2, .min_in_flight_page_count = 5});
   for (std::uint32_t index = 0; index < 10; ++index) scheduler.announce(index, 1);
