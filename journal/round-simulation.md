@@ -67,7 +67,7 @@ With constant disk rates a refusal was final. Thieves now report a random rate w
 The last bug needs a stolen first read with the very first cut, in a later epoch, before any receiver has completed the
 first pass. `SendMachineTest` covers it directly.
 
-The simulation found no bug in the unmodified state machines.
+The simulation found no bug in the unmodified state machines. Seeds 1,000,000 to 1,099,999 pass on each of the three routes.
 
 ## A mistake in the directed tests
 

@@ -6,9 +6,10 @@ from contextlib import ExitStack, suppress
 
 # Less than the size of any checksummed block.
 STRIDE_BYTES = 4093
-# CRC, format version, record count and compressed size; see docs/run-format.md.
-RUN_PAGE_HEADER = struct.Struct("<4I")
-MAX_HEADER_VALUE = 1 << 20
+# Record count, compressed size, encoding and format version; see docs/run-format.md.
+RUN_PAGE_TRAILER = struct.Struct("<16x2IB2xB4x")
+PAGE_SIZES = range(4096, 1 << 20, 4096)
+MAX_RECORD_COUNT = 1 << 20
 
 
 def corrupt_file(path, offset=0):
@@ -23,9 +24,13 @@ def corrupt_file(path, offset=0):
 
 def is_run_file(path):
     """Tells runs from replicas that are being written, which have no name either."""
-    with suppress(FileNotFoundError, struct.error), open(path, "rb", buffering=0) as file:
-        crc, version, record_count, compressed_size = RUN_PAGE_HEADER.unpack(file.read(RUN_PAGE_HEADER.size))
-        return crc != 0 and version == 1 and 0 < record_count < MAX_HEADER_VALUE and compressed_size < MAX_HEADER_VALUE
+    with suppress(FileNotFoundError, struct.error), open(path, "rb") as file:
+        data = file.read(PAGE_SIZES.stop)
+        for page_size in PAGE_SIZES:
+            offset = page_size - RUN_PAGE_TRAILER.size
+            record_count, size, encoding, version = RUN_PAGE_TRAILER.unpack_from(data, offset)
+            if version == 2 and encoding <= 2 and 0 < record_count < MAX_RECORD_COUNT and size < page_size:
+                return True
     return False
 
 
