@@ -53,6 +53,8 @@ It uses the cluster's schedule, but needs no sampling pass and no steps. Cuts ar
 Each chunk records its lowest withheld key, the second reads go in that order, and the limit is the lowest key of the first chunk
 still missing. That is exact, so sorted input rereads each chunk just in time, and reversed input withholds nothing and spills.
 Back-pressure from `add_batch()` is the only pacing. It does not reread below m = 0.25, or if the runs have disks of their own.
+With several threads a later chunk can take the pages of an earlier one, so the schedule leaves one batch free for each further thread.
+That cut the spill of 60 MB in 64 MiB with four threads from 3.8 MB (one run) to 1.3, 2.1 and 2.0 MB.
 
 Measured on an idle 32-core machine with a virtual flash disk, `--threads 2`, 256 MiB, cold cache, three alternating runs. The input
 came from `/dev/urandom`, and only the online proof checked the output.

@@ -21,8 +21,12 @@ constexpr double kCapacityTolerance = 0.002;
 }  // namespace
 
 CutChooser::CutChooser(const record::SortKeyFormat& format, RunStore& store, std::uint64_t record_count,
-                       std::size_t sample_bytes)
-    : format_(format), store_(store), record_count_(record_count), cut_(MergeLimit::make_infinite(format)) {
+                       std::size_t sample_bytes, std::uint64_t overtaking_record_count)
+    : format_(format),
+      store_(store),
+      record_count_(record_count),
+      overtaking_record_count_(overtaking_record_count),
+      cut_(MergeLimit::make_infinite(format)) {
   const std::size_t sample_count =
       std::min(sample_bytes / (format.get_sort_key_size() + kHeapBytesPerSample), kMaxSampleCount);
   if (sample_count < kMinSampleCount) return;
@@ -59,7 +63,8 @@ void CutChooser::add_samples(Bytes records, std::uint64_t first_ordinal) {
 }
 
 void CutChooser::update_schedule() {
-  const auto capacity = static_cast<double>(store_.estimate_record_capacity());
+  const auto capacity =
+      static_cast<double>(subtract_saturating(store_.estimate_record_capacity(), overtaking_record_count_));
   if (std::abs(capacity - record_capacity_) <= kCapacityTolerance * capacity) return;
   record_capacity_ = capacity;
   const auto record_count = static_cast<double>(record_count_);

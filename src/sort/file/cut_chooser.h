@@ -14,9 +14,10 @@ namespace pipesort::sort {
 class CutChooser {
  public:
   // `format` and `store` must outlive the chooser. The file has `record_count` records. The sample takes at most
-  // `sample_bytes` of heap; if that is too little, nothing is withheld.
-  CutChooser(const record::SortKeyFormat& format, RunStore& store, std::uint64_t record_count,
-             std::size_t sample_bytes);
+  // `sample_bytes` of heap; if that is too little, nothing is withheld. Up to `overtaking_record_count` records of
+  // second reads can take memory before records that the merge needs earlier.
+  CutChooser(const record::SortKeyFormat& format, RunStore& store, std::uint64_t record_count, std::size_t sample_bytes,
+             std::uint64_t overtaking_record_count);
 
   // Samples the raw `records` of a chunk, and returns its cut. Call it once for each chunk, roughly in file order.
   MergeLimit choose_cut(Bytes records, std::uint64_t first_ordinal);
@@ -28,6 +29,7 @@ class CutChooser {
   const record::SortKeyFormat& format_;
   RunStore& store_;
   const std::uint64_t record_count_;
+  const std::uint64_t overtaking_record_count_;
   // The sample has one of every so many consecutive records. Zero if there is no sample.
   std::uint64_t sample_stride_ = 0;
 

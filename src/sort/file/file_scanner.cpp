@@ -21,17 +21,17 @@ void run_on_threads(std::size_t thread_count, const std::function<void(const std
 
 }  // namespace
 
-record::Tally FileScanner::scan(std::size_t thread_count, const std::stop_token& stop) {
-  run_on_threads(thread_count, std::bind_front(&FileScanner::scan_chunks, this), stop);
+record::Tally FileScanner::scan(const std::stop_token& stop) {
+  run_on_threads(options_.thread_count, std::bind_front(&FileScanner::scan_chunks, this), stop);
   std::ranges::sort(withheld_chunks_, {}, &WithheldChunk::lowest_key);
   if (!withheld_chunks_.empty()) store_.raise_merge_limit(withheld_chunks_.front().lowest_key);
   const MutexLock lock(mutex_);
   return tally_;
 }
 
-std::uint64_t FileScanner::rescan(std::size_t thread_count, const std::stop_token& stop) {
-  run_on_threads(std::min(thread_count, withheld_chunks_.size()), std::bind_front(&FileScanner::rescan_chunks, this),
-                 stop);
+std::uint64_t FileScanner::rescan(const std::stop_token& stop) {
+  run_on_threads(std::min(options_.thread_count, withheld_chunks_.size()),
+                 std::bind_front(&FileScanner::rescan_chunks, this), stop);
   store_.finish_input();
   return reread_bytes_;
 }

@@ -23,6 +23,7 @@ class FileScanner {
     std::shared_ptr<io::File> file;
     record::InputFile content;
     std::size_t chunk_record_count = 0;
+    std::size_t thread_count = 1;
     // As for CutChooser. Zero withholds nothing.
     std::size_t sample_bytes = 0;
     // Called with the number of records in each chunk of the first read, from any thread.
@@ -38,17 +39,18 @@ class FileScanner {
         disk_(disk),
         buffers_(std::move(buffers)),
         store_(store),
-        cut_chooser_(format, store, options_.content.get_record_count(), options_.sample_bytes) {}
+        cut_chooser_(format, store, options_.content.get_record_count(), options_.sample_bytes,
+                     (options_.thread_count - 1) * options_.chunk_record_count) {}
 
-  // Both reads run on `thread_count` threads, for each of which the pool must have kBuffersPerThread buffers. They
-  // throw IoError, InvalidRecordError, CancelledError, and the errors of the store.
+  // Both reads run on options.thread_count threads, for each of which the pool must have kBuffersPerThread buffers.
+  // They throw IoError, InvalidRecordError, CancelledError, and the errors of the store.
 
   // Reads the whole file, raises the store's merge limit to the lowest withheld key, and returns the file's tally.
-  record::Tally scan(std::size_t thread_count, const std::stop_token& stop);
+  record::Tally scan(const std::stop_token& stop);
 
   // Adds the withheld records, in the order in which the merge needs them, raises its limit, and finishes the
   // store's input. Returns the bytes read.
-  std::uint64_t rescan(std::size_t thread_count, const std::stop_token& stop);
+  std::uint64_t rescan(const std::stop_token& stop);
 
  private:
   struct Chunk {

@@ -185,11 +185,11 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
           ? static_cast<OutputSink&>(output_stream.emplace(output_options, std::move(targets.output_stream), buffers))
           : output_file.emplace(output_options, file_disk, buffers);
   const bool may_reread = !has_dedicated_run_disks(run_disks, input_status, is_stream ? nullptr : &file_disk);
-  FileScanner scanner({input, content, plan.chunk_record_count, may_reread ? plan.sample_bytes : 0,
+  FileScanner scanner({input, content, plan.chunk_record_count, plan.thread_count, may_reread ? plan.sample_bytes : 0,
                        std::bind_front(&ProgressReporter::add_read_records, &progress)},
                       format, file_disk, buffers, store);
 
-  const record::Tally input_tally = scanner.scan(plan.thread_count, stop);
+  const record::Tally input_tally = scanner.scan(stop);
   validate_input_unchanged(*input, input_status);
   MergeResult result;
   std::uint64_t reread_bytes = 0;
@@ -197,9 +197,7 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   threads.spawn("merge", [&](const std::stop_token& thread_stop) {
     result = store.merge(output, /*extra_memory_bytes=*/0, thread_stop);
   });
-  threads.spawn("reread", [&](const std::stop_token& thread_stop) {
-    reread_bytes = scanner.rescan(plan.thread_count, thread_stop);
-  });
+  threads.spawn("reread", [&](const std::stop_token& thread_stop) { reread_bytes = scanner.rescan(thread_stop); });
   threads.join();
   if (reread_bytes > 0) validate_input_unchanged(*input, input_status);
   validate_tallies(input_tally, result.output.tally);
