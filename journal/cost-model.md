@@ -7,7 +7,7 @@ about 40 TB, which we cannot run, so the model calls the real `choose_pipeline_s
 adds up bytes and seeks. It repeats two rules of the sort engine in closed form (prefetch memory and when to compress),
 and must change with them.
 
-**Result.** The first version was within 8% on all eight configurations in `docs/planning.md`, and always low. We left
+**Result.** The first version was within 8% on all eight configurations in [measurements-0.2.0.md](measurements-0.2.0.md), and always low. We left
 it unfitted. What the runs show that it misses:
 
 | Miss | Size |
@@ -34,7 +34,7 @@ have. Runs are released during the merge, so the reservation is the larger of th
 ## Checking configurations that the link or the CPU limits
 
 Until then only disk-bound sorts had been compared. `bench/plan_benchmark.py` runs any configuration beside its
-prediction; docs/planning.md has the final figures.
+prediction; measurements-0.2.0.md has the final figures.
 
 | Finding | Error before | Change | Error after |
 | --- | --- | --- | --- |

@@ -6,7 +6,7 @@ No sort had run on 1,000 real workers, and 400 workers with TLS on one-core mach
 
 ## First runs
 
-`bench/scale_benchmark.py`; the figures are in docs/scaling.md. The expectation was that 499,500 connections would fail
+`bench/scale_benchmark.py`; the figures are in [measurements-0.2.0.md](measurements-0.2.0.md). The expectation was that 499,500 connections would fail
 first. They did not: with and without TLS, 1,000 workers sorted correctly with no eviction, on 32 busy cores. All-to-all
 connections cost 21 MiB per worker with TLS, and about one core-second per worker, once. Two-hop routing was therefore
 not built.

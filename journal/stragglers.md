@@ -1,7 +1,7 @@
 # Stragglers and ordered input
 
 All runs: `bench/sort_benchmark.py standin --nodes 8`, workers on 4 machines, emulated disks and links, one run each.
-Fault-free: 105.8 s. These are the figures of the first versions; docs/performance.md has the current ones.
+Fault-free: 105.8 s. These are the figures of the first versions; measurements-0.2.0.md has later ones.
 
 ## Four mechanisms
 

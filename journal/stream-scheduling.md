@@ -71,4 +71,4 @@ more descriptors. On `standin` 4 x 240 MB the gain is within noise.
   (0.1 s) per disk. So about 0.3 s is idle time, not seeks, probably before the first file has been read. No change was tried.
 - Directory syncs of concurrent commits could be merged, saving at most one of five seeks per file. It was not built.
 - `generate`, whose code did not change, took 1.10 and 1.26 x its bound on `ratio`, and 1.30 and 1.25 with two replicas.
-  The table in `docs/datasets.md` has the second series.
+  The table in [measurements-0.2.0.md](measurements-0.2.0.md) has the second series.
