@@ -41,6 +41,7 @@ class RebuildPlanner {
     for (const pb::DataFile* file : files) {
       if (list_usable_replicas(workers_, *file).empty()) add_source_reads(*file);
     }
+    count_data_bytes();
     std::ranges::stable_sort(files, std::greater(), &pb::DataFile::record_count);
     std::vector<std::pair<const pb::DataFile*, pb::Replica>> targets;
     for (const pb::DataFile* file : files) {
@@ -88,6 +89,16 @@ class RebuildPlanner {
     return neighbors;
   }
 
+  void count_data_bytes() {
+    for (const pb::Partition& partition : index_.get_manifest().partitions()) {
+      for (const pb::DataFile& file : partition.files()) {
+        for (const pb::Replica& replica : list_usable_replicas(workers_, file)) {
+          data_bytes_[{replica.worker(), replica.disk_index()}] += file.record_count() * header_.record_size();
+        }
+      }
+    }
+  }
+
   // Assumes that the file's units are spread evenly over its groups.
   void add_source_reads(const pb::DataFile& file) {
     const std::span<const int> group_indexes = index_.get_group_indexes(file.id());
@@ -112,7 +123,7 @@ class RebuildPlanner {
         const DiskId disk{worker->name, disk_index};
         if (!space_.has_room(disk, byte_count)) continue;
         const std::tuple cost{column_count, avoided_workers_.contains(worker->name), is_apart,
-                              disk_bytes_[worker->name], written_bytes_[disk]};
+                              disk_bytes_[worker->name], data_bytes_[disk]};
         if (!best || cost < best->first) best.emplace(cost, disk);
       }
     }
@@ -124,7 +135,7 @@ class RebuildPlanner {
     space_.add_file(disk, byte_count);
     received_bytes_[disk.first] += byte_count;
     disk_bytes_[disk.first] += byte_count;
-    written_bytes_[disk] += byte_count;
+    data_bytes_[disk] += byte_count;
     holders_[file.id()] = &workers_.at(disk.first);
     pb::Replica target;
     target.set_worker(disk.first);
@@ -169,7 +180,8 @@ class RebuildPlanner {
   // What each worker receives over its link, and what it reads and writes.
   std::map<std::string, std::uint64_t> received_bytes_;
   std::map<std::string, std::uint64_t> disk_bytes_;
-  std::map<DiskId, std::uint64_t> written_bytes_;
+  // Of the dataset, without its parity: what each disk reads for this repair and for any later scan.
+  std::map<DiskId, std::uint64_t> data_bytes_;
   std::map<std::string, std::vector<std::uint64_t>> rebuilt_file_ids_;
   CopyPlan plan_;
 };
