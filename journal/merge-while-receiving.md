@@ -10,7 +10,7 @@ Those are the keys whose merging frees pages next, so a spill of 1% would have s
 
 **One merge for each limit.** Adding runs to a live loser tree, and spilling from under it, was considered and not built.
 The merge instead borrows all runs, merges them below the current limit, and returns the rest. A block remembers its
-position and a run on disk its pending reads, so the next merger starts where the last one ended. Building it costs one fence
+position and a run on disk its pending reads, so the next merger starts where the last one ended. Building it costs one pivot
 per run, 16 to 64 times in a job. Between two limits the spiller owns everything, exactly as before the merge. That gives:
 
 - **No deadlock.** While the merge waits, every page can be evicted. Blocks that were prefetched become runs in memory, and

@@ -37,8 +37,8 @@ counts that.
 ## The merge
 
 1. **Unpack each slice into a buffer**, and sort that as before. It was expected to cost nothing, because the copy is sequential
-   and the sort then finds its keys in the cache. With its fences it cost 13 ns per record on a busy machine. Spills, and slices in which a quarter of the prefixes tie, still do this.
-2. **Fences by prefix.** The first version unpacked every fence, a cache miss in the serial part. The tree now compares
+   and the sort then finds its keys in the cache. With its pivots it cost 13 ns per record on a busy machine. Spills, and slices in which a quarter of the prefixes tie, still do this.
+2. **Pivots by prefix.** The first version unpacked every pivot, a cache miss in the serial part. The tree now compares
    prefixes, and unpacks only on ties.
 3. **Sort while packed.** Entries come from the bit fields alone, which are dense, and each body is read once, on its way to the stripe.
 

@@ -117,7 +117,7 @@ std::optional<EtcdEntry> EtcdClient::run_transaction(const std::string& key, Jso
   return parse_single_entry(response.at("responses").back().at("response_range"));
 }
 
-std::int64_t EtcdClient::grant_lease(std::chrono::seconds ttl) {
+std::int64_t EtcdClient::create_lease(std::chrono::seconds ttl) {
   return get_integer(gateway_.post("lease/grant", {{"TTL", ttl.count()}}), "ID");
 }
 

@@ -58,7 +58,7 @@ class EtcdClient {
   std::optional<EtcdEntry> write_if_unchanged(const EtcdEntry& guard, const std::vector<EtcdOperation>& operations);
 
   // Returns the lease's ID.
-  std::int64_t grant_lease(std::chrono::seconds ttl);
+  std::int64_t create_lease(std::chrono::seconds ttl);
   // Returns false if the lease has expired.
   bool renew_lease(std::int64_t lease_id);
   // Deletes the lease's keys. Ignores an unknown lease.

@@ -64,7 +64,7 @@ std::unique_ptr<Leadership> LeaderElection::try_campaign() {
     client_.revoke_lease(leader->lease_id);
   }
   const Clock::time_point lease_start = Clock::now();
-  last_lease_id_ = client_.grant_lease(options_.election_timeout);
+  last_lease_id_ = client_.create_lease(options_.election_timeout);
   EtcdEntry leader = client_.create(key, identity_, last_lease_id_);
   if (leader.lease_id != last_lease_id_) return nullptr;
   return std::make_unique<Leadership>(options_, std::move(leader), lease_start);

@@ -19,7 +19,7 @@ struct CatalogOptions {
 // One term as leader. A background thread renews the lease of the leader key. Thread-safe.
 class Leadership {
  public:
-  // `lease_start` is a time before the request that granted the lease of `leader_entry`.
+  // `lease_start` is a time before the request that created the lease of `leader_entry`.
   Leadership(const CatalogOptions& options, EtcdEntry leader_entry, Clock::time_point lease_start);
   // Revokes the lease if etcd answers, so that a standby need not wait for it to expire.
   ~Leadership();

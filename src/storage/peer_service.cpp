@@ -41,7 +41,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
 
   // The caller's requests are overdue. A paused peer may be holding the reserve while the arena has room again.
   void handle_probe(const Call& call) {
-    memory_->grant_requests();
+    memory_->serve_requests();
     if (memory_->has_waiting_request()) has_memory_shortage_ = true;
     call->reply(pb::EmptyReply());
   }

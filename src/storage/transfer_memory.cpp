@@ -15,7 +15,7 @@ constexpr std::size_t kMaxWaitingRequestCount = 16'384;
 TransferMemory::TransferMemory(std::shared_ptr<MemoryArena> arena)
     : arena_(std::move(arena)),
       reserve_(std::make_shared<BufferPool>(arena_, kPeerServiceReserveBytes, 1)),
-      max_granted_bytes_(std::min(arena_->get_capacity() / 2, kGiB)) {}
+      max_borrowed_bytes_(std::min(arena_->get_capacity() / 2, kGiB)) {}
 
 void TransferMemory::request(std::size_t size, Callback callback) {
   if (size > kPeerServiceReserveBytes) {
@@ -28,7 +28,7 @@ void TransferMemory::request(std::size_t size, Callback callback) {
     }
     requests_.push_back({size, std::move(callback)});
   }
-  grant_requests();
+  serve_requests();
 }
 
 bool TransferMemory::has_waiting_request() {
@@ -42,29 +42,29 @@ void TransferMemory::clear() {
   requests.swap(requests_);
 }
 
-void TransferMemory::grant_requests() {
+void TransferMemory::serve_requests() {
   MutexLock lock(mutex_);
-  if (std::exchange(is_granting_, true)) return;
+  if (std::exchange(is_serving_, true)) return;
   while (!requests_.empty()) {
     const std::size_t size = requests_.front().size;
-    Buffer buffer = granted_bytes_ + size <= max_granted_bytes_ ? arena_->try_borrow(size) : Buffer();
+    Buffer buffer = borrowed_bytes_ + size <= max_borrowed_bytes_ ? arena_->try_borrow(size) : Buffer();
     if (!buffer) buffer = reserve_->try_acquire();
     if (!buffer) break;
     buffer.resize(size);
-    granted_bytes_ += size;
+    borrowed_bytes_ += size;
     Callback callback = std::move(requests_.front().callback);
     requests_.pop_front();
     lock.unlock();
     std::exchange(callback, nullptr)(observe_release(std::move(buffer), [self = shared_from_this(), size] {
       {
         const MutexLock release_lock(self->mutex_);
-        self->granted_bytes_ -= size;
+        self->borrowed_bytes_ -= size;
       }
-      self->grant_requests();
+      self->serve_requests();
     }));
     lock.lock();
   }
-  is_granting_ = false;
+  is_serving_ = false;
 }
 
 }  // namespace pipesort::storage

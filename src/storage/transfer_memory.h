@@ -9,7 +9,7 @@
 
 namespace pipesort::storage {
 
-// Buffers for the requests of a PeerService, granted in order. They come from what the arena has to spare, and
+// Buffers for the requests of a PeerService, allocated in order. They come from what the arena has to spare, and
 // otherwise from a reserve, so a request never depends on a task releasing memory. Thread-safe.
 class TransferMemory final : public std::enable_shared_from_this<TransferMemory> {
  public:
@@ -23,9 +23,9 @@ class TransferMemory final : public std::enable_shared_from_this<TransferMemory>
   // wait.
   void request(std::size_t size, Callback callback);
 
-  // Grants what memory allows. Requests and releases of its own buffers call this, but other changes of the arena do
+  // Serves what memory allows. Requests and releases of its own buffers call this, but other changes of the arena do
   // not.
-  void grant_requests();
+  void serve_requests();
 
   bool has_waiting_request();
 
@@ -40,12 +40,12 @@ class TransferMemory final : public std::enable_shared_from_this<TransferMemory>
 
   const std::shared_ptr<MemoryArena> arena_;
   const std::shared_ptr<BufferPool> reserve_;
-  const std::size_t max_granted_bytes_;
+  const std::size_t max_borrowed_bytes_;
   Mutex mutex_;
   std::deque<Request> requests_ GUARDED_BY(mutex_);
-  std::size_t granted_bytes_ GUARDED_BY(mutex_) = 0;
-  // One call of grant_requests() does the work of all, which keeps the order and bounds the recursion.
-  bool is_granting_ GUARDED_BY(mutex_) = false;
+  std::size_t borrowed_bytes_ GUARDED_BY(mutex_) = 0;
+  // One call of serve_requests() does the work of all, which keeps the order and bounds the recursion.
+  bool is_serving_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace pipesort::storage

@@ -30,12 +30,12 @@ bool Handshake::advance() {
       stream_.start_tls(tls_context_, role_);
       stage_ = Stage::kTls;
     } else {
-      start_proof();
+      start_authentication();
     }
   }
-  if (stage_ == Stage::kTls && stream_.advance_tls_handshake()) start_proof();
-  if (stage_ == Stage::kProof && read_message(std::as_writable_bytes(std::span(peer_proof_)))) {
-    check_proof();
+  if (stage_ == Stage::kTls && stream_.advance_tls_handshake()) start_authentication();
+  if (stage_ == Stage::kAuthentication && read_message(std::as_writable_bytes(std::span(peer_hmac_)))) {
+    check_hmac();
     stage_ = Stage::kDone;
   }
   return stage_ == Stage::kDone;
@@ -53,7 +53,7 @@ bool Handshake::read_message(MutableBytes message) {
   try {
     read_size_ += stream_.read({&piece, 1});
   } catch (const UnavailableError& error) {
-    if (stage_ != Stage::kProof) throw;
+    if (stage_ != Stage::kAuthentication) throw;
     throw UnavailableError("authentication failed, possibly because the credentials differ: {}", error.what());
   }
   if (read_size_ < message.size()) return false;
@@ -69,38 +69,38 @@ void Handshake::check_greeting() {
   }
 }
 
-void Handshake::start_proof() {
-  stage_ = Stage::kProof;
+void Handshake::start_authentication() {
+  stage_ = Stage::kAuthentication;
   if (role_ != Role::kClient) return;
-  const Proof proof = compute_proof(Role::kClient, credentials_.token);
-  stream_.queue(std::as_bytes(std::span(proof)));
+  const Hmac hmac = compute_hmac(Role::kClient, credentials_.token);
+  stream_.queue(std::as_bytes(std::span(hmac)));
 }
 
-// The server proves itself only to an authenticated client.
-void Handshake::check_proof() {
+// The server sends its HMAC only to an authenticated client.
+void Handshake::check_hmac() {
   const Role peer_role = role_ == Role::kClient ? Role::kServer : Role::kClient;
   for (const std::string& token : credentials_.accepted_tokens) {
-    if (CRYPTO_memcmp(compute_proof(peer_role, token).data(), peer_proof_.data(), peer_proof_.size()) != 0) continue;
+    if (CRYPTO_memcmp(compute_hmac(peer_role, token).data(), peer_hmac_.data(), peer_hmac_.size()) != 0) continue;
     if (role_ == Role::kServer) {
-      const Proof proof = compute_proof(Role::kServer, token);
-      stream_.queue(std::as_bytes(std::span(proof)));
+      const Hmac hmac = compute_hmac(Role::kServer, token);
+      stream_.queue(std::as_bytes(std::span(hmac)));
     }
     return;
   }
   throw UnavailableError("authentication failed: the peer has a different token");
 }
 
-Handshake::Proof Handshake::compute_proof(Role prover, const std::string& token) const {
-  std::string transcript = prover == Role::kClient ? "client" : "server";
+Handshake::Hmac Handshake::compute_hmac(Role role, const std::string& token) const {
+  std::string transcript = role == Role::kClient ? "client" : "server";
   const bool is_client = role_ == Role::kClient;
   transcript.append(reinterpret_cast<const char*>(is_client ? &own_greeting_ : &peer_greeting_), sizeof(Greeting));
   transcript.append(reinterpret_cast<const char*>(is_client ? &peer_greeting_ : &own_greeting_), sizeof(Greeting));
-  Proof proof{};
+  Hmac hmac{};
   check_openssl(HMAC(EVP_sha256(), token.data(), static_cast<int>(token.size()),
-                     reinterpret_cast<const unsigned char*>(transcript.data()), transcript.size(), proof.data(),
+                     reinterpret_cast<const unsigned char*>(transcript.data()), transcript.size(), hmac.data(),
                      nullptr) != nullptr,
                 "compute an HMAC");
-  return proof;
+  return hmac;
 }
 
 }  // namespace pipesort::net

@@ -48,15 +48,15 @@ class Handshake {
   ServiceRequest get_request() const;
 
  private:
-  enum class Stage : std::uint8_t { kGreeting, kTls, kProof, kDone };
-  using Proof = std::array<unsigned char, 32>;
+  enum class Stage : std::uint8_t { kGreeting, kTls, kAuthentication, kDone };
+  using Hmac = std::array<unsigned char, 32>;
 
   // Continues to fill `message`, and returns true once it is complete.
   bool read_message(MutableBytes message);
   void check_greeting();
-  void start_proof();
-  void check_proof();
-  Proof compute_proof(Role prover, const std::string& token) const;
+  void start_authentication();
+  void check_hmac();
+  Hmac compute_hmac(Role role, const std::string& token) const;
 
   ByteStream& stream_;
   const Role role_;
@@ -65,7 +65,7 @@ class Handshake {
   Stage stage_ = Stage::kGreeting;
   Greeting own_greeting_;
   Greeting peer_greeting_;
-  Proof peer_proof_{};
+  Hmac peer_hmac_{};
   std::size_t read_size_ = 0;
 };
 

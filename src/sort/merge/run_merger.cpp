@@ -27,33 +27,33 @@ RunMerger::RunMerger(const SortContext& context, std::span<MemoryRun> memory_run
       codec_(context.layout.tagged_size),
       cursors_(make_cursors(memory_runs, prefetcher)),
       slice_record_count_(choose_slice_record_count(context, cursors_.size())),
-      // The records between the last fences and the bound then make up the second half of an average slice.
-      fence_stride_(std::max<std::size_t>(1, slice_record_count_ / (cursors_.size() + 1))),
-      unpacked_fences_(context.packing.is_enabled ? cursors_.size() * context.layout.tagged_size : 0),
-      tree_(load_first_fences(), {this}) {}
+      // The records between the last pivots and the bound then make up the second half of an average slice.
+      pivot_stride_(std::max<std::size_t>(1, slice_record_count_ / (cursors_.size() + 1))),
+      unpacked_pivots_(context.packing.is_enabled ? cursors_.size() * context.layout.tagged_size : 0),
+      tree_(load_first_pivots(), {this}) {}
 
 void RunMerger::cut_slice(MergeSlice& slice) {
   throw_if_cancelled(stop_);
   begin_slice(slice);
   if (prefetcher_ != nullptr) prefetcher_->submit_reads();
   prefetch_cursors();
-  std::optional<Fence> bound;
+  std::optional<Pivot> bound;
   while (can_extend(slice)) {
     const std::size_t index = tree_.get_winner_index();
     const Cursor& cursor = cursors_[index];
-    // A fence equal to the bound of the last slice was left for this one. Every record before it has been taken.
+    // A pivot equal to the bound of the last slice was left for this one. Every record before it has been taken.
     if (!bound && !last_bound_.empty() &&
-        context_.format.compare_tagged(get_fence_record(index), last_bound_.data()) == 0) {
-      slice.sorter_.drop_duplicate(last_bound_.data(), get_fence_record(index));
-      cursor.block->position = cursor.fence_end;
+        context_.format.compare_tagged(get_pivot_record(index), last_bound_.data()) == 0) {
+      slice.sorter_.drop_duplicate(last_bound_.data(), get_pivot_record(index));
+      cursor.block->position = cursor.pivot_end;
     } else {
-      bound = cursor.fence;
-      take_records(*cursor.block, cursor.fence_end, slice);
+      bound = cursor.pivot;
+      take_records(*cursor.block, cursor.pivot_end, slice);
     }
     advance_winner(slice);
   }
   if (!is_winner_below_limit()) {
-    take_records_before_fences(
+    take_records_before_pivots(
         limit_.get_window(), [this](const std::byte* record) { return limit_.admits(record); }, slice);
     is_finished_ = true;
   } else if (bound) {
@@ -61,7 +61,7 @@ void RunMerger::cut_slice(MergeSlice& slice) {
   }
 }
 
-void RunMerger::take_records_through(const Fence& bound, MergeSlice& slice) {
+void RunMerger::take_records_through(const Pivot& bound, MergeSlice& slice) {
   last_bound_.resize(context_.layout.tagged_size);
   if (bound.parts.body != nullptr) {
     context_.packing.unpack(bound.parts, last_bound_.data());
@@ -74,7 +74,7 @@ void RunMerger::take_records_through(const Fence& bound, MergeSlice& slice) {
     const Uint128 window = format.load_tagged_window(record);
     return window == bound_window ? format.compare_tagged(record, last_bound_.data()) <= 0 : window < bound_window;
   };
-  take_records_before_fences(bound_window, is_taken, slice);
+  take_records_before_pivots(bound_window, is_taken, slice);
 }
 
 void RunMerger::begin_slice(MergeSlice& slice) {
@@ -97,32 +97,32 @@ void RunMerger::begin_slice(MergeSlice& slice) {
     if (index < kPrefetchDistance || cursors_[index - kPrefetchDistance].block == nullptr) continue;
     const Cursor& cursor = cursors_[index - kPrefetchDistance];
     const Block& block = *cursor.block;
-    const std::size_t end_index = std::min<std::size_t>(cursor.fence_end.index + fence_stride_, block.record_count);
+    const std::size_t end_index = std::min<std::size_t>(cursor.pivot_end.index + pivot_stride_, block.record_count);
     if (block.encoding == BlockEncoding::kRaw) {
       prefetch_record(block, end_index - 1);
       continue;
     }
     PackedBlockView(context_.packing, block).prefetch_bit_fields(block.position.index, end_index);
-    if (cursor.fence_end.index < block.record_count || cursor.run->blocks.size() == 1) continue;
+    if (cursor.pivot_end.index < block.record_count || cursor.run->blocks.size() == 1) continue;
     const Block& next_block = cursor.run->blocks[1];
     if (next_block.encoding != BlockEncoding::kPacked) continue;
     PackedBlockView(context_.packing, next_block)
-        .prefetch_bit_fields(0, std::min<std::size_t>(fence_stride_, next_block.record_count));
+        .prefetch_bit_fields(0, std::min<std::size_t>(pivot_stride_, next_block.record_count));
   }
 }
 
 bool RunMerger::is_winner_below_limit() {
   if (tree_.is_empty()) return false;
   const std::size_t index = tree_.get_winner_index();
-  return cursors_[index].fence.parts.prefix < context_.packing.get_prefix(limit_.get_window()) ||
-         limit_.admits(get_fence_record(index));
+  return cursors_[index].pivot.parts.prefix < context_.packing.get_prefix(limit_.get_window()) ||
+         limit_.admits(get_pivot_record(index));
 }
 
 bool RunMerger::can_extend(const MergeSlice& slice) {
   if (2 * slice.record_count_ >= slice_record_count_ || !is_winner_below_limit()) return false;
   // A slice that holds pages must not wait for more.
   const Cursor& cursor = cursors_[tree_.get_winner_index()];
-  const bool may_acquire_pages = cursor.fence_end.index == cursor.block->record_count &&
+  const bool may_acquire_pages = cursor.pivot_end.index == cursor.block->record_count &&
                                  (cursor.disk_run_index || cursor.run->decode_page_count > 0);
   return !may_acquire_pages || slice.used_pages_->pages.empty() ||
          context_.pool->get_free_count() >= kMergeStepPageCount;
@@ -138,26 +138,26 @@ std::vector<RunMerger::Cursor> RunMerger::make_cursors(std::span<MemoryRun> memo
   return cursors;
 }
 
-std::vector<std::uint64_t> RunMerger::load_first_fences() {
+std::vector<std::uint64_t> RunMerger::load_first_pivots() {
   std::vector<std::uint64_t> prefixes;
   prefixes.reserve(cursors_.size());
-  for (Cursor& cursor : cursors_) prefixes.push_back(load_fence(cursor));
+  for (Cursor& cursor : cursors_) prefixes.push_back(load_pivot(cursor));
   return prefixes;
 }
 
-const std::byte* RunMerger::get_fence_record(std::size_t cursor_index) {
-  Fence& fence = cursors_[cursor_index].fence;
-  if (fence.record == nullptr) {
-    std::byte* record = &unpacked_fences_[cursor_index * context_.layout.tagged_size];
-    context_.packing.unpack(fence.parts, record);
-    fence.record = record;
+const std::byte* RunMerger::get_pivot_record(std::size_t cursor_index) {
+  Pivot& pivot = cursors_[cursor_index].pivot;
+  if (pivot.record == nullptr) {
+    std::byte* record = &unpacked_pivots_[cursor_index * context_.layout.tagged_size];
+    context_.packing.unpack(pivot.parts, record);
+    pivot.record = record;
   }
-  return fence.record;
+  return pivot.record;
 }
 
-bool RunMerger::FenceOrder::operator()(std::size_t left_index, std::size_t right_index) const {
-  return merger->context_.format.compare_tagged(merger->get_fence_record(left_index),
-                                                merger->get_fence_record(right_index)) < 0;
+bool RunMerger::PivotOrder::operator()(std::size_t left_index, std::size_t right_index) const {
+  return merger->context_.format.compare_tagged(merger->get_pivot_record(left_index),
+                                                merger->get_pivot_record(right_index)) < 0;
 }
 
 const std::byte* RunMerger::get_raw_record(const Block& block, std::size_t index) const {
@@ -178,30 +178,30 @@ void RunMerger::advance_winner(MergeSlice& slice) {
     slice.used_pages_->pages.push_back(std::move(cursor.block->page));
     cursor.run->blocks.pop_front();
   }
-  tree_.replace_winner(load_fence(cursor));
+  tree_.replace_winner(load_pivot(cursor));
 }
 
-// Returns the prefix of the run's next fence.
-std::uint64_t RunMerger::load_fence(Cursor& cursor) {
+// Returns the prefix of the run's next pivot.
+std::uint64_t RunMerger::load_pivot(Cursor& cursor) {
   auto& blocks = cursor.run->blocks;
   if (blocks.empty() && cursor.disk_run_index) prefetcher_->load_block(*cursor.disk_run_index);
   if (!blocks.empty() && blocks.front().encoding == BlockEncoding::kCompressed) decompress_first_block(*cursor.run);
   cursor.block = blocks.empty() ? nullptr : &blocks.front();
-  if (cursor.block == nullptr) return FenceTree::kExhausted;
+  if (cursor.block == nullptr) return PivotTree::kExhausted;
   const Block& block = *cursor.block;
-  const std::size_t end_index = std::min<std::size_t>(block.position.index + fence_stride_, block.record_count);
+  const std::size_t end_index = std::min<std::size_t>(block.position.index + pivot_stride_, block.record_count);
   if (block.encoding == BlockEncoding::kRaw) {
     const std::byte* record = get_raw_record(block, end_index - 1);
-    cursor.fence_end = {.index = end_index};
-    cursor.fence = {record, {.prefix = context_.packing.get_prefix(context_.format.load_tagged_window(record))}};
-    return cursor.fence.parts.prefix;
+    cursor.pivot_end = {.index = end_index};
+    cursor.pivot = {record, {.prefix = context_.packing.get_prefix(context_.format.load_tagged_window(record))}};
+    return cursor.pivot.parts.prefix;
   }
   const PackedBlockView view(context_.packing, block);
   BlockPosition end = block.position;
   while (end.index < end_index) end = view.advance(end);
-  cursor.fence_end = end;
-  cursor.fence = {.parts = view.get_record(context_.packing, end_index - 1, view.get_previous_prefix(end))};
-  return cursor.fence.parts.prefix;
+  cursor.pivot_end = end;
+  cursor.pivot = {.parts = view.get_record(context_.packing, end_index - 1, view.get_previous_prefix(end))};
+  return cursor.pivot.parts.prefix;
 }
 
 void RunMerger::decompress_first_block(MemoryRun& run) {
@@ -236,26 +236,26 @@ void RunMerger::take_records(Block& block, BlockPosition end, MergeSlice& slice)
 // In a packed block, the gaps alone decide for all records whose prefix is not `bound_prefix`.
 RunMerger::Search RunMerger::begin_search(const Cursor& cursor, std::uint64_t bound_prefix) const {
   Block& block = *cursor.block;
-  const std::size_t fence_index = cursor.fence_end.index - 1;
-  if (block.encoding == BlockEncoding::kRaw) return {&block, block.position, fence_index - block.position.index};
+  const std::size_t pivot_index = cursor.pivot_end.index - 1;
+  if (block.encoding == BlockEncoding::kRaw) return {&block, block.position, pivot_index - block.position.index};
   const PackedBlockView view(context_.packing, block);
-  // The fence is not below the bound, and so ends this loop.
+  // The pivot is not below the bound, and so ends this loop.
   BlockPosition first = block.position;
   BlockPosition next = view.advance(first);
   for (; view.get_previous_prefix(next) < bound_prefix; next = view.advance(next)) first = next;
   Search search{.block = &block, .first = first, .tie_gap_sum = next.gap_sum};
-  if (view.get_previous_prefix(cursor.fence_end) == bound_prefix) {
-    search.count = fence_index - first.index;
+  if (view.get_previous_prefix(cursor.pivot_end) == bound_prefix) {
+    search.count = pivot_index - first.index;
   } else {
     for (; view.get_previous_prefix(next) == bound_prefix; next = view.advance(next)) ++search.count;
   }
   return search;
 }
 
-// Takes the records that precede their run's fence and satisfy `is_taken`, which compares them with a bound that no
-// fence is below. The binary searches of all runs advance together, so that their cache misses overlap.
+// Takes the records that precede their run's pivot and satisfy `is_taken`, which compares them with a bound that no
+// pivot is below. The binary searches of all runs advance together, so that their cache misses overlap.
 template <typename IsTaken>
-void RunMerger::take_records_before_fences(Uint128 bound_window, IsTaken is_taken, MergeSlice& slice) {
+void RunMerger::take_records_before_pivots(Uint128 bound_window, IsTaken is_taken, MergeSlice& slice) {
   const std::uint64_t bound_prefix = context_.packing.get_prefix(bound_window);
   searches_.clear();
   for (const Cursor& cursor : cursors_) {
@@ -268,7 +268,7 @@ void RunMerger::take_records_before_fences(Uint128 bound_window, IsTaken is_take
     }
   }
   std::vector<std::byte> unpacked_record(context_.packing.is_enabled ? context_.layout.tagged_size : 0);
-  for (std::size_t max_count = fence_stride_ - 1; max_count > 0; max_count /= 2) {
+  for (std::size_t max_count = pivot_stride_ - 1; max_count > 0; max_count /= 2) {
     for (const Search& search : searches_) prefetch_record(*search.block, search.first.index + search.count / 2);
     for (Search& search : searches_) {
       if (search.count == 0) continue;

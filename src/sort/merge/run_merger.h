@@ -12,7 +12,7 @@
 namespace pipesort::sort {
 
 // Merges runs in slices: consecutive key ranges that fit in the CPU cache. A loser tree over every n-th record of each
-// run, its fence, finds the end of a slice, and the vectorized sorter orders its records; see journal/merge-kernel.md.
+// run, its pivot, finds the end of a slice, and the vectorized sorter orders its records; see journal/merge-kernel.md.
 // Repeated sort keys are dropped. The merger removes records from the runs, and what it leaves can be merged later.
 // Not thread-safe.
 //
@@ -33,7 +33,7 @@ class RunMerger {
 
  private:
   // The record that represents a run in the tree.
-  struct Fence {
+  struct Pivot {
     // Null until a packed record is needed whole, because reading its body is a cache miss.
     const std::byte* record = nullptr;
     // Of a raw record, only the prefix.
@@ -44,19 +44,19 @@ class RunMerger {
     MemoryRun* run = nullptr;
     // The run's first block, or null at its end.
     Block* block = nullptr;
-    Fence fence;
-    // The position after the fence.
-    BlockPosition fence_end;
+    Pivot pivot;
+    // The position after the pivot.
+    BlockPosition pivot_end;
     // The run's index in the prefetcher, if it is on disk.
     std::optional<std::uint32_t> disk_run_index;
   };
 
-  struct FenceOrder {
+  struct PivotOrder {
     bool operator()(std::size_t left_index, std::size_t right_index) const;
 
     RunMerger* merger;
   };
-  using FenceTree = LoserTree<FenceOrder>;
+  using PivotTree = LoserTree<PivotOrder>;
 
   // A binary search among the `count` records of a block that follow `first`. In a packed block, all of them have the
   // prefix of the bound, and their gaps sum to `tie_gap_sum`.
@@ -68,11 +68,11 @@ class RunMerger {
   };
 
   static std::vector<Cursor> make_cursors(std::span<MemoryRun> memory_runs, const Prefetcher* prefetcher);
-  std::vector<std::uint64_t> load_first_fences();
+  std::vector<std::uint64_t> load_first_pivots();
   const std::byte* get_raw_record(const Block& block, std::size_t index) const;
   void prefetch_record(const Block& block, std::size_t index) const;
-  std::uint64_t load_fence(Cursor& cursor);
-  const std::byte* get_fence_record(std::size_t cursor_index);
+  std::uint64_t load_pivot(Cursor& cursor);
+  const std::byte* get_pivot_record(std::size_t cursor_index);
   void advance_winner(MergeSlice& slice);
   void decompress_first_block(MemoryRun& run);
   void begin_slice(MergeSlice& slice);
@@ -80,10 +80,10 @@ class RunMerger {
   bool is_winner_below_limit();
   bool can_extend(const MergeSlice& slice);
   void take_records(Block& block, BlockPosition end, MergeSlice& slice) const;
-  void take_records_through(const Fence& bound, MergeSlice& slice);
+  void take_records_through(const Pivot& bound, MergeSlice& slice);
   Search begin_search(const Cursor& cursor, std::uint64_t bound_prefix) const;
   template <typename IsTaken>
-  void take_records_before_fences(Uint128 bound_window, IsTaken is_taken, MergeSlice& slice);
+  void take_records_before_pivots(Uint128 bound_window, IsTaken is_taken, MergeSlice& slice);
 
   const SortContext& context_;
   Prefetcher* const prefetcher_;
@@ -93,15 +93,15 @@ class RunMerger {
   BlockCodec codec_;
   std::vector<Cursor> cursors_;
   const std::size_t slice_record_count_;
-  const std::size_t fence_stride_;
+  const std::size_t pivot_stride_;
   std::vector<Search> searches_;
   std::weak_ptr<MergeSlice::UsedPages> last_used_pages_;
-  // Room for the fence of each cursor.
-  std::vector<std::byte> unpacked_fences_;
+  // Room for the pivot of each cursor.
+  std::vector<std::byte> unpacked_pivots_;
   // Copy of the last tagged record of the previous slice.
   std::vector<std::byte> last_bound_;
   bool is_finished_ = false;
-  FenceTree tree_;
+  PivotTree tree_;
 };
 
 }  // namespace pipesort::sort

@@ -14,7 +14,7 @@ constexpr Seconds kTimeout{10};
 
 class EtcdClientTest : public testing::Test {
  protected:
-  EtcdEntry create_guard() { return client.create(options.prefix + "guard", "", client.grant_lease(kLeaseTtl)); }
+  EtcdEntry create_guard() { return client.create(options.prefix + "guard", "", client.create_lease(kLeaseTtl)); }
 
   static constexpr std::chrono::seconds kLeaseTtl{60};
   CatalogOptions options = EtcdProcess::get_shared().make_options();
@@ -41,7 +41,7 @@ TEST_F(EtcdClientTest, RecreatedGuardWithEqualVersionRejectsTransaction) {
 }
 
 TEST_F(EtcdClientTest, RevokedLeaseCannotBeRenewed) {
-  const std::int64_t lease_id = client.grant_lease(kLeaseTtl);
+  const std::int64_t lease_id = client.create_lease(kLeaseTtl);
   EXPECT_TRUE(client.renew_lease(lease_id));
   client.revoke_lease(lease_id);
   client.revoke_lease(lease_id);
