@@ -17,6 +17,14 @@ constexpr Seconds kThreadIdleTimeout{2};
 // A disk with slower seeks has a head. Concurrent requests would make the kernel interleave streams on it.
 constexpr double kRotationalSeekSeconds = 0.002;
 constexpr std::size_t kRotationalQueueDepth = 2;
+// The kernel splits a larger request, and alternates between its parts and those of another.
+constexpr std::size_t kMaxUnsplitBytes = kMiB;
+
+// A file is extended by its size, or by a few requests if that is more. Until it is truncated, that space is missing
+// for other files, so it is limited to a small part of the free space.
+constexpr std::uint64_t kMinPreallocatedRequestCount = 8;
+constexpr std::uint64_t kMaxPreallocatedBytes = 256 * kMiB;
+constexpr std::uint64_t kFreeBytesPerPreallocatedByte = 64;
 
 // Seeks between slices then take about 3% of the time.
 Seconds choose_time_slice(double seek_seconds) { return Seconds(std::clamp(32 * seek_seconds, 0.005, 0.5)); }
@@ -60,7 +68,7 @@ void DiskDispatcher::run_thread() {
   while (true) {
     work_available_.wait_for(lock, kThreadIdleTimeout,
                              [&]() REQUIRES(mutex_) { return can_start_operation() || stop_source_.stop_requested(); });
-    // If operations are queued, the queue depth is exhausted, and the threads that exhaust it will serve them.
+    // If operations are queued, they wait for running ones, whose threads will serve them.
     if (!can_start_operation()) break;
     run_next_operation(lock);
   }
@@ -73,8 +81,10 @@ void DiskDispatcher::run_next_operation(MutexLock& lock) {
   RequestQueue::Selection selection = queue_.pop(now);
   const auto running = running_.insert(running_.end(), {std::move(selection.operation), selection.needs_seek});
   ++busy_thread_count_;
+  if (can_start_operation()) work_available_.notify_one();
+  const bool preallocates = running->operation.request.may_preallocate && statistics_.calibrated_rates.is_hard_disk();
   const std::stop_token failure_stop = stop_source_.get_token();
-  const DiskResult result = run_unlocked(lock, [&] { return execute(running->operation, failure_stop); });
+  const DiskResult result = run_unlocked(lock, [&] { return execute(running->operation, preallocates, failure_stop); });
   record_completion(*running, result);
   DiskOperation operation = std::move(running->operation);
   running_.erase(running);
@@ -90,14 +100,30 @@ void DiskDispatcher::run_next_operation(MutexLock& lock) {
   has_resumed_ = has_answered && !failure_.empty();
 }
 
-DiskResult DiskDispatcher::execute(const DiskOperation& operation, const std::stop_token& failure_stop) {
+DiskResult DiskDispatcher::execute(const DiskOperation& operation, bool preallocates,
+                                   const std::stop_token& failure_stop) {
   try {
     throw_if_cancelled(operation.request.stop);
+    if (preallocates) preallocate_ahead(operation);
     return {.transferred_bytes = device_->execute(operation, failure_stop)};
   } catch (const DiskFailedError& error) {
     return classify_device_error(operation, error);
   } catch (...) {
     return {.error = std::current_exception()};
+  }
+}
+
+void DiskDispatcher::preallocate_ahead(const DiskOperation& operation) {
+  const DiskRequest& request = operation.request;
+  const std::uint64_t end = request.offset + operation.size;
+  if (end <= request.file->get_status().size) return;
+  const std::uint64_t extra_bytes =
+      std::min({std::max(end, kMinPreallocatedRequestCount * operation.size), kMaxPreallocatedBytes,
+                device_->get_available_bytes(directory_) / kFreeBytesPerPreallocatedByte});
+  try {
+    request.file->preallocate(request.offset, operation.size + round_down(extra_bytes, kIoAlignment));
+  } catch (const NoSpaceError&) {
+    // The write itself may still fit, and otherwise reports the error.
   }
 }
 
@@ -274,6 +300,13 @@ std::size_t DiskDispatcher::get_queue_depth() const {
   const std::size_t depth = device_->get_queue_depth();
   const bool is_rotational = statistics_.calibrated_rates.seek_seconds() >= kRotationalSeekSeconds;
   return is_rotational ? std::min(depth, kRotationalQueueDepth) : depth;
+}
+
+bool DiskDispatcher::can_start_operation() {
+  if (queue_.get_size() == 0 || running_.size() >= get_queue_depth()) return false;
+  const bool is_head_taken = statistics_.calibrated_rates.is_hard_disk() && !running_.empty() &&
+                             running_.back().operation.size > kMaxUnsplitBytes;
+  return !is_head_taken || queue_.continues_stream(Clock::now());
 }
 
 std::uint64_t& DiskDispatcher::get_queued_bytes(const DiskOperation& operation) {

@@ -66,7 +66,9 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
 
   void run_thread();
   void run_next_operation(MutexLock& lock) REQUIRES(mutex_);
-  DiskResult execute(const DiskOperation& operation, const std::stop_token& failure_stop);
+  DiskResult execute(const DiskOperation& operation, bool preallocates, const std::stop_token& failure_stop);
+  // Blocks. Extends the file beyond a write that would otherwise extend it.
+  void preallocate_ahead(const DiskOperation& operation);
   DiskResult classify_device_error(const DiskOperation& operation, const DiskFailedError& error);
   // Blocks. Returns whether the disk marker can be read from the device.
   bool probe_device() const;
@@ -77,9 +79,7 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   void fail_operations(MutexLock& lock, const std::exception_ptr& error, bool includes_running) REQUIRES(mutex_);
   std::exception_ptr make_failure_error() const REQUIRES(mutex_);
   std::size_t get_queue_depth() const REQUIRES(mutex_);
-  bool can_start_operation() const REQUIRES(mutex_) {
-    return queue_.get_size() > 0 && running_.size() < get_queue_depth();
-  }
+  bool can_start_operation() REQUIRES(mutex_);
   std::uint64_t& get_queued_bytes(const DiskOperation& operation) REQUIRES(mutex_);
 
   const std::filesystem::path directory_;

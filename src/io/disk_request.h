@@ -28,6 +28,8 @@ struct DiskRequest {
   bool is_urgent = false;
   // If a stop is requested before the transfer starts, the request fails with CancelledError and costs no disk time.
   std::stop_token stop;
+  // For a write to a growing file that is later truncated or discarded: a hard disk may extend the file further.
+  bool may_preallocate = false;
 
   std::size_t get_size() const;
 };

@@ -20,6 +20,9 @@ class RequestQueue {
 
   void push(DiskOperation operation) { operations_.push_back(std::move(operation)); }
 
+  // Returns whether the operation that pop() would return continues the previous one. The queue must not be empty.
+  bool continues_stream(Clock::time_point now) { return select(now)->continues(head_position_); }
+
   // Removes the operation to start at time `now`. The queue must not be empty.
   Selection pop(Clock::time_point now);
 

@@ -19,6 +19,7 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
     io::DiskRequest request;
     try {
       request = make_write_request(open_file(), offset, bytes);
+      request.may_preallocate = true;
     } catch (const Error&) {
       callback(std::current_exception());
       return;

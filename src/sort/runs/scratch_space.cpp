@@ -23,6 +23,7 @@ ScratchExtent ScratchSpace::write(std::vector<Block> blocks, bool is_urgent) {
   }
   io::DiskRequest request = make_request(io::IoDirection::kWrite, extent, pages);
   request.is_urgent = is_urgent;
+  request.may_preallocate = true;
   // The request must be the only owner of the pages when the callback runs.
   pages.reset();
   disk.submit(std::move(request), [callback = on_write_end_, extent](const io::DiskResult& result) {
