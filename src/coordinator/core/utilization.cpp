@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "io/disk_limits.h"
 
@@ -17,6 +18,9 @@ constexpr double kStragglerRatio = 0.6;
 // Only a resource that is busy for this fraction of the time can delay the job.
 constexpr double kBusyUtilization = 0.7;
 constexpr double kMinBottleneckUtilization = 0.15;
+// The rate of a hard disk is a mean over several times the seconds of writes that its cache holds.
+constexpr double kHardDiskDecaySeconds = 30;
+constexpr double kMinHardDiskBusySeconds = 10;
 constexpr std::size_t kMaxStragglerCount = 16;
 
 double get_fraction(double used, double capacity) { return capacity > 0 ? std::clamp(used / capacity, 0.0, 1.0) : 0; }
@@ -81,7 +85,33 @@ void UtilizationTracker::add_heartbeat(const std::string& worker, double now, co
     if (node.disk_utilization[index] < kBusyUtilization / 4) continue;
     node.disk_bytes_per_second[index] = heartbeat.disks(static_cast<int>(index)).current_bytes_per_second();
   }
+  if (node.has_hard_disks) update_hard_disk_rates(node, hardware);
   extend_history(now);
+}
+
+// The worker's own estimate is too high while the drive's cache takes writes, and too low for the reads that follow.
+void UtilizationTracker::update_hard_disk_rates(Node& node, const pb::NodeHardware& hardware) {
+  if (node.window.size() < 2) return;
+  const pb::NodeUsage& previous = node.window[node.window.size() - 2].usage;
+  const pb::NodeUsage& last = node.window.back().usage;
+  const int disk_count = std::min({previous.disks_size(), last.disks_size(), hardware.disks_size(),
+                                   static_cast<int>(node.disk_bytes_per_second.size())});
+  node.transfers.resize(disk_count);
+  const auto get_bytes = [](const pb::DiskUsage& usage) {
+    return static_cast<double>(usage.bytes_read() + usage.bytes_written());
+  };
+  for (int index = 0; index < disk_count; ++index) {
+    if (!hardware.disks(index).is_hard_disk()) continue;
+    const double seconds = last.disks(index).busy_seconds() - previous.disks(index).busy_seconds();
+    const double decay = std::exp(-seconds / kHardDiskDecaySeconds);
+    Transfers& transfers = node.transfers[index];
+    transfers.bytes = decay * transfers.bytes + get_bytes(last.disks(index)) - get_bytes(previous.disks(index));
+    transfers.busy_seconds = decay * transfers.busy_seconds + seconds;
+    node.disk_bytes_per_second[index] =
+        transfers.busy_seconds < kMinHardDiskBusySeconds
+            ? 0
+            : std::min(transfers.bytes / transfers.busy_seconds, hardware.disks(index).read_bytes_per_second());
+  }
 }
 
 void UtilizationTracker::update_utilization(Node& node, const pb::NodeHardware& hardware) {
@@ -112,7 +142,10 @@ void UtilizationTracker::start_job(double submitted_time, double now) {
   submitted_time_ = submitted_time;
   last_sample_time_ = now;
   sample_interval_seconds_ = 1;
-  for (auto& [worker, node] : nodes_) node.disk_bytes_per_second.clear();
+  for (auto& [worker, node] : nodes_) {
+    node.disk_bytes_per_second.clear();
+    node.transfers.clear();
+  }
 }
 
 void UtilizationTracker::extend_history(double now) {

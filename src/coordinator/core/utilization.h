@@ -47,6 +47,12 @@ class UtilizationTracker {
     pb::NodeUsage usage;
   };
 
+  // A disk's transfers during the job. Older ones have less weight.
+  struct Transfers {
+    double bytes = 0;
+    double busy_seconds = 0;
+  };
+
   struct Node {
     // Oldest first.
     std::deque<Snapshot> window;
@@ -56,9 +62,12 @@ class UtilizationTracker {
     std::vector<double> disk_bytes_per_second;
     double link_bytes_per_second = 0;
     bool has_hard_disks = false;
+    // By disk index, only for hard disks.
+    std::vector<Transfers> transfers;
   };
 
   static void update_utilization(Node& node, const pb::NodeHardware& hardware);
+  static void update_hard_disk_rates(Node& node, const pb::NodeHardware& hardware);
   void extend_history(double now);
   std::vector<std::string> find_stragglers() const;
 

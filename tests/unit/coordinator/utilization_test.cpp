@@ -19,6 +19,8 @@ struct Load {
   double link_bytes_per_second = 25e6;
   double cpu_utilization = 0.1;
   bool has_hard_disks = false;
+  // The ratio of the worker's running estimate to disk_bytes_per_second.
+  double estimate_factor = 1;
 };
 
 class UtilizationTrackerTest : public testing::Test {
@@ -37,8 +39,11 @@ class UtilizationTrackerTest : public testing::Test {
     pb::Heartbeat heartbeat;
     pb::NodeUsage& usage = *heartbeat.mutable_usage();
     for (std::size_t disk = 0; disk < 2; ++disk) {
-      usage.add_disks()->set_busy_seconds(now_ * load.disk_utilization[disk]);
-      heartbeat.add_disks()->set_current_bytes_per_second(load.disk_bytes_per_second[disk]);
+      pb::DiskUsage& disk_usage = *usage.add_disks();
+      disk_usage.set_busy_seconds(now_ * load.disk_utilization[disk]);
+      disk_usage.set_bytes_read(
+          static_cast<std::uint64_t>(disk_usage.busy_seconds() * load.disk_bytes_per_second[disk]));
+      heartbeat.add_disks()->set_current_bytes_per_second(load.estimate_factor * load.disk_bytes_per_second[disk]);
     }
     usage.set_link_bytes_received(static_cast<std::uint64_t>(now_ * load.link_bytes_per_second));
     usage.set_cpu_seconds(now_ * load.cpu_utilization);
@@ -87,7 +92,13 @@ TEST_F(UtilizationTrackerTest, HardDiskIsAStragglerOnlyBelowTheRateOfInnerTracks
   for (Load& load : loads_) load.has_hard_disks = true;
   loads_[1].disk_bytes_per_second[1] = 7e6;
   loads_[2].disk_bytes_per_second = {10e6, 10e6};
-  EXPECT_THAT(run_for(10).stragglers(), ElementsAre(StartsWith("w1 disk 1: 7.0 MB/s")));
+  EXPECT_THAT(run_for(20).stragglers(), ElementsAre(StartsWith("w1 disk 1: 7.0 MB/s")));
+}
+
+TEST_F(UtilizationTrackerTest, DriveCacheMakesNoStraggler) {
+  for (Load& load : loads_) load = {.has_hard_disks = true, .estimate_factor = 2.75};
+  loads_[1].estimate_factor = 0.3;
+  EXPECT_THAT(run_for(20).stragglers(), testing::IsEmpty());
 }
 
 TEST_F(UtilizationTrackerTest, IgnoresStaleRateOfIdleDisk) {
