@@ -50,3 +50,10 @@ def test_planner_rereads_instead_of_spilling(start_cluster):
     assert planned["counters"]["bytes_reread"] > 0 == spilling["counters"].get("bytes_reread", 0)
     assert planned["checksum"] == spilling["checksum"]
     assert count_disk_bytes(planned) < count_disk_bytes(spilling)
+
+
+def test_only_the_automatic_route_rereads_on_a_slow_network(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, memory="128MiB", disk_bandwidth="25MB/s", link_bandwidth="4MB/s")
+    for exchange, expected_route in [("auto", "deferred"), ("direct", "direct")]:
+        prediction = cluster.run_json("plan", "--records", 8_000_000, "--replicas", 1, "--exchange", exchange)
+        assert prediction["exchange_route"] == expected_route

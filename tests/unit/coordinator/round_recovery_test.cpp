@@ -112,5 +112,16 @@ TEST_P(RoundRecoveryTest, OnlyTheSlowMemberOffloads) {
   EXPECT_NE(manifest.partitions(kFaultyIndex).files(0).replicas(0).worker(), cluster_.get_worker(kFaultyIndex).name);
 }
 
+TEST_P(RoundRecoveryTest, SlowMembersDoNotOffloadToEachOther) {
+  submit_sort(/*input_replica_count=*/1);
+  for (const std::size_t index : {1, 2}) cluster_.get_worker(index).is_merge_slow = true;
+  run_until_event("output_offloaded");
+  expect_success(/*recovery_round_count=*/0);
+  const pb::Manifest manifest = get_leader().get_manifest("output");
+  for (const int index : {1, 2}) {
+    EXPECT_THAT(manifest.partitions(index).files(0).replicas(0).worker(), testing::Not(testing::AnyOf("w1", "w2")));
+  }
+}
+
 }  // namespace
 }  // namespace pipesort::coordinator::simulation

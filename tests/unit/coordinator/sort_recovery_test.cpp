@@ -111,6 +111,20 @@ TEST_F(SortRecoveryTest, WorkerThatCannotMergeStillServesItsInput) {
   EXPECT_LE(status.recovery_round_count(), 2);
 }
 
+TEST_F(SortRecoveryTest, WorkerThatCannotMergeStillServesTheInputOfAProtectedSort) {
+  generate_input(1);
+  get_leader().submit_job(make_sort_request("sort", "input", "output"));
+  cluster_.get_worker(1).are_writes_failing = true;
+  EXPECT_LE(expect_success().recovery_round_count(), 2);
+  const pb::Manifest manifest = get_leader().get_manifest("output");
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const auto& file : partition.files()) {
+      EXPECT_EQ(file.replicas_size(), 2);
+      for (const auto& replica : file.replicas()) EXPECT_NE(replica.worker(), "w1");
+    }
+  }
+}
+
 TEST_F(SortRecoveryTest, DrainingWorkerGetsNoOutput) {
   generate_input(1);
   get_leader().set_node_draining("w0", true);

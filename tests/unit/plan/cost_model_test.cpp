@@ -51,6 +51,17 @@ TEST(CostModelTest, PhasesAddUpAndLieAboveTheDiskBound) {
   }
 }
 
+TEST(CostModelTest, DirectRouteLiesAboveTheBoundOfSpilling) {
+  for (const Profile& profile : get_profiles()) {
+    Cluster cluster(profile.name, 8);
+    cluster.shape.exchange_route = pb::ExchangeRoute::direct;
+    const double disk_bytes =
+        2 * (2.06 * static_cast<double>(profile.input_bytes_per_node) - static_cast<double>(profile.memory_bytes));
+    const double bound_seconds = disk_bytes / (profile.disk_count * profile.disk_bytes_per_second);
+    EXPECT_THAT(cluster.predict().seconds() / bound_seconds, AllOf(Ge(1), Le(1.3))) << profile.name;
+  }
+}
+
 TEST(CostModelTest, HandlesFourTrillionRecordsAndNone) {
   Cluster cluster("ledger", 1000);
   cluster.shape.exchange_route = pb::ExchangeRoute::direct;
