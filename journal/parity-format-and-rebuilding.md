@@ -1,0 +1,105 @@
+# The parity format, degraded reads and repair
+
+## The problem
+
+Parity has to leave each partition raw and on the node that merged it, be computable during merges that drift apart, and
+give readers a checksum that did not lie on the lost machine. Rebuilding a byte reads 14, so it also has to be shared.
+
+## The format
+
+**First attempt: positions by arithmetic** (commit "Add the stored format and the arithmetic of parity groups"). A group
+had n streams and n rows, and unit u of stream j was column u mod 14 of row (j - 2 - column) mod n. That diagonal order
+sends members that merge in lockstep to different holders, so units can be as large as stripes, and the manifest needs only
+file IDs. It was replaced before any writer existed: a row cannot be closed without each of its members. Ranges that differ
+by 2% drift by about 60 units at the firm, a slow node has a third of a range, and an offloaded stripe lies in another
+member's domain. Each case would block a merge or force a group to be encoded again.
+
+**Kept: each column lists its units.** A missing unit is a hole, which costs a little space. The manifest pays about 2.5
+bytes per unit. Units are ranges of files, not of partitions, so a reader needs one request per column, and no stripe order.
+
+**Where the checksums are.** Considered on paper only:
+
+| Location | Why not |
+| --- | --- |
+| The manifest | 40 TB has 2.4e9 cells. One checksum per unit would fit, but reading one record would then read 14 units, 20 MB each |
+| The parity file's `.crc` | Copies, confirmation and the read request would all need a second kind of file |
+| Inside the code word, by the linearity of CRC-32 | The XOR of valid cells is a valid cell, so a misplaced row would pass |
+
+Kept: 64 bytes after each 16 KiB of parity (0.4% of the parity). A rebuild needs a parity file anyway, so the checksums
+arrive with it. Cells are the blocks of the `.crc` files, whose CRCs the merge already has. Parity files are padded to whole
+records, so that confirmation, copies, the local scrub and deletion did not change.
+
+## One read path
+
+Rebuilding is one more source of a file in `PartitionReader`, after its replicas, and takes part in the same failover.
+Columns are added to the result as they arrive, so three buffers suffice and 16 keep a row in flight.
+
+- A worker counts as unreachable until a call to it succeeds. Replicas are ordered by that mark, but if rebuilding were
+  too, a process would pay 14 reads per byte forever after one failure. A reader therefore tries the replica once.
+- **A deadlock that the reasoning missed.** Buffers are handed out in the order of the pieces, and a rebuild that starts
+  over "has just released the buffer of its failed read". But a failed request releases its buffer when the error arrives,
+  not when it is waited for, so a later piece had taken it. The seeded test hung in its first layout. Later pieces are now
+  cancelled when the first one has no pending read.
+- A scrub that finds a difference blames the parity, even if both parity files agree against the data. One holder computes
+  both, so they share its faults, whereas the data has passed the checksums of its producer.
+- The first scrub after a rebuild read the replaced, corrupt replica, which was still listed. Scrub tasks now get only
+  usable replicas.
+
+## Repair
+
+If the target rebuilt its own files, its link would carry 14 times their size: 188 s on `ratio` by arithmetic, against a
+bound of 24 s. So any worker rebuilds a file and writes it to the target. Parity files are never rebuilt: their units are
+encoded again, which also covers abandoned ranges and groups that have no free domain, and leaves one mechanism.
+
+A file goes to the domain with the fewest other columns of its groups, and then to the worker that has the rest of its
+column. Spreading first looked better for the target's disks, but lets one lost machine occupy all free domains, and forces
+the second one's groups to be encoded again.
+
+`bench/dataset_benchmark.py ratio --nodes N --parity-repair replaced|removed`, on emulated disks and links of one loaded
+machine, one run each. The bound spreads the bytes evenly over all disks that can take part.
+
+| Case | Rebuild | Encode | Total | Bound | Ratio | Busiest disk |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 nodes, one replaced by an empty one | 23.7 s | 5.5 s | 29.2 s | 24.0 s | 1.22 | 25.6 s |
+| 16 nodes, one removed, so all is encoded again | 31.7 s | 38.0 s | 69.8 s | 46.9 s | 1.49 | 64.7 s |
+| The same, onto the disks with the least data | 30.7 s | 32.3 s | 63.0 s | 46.9 s | 1.35 | 55.2 s |
+| 24 nodes of 210 MB, one removed | 14.2 s | 4.8 s | 19.1 s | 6.0 s | 3.2 | 14.6 s |
+| 32 nodes, one removed; targets that are no sources | 22.0 s | 4.7 s | 26.7 s | 11.6 s | 2.3 | 24.2 s |
+
+Every case takes 1.08 to 1.31 times its busiest disk, so the loss is imbalance, not idle time:
+
+- A rebuilt file goes to one disk, and a holder's parity to two of its four disks. Each is about a quarter of a disk's data.
+- With 24 nodes, the target of one segment was a source of the other, which added its writes to its reads. Targets are now
+  chosen by the reads that they have to serve as well.
+- With 32 nodes there are four segments with rings of 16, so a few nodes probably share all rings with the lost one, and
+  read as much as with 16 nodes: the time barely falls, while the bound halves. Rings that avoid repeated pairs would help.
+  With 400 nodes the limit should be the links of the 32 rebuilders instead (35 s at the firm, by arithmetic), because a
+  file is the unit of work. Dividing files needs several writers for one file, and was not built.
+
+`repair --scrub` of the first case took 73 s against 48 s: it reads everything once locally, and once to compare parity.
+
+## A sort's input
+
+A generated dataset has four files per node, so whole files would keep only four members busy. Each lost file is divided
+into up to 16 shares, which a member sees as small files of its own. They are never read twice, and their buffers are
+reserved only in rounds that rebuild.
+
+A member that is lost during a round is not replaced within it. Its files' groups would have to be in every member's task in
+advance (most of the manifest, for each member), or the input list would have to grow while the round runs. The round is
+truncated instead, and the next one rebuilds.
+
+A worker with one corrupt file has all its input rebuilt in the next round. Without that rule, two corrupt workers cost one
+round for each file.
+
+`bench/sort_benchmark.py ratio --nodes 16 --parity --input-parity --fault destroy --fault-seconds 6`, one run each:
+
+| Chunks rebuilt at once | Scan of the second round | Job |
+| --- | --- | --- |
+| 1 | 63.5 s | 135.2 s |
+| 2 | 58.4 s | 130.1 s |
+| 4 (kept) | 55.7 s | 128.6 s |
+
+The planner predicts 66 s without the fault. The first round and the detection cost 16 s. In the second, each survivor
+reads its own input and 14/15 as much for the rebuilding, which takes at least 41 s. The first guess, that one chunk at a
+time would do because the disks are busy anyway, was wrong: a chunk waits for the slowest of 14 disks, and a disk's reader
+thread scans nothing meanwhile. The cost model does not know about rebuilding, so such a job runs longer than predicted.
