@@ -79,6 +79,10 @@ std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_by
   return std::min(storage::count_holder_rows(unit_bytes, std::max(needed_bytes, spare_bytes)), kMaxHolderRowCount);
 }
 
+std::size_t count_parity_connections(std::size_t member_count) {
+  return 2 * std::min<std::size_t>(member_count, kMaxSegmentCount * storage::kMaxRingDomainCount);
+}
+
 bool is_parity_default(std::uint32_t input_replica_count, std::size_t failure_domain_count) {
   return failure_domain_count >= storage::kMinRingDomainCount && input_replica_count <= storage::kMaxParityCount + 1;
 }

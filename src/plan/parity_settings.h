@@ -19,6 +19,9 @@ void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan);
 // Returns the rows of a holder in a round. `spare_bytes` is memory that the round has no other use for.
 std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes);
 
+// Returns a bound on the connections of one member, as a sender and as a holder.
+std::size_t count_parity_connections(std::size_t member_count);
+
 // Returns whether a sort's output gets parity unless the request says otherwise: where that takes less space than a
 // second replica, and the output is as safe as the input.
 bool is_parity_default(std::uint32_t input_replica_count, std::size_t failure_domain_count);

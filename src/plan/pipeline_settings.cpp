@@ -180,10 +180,10 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
       (shape.may_reread ? exchange_bytes : chunk_pool_bytes + settings.min_send_page_count * settings.page_bytes);
   const std::size_t stage_bytes = std::max(exchange_bytes, merge_bytes);
   const record::SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
+  const std::size_t connection_count = (shape.relay ? shape.relay->peer_count : shape.member_count) +
+                                       (shape.parity_unit_bytes > 0 ? count_parity_connections(shape.member_count) : 0);
   settings.peer_heap_bytes =
-      round_up(shape.member_count * kMemberOverheadBytes +
-                   (shape.relay ? shape.relay->peer_count : shape.member_count) * kPeerOverheadBytes,
-               kIoAlignment);
+      round_up(shape.member_count * kMemberOverheadBytes + connection_count * kPeerOverheadBytes, kIoAlignment);
   const std::size_t index_bytes = std::min(shape.bytes_per_member / kDataBytesPerIndexByte, arena_bytes / 3);
   const std::size_t batch_bytes = settings.batch_page_count * settings.page_bytes;
   settings.sort_heap_bytes =

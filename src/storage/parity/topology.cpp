@@ -76,7 +76,7 @@ std::size_t ParityTopology::count_domains(std::span<const std::uint32_t> member_
 std::vector<std::uint32_t> ParityTopology::list_successors(std::uint32_t member_index) const {
   const Member& member = members_.at(member_index);
   Ring ring = rings_[member.ring_index];
-  std::ranges::rotate(ring, std::ranges::find(ring, member_index));
+  std::rotate(ring.begin(), std::ranges::find(ring, member_index), ring.end());
   std::erase_if(ring, [&](std::uint32_t index) {
     return !members_[index].is_holder || members_[index].domain_index == member.domain_index;
   });
