@@ -53,7 +53,24 @@ which gives 20 MB at the firm. The manifest of 2 TB on 1,000 workers has 13 MB, 
 
 ## Measurements
 
-MEASUREMENTS
+Measured under emulation, 16 `ratio` nodes on one heavily loaded 32-core machine, one run each
+(`bench/sort_benchmark.py ratio --nodes 16 [--parity]`). The first pair is from before rereading.
+
+| Output | Seconds | x T2 | Disk bytes per byte | Parity per byte | Seeks per disk | Link use | Core-s per GB | Peak RSS |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| One copy, spilling | 70.2 | 0.836 | 3.188 | | 209 | 19% | 7.3 | 246 MiB |
+| Parity, spilling, files per segment | 75.0 | 0.893 | 3.376 | 0.153 | 279 | 37% | 9.4 | 246 MiB |
+| One copy | 62.3 | 0.742 | 2.841 | | 216 | 21% | 7.8 | 247 MiB |
+| Parity | 67.1 | 0.799 | 3.020 | 0.145 | 269 | 41% | 9.7 | 247 MiB |
+
+So parity costs 0.057 x T2 here, not 0.04. By the counters, 0.036 is the parity itself, 0.009 the records that the holder's
+7.9 MB displace, and 0.005 seeks. The last two shrink with the node: the cost model gives the firm 355 s against 335 s
+(0.040 x T2), and 467 s for two replicas. Holders of 15 and 11 units were built but not measured; they could gain 0.003.
+
+- **Space on 400 nodes**, with 10 MB on each: 1.157, checksum files included.
+- **A 4:1 oversubscribed network** (model only, the firm): 397 s for one copy, 666 s for two replicas, 689 s for parity.
+  Every output byte crosses the network once more, and Q a second time, so there parity saves space but no time.
+- **A slow disk that holds P** (3 x slower from 22 s on, two input replicas): 71.7 s, with 0.147 parity bytes per byte.
 
 ## What the fault tests found
 

@@ -97,6 +97,20 @@ std::size_t choose_thread_count(double disk_rate, double thread_rate, std::size_
                                  std::max<std::size_t>(1, max_count));
 }
 
+void choose_heap_bytes(const record::SortKeyFormat& format, const RoundShape& shape, std::size_t arena_bytes,
+                       PipelineSettings& settings) {
+  const std::size_t connection_count = (shape.relay ? shape.relay->peer_count : shape.member_count) +
+                                       (shape.parity_unit_bytes > 0 ? count_parity_connections(shape.member_count) : 0);
+  settings.peer_heap_bytes =
+      round_up(shape.member_count * kMemberOverheadBytes + connection_count * kPeerOverheadBytes, kIoAlignment);
+  const std::size_t index_bytes = std::min(shape.bytes_per_member / kDataBytesPerIndexByte, arena_bytes / 3);
+  const std::size_t batch_bytes = settings.batch_page_count * settings.page_bytes;
+  settings.sort_heap_bytes =
+      round_up(index_bytes + settings.sort_thread_count * sort::get_sort_heap_bytes(format, batch_bytes) +
+                   sort::get_merge_heap_bytes(format, arena_bytes, batch_bytes, settings.merge_thread_count),
+               kIoAlignment);
+}
+
 // Returns the memory of the holder. It also gets what the records leave of `free_bytes`, because a larger window keeps
 // rows complete where merges are short, and so do not run at the same time.
 std::size_t choose_parity_rows(const RoundShape& shape, std::size_t arena_bytes, std::size_t free_bytes,
@@ -180,16 +194,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
       (shape.may_reread ? exchange_bytes : chunk_pool_bytes + settings.min_send_page_count * settings.page_bytes);
   const std::size_t stage_bytes = std::max(exchange_bytes, merge_bytes);
   const record::SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
-  const std::size_t connection_count = (shape.relay ? shape.relay->peer_count : shape.member_count) +
-                                       (shape.parity_unit_bytes > 0 ? count_parity_connections(shape.member_count) : 0);
-  settings.peer_heap_bytes =
-      round_up(shape.member_count * kMemberOverheadBytes + connection_count * kPeerOverheadBytes, kIoAlignment);
-  const std::size_t index_bytes = std::min(shape.bytes_per_member / kDataBytesPerIndexByte, arena_bytes / 3);
-  const std::size_t batch_bytes = settings.batch_page_count * settings.page_bytes;
-  settings.sort_heap_bytes =
-      round_up(index_bytes + settings.sort_thread_count * sort::get_sort_heap_bytes(format, batch_bytes) +
-                   sort::get_merge_heap_bytes(format, arena_bytes, batch_bytes, settings.merge_thread_count),
-               kIoAlignment);
+  choose_heap_bytes(format, shape, arena_bytes, settings);
   const std::size_t relay_bytes =
       (settings.relay_receive_page_count + settings.relay_held_page_count) * settings.page_bytes;
   settings.rebuild_bytes = choose_rebuild_bytes(shape, arena_bytes);

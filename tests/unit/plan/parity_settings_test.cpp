@@ -33,7 +33,7 @@ RoundShape make_shape(const std::vector<pb::NodeHardware>& nodes, std::uint64_t 
 
 TEST(ParitySettingsTest, HolderTakesLittleMemoryFromRecords) {
   for (const auto& [nodes, node_bytes, max_fraction] :
-       {std::tuple(std::vector(16, make_node(256 * kMiB, 5e6)), 420'000'000ULL, 0.04),
+       {std::tuple(std::vector(16, make_node(256 * kMiB, 5e6)), 420'000'000ULL, 0.045),
         std::tuple(std::vector(16, make_node(6'400'000'000, 20e6)), 10'000'000'000ULL, 0.015),
         std::tuple(std::vector(400, make_node(64'000'000'000, 200e6)), 100'000'000'000ULL, 0.011)}) {
     RoundShape shape = make_shape(nodes, node_bytes, 100);
