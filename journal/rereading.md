@@ -95,3 +95,15 @@ in separate pools.
 
 With one disk 3x slower from the start and one input replica, `ratio` took 107.9 s: the other nodes idled for 42 s of pass 1,
 and then reread. When the sample shows such a disk, the round now has no steps, and they spill in that time.
+
+## What 400 workers showed
+
+400 workers of 512 MiB on 100 two-core machines (`ratio --nodes 400 --input-mb 600 --parity --distribution heavy-keys`) took
+120 s against a predicted 85 s, and nearly every receiver spilled 32 MB. The first guess, a wrong capacity, was refuted by
+logging it when the merge starts: the capacity was right, but the receivers held a whole step more than planned. The gate
+let a sender send step 1 as soon as it had finished step 0 itself. The argument for the gate assumes that the merge frees
+memory, and before step 0 is complete everywhere there is no merge. With 16 nodes all finish together and a step is 1.6% of
+a range, which hid it. Step 1 now waits for the barrier.
+
+A slow disk with two input replicas cost 8% to 11%, because it took one or two chunks of each step by reading ahead, before
+the thieves asked. A disk that has been stolen from now starts a step's reads only when the previous step is complete.

@@ -7,6 +7,7 @@
 #include "plan/exchange_route.h"
 #include "plan/parity_settings.h"
 #include "plan/reread_plan.h"
+#include "plan/splitters.h"
 #include "record/sort_key.h"
 #include "sort/runs/compression_policy.h"
 #include "util/error.h"
@@ -30,7 +31,6 @@ constexpr double kDecompressPerByte = 0.25;
 constexpr double kParallelSpeedupExponent = 0.6;
 
 constexpr std::uint32_t kAssumedKeySize = 10;
-constexpr double kSampleBlockCount = 64;
 constexpr double kSampleBlockBytes = 76 * kKiB;
 constexpr double kMinMergeBytesPerRun = 64 * kKiB;
 // Each disk syncs an output file, its checksums and their directory.
@@ -49,11 +49,8 @@ double estimate_run_compression_ratio(const SortShape& shape, double record_rati
          (shape.record_size / record_ratio + ordinal_bytes);
 }
 
-// Returns how many cores' worth of socket and TLS work a node does at most, with the transport's transfer threads.
-double get_network_parallelism(double thread_count) {
-  if (thread_count < 4) return 1;
-  return thread_count < 6 ? 1.55 : 1.8;
-}
+// Returns how many cores' worth of socket and TLS work a node does at most, with the transport's threads.
+double get_network_parallelism(double thread_count) { return thread_count < 3 ? 1 : 0.8 * std::min(thread_count, 4.0); }
 
 bool has_rates(const pb::DiskRates& disk) {
   return disk.read_bytes_per_second() > 0 && disk.write_bytes_per_second() > 0;
@@ -184,7 +181,8 @@ sort::RereadSchedule NodeModel::choose_schedule(double range_bytes) const {
 }
 
 ResourceSeconds NodeModel::predict_sample(double scan_bytes) const {
-  const double sample_bytes = std::min(scan_bytes, kSampleBlockCount * kSampleBlockBytes);
+  const double sample_bytes = std::min(
+      scan_bytes, std::min<double>(kFirstStageBlockCount, 1 + scan_bytes / kMinStratumBytes) * kSampleBlockBytes);
   return {.disk = sample_bytes / get_read_rate(kSampleBlockBytes), .cpu = get_cpu_seconds(sample_bytes, 0, 200)};
 }
 

@@ -6,8 +6,14 @@
 #include <vector>
 
 #include "proto/sort_round.pb.h"
+#include "util/numeric.h"
 
 namespace pipesort::plan {
+
+// The blocks that each member samples first.
+inline constexpr std::uint64_t kFirstStageBlockCount = 64;
+// Small inputs get fewer blocks, so that sampling stays cheap beside the scan.
+inline constexpr std::uint64_t kMinStratumBytes = 256 * kKiB;
 
 // Returns the number of blocks that each member should sample in a further stage, or 0 if the imbalance that the
 // present summaries leave costs less time than more seeks would. `summaries` has one entry per member.

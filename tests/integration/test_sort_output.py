@@ -93,7 +93,8 @@ def import_with_random_layout(cluster, generator, data, record_size, node_count,
     for index, (node_index, disk_index) in enumerate(disks):
         contents = data[bounds[index] * record_size:bounds[index + 1] * record_size]
         cluster.write_import_file(node_index, disk_index, f"part-{index}", contents)
-    cluster.run("import", "input", "--glob", "part-*", "--record-size", record_size, "--expect-files", file_count)
+    options = ["--record-size", record_size, "--expect-files", file_count, "--allow-empty"]
+    cluster.run("import", "input", "--glob", "part-*", *options)
 
 
 @pytest.mark.parametrize("seed", [pytest.param(seed, marks=[pytest.mark.sanitizer] * (seed < 3)) for seed in range(24)])

@@ -135,8 +135,9 @@ def test_partition_on_one_hop_evicts_one_worker(cluster, peer_index):
 def test_planner_restarts_with_a_direct_exchange_if_ordered_input_overloads_a_relay(start_cluster):
     group_size = 8
     node_count = group_size**2
-    # Both decisions of the planner hold even if the calibrated rates are off by a factor of 2.
-    cluster = start_cluster(nodes=node_count, disks=1, memory="48MiB", disk_bandwidth="2MB/s", link_bandwidth="2MB/s")
+    # Two hops take half of the disks' time, and the overloaded relay would take two and a half times as long.
+    rates = {"disk_bandwidth": "500kB/s", "link_bandwidth": "1800kB/s"}
+    cluster = start_cluster(nodes=node_count, disks=1, memory="48MiB", **rates)
     expected_records = sort_records(make_records(node_count * 20_000))
     range_size = len(expected_records) // node_count
     # The workers that share their relays hold the ranges of one group.

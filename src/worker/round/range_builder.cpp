@@ -1,6 +1,7 @@
 #include "worker/round/range_builder.h"
 
 #include "io/disk_set.h"
+#include "util/logging.h"
 
 namespace pipesort::worker {
 namespace {
@@ -112,10 +113,12 @@ void RangeBuilder::announce_capacity(const sort::RunStore& store) {
 
 void RangeBuilder::update_expected_record_count(sort::RunStore& store) const {
   if (plan_.step_count() == 0) return;
-  const double withheld_fraction =
-      round_.state.read([](const RoundState& state) { return state.machine.get_sender().get_withheld_fraction(); });
   store.set_expected_record_count(
-      static_cast<std::uint64_t>(static_cast<double>(get_planned_record_count()) * (1 - withheld_fraction)));
+      static_cast<std::uint64_t>(static_cast<double>(get_planned_record_count()) * (1 - get_withheld_fraction())));
+}
+
+double RangeBuilder::get_withheld_fraction() const {
+  return round_.state.read([](const RoundState& state) { return state.machine.get_sender().get_withheld_fraction(); });
 }
 
 std::uint64_t RangeBuilder::get_planned_record_count() const {
@@ -143,6 +146,11 @@ pb::RoundResult RangeBuilder::merge_runs(sort::RunStore& store, const std::stop_
       [](RoundState& state) { return state.machine.start_merge(); });
   round_.context.notify();
   if (!has_output) return {};
+  spdlog::info(
+      "merge_started received_record_count={} range_record_count={} record_capacity={} planned_record_capacity={} "
+      "withheld_fraction={:.4f} spilled_bytes={}",
+      received_record_count_.load(), get_planned_record_count(), store.estimate_record_capacity(),
+      planned_record_capacity_, get_withheld_fraction(), store.get_progress_bytes());
   {
     const MutexLock lock(mutex_);
     merge_stopwatch_.emplace();

@@ -27,6 +27,7 @@ class RangeBuilder {
   void count_received_records(std::uint64_t record_count);
   void announce_capacity(const sort::RunStore& store);
   void update_expected_record_count(sort::RunStore& store) const;
+  double get_withheld_fraction() const;
   std::uint64_t get_planned_record_count() const;
   void follow_progress(const sort::RunStore& store, const std::stop_token& stop);
   void follow_merge_limit(sort::RunStore& store, const std::stop_token& stop);

@@ -8,15 +8,13 @@
 
 #include "io/disk_set.h"
 #include "plan/calibration_noise.h"
+#include "plan/splitters.h"
 #include "sort/partition/sample.h"
 #include "util/random_id.h"
 
 namespace pipesort::worker {
 namespace {
 
-constexpr std::uint64_t kFirstStageBlockCount = 64;
-// Small inputs get fewer blocks, so that sampling stays cheap beside the scan.
-constexpr std::uint64_t kMinStratumBytes = 256 * kKiB;
 // Enough independent keys for an error of 0.5% of a partition. Nodes with more memory take more.
 constexpr std::size_t kMinKeyCount = 48'000;
 constexpr std::size_t kMaxKeyCount = 200'000;
@@ -44,7 +42,8 @@ class Sampler {
     pb::SampleSummary summary;
     if (record_count_ > 0 && member_count_ > 1) {
       if (block_count == 0) {
-        block_count = std::min(kFirstStageBlockCount, 1 + record_count_ * round_.spec.record_size() / kMinStratumBytes);
+        block_count = std::min(plan::kFirstStageBlockCount,
+                               1 + record_count_ * round_.spec.record_size() / plan::kMinStratumBytes);
       }
       summary = summarize_blocks(std::min(block_count, record_count_), stop);
     }
@@ -99,7 +98,7 @@ class Sampler {
 
     const std::size_t buffer_size = storage::get_sample_read_capacity(records_per_block * record_size);
     const std::size_t buffer_count =
-        std::clamp<std::size_t>(get_memory_bytes() / buffer_size, 1, kFirstStageBlockCount);
+        std::clamp<std::size_t>(get_memory_bytes() / buffer_size, 1, plan::kFirstStageBlockCount);
     std::deque<std::pair<Piece, storage::PendingRead>> reads;
     const auto store_oldest_read = [&] {
       auto& [piece, read] = reads.front();
