@@ -105,5 +105,7 @@ let a sender send step 1 as soon as it had finished step 0 itself. The argument 
 memory, and before step 0 is complete everywhere there is no merge. With 16 nodes all finish together and a step is 1.6% of
 a range, which hid it. Step 1 now waits for the barrier.
 
-A slow disk with two input replicas cost 8% to 11%, because it took one or two chunks of each step by reading ahead, before
-the thieves asked. A disk that has been stolen from now starts a step's reads only when the previous step is complete.
+A slow disk with two input replicas cost 8% to 11%. I guessed that it took one or two chunks of each step by reading ahead,
+before the thieves asked, and made such a disk wait for the previous step. Thieves then took 70 chunks instead of 47, and
+the time stayed at 68 to 69 s, so that was removed. The limit was the node's three other disks, which write all of its output.
+Offload did not start, because it judged by the mean busy time of the disks, which the idle slow one lowered. It now takes the median.

@@ -77,12 +77,4 @@ double DiskSet::get_bytes_per_second() const {
   return total_rate;
 }
 
-double DiskSet::get_busy_seconds() const {
-  double seconds = 0;
-  for (const std::unique_ptr<Disk>& disk : disks_) seconds += disk->get_usage().busy_seconds();
-  return seconds;
-}
-
-std::size_t DiskSet::count_usable_disks() const { return std::ranges::count_if(disks_, &Disk::is_usable); }
-
 }  // namespace pipesort::io

@@ -22,6 +22,13 @@ std::string decode_key(const record::SortKeyFormat& format, std::string sort_key
   return sort_key;
 }
 
+std::vector<double> list_busy_seconds(io::DiskSet& disks) {
+  std::vector<double> seconds(disks.get_disk_count());
+  for (std::size_t index = 0; index < seconds.size(); ++index)
+    seconds[index] = disks.get_disk(index).get_usage().busy_seconds();
+  return seconds;
+}
+
 }  // namespace
 
 pb::RoundResult RangeBuilder::build(const std::stop_token& stop) {
@@ -67,9 +74,11 @@ void RangeBuilder::follow_progress(const sort::RunStore& store, const std::stop_
     store_progress_.set_work_bytes(store.get_progress_bytes());
     if (!merge_stopwatch_) continue;
     store_progress_.set_merge_seconds(merge_stopwatch_->get_seconds());
-    const io::DiskSet& disks = *round_.context.disks;
-    store_progress_.set_merge_disk_seconds((disks.get_busy_seconds() - merge_start_busy_seconds_) /
-                                           std::max(1.0, static_cast<double>(disks.count_usable_disks())));
+    std::vector<double> busy_seconds = list_busy_seconds(*round_.context.disks);
+    std::ranges::transform(busy_seconds, merge_start_busy_seconds_, busy_seconds.begin(), std::minus());
+    // Unlike the mean, this is not lowered by a disk that is failed, or so slow that it gets little work.
+    std::ranges::sort(busy_seconds);
+    store_progress_.set_merge_disk_seconds(busy_seconds[busy_seconds.size() / 2]);
   }
 }
 
@@ -154,7 +163,7 @@ pb::RoundResult RangeBuilder::merge_runs(sort::RunStore& store, const std::stop_
   {
     const MutexLock lock(mutex_);
     merge_stopwatch_.emplace();
-    merge_start_busy_seconds_ = round_.context.disks->get_busy_seconds();
+    merge_start_busy_seconds_ = list_busy_seconds(*round_.context.disks);
   }
   PartitionSink sink(round_, std::max(received_record_count_.load(), get_planned_record_count()), output_record_count_,
                      stop);

@@ -44,7 +44,7 @@ class RangeBuilder {
   std::uint64_t planned_record_capacity_ = 0;
 
   mutable Mutex mutex_;
-  double merge_start_busy_seconds_ GUARDED_BY(mutex_) = 0;
+  std::vector<double> merge_start_busy_seconds_ GUARDED_BY(mutex_);
   pb::RoundProgress store_progress_ GUARDED_BY(mutex_);
   std::optional<Stopwatch> merge_stopwatch_ GUARDED_BY(mutex_);
   // As last announced.

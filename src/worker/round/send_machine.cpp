@@ -9,8 +9,6 @@ namespace pipesort::worker {
 namespace {
 
 constexpr double kMaxInterleavedSpilledFraction = 0.05;
-// A disk counts as slow for this many steps after a steal.
-constexpr std::uint32_t kSlowDiskStepCount = 3;
 
 }  // namespace
 
@@ -53,8 +51,7 @@ void SendMachine::set_completed_step_count(std::uint32_t count) {
 
 bool SendMachine::has_disk_work(std::size_t disk_index) const {
   const DiskState& disk = disks_[disk_index];
-  if (has_queued_read(disk_index)) return has_read(disk_index);
-  return has_ranges_ && disk.request_count == 0 && !disk.candidate_indexes.empty();
+  return has_read(disk_index) || (has_ranges_ && disk.request_count == 0 && !disk.candidate_indexes.empty());
 }
 
 std::optional<ChunkRead> SendMachine::take_read(std::size_t disk_index) {
@@ -123,9 +120,6 @@ void SendMachine::finish_steal(std::size_t disk_index, const OwnerRequest& reque
 pb::StealResponse SendMachine::serve_steal(const pb::StealRequest& request, std::span<const double> disk_rates) {
   if (request.epoch() != epoch_) return {};
   pb::StealResponse response = queue_.take_for_steal(request, disk_rates);
-  if (response.record_count() > 0) {
-    disks_[input_.get_disk_index(input_.find_file_index(response.file_id()))].stolen_step = request.step();
-  }
   advance_steps();
   return response;
 }
@@ -156,17 +150,9 @@ void SendMachine::enter_step(DiskState& disk, std::uint32_t step) {
   for (const auto& [owner_index, file_ids] : disk.file_ids_by_owner) disk.candidate_indexes.insert(owner_index);
 }
 
-bool SendMachine::has_queued_read(std::size_t disk_index) const {
+bool SendMachine::has_read(std::size_t disk_index) const {
   const std::optional<std::uint32_t> step = queue_.find_first_step(disk_index);
   return step && *step <= disks_[disk_index].step;
-}
-
-// A disk that is slow enough to be stolen from does not read ahead, which leaves the thieves time to come first.
-bool SendMachine::has_read(std::size_t disk_index) const {
-  if (!has_queued_read(disk_index)) return false;
-  const std::uint32_t step = queue_.find_first_step(disk_index).value_or(0);
-  const std::uint32_t stolen_step = disks_[disk_index].stolen_step;
-  return stolen_step == 0 || step > stolen_step + kSlowDiskStepCount || step <= completed_step_count_;
 }
 
 // A step opens once the previous one has its marker, so that its pages cannot delay that marker, and once the receivers
@@ -181,8 +167,8 @@ void SendMachine::advance_steps() {
   for (std::size_t index = 0; index < disks_.size(); ++index) {
     DiskState& disk = disks_[index];
     // A running first read may still add a read to any step.
-    while (disk.step <= std::min(open_step_, last_step_) && !has_queued_read(index) && !has_disk_work(index) &&
-           disk.request_count == 0 && !disk.running_steps.contains(0)) {
+    while (disk.step <= std::min(open_step_, last_step_) && !has_disk_work(index) && disk.request_count == 0 &&
+           !disk.running_steps.contains(0)) {
       enter_step(disk, disk.step + 1);
       if (disk.step > last_step_) disk.candidate_indexes.clear();
     }

@@ -74,14 +74,11 @@ class SendMachine {
     // Owners that may have a chunk for `step`, and are not being asked.
     std::set<std::uint32_t> candidate_indexes;
     std::size_t request_count = 0;
-    // The latest step after the first in which a thief has taken a chunk from the disk, or zero.
-    std::uint32_t stolen_step = 0;
     // Steps of the reads that are taken and not finished.
     std::multiset<std::uint32_t> running_steps;
   };
 
   static void enter_step(DiskState& disk, std::uint32_t step);
-  bool has_queued_read(std::size_t disk_index) const;
   bool has_read(std::size_t disk_index) const;
   void advance_steps();
   exchange::Marker find_marker() const;

@@ -55,5 +55,27 @@ TEST(SendMachineTest, MarkerWaitsForTheSecondReadOfAChunkStolenInALaterEpoch) {
   EXPECT_EQ(machine.take_read(0).value().step, 1);
 }
 
+TEST(SendMachineTest, SecondReadsWaitForTheMergeToFreeMemory) {
+  const pb::RoundSpec spec = make_thief_spec();
+  const InputLayout input(spec);
+  SendMachine machine(input, /*disk_count=*/1, /*chunk_record_count=*/1);
+  pb::RoundUpdate update;
+  update.add_ranges();
+  update.mutable_reread()->set_step_count(4);
+  machine.apply_update(update, /*may_steal=*/true);
+  machine.set_schedule({});
+  refuse_all_requests(machine);
+  machine.take_marker();
+  EXPECT_FALSE(machine.may_send({.step = 1}));
+
+  machine.set_completed_step_count(1);
+  for (const std::uint32_t step : {1, 2}) {
+    EXPECT_TRUE(machine.may_send({.step = step}));
+    refuse_all_requests(machine);
+    machine.take_marker();
+  }
+  EXPECT_FALSE(machine.may_send({.step = 3}));
+}
+
 }  // namespace
 }  // namespace pipesort::worker
