@@ -109,3 +109,7 @@ A slow disk with two input replicas cost 8% to 11%. I guessed that it took one o
 before the thieves asked, and made such a disk wait for the previous step. Thieves then took 70 chunks instead of 47, and
 the time stayed at 68 to 69 s, so that was removed. The limit was the node's three other disks, which write all of its output.
 Offload did not start, because it judged by the mean busy time of the disks, which the idle slow one lowered. It now takes the median.
+
+With step 1 held back nothing was spilled, but pass 1 still took 46 s instead of 31: a few senders waited for pages, and at
+the barrier each flushed 45 MB of held pages in 400 small batches. The send reserve, which had just been cut to 1 MiB, now
+grows by 64 KiB for each member, up to 1/64 of memory.

@@ -31,7 +31,6 @@ class DiskSet {
 
   // Sum of the current rates of the usable disks.
   double get_bytes_per_second() const;
-  // Sum of all disks, since their construction.
 
  private:
   void run_watchdog(Seconds io_timeout, const std::stop_token& stop);

@@ -92,6 +92,12 @@ std::size_t choose_held_page_count(std::size_t queue_count, std::size_t page_byt
   return std::min(queue_count * missing_batch_bytes / 2, get_max_held_bytes(arena_bytes)) / page_bytes;
 }
 
+// Returns the room for pages that wait for grants. The more receivers there are, the more of them are slow at any time.
+std::size_t choose_send_queue_bytes(std::size_t request_bytes, const RoundShape& shape) {
+  if (!shape.may_reread) return 2 * request_bytes;
+  return std::max({kMiB, request_bytes / 2, std::min(shape.member_count * 64 * kKiB, shape.min_memory_bytes / 64)});
+}
+
 std::size_t choose_thread_count(double disk_rate, double thread_rate, std::size_t max_count) {
   return std::clamp<std::size_t>(static_cast<std::size_t>(std::ceil(disk_rate / thread_rate)), 1,
                                  std::max<std::size_t>(1, max_count));
@@ -162,9 +168,8 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   settings.held_page_count = choose_held_page_count(shape.relay ? shape.relay->group_count : shape.member_count,
                                                     settings.page_bytes, arena_bytes);
   // With uniform keys the open pages fill at about the same time.
-  settings.send_page_count =
-      open_page_count + std::max(open_page_count / 2, settings.held_page_count) +
-      count_pages(shape.may_reread ? std::max(kMiB, settings.request_bytes / 2) : 2 * settings.request_bytes);
+  settings.send_page_count = open_page_count + std::max(open_page_count / 2, settings.held_page_count) +
+                             count_pages(choose_send_queue_bytes(settings.request_bytes, shape));
   settings.min_send_page_count = open_page_count / settings.partition_thread_count + settings.held_page_count +
                                  count_pages(2 * kExchangeBatchBytes);
   settings.batch_page_count = count_pages(choose_batch_bytes(arena_bytes, settings.sort_thread_count, shape));
