@@ -18,6 +18,9 @@ local cluster.
 | `LD_PRELOAD` or FUSE under the real program | Rejected, not built. Neither knows which line asked for a sync, and FUSE needs privileges in CI |
 | One for the process, replaced by `ScopedFileSystem` | Chosen |
 
+The cost is one indirect call for each system call. `sort-file` of 400 MB, five alternating runs on a loaded machine, took 0.73
+to 1.35 s before (median 0.92) and 0.74 to 1.27 s after (median 0.83): no difference within that noise.
+
 ## The double
 
 The first plan was LevelDB's: fail at sync number k, drop what is not synced, restart. That costs a cluster restart for each
@@ -37,7 +40,7 @@ Waiting for the command to return instead of reading the catalog would be too la
 after the commit, and would hide a missing sync before it.
 
 A sync has no effect that the program can see, so the same history serves to remove one. Each sync carries its source line.
-`SyncSiteTest` finds all such lines in `src/`, ignores one at a time, and requires a violation. All 26 sites are detected. To
+`SyncSiteTest` finds all such lines in `src/`, ignores one at a time, and requires a violation. All 26 sites that store something are detected. To
 check the method, I deleted two syncs from the source (a checksum file's, and the export directory's after the renames), and
 the scenarios failed as predicted.
 
