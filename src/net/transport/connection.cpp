@@ -27,7 +27,8 @@ ConnectionContext::ConnectionContext(EventLoop& event_loop, TransportOptions tra
       tls_context(create_tls_context(options.credentials)),
       send_link(loop, options.link_bytes_per_second),
       receive_link(loop, options.link_bytes_per_second),
-      delay_monitor(loop) {}
+      delay_monitor(loop),
+      shard_selector(loop.get_shard_count(), options.shard_activation_load) {}
 
 struct Connection::Setup {
   explicit Setup(EventLoop& loop) : lookup_timer(loop) {}
@@ -206,11 +207,11 @@ void Connection::wait_for_link(Link& link, bool has_priority, Step step) {
 }
 
 bool Connection::try_move_to_shard(std::size_t size) {
-  if (size < kMinShardedTransferSize || std::exchange(has_assigned_shard_, true)) return false;
-  // Shard 0 comes last, because it also runs the posted functions.
-  const std::size_t index = ++context_.assigned_connection_counts[request_.service] % context_.loop.get_shard_count();
-  if (index == 0) return false;
-  tcp::socket socket(context_.loop.get_context(index));
+  if (size < kMinShardedTransferSize || has_assigned_shard_) return false;
+  const std::optional<std::size_t> index = context_.shard_selector.select_shard(request_.service);
+  has_assigned_shard_ = index.has_value();
+  if (!index || *index == 0) return false;
+  tcp::socket socket(context_.loop.get_context(*index));
   const tcp protocol = socket_.local_endpoint().protocol();
   // This completes the wait of the other direction's step.
   const int descriptor = socket_.release();
@@ -221,7 +222,7 @@ bool Connection::try_move_to_shard(std::size_t size) {
     throw;
   }
   socket_ = std::move(socket);
-  shard_index_ = index;
+  shard_index_ = *index;
   return true;
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <asio/ip/tcp.hpp>
-#include <map>
 #include <optional>
 #include <unordered_set>
 
@@ -10,6 +9,7 @@
 #include "net/transport/frame_writer.h"
 #include "net/transport/handshake.h"
 #include "net/transport/link.h"
+#include "net/transport/shard_selector.h"
 #include "net/transport/transport.h"
 
 namespace pipesort::net {
@@ -26,8 +26,7 @@ struct ConnectionContext {
   Link send_link;
   Link receive_link;
   DelayMonitor delay_monitor;
-  // Connections that have been assigned to a shard. Each service spreads its own.
-  std::map<Service, std::size_t> assigned_connection_counts;
+  ShardSelector shard_selector;
   // Keeps each connection alive until it is closed.
   std::unordered_set<std::shared_ptr<Connection>> connections;
 };
@@ -54,7 +53,7 @@ class ConnectionHandler {
 // An authenticated stream of frames over TCP. For event loop handlers only. Use std::make_shared, and then connect()
 // or accept().
 //
-// It starts on shard 0 of the event loop, and is assigned to a shard by its first large transfer. That shard runs its
+// It starts on shard 0 of the event loop, and a large transfer under load assigns it to a shard. That shard runs its
 // transfers without the loop's lock, and delivers its events.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
@@ -80,7 +79,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close();
 
   const ServiceRequest& get_request() const { return request_; }
-  std::size_t get_shard_index() const { return shard_index_; }
   std::uint64_t get_received_byte_count() const { return received_byte_count_; }
   std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
   // Returns whether a frame is partly read, or one with a payload is queued.

@@ -18,6 +18,7 @@ exchange::ExchangeOptions make_exchange_options(Round& round) {
       .receive_page_count = round.settings.receive_page_count,
       .held_page_count = round.settings.held_page_count,
       .failure_timeout = round.get_failure_timeout(),
+      .link_bytes_per_second = round.context.hardware.link_bytes_per_second(),
       .on_change = [&round](const exchange::ExchangeStatus& status) {
         round.state.modify([&](RoundState& state) { state.machine.apply_exchange_status(status); });
         round.context.notify();

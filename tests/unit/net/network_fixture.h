@@ -36,10 +36,12 @@ class NetworkTest : public testing::Test {
   // Creates the logger before any thread does: ThreadSanitizer cannot see the initialization guard in libspdlog.
   NetworkTest() { spdlog::set_level(spdlog::level::err); }
 
-  // Listens on a free loopback port, and has the fixture's credentials unless `options` has others.
+  // Listens on a free loopback port, and has the fixture's credentials unless `options` has others. Its connections
+  // are sharded at any load.
   std::unique_ptr<Transport> create_transport(TransportOptions options = {}) const {
     if (options.credentials.token.empty()) options.credentials = credentials;
     if (!options.listen_address) options.listen_address = Address{.host = "127.0.0.1"};
+    options.shard_activation_load = 0;
     auto transport = std::make_unique<Transport>(std::move(options));
     TransportCore& core = transport->get_core();
     core.loop.run_and_wait([&] { core.get_service<RpcDispatcher>(); });
