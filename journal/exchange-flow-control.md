@@ -87,3 +87,53 @@ hops, which keeps each flow on one core. These were temporary changes to the ben
   single sender, with no incast at all, reached only 0.26 and 0.46.
 - Two runs of one configuration differ by 0.07, more than any grant setting does. A decision needs an idle machine or a
   real switch.
+
+## A test network that keeps order, and has a delay
+
+The kernel of the test machine has no `netem`, and the bridge reordered packets between cores. `bench/net/packet_switch.cpp`
+replaces it: one thread per direction between two TUN devices, at MTU 1,500. It models each sender's own link too, which the
+bridge did not: there a single sender could overflow the port with one burst. To stay far from its CPU limit, it runs at
+250 Mb/s, with the round trip scaled up to keep the bandwidth-delay product: 40 ms stands for 1 ms at 10 Gb/s. TCP's timers
+do not scale, so the idle time between two grants to a sender always exceeds the retransmission timeout, and CUBIC always
+restarts slow start. That is the worst case for 400 peers.
+
+## Four grantees cannot fill a long link
+
+With hundreds of peers a sender has only one or two pages for a receiver. A grant of 256 KiB takes one round trip, and five
+more in slow start, so four grantees move about 1 MiB in six round trips: 14% of a bandwidth-delay product of 1.25 MB.
+Measured: 16%. The size of the window was not the limit, as had been assumed; the number of grantees was.
+
+| Option | Why not |
+| --- | --- |
+| More grantees, always | 16 lost 6 points of goodput with 35 times the drops, in the first table above |
+| In flight = measured rate x round trip x 2 | Slow start needs a factor of 6, which is far too much without slow start |
+| Reduce the window when grants take longer | A buffer of 128 KiB is 0.1 ms at 10 Gb/s, and slow start delays a grant more than any queue |
+| `net.ipv4.tcp_slow_start_after_idle=0` | It has no socket option, and the BBR rows below show that it would cure less than half |
+
+None of these four was built. Chosen: *link credit*. A receiver earns credit at 95% of its calibrated link rate, and every grant
+uses some. While credit remains, grants may exceed the four grantees and the 4 MiB, up to 16 MiB. Further grants thus leave
+at the link's pace, whatever makes the earlier ones slow, and a saturated link has no credit. The window settles at the rate
+times the real duration of a grant. An uncalibrated link has no credit, and behaves as before.
+
+`bench/net/incast.py --mode grants`, emulated, TLS, on an idle 32-core AMD EPYC. One run each, 4 to 12 side by side. Goodput is
+the payload's fraction of the link, of which TCP can reach 0.956. It includes the start and the end of the round, which
+is about 10 round trips, or 0.4 s of 5 s, in the rows with 40 ms. `--calibration-factor` 0 turns the credit off.
+
+| Senders, pages each, round trip, buffer | TCP | No credit | Credit | Credit, calibration 20% too high | Drops: no credit, credit |
+| --- | --- | --- | --- | --- | --- |
+| 60, 1 x 256 KiB, 40 ms, 1.25 MB | CUBIC | 0.163 | 0.813 | | 0, 0.4% |
+| | BBR | 0.371 | 0.848 | | 0, 2.8% |
+| 60, 2 x 256 KiB, 40 ms, 1.25 MB | CUBIC | 0.266 | 0.784 | 0.746 | 0, 0.7% |
+| | BBR | 0.483 | 0.730 | 0.602 | 0, 8.6% |
+| 60, 2 x 256 KiB, 40 ms, 128 KiB | CUBIC | 0.253 | 0.624 | 0.685 | 0, 4.6% |
+| | BBR | 0.403 | 0.646 | 0.550 | 7.8%, 17% |
+| 100, 2 x 256 KiB, 4 ms, 128 KiB | CUBIC | 0.886 | 0.906 | | 1.0%, 1.0% |
+| | BBR | 0.842 | 0.909 | | 15%, 17% |
+| 400, 16 x 32 KiB, 0.4 ms, 128 KiB | CUBIC | 0.931 | 0.931 | | 1.0%, 2.5% |
+| | BBR | 0.877 | 0.854 | | 14%, 17% |
+
+- Retransmits now equal drops, so the reordering was the test network's.
+- Incast passes 0.90 with CUBIC, which is Debian's default, and not with BBR, which does not slow down for drops.
+- The credit is not free where it is not needed: in the last two rows it raises timeouts from 6 to 148 and from 177 to 622.
+  Probably the round's start and each stall leave credit, which admits a burst of senders; that was not checked.
+- The rows with 40 ms stay below 0.90. A longer run would show how much of that is the tail; it was not made.

@@ -147,3 +147,7 @@ The rates above are lowest with pages of 8 KiB, which every cluster of 256 or mo
 open pages may now take 1/256 of the smallest member's memory, so 400 members of 64 GB get pages of 256 KiB. Workers of up to
 512 MiB keep their page size. The gain was not measured in a sort: no test cluster has both that many members and that much
 memory.
+
+## The pool is gone
+
+The sections above describe release 0.2.0. [event-loop-shards.md](event-loop-shards.md) has the design that replaced its pool.
