@@ -70,7 +70,22 @@ So parity costs 0.057 x T2 here, not 0.04. By the counters, 0.036 is the parity 
 - **Space on 400 nodes**, with 10 MB on each: 1.157, checksum files included.
 - **A 4:1 oversubscribed network** (model only, the firm): 397 s for one copy, 666 s for two replicas, 689 s for parity.
   Every output byte crosses the network once more, and Q a second time, so there parity saves space but no time.
-- **A slow disk that holds P** (3 x slower from 22 s on, two input replicas): 71.7 s, with 0.147 parity bytes per byte.
+
+## A slow disk that holds a parity file
+
+Stripes avoid a slow disk, but a parity file has a fourteenth of a node's output and stays where it is. A holder
+therefore has a second group on other disks, which gets the rows while those are twice as fast. Only one alternative
+exists, because the rate estimates are noisy and each group lists its files in the manifest.
+
+`ratio`, 16 nodes, the disk with P of one worker 3 x slower from 22 s on. The benchmark's `slow-disk` was changed to disk 1,
+since disk 0 of that worker has no parity. One run each; the second binary is also 15 minutes of other commits newer.
+
+| Input replicas | Fixed disks | Second group |
+| --- | --- | --- |
+| 2 (peers take the slow disk's reads) | 71.7 s | 72.9 s |
+| 1 (its second reads pace all merges) | 99.4 s | 89.3 s |
+
+The first row alone would have suggested dropping the change.
 
 ## What the fault tests found
 

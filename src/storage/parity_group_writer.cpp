@@ -1,8 +1,11 @@
 #include "storage/parity_group_writer.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "storage/buffers.h"
+#include "storage/file_store.h"
+#include "storage/peer_client.h"
 #include "util/numeric.h"
 #include "util/random_id.h"
 
@@ -20,7 +23,7 @@ std::uint32_t find_or_add_file(pb::ParityColumn& column, std::uint64_t file_id) 
 
 ParityGroupWriter::ParityGroupWriter(const StorageContext& context, std::uint64_t dataset_id, std::size_t record_size,
                                      std::size_t column_count, const std::vector<ReplicaTarget>& targets)
-    : record_size_(record_size) {
+    : context_(context), targets_(targets), record_size_(record_size) {
   for (const ReplicaTarget& target : targets) {
     const DataFileInfo file{.dataset_id = dataset_id, .file_id = generate_random_id(), .record_size = record_size};
     writers_.push_back(std::make_unique<FileWriter>(context, file, std::vector{target}));
@@ -46,6 +49,16 @@ void ParityGroupWriter::append_to_file(std::size_t file_index, Buffer bytes) {
   } catch (const IoError&) {
     // The failure has been logged. The other parity file still protects the rows.
   }
+}
+
+double ParityGroupWriter::get_bytes_per_second() const {
+  double rate = std::numeric_limits<double>::infinity();
+  for (const ReplicaTarget& target : targets_) {
+    rate = std::min(rate, context_.is_local(target.worker)
+                              ? context_.store->get_disks().get_disk(target.disk_index).get_bytes_per_second()
+                              : context_.peers->find_disk_rate(target.address, target.disk_index).value_or(rate));
+  }
+  return rate;
 }
 
 bool ParityGroupWriter::has_failed_file() const {

@@ -26,6 +26,9 @@ class ParityGroupWriter {
   // Queues a row without waiting. `units` has an entry for each column, and `parity` one for each parity file.
   void append_row(const std::vector<std::optional<UnitId>>& units, std::vector<Buffer> parity);
 
+  // Returns the current rate of the slowest disk that has reported one.
+  double get_bytes_per_second() const;
+
   bool has_failed_file() const;
   void drop_worker(const std::string& worker);
 
@@ -39,6 +42,8 @@ class ParityGroupWriter {
  private:
   void append_to_file(std::size_t file_index, Buffer bytes);
 
+  const StorageContext context_;
+  const std::vector<ReplicaTarget> targets_;
   const std::size_t record_size_;
   std::vector<std::unique_ptr<FileWriter>> writers_;
   pb::ParityGroup group_;

@@ -21,6 +21,9 @@ namespace {
 // that CPU scheduling makes bursty.
 constexpr Seconds kMaxRowWait{0.5};
 constexpr Seconds kRetryInterval = kMaxRowWait / 10;
+// Each layout has a second group on other disks, which gets rows while those are this many times faster.
+constexpr std::uint32_t kGroupsPerLayout = 2;
+constexpr double kSlowDiskFactor = 2;
 
 std::size_t get_buffer_bytes(std::size_t unit_bytes) { return round_up(get_parity_size(unit_bytes), kIoAlignment); }
 std::size_t count_receive_buffers(std::size_t row_count) { return std::min<std::size_t>(4, row_count); }
@@ -121,8 +124,8 @@ struct Reception {
 };
 
 struct Layout {
-  // Null if this worker holds no parity of the layout.
-  std::unique_ptr<ParityGroupWriter> writer;
+  // Empty if this worker holds no parity of the layout.
+  std::list<ParityGroupWriter> writers;
   std::optional<ParityCodec> codec;
   std::vector<std::uint32_t> column_domain_indexes;
 };
@@ -136,12 +139,11 @@ struct Row {
   bool is_closed = false;
 };
 
-ReplicaTarget choose_target(const pb::ParityPlan& plan, std::uint32_t member_index, std::uint32_t layout_index,
+ReplicaTarget choose_target(const pb::ParityPlan& plan, std::uint32_t member_index, std::uint32_t rank,
                             std::size_t parity_index) {
   const pb::ParityMember& member = plan.members(static_cast<int>(member_index));
   const std::vector disk_indexes(member.disk_indexes().begin(), member.disk_indexes().end());
-  return {member.worker(), member.address(),
-          choose_parity_disk(disk_indexes, member_index, layout_index, parity_index)};
+  return {member.worker(), member.address(), choose_parity_disk(disk_indexes, member_index, rank, parity_index)};
 }
 
 std::vector<Layout> create_layouts(const StorageContext& context, const pb::ParityPlan& plan,
@@ -150,12 +152,15 @@ std::vector<Layout> create_layouts(const StorageContext& context, const pb::Pari
   for (std::uint32_t index = 0; index < layouts.size(); ++index) {
     const std::optional<HolderRole> role = ParityTopology(plan, index).get_role(member_index);
     if (!role) continue;
-    std::vector<ReplicaTarget> targets = {choose_target(plan, member_index, index, 0)};
-    if (role->partner_index) targets.push_back(choose_target(plan, *role->partner_index, index, 1));
+    Layout& layout = layouts[index];
+    layout.column_domain_indexes = role->column_domain_indexes;
     const std::size_t column_count = role->column_domain_indexes.size();
-    layouts[index] = {
-        std::make_unique<ParityGroupWriter>(context, plan.dataset_id(), plan.record_size(), column_count, targets),
-        ParityCodec(column_count, targets.size()), role->column_domain_indexes};
+    layout.codec.emplace(column_count, role->partner_index ? 2 : 1);
+    for (std::uint32_t rank = index; rank < index + kGroupsPerLayout; ++rank) {
+      std::vector<ReplicaTarget> targets = {choose_target(plan, member_index, rank, 0)};
+      if (role->partner_index) targets.push_back(choose_target(plan, *role->partner_index, rank, 1));
+      layout.writers.emplace_back(context, plan.dataset_id(), plan.record_size(), column_count, targets);
+    }
   }
   return layouts;
 }
@@ -251,7 +256,9 @@ class ParityHolder::Encoder {
       const Layout& layout = layouts_[request.layout_index()];
       const auto column = std::ranges::find(layout.column_domain_indexes, request.domain_index());
       if (column != layout.column_domain_indexes.end()) {
-        if (layout.writer->has_failed_file()) throw UnavailableError("a parity file of the holder has failed");
+        if (std::ranges::any_of(layout.writers, &ParityGroupWriter::has_failed_file)) {
+          throw UnavailableError("a parity file of the holder has failed");
+        }
         return column - layout.column_domain_indexes.begin();
       }
     }
@@ -263,7 +270,7 @@ class ParityHolder::Encoder {
     const Layout& layout = layouts_[layout_index];
     Row row{.layout_index = layout_index, .parity = std::exchange(spare_parity_, {})};
     row.units.resize(layout.column_domain_indexes.size());
-    row.parity.resize(layout.writer->get_file_count());
+    row.parity.resize(layout.writers.front().get_file_count());
     for (Buffer& buffer : row.parity) {
       buffer.resize(get_parity_size(unit_bytes_));
       std::ranges::fill(buffer.get_bytes(), std::byte{0});
@@ -292,7 +299,10 @@ class ParityHolder::Encoder {
 
   void write_row(Row& row) {
     if (std::ranges::none_of(row.units, &std::optional<UnitId>::has_value)) return;
-    layouts_[row.layout_index].writer->append_row(row.units, std::move(row.parity));
+    ParityGroupWriter& first = layouts_[row.layout_index].writers.front();
+    ParityGroupWriter& second = layouts_[row.layout_index].writers.back();
+    const bool is_first_slow = second.get_bytes_per_second() > kSlowDiskFactor * first.get_bytes_per_second();
+    (is_first_slow ? second : first).append_row(row.units, std::move(row.parity));
   }
 
   // Units that are still under way come from lost senders, and are left out.
@@ -301,14 +311,15 @@ class ParityHolder::Encoder {
     for (const Unit& unit : mailbox_->close().received_units) add_to_row(unit);
     waiting_units_.clear();
     for (auto& [row_id, row] : std::exchange(rows_, {})) write_row(row);
-    std::erase_if(layouts_, [](const Layout& layout) { return !layout.writer; });
-    for (const Layout& layout : layouts_) {
-      for (const std::string& worker : lost_workers) layout.writer->drop_worker(worker);
-      layout.writer->start_finish();
+    std::list<ParityGroupWriter> writers;
+    for (Layout& layout : layouts_) writers.splice(writers.end(), layout.writers);
+    for (ParityGroupWriter& writer : writers) {
+      for (const std::string& worker : lost_workers) writer.drop_worker(worker);
+      writer.start_finish();
     }
     std::vector<pb::ParityGroup> groups;
-    for (const Layout& layout : layouts_) {
-      if (std::optional<pb::ParityGroup> group = layout.writer->finish(stop)) groups.push_back(std::move(*group));
+    for (ParityGroupWriter& writer : writers) {
+      if (std::optional<pb::ParityGroup> group = writer.finish(stop)) groups.push_back(std::move(*group));
     }
     return groups;
   }

@@ -14,6 +14,9 @@ constexpr std::chrono::milliseconds kMonitorInterval{100};
 // A peer is probed after this fraction of the failure timeout without an answer.
 constexpr double kProbeDelayFraction = 0.1;
 
+// Until the first reply: a guess that neither floods nor excludes the disk.
+constexpr double kGuessedDiskBytesPerSecond = 50e6;
+
 // A stop source that follows two tokens.
 class CombinedStop {
  public:
@@ -102,7 +105,13 @@ double PeerClient::estimate_write_seconds(const std::string& address, std::uint3
   const MutexLock lock(mutex_);
   const RemoteDisk& disk = peers_[address].disks[disk_index];
   return std::max(0.0, Seconds(disk.idle_time - Clock::now()).count()) +
-         static_cast<double>(disk.unacknowledged_bytes + size) / disk.bytes_per_second;
+         static_cast<double>(disk.unacknowledged_bytes + size) /
+             disk.bytes_per_second.value_or(kGuessedDiskBytesPerSecond);
+}
+
+std::optional<double> PeerClient::find_disk_rate(const std::string& address, std::uint32_t disk_index) {
+  const MutexLock lock(mutex_);
+  return peers_[address].disks[disk_index].bytes_per_second;
 }
 
 // Runs only while calls are pending.

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "net/rpc/rpc_client.h"
@@ -36,11 +37,13 @@ class PeerClient {
   // Returns the time until `size` more bytes would be on the peer's disk.
   double estimate_write_seconds(const std::string& address, std::uint32_t disk_index, std::size_t size);
 
+  // Returns the write rate of the peer's disk as of its latest reply, if there has been one.
+  std::optional<double> find_disk_rate(const std::string& address, std::uint32_t disk_index);
+
  private:
   struct RemoteDisk {
     std::uint64_t unacknowledged_bytes = 0;
-    // Until the first reply: a guess that neither floods nor excludes the disk.
-    double bytes_per_second = 50e6;
+    std::optional<double> bytes_per_second;
     // When the queue that the last reply reported will have drained.
     Clock::time_point idle_time;
   };

@@ -199,7 +199,8 @@ void ParityEncoding::record_failures(const TaskOutcomes& outcomes, bool are_hold
   for (const ReplicaFailure& failure : list_replica_failures(outcomes)) last_failure_ = failure.message;
   for (const auto& [worker, outcome] : outcomes) {
     const auto& groups = outcome.report.dataset_result().parity_groups();
-    const bool has_failed_disk = !groups.empty() && groups[0].files(0).replicas().empty();
+    const bool has_failed_disk =
+        std::ranges::any_of(groups, [](const pb::ParityGroup& group) { return group.files(0).replicas().empty(); });
     if (are_holders && (has_failed_disk || !outcome.has_succeeded())) avoided_workers_.insert(worker);
   }
 }

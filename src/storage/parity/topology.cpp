@@ -20,8 +20,8 @@ std::size_t count_rings(std::size_t member_count, std::size_t domain_count) {
 }
 
 std::uint32_t choose_parity_disk(std::span<const std::uint32_t> disk_indexes, std::uint32_t member_index,
-                                 std::uint32_t layout_index, std::size_t parity_index) {
-  return disk_indexes[(member_index + layout_index + parity_index * disk_indexes.size() / 2) % disk_indexes.size()];
+                                 std::uint32_t rank, std::size_t parity_index) {
+  return disk_indexes[(member_index + rank + parity_index * disk_indexes.size() / 2) % disk_indexes.size()];
 }
 
 ParityTopology::ParityTopology(const pb::ParityPlan& plan, std::uint32_t layout_index) {

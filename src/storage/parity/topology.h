@@ -17,9 +17,9 @@ inline constexpr std::uint32_t kMinRingDomainCount = 5;
 // Returns the number of rings for `member_count` members in `domain_count` failure domains of similar sizes.
 std::size_t count_rings(std::size_t member_count, std::size_t domain_count);
 
-// Returns the one of a member's `disk_indexes` that stores its parity file `parity_index` of a layout.
+// Returns the one of a member's `disk_indexes` that stores parity file `parity_index` of its group `rank`.
 std::uint32_t choose_parity_disk(std::span<const std::uint32_t> disk_indexes, std::uint32_t member_index,
-                                 std::uint32_t layout_index, std::size_t parity_index);
+                                 std::uint32_t rank, std::size_t parity_index);
 
 // What one member does as the holder of one parity group.
 struct HolderRole {

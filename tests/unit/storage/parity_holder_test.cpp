@@ -140,6 +140,13 @@ class ParityHolderTest : public StorageTest {
     EXPECT_THAT(missing_units, testing::IsEmpty());
   }
 
+  void set_disk_rate(std::size_t member_index, std::size_t disk_index, double bytes_per_second) {
+    pb::DiskRates rates;
+    rates.set_read_bytes_per_second(bytes_per_second);
+    rates.set_write_bytes_per_second(bytes_per_second);
+    members[member_index].node->disks.get_disk(disk_index).set_rates(rates);
+  }
+
   int count_rows() const {
     int row_count = 0;
     for (const pb::ParityGroup& group : manifest.parity_groups()) row_count += group.columns(0).file_numbers_size();
@@ -183,17 +190,25 @@ TEST_F(ParityHolderTest, LargeWindowJoinsSendersThatRunOneAfterAnother) {
 
 TEST_F(ParityHolderTest, OffloadedUnitsCountInTheDomainOfTheirDisk) {
   start_members(/*record_size=*/128, /*unit_record_count=*/256, /*row_count=*/6);
-  for (std::size_t index = 0; index < StorageNode::kDiskCount; ++index) {
-    io::Disk& disk = members[0].node->disks.get_disk(index);
-    pb::DiskRates rates;
-    rates.set_read_bytes_per_second(1e3);
-    rates.set_write_bytes_per_second(1e3);
-    disk.set_rates(rates);
-  }
+  set_disk_rate(0, 0, 1e3);
+  set_disk_rate(0, 1, 1e3);
   *manifest.add_partitions() = write_partition(0, 12'000, {{members[1].node->get_target(0)}});
   *manifest.add_partitions() = write_partition(1, 12'000);
   finish_holders();
   EXPECT_EQ(manifest.partitions(0).files(0).replicas(0).worker(), "w1");
+  expect_all_units_protected();
+}
+
+TEST_F(ParityHolderTest, RowsAvoidASlowDisk) {
+  start_members(/*record_size=*/128, /*unit_record_count=*/256, /*row_count=*/64);
+  // Requests of one unit are too small to change a disk's estimate.
+  set_disk_rate(4, 0, 1e6);
+  set_disk_rate(4, 1, 3e6);
+  write_concurrently({3'000, 3'000, 3'000, 3'000});
+  const std::vector<pb::ParityGroup> groups = members[4].service->finish_holder(kEncodingId, {}, {});
+  ASSERT_EQ(groups.size(), 1);
+  EXPECT_EQ(groups[0].files(0).replicas(0).disk_index(), 1);
+  finish_holders();
   expect_all_units_protected();
 }
 
