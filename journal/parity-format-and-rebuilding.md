@@ -61,6 +61,7 @@ machine, one run each. The bound spreads the bytes evenly over all disks that ca
 | Case | Rebuild | Encode | Total | Bound | Ratio | Busiest disk |
 | --- | --- | --- | --- | --- | --- | --- |
 | 16 nodes, one replaced by an empty one | 23.7 s | 5.5 s | 29.2 s | 24.0 s | 1.22 | 25.6 s |
+| The same, on a later commit | 25.8 s | 5.7 s | 31.5 s | 24.0 s | 1.31 | 27.4 s |
 | 16 nodes, one removed, so all is encoded again | 31.7 s | 38.0 s | 69.8 s | 46.9 s | 1.49 | 64.7 s |
 | The same, onto the disks with the least data | 30.7 s | 32.3 s | 63.0 s | 46.9 s | 1.35 | 55.2 s |
 | 24 nodes of 210 MB, one removed | 14.2 s | 4.8 s | 19.1 s | 6.0 s | 3.2 | 14.6 s |
@@ -76,7 +77,7 @@ Every case takes 1.08 to 1.31 times its busiest disk, so the loss is imbalance, 
   With 400 nodes the limit should be the links of the 32 rebuilders instead (35 s at the firm, by arithmetic), because a
   file is the unit of work. Dividing files needs several writers for one file, and was not built.
 
-`repair --scrub` of the first case took 73 s against 48 s: it reads everything once locally, and once to compare parity.
+`repair --scrub` of the first case took 73 s and 77 s against 48 s: it reads everything once locally, and once to compare parity.
 
 ## A sort's input
 
