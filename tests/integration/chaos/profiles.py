@@ -35,6 +35,7 @@ SLOW_NETWORK = Profile(
     record_size=77,
     keys=(("0:10",), ("0:1",), ("5:5", "50:1:desc"), ("70:7:desc", "0:30")),
     exchange_routes=("deferred", "deferred", "deferred", "auto", "two-hop"),
+    must_reread=True,
     directed_faults=("early_lost_input",),
 )
 
