@@ -17,7 +17,7 @@ namespace pipesort::io {
 namespace {
 
 // A request of 200 KiB then pays as much for its seek as 4 MB do at 200 MB/s and 8 ms.
-constexpr DiskEmulation kEmulation{.bytes_per_second = 20e6, .seek_seconds = 0.004};
+const DiskEmulation kEmulation{.bytes_per_second = 20e6, .seek_seconds = 0.004};
 constexpr std::size_t kInputBytesPerDisk = 24'000 * kKiB;
 constexpr std::size_t kBuffersPerDisk = 4;
 

@@ -22,7 +22,7 @@ struct FakeTimeSource final : TimeSource {
 };
 
 // One block takes 10 ms, and a seek 8 ms.
-constexpr DiskEmulation kEmulation{.bytes_per_second = 100 * kIoAlignment, .seek_seconds = 0.008};
+const DiskEmulation kEmulation{.bytes_per_second = 100 * kIoAlignment, .seek_seconds = 0.008};
 
 class EmulatedDeviceTest : public IoTest {
  protected:
