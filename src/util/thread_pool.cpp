@@ -1,15 +1,20 @@
 #include "util/thread_pool.h"
 
 namespace pipesort {
+namespace {
+
+bool has_exited(const std::future<void>& thread) {
+  return thread.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+}
+
+}  // namespace
 
 void ThreadPool::post(Function function) {
   const MutexLock lock(mutex_);
   if (stop_source_.stop_requested()) return;
   queue_.push_back(std::move(function));
   if (thread_count_ == max_thread_count_) return;
-  std::erase_if(threads_, [](const std::future<void>& thread) {
-    return thread.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
-  });
+  std::erase_if(threads_, has_exited);
   threads_.push_back(std::async(std::launch::async, [this] { run_queue(); }));
   ++thread_count_;
 }
@@ -20,6 +25,11 @@ void ThreadPool::shut_down() {
   std::vector<std::future<void>> threads;
   const MutexLock lock(mutex_);
   threads.swap(threads_);
+}
+
+void ThreadPool::join_exited_threads() {
+  const MutexLock lock(mutex_);
+  std::erase_if(threads_, has_exited);
 }
 
 void ThreadPool::run_queue() {

@@ -26,6 +26,9 @@ class ThreadPool {
   // Requests a stop, and waits until the functions that were posted have run. Not for the pool's own threads.
   void shut_down();
 
+  // Joins the threads that have exited. Does not wait for a running function.
+  void join_exited_threads();
+
  private:
   void run_queue();
 

@@ -2,6 +2,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
+#include <cstdlib>
 
 #include "util/error.h"
 
@@ -70,7 +71,10 @@ HostLookup HostResolver::start_lookup(const std::string& host) {
 
 HostResolver& get_system_resolver() {
   // Never destroyed, so that the exit does not wait for a silent name server.
-  static auto* const resolver = new HostResolver(look_up_with_system, kMaxAddressAge);
+  static auto* const resolver = [] {
+    std::atexit([] { get_system_resolver().join_exited_threads(); });
+    return new HostResolver(look_up_with_system, kMaxAddressAge);
+  }();
   return *resolver;
 }
 

@@ -58,6 +58,9 @@ class HostResolver {
   // Does not block. A numeric address needs no lookup and no thread.
   HostLookup start_lookup(const std::string& host);
 
+  // Does not wait for a pending lookup.
+  void join_exited_threads() { threads_.join_exited_threads(); }
+
  private:
   // The system's resolver blocks, so each pending lookup needs a thread.
   static constexpr std::size_t kMaxThreadCount = 512;
