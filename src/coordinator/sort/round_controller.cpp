@@ -45,10 +45,13 @@ void RoundController::handle_report(std::uint32_t index, const pb::TaskReport& r
     fault_detector_.handle_failure(index, report);
     return;
   }
-  if (report.round_result().is_range_incomplete() && !members_.get_result(index) && !plan_.is_input_lost()) {
+  // A running task may report its result too, but the member has it only once the task has succeeded.
+  const bool had_result = members_.get_result(index).has_value();
+  members_.apply_report(index, report);
+  const std::optional<pb::RoundResult>& result = members_.get_result(index);
+  if (!had_result && result && result->is_range_incomplete() && !plan_.is_input_lost()) {
     context_.add_event("relay_lost", fmt::format("the range of worker {} is redone", members_.get_name(index)));
   }
-  members_.apply_report(index, report);
   parity_.collect_if_due();
   if (has_ranges() || !report.has_sample()) return;
   range_selector_.add_summary(index, report.sample());
