@@ -6,10 +6,9 @@
 #include "util/random_id.h"
 
 namespace pipesort::io {
+namespace {
 
-std::string read_small_file(const std::filesystem::path& path) {
-  const FileDescriptor file = get_file_system().open(path, O_RDONLY, 0);
-  if (!file) throw_errno("open", path);
+std::string read_until_end(const FileDescriptor& file, const std::filesystem::path& path) {
   std::string contents;
   std::array<char, 16384> block{};
   while (true) {
@@ -18,6 +17,21 @@ std::string read_small_file(const std::filesystem::path& path) {
     if (read_bytes == 0) return contents;
     contents.append(block.data(), static_cast<std::size_t>(read_bytes));
   }
+}
+
+}  // namespace
+
+std::string read_small_file(const std::filesystem::path& path) {
+  const FileDescriptor file = get_file_system().open(path, O_RDONLY, 0);
+  if (!file) throw_errno("open", path);
+  return read_until_end(file, path);
+}
+
+std::optional<std::string> read_small_file_if_present(const std::filesystem::path& path) {
+  const FileDescriptor file = get_file_system().open(path, O_RDONLY, 0);
+  if (file) return read_until_end(file, path);
+  if (errno != ENOENT) throw_errno("open", path);
+  return std::nullopt;
 }
 
 std::string try_read_small_file(const std::filesystem::path& path) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -11,6 +12,9 @@ namespace pipesort::io {
 
 // Also reads pipes and files below /proc, whose size is unknown.
 std::string read_small_file(const std::filesystem::path& path);
+
+// Returns nothing if the file is missing at the time of the open. Another process may be creating or removing it.
+std::optional<std::string> read_small_file_if_present(const std::filesystem::path& path);
 
 // Returns an empty string if the file cannot be read.
 std::string try_read_small_file(const std::filesystem::path& path);

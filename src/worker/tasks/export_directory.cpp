@@ -45,10 +45,13 @@ std::vector<std::string> list_names(const fs::path& directory) {
 // The marker of another program has no fields.
 std::optional<pb::ExportMarker> read_marker(const fs::path& path) {
   try {
-    return parse_json<pb::ExportMarker>(io::read_small_file(path), UnknownFields::kIgnore);
+    const std::optional<std::string> text = io::read_small_file_if_present(path);
+    if (!text) return std::nullopt;
+    return parse_json<pb::ExportMarker>(*text, UnknownFields::kIgnore);
   } catch (const InvalidInputError&) {
     return pb::ExportMarker();
   } catch (const IoError&) {
+    // On NFS, the read of a file that another worker has removed fails with ESTALE.
     if (io::is_present(path)) throw;
     return std::nullopt;
   }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <latch>
 #include <thread>
+#include <utility>
 
 #include "io/small_file.h"
 #include "record/sort_key.h"
@@ -125,6 +126,42 @@ TEST_F(ExportDirectoryTest, LaterOfTwoConcurrentAttemptsWins) {
     run_steps(new_steps);
     stale_task.join();
     expect_export(attempt + 1, "new");
+  }
+}
+
+// Calls a function once, between the first failed open of a path and its return.
+class OpenFailureHook : public io::FileSystem {
+ public:
+  OpenFailureHook(Path path, std::function<void()> on_failure)
+      : path_(std::move(path)), on_failure_(std::move(on_failure)) {}
+
+  FileDescriptor open(const Path& path, int flags, mode_t mode) override {
+    FileDescriptor file = FileSystem::open(path, flags, mode);
+    const int error_number = errno;
+    if (!file && path == path_ && on_failure_) std::exchange(on_failure_, nullptr)();
+    errno = error_number;
+    return file;
+  }
+
+ private:
+  const Path path_;
+  std::function<void()> on_failure_;
+};
+
+TEST_F(ExportDirectoryTest, MarkerCreatedAfterAFailedOpenDoesNotFailTheLaterAttempt) {
+  for (const char* marker_name : {"_INCOMPLETE", "_SUCCESS"}) {
+    SCOPED_TRACE(marker_name);
+    fs::remove_all(directory_);
+    const std::vector<Step> old_steps = list_steps(make_attempt(1), "old");
+    bool is_marker_created = false;
+    OpenFailureHook file_system(directory_ / marker_name, [&] {
+      for (auto step = old_steps.begin(); !fs::exists(directory_ / marker_name); ++step) (*step)();
+      is_marker_created = true;
+    });
+    const io::ScopedFileSystem scope(file_system);
+    run_steps(list_steps(make_attempt(2), "new"));
+    EXPECT_TRUE(is_marker_created);
+    expect_export(2, "new");
   }
 }
 
