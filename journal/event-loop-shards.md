@@ -47,3 +47,21 @@ rise seems to come from threads that sleep between frames, and not from the lock
 
 The third row made sharding conditional. In 67422b6 every connection with a large transfer moved, which cost 4% to 9% at a rate that
 one thread can carry. Now connections move only while the first thread uses half a CPU. They never move back.
+
+With that rule (a4828ef, on another such machine, not pinned) 4 threads moved 1,356, 1,279 and 1,312 MB/s at 2.1 to 2.2 core-seconds
+per GB. On a link of 125 MB/s they took 1.81, 1.97 and 1.79, against 1.95, 1.89 and 1.77 with `--cpus 1`.
+
+## A whole sort at full rates
+
+`sort_benchmark.py fullspeed --nodes 5 --tls --parity --cores 4 --directory /dev/shm` at a4828ef, without AVX-512, with the profile
+reduced to 2.5 GB of input and 1.6 GB of memory per node. The last row has a tenth of the rates, with the same sizes and seek time.
+
+| Run | Ratio to T2 | Disk bytes per input byte | Disks busy | Reread, of 12.5 GB |
+| --- | --- | --- | --- | --- |
+| Default; the first three with `--warm` | 1.116, 1.062, 1.060, 1.067 | 3.85 to 3.86 | 96% to 97% | None |
+| `--exchange deferred` | 1.228, 1.086, 1.068 | 3.84, 3.70, 3.73 | 88% to 94% | 0.4, 3.4, 2.5 GB |
+| A tenth of the rates, one run | 0.895 | 3.32 | 95% | 8.0 GB |
+
+The target of 1.05 times the last row is missed: the median is 1.19 times. The network is not the limit, because the disks
+are as busy as in the slow run. They move 1.16 times the bytes, because the fast job spills instead of rereading, and rereads
+little even when forced. Why was not found. A guess: requests that are large enough for 200 MB/s take much of the reduced memory.
