@@ -23,7 +23,9 @@ storage::PartitionReader::Options TaskRun::get_reader_options(std::size_t stream
           .record_size = spec_.record_size(),
           .memory_bytes = parity ? get_stream_memory_bytes(stream_count, kMaxRebuildMemoryBytes)
                                  : get_stream_memory_bytes(stream_count),
-          .parity = parity};
+          .parity = parity,
+          // A bad replica must reach the coordinator, which then sends all groups of its file.
+          .can_fail_over_to_parity = false};
 }
 
 void TaskRun::add_result(const pb::DatasetTaskResult& result) {

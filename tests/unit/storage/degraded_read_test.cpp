@@ -172,6 +172,28 @@ class DegradedReadTest : public StorageTest {
 
 class SeededLayoutTest : public DegradedReadTest, public testing::WithParamInterface<Layout> {};
 
+TEST_F(DegradedReadTest, WithoutFailoverToParityOnlyAFileWithoutReplicasIsRebuilt) {
+  write_dataset({.node_count = 5, .record_size = 100, .unit_record_count = 1000, .seed = 1});
+  corrupt_node(0);
+  pb::DataFile file = manifest_.partitions(0).files(0);
+  const StorageContext& context = get_holder(file).context;
+  const auto read_file = [&] {
+    PartitionReader reader(context,
+                           {.dataset_id = kDatasetId,
+                            .record_size = 100,
+                            .memory_bytes = 200 * kKiB,
+                            .parity = create_parity_sources(context, manifest_, addresses),
+                            .can_fail_over_to_parity = false},
+                           make_single_file_partition(file), addresses, {});
+    std::string content;
+    while (const Buffer buffer = reader.read_next({})) content += net::convert_to_string(buffer);
+    return content;
+  };
+  EXPECT_THROW(read_file(), BadReplicaError);
+  file.clear_replicas();
+  EXPECT_TRUE(read_file() == contents_.at(file.id()));
+}
+
 TEST_P(SeededLayoutTest, TwoFaultsLeaveEveryReadExactAndThreeGiveNoWrongByte) {
   constexpr int kTrialCount = 12;
   write_dataset(GetParam());
