@@ -95,3 +95,9 @@ written as well.
 
 Keeping the memory back for a quarter of the exchange shortens the first runs: 16 runs instead of 13 on two unthrottled
 nodes with 2 GB each (the release made 18).
+
+## Deleted
+
+Deferred runs were deleted in fb66815. [Rereading](rereading.md) also uses the link during the merge, and moves fewer bytes.
+The loss is a slow link with data many times memory: `standin` with a quarter of its link took 110.0 s against 106.8 s, and
+at a sixth the model gives 142 s against 118 s.

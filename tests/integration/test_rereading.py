@@ -43,7 +43,7 @@ def test_any_record_format(start_cluster, record_size, key):
 
 
 def test_planner_rereads_instead_of_spilling(start_cluster):
-    cluster = start_cluster(nodes=2, disks=2, memory="192MiB", disk_bandwidth="100MB/s", seek_time="1ms")
+    cluster = start_cluster(nodes=2, disks=2, memory="192MiB", disk_bandwidth="50MB/s", seek_time="1ms")
     cluster.run("generate", "input", "--records", 4_000_000, "--replicas", 1)
     planned = sort_and_check(cluster, "--replicas", 1)
     spilling = cluster.run_json("sort", "input", "output", "--replace", "--replicas", 1, "--exchange", "direct")
