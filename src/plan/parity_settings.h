@@ -12,8 +12,7 @@ namespace pipesort::plan {
 std::uint64_t choose_parity_unit_record_count(std::span<const pb::NodeHardware> nodes, std::uint64_t record_count,
                                               std::size_t record_size);
 
-// Sets the segments and layouts of a `plan` that has its members and units, for a round that writes `record_count`
-// records.
+// Sets the segments and layouts of a `plan` that has its members and units, for `record_count` records.
 void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan);
 
 // Returns the rows of a holder in a round. `spare_bytes` is memory that the round has no other use for.

@@ -75,17 +75,36 @@ std::vector<ParityNode> choose_nodes(const PendingUnits& pending, const ReplicaP
   return list;
 }
 
-SpaceRequirement plan_space(const std::vector<ParityNode>& nodes) {
+// Several layouts spread the rebuilding of a node over several rings.
+pb::ParityPlan make_encoding_plan(const std::vector<ParityNode>& nodes, const pb::DatasetHeader& header,
+                                  std::uint64_t byte_count) {
+  pb::ParityPlan plan = make_parity_plan(nodes);
+  plan.set_dataset_id(header.dataset_id());
+  plan.set_record_size(header.record_size());
+  plan.set_unit_record_count(header.parity_unit_record_count());
+  plan::choose_parity_segments(byte_count / header.record_size(), plan);
+  for (int index = 0; index < plan.members_size(); ++index) {
+    plan.mutable_members(index)->set_worker(nodes[index].worker->name);
+    plan.mutable_members(index)->set_address(nodes[index].worker->address);
+  }
+  return plan;
+}
+
+SpaceRequirement plan_space(const std::vector<ParityNode>& nodes, const pb::DatasetHeader& header,
+                            std::uint64_t byte_count) {
   const std::vector<double> parity_bytes = estimate_parity_bytes(nodes);
+  const std::size_t file_count =
+      storage::kMaxParityCount * make_encoding_plan(nodes, header, byte_count).layout_count();
   SpaceRequirement space;
   for (std::uint32_t index = 0; index < nodes.size(); ++index) {
     const ParityNode& node = nodes[index];
     if (node.disk_indexes.empty()) continue;
-    for (std::size_t parity_index = 0; parity_index < storage::kMaxParityCount; ++parity_index) {
+    for (std::size_t file_index = 0; file_index < file_count; ++file_index) {
       pb::Replica replica;
       replica.set_worker(node.worker->name);
-      replica.set_disk_index(storage::choose_parity_disk(node.disk_indexes, index, 0, parity_index));
-      add_required_space(space, replica, static_cast<std::uint64_t>(parity_bytes[index] / storage::kMaxParityCount));
+      replica.set_disk_index(storage::choose_parity_disk(
+          node.disk_indexes, index, file_index / storage::kMaxParityCount, file_index % storage::kMaxParityCount));
+      add_required_space(space, replica, static_cast<std::uint64_t>(parity_bytes[index]) / file_count);
     }
   }
   return space;
@@ -133,28 +152,22 @@ void ParityEncoding::start_attempt() {
 
   if (std::cmp_less_equal(make_placement(workers, avoided_workers_).get_domain_count(), tolerance))
     avoided_workers_.clear();
+  const pb::DatasetHeader& header = result_.manifest.header();
   const auto plan_placement_space = [&](const ReplicaPlacement& placement) {
-    return plan_space(choose_nodes(pending, placement, workers));
+    return plan_space(choose_nodes(pending, placement, workers), header, pending.byte_count);
   };
   const DiskIdSet full_disks = find_full_disks(context_, tolerance + 1, plan_placement_space, avoided_workers_);
   const std::vector<ParityNode> nodes =
       choose_nodes(pending, make_placement(workers, avoided_workers_, full_disks), workers);
   try {
-    context_.reserve_space(plan_space(nodes));
+    context_.reserve_space(plan_space(nodes, header, pending.byte_count));
   } catch (const InsufficientSpaceError& error) {
     result_.is_out_of_space = true;
     return finish(error.what());
   }
 
-  pb::ParityPlan plan = make_parity_plan(nodes);
+  pb::ParityPlan plan = make_encoding_plan(nodes, header, pending.byte_count);
   plan.set_encoding_id(context_.generate_id());
-  plan.set_dataset_id(result_.manifest.header().dataset_id());
-  plan.set_record_size(result_.manifest.header().record_size());
-  plan.set_unit_record_count(result_.manifest.header().parity_unit_record_count());
-  for (int index = 0; index < plan.members_size(); ++index) {
-    plan.mutable_members(index)->set_worker(nodes[index].worker->name);
-    plan.mutable_members(index)->set_address(nodes[index].worker->address);
-  }
   byte_count_ = pending.byte_count;
   context_.set_phase("encode");
   run_attempt(plan, std::move(pending.specs));

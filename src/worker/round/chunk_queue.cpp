@@ -1,5 +1,6 @@
 #include "worker/round/chunk_queue.h"
 
+#include <algorithm>
 #include <cmath>
 #include <numbers>
 #include <numeric>
@@ -198,15 +199,20 @@ void ChunkQueue::order_first_reads(std::size_t disk_index) {
   const double point =
       std::fmod(static_cast<double>(spec.member_index() * queues_.size() + disk_index + 1) * std::numbers::phi, 1);
   auto tail_bytes = static_cast<double>(queue.bytes);
+  const auto is_stored = [&](const ChunkRead& read) {
+    return !input_.get_file(read.chunk.file_index).has_first_rebuilt_record();
+  };
   std::deque<ChunkRead> reads;
   for (std::size_t index = 0; index < count; ++index) {
     ChunkRead& read = reads.emplace_back(queue.reads[(offset + index * stride) % count]);
     const auto size = static_cast<double>(input_.get_size(read.chunk));
     tail_bytes -= size;
     // Rebuilding a chunk twice costs far more than spilling it.
-    if (input_.get_file(read.chunk.file_index).has_first_rebuilt_record()) continue;
+    if (!is_stored(read)) continue;
     read.tail_fraction = (tail_bytes + point * size) / static_cast<double>(queue.bytes);
   }
+  // While the members scan their own files, a rebuild waits behind those reads, and this disk would be idle meanwhile.
+  std::stable_partition(reads.begin(), reads.end(), is_stored);
   queue.reads.swap(reads);
 }
 

@@ -6,6 +6,7 @@
 #include "storage/parity_service.h"
 #include "storage/replica_reader.h"
 #include "util/buffer_pool.h"
+#include "util/numeric.h"
 #include "util/wait.h"
 #include "worker/tasks/task_run.h"
 
@@ -21,7 +22,8 @@ constexpr std::size_t kMaxPendingReadCount = 2;
 
 using FileList = std::vector<const pb::SendParityTask::File*>;
 
-// Reads the units of the files of one disk in order.
+// Reads the units of the files of one disk in order, and gives each layout an equal part of them. All disks thus use a
+// layout at about the same time, which fills its rows.
 class UnitReader {
  public:
   UnitReader(TaskRun& run, storage::ParitySender& sender, std::size_t memory_bytes, const std::stop_token& stop)
@@ -37,6 +39,7 @@ class UnitReader {
             std::clamp<std::size_t>(memory_bytes / unit_bytes_, 1, kBuffersPerDisk), stop)) {}
 
   void send_files(const FileList& files) {
+    for (const pb::SendParityTask::File* file : files) total_unit_count_ += file->unit_indexes().size();
     for (const pb::SendParityTask::File* file : files) {
       try {
         send_file(*file);
@@ -73,8 +76,11 @@ class UnitReader {
   }
 
   void send_units(std::uint64_t file_id, std::uint32_t first_unit_index, storage::RecordBlock block) {
-    sender_.send_units({.file_id = file_id, .worker = run_.get_context().name}, first_unit_index,
-                       std::make_shared<const Buffer>(std::move(block.buffer)), block.records);
+    const auto layout_index =
+        static_cast<std::uint32_t>(sent_unit_count_ * sender_.get_plan().layout_count() / total_unit_count_);
+    sent_unit_count_ += divide_rounding_up(block.records.size(), unit_bytes_);
+    sender_.send_units({.file_id = file_id, .worker = run_.get_context().name, .layout_index = layout_index},
+                       first_unit_index, std::make_shared<const Buffer>(std::move(block.buffer)), block.records);
     run_.add_processed_bytes(block.records.size());
   }
 
@@ -86,6 +92,8 @@ class UnitReader {
   // In one read.
   const std::size_t max_unit_count_;
   const std::shared_ptr<BufferPool> pool_;
+  std::uint64_t total_unit_count_ = 0;
+  std::uint64_t sent_unit_count_ = 0;
 };
 
 }  // namespace

@@ -77,5 +77,23 @@ TEST(SendMachineTest, SecondReadsWaitForTheMergeToFreeMemory) {
   EXPECT_FALSE(machine.may_send({.step = 3}));
 }
 
+TEST(SendMachineTest, RebuiltChunksFollowTheStoredOnes) {
+  constexpr std::uint64_t kChunkCount = 8;
+  pb::RoundSpec spec = make_thief_spec();
+  pb::InputFile& share = *spec.mutable_input_files(0);
+  share.set_owner_index(0);
+  share.set_record_count(kChunkCount);
+  share.set_stripe_record_count(kChunkCount);
+  pb::InputFile& stored_file = *spec.add_input_files() = share;
+  stored_file.set_file_id(kFileId + 1);
+  stored_file.set_stripe_first_ordinals(0, kChunkCount);
+  share.set_first_rebuilt_record(0);
+  const InputLayout input(spec);
+  ChunkQueue queue(input, /*disk_count=*/1, /*chunk_record_count=*/1);
+  for (std::uint64_t index = 0; index < 2 * kChunkCount; ++index) {
+    EXPECT_EQ(input.get_file(queue.take(0).chunk.file_index).has_first_rebuilt_record(), index >= kChunkCount);
+  }
+}
+
 }  // namespace
 }  // namespace pipesort::worker
