@@ -50,7 +50,9 @@ double estimate_run_compression_ratio(const SortShape& shape, double record_rati
 }
 
 // Returns how many cores' worth of socket and TLS work a node does at most, with the transport's threads.
-double get_network_parallelism(double thread_count) { return thread_count < 3 ? 1 : 0.8 * std::min(thread_count, 4.0); }
+double get_network_parallelism(double thread_count) {
+  return thread_count < 3 ? 1 : 0.55 * std::min(thread_count, 4.0);
+}
 
 bool has_rates(const pb::DiskRates& disk) {
   return disk.read_bytes_per_second() > 0 && disk.write_bytes_per_second() > 0;
