@@ -82,7 +82,7 @@ struct PartitionReader::State {
         entry.sources.push_back({replica, addresses.at(replica.worker())});
       }
     }
-    if (!options.can_fail_over_to_parity && !file.replicas().empty()) return;
+    if (!options.can_fail_over_to_parity && entry.local_reader) return;
     if (!parity || parity->get_index().get_group_indexes(file.id()).empty()) return;
     entry.protected_file = parity->get_index().find_file(file.id());
     entry.sources.push_back({{}, kParityAddress});

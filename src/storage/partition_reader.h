@@ -29,7 +29,7 @@ class PartitionReader {
     std::size_t memory_bytes = 32 * kMiB;
     // Null unless the dataset has parity groups.
     std::shared_ptr<ParitySources> parity;
-    // If false, only files that list no replica are rebuilt, and `parity` may lack groups of the others.
+    // If false, only files without a local replica are rebuilt, and `parity` may lack groups of the others.
     bool can_fail_over_to_parity = true;
   };
 

@@ -24,7 +24,7 @@ storage::PartitionReader::Options TaskRun::get_reader_options(std::size_t stream
           .memory_bytes = parity ? get_stream_memory_bytes(stream_count, kMaxRebuildMemoryBytes)
                                  : get_stream_memory_bytes(stream_count),
           .parity = parity,
-          // A bad replica must reach the coordinator, which then sends all groups of its file.
+          // A bad local replica must reach the coordinator, which then sends all groups of its file.
           .can_fail_over_to_parity = false};
 }
 
