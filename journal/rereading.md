@@ -93,6 +93,9 @@ So the design's gain below m = 1/e exists in bytes but not in time. The schedule
 chosen only on slow links or by `--exchange deferred`. Not tried: keeping the prefetch pages and the pages for second reads
 in separate pools.
 
+Charging every round with steps 1% made `payments` spill only: 49.1 and 49.4 s, against 48.4 to 49.2 s with rereading and 48.5 to
+49.0 s in 0.2.0. That charge was removed again.
+
 With one disk 3x slower from the start and one input replica, `ratio` took 107.9 s: the other nodes idled for 42 s of pass 1,
 and then reread. When the sample shows such a disk, the round now has no steps, and they spill in that time.
 

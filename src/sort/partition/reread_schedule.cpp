@@ -8,8 +8,6 @@ namespace {
 
 // A spilled byte is transferred with its ordinal, and read back in smaller requests than input is.
 constexpr double kSpillCost = 1.03;
-// Steps cost seeks, and waits at their barriers.
-constexpr double kStepCostFactor = 1.01;
 // Where a planned part is spilled and another is withheld, each receiver's spills stall the steps of all.
 constexpr double kMixedCostFactor = 1.06;
 constexpr double kMinMixedFraction = 0.01;
@@ -63,8 +61,8 @@ RereadSchedule choose_reread_schedule(RereadConditions conditions) {
     RereadSchedule schedule{conditions.step_fraction, merged_fraction, resend_ratio};
     schedule.spilled_fraction = std::max(0.0, 1 - schedule.get_withheld_fraction() - conditions.retained_fraction);
     schedule.cost = compute_cost(conditions, schedule);
-    if (!conditions.is_forced && merged_fraction > 0) {
-      schedule.cost *= schedule.spilled_fraction > kMinMixedFraction ? kMixedCostFactor : kStepCostFactor;
+    if (!conditions.is_forced && merged_fraction > 0 && schedule.spilled_fraction > kMinMixedFraction) {
+      schedule.cost *= kMixedCostFactor;
     }
     return schedule;
   };
