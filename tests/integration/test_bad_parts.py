@@ -7,6 +7,7 @@ from contextlib import contextmanager
 
 import pytest
 
+from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
 from harness.waiting import wait_until
 
@@ -196,3 +197,11 @@ def test_file_on_another_file_system_does_not_depend_on_a_disk(cluster, shared_r
     with unmount(cluster.list_disks(1)[0]):
         wait_for_disk_failure(cluster, 1, 0)
         assert_sorted_output(cluster)
+
+
+def test_replicas_that_need_a_worker_that_is_down_are_refused_as_valid(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1, failure_timeout="1s")
+    cluster.kill("worker", 1)
+    wait_until(lambda: b"down" in cluster.run("nodes").stdout, "the worker is down")
+    for replica_count, exit_code in [(2, EXIT_REFUSED), (3, EXIT_INVALID_INPUT)]:
+        cluster.run("generate", "input", "--records", 10, "--replicas", replica_count, expected_exit_code=exit_code)

@@ -102,7 +102,9 @@ def test_partition_in_the_second_pass_evicts_one_worker(cluster):
         start_sort(cluster, SECOND_PASS_PROGRESS)
         with network.block((FAULTY_INDEX, 2), (2, FAULTY_INDEX)):
             counters = finish_sort(cluster)
-    assert counters["member_evicted"] == 1 and counters["files_adopted"] == 1
+    assert counters["member_evicted"] == 1
+    # After the time to find the broken link, going on and starting over are predicted to take about equally long.
+    assert counters.get("files_adopted", 0) + counters.get("round_abandoned", 0) == 1
 
 
 def test_replica_that_is_corrupted_after_its_first_read_is_not_used(cluster):
