@@ -45,7 +45,20 @@ with 63.9 s for the recovery scan. 48 nodes with 3 layouts then took 125.6 s, wi
 
 `status` said "99%" and "10 s left" for minutes of that recovery: the cost model knows nothing of rebuilding.
 
-SECOND
+## Second attempt (4ee895d): three more
+
+| Second | Event |
+| --- | --- |
+| 140 | Pass 1 ends |
+| 210 | A machine is declared lost during the second reads. Nobody can adopt parity input, so the round is truncated |
+| 219 | The merged quarter is discarded, because the rest would be unequal, and round 2 starts over |
+| 395 | Its pass 1 ends after 170.9 s, rebuilding included. The first attempt had needed over 346 s, for two machines |
+| 449 | A second machine is lost, and round 3 starts over |
+| 610 | A third is lost, and round 4 has begun. I stop it |
+
+The test bed lost seven machines in 23 minutes, and reports only that a lost one was taken back or ran out of memory. No worker
+exceeded its 6.4 GB. The lesson for the product: with parity input, every loss during the first 80% of the job costs all work so
+far. Replicated input does not have that price. The untried cure is to rebuild a lost member's input within the round.
 
 ## Capped one-core machines
 
