@@ -56,9 +56,18 @@ with 63.9 s for the recovery scan. 48 nodes with 3 layouts then took 125.6 s, wi
 | 449 | A second machine is lost, and round 3 starts over |
 | 610 | A third is lost, and round 4 has begun. I stop it |
 
-The test bed lost seven machines in 23 minutes, and reports only that a lost one was taken back or ran out of memory. No worker
-exceeded its 6.4 GB. The lesson for the product: with parity input, every loss during the first 80% of the job costs all work so
-far. Replicated input does not have that price. The untried cure is to rebuild a lost member's input within the round.
+## Third attempt (5ecba5c): half the sizes and rates
+
+The test bed reports only that a lost machine was taken back or ran out of memory. To rule out memory and disk space, this
+attempt had 5 GB of input, 3.2 GB of memory and half the rates. A machine was declared lost at second 99, with workers at 2.4 GB,
+so memory was not the cause. I stopped there.
+
+The test bed lost eight machines in 26 minutes, which leaves about one chance in six for an undisturbed run. The three attempts
+took about 650 core-hours instead of 450, and neither target was measured. I should have stopped after the second, and should not have
+left 100 unused machines running during the third.
+
+The lesson for the product: with parity input, every loss during the first 80% of the job costs all work so far.
+Replicated input does not have that price. The untried cure is to rebuild a lost member's input within the round.
 
 ## Capped one-core machines
 
