@@ -62,8 +62,8 @@ The test bed reports only that a lost machine was taken back or ran out of memor
 attempt had 5 GB of input, 3.2 GB of memory and half the rates. A machine was declared lost at second 99, with workers at 2.4 GB,
 so memory was not the cause. I stopped there.
 
-The test bed lost eight machines in 26 minutes, which leaves about one chance in six for an undisturbed run. The three attempts
-took about 650 core-hours instead of 450, and neither target was measured. I should have stopped after the second, and should not have
+The test bed lost seven machines in 26 minutes, which leaves about one chance in five for an undisturbed run. The three attempts
+took about 640 core-hours instead of 450, and neither target was measured. I should have stopped after the second, and should not have
 left 100 unused machines running during the third.
 
 The lesson for the product: with parity input, every loss during the first 80% of the job costs all work so far.
