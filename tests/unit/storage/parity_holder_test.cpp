@@ -227,9 +227,13 @@ TEST_F(ParityHolderTest, FinishLeavesOutLostWorkersAndCanBeRepeated) {
   members[4].holder.reset();
   finish_holders({"w4"});
   const std::string first_result = manifest.SerializeAsString();
-  EXPECT_EQ(std::ranges::count_if(manifest.parity_groups(),
-                                  [](const auto& group) { return group.files(1).replicas().empty(); }),
-            1);
+  // A holder has two groups if the measured rates of its disks differ.
+  std::set<std::string> holders_without_partner;
+  for (const pb::ParityGroup& group : manifest.parity_groups()) {
+    if (group.files(1).replicas().empty()) holders_without_partner.insert(group.files(0).replicas(0).worker());
+    for (const pb::Replica& replica : group.files(1).replicas()) EXPECT_NE(replica.worker(), "w4");
+  }
+  EXPECT_EQ(holders_without_partner.size(), 1);
   manifest.clear_parity_groups();
   finish_holders();
   EXPECT_EQ(manifest.SerializeAsString(), first_result);
