@@ -109,10 +109,13 @@ def test_partition_in_the_second_pass_evicts_one_worker(cluster):
 
 def test_replica_that_is_corrupted_after_its_first_read_is_not_used(cluster):
     start_sort(cluster, SECOND_PASS_PROGRESS)
-    for disk in cluster.list_disks(FAULTY_INDEX):
-        for path in disk.glob("data/*/*.dat"):
-            for offset in range(0, path.stat().st_size, 50_000):
-                corrupt_file(path, offset)
+    # Keeps the second reads from ending before the files are corrupt.
+    cluster.throttle_workers("200kB/s")
+    files = [file for partition in cluster.run_json("manifest", "input")["partitions"] for file in partition["files"]]
+    for location in (location for file in files for location in file["locations"]):
+        if location["worker"] == f"worker-{FAULTY_INDEX}":
+            assert corrupt_file(location["path"])
+    cluster.throttle_workers(SLOW_BANDWIDTH)
     counters = finish_sort(cluster)
     assert counters["bad_replica"] == 1 and counters["files_adopted"] == 1
 
