@@ -102,8 +102,8 @@ pb::ReadLease ApiClient::acquire_lease(const std::string& name, const std::stop_
   return fetch_message<pb::ReadLease>(*connection_, {"POST", get_dataset_path(name) + "/leases"}, stop);
 }
 
-void ApiClient::renew_lease(std::uint64_t lease_id, const std::stop_token& stop) {
-  connection_->send({"POST", get_lease_path(lease_id) + "/renew"}, stop);
+pb::ReadLease ApiClient::renew_lease(std::uint64_t lease_id, const std::stop_token& stop) {
+  return fetch_message<pb::ReadLease>(*connection_, {"POST", get_lease_path(lease_id) + "/renew"}, stop);
 }
 
 void ApiClient::release_lease(std::uint64_t lease_id, const std::stop_token& stop) {

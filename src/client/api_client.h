@@ -50,7 +50,8 @@ class ApiClient {
   pb::ExpireResult expire_datasets(const pb::ExpireRequest& request, const std::stop_token& stop = {});
 
   pb::ReadLease acquire_lease(const std::string& name, const std::stop_token& stop = {});
-  void renew_lease(std::uint64_t lease_id, const std::stop_token& stop = {});
+  // The result has no manifest.
+  pb::ReadLease renew_lease(std::uint64_t lease_id, const std::stop_token& stop = {});
   void release_lease(std::uint64_t lease_id, const std::stop_token& stop = {});
 
   pb::NodeList list_nodes(const std::stop_token& stop = {});

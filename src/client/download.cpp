@@ -6,6 +6,7 @@
 #include <set>
 
 #include "client/api_client.h"
+#include "client/dataset_reading.h"
 #include "client/download_output.h"
 #include "client/key_range.h"
 #include "client/read_schedule.h"
@@ -16,63 +17,15 @@
 #include "storage/parity_sources.h"
 #include "storage/partition_reader.h"
 #include "storage/piece_read.h"
-#include "util/logging.h"
 #include "util/mutex.h"
 
 namespace pipesort::client {
 namespace {
 
-constexpr double kRenewalsPerTtl = 4;
 // The most files or partitions that are read at once.
 constexpr std::size_t kMaxStreamCount = 64;
-// Four of the largest stripes, which keep four disks busy.
-constexpr std::size_t kMaxReaderMemoryBytes = 128 * kMiB;
-// What a stream needs in flight to keep its disks busy. Any more is better spent on the shared reorder buffer.
-constexpr std::size_t kSingleDiskReaderBytes = 16 * kMiB;
-constexpr std::size_t kReadAheadStripesPerFile = 2;
 // The rest of the arena absorbs fragmentation.
 constexpr std::size_t kTotalReaderMemoryBytes = kTransferMemoryBytes * 3 / 4;
-
-// Pins one generation of a dataset while it exists.
-class Lease {
- public:
-  Lease(ApiClient& api, const std::string& name, const std::stop_token& stop)
-      : api_(api), lease_(api.acquire_lease(name, stop)) {}
-  Lease(const Lease&) = delete;
-  Lease& operator=(const Lease&) = delete;
-
-  // A lease that cannot be released ends by its timeout.
-  ~Lease() {
-    try {
-      api_.release_lease(lease_.lease_id());
-    } catch (const Error& error) {
-      spdlog::warn("lease_not_released error={}", quote_log_value(error.what()));
-    }
-  }
-
-  // A failed renewal does not end the download: if the files are deleted as a result, the reads fail.
-  void renew(const std::stop_token& stop) const {
-    try {
-      api_.renew_lease(lease_.lease_id(), stop);
-    } catch (const Error& error) {
-      if (!stop.stop_requested()) spdlog::warn("lease_not_renewed error={}", quote_log_value(error.what()));
-    }
-  }
-
-  const pb::ReadLease& get_message() const { return lease_; }
-
- private:
-  ApiClient& api_;
-  const pb::ReadLease lease_;
-};
-
-void verify_checksum(const std::string& subject, const record::Tally& actual, const pb::Tally& expected_message) {
-  const record::Tally expected = record::Tally::from_message(expected_message);
-  if (actual.record_count == expected.record_count && actual.checksum == expected.checksum) return;
-  throw CorruptionError("{} has record_count={} checksum={}, but the manifest has record_count={} checksum={}", subject,
-                        actual.record_count, actual.format_checksum(), expected.record_count,
-                        expected.format_checksum());
-}
 
 void refuse_imported_output(ApiClient& api, const std::string& path, const std::stop_token& stop) {
   struct stat status {};
@@ -167,11 +120,10 @@ class Downloader {
 
   ReadSchedule::Options choose_schedule_options(std::size_t segment_count) const {
     std::set<std::pair<std::string, std::uint32_t>> disks;
-    std::size_t reader_bytes = kSingleDiskReaderBytes;
+    std::size_t reader_bytes = 0;
     for (const RecordRange& range : ranges_) {
       const pb::Partition& partition = manifest_.partitions(range.partition_index);
-      const std::uint64_t stripe_bytes = partition.stripe_record_count() * manifest_.header().record_size();
-      reader_bytes = std::max(reader_bytes, kReadAheadStripesPerFile * stripe_bytes * partition.files_size());
+      reader_bytes = std::max(reader_bytes, get_read_ahead_bytes(partition, manifest_.header().record_size()));
       for (const pb::DataFile& file : partition.files()) {
         if (!file.replicas().empty()) disks.emplace(file.replicas(0).worker(), file.replicas(0).disk_index());
       }
@@ -180,7 +132,7 @@ class Downloader {
     const std::size_t whole_count = kTransferMemoryBytes / (output_offsets_.back() / segment_count);
     const std::size_t stream_count =
         std::min({std::clamp(disks.size(), whole_count + 2, 2 * whole_count + 2), segment_count, kMaxStreamCount});
-    reader_bytes = std::min({reader_bytes, kTransferMemoryBytes / 2 / stream_count, kMaxReaderMemoryBytes});
+    reader_bytes = std::min(reader_bytes, kTransferMemoryBytes / 2 / stream_count);
     return {stream_count, reader_bytes, kTransferMemoryBytes - stream_count * reader_bytes};
   }
 
@@ -202,7 +154,11 @@ class Downloader {
       }
     };
     run_streams(segments.size(), stream_count, copy_segment, stop);
-    for (std::size_t index = 0; index < ranges_.size(); ++index) verify_range(ranges_[index], range_tallies[index]);
+    for (std::size_t index = 0; index < ranges_.size(); ++index) {
+      const RecordRange& range = ranges_[index];
+      if (range.record_count < storage::count_records(manifest_.partitions(range.partition_index))) continue;
+      verify_partition_checksum(manifest_, range.partition_index, range_tallies[index]);
+    }
   }
 
   // Cuts the ranges of concatenated partitions at file boundaries, because one reader would use one disk at a time.
@@ -229,16 +185,6 @@ class Downloader {
       }
     }
     return segments;
-  }
-
-  void verify_range(const RecordRange& range, const record::Tally& tally) const {
-    const pb::Partition& partition = manifest_.partitions(range.partition_index);
-    // Only some jobs record a checksum for each partition.
-    const bool has_checksum = record::Tally::from_message(partition.tally()).checksum != 0;
-    if (has_checksum && range.record_count == storage::count_records(partition)) {
-      verify_checksum(fmt::format("partition {} of dataset {}", range.partition_index, manifest_.header().name()),
-                      tally, partition.tally());
-    }
   }
 
   std::unique_ptr<storage::PartitionReader> create_reader(const pb::Partition& partition, std::uint64_t first_record,
@@ -277,8 +223,7 @@ record::Tally download_dataset(ApiClient& api, net::Transport& transport, const 
   try {
     run_with_keep_alive(
         [&](const std::stop_token& work_stop) { Downloader(transfer, message, output).download(options, work_stop); },
-        Seconds(message.ttl_seconds() / kRenewalsPerTtl),
-        [&](const std::stop_token& call_stop) { lease.renew(call_stop); }, stop);
+        lease.get_renewal_interval(), [&](const std::stop_token& call_stop) { lease.renew(call_stop); }, stop);
   } catch (const storage::RemoteReplicaError& error) {
     throw Error(ErrorCode::kFailed, "{}", error.what());
   }

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <stop_token>
+#include <string>
+
+#include "proto/api.pb.h"
+#include "record/tally.h"
+#include "storage/storage_context.h"
+#include "util/clock.h"
+
+// What downloads and mounts share.
+namespace pipesort::client {
+
+class ApiClient;
+
+// Four of the largest stripes, which keep four disks busy.
+inline constexpr std::size_t kMaxReaderMemoryBytes = 128 * kMiB;
+
+// Pins one generation of a dataset while it exists and is renewed. Thread-safe.
+class Lease {
+ public:
+  Lease(ApiClient& api, const std::string& name, const std::stop_token& stop);
+  Lease(const Lease&) = delete;
+  Lease& operator=(const Lease&) = delete;
+  // A lease that cannot be released ends by its timeout.
+  ~Lease();
+
+  // Returns the addresses of the live workers, or nothing after a failure. That does not end the reading: if the files
+  // are deleted as a result, the reads fail.
+  std::optional<storage::WorkerAddresses> renew(const std::stop_token& stop) const;
+
+  Seconds get_renewal_interval() const;
+  const pb::ReadLease& get_message() const { return lease_; }
+
+ private:
+  ApiClient& api_;
+  const pb::ReadLease lease_;
+};
+
+// Returns what a reader of `partition` needs in flight to keep its disks busy, at most kMaxReaderMemoryBytes.
+std::size_t get_read_ahead_bytes(const pb::Partition& partition, std::size_t record_size);
+
+// Throws CorruptionError, naming `subject`, if the count or the checksum differs from the manifest's.
+void verify_checksum(const std::string& subject, const record::Tally& actual, const pb::Tally& expected_message);
+
+// Compares the tally of a whole partition with the manifest's, if that has one. Throws like verify_checksum().
+void verify_partition_checksum(const pb::Manifest& manifest, int partition_index, const record::Tally& actual);
+
+}  // namespace pipesort::client
