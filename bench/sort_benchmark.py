@@ -36,6 +36,8 @@ def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("profile", choices=PROFILES)
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--input-mb", type=float, help="input per node; default: the profile's")
+    parser.add_argument("--memory-mb", type=float, help="memory per node; default: the profile's")
+    parser.add_argument("--disk-mb", type=float, help="rate of each disk in MB/s; default: the profile's")
     parser.add_argument("--link-mb", type=float, help="link rate in MB/s; default: the profile's")
     parser.add_argument("--distribution", default="uniform")
     parser.add_argument("--record-size", type=int, default=RECORD_SIZE)
@@ -173,6 +175,10 @@ def summarize(status: Document, profile: Profile, arguments: argparse.Namespace)
 
 
 def apply_overrides(profile: Profile, arguments: argparse.Namespace) -> Profile:
+    if arguments.memory_mb:
+        profile = replace(profile, memory_bytes=int(arguments.memory_mb * 1e6))
+    if arguments.disk_mb:
+        profile = replace(profile, disk_rate=arguments.disk_mb * 1e6)
     if arguments.link_mb:
         profile = replace(profile, link_rate=arguments.link_mb * 1e6)
     return replace(profile, input_bytes=arguments.input_mb * 1e6) if arguments.input_mb else profile
