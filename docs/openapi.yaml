@@ -316,6 +316,7 @@ components:
         deadline_at_risk: {type: boolean}
         record_count: {type: integer, format: int64, minimum: 0}
         checksum: {type: string, description: "valsort's hex. Empty if unknown."}
+        dropped_record_count: {type: integer, format: int64, minimum: 0, description: "Of a sort with unique, whose record_count and checksum are then those of the output."}
         recovery_round_count: {type: integer, minimum: 0}
         phases: {type: object, additionalProperties: {type: number}}
         nodes: {type: array, items: {$ref: "#/components/schemas/JobNodeStatus"}}
@@ -425,6 +426,8 @@ components:
         key: {type: array, items: {$ref: "#/components/schemas/KeyField"}}
         replica_count: {type: integer, minimum: 0}
         created_unix_ms: {type: integer, format: int64}
+        unique: {$ref: "#/components/schemas/UniqueMode"}
+        format_version: {type: integer, minimum: 0, description: "From 2 on, key fields have types."}
         partitions: {type: array, items: {$ref: "#/components/schemas/PartitionLayout"}}
         parity_count: {type: integer, minimum: 0}
         parity_files: {type: array, items: {$ref: "#/components/schemas/FileLayout"}}
@@ -471,6 +474,7 @@ components:
         input: {type: string}
         output: {type: string}
         key: {type: array, items: {$ref: "#/components/schemas/KeyField"}, description: "Default: offset 0, length 10."}
+        unique: {$ref: "#/components/schemas/UniqueMode"}
         replica_count: {type: integer, minimum: 0, description: "Default: parity from five failure domains on, otherwise 2; the input's count if that is safer."}
         replace: {type: boolean}
         parity: {type: boolean, description: "One copy with Reed-Solomon parity. Excludes replica_count."}
@@ -641,6 +645,8 @@ components:
           type: array
           items: {$ref: "#/components/schemas/KeyField"}
           description: "Empty unless the dataset is sorted."
+        unique: {$ref: "#/components/schemas/UniqueMode"}
+        dropped_tally: {$ref: "#/components/schemas/Tally", description: "Of the input records that unique has dropped."}
         replica_count: {type: integer, minimum: 0}
         created_unix_ms: {type: integer, format: int64}
         job_id: {type: string}
@@ -676,6 +682,11 @@ components:
         offset: {type: integer, minimum: 0}
         length: {type: integer, minimum: 0}
         descending: {type: boolean}
+        type: {type: string, enum: [bytes, uint_be, uint_le, int_be, int_le, float_be, float_le, packed, zoned, decimal, ebcdic]}
+    UniqueMode:
+      description: "Which of the records with one key a sort keeps, in input order."
+      type: string
+      enum: [keep_all, first, last]
     PartitionLayout:
       description: "The fields have the meaning of those of Partition."
       type: object

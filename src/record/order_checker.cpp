@@ -4,30 +4,27 @@
 
 #include <cstring>
 
+#include "record/key_values.h"
 #include "util/error.h"
 
 namespace pipesort::record {
 namespace {
 
 int compare_field(const KeyField& field, const void* left, const void* right) {
-  return field.descending ? std::memcmp(right, left, field.length) : std::memcmp(left, right, field.length);
+  if (field.descending) std::swap(left, right);
+  if (field.type == pb::KeyField::bytes) return std::memcmp(left, right, field.length);
+  return compare_values(field.type, {static_cast<const char*>(left), field.length},
+                        {static_cast<const char*>(right), field.length});
 }
 
 // The first 8 bytes decide for most adjacent records, at a fraction of the cost of a call to memcmp.
 bool has_smaller_prefix(const KeyField& field, const std::byte* left, const std::byte* right) {
   std::uint64_t left_word = 0;
   std::uint64_t right_word = 0;
-  if (field.length < sizeof left_word) return false;
+  if (field.type != pb::KeyField::bytes || field.length < sizeof left_word) return false;
   std::memcpy(&left_word, left + field.offset, sizeof left_word);
   std::memcpy(&right_word, right + field.offset, sizeof right_word);
   return field.descending ? be64toh(right_word) < be64toh(left_word) : be64toh(left_word) < be64toh(right_word);
-}
-
-int compare_record_keys(std::span<const KeyField> fields, const std::byte* left, const std::byte* right) {
-  for (const KeyField& field : fields) {
-    if (const int order = compare_field(field, left + field.offset, right + field.offset)) return order;
-  }
-  return 0;
 }
 
 [[noreturn]] void throw_order_error(std::uint64_t record_index, int key_order) {
@@ -37,6 +34,13 @@ int compare_record_keys(std::span<const KeyField> fields, const std::byte* left,
 }
 
 }  // namespace
+
+int compare_record_keys(std::span<const KeyField> fields, const std::byte* left, const std::byte* right) {
+  for (const KeyField& field : fields) {
+    if (const int order = compare_field(field, left + field.offset, right + field.offset)) return order;
+  }
+  return 0;
+}
 
 int compare_concatenated_keys(std::span<const KeyField> fields, std::string_view left, std::string_view right) {
   std::size_t key_size = 0;
@@ -91,8 +95,8 @@ void OrderChecker::check(Bytes records, std::span<const std::uint64_t> ordinals)
       throw_order_error(first_index_ + record_count_ + index, order);
     }
   }
-  extend({extract_key(records.data()), ordinals.empty() ? 0 : ordinals.front()},
-         {extract_key(previous), ordinals.empty() ? 0 : ordinals[count - 1]}, count);
+  extend({extract_key(fields_, records.data()), ordinals.empty() ? 0 : ordinals.front()},
+         {extract_key(fields_, previous), ordinals.empty() ? 0 : ordinals[count - 1]}, count);
 }
 
 void OrderChecker::extend(Boundary first, Boundary last, std::uint64_t record_count) {
@@ -106,25 +110,6 @@ void OrderChecker::extend(Boundary first, Boundary last, std::uint64_t record_co
   }
   last_ = std::move(last);
   record_count_ += record_count;
-}
-
-std::string OrderChecker::extract_key(const std::byte* record) const {
-  std::string key;
-  for (const KeyField& field : fields_) key.append(reinterpret_cast<const char*>(record) + field.offset, field.length);
-  return key;
-}
-
-std::string OrderChecker::make_sort_key(const Boundary& boundary) const {
-  if (record_count_ == 0) return {};
-  std::string sort_key;
-  for (const KeyField& field : fields_) {
-    for (const char byte : std::string_view(boundary.key).substr(sort_key.size(), field.length)) {
-      sort_key.push_back(field.descending ? static_cast<char>(~byte) : byte);
-    }
-  }
-  for (std::size_t index = kOrdinalSize; index-- > 0;)
-    sort_key.push_back(static_cast<char>(boundary.ordinal >> 8 * index));
-  return sort_key;
 }
 
 }  // namespace pipesort::record

@@ -9,7 +9,7 @@
 
 namespace pipesort::record {
 
-// Checks that a stream of raw records is sorted. It compares the raw bytes of each key field, and shares no code with
+// Checks that a stream of raw records is sorted. It compares the values in the raw bytes, and shares no code with
 // SortKeyFormat's encoding, so that a defect there cannot hide itself. Use only one of the two check methods on an
 // object. Not thread-safe.
 class OrderChecker {
@@ -33,9 +33,9 @@ class OrderChecker {
   const std::string& get_first_key() const { return first_.key; }
   const std::string& get_last_key() const { return last_.key; }
 
-  // The sort keys of the first and last record, as in pb::RoundResult. Empty if there are no records.
-  std::string get_first_sort_key() const { return make_sort_key(first_); }
-  std::string get_last_sort_key() const { return make_sort_key(last_); }
+  // Their ordinals, or zero.
+  std::uint64_t get_first_ordinal() const { return first_.ordinal; }
+  std::uint64_t get_last_ordinal() const { return last_.ordinal; }
 
  private:
   struct Boundary {
@@ -45,8 +45,6 @@ class OrderChecker {
 
   void check(Bytes records, std::span<const std::uint64_t> ordinals);
   void extend(Boundary first, Boundary last, std::uint64_t record_count);
-  std::string extract_key(const std::byte* record) const;
-  std::string make_sort_key(const Boundary& boundary) const;
 
   std::size_t record_size_;
   std::vector<KeyField> fields_;
@@ -56,6 +54,9 @@ class OrderChecker {
   Boundary first_;
   Boundary last_;
 };
+
+// Compares the keys of two raw records, like memcmp, and honours descending fields.
+int compare_record_keys(std::span<const KeyField> fields, const std::byte* left, const std::byte* right);
 
 // Compares two keys in the form of OrderChecker::get_first_key(), like memcmp, and honours descending fields.
 // Throws CorruptionError if the size of a key is not the sum of the field lengths.

@@ -4,15 +4,6 @@
 #include "util/error.h"
 
 namespace pipesort::record {
-namespace {
-
-std::vector<KeyField> convert_fields(const KeyFieldMessages& messages) {
-  std::vector<KeyField> fields;
-  for (const pb::KeyField& field : messages) fields.push_back({field.offset(), field.length(), field.descending()});
-  return fields;
-}
-
-}  // namespace
 
 std::byte* tag_records(Bytes records, std::size_t record_size, std::uint64_t first_ordinal, std::byte* destination) {
   const std::size_t record_count = records.size() / record_size;
@@ -38,39 +29,32 @@ SortKeyFormat::SortKeyFormat(std::size_t record_size, std::vector<KeyField> fiel
   if (fields_.empty() || fields_.size() > kMaxKeyFieldCount) {
     throw InvalidInputError("key field_count={} is not in [1, {}]", fields_.size(), kMaxKeyFieldCount);
   }
+  std::size_t total_length = 0;
   for (const KeyField& field : fields_) {
-    if (field.length == 0) throw InvalidInputError("key at offset={} has length=0", field.offset);
-    if (std::uint64_t{field.offset} + field.length > record_size) {
-      throw InvalidInputError("key with offset={} and length={} extends beyond record_size={}", field.offset,
-                              field.length, record_size);
-    }
-    key_size_ += field.length;
+    validate_key_field(field, record_size);
+    key_size_ += field.get_encoded_length();
+    total_length += field.length;
   }
-  if (key_size_ > kMaxRecordSize) {
-    throw InvalidInputError("total key length={} exceeds the limit of {} bytes", key_size_, kMaxRecordSize);
+  if (total_length > kMaxRecordSize) {
+    throw InvalidInputError("total key length={} exceeds the limit of {} bytes", total_length, kMaxRecordSize);
   }
-  has_short_key_ = fields_.size() == 1 && get_sort_key_size() <= sizeof(Uint128) &&
+  plain_prefix_size_ = fields_.front().get_plain_length();
+  has_short_key_ = fields_.size() == 1 && fields_.front().is_plain() && get_sort_key_size() <= sizeof(Uint128) &&
                    fields_.front().offset + sizeof(Uint128) <= record_size;
   if (has_short_key_) short_key_mask_ = ~(~Uint128{0} >> (8 * key_size_));
 }
 
 SortKeyFormat::SortKeyFormat(std::size_t record_size, const KeyFieldMessages& fields)
-    : SortKeyFormat(record_size, convert_fields(fields)) {}
+    : SortKeyFormat(record_size, convert_key_fields(fields)) {}
 
 void SortKeyFormat::encode(const std::byte* record, std::uint64_t ordinal, std::size_t start,
                            MutableBytes output) const {
-  const auto append = [&](const std::byte* source, std::size_t length, bool inverted) {
-    const std::size_t skipped = std::min(start, length);
-    start -= skipped;
-    const MutableBytes part = output.first(std::min(length - skipped, output.size()));
-    std::copy_n(source + skipped, part.size(), part.begin());
-    if (inverted) std::ranges::transform(part, part.begin(), [](std::byte value) { return ~value; });
-    output = output.subspan(part.size());
-  };
-  for (const KeyField& field : fields_) append(record + field.offset, field.length, field.descending);
-  const std::uint64_t big_endian_ordinal = __builtin_bswap64(ordinal << (64 - 8 * kOrdinalSize));
-  append(reinterpret_cast<const std::byte*>(&big_endian_ordinal), kOrdinalSize, false);
-  std::ranges::fill(output, std::byte{0});
+  for (; !output.empty(); start += sizeof(Uint128)) {
+    const Uint128 window = __builtin_bswap128(load_window(record, ordinal, start));
+    const std::size_t size = std::min(output.size(), sizeof window);
+    std::memcpy(output.data(), &window, size);
+    output = output.subspan(size);
+  }
 }
 
 std::string SortKeyFormat::encode(const std::byte* record, std::uint64_t ordinal) const {
@@ -79,20 +63,22 @@ std::string SortKeyFormat::encode(const std::byte* record, std::uint64_t ordinal
   return sort_key;
 }
 
+std::string SortKeyFormat::encode_concatenated(std::string_view key, std::uint64_t ordinal) const {
+  return SortKeyFormat(key.size(), concatenate_key_fields(fields_))
+      .encode(reinterpret_cast<const std::byte*>(key.data()), ordinal);
+}
+
 Uint128 SortKeyFormat::assemble_window(const std::byte* record, std::uint64_t ordinal, std::size_t start) const {
   Uint128 window = 0;
   std::size_t window_size = 0;
   for (const KeyField& field : fields_) {
-    if (start >= field.length) {
-      start -= field.length;
+    const std::size_t length = field.get_encoded_length();
+    if (start >= length) {
+      start -= length;
       continue;
     }
-    const std::size_t length = field.length - start;
-    Uint128 part = load_left_aligned(record, field.offset + start);
-    if (field.descending) part = ~part;
-    if (length < sizeof(Uint128)) part &= ~(~Uint128{0} >> (8 * length));
-    window |= part >> (8 * window_size);
-    window_size += length;
+    window |= load_field_window(field, record, start) >> (8 * window_size);
+    window_size += length - start;
     if (window_size >= sizeof(Uint128)) return window;
     start = 0;
   }
@@ -100,37 +86,38 @@ Uint128 SortKeyFormat::assemble_window(const std::byte* record, std::uint64_t or
   return window | Uint128{ordinal} << (8 * (sizeof(Uint128) - kOrdinalSize + start)) >> (8 * window_size);
 }
 
-// Returns the 16 bytes at `offset` as a big-endian integer. Bytes past the end of the record are zero.
-Uint128 SortKeyFormat::load_left_aligned(const std::byte* record, std::size_t offset) const {
-  if (record_size_ >= sizeof(Uint128)) {
-    const std::size_t load_offset = std::min(offset, record_size_ - sizeof(Uint128));
-    return load_big_endian(record + load_offset) << (8 * (offset - load_offset));
-  }
-  Uint128 value = 0;
-  for (std::size_t index = offset; index < record_size_; ++index)
-    value = value << 8 | std::to_integer<int>(record[index]);
-  return value << (8 * (sizeof(Uint128) - (record_size_ - offset)));
-}
-
 std::size_t SortKeyFormat::find_common_key_size(const std::byte* left, const std::byte* right,
                                                 std::size_t max_size) const {
   std::size_t common_size = 0;
   for (const KeyField& field : fields_) {
-    const Bytes left_part(left + field.offset, std::min<std::size_t>(field.length, max_size - common_size));
-    if (std::memcmp(left_part.data(), right + field.offset, left_part.size()) != 0) {
-      return common_size +
-             (std::mismatch(left_part.begin(), left_part.end(), right + field.offset).first - left_part.begin());
+    const std::size_t length = std::min(field.get_encoded_length(), max_size - common_size);
+    if (std::memcmp(left + field.offset, right + field.offset, field.is_plain() ? length : field.length) != 0) {
+      for (std::size_t start = 0; start < length; start += sizeof(Uint128)) {
+        const Uint128 differing_bits = load_field_window(field, left, start) ^ load_field_window(field, right, start);
+        if (differing_bits != 0) return common_size + std::min(length, start + count_leading_zeros(differing_bits) / 8);
+      }
     }
-    common_size += left_part.size();
+    common_size += length;
   }
   return common_size;
 }
 
-int SortKeyFormat::compare_tagged(const std::byte* left, const std::byte* right) const {
+int SortKeyFormat::compare_keys(const std::byte* left, const std::byte* right) const {
   for (const KeyField& field : fields_) {
     const int order = std::memcmp(left + field.offset, right + field.offset, field.length);
-    if (order != 0) return (order < 0) != field.descending ? -1 : 1;
+    if (order == 0) continue;
+    if (field.is_plain()) return (order < 0) != field.descending ? -1 : 1;
+    for (std::size_t start = 0; start < field.get_encoded_length(); start += sizeof(Uint128)) {
+      const Uint128 left_window = load_field_window(field, left, start);
+      const Uint128 right_window = load_field_window(field, right, start);
+      if (left_window != right_window) return left_window < right_window ? -1 : 1;
+    }
   }
+  return 0;
+}
+
+int SortKeyFormat::compare_tagged(const std::byte* left, const std::byte* right) const {
+  if (const int order = compare_keys(left, right)) return order;
   const std::uint64_t left_ordinal = load_ordinal(left + record_size_);
   const std::uint64_t right_ordinal = load_ordinal(right + record_size_);
   return static_cast<int>(left_ordinal > right_ordinal) - static_cast<int>(left_ordinal < right_ordinal);

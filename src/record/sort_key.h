@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "proto/dataset.pb.h"
+#include "record/key_encoding.h"
 #include "util/buffer.h"
 #include "util/numeric.h"
 
@@ -38,34 +38,20 @@ inline void store_ordinal(std::byte* destination, std::uint64_t ordinal) {
 // Copies raw `records` to `destination` as tagged records with consecutive ordinals. Returns the end of the copy.
 std::byte* tag_records(Bytes records, std::size_t record_size, std::uint64_t first_ordinal, std::byte* destination);
 
-struct KeyField {
-  std::uint32_t offset = 0;
-  std::uint32_t length = 0;
-  bool descending = false;
-
-  // Returns bytes [start, start + 8) of the field, which must have them, as they compare in the sort key.
-  std::uint64_t load_word(const std::byte* record, std::size_t start) const {
-    std::uint64_t word = 0;
-    std::memcpy(&word, record + offset + start, sizeof word);
-    return __builtin_bswap64(word) ^ -static_cast<std::uint64_t>(descending);
-  }
-};
-
-using KeyFieldMessages = google::protobuf::RepeatedPtrField<pb::KeyField>;
-
 // Throws InvalidInputError unless `record_size` is in [1, kMaxRecordSize].
 void validate_record_size(std::uint64_t record_size);
 
-// The record size and key of a sort. A record's sort key is its key fields in order, descending ones inverted, followed
-// by its big-endian ordinal. Sort keys are unique, and compare as unsigned bytes. Immutable.
+// The record size and key of a sort. A record's sort key is its encoded key fields in order, descending ones inverted,
+// followed by its big-endian ordinal. Sort keys are unique, and compare as unsigned bytes. Immutable.
 class SortKeyFormat {
  public:
-  // Throws InvalidInputError if a field is empty or lies outside the record, or a limit is exceeded.
+  // Throws InvalidInputError as validate_key_field() does, and if a limit is exceeded.
   SortKeyFormat(std::size_t record_size, std::vector<KeyField> fields);
   SortKeyFormat(std::size_t record_size, const KeyFieldMessages& fields);
 
   std::size_t get_record_size() const { return record_size_; }
   std::size_t get_tagged_size() const { return record_size_ + kOrdinalSize; }
+  // Of the encoded fields, which may differ from the sum of the field lengths.
   std::size_t get_key_size() const { return key_size_; }
   std::size_t get_sort_key_size() const { return key_size_ + kOrdinalSize; }
   const std::vector<KeyField>& get_fields() const { return fields_; }
@@ -76,11 +62,15 @@ class SortKeyFormat {
   // Returns the whole sort key.
   std::string encode(const std::byte* record, std::uint64_t ordinal) const;
 
+  // Returns the whole sort key of a record whose concatenated key fields are `key`, as in pb::Partition.first_key.
+  std::string encode_concatenated(std::string_view key, std::uint64_t ordinal) const;
+
   // Returns bytes [start, start + 16) of the sort key as a big-endian integer. Bytes past its end are zero.
   Uint128 load_window(const std::byte* record, std::uint64_t ordinal, std::size_t start = 0) const {
     const KeyField& field = fields_.front();
     const Uint128 inversion = field.descending ? ~Uint128{0} : 0;
-    if (start + sizeof(Uint128) <= field.length) return load_big_endian(record + field.offset + start) ^ inversion;
+    if (start + sizeof(Uint128) <= plain_prefix_size_)
+      return load_big_endian(record + field.offset + start) ^ inversion;
     if (start == 0 && has_short_key_) {
       const Uint128 key = (load_big_endian(record + field.offset) ^ inversion) & short_key_mask_;
       return key | Uint128{ordinal} << (8 * (sizeof(Uint128) - get_sort_key_size()));
@@ -95,23 +85,27 @@ class SortKeyFormat {
   // Compares the sort keys of two tagged records, like memcmp.
   int compare_tagged(const std::byte* left, const std::byte* right) const;
 
+  // Compares the keys of two records, without their ordinals.
+  int compare_keys(const std::byte* left, const std::byte* right) const;
+
   // Returns the length of the common prefix of the keys of two records, up to `max_size` bytes.
   std::size_t find_common_key_size(const std::byte* left, const std::byte* right, std::size_t max_size) const;
 
-  static Uint128 load_big_endian(const std::byte* source) {
-    std::uint64_t words[2];
-    std::memcpy(words, source, sizeof words);
-    return Uint128{__builtin_bswap64(words[0])} << 64 | __builtin_bswap64(words[1]);
-  }
+  static Uint128 load_big_endian(const std::byte* source) { return record::load_big_endian(source); }
 
  private:
   Uint128 assemble_window(const std::byte* record, std::uint64_t ordinal, std::size_t start) const;
-  Uint128 load_left_aligned(const std::byte* record, std::size_t offset) const;
+  Uint128 load_field_window(const KeyField& field, const std::byte* record, std::size_t start) const {
+    return encode_field_window(field, {record, record_size_}, start);
+  }
 
   std::size_t record_size_;
   std::vector<KeyField> fields_;
   std::size_t key_size_ = 0;
-  // The sort key is one field and the ordinal in at most 16 bytes, and 16 bytes can be loaded at the field's offset.
+  // That of the first field.
+  std::size_t plain_prefix_size_ = 0;
+  // The sort key is one plain field and the ordinal in at most 16 bytes, and 16 bytes can be loaded at the field's
+  // offset.
   bool has_short_key_ = false;
   Uint128 short_key_mask_ = 0;
 };

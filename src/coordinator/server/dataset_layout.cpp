@@ -61,6 +61,8 @@ pb::DatasetLayout describe_layout(const pb::Manifest& manifest, const pb::NodeLi
   layout.set_record_count(header.tally().record_count());
   if (header.has_checksum()) layout.set_checksum(record::Tally::from_message(header.tally()).format_checksum());
   *layout.mutable_key() = header.key();
+  layout.set_unique(header.unique());
+  layout.set_format_version(header.format_version());
   layout.set_replica_count(header.replica_count());
   layout.set_created_unix_ms(header.created_unix_ms());
   layout.set_parity_count(header.parity_count());

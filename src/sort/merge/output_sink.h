@@ -35,7 +35,9 @@ class OutputSink {
 struct OutputSummary {
   // Includes the ordinal hash.
   record::Tally tally;
-  // Empty if there are no records.
+  // Empty if there are no records. The keys are as in pb::Partition.
+  std::string first_key;
+  std::string last_key;
   std::string first_sort_key;
   std::string last_sort_key;
 };

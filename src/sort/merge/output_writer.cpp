@@ -48,7 +48,11 @@ OutputSummary OutputWriter::finish(const std::stop_token& stop) {
                      stripes_.front().record_count, stripe_record_count_);
   }
   if (!stripes_.empty()) submit_first_stripe(stop);
-  return {tally_, order_checker_.get_first_sort_key(), order_checker_.get_last_sort_key()};
+  OutputSummary summary{tally_, order_checker_.get_first_key(), order_checker_.get_last_key()};
+  if (tally_.record_count == 0) return summary;
+  summary.first_sort_key = format_.encode_concatenated(summary.first_key, order_checker_.get_first_ordinal());
+  summary.last_sort_key = format_.encode_concatenated(summary.last_key, order_checker_.get_last_ordinal());
+  return summary;
 }
 
 // Stripes are acquired in order, and without the mutex, because the sink may be waiting for an earlier one.

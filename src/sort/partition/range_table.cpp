@@ -66,7 +66,7 @@ RangeTable::RangeTable(record::SortKeyFormat format, const KeyRangeMessages& ran
     max_bound_size_ = std::max(max_bound_size_, bound.size());
   }
   windows_.resize(std::bit_ceil(bounds_.size() + 1) - 1, ~Uint128{0});
-  if (!bounds_.empty() && format_.get_fields().front().length >= sizeof(std::uint64_t)) build_cells();
+  if (!bounds_.empty() && format_.get_fields().front().get_plain_length() >= sizeof(std::uint64_t)) build_cells();
 }
 
 void RangeTable::build_cells() {

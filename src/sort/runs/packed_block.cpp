@@ -91,10 +91,11 @@ class BitWriter {
 RecordPacking::RecordPacking(const record::SortKeyFormat& format)
     : field(format.get_fields().front()),
       record_size(format.get_record_size()),
-      prefix_size(std::min<std::size_t>(field.length, kMaxPrefixSize)),
-      body_size(record_size - prefix_size) {
-  // The prefix is loaded and stored as a 64-bit word.
-  is_enabled = record_size <= kMaxPackedRecordSize && field.offset + sizeof(std::uint64_t) <= format.get_tagged_size();
+      prefix_size(field.is_plain() ? std::min<std::size_t>(field.length, kMaxPrefixSize) : kMaxPrefixSize),
+      body_size(subtract_saturating(record_size, prefix_size)) {
+  // The prefix is loaded and stored as a 64-bit word. The bytes of a typed field do not follow from its encoding.
+  is_enabled = field.is_plain() && record_size <= kMaxPackedRecordSize &&
+               field.offset + sizeof(std::uint64_t) <= format.get_tagged_size();
 }
 
 double RecordPacking::estimate_block_record_count(const PageLayout& layout, double record_count, double key_fraction,

@@ -18,11 +18,6 @@ constexpr std::size_t kKeyPrefetchDistance = 48;
 constexpr std::size_t kRecordPrefetchDistance = 32;
 constexpr std::size_t kWriteLookaheadBytes = 1536;
 
-int count_leading_zeros(Uint128 value) {
-  const auto high = static_cast<std::uint64_t>(value >> 64);
-  return high != 0 ? std::countl_zero(high) : 64 + std::countl_zero(static_cast<std::uint64_t>(value));
-}
-
 }  // namespace
 
 void RecordSorter::add(Bytes records) {
@@ -109,14 +104,14 @@ int RecordSorter::estimate_common_bit_count(const Group& group) const {
   for (std::size_t index = 0; index < group.entries.size(); index += stride) {
     differing_bits |= load_window(group.entries[index], group.depth) ^ reference;
   }
-  return count_leading_zeros(differing_bits);
+  return record::count_leading_zeros(differing_bits);
 }
 
 // Stores the window bits after `skipped_bit_count` in the entries. Returns the length of the windows' common prefix.
 int RecordSorter::encode_entries(const Group& group, int skipped_bit_count) {
   const record::KeyField field = format_.get_fields().front();
   const std::size_t depth = group.depth;
-  if (depth + sizeof(std::uint64_t) > field.length || skipped_bit_count > kMaxWordSkippedBitCount) {
+  if (depth + sizeof(std::uint64_t) > field.get_plain_length() || skipped_bit_count > kMaxWordSkippedBitCount) {
     return encode_windows(group.entries, skipped_bit_count,
                           [this, depth](const std::byte* record) { return format_.load_tagged_window(record, depth); });
   }
@@ -143,7 +138,7 @@ int RecordSorter::encode_windows(std::span<std::uint64_t> entries, int skipped_b
     entries[index] =
         (static_cast<std::uint64_t>(window << skipped_bit_count >> kLowBitCount) & ~index_mask) | record_index;
   }
-  return count_leading_zeros(Uint128{differing_bits} << (64 - kLowBitCount));
+  return record::count_leading_zeros(Uint128{differing_bits} << (64 - kLowBitCount));
 }
 
 std::size_t RecordSorter::find_common_key_size(const Group& group) const {

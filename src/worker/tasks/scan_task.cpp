@@ -1,6 +1,7 @@
 #include <limits>
 #include <optional>
 
+#include "record/key_values.h"
 #include "record/order_checker.h"
 #include "record/tally.h"
 #include "worker/tasks/task_run.h"
@@ -18,12 +19,18 @@ pb::SegmentResult scan_segment(TaskRun& run, storage::PartitionReader::Options o
   const record::KeyFieldMessages& key = run.get_spec().scan().key();
   std::optional<record::OrderChecker> checker;
   if (!key.empty()) checker.emplace(options.record_size, record::SortKeyFormat(options.record_size, key).get_fields());
+  const std::vector<record::KeyField> fields = record::convert_key_fields(key);
   record::Tally tally;
   options.first_record = segment.first_content_record();
   options.record_count = segment.record_count();
   storage::PartitionReader reader(run.get_context().storage, options, segment.content(),
                                   run.get_spec().worker_addresses(), stop);
   while (const Buffer buffer = reader.read_next(stop)) {
+    if (const auto invalid_key = record::find_invalid_key(fields, buffer.get_bytes(), options.record_size)) {
+      throw ProofError("partition_index={} record_index={} {}", segment.partition_index(),
+                       segment.first_record() + tally.record_count + invalid_key->record_index,
+                       invalid_key->description);
+    }
     try {
       if (checker) checker->check_without_ordinals(buffer.get_bytes());
     } catch (const ProofError& error) {

@@ -68,9 +68,8 @@ TEST(OrderCheckerTest, HonoursFieldOrderAndDescendingFields) {
   OrderChecker checker(2, fields);
   checker.check_with_ordinals(to_bytes("b1a1z2"), Ordinals{0x010203040506, 0, 7});
   EXPECT_EQ(checker.get_first_key(), "1b");
-  const SortKeyFormat format(2, fields);
-  EXPECT_EQ(checker.get_first_sort_key(), format.encode(to_bytes("b1").data(), 0x010203040506));
-  EXPECT_EQ(checker.get_last_sort_key(), format.encode(to_bytes("z2").data(), 7));
+  EXPECT_EQ(checker.get_first_ordinal(), 0x010203040506);
+  EXPECT_EQ(checker.get_last_ordinal(), 7);
   EXPECT_THROW(OrderChecker(2, fields).check_without_ordinals(to_bytes("a1b1")), ProofError);
   EXPECT_LT(compare_concatenated_keys(fields, "1b", "1a"), 0);
   EXPECT_THROW(compare_concatenated_keys(fields, "1b", "1"), CorruptionError);

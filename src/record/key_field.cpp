@@ -1,0 +1,92 @@
+#include "record/key_field.h"
+
+#include <algorithm>
+
+#include "util/error.h"
+
+namespace pipesort::record {
+namespace {
+
+std::string get_type_name(KeyType type) {
+  std::string name = pb::KeyField::Type_Name(type);
+  std::ranges::replace(name, '_', '-');
+  return name;
+}
+
+}  // namespace
+
+KeyField convert_key_field(const pb::KeyField& message) {
+  return {message.offset(), message.length(), message.descending(), message.type()};
+}
+
+std::vector<KeyField> convert_key_fields(const KeyFieldMessages& messages) {
+  std::vector<KeyField> fields(messages.size());
+  std::ranges::transform(messages, fields.begin(), convert_key_field);
+  return fields;
+}
+
+std::vector<KeyField> concatenate_key_fields(std::span<const KeyField> fields) {
+  std::vector<KeyField> concatenated(fields.begin(), fields.end());
+  std::uint32_t offset = 0;
+  for (KeyField& field : concatenated) field.offset = std::exchange(offset, offset + field.length);
+  return concatenated;
+}
+
+std::string extract_key(std::span<const KeyField> fields, const std::byte* record) {
+  std::string key;
+  for (const KeyField& field : fields) key += field.view_bytes(record);
+  return key;
+}
+
+std::vector<std::string> list_key_type_names() {
+  std::vector<std::string> names(pb::KeyField::Type_ARRAYSIZE);
+  for (std::size_t type = 0; type < names.size(); ++type) names[type] = get_type_name(static_cast<KeyType>(type));
+  return names;
+}
+
+std::optional<KeyType> find_key_type(std::string_view name) {
+  const std::vector<std::string> names = list_key_type_names();
+  const auto entry = std::ranges::find(names, name);
+  if (entry == names.end()) return std::nullopt;
+  return static_cast<KeyType>(entry - names.begin());
+}
+
+std::string format_key_field(const KeyField& field) {
+  return fmt::format("{}:{}{}{}", field.offset, field.length,
+                     field.type == pb::KeyField::bytes ? "" : ":" + get_type_name(field.type),
+                     field.descending ? ":desc" : "");
+}
+
+void validate_key_field(const KeyField& field, std::size_t record_size) {
+  if (field.length == 0) throw InvalidInputError("key at offset={} has length=0", field.offset);
+  if (std::uint64_t{field.offset} + field.length > record_size) {
+    throw InvalidInputError("key with offset={} and length={} extends beyond record_size={}", field.offset,
+                            field.length, record_size);
+  }
+  const auto require_length = [&](bool is_valid, const std::string& expected) {
+    if (is_valid) return;
+    throw InvalidInputError("key {} has length={}, but its type needs {} bytes", format_key_field(field), field.length,
+                            expected);
+  };
+  switch (field.type) {
+    case pb::KeyField::bytes:
+    case pb::KeyField::ebcdic:
+      return;
+    case pb::KeyField::uint_be:
+    case pb::KeyField::uint_le:
+    case pb::KeyField::int_be:
+    case pb::KeyField::int_le:
+      return require_length(field.length <= kMaxIntegerFieldLength, fmt::format("1 to {}", kMaxIntegerFieldLength));
+    case pb::KeyField::float_be:
+    case pb::KeyField::float_le:
+      return require_length(field.length == sizeof(float) || field.length == sizeof(double), "4 or 8");
+    case pb::KeyField::packed:
+    case pb::KeyField::zoned:
+    case pb::KeyField::decimal:
+      return require_length(field.length <= kMaxDecimalFieldLength, fmt::format("1 to {}", kMaxDecimalFieldLength));
+    default:
+      throw InvalidInputError("key at offset={} has the unknown type={}", field.offset, static_cast<int>(field.type));
+  }
+}
+
+}  // namespace pipesort::record

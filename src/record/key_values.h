@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "record/key_field.h"
+#include "util/buffer.h"
+
+// The values of key fields, for the proof and for lookups. This code reads the raw bytes of a field, and shares nothing
+// with the sorter's encoding, so that a defect there cannot hide itself. docs/keys.md defines the types.
+namespace pipesort::record {
+
+// Compares two values of one type and length in ascending order, like memcmp. The result for an invalid value is
+// arbitrary. Values of a text type may also be prefixes, and differ in length.
+int compare_values(KeyType type, std::string_view left, std::string_view right);
+
+// Compares the value of a numeric field with `number`, for which is_valid_number() must hold, in ascending order. For a
+// floating-point field, `number` is first rounded to the field's precision.
+int compare_with_number(KeyType type, std::string_view value, std::string_view number);
+
+// Returns whether `number` is a value of type decimal, or for a floating-point field one that std::from_chars() reads.
+bool is_valid_number(const KeyField& field, std::string_view number);
+
+bool is_valid_value(KeyType type, std::string_view value);
+
+struct InvalidKey {
+  std::size_t record_index = 0;
+  // Names the field and what it should hold, but not its content.
+  std::string description;
+};
+
+// Returns the first of the raw `records` that has an invalid value in one of `fields`.
+std::optional<InvalidKey> find_invalid_key(std::span<const KeyField> fields, Bytes records, std::size_t record_size);
+
+}  // namespace pipesort::record
