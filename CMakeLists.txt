@@ -46,7 +46,7 @@ target_link_libraries(pipesort_proto PUBLIC protobuf::libprotobuf)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror)
 include_directories(src)
-set_source_files_properties(src/cli/command.cpp PROPERTIES COMPILE_DEFINITIONS PIPESORT_VERSION="${PROJECT_VERSION}")
+set_source_files_properties(src/util/version.cpp PROPERTIES COMPILE_DEFINITIONS PIPESORT_VERSION="${PROJECT_VERSION}")
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   # Without this flag a prefetch for writing is compiled as one for reading. Older CPUs execute it as a no-op.
   set_source_files_properties(src/sort/partition/partitioner.cpp src/sort/runs/packed_block.cpp

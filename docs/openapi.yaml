@@ -329,6 +329,21 @@ components:
           description: "Disks and nodes that are much slower than their peers, slowest first."
         utilization: {type: array, items: {$ref: "#/components/schemas/UtilizationSample"}}
         skipped: {$ref: "#/components/schemas/SkippedPaths"}
+        prediction: {$ref: "#/components/schemas/Prediction"}
+        lateness_seconds: {type: number, description: "How long after its deadline the job has ended, or is expected to end. Otherwise zero."}
+        remaining_is_lower_bound: {type: boolean, description: "remaining_seconds lacks a wait or a job of unknown duration."}
+        record_size: {type: integer, minimum: 0, description: "Zero if unknown."}
+        advice: {type: string, description: "Of a failed job: what to do next."}
+        slowdowns: {type: array, items: {$ref: "#/components/schemas/Slowdown"}}
+    Slowdown:
+      description: "An interval, in seconds since the job's submission, in which a disk, link or CPU was a straggler."
+      type: object
+      additionalProperties: false
+      properties:
+        resource: {type: string}
+        description: {type: string}
+        start_seconds: {type: number}
+        end_seconds: {type: number}
     SkippedPaths:
       description: "What put or import leaves out because its name begins with _ or a dot."
       type: object
@@ -343,7 +358,7 @@ components:
         jobs:
           type: array
           items: {$ref: "#/components/schemas/JobStatus"}
-          description: "Without nodes, events and utilization."
+          description: "Without nodes, events, utilization and slowdowns."
     Prediction:
       type: object
       additionalProperties: false
@@ -462,6 +477,7 @@ components:
       additionalProperties: false
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        coordinator_version: {type: string}
     Health:
       type: object
       additionalProperties: false
@@ -721,6 +737,7 @@ components:
           type: integer
           minimum: 0
           description: "Of the worker on its host. Zero until the worker has registered with this leader."
+        version: {type: string, description: "The release that the worker ran when it last registered."}
     DiskUsage:
       type: object
       additionalProperties: false

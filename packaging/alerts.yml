@@ -55,6 +55,13 @@ groups:
         annotations:
           summary: Worker {{ $labels.worker }} has stopped using disk {{ $labels.disk }}.
           action: Run `pipesort nodes` for the reason.
+      - alert: PipesortDiskAlmostFull
+        expr: pipesort_disk_available_bytes / pipesort_disk_size_bytes < 0.1 and pipesort_disk_failed == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Disk {{ $labels.disk }} of worker {{ $labels.worker }} is more than 90% full.
+          action: Run `pipesort ls`, and remove datasets with `pipesort rm`.
       - alert: PipesortSlowCatalog
         expr: histogram_quantile(0.9, rate(pipesort_catalog_commit_seconds_bucket[15m])) > 1
         for: 15m

@@ -4,6 +4,7 @@
 
 #include "cli/argument_parsers.h"
 #include "util/error.h"
+#include "util/version.h"
 
 namespace pipesort::cli {
 namespace {
@@ -89,7 +90,7 @@ void run_command_line(int argument_count, const char* const* arguments,
                       const std::function<void(Command root)>& declare_commands) {
   CLI::App app("A pipelined two-pass external sort of fixed-size records, on a cluster or on one machine.", "pipesort");
   app.footer(kRootFooter);
-  app.set_version_flag("--version", "pipesort " PIPESORT_VERSION);
+  app.set_version_flag("--version", "pipesort " + get_version());
   app.get_formatter()->column_width(kHelpColumnWidth);
   // Subcommands inherit the maximum, so that a dataset may have the name of a command.
   app.require_subcommand(0, 1);

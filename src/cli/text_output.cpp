@@ -70,7 +70,8 @@ TableRow make_node_row(const pb::NodeStatus& node) {
           fmt::format("{}/{}", usable_disk_count, node.disks_size()),
           format_size(available_bytes),
           format_size(node.hardware().memory_bytes()),
-          fmt::format("{}", fmt::join(disk_usages, ","))};
+          fmt::format("{}", fmt::join(disk_usages, ",")),
+          node.version().empty() ? kAbsent : node.version()};
 }
 
 }  // namespace
@@ -173,7 +174,8 @@ std::string format_dataset_list(const pb::DatasetList& list) {
 }
 
 std::string format_node_list(const pb::NodeList& list) {
-  std::vector<TableRow> rows = {{"NAME", "STATE", "ADDRESS", "DOMAIN", "DISKS", "AVAILABLE", "MEMORY", "USED"}};
+  std::vector<TableRow> rows = {
+      {"NAME", "STATE", "ADDRESS", "DOMAIN", "DISKS", "AVAILABLE", "MEMORY", "USED", "VERSION"}};
   std::vector<TableRow> failure_rows;
   for (const pb::NodeStatus& node : list.nodes()) {
     rows.push_back(make_node_row(node));

@@ -6,6 +6,7 @@
 #include "plan/pipeline_settings.h"
 #include "util/logging.h"
 #include "util/random_id.h"
+#include "util/version.h"
 #include "worker/node_usage.h"
 
 namespace pipesort::worker {
@@ -57,6 +58,7 @@ pb::Registration WorkerNode::create_registration() {
   pb::Registration registration;
   registration.set_incarnation(incarnation_);
   registration.set_process_id(getpid());
+  registration.set_version(get_version());
   registration.set_address(net::format_address(address));
   registration.set_failure_domain(config_.failure_domain);
   registration.set_host(config_.host_name);

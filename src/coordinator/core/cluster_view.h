@@ -28,6 +28,7 @@ struct WorkerInfo {
   // Zero until the worker has registered with this leader.
   std::uint64_t incarnation = 0;
   std::uint32_t process_id = 0;
+  std::string version;
   std::string address;
   std::string host;
   std::string failure_domain;

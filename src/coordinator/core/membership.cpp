@@ -19,6 +19,7 @@ pb::WorkerRecord make_record(const WorkerInfo& worker, bool is_awaited) {
   record.set_name(worker.name);
   record.set_address(worker.address);
   record.set_host(worker.host);
+  record.set_version(worker.version);
   record.set_failure_domain(worker.failure_domain);
   for (const pb::DiskStatus& disk : worker.disks) record.add_disk_directories(disk.directory());
   record.set_is_live(worker.is_live || is_awaited);
@@ -34,6 +35,7 @@ Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& rec
     worker.name = record.name();
     worker.address = record.address();
     worker.host = record.host();
+    worker.version = record.version();
     worker.failure_domain = record.failure_domain();
     worker.is_draining = record.is_draining();
     for (const std::string& directory : record.disk_directories()) worker.disks.emplace_back().set_directory(directory);
@@ -74,6 +76,7 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
   worker.name = name;
   worker.address = registration.address();
   worker.host = registration.host();
+  worker.version = registration.version();
   worker.failure_domain = registration.failure_domain();
   worker.process_id = registration.process_id();
   worker.hardware = registration.hardware();

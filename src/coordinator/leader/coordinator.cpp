@@ -9,6 +9,7 @@
 #include "coordinator/leader/repair_trigger.h"
 #include "coordinator/leader/worker_protocol.h"
 #include "coordinator/sort/sort_admission.h"
+#include "util/version.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -32,6 +33,7 @@ pb::NodeStatus make_node_status(const WorkerInfo& worker, bool holds_needed_repl
   }
   status.set_address(worker.address);
   status.set_host(worker.host);
+  status.set_version(worker.version);
   status.set_process_id(worker.process_id);
   status.set_failure_domain(worker.failure_domain);
   *status.mutable_hardware() = worker.hardware;
@@ -170,6 +172,7 @@ pb::JobList Coordinator::list_jobs() const {
     status.clear_nodes();
     status.clear_events();
     status.clear_utilization();
+    status.clear_slowdowns();
     *list.add_jobs() = std::move(status);
   }
   return list;
@@ -286,6 +289,7 @@ pb::NodeList Coordinator::list_nodes() const {
     }
   }
   pb::NodeList list;
+  list.set_coordinator_version(get_version());
   for (const auto& [name, worker] : workers) {
     pb::NodeStatus& status = *list.add_nodes() =
         make_node_status(worker, needed_workers.contains(name) || cluster.tasks.has_tasks(name));

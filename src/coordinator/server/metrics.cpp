@@ -83,6 +83,7 @@ void add_node_metrics(const pb::NodeList& nodes, std::vector<prometheus::MetricF
 void add_disk_metrics(const pb::NodeList& nodes, std::vector<prometheus::MetricFamily>& families) {
   const SnapshotMetric failed(families, "disk_failed", "1 if the worker does not use the disk, or only reads it.");
   const SnapshotMetric available(families, "disk_available_bytes", "Free space of the disk.");
+  const SnapshotMetric size(families, "disk_size_bytes", "Size of the disk's file system.");
   const SnapshotMetric read(families, "disk_read_bytes_total", "Bytes read from the disk.");
   const SnapshotMetric written(families, "disk_written_bytes_total", "Bytes written to the disk.");
   const SnapshotMetric busy(families, "disk_busy_seconds_total", "Time in which the disk served a request.");
@@ -92,6 +93,7 @@ void add_disk_metrics(const pb::NodeList& nodes, std::vector<prometheus::MetricF
       const Labels labels{{"worker", node.name()}, {"disk", std::to_string(index)}};
       failed.add(labels, !node.disks(index).failure().empty() || !node.disks(index).write_failure().empty());
       available.add(labels, node.disks(index).available_bytes());
+      size.add(labels, node.disks(index).total_bytes());
       if (index >= node.usage().disks_size()) continue;
       read.add(labels, node.usage().disks(index).bytes_read());
       written.add(labels, node.usage().disks(index).bytes_written());

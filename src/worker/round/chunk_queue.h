@@ -38,6 +38,7 @@ class ChunkQueue {
   // Returns the earliest step of a disk's reads.
   std::optional<std::uint32_t> find_first_step(std::size_t disk_index) const;
   std::uint64_t get_queued_bytes(std::size_t disk_index) const;
+  std::uint64_t get_first_read_bytes(std::size_t disk_index) const;
   std::uint64_t get_second_read_bytes() const;
   // Returns whether the disk's first reads will end long after those of the member's other disks.
   bool is_disk_behind(std::size_t disk_index) const;
@@ -69,7 +70,6 @@ class ChunkQueue {
   void add_file(std::size_t file_index);
   ChunkRead remove(DiskQueue& queue, std::uint32_t step, std::size_t position);
   void order_first_reads(std::size_t disk_index);
-  std::uint64_t get_first_read_bytes(std::size_t disk_index) const;
 
   const InputLayout& input_;
   const std::uint64_t chunk_record_count_;

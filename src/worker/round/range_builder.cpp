@@ -72,7 +72,10 @@ void RangeBuilder::follow_progress(const sort::RunStore& store, const std::stop_
   while (sleep_unless_stopped(kProgressInterval, stop)) {
     const MutexLock lock(mutex_);
     store_progress_.set_work_bytes(store.get_progress_bytes());
-    if (!merge_stopwatch_) continue;
+    if (!merge_stopwatch_) {
+      store_progress_.set_capacity_factor(static_cast<float>(get_capacity_factor(store)));
+      continue;
+    }
     store_progress_.set_merge_seconds(merge_stopwatch_->get_seconds());
     std::vector<double> busy_seconds = list_busy_seconds(*round_.context.disks);
     std::ranges::transform(busy_seconds, merge_start_busy_seconds_, busy_seconds.begin(), std::minus());
@@ -109,12 +112,15 @@ void RangeBuilder::count_received_records(std::uint64_t record_count) {
                               round_.spec.max_output_record_count()));
 }
 
+double RangeBuilder::get_capacity_factor(const sort::RunStore& store) const {
+  return static_cast<double>(store.estimate_record_capacity()) / static_cast<double>(planned_record_capacity_);
+}
+
 // Senders withhold as much as the receiver needs whose records compress least.
 void RangeBuilder::announce_capacity(const sort::RunStore& store) {
   const MutexLock lock(mutex_);
   if (plan_.step_count() == 0 || merge_stopwatch_) return;
-  const double factor =
-      static_cast<double>(store.estimate_record_capacity()) / static_cast<double>(planned_record_capacity_);
+  const double factor = get_capacity_factor(store);
   if (std::abs(factor - capacity_factor_) < kCapacityTolerance * factor) return;
   capacity_factor_ = factor;
   exchange_.announce_capacity(factor);

@@ -25,6 +25,7 @@ class RangeBuilder {
  private:
   void receive_batches(sort::RunStore& store, const std::stop_token& stop);
   void count_received_records(std::uint64_t record_count);
+  double get_capacity_factor(const sort::RunStore& store) const;
   void announce_capacity(const sort::RunStore& store);
   void update_expected_record_count(sort::RunStore& store) const;
   double get_withheld_fraction() const;

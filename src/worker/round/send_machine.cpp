@@ -135,6 +135,14 @@ void SendMachine::fill_progress(pb::RoundProgress& progress) const {
   progress.set_scanned_record_count(tally_.record_count);
   progress.set_reread_record_count(reread_record_count_);
   progress.set_pending_reread_record_count(queue_.get_second_read_bytes() / input_.get_spec().record_size());
+  progress.set_scheduled_reread_fraction(static_cast<float>(schedule_.get_reread_fraction()));
+  progress.set_scheduled_merged_fraction(static_cast<float>(schedule_.merged_fraction));
+  progress.clear_backlogs();
+  for (std::size_t index = 0; index < disks_.size(); ++index) {
+    pb::DiskBacklog& backlog = *progress.add_backlogs();
+    backlog.set_first_read_bytes(queue_.get_first_read_bytes(index));
+    backlog.set_second_read_bytes(queue_.get_queued_bytes(index) - backlog.first_read_bytes());
+  }
 }
 
 void SendMachine::fill_result(pb::RoundResult& result) const {
