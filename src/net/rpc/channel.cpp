@@ -41,9 +41,7 @@ class ConnectionChannel final : public Channel {
       throw InvalidInputError("channel message: size={} exceeds the limit of {}", message->size(),
                               kMaxChannelMessageSize);
     }
-    OutgoingFrame frame(std::move(message));
-    frame.compute_checksums();
-    loop_.post([connection = connection_, frame = std::move(frame)]() mutable { connection->send(std::move(frame)); });
+    loop_.post([connection = connection_, message = std::move(message)] { connection->send(OutgoingFrame(message)); });
   }
 
  private:

@@ -151,9 +151,7 @@ OutgoingFrame make_rpc_frame(const google::protobuf::MessageLite& header, std::s
                             kRpcLimits.max_payload_size);
   }
   if (payload_size == 0) return OutgoingFrame(header.SerializeAsString());
-  OutgoingFrame frame(header.SerializeAsString(), {std::move(payload)});
-  frame.compute_checksums();
-  return frame;
+  return OutgoingFrame(header.SerializeAsString(), {std::move(payload)});
 }
 
 RpcDispatcher::RpcDispatcher(ConnectionContext& context) : loop_(context.loop) {

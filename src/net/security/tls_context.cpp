@@ -1,6 +1,6 @@
 #include "net/security/tls_context.h"
 
-#include "net/security/vector_gcm.h"
+#include "net/security/tls_handshake.h"
 
 namespace pipesort::net {
 namespace {
@@ -12,7 +12,7 @@ void check_file_loaded(int result, const std::filesystem::path& path) {
 }  // namespace
 
 TlsContext create_tls_context(const Credentials& credentials) {
-  TlsContext owner(SSL_CTX_new_ex(get_vector_gcm_library(), kVectorGcmQuery, TLS_method()));
+  TlsContext owner(SSL_CTX_new(TLS_method()));
   SSL_CTX* const context = owner.get();
   // A member makes one handshake per peer, and X25519 needs a quarter of the CPU time of P-384.
   check_openssl(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
@@ -21,8 +21,9 @@ TlsContext create_tls_context(const Credentials& credentials) {
                 "create a TLS context");
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  // Without the automatic chain, the CA certificate is not sent, and the peer does not keep a copy per connection.
+  // Without the automatic chain, the CA certificate is not sent.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_keylog_callback(context, TlsHandshake::store_secret);
 
   check_file_loaded(SSL_CTX_load_verify_file(context, credentials.ca_path.c_str()), credentials.ca_path);
   check_file_loaded(SSL_CTX_use_certificate_chain_file(context, credentials.certificate_path.c_str()),

@@ -170,7 +170,7 @@ bool Connection::advance_handshake() {
   }
   request_ = setup_->handshake->get_request();
   setup_.reset();
-  reader_.emplace();
+  reader_.emplace(get_payload_check(*stream_));
   if (!writer_.is_empty()) start_writing();
   std::shared_ptr(handler_)->on_open(*this);
   return true;

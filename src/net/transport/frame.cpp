@@ -34,17 +34,18 @@ OutgoingFrame::OutgoingFrame(std::shared_ptr<const std::string> header, Payload 
   for (const std::shared_ptr<const Buffer>& buffer : payload_) prefix_.payload_size += buffer->size();
 }
 
-void OutgoingFrame::compute_checksums() {
+void OutgoingFrame::compute_checksums(PayloadCheck check) {
   if (std::exchange(has_checksums_, true)) return;
-  prefix_.payload_checksum = kInitialChecksum;
-  for (const std::shared_ptr<const Buffer>& buffer : payload_) {
-    prefix_.payload_checksum = extend_checksum(prefix_.payload_checksum, buffer->get_bytes());
+  if (check == PayloadCheck::kChecksum) {
+    prefix_.payload_checksum = kInitialChecksum;
+    for (const std::shared_ptr<const Buffer>& buffer : payload_) {
+      prefix_.payload_checksum = extend_checksum(prefix_.payload_checksum, buffer->get_bytes());
+    }
   }
   prefix_.header_checksum = compute_header_checksum(prefix_, *header_);
 }
 
-void OutgoingFrame::append_to(IoVector& vector, std::size_t offset) {
-  compute_checksums();
+void OutgoingFrame::append_to(IoVector& vector, std::size_t offset) const {
   const auto append = [&](Bytes bytes) {
     const std::size_t skipped_size = std::min(offset, bytes.size());
     offset -= skipped_size;

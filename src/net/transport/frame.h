@@ -21,6 +21,9 @@ struct FramePrefix {
   std::uint32_t header_checksum = 0;
 };
 
+// What detects a changed payload. With kTls, payload_checksum is zero.
+enum class PayloadCheck : std::uint8_t { kChecksum, kTls };
+
 struct FrameLimits {
   std::size_t max_header_size = 0;
   std::size_t max_payload_size = 0;
@@ -62,11 +65,11 @@ class OutgoingFrame {
   std::size_t get_size() const { return sizeof(prefix_) + prefix_.header_size + prefix_.payload_size; }
   bool has_payload() const { return prefix_.payload_size != 0; }
 
-  // Does nothing the second time. Call it to keep this work off the transport's threads.
-  void compute_checksums();
+  // Does nothing the second time.
+  void compute_checksums(PayloadCheck check);
 
-  // Appends the frame's bytes from `offset` on, after compute_checksums().
-  void append_to(IoVector& vector, std::size_t offset);
+  // Appends the frame's bytes from `offset` on. Requires compute_checksums().
+  void append_to(IoVector& vector, std::size_t offset) const;
 
  private:
   FramePrefix prefix_;

@@ -72,7 +72,7 @@ void FrameReader::finish_header() {
 }
 
 void FrameReader::finish_payload() {
-  if (!buffers_.empty() && payload_checksum_ != prefix_.payload_checksum) {
+  if (check_ == PayloadCheck::kChecksum && !buffers_.empty() && payload_checksum_ != prefix_.payload_checksum) {
     throw CorruptionError("frame payload does not match its checksum: payload_size={}", prefix_.payload_size);
   }
   start_frame();
@@ -97,7 +97,9 @@ std::size_t FrameReader::consume(std::size_t size) {
   size = consumed_size;
   while (true) {
     const Bytes filled = target_.first(std::min(size, target_.size()));
-    if (stage_ == Stage::kPayload) payload_checksum_ = extend_checksum(payload_checksum_, filled);
+    if (stage_ == Stage::kPayload && check_ == PayloadCheck::kChecksum) {
+      payload_checksum_ = extend_checksum(payload_checksum_, filled);
+    }
     size -= filled.size();
     target_ = target_.subspan(filled.size());
     if (!target_.empty() || next_buffer_index_ == buffers_.size()) break;

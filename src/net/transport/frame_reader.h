@@ -19,7 +19,7 @@ class FrameReader {
     kPayload,
   };
 
-  FrameReader() { start_frame(); }
+  explicit FrameReader(PayloadCheck check = PayloadCheck::kChecksum) : check_(check) { start_frame(); }
   FrameReader(const FrameReader&) = delete;
   FrameReader& operator=(const FrameReader&) = delete;
 
@@ -53,6 +53,7 @@ class FrameReader {
   // Accounts for up to `size` bytes of the current stage, and returns how many belonged to it.
   std::size_t consume(std::size_t size);
 
+  const PayloadCheck check_;
   Stage stage_ = Stage::kPrefix;
   FramePrefix prefix_;
   std::string header_;

@@ -25,13 +25,14 @@ TransferResult FrameWriter::write(ByteStream& stream, std::size_t size) {
     IoVector vector(size - result.size);
     std::size_t offset = offset_;
     for (auto frame = started_frames_.begin(); frame != started_frames_.end() && !vector.is_full(); ++frame) {
+      frame->compute_checksums(get_payload_check(stream));
       if (offset < frame->get_size()) frame->append_to(vector, offset);
       offset -= std::min(offset, frame->get_size());
     }
     const std::size_t accepted_size = stream.write(vector.get_pieces());
     offset_ += accepted_size;
     result.size += accepted_size;
-    result.is_blocked = accepted_size == 0 || !stream.flush();
+    result.is_blocked = accepted_size == 0 || !stream.is_flushed();
   }
   return result;
 }

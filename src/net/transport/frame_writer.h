@@ -7,6 +7,10 @@
 
 namespace pipesort::net {
 
+inline PayloadCheck get_payload_check(const ByteStream& stream) {
+  return stream.is_encrypted() ? PayloadCheck::kTls : PayloadCheck::kChecksum;
+}
+
 // The frames that wait to be written to one stream. Not thread-safe, except that write() may run beside add(),
 // add_urgent() and has_payload().
 class FrameWriter {

@@ -47,6 +47,7 @@ class ParserTest : public net::NetworkTest {
       }
       net::IoVector vector(SIZE_MAX);
       net::OutgoingFrame frame(header, buffers);
+      frame.compute_checksums(net::PayloadCheck::kChecksum);
       frame.append_to(vector, 0);
       for (const iovec& piece : vector.get_pieces()) stream.append(static_cast<char*>(piece.iov_base), piece.iov_len);
     }

@@ -1,0 +1,31 @@
+# TLS records without copies
+
+## Problem
+
+The network threads took half of a sort's CPU time with TLS. OpenSSL 3.0 copies each byte four times: into its record buffer
+and out to the BIO, and the same on arrival. With AVX-512 those copies, its allocations and parameter lookups per record,
+and the frame's CRC took more than twice as long as the cipher.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Kernel TLS | Not built: it needs a module that the test kernels lack, so it would have been an untested second path |
+| One `send` per record, from OpenSSL's buffer | Not built: it saves one cached copy, for seven times the system calls |
+| Another TLS library | Not built: Debian 12's others have no VAES code either |
+| **OpenSSL's handshake, and record framing of our own** | Built |
+
+[An earlier entry](transport-cpu-and-threads.md) rejected the last as cryptographic protocol code. But the cipher provider that was
+built instead was such code too, and about as long. The division is now that of kernel TLS: OpenSSL authenticates and agrees on
+the secrets, libraries provide AES-GCM and HKDF, and `tls_record.cpp` has only the header, the nonce and the key update.
+
+- The wire format is still TLS 1.3. The tests run each role against OpenSSL's own record layer, with random piece sizes and
+  segmentation, and key updates in both directions.
+- It accepts only what a pipesort peer sends. Padding, tickets and a key update that requests an answer close the connection.
+- Decryption writes to the final buffers before it has checked the tag. A frame is delivered only when complete, and a wrong
+  tag closes the connection, so nothing reads those bytes.
+- The payload's CRC is dropped under TLS. It was computed just before encryption and just after decryption, so it covered
+  nothing that the tag does not. The proof and the block checksums cover memory.
+- The `SSL` object is freed after the handshake, with the peer's certificate.
+
+[cpu-at-full-rates.md](cpu-at-full-rates.md) has the gain.
