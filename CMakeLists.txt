@@ -56,6 +56,7 @@ endif()
 set_property(SOURCE src/record/tally.cpp src/sort/merge/packed_sorter.cpp src/sort/runs/record_sorter.cpp
              APPEND PROPERTY COMPILE_OPTIONS -ftree-vectorize)
 enable_testing()
+include(GoogleTest)
 
 # Defines library pipesort_<layer> from src/<layer>, and test program <layer>_test from tests/unit/<layer>.
 # The remaining arguments are the libraries that the layer may use.
@@ -68,7 +69,7 @@ function(add_layer layer)
   add_executable(${layer}_test ${test_sources})
   target_include_directories(${layer}_test PRIVATE tests/unit)
   target_link_libraries(${layer}_test PRIVATE pipesort_${layer} GTest::gmock GTest::gtest_main)
-  add_test(NAME ${layer}_test COMMAND ${layer}_test)
+  gtest_discover_tests(${layer}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
 endfunction()
 
 file(GLOB_RECURSE source_files CONFIGURE_DEPENDS src/*.h src/*.cpp)

@@ -128,7 +128,7 @@ class Downloader {
         if (!file.replicas().empty()) disks.emplace(file.replicas(0).worker(), file.replicas(0).disk_index());
       }
     }
-    // Staggered segments are half read on average, so the memory holds twice as many. That pays only on idle disks.
+    // Staggered segments are half read on average, so the memory holds twice as many. Only idle disks gain by that.
     const std::size_t whole_count = kTransferMemoryBytes / (output_offsets_.back() / segment_count);
     const std::size_t stream_count =
         std::min({std::clamp(disks.size(), whole_count + 2, 2 * whole_count + 2), segment_count, kMaxStreamCount});

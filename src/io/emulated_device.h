@@ -19,7 +19,7 @@ class TimeSource {
 };
 
 // Does the real I/O, then holds the operation until seek + size / rate has passed. One head serves reads, writes and
-// syncs; every operation that does not continue the previous one pays a seek, and so does every sync.
+// syncs; every operation that does not continue the previous one costs a seek, and so does every sync.
 //
 // An operation starts when it was submitted or when the previous one was due, whichever is later. Idle time therefore
 // earns no credit, while a late wake-up does not delay the operations that were already queued.

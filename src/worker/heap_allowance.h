@@ -9,7 +9,7 @@
 
 namespace pipesort::worker {
 
-// The part of the arena that pays for the heap memory of one task. It must outlive what it pays for. Not thread-safe.
+// The part of the arena reserved for the heap memory of one task. It must outlive that memory. Not thread-safe.
 class HeapAllowance {
  public:
   // `memory_bytes` is the worker's limit.

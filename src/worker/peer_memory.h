@@ -5,7 +5,7 @@
 
 namespace pipesort::worker {
 
-// The part of the arena that pays for the heap and kernel memory of the connections to other workers. Connections
+// The part of the arena reserved for the heap and kernel memory of the connections to other workers. Connections
 // outlive their round, and so does this. Thread-safe.
 class PeerMemory {
  public:

@@ -56,14 +56,7 @@ void resolve_protection(std::uint32_t requested_replica_count, bool has_parity, 
                         pb::DatasetHeader& header) {
   if (has_parity) validate_parity_request(requested_replica_count, workers);
   header.set_parity_count(has_parity ? storage::kMaxParityCount : 0);
-  const ReplicaPlacement placement = make_nonempty_placement(workers);
-  // Such a request is valid, and succeeds once the workers are back.
-  if (requested_replica_count > placement.get_domain_count() &&
-      requested_replica_count <= count_known_failure_domains(workers)) {
-    throw RefusedError("replica_count={}, but only failure_domain_count={} accept data now", requested_replica_count,
-                       placement.get_domain_count());
-  }
-  header.set_replica_count(placement.resolve_replica_count(has_parity ? 1 : requested_replica_count));
+  header.set_replica_count(resolve_replica_count(has_parity ? 1 : requested_replica_count, workers));
 }
 
 }  // namespace pipesort::coordinator

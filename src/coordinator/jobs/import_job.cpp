@@ -30,9 +30,7 @@ class ImportJob final : public Job {
   }
 
   void start() override {
-    if (request_.replica_count() > 1) {
-      make_placement(context_.get_workers()).resolve_replica_count(request_.replica_count());
-    }
+    if (request_.replica_count() > 1) resolve_replica_count(request_.replica_count(), context_.get_workers());
     TaskSpecs specs = plan_import_listing(request_, context_.get_workers());
     context_.set_phase("list");
     tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) { register_files(outcomes); });

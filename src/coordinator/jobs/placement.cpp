@@ -4,12 +4,9 @@
 #include <numeric>
 #include <tuple>
 
-#include "util/error.h"
-
 namespace pipesort::coordinator {
 namespace {
 
-constexpr std::uint32_t kDefaultReplicaCount = 2;
 constexpr std::size_t kReplicatedFileCount = 64;
 // Each file costs about four seeks, so beyond one file per peer disk, files are not made smaller than this.
 constexpr std::uint64_t kPreferredFileBytes = 30'000'000;
@@ -42,15 +39,6 @@ ReplicaPlacement::ReplicaPlacement(std::vector<PlacementNode> nodes) : nodes_(st
     ring_index_by_name_[nodes_[node_index].name] = ring_.size();
     ring_.push_back(node_index);
   }
-}
-
-std::uint32_t ReplicaPlacement::resolve_replica_count(std::uint32_t requested_count) const {
-  if (requested_count == 0) return std::clamp(domain_count_, 1U, kDefaultReplicaCount);
-  if (requested_count > domain_count_) {
-    throw InvalidInputError("replica_count={} exceeds failure_domain_count={} of the live workers", requested_count,
-                            domain_count_);
-  }
-  return requested_count;
 }
 
 std::size_t ReplicaPlacement::choose_file_count(std::uint32_t node_index, std::uint64_t byte_count,

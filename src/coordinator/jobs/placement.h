@@ -51,10 +51,6 @@ class ReplicaPlacement {
   // The number of failure domains with a usable disk.
   std::uint32_t get_domain_count() const { return domain_count_; }
 
-  // Returns `requested_count`, or if that is zero the default: 2, or 1 in a single failure domain.
-  // Throws InvalidInputError if `requested_count` exceeds the number of failure domains with a usable disk.
-  std::uint32_t resolve_replica_count(std::uint32_t requested_count) const;
-
   // Returns the number of files to cut `byte_count` bytes of node `node_index` into: one per disk for a single replica,
   // otherwise a multiple of the number of peer disks, up to about 64. Files are not made smaller than 1 MB. The result
   // is at least 1.

@@ -50,6 +50,20 @@ std::size_t count_known_failure_domains(const WorkerMap& workers) {
   return domains.size();
 }
 
+std::uint32_t resolve_replica_count(std::uint32_t requested_count, const WorkerMap& workers) {
+  constexpr std::uint32_t kDefaultReplicaCount = 2;
+  const std::uint32_t usable_count = make_nonempty_placement(workers).get_domain_count();
+  if (requested_count == 0) return std::min(usable_count, kDefaultReplicaCount);
+  if (const std::size_t known_count = count_known_failure_domains(workers); requested_count > known_count) {
+    throw InvalidInputError("replica_count={} exceeds failure_domain_count={}", requested_count, known_count);
+  }
+  if (requested_count > usable_count) {
+    throw RefusedError("replica_count={}, but only failure_domain_count={} accept data now", requested_count,
+                       usable_count);
+  }
+  return requested_count;
+}
+
 std::vector<std::string> list_live_workers(const WorkerMap& workers) {
   std::vector<std::string> names;
   for (const auto& [name, worker] : workers) {

@@ -26,8 +26,8 @@ constexpr double kMaxSpaceFactor = 1024;
 constexpr double kUnevenInputFactor = 1.5;
 constexpr double kMinUnevenInputBytes = 64 * kMiB;
 
-std::uint32_t resolve_replica_count(std::uint32_t requested_count, const pb::DatasetHeader& input,
-                                    const WorkerMap& workers) {
+std::uint32_t resolve_output_replica_count(std::uint32_t requested_count, const pb::DatasetHeader& input,
+                                           const WorkerMap& workers) {
   const std::size_t domain_count = count_known_failure_domains(workers);
   if (requested_count == 0) return plan::choose_default_replica_count(input.replica_count(), domain_count);
   if (requested_count > std::max<std::size_t>({1, domain_count, input.replica_count()})) {
@@ -209,7 +209,7 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestP
       .record_count = header.tally().record_count(),
       .record_size = static_cast<std::uint32_t>(format.get_record_size()),
       .input_replica_count = std::max(1U, header.replica_count()),
-      .output_replica_count = has_parity ? 1 : resolve_replica_count(request.replica_count(), header, workers),
+      .output_replica_count = has_parity ? 1 : resolve_output_replica_count(request.replica_count(), header, workers),
       .has_output_parity = has_parity,
       .exchange_route = request.exchange_route()};
   return parameters;

@@ -10,7 +10,7 @@ std::size_t get_max_fan_in(const StoreGeometry& geometry, std::size_t pool_page_
   const std::size_t page_count = pool_page_count - geometry.get_spill_reserve(may_compress ? 1 : 0);
   // One page that is being merged and one that is being read, and room to decompress the first.
   const double min_pages_per_run = may_compress ? kMaxBlockExpansion + 1 : 2;
-  // A read has 2 * page_count / fan_in pages. Another pass costs two transfers, so it pays below half a seek per read.
+  // A read has 2 * page_count / fan_in pages. Below half a seek per read, another pass (two transfers) is faster.
   const double pages_per_run = std::max(min_pages_per_run, geometry.seek_page_count / 4);
   return std::max<std::size_t>(2, static_cast<std::size_t>(static_cast<double>(page_count) / pages_per_run));
 }

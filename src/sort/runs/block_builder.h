@@ -18,8 +18,8 @@ class BlockSink {
   virtual void add_block(Block block) = 0;
 };
 
-// Encodes sorted records as blocks: compressed while that pays, otherwise packed if the format allows it, otherwise
-// raw. All pages have one size, and n records never take more pages than they would raw. Not thread-safe.
+// Encodes sorted records as blocks: compressed while that saves time, otherwise packed if the format allows it,
+// otherwise raw. All pages have one size, and n records never take more pages than they would raw. Not thread-safe.
 class BlockBuilder {
  public:
   // `context` must outlive the builder. It is one of `builder_count` that work in parallel on one stream of records.

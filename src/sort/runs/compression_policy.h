@@ -7,10 +7,10 @@
 
 namespace pipesort::sort {
 
-// Decides for each block whether compression pays, from the ratio and speed of recent blocks. Not thread-safe.
+// Decides for each block whether to compress it, from the ratio and speed of recent blocks. Not thread-safe.
 class CompressionPolicy {
  public:
-  // Compression pays from this ratio on.
+  // The lowest ratio at which blocks are compressed.
   static constexpr double kMinRatio = 1.1;
   // The limit on a thread's time to compress, divided by the time that the disks need for its share of the bytes. A
   // spilled record is compressed twice, and the rest of the pipeline needs the CPU too.

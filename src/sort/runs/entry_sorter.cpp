@@ -13,7 +13,7 @@ constexpr int kDigitBitCount = 10;
 constexpr std::size_t kDigitValueCount = std::size_t{1} << kDigitBitCount;
 // Fewer entries do not amortize the histograms.
 constexpr std::size_t kMinRadixCount = kDigitValueCount;
-// The radix sort pays while the average entry shares its prefix with at most this many others.
+// The radix sort is faster while the average entry shares its prefix with at most this many others.
 constexpr double kMaxCollisionsPerEntry = 0.4;
 constexpr auto kMaxRadixCount = static_cast<std::size_t>(kMaxCollisionsPerEntry * kDigitValueCount * kDigitValueCount);
 constexpr std::size_t kMaxScalarSortCount = 16;

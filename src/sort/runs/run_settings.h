@@ -10,7 +10,7 @@ namespace pipesort::sort {
 
 enum class CompressionMode : std::uint8_t {
   kOff,
-  // Compresses while the data exceeds memory, the measured ratio pays, and compression is much faster than the disks.
+  // Compresses while the data exceeds memory, the measured ratio is high, and compression is much faster than disks.
   kAuto,
   // Compresses every block that shrinks.
   kAlways,

@@ -152,12 +152,13 @@ RunStoreSettings draw_settings(Random& random, const record::SortKeyFormat& form
           .expected_bytes = tagged_bytes * draw_between(random, 0, 4) / 2};
 }
 
-TEST_F(MergeLimitTest, MatchesStableSortForRandomLimitsRepeatsAndSettings) {
+class SeededMergeLimitTest : public MergeLimitTest, public testing::WithParamInterface<std::uint64_t> {};
+
+TEST_P(SeededMergeLimitTest, MatchesStableSortForRandomLimitsRepeatsAndSettings) {
   constexpr std::array<std::size_t, 6> kMaxRecordSizes = {1, 16, 130, 130, 2000, 40'000};
-  for (std::uint64_t seed = 0; seed < 48 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+  const std::uint64_t seed = GetParam();
     Random random(seed);
-    const bool has_huge_records = seed % 48 == 47;
+    const bool has_huge_records = seed == 47;
     format_ =
         draw_format(random, has_huge_records ? record::kMaxRecordSize : kMaxRecordSizes[seed % kMaxRecordSizes.size()]);
     const std::size_t record_size = format_.get_record_size();
@@ -193,13 +194,14 @@ TEST_F(MergeLimitTest, MatchesStableSortForRandomLimitsRepeatsAndSettings) {
     if (seed % 5 == 4) {
       store_->abandon_input();
       finish_merge(count_records_below(limits.back()));
-      continue;
+      return;
     }
     added_count += add_selected([&](std::size_t ordinal, std::size_t /*rank*/) { return !is_added[ordinal]; });
     store_->finish_input();
     EXPECT_EQ(finish_merge(record_count).duplicate_record_count, added_count - record_count);
-  }
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededMergeLimitTest, testing::Range<std::uint64_t>(0, 48));
 
 TEST_F(MergeLimitTest, DropsRepeatsThatRaceWithTheLimit) {
   set_records(record::generate_records({.record_count = 60'000}));

@@ -19,10 +19,11 @@ std::uint64_t get_allocated_bytes(const fs::path& path) {
   return status.st_blocks * 512;
 }
 
-TEST_F(RunStoreTest, MatchesStableSortForRandomFormatsAndSettings) {
+class SeededRunStoreTest : public RunStoreTest, public testing::WithParamInterface<std::uint64_t> {};
+
+TEST_P(SeededRunStoreTest, MatchesStableSortForRandomFormatsAndSettings) {
   constexpr std::array<std::size_t, 4> kMaxRecordSizes = {16, 130, 2000, 40'000};
-  for (std::uint64_t seed = 0; seed < 32 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+  const std::uint64_t seed = GetParam();
     Random random(seed);
     format_ = draw_format(random, kMaxRecordSizes[seed % kMaxRecordSizes.size()]);
     const std::size_t record_size = format_.get_record_size();
@@ -46,8 +47,9 @@ TEST_F(RunStoreTest, MatchesStableSortForRandomFormatsAndSettings) {
     add_records(resent);
     const MergeResult result = merge_and_compare(records, draw_between(random, 0, 1) * kExtraMemoryBytes);
     EXPECT_EQ(result.duplicate_record_count, resent.size() / format_.get_tagged_size());
-  }
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededRunStoreTest, testing::Range<std::uint64_t>(0, 32));
 
 TEST_F(RunStoreTest, SortsEveryDistributionWithManyRuns) {
   for (const std::string& distribution : record::get_distribution_names()) {

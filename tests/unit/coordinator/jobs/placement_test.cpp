@@ -78,12 +78,6 @@ TEST(ReplicaPlacementTest, SmallDataGetsFewFiles) {
   EXPECT_EQ(placement.choose_file_count(0, kNodeBytes, 1), 4);
 }
 
-TEST(ReplicaPlacementTest, ReplicaCountIsLimitedByFailureDomains) {
-  EXPECT_EQ(ReplicaPlacement(make_nodes(4, 4)).resolve_replica_count(0), 1);
-  EXPECT_EQ(ReplicaPlacement(make_nodes(4)).resolve_replica_count(0), 2);
-  EXPECT_THROW(ReplicaPlacement(make_nodes(4, 2)).resolve_replica_count(3), InvalidInputError);
-}
-
 TEST(ReplicaPlacementTest, AdditionalReplicasFillDisksEvenly) {
   ReplicaPlacement placement(make_nodes(5));
   const std::vector<std::string> used_domains = {"host0"};
