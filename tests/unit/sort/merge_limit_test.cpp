@@ -157,48 +157,48 @@ class SeededMergeLimitTest : public MergeLimitTest, public testing::WithParamInt
 TEST_P(SeededMergeLimitTest, MatchesStableSortForRandomLimitsRepeatsAndSettings) {
   constexpr std::array<std::size_t, 6> kMaxRecordSizes = {1, 16, 130, 130, 2000, 40'000};
   const std::uint64_t seed = GetParam();
-    Random random(seed);
-    const bool has_huge_records = seed == 47;
-    format_ =
-        draw_format(random, has_huge_records ? record::kMaxRecordSize : kMaxRecordSizes[seed % kMaxRecordSizes.size()]);
-    const std::size_t record_size = format_.get_record_size();
-    const std::size_t record_count =
-        has_huge_records ? 70 : std::min<std::size_t>(draw_between(random, kMiB, 6 * kMiB) / record_size, 100'000);
-    set_records(draw_records(random, record_size, record_count,
-                             draw_between(random, 0, std::min<std::size_t>(record_size * 3 / (1 + seed % 5), 5000)),
-                             256));
-    open_store(draw_settings(random, format_, tagged_.size()), draw_between(random, 1, 3));
+  Random random(seed);
+  const bool has_huge_records = seed == 47;
+  format_ =
+      draw_format(random, has_huge_records ? record::kMaxRecordSize : kMaxRecordSizes[seed % kMaxRecordSizes.size()]);
+  const std::size_t record_size = format_.get_record_size();
+  const std::size_t record_count =
+      has_huge_records ? 70 : std::min<std::size_t>(draw_between(random, kMiB, 6 * kMiB) / record_size, 100'000);
+  set_records(draw_records(random, record_size, record_count,
+                           draw_between(random, 0, std::min<std::size_t>(record_size * 3 / (1 + seed % 5), 5000)),
+                           256));
+  open_store(draw_settings(random, format_, tagged_.size()), draw_between(random, 1, 3));
 
-    std::vector<std::string> limits(draw_between(random, 1, 20));
-    for (std::string& limit : limits) {
-      limit = get_sort_key(random() % record_count);
-      limit.resize(random() % 2 == 0 ? limit.size() : draw_between(random, 0, limit.size()));
-    }
-    std::ranges::sort(limits);
-    const std::size_t merge_step = random() % 3 % limits.size();
-    std::vector<bool> is_added(record_count);
-    std::size_t added_count = 0;
-    for (std::size_t step = 0; step < limits.size(); ++step) {
-      // Everything below the next limit, some records above it, and some repeats from anywhere.
-      const std::size_t end_rank = count_records_below(limits[step]);
-      const std::size_t early_divisor = draw_between(random, 1, 20);
-      added_count += add_selected(
-          [&](std::size_t ordinal, std::size_t rank) {
-            if (is_added[ordinal]) return random() % 16 == 0;
-            return static_cast<bool>(is_added[ordinal] = rank < end_rank || random() % early_divisor == 0);
-          },
-          draw_between(random, 1, 3));
-      store_->raise_merge_limit(limits[step]);
-      if (step == merge_step) start_merge(1 + 100'000 / record_size, random() % 2 * kExtraMemoryBytes);
-    }
-    if (seed % 5 == 4) {
-      store_->abandon_input();
-      finish_merge(count_records_below(limits.back()));
-      return;
-    }
-    added_count += add_selected([&](std::size_t ordinal, std::size_t /*rank*/) { return !is_added[ordinal]; });
-    store_->finish_input();
-    EXPECT_EQ(finish_merge(record_count).duplicate_record_count, added_count - record_count);
+  std::vector<std::string> limits(draw_between(random, 1, 20));
+  for (std::string& limit : limits) {
+    limit = get_sort_key(random() % record_count);
+    limit.resize(random() % 2 == 0 ? limit.size() : draw_between(random, 0, limit.size()));
+  }
+  std::ranges::sort(limits);
+  const std::size_t merge_step = random() % 3 % limits.size();
+  std::vector<bool> is_added(record_count);
+  std::size_t added_count = 0;
+  for (std::size_t step = 0; step < limits.size(); ++step) {
+    // Everything below the next limit, some records above it, and some repeats from anywhere.
+    const std::size_t end_rank = count_records_below(limits[step]);
+    const std::size_t early_divisor = draw_between(random, 1, 20);
+    added_count += add_selected(
+        [&](std::size_t ordinal, std::size_t rank) {
+          if (is_added[ordinal]) return random() % 16 == 0;
+          return static_cast<bool>(is_added[ordinal] = rank < end_rank || random() % early_divisor == 0);
+        },
+        draw_between(random, 1, 3));
+    store_->raise_merge_limit(limits[step]);
+    if (step == merge_step) start_merge(1 + 100'000 / record_size, random() % 2 * kExtraMemoryBytes);
+  }
+  if (seed % 5 == 4) {
+    store_->abandon_input();
+    finish_merge(count_records_below(limits.back()));
+    return;
+  }
+  added_count += add_selected([&](std::size_t ordinal, std::size_t /*rank*/) { return !is_added[ordinal]; });
+  store_->finish_input();
+  EXPECT_EQ(finish_merge(record_count).duplicate_record_count, added_count - record_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SeededMergeLimitTest, testing::Range<std::uint64_t>(0, 48));

@@ -24,29 +24,29 @@ class SeededRunStoreTest : public RunStoreTest, public testing::WithParamInterfa
 TEST_P(SeededRunStoreTest, MatchesStableSortForRandomFormatsAndSettings) {
   constexpr std::array<std::size_t, 4> kMaxRecordSizes = {16, 130, 2000, 40'000};
   const std::uint64_t seed = GetParam();
-    Random random(seed);
-    format_ = draw_format(random, kMaxRecordSizes[seed % kMaxRecordSizes.size()]);
-    const std::size_t record_size = format_.get_record_size();
-    const std::size_t record_count = std::min<std::size_t>(draw_between(random, 0, 8 * kMiB) / record_size, 120'000);
-    const ByteVector records =
-        draw_records(random, record_size, record_count, draw_between(random, 0, record_size / (1 + seed % 5)), 256);
-    const ByteVector tagged = tag_records(records, record_size);
-    open_store({.memory_bytes = get_min_run_store_bytes(format_) * (seed % 3 == 0 ? 2 : draw_between(random, 2, 6)) / 2,
-                .batch_bytes = draw_between(random, 8 * kKiB, 400 * kKiB),
-                .thread_count = draw_between(random, 1, 2),
-                .merge_thread_count = 1 + seed % 5,
-                .spill_request_bytes = draw_between(random, 1, 500 * kKiB),
-                .spill_queue_bytes = draw_between(random, 0, kMiB),
-                .read_request_bytes = draw_between(random, 1, kMiB),
-                .seek_bytes = draw_between(random, 0, 1) * kMiB,
-                .compression = static_cast<CompressionMode>(draw_between(random, 0, 2)),
-                .expected_bytes = tagged.size() * draw_between(random, 0, 4) / 2},
-               draw_between(random, 1, 3));
-    const Bytes resent = Bytes(tagged).first(round_down(tagged.size() / (1 + seed % 7), format_.get_tagged_size()));
-    add_records(tagged, draw_between(random, 1, 3));
-    add_records(resent);
-    const MergeResult result = merge_and_compare(records, draw_between(random, 0, 1) * kExtraMemoryBytes);
-    EXPECT_EQ(result.duplicate_record_count, resent.size() / format_.get_tagged_size());
+  Random random(seed);
+  format_ = draw_format(random, kMaxRecordSizes[seed % kMaxRecordSizes.size()]);
+  const std::size_t record_size = format_.get_record_size();
+  const std::size_t record_count = std::min<std::size_t>(draw_between(random, 0, 8 * kMiB) / record_size, 120'000);
+  const ByteVector records =
+      draw_records(random, record_size, record_count, draw_between(random, 0, record_size / (1 + seed % 5)), 256);
+  const ByteVector tagged = tag_records(records, record_size);
+  open_store({.memory_bytes = get_min_run_store_bytes(format_) * (seed % 3 == 0 ? 2 : draw_between(random, 2, 6)) / 2,
+              .batch_bytes = draw_between(random, 8 * kKiB, 400 * kKiB),
+              .thread_count = draw_between(random, 1, 2),
+              .merge_thread_count = 1 + seed % 5,
+              .spill_request_bytes = draw_between(random, 1, 500 * kKiB),
+              .spill_queue_bytes = draw_between(random, 0, kMiB),
+              .read_request_bytes = draw_between(random, 1, kMiB),
+              .seek_bytes = draw_between(random, 0, 1) * kMiB,
+              .compression = static_cast<CompressionMode>(draw_between(random, 0, 2)),
+              .expected_bytes = tagged.size() * draw_between(random, 0, 4) / 2},
+             draw_between(random, 1, 3));
+  const Bytes resent = Bytes(tagged).first(round_down(tagged.size() / (1 + seed % 7), format_.get_tagged_size()));
+  add_records(tagged, draw_between(random, 1, 3));
+  add_records(resent);
+  const MergeResult result = merge_and_compare(records, draw_between(random, 0, 1) * kExtraMemoryBytes);
+  EXPECT_EQ(result.duplicate_record_count, resent.size() / format_.get_tagged_size());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SeededRunStoreTest, testing::Range<std::uint64_t>(0, 32));
