@@ -5,12 +5,12 @@ import socket
 import struct
 import subprocess
 import sys
+import threading
 import tomllib
 from pathlib import Path
 
 import pytest
 
-from harness.network import start_thread
 from harness.records import assert_same_records, make_records, sort_records
 
 NAMESPACE_VARIABLE = "PIPESORT_TEST_IN_NAMESPACE"
@@ -70,7 +70,7 @@ def test_silent_first_name_server_costs_no_worker(request, start_cluster, tmp_pa
         port = read_config(cluster, "worker", index)["listen_address"].split(":")[1]
         cluster.configure("worker", index, advertised_address=f"worker-{index}.test:{port}")
     with bind_name_server(SILENT_SERVER):
-        start_thread(answer_queries, bind_name_server(WORKING_SERVER), host)
+        threading.Thread(target=answer_queries, args=(bind_name_server(WORKING_SERVER), host), daemon=True).start()
         cluster.start()
         status = cluster.run_json("sort", "input", "output")
         assert status["recovery_round_count"] == 0
