@@ -24,7 +24,9 @@ constexpr double kMinUnitsPerArena = 128;
 constexpr std::size_t kMinBytesPerPaddingByte = 64;
 // The last row of each group is incomplete, which costs each node up to two units.
 constexpr double kMinUnitsPerNode = 192;
-constexpr std::uint64_t kMinUnitsPerSegment = 256;
+// Each layout ends with incomplete rows. Segments that share a layout cost only their files.
+constexpr std::uint64_t kMinUnitsPerLayout = 256;
+constexpr std::uint64_t kMinUnitsPerSegment = 96;
 // A unit takes about three bytes of the manifest.
 constexpr double kMaxUnitsPerDataset = 2e6;
 // The rings of 8 segments spread the rebuilding of a node over about a hundred others.
@@ -62,15 +64,22 @@ std::uint64_t choose_parity_unit_record_count(std::span<const pb::NodeHardware> 
   return is_padding_small ? aligned_count : std::max<std::uint64_t>(1, cell_bytes / record_size);
 }
 
+std::uint32_t count_parity_layouts(std::size_t member_count, std::size_t domain_count, std::uint64_t unit_count) {
+  // A single ring is the same in all layouts.
+  if (storage::count_rings(member_count, domain_count) == 1) return 1;
+  return std::clamp<std::uint64_t>(unit_count / member_count / kMinUnitsPerLayout, 1, kMaxSegmentCount);
+}
+
 void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan) {
   std::set<std::uint32_t> domain_indexes;
   for (const pb::ParityMember& member : plan.members()) domain_indexes.insert(member.domain_index());
-  const std::size_t ring_count = storage::count_rings(plan.members_size(), domain_indexes.size());
-  const std::uint64_t unit_count = record_count / plan.members_size() / plan.unit_record_count();
-  plan.set_segment_count(std::clamp<std::uint64_t>(unit_count / kMinUnitsPerSegment, 1, kMaxSegmentCount));
-  plan.set_segment_record_count(unit_count / plan.segment_count() * plan.unit_record_count());
-  // Each layout ends with incomplete rows, and a single ring is the same in all.
-  plan.set_layout_count(ring_count > 1 ? plan.segment_count() : 1);
+  const std::uint64_t unit_count = record_count / plan.unit_record_count();
+  plan.set_layout_count(count_parity_layouts(plan.members_size(), domain_indexes.size(), unit_count));
+  // Repair writes each file to one disk, so smaller files balance it better. All layouts get equally many segments.
+  const std::uint64_t member_unit_count = unit_count / plan.members_size();
+  plan.set_segment_count(round_down(
+      std::clamp<std::uint64_t>(member_unit_count / kMinUnitsPerSegment, 1, kMaxSegmentCount), plan.layout_count()));
+  plan.set_segment_record_count(member_unit_count / plan.segment_count() * plan.unit_record_count());
 }
 
 std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes) {

@@ -12,6 +12,9 @@ namespace pipesort::plan {
 std::uint64_t choose_parity_unit_record_count(std::span<const pb::NodeHardware> nodes, std::uint64_t record_count,
                                               std::size_t record_size);
 
+// Returns the number of ring layouts for `unit_count` units on all members together.
+std::uint32_t count_parity_layouts(std::size_t member_count, std::size_t domain_count, std::uint64_t unit_count);
+
 // Sets the segments and layouts of a `plan` that has its members and units, for `record_count` records.
 void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan);
 

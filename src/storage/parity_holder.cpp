@@ -21,9 +21,10 @@ namespace {
 // that CPU scheduling makes bursty.
 constexpr Seconds kMaxRowWait{0.5};
 constexpr Seconds kRetryInterval = kMaxRowWait / 10;
-// Each layout has a second group on other disks, which gets rows while those are this many times faster.
-constexpr std::uint32_t kGroupsPerLayout = 2;
+// A group gets no rows while the disks of the layout's other group are this many times faster.
 constexpr double kSlowDiskFactor = 2;
+// The groups of a single layout alternate after this many rows, which loads four disks instead of two.
+constexpr std::size_t kRowsPerTurn = 4;
 
 std::size_t get_buffer_bytes(std::size_t unit_bytes) { return round_up(get_parity_size(unit_bytes), kIoAlignment); }
 std::size_t count_receive_buffers(std::size_t row_count) { return std::min<std::size_t>(4, row_count); }
@@ -128,6 +129,7 @@ struct Layout {
   std::list<ParityGroupWriter> writers;
   std::optional<ParityCodec> codec;
   std::vector<std::uint32_t> column_domain_indexes;
+  std::size_t written_row_count = 0;
 };
 
 struct Row {
@@ -299,10 +301,12 @@ class ParityHolder::Encoder {
 
   void write_row(Row& row) {
     if (std::ranges::none_of(row.units, &std::optional<UnitId>::has_value)) return;
-    ParityGroupWriter& first = layouts_[row.layout_index].writers.front();
-    ParityGroupWriter& second = layouts_[row.layout_index].writers.back();
-    const bool is_first_slow = second.get_bytes_per_second() > kSlowDiskFactor * first.get_bytes_per_second();
-    (is_first_slow ? second : first).append_row(row.units, std::move(row.parity));
+    Layout& layout = layouts_[row.layout_index];
+    ParityGroupWriter* preferred = &layout.writers.front();
+    ParityGroupWriter* other = &layout.writers.back();
+    if (layouts_.size() == 1 && layout.written_row_count++ / kRowsPerTurn % 2 == 1) std::swap(preferred, other);
+    const bool is_slow = other->get_bytes_per_second() > kSlowDiskFactor * preferred->get_bytes_per_second();
+    (is_slow ? other : preferred)->append_row(row.units, std::move(row.parity));
   }
 
   // Units that are still under way come from lost senders, and are left out.

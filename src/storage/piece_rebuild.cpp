@@ -1,6 +1,7 @@
 #include "storage/piece_rebuild.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 
@@ -65,7 +66,9 @@ void PieceRebuild::choose_plan() {
   reads_.clear();
   plan_.reset();
   for (const UnitPosition& position : positions_) {
-    for (unsigned mask = 1; mask < 1U << position.group->files_size() && (!plan_ || plan_->cost > 0); ++mask) {
+    // Rows alternate between P and Q, so that the disks of both share the reads.
+    for (const unsigned mask : position.row_index % 2 == 0 ? std::array{1U, 2U, 3U} : std::array{2U, 1U, 3U}) {
+      if (mask >= 1U << position.group->files_size() || (plan_ && plan_->cost == 0)) continue;
       std::optional<Plan> plan = make_plan(position, mask);
       if (plan && (!plan_ || plan->cost < plan_->cost)) plan_ = std::move(plan);
     }

@@ -93,8 +93,11 @@ pb::ParityPlan make_encoding_plan(const std::vector<ParityNode>& nodes, const pb
 SpaceRequirement plan_space(const std::vector<ParityNode>& nodes, const pb::DatasetHeader& header,
                             std::uint64_t byte_count) {
   const std::vector<double> parity_bytes = estimate_parity_bytes(nodes);
-  const std::size_t file_count =
-      storage::kMaxParityCount * make_encoding_plan(nodes, header, byte_count).layout_count();
+  std::set<std::string_view> domains;
+  for (const ParityNode& node : nodes) domains.insert(node.worker->failure_domain);
+  const std::uint32_t layout_count = plan::count_parity_layouts(
+      nodes.size(), domains.size(), byte_count / header.record_size() / header.parity_unit_record_count());
+  const std::size_t file_count = storage::kMaxParityCount * std::max(layout_count, storage::kGroupsPerLayout);
   SpaceRequirement space;
   for (std::uint32_t index = 0; index < nodes.size(); ++index) {
     const ParityNode& node = nodes[index];

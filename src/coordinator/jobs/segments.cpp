@@ -128,22 +128,17 @@ std::map<std::string, std::vector<pb::Segment>> assign_segments(const ManifestPo
         ++replicas;
       }
     }
-    if (!rebuilt_file_ids.empty()) *segment.mutable_parity_sources() = index.extract_sources(rebuilt_file_ids);
     const std::string reader = choose_reader(segment, readers, remote_counts);
-    std::vector<std::uint64_t> remote_file_ids;
     const auto is_remote = [&](const pb::Replica& replica) { return replica.worker() != reader; };
     for (pb::DataFile& file : *segment.mutable_content()->mutable_files()) {
       if (!std::ranges::all_of(file.replicas(), is_remote)) {
         remove_replicas(file, is_remote);
       } else if (!file.replicas().empty() && !index.get_group_indexes(file.id()).empty()) {
         // Only the holder reports a bad replica, so another reader must be able to rebuild the file.
-        remote_file_ids.push_back(file.id());
+        rebuilt_file_ids.push_back(file.id());
       }
     }
-    if (!remote_file_ids.empty()) {
-      rebuilt_file_ids.insert(rebuilt_file_ids.end(), remote_file_ids.begin(), remote_file_ids.end());
-      *segment.mutable_parity_sources() = index.extract_sources(rebuilt_file_ids);
-    }
+    if (!rebuilt_file_ids.empty()) *segment.mutable_parity_sources() = index.extract_sources(rebuilt_file_ids);
     assignment[reader].push_back(std::move(segment));
   }
   return assignment;

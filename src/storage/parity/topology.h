@@ -13,6 +13,8 @@ namespace pipesort::storage {
 inline constexpr std::uint32_t kMaxRingDomainCount = 16;
 // With fewer failure domains parity takes as much space as a second replica, or more.
 inline constexpr std::uint32_t kMinRingDomainCount = 5;
+// A holder's groups for layout i have the ranks i and i + 1, and so lie on different disks.
+inline constexpr std::uint32_t kGroupsPerLayout = 2;
 
 // Returns the number of rings for `member_count` members in `domain_count` failure domains of similar sizes.
 std::size_t count_rings(std::size_t member_count, std::size_t domain_count);

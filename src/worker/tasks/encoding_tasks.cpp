@@ -76,11 +76,14 @@ class UnitReader {
   }
 
   void send_units(std::uint64_t file_id, std::uint32_t first_unit_index, storage::RecordBlock block) {
-    const auto layout_index =
-        static_cast<std::uint32_t>(sent_unit_count_ * sender_.get_plan().layout_count() / total_unit_count_);
-    sent_unit_count_ += divide_rounding_up(block.records.size(), unit_bytes_);
-    sender_.send_units({.file_id = file_id, .worker = run_.get_context().name, .layout_index = layout_index},
-                       first_unit_index, std::make_shared<const Buffer>(std::move(block.buffer)), block.records);
+    const auto buffer = std::make_shared<const Buffer>(std::move(block.buffer));
+    for (std::size_t offset = 0; offset < block.records.size(); offset += unit_bytes_) {
+      const auto layout_index =
+          static_cast<std::uint32_t>(sent_unit_count_++ * sender_.get_plan().layout_count() / total_unit_count_);
+      sender_.send_units({.file_id = file_id, .worker = run_.get_context().name, .layout_index = layout_index},
+                         first_unit_index + offset / unit_bytes_, buffer,
+                         block.records.subspan(offset, std::min(unit_bytes_, block.records.size() - offset)));
+    }
     run_.add_processed_bytes(block.records.size());
   }
 

@@ -83,6 +83,10 @@ TEST(ParitySettingsTest, OnlySeveralRingsGetSeveralLayouts) {
     choose_parity_segments(member_count * 50'000ULL, plan);
     EXPECT_EQ(plan.segment_count(), 8);
     EXPECT_EQ(plan.layout_count(), member_count == 16 ? 1 : 8);
+    // 800 units for each member.
+    choose_parity_segments(member_count * 8'000ULL, plan);
+    EXPECT_EQ(plan.segment_count(), member_count == 16 ? 8 : 6);
+    EXPECT_EQ(plan.layout_count(), member_count == 16 ? 1 : 3);
   }
 }
 

@@ -25,13 +25,14 @@ struct Member {
 // Five workers, each in its own failure domain.
 class ParityHolderTest : public StorageTest {
  protected:
-  void start_members(std::size_t record_size, std::uint64_t unit_record_count, std::size_t row_count) {
+  void start_members(std::size_t record_size, std::uint64_t unit_record_count, std::size_t row_count,
+                     std::uint32_t layout_count = 2) {
     plan.set_encoding_id(kEncodingId);
     plan.set_dataset_id(kDatasetId);
     plan.set_record_size(record_size);
     plan.set_unit_record_count(unit_record_count);
     plan.set_segment_count(3);
-    plan.set_layout_count(2);
+    plan.set_layout_count(layout_count);
     plan.set_segment_record_count(20 * unit_record_count);
     for (std::uint32_t index = 0; index < kNodeCount; ++index) {
       Member& member = members.emplace_back(Member{start_node(fmt::format("w{}", index))});
@@ -208,6 +209,19 @@ TEST_F(ParityHolderTest, RowsAvoidASlowDisk) {
   const std::vector<pb::ParityGroup> groups = members[4].service->finish_holder(kEncodingId, {}, {});
   ASSERT_EQ(groups.size(), 1);
   EXPECT_EQ(groups[0].files(0).replicas(0).disk_index(), 1);
+  finish_holders();
+  expect_all_units_protected();
+}
+
+TEST_F(ParityHolderTest, RowsOfASingleLayoutAlternateBetweenTwoDisks) {
+  start_members(/*record_size=*/128, /*unit_record_count=*/64, /*row_count=*/64, /*layout_count=*/1);
+  // These disks are slower than any partner's, so that their rates decide.
+  for (const std::size_t disk_index : {0, 1}) set_disk_rate(4, disk_index, 1e3);
+  write_concurrently({3'072, 3'072, 3'072, 3'072});
+  const std::vector<pb::ParityGroup> groups = members[4].service->finish_holder(kEncodingId, {}, {});
+  ASSERT_EQ(groups.size(), 2);
+  EXPECT_NE(groups[0].files(0).replicas(0).disk_index(), groups[1].files(0).replicas(0).disk_index());
+  EXPECT_NEAR(groups[0].columns(0).file_numbers_size(), groups[1].columns(0).file_numbers_size(), 4);
   finish_holders();
   expect_all_units_protected();
 }

@@ -1,0 +1,139 @@
+#include "coordinator/jobs/parity_encoding.h"
+
+#include <future>
+#include <list>
+
+#include "coordinator/core/protection.h"
+#include "coordinator/jobs/fake_job_context.h"
+#include "storage/parity/codec.h"
+#include "storage/parity_service.h"
+#include "storage/parity_sources.h"
+#include "storage/storage_fixture.h"
+#include "worker/tasks/dataset_task.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// The fewest workers with two rings, of 8 and 9, and the fewest units with two layouts.
+constexpr std::size_t kWorkerCount = 17;
+constexpr std::size_t kMaxRingSize = 9;
+constexpr std::uint64_t kUnitsPerFile = 256;
+constexpr std::uint64_t kUnitRecordCount = 4;
+constexpr std::size_t kRecordSize = 100;
+
+// Runs the real encoding tasks, one after another. The windows of the holders cover all rows, so that neither this
+// order nor any timing changes the groups.
+class ParityEncodingTest : public storage::StorageTest {
+ protected:
+  struct Worker {
+    std::unique_ptr<storage::StorageNode> node;
+    std::unique_ptr<storage::ParityService> service;
+  };
+
+  struct HolderTask {
+    std::promise<void> opened;
+    std::unique_ptr<worker::Task> task;
+    std::jthread thread;
+  };
+
+  void SetUp() override {
+    pb::DatasetHeader& header = *manifest_.mutable_header();
+    header.set_dataset_id(storage::kDatasetId);
+    header.set_record_size(kRecordSize);
+    header.set_replica_count(1);
+    header.set_parity_count(storage::kMaxParityCount);
+    header.set_parity_unit_record_count(kUnitRecordCount);
+    std::uint64_t file_id = 0;
+    for (auto& [name, info] : context_.workers) {
+      Worker& worker = workers_[name] = {start_node(name)};
+      worker.service = std::make_unique<storage::ParityService>(worker.node->transport);
+      info.address = addresses.at(name);
+      info.disks.resize(storage::StorageNode::kDiskCount);
+      pb::Partition& partition = *manifest_.add_partitions();
+      for (std::uint32_t disk_index = 0; disk_index < info.disks.size(); ++disk_index) {
+        ++file_id;
+        *partition.add_files() =
+            write_file(*worker.node, file_id, make_content(file_id), {worker.node->get_target(disk_index)});
+      }
+    }
+    context_.answer_task = std::bind_front(&ParityEncodingTest::run_task, this);
+  }
+
+  static std::string make_content(std::uint64_t file_id) {
+    return storage::make_records(kRecordSize, kUnitsPerFile * kUnitRecordCount, /*seed=*/file_id);
+  }
+
+  void run_task(const std::string& name, const pb::DatasetTaskSpec& spec, pb::TaskReport& report) {
+    Worker& worker = workers_.at(name);
+    worker::WorkerContext context{.name = name,
+                                  .storage = worker.node->context,
+                                  .disks = &worker.node->disks,
+                                  .parity_service = worker.service.get()};
+    if (spec.has_open_parity()) {
+      layout_count_ = spec.open_parity().plan().layout_count();
+      HolderTask& holder = holders_.emplace_back();
+      context.report_success = [&holder] { holder.opened.set_value(); };
+      holder.task = worker::create_dataset_task(context, spec);
+      holder.thread = std::jthread([&holder](const std::stop_token& stop) { holder.task->run(stop); });
+      holder.opened.get_future().wait();
+      return;
+    }
+    const std::unique_ptr<worker::Task> task = worker::create_dataset_task(context, spec);
+    task->run({});
+    task->fill_report(report, /*is_first_report=*/true);
+  }
+
+  void encode_dataset() {
+    ParityEncoding encoding(context_);
+    encoding.start(manifest_, storage::kMaxParityCount, DrainPolicy::kKeep, [this](ParityEncodingResult result) {
+      EXPECT_EQ(result.failure, "");
+      manifest_ = std::move(result.manifest);
+    });
+    context_.run_all_tasks();
+  }
+
+  // Returns the workers with a file in a group of `file_id`, that file's own included.
+  static std::set<std::string> list_peers(const storage::ParityIndex& index, std::uint64_t file_id) {
+    const pb::Manifest sources = index.extract_sources(std::array{file_id});
+    std::set<std::string> names;
+    for (const pb::DataFile* file : storage::list_files(sources)) names.insert(file->replicas(0).worker());
+    return names;
+  }
+
+  std::string rebuild_file(const pb::DataFile& file, const std::string& second_lost_worker) {
+    addresses.erase(file.replicas(0).worker());
+    addresses.erase(second_lost_worker);
+    const storage::StorageNode& reader = *workers_.at(addresses.begin()->first).node;
+    return read_partition(
+        reader, storage::make_single_file_partition(file),
+        {.record_size = kRecordSize, .parity = storage::create_parity_sources(reader.context, manifest_, addresses)});
+  }
+
+  FakeJobContext context_{kWorkerCount};
+  std::map<std::string, Worker> workers_;
+  std::list<HolderTask> holders_;
+  pb::Manifest manifest_;
+  std::uint32_t layout_count_ = 0;
+};
+
+TEST_F(ParityEncodingTest, StoredFilesAreSpreadOverTheRingsOfAllLayouts) {
+  encode_dataset();
+  EXPECT_EQ(layout_count_, 2);
+  EXPECT_EQ(context_.event_counts["parity_encoded"], 1);
+  const storage::ParityIndex index(std::make_shared<pb::Manifest>(manifest_));
+  EXPECT_EQ(Protection(index, context_.workers).get_dataset_tolerance(), 2);
+  for (const pb::Partition& partition : manifest_.partitions()) {
+    for (const pb::DataFile& file : partition.files()) EXPECT_GT(list_peers(index, file.id()).size(), kMaxRingSize);
+  }
+
+  // The rows of the smaller ring have 6 units. Each group may end with incomplete ones.
+  std::uint64_t row_count = 0;
+  for (const pb::ParityGroup& group : manifest_.parity_groups()) row_count += group.columns(0).file_numbers_size();
+  EXPECT_LE(row_count, kWorkerCount * storage::StorageNode::kDiskCount * kUnitsPerFile / 6);
+
+  const pb::DataFile& file = manifest_.partitions(0).files(0);
+  EXPECT_EQ(rebuild_file(file, *list_peers(index, file.id()).rbegin()), make_content(file.id()));
+}
+
+}  // namespace
+}  // namespace pipesort::coordinator
