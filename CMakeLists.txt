@@ -96,7 +96,7 @@ add_layer(worker pipesort_storage pipesort_plan)
 add_layer(coordinator pipesort_catalog pipesort_plan pipesort_storage prometheus-cpp::core)
 # The simulation drives the worker's state machines too.
 target_link_libraries(coordinator_test PRIVATE pipesort_worker)
-add_layer(client pipesort_storage PkgConfig::httplib)
+add_layer(client pipesort_storage PkgConfig::httplib PkgConfig::fuse)
 add_layer(cli pipesort_client pipesort_coordinator pipesort_worker)
 
 add_executable(pipesort src/cli/commands/main.cpp)

@@ -8,7 +8,7 @@ set(directories
   net/security net/transport net/rpc exchange storage/parity storage plan catalog
   worker worker/round worker/tasks worker/daemon
   coordinator/core coordinator/jobs coordinator/sort coordinator/leader coordinator/server
-  client cli cli/local_cluster cli/commands)
+  client client/mount cli cli/local_cluster cli/commands)
 
 # The C functions that take a path or need a file. Sockets and event descriptors may use read() and write().
 string(JOIN "|" functions

@@ -1,6 +1,7 @@
 #include "storage/manifest_layout.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <utility>
 
@@ -65,6 +66,15 @@ std::uint64_t count_records(const pb::Partition& partition) {
   std::uint64_t record_count = 0;
   for (const pb::DataFile& file : partition.files()) record_count += file.record_count();
   return record_count;
+}
+
+std::string find_home_worker(const pb::Partition& partition) {
+  std::map<std::string, std::uint64_t> record_counts;
+  for (const pb::DataFile& file : partition.files()) {
+    if (!file.replicas().empty()) record_counts[file.replicas(0).worker()] += file.record_count();
+  }
+  const auto home = std::ranges::max_element(record_counts, {}, [](const auto& entry) { return entry.second; });
+  return home == record_counts.end() ? "" : home->first;
 }
 
 std::vector<Extent> list_extents(const pb::Partition& partition) {

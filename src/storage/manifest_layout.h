@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string>
 #include <vector>
 
 #include "proto/dataset.pb.h"
@@ -41,6 +42,10 @@ std::vector<const pb::DataFile*> list_files(const pb::Manifest& manifest);
 
 // Returns the sum of the record counts of the partition's files.
 std::uint64_t count_records(const pb::Partition& partition);
+
+// Returns the worker whose first replicas hold most of the partition's records, or an empty name if it has no replica.
+// For the output of a sort, that is the worker that merged it.
+std::string find_home_worker(const pb::Partition& partition);
 
 // Returns the nonempty extents in order. Throws CorruptionError if the stripes do not tile the files.
 std::vector<Extent> list_extents(const pb::Partition& partition);

@@ -8,6 +8,7 @@ void add_all_commands(Context& context, Command root) {
   add_input_commands(context, root);
   add_sort_commands(context, root);
   add_dataset_commands(context, root);
+  add_handover_commands(context, root);
   add_job_commands(context, root);
   add_node_commands(context, root);
   add_plan_command(context, root);

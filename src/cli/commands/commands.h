@@ -13,6 +13,8 @@ void add_input_commands(Context& context, Command root);
 void add_sort_commands(Context& context, Command root);
 // get, export, manifest, ls, rm, expire and repair.
 void add_dataset_commands(Context& context, Command root);
+// mount.
+void add_handover_commands(Context& context, Command root);
 // jobs, status, wait and cancel.
 void add_job_commands(Context& context, Command root);
 // nodes and calibrate.

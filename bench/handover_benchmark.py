@@ -1,0 +1,131 @@
+#!/usr/bin/env python3
+"""Times the ways to hand a sorted dataset to consumers on its nodes: mount, export, export --replace and unexport.
+
+Each worker has its own mount, and all consumers read their local partitions at once. Prints one line of JSON per step.
+"""
+
+import argparse
+import json
+import os
+import random
+import statistics
+import subprocess
+import tempfile
+import time
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import replace
+from pathlib import Path
+
+from benchmark_cluster import LocalCluster
+from dataset_benchmark import Benchmark, create_generate_options
+from profiles import MIB, PROFILES, RECORD_SIZE
+
+LOOKUP_COUNT = 50
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("profile", choices=PROFILES)
+    parser.add_argument("--nodes", type=int, default=5)
+    parser.add_argument("--input-mb", type=float, help="data per node; default: the profile's")
+    parser.add_argument("--repeats", type=int, default=3, help="of the reads")
+    parser.add_argument("--mount-only", action="store_true")
+    parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build" / "pipesort")
+    parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
+    return parser.parse_args()
+
+
+def mount_local_directory(cluster: LocalCluster, worker: str, teardown: ExitStack) -> Path:
+    directory = Path(teardown.enter_context(tempfile.TemporaryDirectory(prefix="pipesort-mount-")))
+    process = cluster.spawn("mount", directory, "--worker", worker)
+    teardown.callback(cluster.wait_for_output, process)
+    teardown.callback(process.terminate)
+    assert process.stdout is not None
+    process.stdout.readline()
+    return directory / ".local" / "sorted"
+
+
+def time_consumer(directory: Path) -> tuple[int, float]:
+    """Returns the bytes and the seconds, which include the listing and the lease."""
+    start_time = time.monotonic()
+    paths = sorted(directory.iterdir())
+    subprocess.run(["cat", *paths], stdout=subprocess.DEVNULL, check=True)
+    return sum(path.stat().st_size for path in paths), time.monotonic() - start_time
+
+
+def time_lookup(path: Path) -> float:
+    """Returns the seconds to open the file and read one record."""
+    offset = random.randrange(path.stat().st_size // RECORD_SIZE) * RECORD_SIZE
+    start_time = time.monotonic()
+    with path.open("rb") as file:
+        os.pread(file.fileno(), RECORD_SIZE, offset)
+        seconds = time.monotonic() - start_time
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    return seconds
+
+
+def compute_crc(*command: object) -> int:
+    crc = 0
+    with subprocess.Popen([str(argument) for argument in command], stdout=subprocess.PIPE) as process:
+        assert process.stdout is not None
+        while block := process.stdout.read(MIB):
+            crc = zlib.crc32(block, crc)
+    return crc
+
+
+def time_mounts(benchmark: Benchmark, checks_content: bool) -> None:
+    cluster, profile = benchmark.cluster, benchmark.profile
+    with ExitStack() as teardown, ThreadPoolExecutor(benchmark.node_count) as executor:
+        workers = [node["name"] for node in cluster.run_json("nodes")["nodes"]]
+        directories = [mount_local_directory(cluster, worker, teardown) for worker in workers]
+        paths = sorted((path for directory in directories for path in directory.iterdir()), key=lambda path: path.name)
+        lookup_ms = 1e3 * statistics.median(time_lookup(paths[0]) for _ in range(LOOKUP_COUNT))
+        results = list(executor.map(time_consumer, directories))
+        rates = sorted(size / seconds for size, seconds in results)
+        disk_rate = profile.disk_count * profile.disk_rate
+        result = {
+            "job": "mount",
+            "seconds": round(max(seconds for _, seconds in results), 3),
+            "node_mb_per_second": [round(rate / 1e6, 1) for rate in rates],
+            "min_fraction_of_disk_rate": round(rates[0] / disk_rate, 3) if disk_rate else None,
+            "lookup_ms": round(lookup_ms, 1),
+        }
+        print(json.dumps(result), flush=True)
+        if checks_content:
+            cluster.set_all_disk_rates(0)
+            get = [cluster.binary, "--cluster", cluster.client_config, "--quiet", "get", "sorted", "-"]
+            if compute_crc("cat", *paths) != compute_crc(*get):
+                raise RuntimeError("the local partitions of all workers are not the dataset")
+            cluster.set_all_disk_rates(profile.disk_rate)
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    profile = PROFILES[arguments.profile]
+    if arguments.input_mb:
+        profile = replace(profile, input_bytes=arguments.input_mb * 1e6)
+    cluster = LocalCluster(arguments.binary, Path(tempfile.mkdtemp(prefix="pipesort-", dir=arguments.directory)))
+    try:
+        cluster.start_with_profile(profile, "--nodes", arguments.nodes, *(["--tls"] if arguments.tls else []))
+        benchmark = Benchmark(cluster, profile, arguments.nodes, RECORD_SIZE)
+        cluster.run("generate", "input", *create_generate_options(benchmark), "--replicas", 1)
+        jobs = {"sort": ["sort", "input", "sorted"]}
+        if not arguments.mount_only:
+            export = ["export", "sorted", "files"]
+            jobs |= {"export": export, "export --replace": [*export, "--replace"], "unexport": ["unexport", "files"]}
+        for label, command in jobs.items():
+            seconds = cluster.run_json(*command)["elapsed_seconds"]
+            print(json.dumps({"job": label, "seconds": round(seconds, 3)}), flush=True)
+            if label == "sort":
+                cluster.run("rm", "input")
+        for index in range(arguments.repeats):
+            time_mounts(benchmark, checks_content=index == arguments.repeats - 1)
+    finally:
+        cluster.destroy()
+
+
+if __name__ == "__main__":
+    main()

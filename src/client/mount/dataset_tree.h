@@ -1,0 +1,97 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "client/mount/stream_pool.h"
+#include "storage/peer_client.h"
+
+namespace pipesort::client {
+
+using Inode = std::uint64_t;
+inline constexpr Inode kRootInode = 1;
+
+struct TreeEntry {
+  std::string name;
+  Inode inode = 0;
+  bool is_directory = true;
+  std::uint64_t size = 0;
+  std::int64_t modified_unix_ms = 0;
+  // The name will stand for this inode as long as its directory exists.
+  bool is_permanent = false;
+};
+
+// The directories and files of a mount:
+//
+//   NAME/part-PPPPPPP.dat           each partition of each dataset
+//   .local/NAME/part-PPPPPPP.dat    those whose home worker is local
+//
+// An inode belongs to one generation of a dataset, so no directory or file ever mixes two. Methods throw NotFoundError
+// for a name that does not exist, StaleDatasetError, and like ApiClient. Thread-safe.
+class DatasetTree {
+ public:
+  // If `local_workers` is empty, the workers of this host are local. A stop request cancels all methods.
+  DatasetTree(ApiClient& api, net::Transport& transport, std::set<std::string> local_workers, std::stop_token stop);
+
+  TreeEntry look_up(Inode directory, const std::string& name);
+  // The result has no name.
+  TreeEntry describe(Inode inode);
+
+  // Returns a handle that keeps the generation readable until close_handle().
+  std::uint64_t open_handle(Inode inode);
+  void close_handle(std::uint64_t handle);
+  // Returns what the directory held when it was opened.
+  std::shared_ptr<const std::vector<TreeEntry>> list_entries(std::uint64_t handle);
+  // See StreamPool::read().
+  std::size_t read_file(std::uint64_t handle, std::uint64_t offset, MutableBytes output);
+
+  // Renews the leases in use, and releases the others. Call it about once per second.
+  void handle_tick();
+
+ private:
+  struct Generation {
+    explicit Generation(pb::DatasetStatus dataset) : status(std::move(dataset)) {}
+
+    const pb::DatasetStatus status;
+    // Held while a lease is acquired.
+    Mutex pin_mutex;
+    // The mutex of the tree guards the rest. The sizes are known from the first lease on.
+    std::vector<std::uint64_t> partition_sizes;
+    std::shared_ptr<PinnedDataset> pin;
+    Stopwatch idle_time;
+  };
+
+  struct Handle {
+    Inode inode = 0;
+    std::shared_ptr<PinnedDataset> pin;
+    std::shared_ptr<const std::vector<TreeEntry>> entries;
+  };
+
+  std::vector<TreeEntry> list_directory(Inode directory);
+  std::vector<TreeEntry> list_datasets(std::uint32_t slot);
+  std::vector<TreeEntry> list_partitions(Inode directory);
+  std::set<std::string> find_local_workers();
+  std::shared_ptr<Generation> find_generation(Inode inode) REQUIRES(mutex_);
+  TreeEntry make_entry(Inode inode) REQUIRES(mutex_);
+  std::shared_ptr<PinnedDataset> pin_generation(Inode inode);
+  Handle get_handle(std::uint64_t handle);
+
+  ApiClient& api_;
+  const std::set<std::string> local_workers_;
+  const std::stop_token stop_;
+  storage::PeerClient peers_;
+  const storage::StorageContext context_;
+  StreamPool streams_;
+  Mutex mutex_;
+  // By the upper half of their inodes.
+  std::map<std::uint32_t, std::shared_ptr<Generation>> generations_ GUARDED_BY(mutex_);
+  std::uint32_t last_generation_index_ GUARDED_BY(mutex_) = 0;
+  std::map<std::uint64_t, Handle> handles_ GUARDED_BY(mutex_);
+  std::uint64_t last_handle_ GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace pipesort::client

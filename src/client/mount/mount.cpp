@@ -1,0 +1,224 @@
+#include "client/mount/mount.h"
+
+#define FUSE_USE_VERSION 35
+#include <fuse_lowlevel.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <array>
+
+#include "client/mount/dataset_tree.h"
+#include "io/paths.h"
+#include "util/file_descriptor.h"
+#include "util/logging.h"
+#include "util/thread_group.h"
+#include "util/wait.h"
+
+namespace pipesort::client {
+namespace {
+
+static_assert(kRootInode == FUSE_ROOT_ID);
+
+// The most requests that are served at once.
+constexpr int kThreadCount = 32;
+constexpr Seconds kTickInterval{0.5};
+// Attributes never change.
+constexpr double kCacheSeconds = 86400;
+// Programs take it as the size of their reads.
+constexpr blksize_t kPreferredReadBytes = kMiB;
+
+struct MountState {
+  DatasetTree& tree;
+  const MountOptions& options;
+};
+
+struct stat make_attributes(const MountOptions& options, const TreeEntry& entry) {
+  struct stat attributes {};
+  attributes.st_ino = entry.inode;
+  attributes.st_mode = (entry.is_directory ? S_IFDIR | 0550 : S_IFREG | 0440) & (options.group_id ? ~0 : ~S_IRWXG);
+  attributes.st_nlink = 1;
+  attributes.st_uid = geteuid();
+  attributes.st_gid = options.group_id.value_or(getegid());
+  attributes.st_size = static_cast<off_t>(entry.size);
+  attributes.st_blksize = kPreferredReadBytes;
+  attributes.st_blocks = static_cast<blkcnt_t>(round_up(entry.size, S_BLKSIZE) / S_BLKSIZE);
+  attributes.st_mtim = {entry.modified_unix_ms / 1000, entry.modified_unix_ms % 1000 * 1'000'000};
+  attributes.st_atim = attributes.st_ctim = attributes.st_mtim;
+  return attributes;
+}
+
+// Calls `reply`, and answers with an error number if it throws.
+template <typename Reply>
+void serve_request(fuse_req_t request, Reply reply) {
+  try {
+    reply(*static_cast<const MountState*>(fuse_req_userdata(request)));
+  } catch (const StaleDatasetError&) {
+    fuse_reply_err(request, ESTALE);
+  } catch (const NotFoundError&) {
+    fuse_reply_err(request, ENOENT);
+  } catch (const std::exception& error) {
+    spdlog::warn("mount_request_failed error={}", quote_log_value(error.what()));
+    fuse_reply_err(request, EIO);
+  }
+}
+
+// Without FUSE_CAP_ASYNC_READ, the reads of one consumer arrive in order. The streams do the read-ahead.
+void handle_init(void* /*state*/, fuse_conn_info* connection) { connection->want &= ~FUSE_CAP_ASYNC_READ; }
+
+void handle_lookup(fuse_req_t request, fuse_ino_t directory, const char* name) {
+  serve_request(request, [&](const MountState& state) {
+    const TreeEntry entry = state.tree.look_up(directory, name);
+    const fuse_entry_param reply{.ino = entry.inode,
+                                 .attr = make_attributes(state.options, entry),
+                                 .attr_timeout = kCacheSeconds,
+                                 .entry_timeout = entry.is_permanent ? kCacheSeconds : 0};
+    fuse_reply_entry(request, &reply);
+  });
+}
+
+void handle_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
+  serve_request(request, [&](const MountState& state) {
+    const struct stat attributes = make_attributes(state.options, state.tree.describe(inode));
+    fuse_reply_attr(request, &attributes, kCacheSeconds);
+  });
+}
+
+void handle_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+  serve_request(request, [&](const MountState& state) {
+    file->fh = state.tree.open_handle(inode);
+    file->keep_cache = 1;
+    // No release follows an open that was interrupted.
+    if (fuse_reply_open(request, file) != 0) state.tree.close_handle(file->fh);
+  });
+}
+
+void handle_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* file) {
+  serve_request(request, [&](const MountState& state) {
+    state.tree.close_handle(file->fh);
+    fuse_reply_err(request, 0);
+  });
+}
+
+void handle_read(fuse_req_t request, fuse_ino_t /*inode*/, std::size_t size, off_t offset, fuse_file_info* file) {
+  serve_request(request, [&](const MountState& state) {
+    thread_local std::vector<char> buffer;
+    buffer.resize(std::max(buffer.size(), size));
+    const MutableBytes output = std::as_writable_bytes(std::span(buffer).first(size));
+    fuse_reply_buf(request, buffer.data(), state.tree.read_file(file->fh, offset, output));
+  });
+}
+
+void handle_readdir(fuse_req_t request, fuse_ino_t /*inode*/, std::size_t size, off_t offset, fuse_file_info* file) {
+  serve_request(request, [&](const MountState& state) {
+    const auto entries = state.tree.list_entries(file->fh);
+    std::vector<char> buffer(size);
+    std::size_t used_size = 0;
+    for (off_t index = offset; index < std::ssize(*entries); ++index) {
+      const TreeEntry& entry = entries->at(index);
+      const struct stat attributes = make_attributes(state.options, entry);
+      const std::size_t entry_size = fuse_add_direntry(request, buffer.data() + used_size, size - used_size,
+                                                       entry.name.c_str(), &attributes, index + 1);
+      if (entry_size > size - used_size) break;
+      used_size += entry_size;
+    }
+    fuse_reply_buf(request, buffer.data(), used_size);
+  });
+}
+
+// A mounted FUSE file system. libfuse's own loop ends its threads with pthread_cancel(), and only after a signal.
+class Session {
+ public:
+  explicit Session(MountState& state) : session_(create_session(state), fuse_session_destroy) {
+    if (!stop_event_ || !session_ || fuse_session_mount(session_.get(), state.options.directory.c_str()) != 0) {
+      throw IoError(
+          "cannot mount {}; that needs /dev/fuse, fusermount3, and for --group of a user other than root "
+          "user_allow_other in /etc/fuse.conf",
+          state.options.directory.string());
+    }
+    // The kernel withdraws a request whose process is killed after poll() has reported it.
+    fcntl(fuse_session_fd(session_.get()), F_SETFL, O_NONBLOCK);
+  }
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session() { fuse_session_unmount(session_.get()); }
+
+  // Returns after the unmount or a stop request. Several threads may call it.
+  void serve_requests(const std::stop_token& stop) {
+    const std::stop_callback on_stop(stop, [this] { eventfd_write(stop_event_.get(), 1); });
+    fuse_buf request{};
+    const std::unique_ptr<fuse_buf, void (*)(fuse_buf*)> guard(&request, [](fuse_buf* used) { std::free(used->mem); });
+    while (receive_request(request, stop)) fuse_session_process_buf(session_.get(), &request);
+  }
+
+ private:
+  static fuse_session* create_session(MountState& state) {
+    // With auto_unmount, fusermount3 removes the mount of a process that is killed.
+    std::string options = "-oro,nosuid,nodev,noexec,default_permissions,auto_unmount,fsname=pipesort,subtype=pipesort";
+    if (state.options.group_id) options += ",allow_other";
+    std::string program = "pipesort";
+    std::array values{program.data(), options.data()};
+    fuse_args arguments = FUSE_ARGS_INIT(values.size(), values.data());
+    const fuse_lowlevel_ops operations{.init = handle_init,
+                                       .lookup = handle_lookup,
+                                       .getattr = handle_getattr,
+                                       .open = handle_open,
+                                       .read = handle_read,
+                                       .release = handle_release,
+                                       .opendir = handle_open,
+                                       .readdir = handle_readdir,
+                                       .releasedir = handle_release};
+    fuse_session* session = fuse_session_new(&arguments, &operations, sizeof operations, &state);
+    fuse_opt_free_args(&arguments);
+    return session;
+  }
+
+  bool receive_request(fuse_buf& request, const std::stop_token& stop) {
+    const MutexLock lock(receive_mutex_);
+    std::array<pollfd, 2> events{
+        {{.fd = fuse_session_fd(session_.get()), .events = POLLIN}, {.fd = stop_event_.get(), .events = POLLIN}}};
+    while (!stop.stop_requested() && fuse_session_exited(session_.get()) == 0) {
+      const int result = fuse_session_receive_buf(session_.get(), &request);
+      if (result >= 0) return result > 0;
+      if (result != -EAGAIN && result != -EINTR) throw IoError("cannot read /dev/fuse: {}", describe_errno(-result));
+      poll(events.data(), events.size(), /*timeout=*/-1);
+    }
+    return false;
+  }
+
+  const std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_;
+  const FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
+  // One thread at a time waits for a request, so that each request wakes only one.
+  Mutex receive_mutex_;
+};
+
+void validate_mount_point(const std::filesystem::path& directory) {
+  if (io::get_file_type(directory) != S_IFDIR) {
+    throw InvalidInputError("mount point {} is not an existing directory", directory.string());
+  }
+  if (!io::list_names(directory).empty()) throw InvalidInputError("mount point {} is not empty", directory.string());
+}
+
+}  // namespace
+
+void run_mount(ApiClient& api, net::Transport& transport, const MountOptions& options, const std::stop_token& stop) {
+  validate_mount_point(options.directory);
+  std::stop_source end_source;
+  const std::stop_callback on_stop(stop, [&] { end_source.request_stop(); });
+  DatasetTree tree(api, transport, options.local_workers, end_source.get_token());
+  MountState state{tree, options};
+  Session session(state);
+  ThreadGroup threads(end_source.get_token());
+  for (int index = 0; index < kThreadCount; ++index) {
+    threads.spawn("mount", [&](const std::stop_token& thread_stop) {
+      session.serve_requests(thread_stop);
+      end_source.request_stop();
+    });
+  }
+  threads.spawn("mount-leases", [&](const std::stop_token& thread_stop) {
+    while (sleep_unless_stopped(kTickInterval, thread_stop)) tree.handle_tick();
+  });
+  options.on_mounted();
+  threads.join();
+}
+
+}  // namespace pipesort::client

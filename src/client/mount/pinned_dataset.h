@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <stop_token>
+
+#include "client/dataset_reading.h"
+#include "storage/partition_reader.h"
+#include "util/mutex.h"
+
+namespace pipesort::client {
+
+// The generation of a dataset that a directory or file stands for has been removed or replaced.
+using StaleDatasetError = CodedError<ErrorCode::kNotFound, struct StaleDatasetErrorTag>;
+
+// One generation of a dataset, readable for any length of time: it keeps a lease, and follows the changes of the
+// workers and of the placement. Thread-safe.
+class PinnedDataset {
+ public:
+  // The referents of `api` and `context` must outlive the object. Throws StaleDatasetError unless `name` still has
+  // `dataset_id`, and like ApiClient.
+  PinnedDataset(ApiClient& api, storage::StorageContext context, std::string name, std::uint64_t dataset_id,
+                const std::stop_token& stop);
+
+  // The manifest of the first lease. Only its placement can be outdated.
+  const pb::Manifest& get_manifest() const { return manifest_; }
+
+  // Throws like the constructor of PartitionReader.
+  std::unique_ptr<storage::PartitionReader> create_reader(int partition_index, std::uint64_t first_record,
+                                                          std::uint64_t record_count, std::size_t memory_bytes,
+                                                          const std::stop_token& stop) const;
+
+  // Call this periodically.
+  void renew_if_due(const std::stop_token& stop);
+  // Fetches the workers' addresses and, if the dataset still has its name, its placement.
+  void refresh(const std::stop_token& stop);
+
+ private:
+  struct Sources {
+    std::shared_ptr<const Lease> lease;
+    storage::WorkerAddresses addresses;
+    std::shared_ptr<storage::ParitySources> parity;
+    Stopwatch age;
+  };
+
+  std::shared_ptr<const Sources> acquire_sources(const std::stop_token& stop) const;
+  std::shared_ptr<const Sources> make_sources(std::shared_ptr<const Lease> lease,
+                                              const storage::WorkerAddresses& addresses) const;
+  std::shared_ptr<const Sources> get_sources() const;
+  void set_sources(std::shared_ptr<const Sources> sources);
+  bool try_renew(const std::stop_token& stop);
+  bool try_acquire(const std::stop_token& stop);
+
+  ApiClient& api_;
+  const storage::StorageContext context_;
+  const std::string name_;
+  const std::uint64_t dataset_id_;
+  mutable Mutex mutex_;
+  std::shared_ptr<const Sources> sources_ GUARDED_BY(mutex_);
+  const pb::Manifest manifest_;
+};
+
+}  // namespace pipesort::client
