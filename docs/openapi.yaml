@@ -441,6 +441,7 @@ components:
         key: {type: array, items: {$ref: "#/components/schemas/KeyField"}}
         replica_count: {type: integer, minimum: 0}
         created_unix_ms: {type: integer, format: int64}
+        group_prefix: {type: integer, minimum: 0, description: "Unless zero, records whose first group_prefix key fields are equal lie in one partition."}
         unique: {$ref: "#/components/schemas/UniqueMode"}
         format_version: {type: integer, minimum: 0, description: "From 2 on, key fields have types."}
         partitions: {type: array, items: {$ref: "#/components/schemas/PartitionLayout"}}
@@ -488,8 +489,11 @@ components:
       additionalProperties: false
       properties:
         input: {type: string}
+        inputs: {type: array, maxItems: 1000, items: {type: string}, description: "Instead of input: several datasets, in input order."}
         output: {type: string}
         key: {type: array, items: {$ref: "#/components/schemas/KeyField"}, description: "Default: offset 0, length 10."}
+        group_prefix: {type: integer, minimum: 0, description: "Unless zero, records whose first group_prefix key fields are equal lie in one partition."}
+        partition_like: {type: string, description: "The output gets the partition bounds and the workers of this dataset."}
         unique: {$ref: "#/components/schemas/UniqueMode"}
         replica_count: {type: integer, minimum: 0, description: "Default: parity from five failure domains on, otherwise 2; the input's count if that is safer."}
         replace: {type: boolean}
@@ -530,6 +534,7 @@ components:
       properties:
         name: {type: string}
         glob: {type: string}
+        globs: {type: array, maxItems: 1000, items: {type: string}, description: "Instead of glob: several patterns, in input order."}
         record_size: {type: integer, minimum: 0}
         replica_count: {type: integer, minimum: 0}
         replace: {type: boolean}
@@ -547,6 +552,7 @@ components:
       properties:
         name: {type: string}
         input: {type: string}
+        inputs: {type: array, maxItems: 1000, items: {type: string}, description: "Instead of input: the datasets that were sorted together."}
         key:
           type: array
           items: {$ref: "#/components/schemas/KeyField"}
@@ -661,6 +667,7 @@ components:
           type: array
           items: {$ref: "#/components/schemas/KeyField"}
           description: "Empty unless the dataset is sorted."
+        group_prefix: {type: integer, minimum: 0, description: "Unless zero, records whose first group_prefix key fields are equal lie in one partition."}
         unique: {$ref: "#/components/schemas/UniqueMode"}
         dropped_tally: {$ref: "#/components/schemas/Tally", description: "Of the input records that unique has dropped."}
         replica_count: {type: integer, minimum: 0}
@@ -687,6 +694,7 @@ components:
             extent may be shorter.
         stripe_file_indexes: {type: array, items: {type: integer, minimum: 0}}
         tally: {$ref: "#/components/schemas/Tally", description: "Only record_count is known for imported data."}
+        lower_key: {type: string, description: "Hex. With partition_like, the first group_prefix key fields of the lower bound."}
         first_key:
           $ref: "#/components/schemas/HexBytes"
           description: "Key fields of the first and last record, concatenated. Empty unless sorted."

@@ -10,6 +10,7 @@
 
 #include "client/api_client.h"
 #include "storage/input_selection.h"
+#include "util/request_lists.h"
 #include "util/units.h"
 
 namespace pipesort::cli {
@@ -34,7 +35,8 @@ std::string format_key(const google::protobuf::RepeatedPtrField<pb::KeyField>& k
 }
 
 std::string format_job_subject(const pb::JobRequest& request) {
-  if (request.has_sort()) return fmt::format("{} -> {}", request.sort().input(), request.sort().output());
+  if (request.has_sort())
+    return fmt::format("{} -> {}", fmt::join(list_inputs(request.sort()), " + "), request.sort().output());
   if (request.has_generate()) return request.generate().name();
   if (request.has_put()) return request.put().name();
   if (request.has_import()) return request.import().name();

@@ -1,7 +1,7 @@
 #include "client/download_output.h"
 
-#include "client/transfer.h"
 #include "io/paths.h"
+#include "io/pipe.h"
 #include "util/error.h"
 #include "util/random_id.h"
 
@@ -22,7 +22,7 @@ DownloadOutput::DownloadOutput(const std::string& path) : path_(path) {
     descriptor_ = io::get_file_system().open(temporary_path_, O_WRONLY | O_CREAT | O_EXCL, mode);
   }
   if (!descriptor_) throw InvalidInputError("cannot write output {}: {}", path, describe_errno());
-  enlarge_pipe(descriptor_.get());
+  io::enlarge_pipe(descriptor_.get());
 }
 
 DownloadOutput::~DownloadOutput() {

@@ -1,7 +1,5 @@
 #include "client/transfer.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <atomic>
 
@@ -39,8 +37,6 @@ record::Tally Transfer::get_tally() const {
   const MutexLock lock(mutex_);
   return tally_;
 }
-
-void enlarge_pipe(int descriptor) { fcntl(descriptor, F_SETPIPE_SZ, static_cast<int>(kMiB)); }
 
 void run_with_keep_alive(const StoppableFunction& work, Seconds interval, const StoppableFunction& keep_alive,
                          const std::stop_token& stop) {

@@ -40,10 +40,6 @@ class Transfer {
   record::Tally tally_ GUARDED_BY(mutex_);
 };
 
-// Enlarges the buffer of `descriptor` if it is a pipe. With the default of 64 KiB, the processes at its ends spend most
-// of their time waking each other.
-void enlarge_pipe(int descriptor);
-
 using StoppableFunction = std::function<void(const std::stop_token& stop)>;
 
 // Runs `work`, and `keep_alive` once per `interval` beside it. An exception from either stops both, and is rethrown.

@@ -5,7 +5,8 @@
 
 #include "client/api_client.h"
 #include "client/transfer.h"
-#include "client/upload_reader.h"
+#include "client/upload_input.h"
+#include "record/input_reader.h"
 #include "record/sort_key.h"
 #include "storage/file_writer.h"
 #include "storage/input_selection.h"
@@ -37,9 +38,9 @@ std::size_t choose_max_block_bytes(std::uint64_t file_bytes) {
 }
 
 // Returns nothing if any input is a stream.
-std::optional<std::uint64_t> get_total_size(const std::vector<UploadInput>& inputs) {
+std::optional<std::uint64_t> get_total_size(const std::vector<record::InputSource>& inputs) {
   std::uint64_t total_size = 0;
-  for (const UploadInput& input : inputs) {
+  for (const record::InputSource& input : inputs) {
     if (!input.status) return std::nullopt;
     total_size += input.get_size();
   }
@@ -59,7 +60,7 @@ void validate_counts(const UploadListing& listing, const std::vector<std::uint64
 // Does nothing if an input is a stream, whose records are counted during the upload.
 void validate_file_counts(const UploadListing& listing, const storage::InputExpectation& expectation) {
   std::vector<std::uint64_t> record_counts;
-  for (const UploadInput& input : listing.inputs) {
+  for (const record::InputSource& input : listing.inputs) {
     if (!input.status) return;
     record_counts.push_back(input.file.get_record_count());
   }
@@ -93,7 +94,7 @@ class Uploader {
 
  private:
   struct Cursor {
-    UploadReader reader;
+    record::InputReader reader;
     // Of the next record.
     std::uint64_t ordinal = 0;
   };
@@ -115,13 +116,13 @@ class Uploader {
       allocate_files(request, stop);
     }
     std::vector<std::uint64_t> input_offsets{0};
-    for (const UploadInput& input : inputs_) input_offsets.push_back(input_offsets.back() + input.get_size());
+    for (const record::InputSource& input : inputs_) input_offsets.push_back(input_offsets.back() + input.get_size());
     const auto upload_file = [&](std::size_t file_index, const std::stop_token& stream_stop) {
       const std::uint64_t offset = file_index * file_record_count * layout_.record_size;
       const std::size_t input_index = std::ranges::upper_bound(input_offsets, offset) - input_offsets.begin() - 1;
-      Cursor cursor{
-          UploadReader(std::span<const UploadInput>(inputs_).subspan(input_index), offset - input_offsets[input_index]),
-          file_index * file_record_count};
+      Cursor cursor{record::InputReader(std::span<const record::InputSource>(inputs_).subspan(input_index),
+                                        offset - input_offsets[input_index]),
+                    file_index * file_record_count};
       const std::shared_ptr<BufferPool> pool = create_pool(kBuffersPerStream, stream_stop);
       std::unique_ptr<storage::FileWriter> writer = create_writer(files_[file_index]);
       copy_records(cursor, *pool, files_[file_index].record_count(), *writer, stream_stop);
@@ -132,7 +133,7 @@ class Uploader {
 
   // A stream is read in order, but earlier files are still being written while later ones are read.
   void upload_sequentially(const std::stop_token& stop) {
-    Cursor cursor{UploadReader(inputs_)};
+    Cursor cursor{record::InputReader(inputs_)};
     const std::shared_ptr<BufferPool> pool = create_pool(stream_count_ * kBuffersPerStream, stop);
     while (true) {
       const std::uint64_t record_count = preferred_record_count_;
@@ -222,7 +223,7 @@ class Uploader {
   Transfer& transfer_;
   const std::string job_id_;
   const UploadListing& listing_;
-  const std::vector<UploadInput>& inputs_;
+  const std::vector<record::InputSource>& inputs_;
   const record::InputLayout layout_;
   const storage::InputExpectation expectation_;
   std::uint64_t block_record_count_ = 0;
@@ -240,9 +241,9 @@ class Uploader {
 };
 
 // Reads all of `inputs`.
-std::uint64_t compute_source_fingerprint(const std::vector<UploadInput>& inputs, std::size_t record_size,
+std::uint64_t compute_source_fingerprint(const std::vector<record::InputSource>& inputs, std::size_t record_size,
                                          const std::stop_token& stop) {
-  UploadReader reader(inputs);
+  record::InputReader reader(inputs);
   std::vector<std::byte> block(divide_rounding_up(kMiB, record_size) * record_size);
   record::Tally tally;
   while (const std::size_t size = reader.read(block, stop)) {
@@ -252,7 +253,7 @@ std::uint64_t compute_source_fingerprint(const std::vector<UploadInput>& inputs,
 }
 
 // Returns an earlier job's success only if it has uploaded the same records.
-pb::JobStatus submit_put(ApiClient& api, pb::JobRequest request, const std::vector<UploadInput>& inputs,
+pb::JobStatus submit_put(ApiClient& api, pb::JobRequest request, const std::vector<record::InputSource>& inputs,
                          const std::stop_token& stop) {
   // A stream that has been read for the comparison cannot be uploaded, so under retry_failed it counts as changed.
   if (request.retry_failed() && !get_total_size(inputs))

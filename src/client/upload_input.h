@@ -1,27 +1,14 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "io/file.h"
-#include "record/input_validation.h"
+#include "record/input_source.h"
 
 namespace pipesort::client {
 
-// One file or stream to upload.
-struct UploadInput {
-  // The path is "-" for standard input. A stream has only path and layout.
-  record::InputFile file;
-  // At the time of the listing. Absent for a stream: a pipe, a device or standard input.
-  std::optional<io::FileStatus> status;
-
-  // Returns the bytes of records. Requires a status.
-  std::uint64_t get_size() const { return file.get_record_count() * file.layout.record_size; }
-};
-
 struct UploadListing {
-  std::vector<UploadInput> inputs;
+  std::vector<record::InputSource> inputs;
   pb::SkippedPaths skipped;
 };
 

@@ -6,6 +6,7 @@
 #include "record/generator.h"
 #include "record/sort_key.h"
 #include "util/error.h"
+#include "util/request_lists.h"
 #include "util/units.h"
 
 namespace pipesort::cli {
@@ -73,7 +74,12 @@ void add_import_command(Context& context, Command root) {
   pb::ImportRequest& request = *declare_job(context, command)->request.mutable_import();
   add_new_dataset_options(command, request, "1");
   command
-      .add_string("--glob", "PATTERN", "A relative pattern is matched under every import root", *request.mutable_glob())
+      .add_option("--glob", "PATTERN",
+                  "A relative pattern is matched under every import root; repeatable, in input order",
+                  [&request](const std::string& value) {
+                    append_request_value(parse_utf8_string(value), *request.mutable_glob(), *request.mutable_globs());
+                  })
+      .allow_repeats()
       .require();
   command.add_option("--expect-records", "N", kExpectRecordsHelp,
                      [&request](const std::string& value) { request.set_expected_record_count(parse_count(value)); });

@@ -8,6 +8,7 @@
 #include "util/cpu_count.h"
 #include "util/error.h"
 #include "util/json.h"
+#include "util/request_lists.h"
 #include "util/units.h"
 
 namespace pipesort::cli {
@@ -23,15 +24,27 @@ void add_key_option(Command command, record::KeyFieldMessages& key, const std::s
       .allow_repeats();
 }
 
+// INPUT... and OUTPUT are declared as one list, because the parser cannot end a list before a further argument.
+void require_input(const std::string& first_input) {
+  if (first_input.empty()) throw InvalidInputError("OUTPUT is required after INPUT");
+}
+
 void add_sort_command(Context& context, Command root) {
   const Command command = context.add_client_command(
-      root, "sort", "Sort a dataset stably, and publish the result atomically",
+      root, "sort", "Sort datasets stably, and publish the result atomically",
       {"sort input output", "sort input output --job-id nightly-0412 --deadline 25m --priority 10 --json",
-       "sort input output --key 20:8:desc --key 0:10 --replace"});
+       "sort input output --key 20:8:desc --key 0:10", "sort history tonight history --replace"});
   const std::shared_ptr<JobArguments> arguments = declare_job(context, command);
   pb::SortRequest& request = *arguments->request.mutable_sort();
-  command.add_string("INPUT", "", "Dataset to sort", *request.mutable_input()).require();
-  command.add_string("OUTPUT", "", "Name of the sorted dataset", *request.mutable_output()).require();
+  command
+      .add_option("NAME", "", "INPUT... OUTPUT: the datasets to sort, in input order, and the name of the result",
+                  [&request](const std::string& value) {
+                    std::string previous = std::exchange(*request.mutable_output(), parse_utf8_string(value));
+                    if (previous.empty()) return;
+                    append_request_value(std::move(previous), *request.mutable_input(), *request.mutable_inputs());
+                  })
+      .allow_repeats()
+      .require();
   add_key_option(command, *request.mutable_key());
   add_output_dataset_options(command, request,
                              "--parity from 5 failure domains on, otherwise 2; never less safe than INPUT");
@@ -40,6 +53,7 @@ void add_sort_command(Context& context, Command root) {
   const auto dry_run = std::make_shared<bool>();
   command.add_flag("--dry-run", "Check the request and predict its time, without running it", *dry_run);
   command.set_action([&context, arguments, dry_run] {
+    require_input(list_inputs(arguments->request.sort()).front());
     if (!*dry_run) return run_job(context, *arguments);
     const pb::Prediction prediction = context.get_api().plan_job(arguments->request);
     context.print_result(prediction, format_prediction(prediction));
@@ -65,6 +79,7 @@ sort::FileSortResult sort_file_with_progress(Context& context, sort::FileSortOpt
 
 void run_sort_file(Context& context, const SortFileArguments& arguments) {
   sort::FileSortOptions options = arguments.options;
+  require_input(options.input_paths.empty() ? "" : options.input_paths.front());
   if (!arguments.key.empty()) options.key = record::SortKeyFormat(options.record_size, arguments.key).get_fields();
   const bool uses_stdout = sort::is_standard_output(options.output_path);
   if (uses_stdout && context.is_json()) {
@@ -85,17 +100,22 @@ void run_sort_file(Context& context, const SortFileArguments& arguments) {
 
 void add_sort_file_command(Context& context, Command root) {
   const Command command = root.add_command(
-      "sort-file", "Sort one file on this machine, without a cluster",
-      {"sort-file input.dat output.dat",
+      "sort-file", "Sort files on this machine, without a cluster",
+      {"sort-file input.dat output.dat", "sort-file history.dat - output.dat < tonight.dat",
        "sort-file input.dat output.dat --memory 4GiB --threads 8 --temp-directory /disk1 --temp-directory /disk2"});
   context.add_output_options(command);
   const auto arguments = std::make_shared<SortFileArguments>();
   sort::FileSortOptions& options = arguments->options;
   options.thread_count = std::min(get_cpu_count(), kMaxDefaultThreadCount);
-  command.add_option("INPUT", "", "File of records", options.input_path, parse_nonempty_string).require();
   command
-      .add_option("OUTPUT", "", "Appears atomically; must not be INPUT; - is stdout", options.output_path,
-                  parse_nonempty_string)
+      .add_option("PATH", "",
+                  "INPUT... OUTPUT: files, pipes or - for stdin, in input order, and the result, which appears "
+                  "atomically, must not be an INPUT, and may be - for stdout",
+                  [&options](const std::string& value) {
+                    if (!options.output_path.empty()) options.input_paths.push_back(options.output_path);
+                    options.output_path = parse_nonempty_string(value);
+                  })
+      .allow_repeats()
       .require();
   command.add_option("--record-size", "SIZE", "Bytes per record, up to 1MiB (default: 100)", options.record_size,
                      parse_record_size);
@@ -120,8 +140,12 @@ void add_verify_command(Context& context, Command root) {
                                  {"verify output", "verify output --input input"});
   pb::VerifyRequest& request = *declare_job(context, command)->request.mutable_verify();
   command.add_string("NAME", "", "Dataset to check", *request.mutable_name()).require();
-  command.add_string("--input", "INPUT", "Also require the count and checksum of this dataset",
-                     *request.mutable_input());
+  command
+      .add_option("--input", "INPUT", "Also require the count and checksum of this dataset; repeatable, for their sum",
+                  [&request](const std::string& value) {
+                    append_request_value(parse_utf8_string(value), *request.mutable_input(), *request.mutable_inputs());
+                  })
+      .allow_repeats();
   add_key_option(command, *request.mutable_key(), "the key that it was sorted by");
 }
 

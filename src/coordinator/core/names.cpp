@@ -1,6 +1,7 @@
 #include "coordinator/core/names.h"
 
 #include "util/error.h"
+#include "util/request_lists.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -18,7 +19,7 @@ RequestNames get_output_name(const Request& request) {
 RequestNames get_request_names(const pb::JobRequest& request) {
   switch (request.kind_case()) {
     case pb::JobRequest::kSort:
-      return {.inputs = {request.sort().input()},
+      return {.inputs = list_inputs(request.sort()),
               .has_output = true,
               .output = request.sort().output(),
               .replaces_output = request.sort().replace(),
@@ -29,9 +30,11 @@ RequestNames get_request_names(const pb::JobRequest& request) {
       return get_output_name(request.put());
     case pb::JobRequest::kImport:
       return get_output_name(request.import());
-    case pb::JobRequest::kVerify:
-      if (request.verify().input().empty()) return {.inputs = {request.verify().name()}};
-      return {.inputs = {request.verify().name(), request.verify().input()}};
+    case pb::JobRequest::kVerify: {
+      RequestNames names{.inputs = list_inputs(request.verify())};
+      names.inputs.insert(names.inputs.begin(), request.verify().name());
+      return names;
+    }
     case pb::JobRequest::kExport:
       return {.inputs = {request.export_().name()}};
     default:

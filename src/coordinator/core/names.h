@@ -16,6 +16,7 @@ struct RequestNames {
   bool allows_empty_output = false;
 };
 
+// Throws as the functions of util/request_lists.h do.
 RequestNames get_request_names(const pb::JobRequest& request);
 
 // Returns the name of the field that is set in `request.kind`. Throws InvalidInputError if there is none.

@@ -8,6 +8,7 @@
 #include "coordinator/jobs/worker_selection.h"
 #include "record/sort_key.h"
 #include "storage/input_selection.h"
+#include "util/request_lists.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -20,7 +21,7 @@ class ImportJob final : public Job {
     if (request_.record_size() == 0) request_.set_record_size(record::kDefaultRecordSize);
     if (request_.replica_count() == 0) request_.set_replica_count(1);
     record::validate_record_size(request_.record_size());
-    validate_worker_path("glob", request_.glob());
+    for (const std::string& glob : list_globs(request_)) validate_worker_path("glob", glob);
     if (!pb::ImportRequest::Mode_IsValid(request_.mode())) {
       throw InvalidInputError("import has unknown mode={}", static_cast<int>(request_.mode()));
     }
@@ -78,25 +79,28 @@ class ImportJob final : public Job {
   }
 
   void validate_sources(const std::vector<ImportSource>& sources, std::size_t worker_count) const {
-    if (sources.empty()) {
+    const std::vector<std::string> globs = list_globs(request_);
+    for (std::uint32_t index = 0; index < globs.size(); ++index) {
+      if (std::ranges::binary_search(sources, index, {}, &ImportSource::glob_index)) continue;
       throw InvalidInputError("glob={} matches no file below the import roots of worker_count={} workers{}",
-                              request_.glob(), worker_count,
+                              globs[index], worker_count,
                               skipped_.path_count() > 0 ? "; " + storage::describe_skipped_paths(skipped_) : "");
     }
+    const std::string subject = fmt::format("glob={}", fmt::join(globs, " + "));
     if (sources.size() > kMaxDatasetFileCount) {
-      throw InvalidInputError("glob={} matches file_count={} files, above max_file_count={}", request_.glob(),
-                              sources.size(), kMaxDatasetFileCount);
+      throw InvalidInputError("{} matches file_count={} files, above max_file_count={}", subject, sources.size(),
+                              kMaxDatasetFileCount);
     }
     storage::InputCounts counts;
     for (const ImportSource& source : sources) {
       const pb::Replica& holder = source.holders.front();
       counts.add_file(holder.worker() + ":" + holder.imported().path(), source.record_count);
     }
-    validate_dataset_size("glob=" + request_.glob(), counts.record_count, request_.record_size());
+    validate_dataset_size(subject, counts.record_count, request_.record_size());
     storage::InputExpectation expectation{.allows_empty_files = request_.allow_empty()};
     if (request_.has_expected_file_count()) expectation.file_count = request_.expected_file_count();
     if (request_.has_expected_record_count()) expectation.record_count = request_.expected_record_count();
-    storage::validate_input_counts(fmt::format("glob={} matches", request_.glob()), counts, expectation, skipped_);
+    storage::validate_input_counts(subject + " matches", counts, expectation, skipped_);
   }
 
   pb::ImportRequest request_;

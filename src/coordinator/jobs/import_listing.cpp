@@ -2,6 +2,7 @@
 
 #include "record/sort_key.h"
 #include "util/fingerprint.h"
+#include "util/request_lists.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -37,10 +38,11 @@ std::vector<std::string> list_addressed_workers(const pb::ImportRequest& request
 TaskSpecs plan_import_listing(const pb::ImportRequest& request, const WorkerMap& workers) {
   pb::DatasetHeader header;
   header.set_record_size(request.record_size() == 0 ? record::kDefaultRecordSize : request.record_size());
+  const std::vector<std::string> globs = list_globs(request);
   TaskSpecs specs;
   for (const std::string& worker : list_addressed_workers(request, workers)) {
     pb::ListTask& task = *get_or_add_spec(specs, worker, header).mutable_list();
-    task.set_glob(request.glob());
+    task.mutable_globs()->Add(globs.begin(), globs.end());
     task.set_header_bytes(request.header_bytes());
     task.set_trailer_bytes(request.trailer_bytes());
     task.set_record_format(request.record_format());

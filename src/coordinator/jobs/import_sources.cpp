@@ -55,7 +55,7 @@ std::vector<ImportSource> resolve_local_sources(const ImportListings& listings) 
   std::vector<ImportSource> sources;
   for (const auto& [worker, files] : listings) {
     for (const pb::ListedFile& listed : files) {
-      sources.push_back({listed.record_count(), {make_holder(worker, listed)}});
+      sources.push_back({listed.record_count(), {make_holder(worker, listed)}, listed.glob_index()});
     }
   }
   return sources;
@@ -75,6 +75,7 @@ void add_equivalent_holder(ImportSource& source, const std::string& worker, cons
     }
   }
   source.record_count = listed.record_count();
+  source.glob_index = listed.glob_index();
   source.holders.push_back(make_holder(worker, listed));
 }
 
@@ -125,7 +126,10 @@ std::vector<ImportSource> resolve_import_sources(pb::ImportRequest::Mode mode, c
       if (listed.record_count() > 0) detector.add(worker, workers.at(worker).host, listed);
     }
   }
-  return is_local ? resolve_local_sources(listings) : resolve_common_sources(mode, listings);
+  std::vector<ImportSource> sources =
+      is_local ? resolve_local_sources(listings) : resolve_common_sources(mode, listings);
+  std::ranges::stable_sort(sources, {}, &ImportSource::glob_index);
+  return sources;
 }
 
 }  // namespace pipesort::coordinator

@@ -19,6 +19,8 @@ struct ImportSource {
   std::uint64_t record_count = 0;
   // The workers that can read it, in natural order. The offset is that of its first record.
   std::vector<pb::Replica> holders;
+  // Of the pattern that matched it.
+  std::uint32_t glob_index = 0;
 };
 
 // Returns the input files in input order, empty ones included. Throws InvalidInputError if the listings contradict

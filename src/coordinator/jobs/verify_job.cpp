@@ -1,10 +1,12 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
+#include <list>
 #include <optional>
 
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/dataset_scan.h"
+#include "util/request_lists.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -15,40 +17,44 @@ record::Tally add_tallies(const std::vector<ScanSummary>& summaries) {
   return total;
 }
 
-// Rereads a dataset, and compares it with its manifest and with the input that it was sorted from.
+// Rereads a dataset, and compares it with its manifest and with the inputs that it was sorted from.
 class VerifyJob final : public Job {
  public:
   VerifyJob(const pb::VerifyRequest& request, JobContext& context)
       : context_(context),
         dataset_(context.get_input(request.name())),
-        input_(request.input().empty() ? nullptr : context.get_input(request.input())),
         key_(request.key().empty() ? dataset_->header().key() : request.key()),
         subject_(fmt::format("dataset {}", request.name())),
         scan_(context, dataset_, key_) {
+    for (const std::string& name : list_inputs(request)) {
+      inputs_.push_back(context.get_input(name));
+      if (!inputs_.back()->header().has_checksum())
+        input_scans_.emplace_back(context, inputs_.back(), record::KeyFieldMessages());
+    }
+    input_subject_ = fmt::format("input {}", fmt::join(list_inputs(request), " + "));
     // The constructor validates the key.
     if (!key_.empty()) const record::SortKeyFormat format(dataset_->header().record_size(), key_);
   }
 
   void start() override {
-    if (input_ && input_->header().record_size() != dataset_->header().record_size()) {
+    for (const ManifestPointer& input : inputs_) {
+      if (input->header().record_size() == dataset_->header().record_size()) continue;
       throw ProofError("{} has record_size={}, but input {} has record_size={}", subject_,
-                       dataset_->header().record_size(), input_->header().name(), input_->header().record_size());
+                       dataset_->header().record_size(), input->header().name(), input->header().record_size());
     }
     if (key_.empty()) context_.add_event("order_not_checked", subject_ + " has no sort key, and none was given");
     context_.set_phase("scan");
     scan_.start([this](const std::vector<ScanSummary>& summaries) {
       tally_ = add_tallies(summaries);
       compare_with_manifest(summaries);
-      compare_with_input();
+      compare_with_inputs();
     });
   }
 
   void fill_status(pb::JobStatus& status) const override {
-    if (input_ && !input_->header().has_checksum()) {
-      status.set_progress((scan_.get_progress() + (input_scan_ ? input_scan_->get_progress() : 0)) / 2);
-    } else {
-      status.set_progress(scan_.get_progress());
-    }
+    double progress = scan_.get_progress();
+    for (const DatasetScan& scan : input_scans_) progress += scan.get_progress();
+    status.set_progress(progress / static_cast<double>(1 + input_scans_.size()));
     if (!tally_) return;
     status.set_record_count(tally_->record_count);
     status.set_checksum(tally_->format_checksum());
@@ -77,32 +83,44 @@ class VerifyJob final : public Job {
                     header.has_checksum());
   }
 
-  void compare_with_input() {
-    if (!input_) return context_.succeed();
-    const pb::DatasetHeader& header = input_->header();
-    compare_input_tally(record::Tally::from_message(header.tally()), header.has_checksum());
-    if (header.has_checksum()) return context_.succeed();
+  void compare_with_inputs() {
+    if (inputs_.empty()) return context_.succeed();
+    record::Tally stored_tally;
+    for (const ManifestPointer& input : inputs_) {
+      const record::Tally tally = record::Tally::from_message(input->header().tally());
+      stored_tally += tally;
+      if (input->header().has_checksum()) input_tally_ += tally;
+    }
+    compare_input_tally(stored_tally, /*has_checksum=*/false);
+    scan_inputs(input_scans_.begin());
+  }
+
+  void scan_inputs(std::list<DatasetScan>::iterator scan) {
+    if (scan == input_scans_.end()) {
+      compare_input_tally(input_tally_, /*has_checksum=*/true);
+      return context_.succeed();
+    }
     context_.set_phase("scan_input");
-    input_scan_.emplace(context_, input_, record::KeyFieldMessages())
-        .start([this](const std::vector<ScanSummary>& summaries) {
-          compare_input_tally(add_tallies(summaries), /*has_checksum=*/true);
-          context_.succeed();
-        });
+    scan->start([this, scan](const std::vector<ScanSummary>& summaries) {
+      input_tally_ += add_tallies(summaries);
+      scan_inputs(std::next(scan));
+    });
   }
 
   void compare_input_tally(const record::Tally& input_tally, bool has_checksum) const {
-    compare_tallies(subject_, tally_.value_or(record::Tally()), "input " + input_->header().name(), input_tally,
-                    has_checksum);
+    compare_tallies(subject_, tally_.value_or(record::Tally()), input_subject_, input_tally, has_checksum);
   }
 
   JobContext& context_;
   const ManifestPointer dataset_;
-  // Null if there is no input to compare with.
-  const ManifestPointer input_;
+  std::vector<ManifestPointer> inputs_;
+  std::string input_subject_;
   const record::KeyFieldMessages key_;
   const std::string subject_;
   DatasetScan scan_;
-  std::optional<DatasetScan> input_scan_;
+  // Of the inputs whose manifest has no checksum. They run one after another.
+  std::list<DatasetScan> input_scans_;
+  record::Tally input_tally_;
   std::optional<record::Tally> tally_;
 };
 

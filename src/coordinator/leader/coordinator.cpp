@@ -184,8 +184,8 @@ pb::Prediction Coordinator::predict_sort(const pb::SortRequest& request) const {
   pb::JobRequest job_request;
   *job_request.mutable_sort() = request;
   state_->queue.check_names(job_request);
-  const ManifestPointer input = cluster.datasets.get_by_name(request.input())->get_manifest();
-  const SortParameters parameters = resolve_sort_parameters(request, input, cluster.membership.get_workers());
+  const auto get_manifest = [&](const std::string& name) { return cluster.datasets.get_by_name(name)->get_manifest(); };
+  const SortParameters parameters = resolve_sort_parameters(request, get_manifest, cluster.membership.get_workers());
   return check_and_predict_sort(parameters, cluster.membership.get_workers(), cluster.space);
 }
 

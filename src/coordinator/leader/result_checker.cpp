@@ -105,10 +105,20 @@ Reason check_imported_replicas(const TaskOutcomes& outcomes) {
   return "its input has changed: " + attribute_error(failures.front().worker, failures.front().message);
 }
 
+// A sort of several inputs into one of them is not idempotent. Returns `reason` unless it throws RefusedError.
+Reason require_repeatable(const pb::JobStatus& job, Reason reason) {
+  const pb::SortRequest& sort = job.request().sort();
+  if (!reason || std::ranges::count(sort.inputs(), sort.output()) == 0 || sort.inputs_size() == 1) return reason;
+  throw RefusedError(
+      "job {} has succeeded, but is outdated: {}; another attempt could add records to dataset {} twice, so it needs a "
+      "new job_id",
+      job.job_id(), *reason, sort.output());
+}
+
 }  // namespace
 
 Reason ResultChecker::find_outdated_reason(const pb::JobRecord& job, const pb::JobRequest& request) {
-  if (Reason reason = check_catalog(job, request)) return reason;
+  if (Reason reason = check_catalog(job, request)) return require_repeatable(job.status(), reason);
   const CheckKey key(request.job_id(), request.submission_id());
   if (checks_.contains(key) && checks_.at(key).job_id != job.status().job_id()) erase_check(key);
   Check& check = checks_.contains(key) ? checks_.at(key) : start_check(key, job);
@@ -117,7 +127,7 @@ Reason ResultChecker::find_outdated_reason(const pb::JobRecord& job, const pb::J
     throw CheckPendingError("job {} has succeeded, but worker_count={} workers have not confirmed its files yet",
                             check.job_id, check.running_task_ids.size());
   }
-  return check_outcomes(job, checks_.extract(key).mapped().outcomes);
+  return require_repeatable(job.status(), check_outcomes(job, checks_.extract(key).mapped().outcomes));
 }
 
 Reason ResultChecker::check_catalog(const pb::JobRecord& job, const pb::JobRequest& request) const {

@@ -18,7 +18,8 @@ class ResultChecker {
   explicit ResultChecker(ClusterState& cluster) : cluster_(cluster) {}
 
   // Returns why the result of `job` is outdated, or nothing. Throws CheckPendingError while workers have yet to answer:
-  // repeat the call with the same `request` after notify_job_changed(). Throws Error if they cannot answer.
+  // repeat the call with the same `request` after notify_job_changed(). Throws Error if they cannot answer,
+  // and RefusedError if an outdated job must not run again.
   std::optional<std::string> find_outdated_reason(const pb::JobRecord& job, const pb::JobRequest& request);
 
   bool is_pending(const pb::JobRequest& request) const;

@@ -62,6 +62,7 @@ pb::DatasetLayout describe_layout(const pb::Manifest& manifest, const pb::NodeLi
   if (header.has_checksum()) layout.set_checksum(record::Tally::from_message(header.tally()).format_checksum());
   *layout.mutable_key() = header.key();
   layout.set_unique(header.unique());
+  layout.set_group_prefix(header.group_prefix());
   layout.set_format_version(header.format_version());
   layout.set_replica_count(header.replica_count());
   layout.set_created_unix_ms(header.created_unix_ms());

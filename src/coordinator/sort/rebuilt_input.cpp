@@ -8,19 +8,20 @@ namespace pipesort::coordinator {
 namespace {
 
 // Shares are made of whole stripes, or of whole units if the file is one stripe.
-std::uint64_t get_granularity(const SortParameters& parameters, const storage::FileOrdinals& entry) {
-  return entry.stripe_first_ordinals.size() > 1 ? entry.stripe_record_count
-                                                : parameters.input->header().parity_unit_record_count();
+std::uint64_t get_granularity(const SortParameters& parameters, const SortFile& entry) {
+  return entry.stripe_first_ordinals.size() > 1
+             ? entry.stripe_record_count
+             : parameters.inputs[entry.input_index].manifest->header().parity_unit_record_count();
 }
 
-pb::InputFile make_share(const SortParameters& parameters, const storage::FileOrdinals& entry, int share_index,
-                         int share_count) {
+pb::InputFile make_share(const SortParameters& parameters, const SortFile& entry, int share_index, int share_count) {
   const std::uint64_t granularity = get_granularity(parameters, entry);
   const std::uint64_t block_count = divide_rounding_up(entry.file->record_count(), granularity);
   const std::uint64_t first_block = block_count * share_index / share_count;
   const std::uint64_t end_block = block_count * (share_index + 1) / share_count;
   pb::InputFile file;
   file.set_file_id(entry.file->id());
+  file.set_input_index(entry.input_index);
   file.set_first_rebuilt_record(first_block * granularity);
   file.set_record_count(std::min(end_block * granularity, entry.file->record_count()) - file.first_rebuilt_record());
   if (entry.stripe_first_ordinals.size() > 1) {
@@ -41,7 +42,7 @@ void assign_rebuilders(const SortParameters& parameters, pb::RoundPlan& plan) {
   std::uint64_t next_index = 0;
   for (int index = 0; index < plan.files_size(); ++index) {
     if (!plan.files(index).holder_indexes().empty()) continue;
-    const storage::FileOrdinals& entry = parameters.files[index];
+    const SortFile& entry = parameters.files[index];
     const std::uint64_t block_count =
         divide_rounding_up(entry.file->record_count(), get_granularity(parameters, entry));
     for (std::uint64_t count = std::min({block_count, member_count, kMaxRebuildShareCount}); count > 0; --count) {
@@ -64,22 +65,26 @@ std::vector<std::vector<RebuiltShare>> list_rebuilt_shares(const pb::RoundPlan& 
 
 void add_rebuilt_shares(const SortParameters& parameters, const pb::RoundPlan& plan, const WorkerMap& workers,
                         std::span<const RebuiltShare> shares, pb::RoundSpec& spec) {
-  spec.clear_parity_sources();
+  for (pb::InputDataset& input : *spec.mutable_inputs()) input.clear_parity_sources();
   spec.clear_source_addresses();
   if (shares.empty()) return;
   const WorkerInfo& worker = workers.at(plan.members(static_cast<int>(spec.member_index())).worker());
   const std::vector<std::uint32_t> disk_indexes = worker.list_writable_disks({});
-  std::vector<std::uint64_t> file_ids;
+  std::map<std::uint32_t, std::vector<std::uint64_t>> file_ids_by_input;
+  std::size_t share_count = 0;
   for (const auto& [file_index, share_index] : shares) {
     pb::InputFile& file = *spec.add_input_files() = make_share(parameters, parameters.files[file_index], share_index,
                                                                plan.files(file_index).rebuilder_indexes_size());
     file.set_owner_index(spec.member_index());
     if (!disk_indexes.empty())
-      file.mutable_replica()->set_disk_index(disk_indexes[file_ids.size() % disk_indexes.size()]);
-    file_ids.push_back(file.file_id());
+      file.mutable_replica()->set_disk_index(disk_indexes[share_count++ % disk_indexes.size()]);
+    file_ids_by_input[file.input_index()].push_back(file.file_id());
   }
-  *spec.mutable_parity_sources() = parameters.parity_index->extract_sources(file_ids);
-  add_source_addresses(*spec.mutable_source_addresses(), workers, spec.parity_sources());
+  for (const auto& [input_index, file_ids] : file_ids_by_input) {
+    pb::Manifest& sources = *spec.mutable_inputs(static_cast<int>(input_index))->mutable_parity_sources();
+    sources = parameters.inputs[input_index].parity_index->extract_sources(file_ids);
+    add_source_addresses(*spec.mutable_source_addresses(), workers, sources);
+  }
 }
 
 }  // namespace pipesort::coordinator

@@ -26,9 +26,10 @@ class MemberChooser {
         membership_(membership),
         workers_(membership.get_workers()),
         faults_(faults),
-        protection_(*parameters.parity_index, workers_, [this](std::uint64_t file_id, const pb::Replica& replica) {
-          return is_replica_usable(workers_, file_id, replica) && !get_faults(replica.worker()).has_bad_replica();
-        }) {
+        protections_(
+            list_protections(parameters.inputs, workers_, [this](std::uint64_t file_id, const pb::Replica& replica) {
+              return is_replica_usable(workers_, file_id, replica) && !get_faults(replica.worker()).has_bad_replica();
+            })) {
     median_failure_count_ = find_median_count(&pb::WorkerFaults::failed_task_count);
     median_loss_count_ = find_median_count(&pb::WorkerFaults::lost_count);
   }
@@ -44,8 +45,8 @@ class MemberChooser {
       names.insert(
           std::ranges::find_if(workers_, [](const auto& entry) { return entry.second.accepts_data(); })->first);
     }
-    for (const storage::FileOrdinals& entry : parameters_.files) {
-      const std::vector<const std::string*> holders = list_holders(*entry.file);
+    for (const SortFile& entry : parameters_.files) {
+      const std::vector<const std::string*> holders = list_holders(entry);
       if (holders.empty()) continue;
       if (std::ranges::any_of(holders, [&](const std::string* name) { return names.contains(*name); })) continue;
       names.insert(**std::ranges::max_element(
@@ -56,13 +57,14 @@ class MemberChooser {
 
   // Returns the workers with a usable replica. One with a bad replica may have more, each of which would cost a round
   // to discover, so it is listed only if there is no other, and parity cannot replace it.
-  std::vector<const std::string*> list_holders(const pb::DataFile& file) const {
+  std::vector<const std::string*> list_holders(const SortFile& entry) const {
+    const pb::DataFile& file = *entry.file;
     std::vector<const std::string*> holders;
     for (const pb::Replica& replica : file.replicas()) {
       if (is_replica_usable(workers_, file.id(), replica)) holders.push_back(&replica.worker());
     }
     const auto has_bad_replica = [this](const std::string* name) { return get_faults(*name).has_bad_replica(); };
-    if (!std::ranges::all_of(holders, has_bad_replica) || protection_.can_rebuild(file.id())) {
+    if (!std::ranges::all_of(holders, has_bad_replica) || protections_[entry.input_index].can_rebuild(file.id())) {
       std::erase_if(holders, has_bad_replica);
     }
     return holders;
@@ -100,7 +102,7 @@ class MemberChooser {
   const WorkerMap& workers_;
   const WorkerFaultMap& faults_;
   // Without the workers that have had a bad replica.
-  const Protection protection_;
+  const std::vector<Protection> protections_;
   std::uint32_t median_failure_count_ = 0;
   std::uint32_t median_loss_count_ = 0;
 };
@@ -146,9 +148,9 @@ pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& mem
 
   std::vector<std::size_t> file_indexes;
   std::vector<std::vector<std::uint32_t>> holder_indexes;
-  for (const storage::FileOrdinals& entry : parameters.files) {
+  for (const SortFile& entry : parameters.files) {
     std::vector<std::uint32_t> indexes;
-    for (const std::string* name : chooser.list_holders(*entry.file)) {
+    for (const std::string* name : chooser.list_holders(entry)) {
       if (const auto member = member_indexes.find(*name); member != member_indexes.end()) {
         indexes.push_back(member->second);
       }

@@ -22,7 +22,9 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
   const pb::RoundPlan& plan = progress.round();
   pb::RoundSpec spec;
   spec.set_round_id(plan.round_id());
-  spec.set_input_dataset_id(parameters.input->header().dataset_id());
+  for (const SortInput& input : parameters.inputs) {
+    spec.add_inputs()->set_dataset_id(input.manifest->header().dataset_id());
+  }
   spec.set_output_dataset_id(context.get_output_dataset_id());
   spec.set_record_size(parameters.shape.record_size);
   *spec.mutable_key() = parameters.key;
@@ -38,10 +40,10 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
   return spec;
 }
 
-pb::InputFile make_input_file(const storage::FileOrdinals& ordinals, const pb::FilePlan& plan,
-                              const std::string& worker) {
+pb::InputFile make_input_file(const SortFile& ordinals, const pb::FilePlan& plan, const std::string& worker) {
   pb::InputFile file;
   file.set_file_id(ordinals.file->id());
+  file.set_input_index(ordinals.input_index);
   file.set_record_count(ordinals.file->record_count());
   *file.mutable_replica() = get_replica_on(*ordinals.file, worker);
   file.set_stripe_record_count(ordinals.stripe_record_count);

@@ -11,7 +11,6 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
                               const pb::SortProgress& progress, const SortAdmission& admission);
 
 // Describes a file to `worker`, which must hold a replica of it.
-pb::InputFile make_input_file(const storage::FileOrdinals& ordinals, const pb::FilePlan& plan,
-                              const std::string& worker);
+pb::InputFile make_input_file(const SortFile& ordinals, const pb::FilePlan& plan, const std::string& worker);
 
 }  // namespace pipesort::coordinator

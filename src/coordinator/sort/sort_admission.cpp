@@ -26,23 +26,23 @@ constexpr double kMaxSpaceFactor = 1024;
 constexpr double kUnevenInputFactor = 1.5;
 constexpr double kMinUnevenInputBytes = 64 * kMiB;
 
-std::uint32_t resolve_output_replica_count(std::uint32_t requested_count, const pb::DatasetHeader& input,
+std::uint32_t resolve_output_replica_count(std::uint32_t requested_count, std::uint32_t input_replica_count,
                                            const WorkerMap& workers) {
   const std::size_t domain_count = count_known_failure_domains(workers);
-  if (requested_count == 0) return plan::choose_default_replica_count(input.replica_count(), domain_count);
-  if (requested_count > std::max<std::size_t>({1, domain_count, input.replica_count()})) {
+  if (requested_count == 0) return plan::choose_default_replica_count(input_replica_count, domain_count);
+  if (requested_count > std::max<std::size_t>({1, domain_count, input_replica_count})) {
     throw InvalidInputError("replica_count={} exceeds failure_domain_count={}", requested_count, domain_count);
   }
   return requested_count;
 }
 
-bool resolve_parity(const pb::SortRequest& request, const pb::DatasetHeader& input, const WorkerMap& workers,
+bool resolve_parity(const pb::SortRequest& request, std::uint32_t input_replica_count, const WorkerMap& workers,
                     const pb::SortProgress& progress) {
   if (progress.parity_unit_record_count() > 0) return true;
   if (progress.round_count() > 0) return false;
   if (request.parity()) validate_parity_request(request.replica_count(), workers);
   return request.parity() || (request.replica_count() == 0 &&
-                              plan::is_parity_default(input.replica_count(), count_known_failure_domains(workers)));
+                              plan::is_parity_default(input_replica_count, count_known_failure_domains(workers)));
 }
 
 // Returns the shape with the replicas and the parity that `receivers` can have.
@@ -195,21 +195,26 @@ std::string describe_uneven_input(const SortParameters& parameters, const Worker
                      100 * fraction, fraction * disk_count);
 }
 
-SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestPointer input, const WorkerMap& workers,
-                                       const pb::SortProgress& progress) {
-  const pb::DatasetHeader& header = input->header();
-  const bool has_parity = resolve_parity(request, header, workers, progress);
-  SortParameters parameters{.input = std::move(input), .key = request.key()};
+SortParameters resolve_sort_parameters(const pb::SortRequest& request, const ManifestLookup& get_manifest,
+                                       const WorkerMap& workers, const pb::SortProgress& progress) {
+  SortParameters parameters{.inputs = resolve_sort_inputs(request, get_manifest), .key = request.key()};
   if (parameters.key.empty()) parameters.key.Add()->set_length(kDefaultKeyLength);
-  const record::SortKeyFormat format(header.record_size(), parameters.key);
-  parameters.parity_index = std::make_shared<storage::ParityIndex>(parameters.input);
-  parameters.files = storage::list_file_ordinals(*parameters.input);
-  std::erase_if(parameters.files, [](const storage::FileOrdinals& entry) { return entry.file->record_count() == 0; });
+  const record::SortKeyFormat format(parameters.inputs.front().manifest->header().record_size(), parameters.key);
+  parameters.files = list_sort_files(parameters.inputs);
+  std::uint64_t record_count = 0;
+  std::set<std::uint32_t> replica_counts;
+  for (const SortInput& input : parameters.inputs) {
+    record_count += input.manifest->header().tally().record_count();
+    replica_counts.insert(std::max(1U, input.manifest->header().replica_count()));
+  }
+  const std::uint32_t max_replica_count = *replica_counts.rbegin();
+  const bool has_parity = resolve_parity(request, max_replica_count, workers, progress);
   parameters.shape = {
-      .record_count = header.tally().record_count(),
+      .record_count = record_count,
       .record_size = static_cast<std::uint32_t>(format.get_record_size()),
-      .input_replica_count = std::max(1U, header.replica_count()),
-      .output_replica_count = has_parity ? 1 : resolve_output_replica_count(request.replica_count(), header, workers),
+      .input_replica_count = *replica_counts.begin(),
+      .output_replica_count =
+          has_parity ? 1 : resolve_output_replica_count(request.replica_count(), max_replica_count, workers),
       .has_output_parity = has_parity,
       .exchange_route = request.exchange_route()};
   return parameters;
@@ -266,18 +271,23 @@ pb::Prediction check_and_predict_sort(const SortParameters& parameters, const Wo
 }
 
 std::optional<UnmetPrecondition> find_unmet_precondition(const SortParameters& parameters, const WorkerMap& workers) {
-  const Protection protection(*parameters.parity_index, workers);
+  const std::vector<Protection> protections =
+      list_protections(parameters.inputs, workers, std::bind_front(is_replica_usable, std::cref(workers)));
+  std::set<std::string_view> dataset_names;
   UnmetPrecondition precondition;
   std::size_t missing_count = 0;
   std::string import_failure;
   std::map<std::string, std::vector<std::string>> files_by_worker;
-  for (const storage::FileOrdinals& entry : parameters.files) {
+  for (const SortFile& entry : parameters.files) {
     const pb::DataFile& file = *entry.file;
     const auto is_usable = [&](const pb::Replica& replica) { return is_replica_usable(workers, file.id(), replica); };
-    if (std::ranges::any_of(file.replicas(), is_usable) || protection.can_rebuild(file.id())) continue;
+    if (std::ranges::any_of(file.replicas(), is_usable) || protections[entry.input_index].can_rebuild(file.id()))
+      continue;
+    const SortInput& input = parameters.inputs[entry.input_index];
+    dataset_names.insert(input.manifest->header().name());
     ++missing_count;
     // Parity may suffice again when the holder of another column returns.
-    precondition.is_transient &= !parameters.parity_index->get_group_indexes(file.id()).empty() ||
+    precondition.is_transient &= !input.parity_index->get_group_indexes(file.id()).empty() ||
                                  std::ranges::any_of(file.replicas(), [&](const pb::Replica& replica) {
                                    return may_replica_return(workers, file.id(), replica);
                                  });
@@ -289,7 +299,7 @@ std::optional<UnmetPrecondition> find_unmet_precondition(const SortParameters& p
   }
   if (missing_count > 0) {
     precondition.description =
-        fmt::format("{} files of dataset {} have no usable replica{}", missing_count, parameters.input->header().name(),
+        fmt::format("{} files of dataset {} have no usable replica{}", missing_count, fmt::join(dataset_names, ", "),
                     describe_missing_files(workers, files_by_worker) + import_failure);
     return precondition;
   }

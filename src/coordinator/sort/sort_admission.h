@@ -7,28 +7,25 @@
 
 #include "coordinator/core/job.h"
 #include "coordinator/core/space_ledger.h"
+#include "coordinator/sort/sort_inputs.h"
 #include "plan/sort_shape.h"
 #include "proto/catalog.pb.h"
 #include "record/sort_key.h"
-#include "storage/manifest_layout.h"
-#include "storage/parity/index.h"
 
 namespace pipesort::coordinator {
 
 // A sort request with its defaults filled in.
 struct SortParameters {
-  ManifestPointer input;
-  std::shared_ptr<const storage::ParityIndex> parity_index;
-  // The nonempty files of `input`, in manifest order.
-  std::vector<storage::FileOrdinals> files;
+  std::vector<SortInput> inputs;
+  std::vector<SortFile> files;
   record::KeyFieldMessages key;
   plan::SortShape shape;
 };
 
-// Throws InvalidInputError if the key does not fit the records, or the request asks for more replicas than the known
-// workers have failure domains. A sort that has `progress` keeps its kind of protection.
-SortParameters resolve_sort_parameters(const pb::SortRequest& request, ManifestPointer input, const WorkerMap& workers,
-                                       const pb::SortProgress& progress = {});
+// Throws InvalidInputError if the inputs do not fit each other or the key, or the request asks for more replicas than
+// the known workers have failure domains. A sort that has `progress` keeps its kind of protection.
+SortParameters resolve_sort_parameters(const pb::SortRequest& request, const ManifestLookup& get_manifest,
+                                       const WorkerMap& workers, const pb::SortProgress& progress = {});
 
 // What a sort needs from the workers that receive its ranges.
 struct SortAdmission {

@@ -14,13 +14,18 @@ namespace {
 // A round that is aborted while it samples costs little, so the limit for those is higher by this factor.
 constexpr std::uint32_t kAbortedRoundsPerRound = 4;
 
+SortParameters resolve_parameters(const pb::SortRequest& request, const JobContext& context,
+                                  const pb::SortProgress& progress) {
+  return resolve_sort_parameters(request, std::bind_front(&JobContext::get_input, &context), context.get_workers(),
+                                 progress);
+}
+
 }  // namespace
 
 SortJob::SortJob(const pb::SortRequest& request, ResumableJobContext& context, pb::SortProgress progress)
     : context_(context),
       request_(request),
-      parameters_(
-          resolve_sort_parameters(request, context.get_input(request.input()), context.get_workers(), progress)),
+      parameters_(resolve_parameters(request, context, progress)),
       progress_(std::move(progress)) {}
 
 void SortJob::start() {
@@ -83,7 +88,7 @@ void SortJob::end_round() {
     ++aborted_round_count_;
     progress_.clear_round();
   } else {
-    add_round_results(round_->get_members(), parameters_.shape.record_count, progress_);
+    add_round_results(round_->get_members(), parameters_, progress_);
     // The workers keep the results for a new leader until this commit.
     context_.commit_progress(progress_);
   }
@@ -101,8 +106,10 @@ bool SortJob::is_output_complete() const {
 void SortJob::choose_next_step() {
   if (context_.get_membership().is_awaiting_workers()) return;
   // A worker that restarts with another disk list changes the placement.
-  if (ManifestPointer input = context_.get_input(request_.input()); input != parameters_.input) {
-    parameters_ = resolve_sort_parameters(request_, std::move(input), context_.get_workers(), progress_);
+  if (std::ranges::any_of(parameters_.inputs, [this](const SortInput& input) {
+        return context_.get_input(input.manifest->header().name()) != input.manifest;
+      })) {
+    parameters_ = resolve_parameters(request_, context_, progress_);
   }
   if (is_output_complete()) {
     wait_start_seconds_.reset();

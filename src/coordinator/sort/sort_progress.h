@@ -10,7 +10,7 @@ namespace pipesort::coordinator {
 
 // Moves the results of the finished round into `progress`, and clears its plan, to which `members` refers.
 // Throws ProofError if the round has read other input than an earlier one.
-void add_round_results(const RoundMembers& members, std::uint64_t record_count, pb::SortProgress& progress);
+void add_round_results(const RoundMembers& members, const SortParameters& parameters, pb::SortProgress& progress);
 
 // Returns whether some file of the range has no usable replica.
 bool is_range_unreachable(const pb::FinishedRange& finished, const WorkerMap& workers);

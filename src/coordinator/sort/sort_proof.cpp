@@ -62,14 +62,23 @@ void check_same_tally(std::string_view actual_name, const record::Tally& actual,
                    describe_tally(expected));
 }
 
+void check_scanned_inputs(std::span<const SortInput> inputs, std::span<const pb::RoundResult* const> results) {
+  std::map<std::uint32_t, record::Tally> tallies;
+  for (const pb::RoundResult* result : results) {
+    for (const auto& [index, tally] : result->input_scan_tallies())
+      tallies[index] += record::Tally::from_message(tally);
+  }
+  for (std::uint32_t index = 0; index < inputs.size(); ++index) {
+    const pb::DatasetHeader& header = inputs[index].manifest->header();
+    record::Tally stored_tally = tallies[index];
+    stored_tally.record_count = header.tally().record_count();
+    if (header.has_checksum()) stored_tally.checksum = record::Tally::from_message(header.tally()).checksum;
+    check_same_tally("the scanned input " + header.name(), tallies[index], "the input's manifest", stored_tally);
+  }
+}
+
 pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges& finished_ranges,
                           const record::Tally& input_tally) {
-  const pb::DatasetHeader& input_header = parameters.input->header();
-  record::Tally stored_tally = input_tally;
-  stored_tally.record_count = input_header.tally().record_count();
-  if (input_header.has_checksum()) stored_tally.checksum = record::Tally::from_message(input_header.tally()).checksum;
-  check_same_tally("the scanned input", input_tally, "the input's manifest", stored_tally);
-
   pb::Manifest manifest;
   record::Tally output_tally;
   std::vector<pb::KeyRange> ranges;

@@ -23,8 +23,12 @@ std::optional<record::Tally> find_input_tally(std::span<const pb::RoundResult* c
 void check_same_tally(std::string_view actual_name, const record::Tally& actual, std::string_view expected_name,
                       const record::Tally& expected);
 
+// Throws ProofError unless what `results` have scanned of each input has the record count of its manifest, and the
+// checksum if the manifest has one.
+void check_scanned_inputs(std::span<const SortInput> inputs, std::span<const pb::RoundResult* const> results);
+
 // Returns the manifest of the output. Throws ProofError unless the ranges tile the key space, the records of each lie
-// inside it, and their tallies add up to `input_tally`, which must agree with the input's manifest.
+// inside it, and their tallies add up to `input_tally`.
 pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges& finished_ranges,
                           const record::Tally& input_tally);
 

@@ -38,21 +38,21 @@ std::uint64_t FileScanner::rescan(const std::stop_token& stop) {
 
 void FileScanner::scan_chunks(const std::stop_token& stop) {
   const Buffer tagged_records = buffers_->acquire(stop);
-  std::deque<Chunk> chunks;
+  std::deque<InputChunk> chunks;
   const auto read_ahead = [&] {
-    const std::uint64_t first_ordinal = next_ordinal_.fetch_add(options_.chunk_record_count);
-    if (first_ordinal < options_.content.get_record_count()) chunks.push_back(submit_read(first_ordinal, stop));
+    InputChunk chunk = input_.read_next(disk_, options_.chunk_record_count, buffers_->acquire(stop), stop);
+    if (!chunk.records.empty()) chunks.push_back(std::move(chunk));
   };
   for (std::size_t count = 1; count < kBuffersPerThread; ++count) read_ahead();
   while (!chunks.empty()) {
-    const Chunk& chunk = chunks.front();
+    const InputChunk& chunk = chunks.front();
     const std::uint64_t first_ordinal = chunk.first_ordinal;
-    wait_for_read(chunk, stop);
+    chunk.wait_for_records(stop);
     const MergeLimit cut = cut_chooser_.choose_cut(chunk.records, first_ordinal);
     record::Tally tally;
     const auto check_segment = [&](Bytes segment) {
       tally.add_consecutive(segment, format_.get_record_size(), first_ordinal + tally.record_count);
-      options_.content.check_lines(segment, chunk.offset + (segment.data() - chunk.records.data()));
+      chunk.check_lines(segment);
     };
     MergeLimit lowest_withheld = MergeLimit::make_infinite(format_);
     const Bytes batch = tag_selected_records(chunk, tagged_records, check_segment, [&](const std::byte* record) {
@@ -77,15 +77,17 @@ void FileScanner::scan_chunks(const std::stop_token& stop) {
 void FileScanner::rescan_chunks(const std::stop_token& stop) {
   const Buffer tagged_records = buffers_->acquire(stop);
   std::size_t next_index = 0;
-  std::optional<Chunk> chunk;
+  std::optional<InputChunk> chunk;
   const auto read_ahead = [&] {
     chunk.reset();
     next_index = next_withheld_index_++;
-    if (next_index < withheld_chunks_.size()) chunk = submit_read(withheld_chunks_[next_index].first_ordinal, stop);
+    if (next_index >= withheld_chunks_.size()) return;
+    chunk = input_.read_at(disk_, withheld_chunks_[next_index].first_ordinal, options_.chunk_record_count,
+                           buffers_->acquire(stop), stop);
   };
   for (read_ahead(); chunk;) {
     const std::size_t index = next_index;
-    wait_for_read(*chunk, stop);
+    chunk->wait_for_records(stop);
     reread_bytes_ += chunk->records.size();
     const MergeLimit cut(format_, withheld_chunks_[index].lowest_key);
     const Bytes batch = tag_selected_records(
@@ -105,37 +107,9 @@ void FileScanner::finish_second_read(std::size_t withheld_index) {
     store_.raise_merge_limit(withheld_chunks_[round_down(added_count_, limit_stride)].lowest_key);
 }
 
-FileScanner::Chunk FileScanner::submit_read(std::uint64_t first_ordinal, const std::stop_token& stop) {
-  const record::InputLayout& layout = options_.content.layout;
-  const std::uint64_t offset = layout.header_bytes + first_ordinal * layout.record_size;
-  const std::size_t size =
-      std::min<std::uint64_t>(options_.chunk_record_count, options_.content.get_record_count() - first_ordinal) *
-      layout.record_size;
-  const std::size_t head_size = offset % kIoAlignment;
-  const auto buffer = std::make_shared<Buffer>(buffers_->acquire(stop));
-  return Chunk{.first_ordinal = first_ordinal,
-               .buffer = buffer,
-               .offset = offset,
-               .records = buffer->get_bytes().subspan(head_size, size),
-               .read = disk_.submit({.file = options_.file,
-                                     .offset = offset - head_size,
-                                     .spans = {buffer->get_bytes().first(round_up(head_size + size, kIoAlignment))},
-                                     .memory_owner = buffer,
-                                     .stop = stop})};
-}
-
-void FileScanner::wait_for_read(const Chunk& chunk, const std::stop_token& stop) const {
-  const record::InputFile& content = options_.content;
-  const std::uint64_t read_end = round_down(chunk.offset, kIoAlignment) + chunk.read.wait(stop);
-  if (read_end < std::min(chunk.offset + chunk.records.size(), content.get_trailer_offset())) {
-    throw IoError("input file {} shrank while it was read, near offset={}", content.path, chunk.offset);
-  }
-  content.add_missing_terminator(chunk.records, chunk.offset);
-}
-
 // Returns the tagged records for which `is_selected` holds. `visit_segment` gets all raw records, in order.
 template <typename VisitSegment, typename IsSelected>
-Bytes FileScanner::tag_selected_records(const Chunk& chunk, const Buffer& destination, VisitSegment visit_segment,
+Bytes FileScanner::tag_selected_records(const InputChunk& chunk, const Buffer& destination, VisitSegment visit_segment,
                                         IsSelected is_selected) const {
   const std::size_t record_size = format_.get_record_size();
   const std::size_t tagged_size = format_.get_tagged_size();

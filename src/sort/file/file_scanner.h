@@ -4,15 +4,14 @@
 #include <functional>
 #include <optional>
 
-#include "io/disk.h"
-#include "record/input_validation.h"
 #include "sort/file/cut_chooser.h"
+#include "sort/file/file_input.h"
 #include "util/buffer_pool.h"
 #include "util/mutex.h"
 
 namespace pipesort::sort {
 
-// Reads a file of raw records in chunks, tags each record with its ordinal, and adds the chunks to a run store. The
+// Reads the input's raw records in chunks, tags each record with its ordinal, and adds the chunks to a run store. The
 // first read withholds the records that memory cannot hold, and a second read adds them while the store merges.
 class FileScanner {
  public:
@@ -20,32 +19,31 @@ class FileScanner {
   static constexpr std::size_t kBuffersPerThread = 4;
 
   struct Options {
-    std::shared_ptr<io::File> file;
-    record::InputFile content;
     std::size_t chunk_record_count = 0;
     std::size_t thread_count = 1;
-    // As for CutChooser. Zero withholds nothing.
+    // As for CutChooser. Zero withholds nothing, and is required if the input has a stream.
     std::size_t sample_bytes = 0;
     // Called with the number of records in each chunk of the first read, from any thread.
     std::function<void(std::uint64_t)> report_chunk;
   };
 
-  // `format`, `disk` and `store` must outlive the scanner. A buffer of `buffers` must hold a tagged chunk and
+  // `input`, `format`, `disk` and `store` must outlive the scanner. A buffer of `buffers` must hold a tagged chunk and
   // 2 * kIoAlignment more bytes.
-  FileScanner(Options options, const record::SortKeyFormat& format, io::Disk& disk, std::shared_ptr<BufferPool> buffers,
-              RunStore& store)
+  FileScanner(Options options, FileInput& input, const record::SortKeyFormat& format, io::Disk& disk,
+              std::shared_ptr<BufferPool> buffers, RunStore& store)
       : options_(std::move(options)),
+        input_(input),
         format_(format),
         disk_(disk),
         buffers_(std::move(buffers)),
         store_(store),
-        cut_chooser_(format, store, options_.content.get_record_count(), options_.sample_bytes,
+        cut_chooser_(format, store, input.get_record_count().value_or(0), options_.sample_bytes,
                      (options_.thread_count - 1) * options_.chunk_record_count) {}
 
   // Both reads run on options.thread_count threads, for each of which the pool must have kBuffersPerThread buffers.
   // They throw IoError, InvalidRecordError, CancelledError, and the errors of the store.
 
-  // Reads the whole file, raises the store's merge limit to the lowest withheld key, and returns the file's tally.
+  // Reads the whole input, raises the store's merge limit to the lowest withheld key, and returns the input's tally.
   record::Tally scan(const std::stop_token& stop);
 
   // Adds the withheld records, in the order in which the merge needs them, raises its limit, and finishes the
@@ -53,15 +51,6 @@ class FileScanner {
   std::uint64_t rescan(const std::stop_token& stop);
 
  private:
-  struct Chunk {
-    std::uint64_t first_ordinal = 0;
-    std::shared_ptr<Buffer> buffer;
-    // Of `records`, in the file.
-    std::uint64_t offset = 0;
-    MutableBytes records;
-    io::DiskFuture read;
-  };
-
   // A chunk whose records from `lowest_key` on have not been added.
   struct WithheldChunk {
     std::uint64_t first_ordinal = 0;
@@ -72,19 +61,17 @@ class FileScanner {
   void scan_chunks(const std::stop_token& stop);
   void rescan_chunks(const std::stop_token& stop);
   void finish_second_read(std::size_t withheld_index);
-  Chunk submit_read(std::uint64_t first_ordinal, const std::stop_token& stop);
-  void wait_for_read(const Chunk& chunk, const std::stop_token& stop) const;
   template <typename VisitSegment, typename IsSelected>
-  Bytes tag_selected_records(const Chunk& chunk, const Buffer& destination, VisitSegment visit_segment,
+  Bytes tag_selected_records(const InputChunk& chunk, const Buffer& destination, VisitSegment visit_segment,
                              IsSelected is_selected) const;
 
   const Options options_;
+  FileInput& input_;
   const record::SortKeyFormat& format_;
   io::Disk& disk_;
   const std::shared_ptr<BufferPool> buffers_;
   RunStore& store_;
   CutChooser cut_chooser_;
-  std::atomic<std::uint64_t> next_ordinal_ = 0;
   std::atomic<std::size_t> next_withheld_index_ = 0;
   std::atomic<std::uint64_t> reread_bytes_ = 0;
 

@@ -3,8 +3,6 @@
 #include <numeric>
 
 #include "io/disk_set.h"
-#include "io/paths.h"
-#include "record/input_validation.h"
 #include "sort/file/file_scanner.h"
 #include "sort/file/file_targets.h"
 #include "sort/file/output_file.h"
@@ -76,9 +74,6 @@ void validate_options(const FileSortOptions& options) {
   if (options.thread_count == 0 || options.thread_count > kMaxThreadCount) {
     throw InvalidInputError("thread_count={} is not in [1, {}]", options.thread_count, kMaxThreadCount);
   }
-  if (options.input_path == "-" || io::probe_file_type(options.input_path) != S_IFREG) {
-    throw InvalidInputError("input {} is not a regular file", options.input_path.string());
-  }
 }
 
 std::vector<io::DiskOptions> list_disks(const std::vector<fs::path>& directories) {
@@ -114,6 +109,7 @@ class ProgressReporter {
 
   void set_written_records(std::uint64_t record_count) {
     const MutexLock lock(mutex_);
+    progress_.total_record_count = progress_.read_record_count;
     progress_.written_record_count = record_count;
     if (report_) report_(progress_);
   }
@@ -125,20 +121,13 @@ class ProgressReporter {
 };
 
 // Runs on disks of their own cost less time than second reads from the input's disk.
-bool has_dedicated_run_disks(const io::DiskSet& run_disks, const io::FileStatus& input_status,
-                             const io::Disk* output_disk) {
+bool has_dedicated_run_disks(const io::DiskSet& run_disks, const FileInput& input, const io::Disk* output_disk) {
   for (std::size_t index = 0; index < run_disks.get_disk_count(); ++index) {
     const std::uint64_t id = run_disks.get_disk(index).get_status().file_system_id();
-    if (id == input_status.file_system_id ||
-        (output_disk != nullptr && id == output_disk->get_status().file_system_id()))
+    if (input.uses_file_system(id) || (output_disk != nullptr && id == output_disk->get_status().file_system_id()))
       return false;
   }
   return true;
-}
-
-void validate_input_unchanged(const io::File& input, const io::FileStatus& initial_status) {
-  if (input.get_status() == initial_status) return;
-  throw IoError("input file {} changed while it was read", input.get_path().string());
 }
 
 void validate_tallies(const record::Tally& input, const record::Tally& output) {
@@ -153,13 +142,10 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   const Stopwatch stopwatch;
   const record::SortKeyFormat format(options.record_size, options.key);
   validate_options(options);
-  FileTargets targets = resolve_file_targets(options.input_path, options.output_path, options.temp_directories);
-  const std::shared_ptr<io::File> input = io::File::open_for_reading(options.input_path);
-  const io::FileStatus input_status = input->get_status();
-  const record::InputFile content = record::inspect_input_file(
-      options.input_path, input_status.size,
-      {options.record_size, options.header_bytes, options.trailer_bytes, options.record_format});
-  const std::uint64_t record_count = content.get_record_count();
+  FileTargets targets = resolve_file_targets(options.input_paths, options.output_path, options.temp_directories);
+  FileInput input(options.input_paths,
+                  {options.record_size, options.header_bytes, options.trailer_bytes, options.record_format});
+  const std::uint64_t record_count = input.get_record_count().value_or(0);
   const MemoryPlan plan = plan_memory(options, format, record_count);
 
   // Input and output have a request queue of their own, which the runs do not share.
@@ -175,31 +161,34 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   const auto buffers = std::make_shared<BufferPool>(arena, plan.buffer_size, plan.buffer_count);
   RunStore store(format, arena, run_disks, plan.store, stop);
   ProgressReporter progress(options, record_count);
-  const OutputFile::Options output_options{targets.output_path, options.record_size, record_count,
-                                           plan.chunk_record_count,
-                                           std::bind_front(&ProgressReporter::set_written_records, &progress)};
   std::optional<OutputFile> output_file;
   std::optional<OutputStream> output_stream;
-  OutputSink& output =
-      is_stream
-          ? static_cast<OutputSink&>(output_stream.emplace(output_options, std::move(targets.output_stream), buffers))
-          : output_file.emplace(output_options, file_disk, buffers);
-  const bool may_reread = !has_dedicated_run_disks(run_disks, input_status, is_stream ? nullptr : &file_disk);
-  FileScanner scanner({input, content, plan.chunk_record_count, plan.thread_count, may_reread ? plan.sample_bytes : 0,
+  const auto create_output = [&](std::uint64_t count) -> OutputSink* {
+    OutputFile::Options output_options{targets.output_path, options.record_size, count, plan.chunk_record_count,
+                                       std::bind_front(&ProgressReporter::set_written_records, &progress)};
+    if (is_stream) return &output_stream.emplace(std::move(output_options), std::move(targets.output_stream), buffers);
+    return &output_file.emplace(std::move(output_options), file_disk, buffers);
+  };
+  OutputSink* output = input.get_record_count() ? create_output(record_count) : nullptr;
+  const bool may_reread =
+      input.get_record_count() && !has_dedicated_run_disks(run_disks, input, is_stream ? nullptr : &file_disk);
+  FileScanner scanner({plan.chunk_record_count, plan.thread_count, may_reread ? plan.sample_bytes : 0,
                        std::bind_front(&ProgressReporter::add_read_records, &progress)},
-                      format, file_disk, buffers, store);
+                      input, format, file_disk, buffers, store);
 
   const record::Tally input_tally = scanner.scan(stop);
-  validate_input_unchanged(*input, input_status);
+  if (output == nullptr) {
+    validate_free_space(file_disk, is_stream ? 0 : input_tally.record_count * options.record_size, run_disks, 0);
+    output = create_output(input_tally.record_count);
+  }
   MergeResult result;
   std::uint64_t reread_bytes = 0;
   ThreadGroup threads(stop);
   threads.spawn("merge", [&](const std::stop_token& thread_stop) {
-    result = store.merge(output, /*extra_memory_bytes=*/0, thread_stop);
+    result = store.merge(*output, /*extra_memory_bytes=*/0, thread_stop);
   });
   threads.spawn("reread", [&](const std::stop_token& thread_stop) { reread_bytes = scanner.rescan(thread_stop); });
   threads.join();
-  if (reread_bytes > 0) validate_input_unchanged(*input, input_status);
   validate_tallies(input_tally, result.output.tally);
   if (output_file) output_file->commit(stop);
   return {result.output.tally, result.run_count, result.spilled_bytes, reread_bytes, stopwatch.get_seconds()};

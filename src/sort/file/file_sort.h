@@ -12,14 +12,16 @@
 namespace pipesort::sort {
 
 struct FileSortProgress {
+  // Zero until a stream has ended.
   std::uint64_t total_record_count = 0;
   std::uint64_t read_record_count = 0;
   std::uint64_t written_record_count = 0;
 };
 
 struct FileSortOptions {
-  std::filesystem::path input_path;
-  // An existing file, or the target of a link, is replaced atomically, unless it is the input. "-" is standard output.
+  // Files, pipes or "-" for standard input, in input order.
+  std::vector<std::string> input_paths;
+  // An existing file, or the target of a link, is replaced atomically, unless it is an input. "-" is standard output.
   std::filesystem::path output_path;
   std::size_t record_size = 100;
   // Skipped in the input, and not part of the output.
@@ -46,9 +48,9 @@ struct FileSortResult {
   double elapsed_seconds = 0;
 };
 
-// Sorts one file stably. An output file gets its name only after it is proven and synced; until then it and all runs
+// Sorts files stably. An output file gets its name only after it is proven and synced; until then it and all runs
 // are anonymous files, so that an interrupt leaves nothing behind. Throws InvalidInputError (bad format, partial
-// record, output is the input), RefusedError (memory or disk space), IoError, ProofError and CancelledError.
+// record, output is an input), RefusedError (memory or disk space), IoError, ProofError and CancelledError.
 FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& stop = {});
 
 }  // namespace pipesort::sort

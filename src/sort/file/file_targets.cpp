@@ -39,10 +39,15 @@ void validate_directory(const fs::path& directory, std::string_view role) {
 
 bool is_standard_output(const fs::path& path) { return path == "-" || io::is_same_file(path, STDOUT_FILENO); }
 
-FileTargets resolve_file_targets(const fs::path& input_path, const fs::path& output_path,
+FileTargets resolve_file_targets(const std::vector<std::string>& input_paths, const fs::path& output_path,
                                  std::vector<fs::path> temp_directories) {
-  if (output_path == "-" ? io::is_same_file(input_path, STDOUT_FILENO) : io::is_same_file(input_path, output_path)) {
-    throw InvalidInputError("output {} is the input file", output_path.string());
+  for (const std::string& input_path : input_paths) {
+    const fs::path input = input_path == "-" ? "/proc/self/fd/0" : input_path;
+    // A terminal or a socket can be both.
+    if (io::probe_file_type(input) != S_IFREG && io::probe_file_type(input) != S_IFIFO) continue;
+    if (output_path == "-" ? io::is_same_file(input, STDOUT_FILENO) : io::is_same_file(input, output_path)) {
+      throw InvalidInputError("output {} is the input file {}", output_path.string(), input_path);
+    }
   }
   FileTargets targets{.output_path = output_path, .temp_directories = std::move(temp_directories)};
   fs::path default_temp_directory;

@@ -21,9 +21,9 @@ struct FileTargets {
 // Returns whether `path` is "-" or another name of standard output.
 bool is_standard_output(const std::filesystem::path& path);
 
-// Runs lie by default beside an output file, and for a stream in $TMPDIR. Throws InvalidInputError if the output is the
+// Runs lie by default beside an output file, and for a stream in $TMPDIR. Throws InvalidInputError if the output is an
 // input, or a directory is missing.
-FileTargets resolve_file_targets(const std::filesystem::path& input_path, const std::filesystem::path& output_path,
+FileTargets resolve_file_targets(const std::vector<std::string>& input_paths, const std::filesystem::path& output_path,
                                  std::vector<std::filesystem::path> temp_directories);
 
 // Throws RefusedError unless `output_disk` has room for `output_bytes`, and then `run_disks` for `run_bytes`.

@@ -25,6 +25,9 @@ class InputLayout {
   const pb::InputFile& get_file(std::size_t file_index) const {
     return spec_.input_files(static_cast<int>(file_index));
   }
+  const pb::InputDataset& get_dataset(std::size_t file_index) const {
+    return spec_.inputs(static_cast<int>(get_file(file_index).input_index()));
+  }
   std::size_t get_disk_index(std::size_t file_index) const { return get_file(file_index).replica().disk_index(); }
   bool is_owned(std::size_t file_index) const { return get_file(file_index).owner_index() == spec_.member_index(); }
   // Throws CorruptionError if the member has no such file.

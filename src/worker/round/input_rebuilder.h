@@ -26,7 +26,8 @@ class InputRebuilder {
   const Buffer allowance_;
   // Its arena has the withheld bytes, so that neither the sort nor peers' requests can take them.
   storage::StorageContext context_;
-  const std::shared_ptr<storage::ParitySources> sources_;
+  // By input index. Null for an input of which the member rebuilds nothing.
+  std::vector<std::shared_ptr<storage::ParitySources>> sources_;
 };
 
 }  // namespace pipesort::worker

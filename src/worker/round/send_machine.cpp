@@ -72,6 +72,7 @@ void SendMachine::finish_read(const ChunkRead& read, const ChunkOutcome& outcome
   running_steps.erase(running_steps.find(read.step));
   if (read.step == 0) {
     tally_ += outcome.tally;
+    tallies_by_input_[input_.get_file(read.chunk.file_index).input_index()] += outcome.tally;
     coverage_ += record::get_ordinal_coverage(input_.get_first_ordinal(read.chunk), read.chunk.record_count);
   } else {
     reread_record_count_ += read.chunk.record_count;
@@ -147,6 +148,8 @@ void SendMachine::fill_progress(pb::RoundProgress& progress) const {
 
 void SendMachine::fill_result(pb::RoundResult& result) const {
   *result.mutable_scan_tally() = tally_.to_message();
+  for (const auto& [index, tally] : tallies_by_input_)
+    (*result.mutable_input_scan_tallies())[index] = tally.to_message();
   result.set_scan_coverage(coverage_);
   result.set_stolen_chunk_count(stolen_chunk_count_);
   result.set_reread_bytes(reread_record_count_ * input_.get_spec().record_size());

@@ -96,6 +96,7 @@ class SendMachine {
   exchange::Marker marker_;
 
   record::Tally tally_;
+  std::map<std::uint32_t, record::Tally> tallies_by_input_;
   std::uint64_t coverage_ = 0;
   std::uint64_t stolen_chunk_count_ = 0;
   std::uint64_t reread_record_count_ = 0;

@@ -49,20 +49,26 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   pb::DatasetTaskResult result;
   std::string& listing = *result.mutable_serialized_listing();
   std::size_t file_count = 0;
-  for (const GlobMatch& match :
-       match_glob(task.glob(), run.get_context().import_roots, *result.mutable_skipped(), stop, reserve_memory)) {
+  const auto add_match = [&](int glob_index, const GlobMatch& match) {
     throw_if_cancelled(stop);
     pb::DatasetTaskResult entry;
     *entry.add_listed_files() = describe_match(*run.get_context().storage.store, match, layout);
+    entry.mutable_listed_files(0)->set_glob_index(glob_index);
     const std::string bytes = entry.SerializeAsString();
     ++file_count;
     if (listing.size() + bytes.size() > kMaxListingBytes) {
       throw InvalidInputError("the paths of the first file_count={} matches of glob={} exceed max_listing_bytes={}",
-                              file_count, task.glob(), kMaxListingBytes);
+                              file_count, task.globs(glob_index), kMaxListingBytes);
     }
     reserve_memory(kListingCopyCount * bytes.size());
     listing += bytes;
     run.add_processed_bytes(bytes.size());
+  };
+  for (int index = 0; index < task.globs_size(); ++index) {
+    for (const GlobMatch& match : match_glob(task.globs(index), run.get_context().import_roots,
+                                             *result.mutable_skipped(), stop, reserve_memory)) {
+      add_match(index, match);
+    }
   }
   run.add_result(result);
 }

@@ -1,10 +1,11 @@
-#include "client/upload_reader.h"
+#include "client/upload_input.h"
 
 #include <gmock/gmock.h>
 
 #include <array>
 
 #include "io/small_file.h"
+#include "record/input_reader.h"
 #include "temporary_directory.h"
 #include "util/error.h"
 
@@ -36,8 +37,8 @@ class UploadInputTest : public testing::Test {
 
   static std::string read_all(const std::vector<std::string>& paths, const record::InputLayout& layout,
                               std::uint64_t offset = 0) {
-    const std::vector<UploadInput> inputs = list_upload_inputs(paths, layout).inputs;
-    UploadReader reader(inputs, offset);
+    const std::vector<record::InputSource> inputs = list_upload_inputs(paths, layout).inputs;
+    record::InputReader reader(inputs, offset);
     std::string records;
     std::array<char, 4> block{};
     while (const std::size_t size = reader.read(std::as_writable_bytes(std::span(block)), {})) {
@@ -74,10 +75,10 @@ TEST_F(UploadInputTest, BadInputIsInvalid) {
 }
 
 TEST_F(UploadInputTest, FileThatChangesItsSizeAfterListingFails) {
-  const std::vector<UploadInput> inputs = list_upload_inputs({create_file("a", "1234")}, {2}).inputs;
+  const std::vector<record::InputSource> inputs = list_upload_inputs({create_file("a", "1234")}, {2}).inputs;
   create_file("a", "123456");
   std::array<std::byte, 4> block{};
-  EXPECT_THROW(UploadReader{inputs}.read(block, {}), IoError);
+  EXPECT_THROW(record::InputReader{inputs}.read(block, {}), IoError);
 }
 
 TEST_F(UploadInputTest, MissingLastTerminatorIsAddedAcrossBlocks) {

@@ -13,8 +13,6 @@ class SortProofTest : public testing::Test {
   SortProofTest() {
     add_range(sort::make_key_range("", "m"), "a", "l", {.record_count = 10, .checksum = 100, .ordinal_hash = 1});
     add_range(sort::make_key_range("m", ""), "m", "z", {.record_count = 10, .checksum = 200, .ordinal_hash = 2});
-    *input_.mutable_header()->mutable_tally() = input_tally_.to_message();
-    input_.mutable_header()->set_has_checksum(true);
   }
 
   void add_range(const pb::KeyRange& range, const std::string& first_key, const std::string& last_key,
@@ -28,11 +26,8 @@ class SortProofTest : public testing::Test {
     input_tally_ += tally;
   }
 
-  pb::Manifest run_proof() const {
-    return prove_output({.input = std::make_shared<pb::Manifest>(input_)}, ranges_, input_tally_);
-  }
+  pb::Manifest run_proof() const { return prove_output({}, ranges_, input_tally_); }
 
-  pb::Manifest input_;
   record::Tally input_tally_;
   FinishedRanges ranges_;
 };
@@ -76,11 +71,21 @@ TEST_F(SortProofTest, RejectsGapsAndOverlaps) {
   }
 }
 
-TEST_F(SortProofTest, RejectsInputThatDiffersFromItsManifestIfThatHasAChecksum) {
-  input_.mutable_header()->mutable_tally()->set_checksum_low(1);
-  EXPECT_THROW(run_proof(), ProofError);
-  input_.mutable_header()->set_has_checksum(false);
-  EXPECT_TRUE(run_proof().header().has_checksum());
+TEST(InputTallyTest, EachInputMustMatchItsManifestIfThatHasAChecksum) {
+  pb::RoundResult result;
+  std::vector<SortInput> inputs;
+  for (const bool has_checksum : {false, true}) {
+    const auto manifest = std::make_shared<pb::Manifest>();
+    manifest->mutable_header()->set_has_checksum(has_checksum);
+    *manifest->mutable_header()->mutable_tally() = record::Tally{.record_count = 10, .checksum = 100}.to_message();
+    (*result.mutable_input_scan_tallies())[inputs.size()] = manifest->header().tally();
+    inputs.push_back({manifest});
+  }
+  const std::vector<const pb::RoundResult*> results{&result};
+  result.mutable_input_scan_tallies()->at(0).set_checksum_low(101);
+  EXPECT_NO_THROW(check_scanned_inputs(inputs, results));
+  result.mutable_input_scan_tallies()->at(1).set_checksum_low(99);
+  EXPECT_THROW(check_scanned_inputs(inputs, results), ProofError);
 }
 
 TEST(InputTallyTest, NeedsEachRecordScannedExactlyOnce) {

@@ -37,9 +37,9 @@ class FileSortTest : public testing::Test {
   }
 
   const TemporaryDirectory directory_;
-  FileSortOptions options_{.input_path = directory_.get_path() / "input",
-                           .output_path = directory_.get_path() / "output",
-                           .memory_bytes = 26 * kMiB};
+  const fs::path input_path_ = directory_.get_path() / "input";
+  FileSortOptions options_{
+      .input_paths = {input_path_}, .output_path = directory_.get_path() / "output", .memory_bytes = 26 * kMiB};
 };
 
 TEST_F(FileSortTest, MatchesStableSortAndReplacesTheOutput) {
@@ -52,7 +52,7 @@ TEST_F(FileSortTest, MatchesStableSortAndReplacesTheOutput) {
     options_.thread_count = 1 + seed % 4;
     const ByteVector records =
         draw_records(random, options_.record_size, seed * kMiB / (options_.record_size + 10), 20, 256);
-    write_file(options_.input_path, records);
+    write_file(input_path_, records);
     FileSortProgress progress;
     options_.report_progress = [&](const FileSortProgress& report) { progress = report; };
 
@@ -73,7 +73,7 @@ TEST_F(FileSortTest, ReadsAgainInsteadOfSpilling) {
   for (const char* distribution : {"uniform", "heavy-keys", "sorted"}) {
     SCOPED_TRACE(distribution);
     const ByteVector records = record::generate_records({distribution, 100, 350'000, 1});
-    write_file(options_.input_path, records);
+    write_file(input_path_, records);
     const FileSortResult result = sort_file(options_);
     ASSERT_TRUE(read_file(options_.output_path) == sort_stably(records, format));
     // Spilling alone would write and read more than 40% of the input.
@@ -84,19 +84,19 @@ TEST_F(FileSortTest, ReadsAgainInsteadOfSpilling) {
 
 TEST_F(FileSortTest, FailsIfTheInputChangesBeforeItsSecondRead) {
   options_.memory_bytes = 44 * kMiB;
-  write_file(options_.input_path, record::generate_records({.record_count = 350'000}));
+  write_file(input_path_, record::generate_records({.record_count = 350'000}));
   bool is_changed = false;
   options_.report_progress = [&](const FileSortProgress& progress) {
     if (progress.written_record_count == 0 || std::exchange(is_changed, true)) return;
     const ByteVector records = record::generate_records({.record_count = 350'000, .seed = 2});
-    std::fstream(options_.input_path).write(reinterpret_cast<const char*>(records.data()), std::ssize(records));
+    std::fstream(input_path_).write(reinterpret_cast<const char*>(records.data()), std::ssize(records));
   };
   EXPECT_THAT([&] { sort_file(options_); }, ThrowsMessage<IoError>(HasSubstr("changed")));
   EXPECT_THAT(list_names(), UnorderedElementsAre("input"));
 }
 
 TEST_F(FileSortTest, InterruptKeepsTheOldOutputAndLeavesNothingElse) {
-  write_file(options_.input_path, record::generate_records({.record_count = 100'000}));
+  write_file(input_path_, record::generate_records({.record_count = 100'000}));
   const ByteVector old_output = {std::byte{1}};
   write_file(options_.output_path, old_output);
   for (const auto counter : {&FileSortProgress::read_record_count, &FileSortProgress::written_record_count}) {
@@ -111,23 +111,23 @@ TEST_F(FileSortTest, InterruptKeepsTheOldOutputAndLeavesNothingElse) {
 }
 
 TEST_F(FileSortTest, FailsIfTheInputChanges) {
-  write_file(options_.input_path, record::generate_records({.record_count = 20'000}));
+  write_file(input_path_, record::generate_records({.record_count = 20'000}));
   for (const std::uintmax_t new_size : {3'000'000, 1'000'000}) {
-    options_.report_progress = [&](const FileSortProgress&) { fs::resize_file(options_.input_path, new_size); };
+    options_.report_progress = [&](const FileSortProgress&) { fs::resize_file(input_path_, new_size); };
     EXPECT_THROW(sort_file(options_), IoError) << "new_size=" << new_size;
     EXPECT_THAT(list_names(), UnorderedElementsAre("input"));
   }
 }
 
 TEST_F(FileSortTest, FailsIfTheInputIsRewrittenWithItsModificationTimePreserved) {
-  write_file(options_.input_path, record::generate_records({.record_count = 20'000}));
-  const fs::file_time_type modification_time = fs::last_write_time(options_.input_path);
+  write_file(input_path_, record::generate_records({.record_count = 20'000}));
+  const fs::file_time_type modification_time = fs::last_write_time(input_path_);
   options_.report_progress = [&](const FileSortProgress&) {
     // Timestamps may advance only once per timer tick.
     do {
-      std::fstream(options_.input_path) << "rewritten";
-    } while (fs::last_write_time(options_.input_path) == modification_time);
-    fs::last_write_time(options_.input_path, modification_time);
+      std::fstream(input_path_) << "rewritten";
+    } while (fs::last_write_time(input_path_) == modification_time);
+    fs::last_write_time(input_path_, modification_time);
   };
   EXPECT_THAT([&] { sort_file(options_); }, ThrowsMessage<IoError>(HasSubstr("changed")));
 }
@@ -141,9 +141,9 @@ TEST_F(FileSortTest, RunsDoNotCountTheSpaceOfTheOutput) {
 }
 
 TEST_F(FileSortTest, RefusesToOverwriteItsInputUnderAnyName) {
-  write_file(options_.input_path, record::generate_records({.record_count = 10}));
-  fs::create_symlink(options_.input_path, directory_.get_path() / "symlink");
-  fs::create_hard_link(options_.input_path, directory_.get_path() / "hard-link");
+  write_file(input_path_, record::generate_records({.record_count = 10}));
+  fs::create_symlink(input_path_, directory_.get_path() / "symlink");
+  fs::create_hard_link(input_path_, directory_.get_path() / "hard-link");
   for (const char* name : {"input", "./input", "symlink", "hard-link"}) {
     options_.output_path = directory_.get_path() / name;
     EXPECT_THAT([&] { sort_file(options_); }, ThrowsMessage<InvalidInputError>(HasSubstr("is the input")));
@@ -151,8 +151,8 @@ TEST_F(FileSortTest, RefusesToOverwriteItsInputUnderAnyName) {
 }
 
 TEST_F(FileSortTest, RejectsBadInput) {
-  EXPECT_THAT([&] { sort_file(options_); }, ThrowsMessage<InvalidInputError>(HasSubstr("not a regular file")));
-  write_file(options_.input_path, ByteVector(101));
+  EXPECT_THAT([&] { sort_file(options_); }, ThrowsMessage<InvalidInputError>(HasSubstr("cannot read input")));
+  write_file(input_path_, ByteVector(101));
   EXPECT_THAT([&] { sort_file(options_); }, ThrowsMessage<InvalidInputError>(HasSubstr("file_size=101")));
   options_.temp_directories = {directory_.get_path() / "missing"};
   EXPECT_THAT([&] { sort_file(options_); }, ThrowsMessage<InvalidInputError>(HasSubstr("temp directory")));
@@ -166,7 +166,7 @@ TEST_F(FileSortTest, RefusalNamesAMemoryLimitThatSuffices) {
     FileSortOptions options = options_;
     options.record_size = record_size;
     options.key = {{.offset = 0, .length = 1}};
-    write_file(options.input_path, ByteVector(record_size));
+    write_file(input_path_, ByteVector(record_size));
     try {
       sort_file(options);
       FAIL() << "record_size=" << record_size;

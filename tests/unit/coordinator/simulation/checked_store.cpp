@@ -4,6 +4,7 @@
 
 #include "coordinator/core/job_history.h"
 #include "coordinator/simulation/model_worker.h"
+#include "util/request_lists.h"
 
 namespace pipesort::coordinator::simulation {
 namespace {
@@ -71,7 +72,10 @@ void CheckedStore::check_content(const pb::Manifest& manifest, const pb::JobReco
   require(tally == get_file_tally(content), "P1: the manifest's count or checksum is wrong");
   const pb::JobRequest& request = job.status().request();
   if (request.has_sort()) {
-    const Records& input = world_.dataset_contents.at(job.input_dataset_ids().at(request.sort().input()));
+    Records input;
+    for (const std::string& name : list_inputs(request.sort())) {
+      std::ranges::copy(world_.dataset_contents.at(job.input_dataset_ids().at(name)), std::back_inserter(input));
+    }
     require(content == sort_stably(input), "P1, P2: the output is not the stable sort of the input");
   } else if (request.has_generate()) {
     require(content.size() == request.generate().record_count(), "a generated dataset is incomplete");

@@ -78,7 +78,10 @@ void ModelBuilder::start_merge() {
   stage_ = Stage::kMerge;
   member_.has_running_merge = true;
   const pb::KeyRange& range = member_.machine.get_update().ranges(static_cast<int>(member_.spec.member_index()));
-  const Records& input = member_.world.dataset_contents.at(member_.spec.input_dataset_id());
+  Records input;
+  for (const pb::InputDataset& dataset : member_.spec.inputs()) {
+    std::ranges::copy(member_.world.dataset_contents.at(dataset.dataset_id()), std::back_inserter(input));
+  }
   for (std::uint64_t ordinal = 0; ordinal < input.size(); ++ordinal) {
     const std::uint64_t sort_key = get_sort_key(input[ordinal], ordinal);
     if (contains_key(range, sort_key)) expected_output_.emplace_back(sort_key, input[ordinal]);

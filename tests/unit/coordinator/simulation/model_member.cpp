@@ -35,28 +35,29 @@ ModelMember* ModelMember::find_peer(std::uint32_t member_index) const {
   return can_reach(member_index) ? get_worker(member_index).find_member(spec.round_id()) : nullptr;
 }
 
-void ModelMember::check_rebuild(std::uint64_t file_id) const {
+void ModelMember::check_rebuild(const pb::InputDataset& input, std::uint64_t file_id) const {
   const auto is_readable = [&](const pb::DataFile& source) {
     return std::ranges::any_of(source.replicas(), [&](const pb::Replica& replica) {
       const ModelWorker& holder = world.get_worker(replica.worker());
       return (&holder == &worker || spec.source_addresses().contains(holder.name)) &&
              world.can_communicate(worker, holder) &&
-             holder.can_read(replica.disk_index(), spec.input_dataset_id(), source.id());
+             holder.can_read(replica.disk_index(), input.dataset_id(), source.id());
     });
   };
-  const auto& files = spec.parity_sources().partitions().at(0).files();
+  const auto& files = input.parity_sources().partitions().at(0).files();
   const auto file = std::ranges::find(files, file_id, &pb::DataFile::id);
   if (file == files.end()) throw InvariantViolation("a member has no parity for a file that it has to rebuild");
-  if (!is_readable(*file) && !can_rebuild_file(spec.parity_sources(), *file, is_readable)) {
+  if (!is_readable(*file) && !can_rebuild_file(input.parity_sources(), *file, is_readable)) {
     throw make_failure(pb::TaskFailure::transient, "the file cannot be rebuilt");
   }
 }
 
 TaggedRecords ModelMember::read_records(const pb::InputFile& file, std::uint64_t first_record,
                                         std::uint64_t record_count) const {
+  const pb::InputDataset& input = spec.inputs(static_cast<int>(file.input_index()));
   if (file.has_first_rebuilt_record()) {
-    check_rebuild(file.file_id());
-  } else if (!worker.can_read(file.replica().disk_index(), spec.input_dataset_id(), file.file_id())) {
+    check_rebuild(input, file.file_id());
+  } else if (!worker.can_read(file.replica().disk_index(), input.dataset_id(), file.file_id())) {
     throw make_failure(pb::TaskFailure::bad_replica, "the replica is unreadable", file.file_id());
   }
   TaggedRecords records;

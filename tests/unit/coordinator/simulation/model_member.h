@@ -22,7 +22,7 @@ struct ModelMember {
   // Returns the records of an input file from `first_record` on. Throws pb::TaskFailure.
   TaggedRecords read_records(const pb::InputFile& file, std::uint64_t first_record, std::uint64_t record_count) const;
   // Throws pb::TaskFailure unless the member can reach enough of the file's rows.
-  void check_rebuild(std::uint64_t file_id) const;
+  void check_rebuild(const pb::InputDataset& input, std::uint64_t file_id) const;
 
   World& world;
   ModelWorker& worker;

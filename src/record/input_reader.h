@@ -6,18 +6,18 @@
 #include <string>
 #include <vector>
 
-#include "client/upload_input.h"
+#include "record/input_source.h"
 #include "util/buffer.h"
 #include "util/file_descriptor.h"
 
-namespace pipesort::client {
+namespace pipesort::record {
 
 // Reads the records of consecutive inputs as one stream, with one descriptor open. Not thread-safe.
-class UploadReader {
+class InputReader {
  public:
   // Starts `offset` bytes into the records of the first input, which must be a file unless `offset` is 0. `inputs` must
   // outlive the reader.
-  explicit UploadReader(std::span<const UploadInput> inputs, std::uint64_t offset = 0)
+  explicit InputReader(std::span<const InputSource> inputs, std::uint64_t offset = 0)
       : inputs_(inputs), offset_(offset) {}
 
   // Fills `destination` and returns its size, or less at the end. Throws InvalidInputError if an input does not fit its
@@ -38,17 +38,17 @@ class UploadReader {
   std::size_t fetch_stream(MutableBytes destination, const std::stop_token& stop);
 
   // The first one is the current input.
-  std::span<const UploadInput> inputs_;
+  std::span<const InputSource> inputs_;
   FileDescriptor descriptor_;
   // Bytes of records before the next one to read, in the current input.
   std::uint64_t offset_;
   std::vector<std::uint64_t> record_counts_;
   // Present until a stream has ended.
-  std::optional<record::InputStreamChecker> stream_checker_;
+  std::optional<InputStreamChecker> stream_checker_;
   // Checked bytes of a stream that read() has not returned yet.
   std::string queued_bytes_;
   // The latest trailer_bytes of a stream, which may turn out to be its trailer.
   std::vector<std::byte> withheld_bytes_;
 };
 
-}  // namespace pipesort::client
+}  // namespace pipesort::record

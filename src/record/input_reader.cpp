@@ -1,14 +1,14 @@
-#include "client/upload_reader.h"
+#include "record/input_reader.h"
 
 #include <fcntl.h>
 #include <poll.h>
 
 #include <algorithm>
 
-#include "client/transfer.h"
+#include "io/pipe.h"
 #include "util/wait.h"
 
-namespace pipesort::client {
+namespace pipesort::record {
 namespace {
 
 constexpr int kStopPollIntervalMs = 100;
@@ -17,7 +17,7 @@ MutableBytes view_as_bytes(std::string& text) { return std::as_writable_bytes(st
 
 }  // namespace
 
-std::size_t UploadReader::read(MutableBytes destination, const std::stop_token& stop) {
+std::size_t InputReader::read(MutableBytes destination, const std::stop_token& stop) {
   std::size_t filled_size = 0;
   while (filled_size < destination.size() && !inputs_.empty()) {
     if (!descriptor_) open_input(stop);
@@ -30,7 +30,7 @@ std::size_t UploadReader::read(MutableBytes destination, const std::stop_token& 
   return filled_size;
 }
 
-void UploadReader::open_input(const std::stop_token& stop) {
+void InputReader::open_input(const std::stop_token& stop) {
   const auto& [path, layout, size, line_terminator] = inputs_.front().file;
   // Without O_NONBLOCK, opening a FIFO would wait for its writer and ignore `stop`.
   descriptor_ =
@@ -40,7 +40,7 @@ void UploadReader::open_input(const std::stop_token& stop) {
     io::get_file_system().lseek(descriptor_.get(), static_cast<off_t>(layout.header_bytes + offset_), SEEK_SET);
     return;
   }
-  enlarge_pipe(descriptor_.get());
+  io::enlarge_pipe(descriptor_.get());
   std::string header(layout.header_bytes, '\0');
   withheld_bytes_.resize(layout.trailer_bytes);
   if (read_descriptor(view_as_bytes(header), stop) < header.size() ||
@@ -49,35 +49,35 @@ void UploadReader::open_input(const std::stop_token& stop) {
                             layout.trailer_bytes);
   }
   stream_checker_.emplace(path == "-" ? "input - (stdin)" : "input " + path, layout, header);
-  std::string head(record::InputStreamChecker::get_head_size(layout.record_size), '\0');
+  std::string head(InputStreamChecker::get_head_size(layout.record_size), '\0');
   head.resize(fetch_stream(view_as_bytes(head), stop));
   queued_bytes_.insert(0, head);
 }
 
-void UploadReader::close_input() {
+void InputReader::close_input() {
   record_counts_.push_back(offset_ / inputs_.front().file.layout.record_size);
   inputs_ = inputs_.subspan(1);
   descriptor_ = {};
   offset_ = 0;
 }
 
-std::size_t UploadReader::read_file(MutableBytes destination, const std::stop_token& stop) {
-  const UploadInput& input = inputs_.front();
-  const record::InputFile& file = input.file;
+std::size_t InputReader::read_file(MutableBytes destination, const std::stop_token& stop) {
+  const InputSource& input = inputs_.front();
+  const InputFile& file = input.file;
   const MutableBytes records = destination.first(std::min(destination.size(), input.get_size() - offset_));
   const std::uint64_t file_offset = file.layout.header_bytes + offset_;
   const std::uint64_t stored_size = file.get_trailer_offset() - std::min(file_offset, file.get_trailer_offset());
   const MutableBytes stored_bytes = records.first(std::min(records.size(), stored_size));
   if (read_descriptor(stored_bytes, stop) < stored_bytes.size() ||
       io::read_status(descriptor_, file.path) != input.status) {
-    throw IoError("input {} with file_size={} has changed during the upload", file.path, file.size);
+    throw IoError("input {} with file_size={} has changed while it was read", file.path, file.size);
   }
   file.add_missing_terminator(records, file_offset);
   file.check_lines(records, file_offset);
   return records.size();
 }
 
-std::size_t UploadReader::read_stream(MutableBytes destination, const std::stop_token& stop) {
+std::size_t InputReader::read_stream(MutableBytes destination, const std::stop_token& stop) {
   std::size_t filled_size = 0;
   while (filled_size < destination.size() && (!queued_bytes_.empty() || stream_checker_)) {
     const MutableBytes rest = destination.subspan(filled_size);
@@ -92,7 +92,7 @@ std::size_t UploadReader::read_stream(MutableBytes destination, const std::stop_
   return filled_size;
 }
 
-std::size_t UploadReader::fetch_stream(MutableBytes destination, const std::stop_token& stop) {
+std::size_t InputReader::fetch_stream(MutableBytes destination, const std::stop_token& stop) {
   const MutableBytes bytes = destination.first(read_descriptor(destination, stop));
   if (!withheld_bytes_.empty()) {
     // Delays the stream by trailer_bytes.
@@ -108,7 +108,7 @@ std::size_t UploadReader::fetch_stream(MutableBytes destination, const std::stop
   return bytes.size();
 }
 
-std::size_t UploadReader::read_descriptor(MutableBytes destination, const std::stop_token& stop) {
+std::size_t InputReader::read_descriptor(MutableBytes destination, const std::stop_token& stop) {
   std::size_t filled_size = 0;
   while (filled_size < destination.size()) {
     throw_if_cancelled(stop);
@@ -125,4 +125,4 @@ std::size_t UploadReader::read_descriptor(MutableBytes destination, const std::s
   return filled_size;
 }
 
-}  // namespace pipesort::client
+}  // namespace pipesort::record

@@ -1,0 +1,42 @@
+#include "coordinator/sort/sort_inputs.h"
+
+#include "util/request_lists.h"
+
+namespace pipesort::coordinator {
+
+std::vector<SortInput> resolve_sort_inputs(const pb::SortRequest& request, const ManifestLookup& get_manifest) {
+  std::vector<SortInput> inputs;
+  for (const std::string& name : list_inputs(request)) {
+    const ManifestPointer manifest = get_manifest(name);
+    inputs.push_back({manifest, std::make_shared<storage::ParityIndex>(manifest)});
+    const pb::DatasetHeader& first = inputs.front().manifest->header();
+    if (manifest->header().record_size() != first.record_size()) {
+      throw InvalidInputError("input {} has record_size={}, but input {} has record_size={}", name,
+                              manifest->header().record_size(), first.name(), first.record_size());
+    }
+  }
+  return inputs;
+}
+
+std::vector<SortFile> list_sort_files(std::span<const SortInput> inputs) {
+  std::vector<SortFile> files;
+  std::uint64_t first_ordinal = 0;
+  for (std::uint32_t index = 0; index < inputs.size(); ++index) {
+    for (storage::FileOrdinals& entry : storage::list_file_ordinals(*inputs[index].manifest)) {
+      for (std::uint64_t& ordinal : entry.stripe_first_ordinals) ordinal += first_ordinal;
+      if (entry.file->record_count() > 0) files.push_back({std::move(entry), index});
+    }
+    first_ordinal += inputs[index].manifest->header().tally().record_count();
+  }
+  return files;
+}
+
+std::vector<Protection> list_protections(std::span<const SortInput> inputs, const WorkerMap& workers,
+                                         const Protection::ReplicaFilter& is_counted) {
+  std::vector<Protection> protections;
+  protections.reserve(inputs.size());
+  for (const SortInput& input : inputs) protections.emplace_back(*input.parity_index, workers, is_counted);
+  return protections;
+}
+
+}  // namespace pipesort::coordinator
