@@ -8,6 +8,7 @@ namespace pipesort::io {
 namespace {
 
 constexpr std::chrono::milliseconds kHangPollInterval{50};
+constexpr std::chrono::milliseconds kRatePollInterval{500};
 
 bool is_throttled(const DiskEmulation& emulation) {
   return emulation.bytes_per_second > 0 || emulation.seek_seconds > 0;
@@ -31,8 +32,23 @@ std::size_t EmulatedDevice::execute(const DiskOperation& operation, const std::s
   if (!is_throttled(emulation)) return real_device_.execute(operation, stop);
   const Clock::time_point due_time = reserve_head(operation, emulation);
   const std::size_t transferred_bytes = real_device_.execute(operation, stop);
-  time_source_->sleep_until(due_time, stop);
+  wait_until_due(due_time, emulation.bytes_per_second, stop);
   return transferred_bytes;
+}
+
+void EmulatedDevice::wait_until_due(Clock::time_point due_time, double bytes_per_second, const std::stop_token& stop) {
+  while (bytes_per_second > 0 && due_time - time_source_->get_time() > 2 * kRatePollInterval) {
+    time_source_->sleep_until(time_source_->get_time() + kRatePollInterval, stop);
+    const double new_rate = reload_emulation().bytes_per_second;
+    if (new_rate == bytes_per_second) continue;
+    const Clock::time_point now = time_source_->get_time();
+    const double time_factor = new_rate > 0 ? bytes_per_second / new_rate : 0;
+    due_time = now + std::chrono::ceil<Clock::duration>((due_time - now) * time_factor);
+    bytes_per_second = new_rate;
+    const MutexLock lock(mutex_);
+    head_free_time_ = due_time;
+  }
+  time_source_->sleep_until(due_time, stop);
 }
 
 std::size_t EmulatedDevice::get_queue_depth() const { return is_throttled_ ? 1 : real_device_.get_queue_depth(); }

@@ -41,6 +41,8 @@ class EmulatedDevice final : public Device {
   DiskEmulation apply_fault(const DiskOperation& operation, const std::stop_token& stop);
   // Returns the time at which `operation` is due.
   Clock::time_point reserve_head(const DiskOperation& operation, const DiskEmulation& emulation);
+  // If the rate changes from `bytes_per_second` during a long operation, the rest of it has the new rate.
+  void wait_until_due(Clock::time_point due_time, double bytes_per_second, const std::stop_token& stop);
 
   const std::filesystem::path emulation_file_;
   const std::shared_ptr<TimeSource> time_source_;

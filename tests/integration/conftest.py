@@ -1,28 +1,26 @@
 import shutil
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager, nullcontext
 
 import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness.cluster import Cluster  # noqa: E402
+from harness.cluster import Cluster, use_memory_directory  # noqa: E402
 
 
-def provide_cluster_factory(tmp_path_factory, live_clusters):
-    clusters = []
-
-    def start_cluster(**options):
-        cluster = Cluster(tmp_path_factory.mktemp("cluster"))
-        clusters.append(cluster)
-        live_clusters.append(cluster)
-        return cluster.start(**options)
-
-    yield start_cluster
-    for cluster in clusters:
-        live_clusters.remove(cluster)
+@contextmanager
+def provide_cluster_factory(tmp_path_factory, pytestconfig, use_directory):
+    live_clusters = pytestconfig.stash.setdefault(LIVE_CLUSTERS, [])
     with ExitStack() as teardown:
-        for cluster in clusters:
+
+        def start_cluster(**options):
+            cluster = Cluster(teardown.enter_context(use_directory(tmp_path_factory.mktemp("cluster"))))
+            live_clusters.append(cluster)
             teardown.callback(cluster.destroy)
+            teardown.callback(live_clusters.remove, cluster)
+            return cluster.start(**options)
+
+        yield start_cluster
 
 
 LIVE_CLUSTERS = pytest.StashKey[list]()
@@ -31,13 +29,15 @@ LIVE_CLUSTERS = pytest.StashKey[list]()
 @pytest.fixture
 def start_cluster(tmp_path_factory, pytestconfig):
     """A function that takes the options of `cluster start`, as in start_cluster(nodes=3, memory="64MiB")."""
-    yield from provide_cluster_factory(tmp_path_factory, pytestconfig.stash.setdefault(LIVE_CLUSTERS, []))
+    with provide_cluster_factory(tmp_path_factory, pytestconfig, use_memory_directory) as start:
+        yield start
 
 
 @pytest.fixture(scope="module")
 def start_module_cluster(tmp_path_factory, pytestconfig):
-    """Like start_cluster, for clusters that the tests of one module share."""
-    yield from provide_cluster_factory(tmp_path_factory, pytestconfig.stash.setdefault(LIVE_CLUSTERS, []))
+    """Like start_cluster, for clusters that the tests of one module share. They lie on the real file system."""
+    with provide_cluster_factory(tmp_path_factory, pytestconfig, nullcontext) as start:
+        yield start
 
 
 @pytest.fixture(scope="module")
@@ -55,6 +55,15 @@ def cluster(module_cluster):
         for root in module_cluster.directory.glob(f"worker-*/disk-*/{root_name}"):
             shutil.rmtree(root)
             root.mkdir()
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Starts the slowest tests first, and keeps those that share a cluster in one process."""
+    for item in items:
+        if "start_module_cluster" in item.fixturenames:
+            item.add_marker(pytest.mark.xdist_group(item.module.__name__))
+    items.sort(key=lambda item: (not item.get_closest_marker("slow"), not item.get_closest_marker("xdist_group")))
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -46,6 +46,7 @@ def print_counts(title, counts):
     print(f"{title}: " + ", ".join(f"{name}={count}" for name, count in sorted(counts.items())))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("profile", PROFILES, ids=lambda profile: profile.name)
 def test_guarantees_hold_under_random_faults(tmp_path, profile):
     seeds = range(FIRST_SEED, FIRST_SEED + CLUSTER_COUNT)

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 
+import pytest
 from harness.nightly_script import SCRIPT_TIMEOUT_SECONDS, NightlyScript
 from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_INVALID_INPUT
 from harness.records import assert_same_records, make_records_with_ties, sort_records
@@ -112,6 +113,7 @@ def run_night_after_old_input_is_deleted(scheduler, night):
     scheduler.cluster.run("repair")
 
 
+@pytest.mark.slow
 def test_week_of_nights(start_cluster, tmp_path):
     cluster = start_cluster(nodes=WORKER_COUNT, disks=2)
     scheduler = Scheduler(cluster, tmp_path)

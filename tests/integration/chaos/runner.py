@@ -12,7 +12,7 @@ from chaos.faults import FaultInjector
 from chaos.history import History, get_time
 from chaos.reruns import RerunClients
 from chaos.workload import INPUTS, OUTPUT_NAMES, Workload, compute_digest
-from harness.cluster import Cluster
+from harness.cluster import Cluster, use_memory_directory
 from harness.exports import add_shared_export_root
 from harness.network import Network
 from harness.waiting import wait_until
@@ -147,13 +147,13 @@ def observe_final_state(workload, reruns):
 
 def record_history(directory, profile, seed, job_count, directed_faults):
     """Returns the History of one run, and saves it in `directory`. An even `seed` has one faulty worker."""
-    cluster = Cluster(directory)
     history = History(seed, has_one_faulty_worker=seed % 2 == 0)
     with ExitStack() as teardown:
+        cluster = Cluster(teardown.enter_context(use_memory_directory(directory)))
         teardown.callback(cluster.destroy)
         network = start_cluster(cluster, profile)
         teardown.callback(network.close)
-        teardown.callback(history.save, directory / "history.json")
+        teardown.callback(history.save, cluster.directory / "history.json")
         workload = Workload(cluster, profile, history)
         history.initial_file_digests = compute_file_digests(cluster)
         for source in INPUTS:

@@ -6,8 +6,9 @@ import re
 import shutil
 import signal
 import subprocess
+import tempfile
 import threading
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from cluster_directory import ClusterDirectory
@@ -16,6 +17,21 @@ from harness.waiting import wait_until
 
 LOG_TAIL_LINE_COUNT = 25
 START_TICKS_FIELD_INDEX = 19
+MEMORY_DIRECTORY = os.environ.get("PIPESORT_TEST_MEMORY_DIRECTORY", "/dev/shm")
+
+
+@contextmanager
+def use_memory_directory(log_directory):
+    """Yields a directory for a cluster on tmpfs, and finally copies its logs and settings to `log_directory`.
+
+    Parallel tests share one real disk. Its stalls would enter the measured rates of emulated disks, and change plans.
+    """
+    with tempfile.TemporaryDirectory(prefix="pipesort-", dir=MEMORY_DIRECTORY) as directory:
+        try:
+            yield Path(directory)
+        finally:
+            ignore = shutil.ignore_patterns("disk-*", "data", "*.dat")
+            shutil.copytree(directory, log_directory, symlinks=True, ignore=ignore, dirs_exist_ok=True)
 
 
 def format_options(options):

@@ -103,6 +103,15 @@ TEST_F(EmulatedDeviceTest, AppliesARewrittenFileAndIgnoresAnInvalidOne) {
   EXPECT_EQ(measure_write_ms(0), 0);
 }
 
+TEST_F(EmulatedDeviceTest, RestOfALongOperationHasTheNewRate) {
+  emulate_disk({.bytes_per_second = kIoAlignment / 16});
+  time->on_sleep = [&, change_time = time->now + 4s] {
+    if (time->now >= change_time) emulate_disk({.bytes_per_second = kIoAlignment / 4});
+  };
+  EXPECT_EQ(measure_write_ms(0), 4000 + 3000);
+  EXPECT_EQ(measure_write_ms(1), 4000);
+}
+
 TEST_F(EmulatedDeviceTest, FullDiskStillReads) {
   measure_write_ms(0);
   emulate_disk({.fault = DiskFault::kNoSpace});
