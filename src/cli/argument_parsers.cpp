@@ -77,17 +77,33 @@ pb::KeyField parse_key_field(const std::string& text) {
   std::string_view range = text;
   const bool descending = range.ends_with(":desc");
   if (descending || range.ends_with(":asc")) range = range.substr(0, range.rfind(':'));
+  std::optional<record::KeyType> type = pb::KeyField::bytes;
+  if (std::ranges::count(range, ':') == 2) {
+    type = record::find_key_type(range.substr(range.rfind(':') + 1));
+    range = range.substr(0, range.rfind(':'));
+  }
   const std::size_t separator = range.find(':');
   const auto offset = convert_number<std::uint32_t>(range.substr(0, separator));
   const auto length = convert_number<std::uint32_t>(range.substr(separator + 1));
   if (separator == std::string_view::npos || !offset || !length || *length == 0) {
-    throw InvalidInputError("'{}' is not OFFSET:LENGTH[:desc] with a LENGTH of at least 1, such as 0:10", text);
+    throw InvalidInputError("'{}' is not OFFSET:LENGTH[:TYPE][:desc] with a LENGTH of at least 1, such as 0:10", text);
+  }
+  if (!type) {
+    throw InvalidInputError("'{}' is not OFFSET:LENGTH[:TYPE][:desc] with one of the types {}", text,
+                            fmt::join(record::list_key_type_names(), ", "));
   }
   pb::KeyField field;
   field.set_offset(*offset);
   field.set_length(*length);
   field.set_descending(descending);
+  field.set_type(*type);
   return field;
+}
+
+pb::UniqueMode parse_unique_mode(const std::string& text) {
+  if (text == "first") return pb::first;
+  if (text == "last") return pb::last;
+  throw InvalidInputError("invalid value \"{}\": expected first or last", text);
 }
 
 pb::ExchangeRoute parse_exchange_route(const std::string& text) {

@@ -23,8 +23,11 @@ std::uint32_t parse_record_size(const std::string& text);
 std::uint32_t parse_replica_count(const std::string& text);
 std::uint32_t parse_thread_count(const std::string& text);
 
-// Parses OFFSET:LENGTH, followed by an optional :asc or :desc.
+// Parses OFFSET:LENGTH, followed by an optional :TYPE and an optional :asc or :desc.
 pb::KeyField parse_key_field(const std::string& text);
+
+// Parses first or last.
+pb::UniqueMode parse_unique_mode(const std::string& text);
 
 // Parses auto, direct, two-hop or deferred.
 pb::ExchangeRoute parse_exchange_route(const std::string& text);

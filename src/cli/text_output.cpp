@@ -9,6 +9,7 @@
 #include <set>
 
 #include "client/api_client.h"
+#include "record/key_field.h"
 #include "storage/input_selection.h"
 #include "util/request_lists.h"
 #include "util/units.h"
@@ -28,9 +29,7 @@ std::string format_measured_rate(double rate) { return rate > 0 ? format_rate(ra
 
 std::string format_key(const google::protobuf::RepeatedPtrField<pb::KeyField>& key) {
   std::vector<std::string> fields;
-  for (const pb::KeyField& field : key) {
-    fields.push_back(fmt::format("{}:{}{}", field.offset(), field.length(), field.descending() ? ":desc" : ""));
-  }
+  for (const pb::KeyField& field : key) fields.push_back(record::format_key_field(record::convert_key_field(field)));
   return fields.empty() ? kAbsent : fmt::format("{}", fmt::join(fields, ","));
 }
 
@@ -112,6 +111,8 @@ std::string format_job_result(const pb::JobStatus& status) {
   if (client::is_job_finished(status)) text += " in " + format_seconds(status.elapsed_seconds());
   if (status.state() == pb::JobStatus::succeeded) {
     if (status.record_count() > 0) text += fmt::format(", {} records", status.record_count());
+    if (status.request().sort().unique() != pb::keep_all)
+      text += fmt::format(", {} dropped", status.dropped_record_count());
     if (!status.checksum().empty()) text += ", checksum " + status.checksum();
     if (status.recovery_round_count() > 0) text += fmt::format(", recovery rounds: {}", status.recovery_round_count());
     if (status.skipped().path_count() > 0) text += ", " + storage::describe_skipped_paths(status.skipped());

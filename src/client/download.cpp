@@ -8,7 +8,6 @@
 #include "client/api_client.h"
 #include "client/dataset_reading.h"
 #include "client/download_output.h"
-#include "client/key_range.h"
 #include "client/read_schedule.h"
 #include "client/reorder_buffer.h"
 #include "client/transfer.h"
@@ -49,7 +48,7 @@ class Downloader {
     transfer_.set_total_bytes(output_offsets_.back());
     if (!ranges_.empty()) output_.is_seekable() ? download_to_file(stop) : download_to_stream(stop);
     const pb::DatasetHeader& header = manifest_.header();
-    const bool is_whole = !options.partition_index && options.start_key.empty() && options.end_key.empty();
+    const bool is_whole = !options.partition_index && options.query == KeyQuery();
     if (is_whole && header.has_checksum()) {
       verify_checksum("dataset " + header.name(), transfer_.get_tally(), header.tally());
     }
@@ -73,14 +72,14 @@ class Downloader {
       throw InvalidInputError("partition={} does not exist: dataset {} has partition_count={}",
                               *options.partition_index, options.name, manifest_.partitions_size());
     }
-    validate_key_range(manifest_.header(), options.start_key, options.end_key);
+    const KeyRange key_range(manifest_.header(), options.query);
     const auto fetch_record = [&](const pb::Partition& partition, std::uint64_t record_index) {
       const Buffer record = create_reader(partition, record_index, 1, /*memory_bytes=*/0, stop)->read_next(stop);
       return std::string(reinterpret_cast<const char*>(record.data()), record.size());
     };
     for (int index = 0; index < manifest_.partitions_size(); ++index) {
       if (options.partition_index && std::cmp_not_equal(index, *options.partition_index)) continue;
-      const RecordRange range = find_key_range(manifest_, index, options.start_key, options.end_key, fetch_record);
+      const RecordRange range = key_range.find_records(manifest_, index, fetch_record);
       if (range.record_count == 0) continue;
       ranges_.push_back(range);
       output_offsets_.push_back(output_offsets_.back() + range.record_count * manifest_.header().record_size());

@@ -6,6 +6,7 @@
 #include <stop_token>
 #include <string>
 
+#include "client/key_range.h"
 #include "record/tally.h"
 
 namespace pipesort::net {
@@ -21,10 +22,7 @@ struct DownloadOptions {
   // "-" for standard output. A regular file appears atomically, by rename.
   std::string output_path;
   std::optional<std::uint32_t> partition_index;
-  // Selects the records of a sorted dataset from start_key, inclusive, to end_key, exclusive, in the dataset's order.
-  // Each is the raw bytes of the concatenated key fields, or a prefix of them. Empty means unbounded.
-  std::string start_key;
-  std::string end_key;
+  KeyQuery query;
   // If set, it is called on one thread at a time.
   std::function<void(std::uint64_t done_bytes, std::uint64_t total_bytes)> on_progress;
 };

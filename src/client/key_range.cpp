@@ -1,74 +1,153 @@
 #include "client/key_range.h"
 
 #include <algorithm>
+#include <map>
 
+#include "record/key_values.h"
 #include "storage/manifest_layout.h"
 #include "util/error.h"
+#include "util/hex.h"
 
 namespace pipesort::client {
-namespace {
 
-std::string extract_key(const pb::DatasetHeader& header, const std::string& record) {
-  std::string key;
-  for (const pb::KeyField& field : header.key()) key.append(record, field.offset(), field.length());
-  return key;
-}
-
-// Inverts the descending fields of `key`, which may be a prefix, so that keys compare in the dataset's order.
-std::string normalize_key(const pb::DatasetHeader& header, std::string key) {
-  std::size_t index = 0;
-  for (const pb::KeyField& field : header.key()) {
-    for (const std::size_t end = std::min<std::size_t>(index + field.length(), key.size()); index < end; ++index) {
-      if (field.descending()) key[index] = static_cast<char>(~key[index]);
+KeyRange::KeyRange(const pb::DatasetHeader& header, const KeyQuery& query)
+    : dataset_name_(header.name()), fields_(record::convert_key_fields(header.key())) {
+  if (!query.from_key.empty() || !query.to_key.empty()) {
+    if (query != KeyQuery{.from_key = query.from_key, .to_key = query.to_key})
+      throw InvalidInputError("--from-key and --to-key exclude --equals, --prefix, --from, --to and --hex");
+    start_ = split_key(query.from_key);
+    end_ = split_key(query.to_key);
+  } else {
+    if (query.prefix && !(query.from_values.empty() && query.to_values.empty()))
+      throw InvalidInputError("--prefix excludes --from and --to");
+    append_values(query.equal_values, query.is_hex, /*may_end_with_prefix=*/false, start_);
+    if (query.prefix) {
+      if (const record::KeyField& field = get_next_field(start_); !field.is_text())
+        throw InvalidInputError("--prefix needs a text field, but key {} is numeric", record::format_key_field(field));
+      append_values({*query.prefix}, query.is_hex, /*may_end_with_prefix=*/true, start_);
     }
+    end_ = start_;
+    append_values(query.from_values, query.is_hex, /*may_end_with_prefix=*/true, start_);
+    append_values(query.to_values, query.is_hex, /*may_end_with_prefix=*/true, end_);
   }
-  if (index < key.size()) {
-    if (header.key().empty())
-      throw InvalidInputError("dataset {} is not sorted, so it has no key ranges", header.name());
-    throw InvalidInputError("a key of size={} is longer than key_size={} of dataset {}", key.size(), index,
-                            header.name());
-  }
-  return key;
+  includes_end_ = query.to_key.empty() && query.to_values.empty();
+  if (!includes_end_) validate_order(query.to_key.empty() ? "--to precedes --from" : "--to-key precedes --from-key");
 }
 
-// Returns the number of records of `partition` that precede `bound`.
-std::uint64_t count_preceding_records(const pb::DatasetHeader& header, const pb::Partition& partition,
-                                      const std::string& bound, const RecordFetcher& fetch_record) {
-  const std::string normalized_bound = normalize_key(header, bound);
-  const auto precedes_bound = [&](const std::string& key) { return normalize_key(header, key) < normalized_bound; };
-  std::uint64_t lower = 0;
-  std::uint64_t upper = storage::count_records(partition);
-  if (!precedes_bound(partition.first_key())) return lower;
-  if (precedes_bound(partition.last_key())) return upper;
-  while (lower < upper) {
-    const std::uint64_t middle = lower + (upper - lower) / 2;
-    if (precedes_bound(extract_key(header, fetch_record(partition, middle)))) {
-      lower = middle + 1;
+const record::KeyField& KeyRange::get_next_field(const Bound& bound) const {
+  if (fields_.empty()) throw InvalidInputError("dataset {} is not sorted, so it has no key ranges", dataset_name_);
+  if (bound.size() == fields_.size()) {
+    throw InvalidInputError("the lookup is longer than the key of dataset {}, which has field_count={}", dataset_name_,
+                            fields_.size());
+  }
+  return fields_[bound.size()];
+}
+
+void KeyRange::append_values(const std::vector<std::string>& texts, bool is_hex, bool may_end_with_prefix,
+                             Bound& bound) const {
+  for (const std::string& text : texts) {
+    const record::KeyField& field = get_next_field(bound);
+    const bool may_be_prefix = may_end_with_prefix && &text == &texts.back();
+    if (is_hex) {
+      const std::optional<std::string> bytes = decode_hex(text);
+      if (!bytes || (bytes->size() < field.length && !may_be_prefix)) {
+        throw InvalidInputError("the value for key {} is not {} hex digits", record::format_key_field(field),
+                                2 * field.length);
+      }
+      append_raw_value(*bytes, bound);
+    } else if (field.is_text()) {
+      append_raw_value(may_be_prefix ? text : text + std::string(subtract_saturating(field.length, text.size()), ' '),
+                       bound);
+    } else if (record::is_valid_number(field, text)) {
+      bound.push_back({.is_number = true, .content = text});
     } else {
-      upper = middle;
+      throw InvalidInputError("the value for key {} is not a number such as -12.50", record::format_key_field(field));
     }
   }
-  return lower;
 }
 
-}  // namespace
-
-void validate_key_range(const pb::DatasetHeader& header, const std::string& start_key, const std::string& end_key) {
-  const bool is_reversed = normalize_key(header, end_key) < normalize_key(header, start_key);
-  if (!is_reversed || end_key.empty()) return;
-  const bool is_descending = std::ranges::any_of(header.key(), &pb::KeyField::descending);
-  throw InvalidInputError("the key range is empty: --to-key precedes --from-key in the order of dataset {}{}",
-                          header.name(), is_descending ? "; in a :desc key field, the higher value comes first" : "");
+KeyRange::Bound KeyRange::split_key(std::string_view key) const {
+  Bound bound;
+  for (; !key.empty(); key.remove_prefix(bound.back().content.size()))
+    append_raw_value(std::string(key.substr(0, get_next_field(bound).length)), bound);
+  return bound;
 }
 
-RecordRange find_key_range(const pb::Manifest& manifest, int partition_index, const std::string& start_key,
-                           const std::string& end_key, const RecordFetcher& fetch_record) {
+void KeyRange::append_raw_value(std::string content, Bound& bound) const {
+  const record::KeyField& field = get_next_field(bound);
+  if (content.size() > field.length || (content.size() < field.length && !field.is_text())) {
+    throw InvalidInputError("a value of size={} does not fit key {} of dataset {}", content.size(),
+                            record::format_key_field(field), dataset_name_);
+  }
+  if (!record::is_valid_value(field.type, content))
+    throw InvalidInputError("the value for key {} is not valid for its type", record::format_key_field(field));
+  bound.push_back({.content = std::move(content)});
+}
+
+void KeyRange::validate_order(std::string_view description) const {
+  int order = 0;
+  for (std::size_t index = 0; order == 0 && index < std::min(start_.size(), end_.size()); ++index) {
+    const record::KeyField& field = fields_[index];
+    const std::string_view start = start_[index].content;
+    const std::string_view end = end_[index].content;
+    order = start_[index].is_number
+                ? record::compare_numbers(field, start, end)
+                : record::compare_values(field.type, start.substr(0, end.size()), end.substr(0, start.size()));
+    if (field.descending) order = -order;
+    if (order == 0 && !start_[index].is_number) order = static_cast<int>(start.size() - end.size());
+  }
+  if (order < 0 || (order == 0 && start_.size() <= end_.size())) return;
+  const bool is_descending = std::ranges::any_of(fields_, &record::KeyField::descending);
+  throw InvalidInputError("the key range is empty: {} in the order of dataset {}{}", description, dataset_name_,
+                          is_descending ? "; in a :desc key field, the higher value comes first" : "");
+}
+
+// `key` is concatenated. The result is like that of memcmp, in the dataset's order.
+int KeyRange::compare_key(std::string_view key, const Bound& bound) const {
+  for (std::size_t index = 0; index < bound.size(); key.remove_prefix(fields_[index++].length)) {
+    const record::KeyField& field = fields_[index];
+    const Value& value = bound[index];
+    if (key.size() < field.length) throw CorruptionError("dataset {} has a key that is too short", dataset_name_);
+    const int order = value.is_number
+                          ? record::compare_with_number(field.type, key.substr(0, field.length), value.content)
+                          : record::compare_values(field.type, key.substr(0, value.content.size()), value.content);
+    if (order != 0) return field.descending ? -order : order;
+  }
+  return 0;
+}
+
+RecordRange KeyRange::find_records(const pb::Manifest& manifest, int partition_index,
+                                   const RecordFetcher& fetch_record) const {
   const pb::Partition& partition = manifest.partitions(partition_index);
-  const std::uint64_t first = count_preceding_records(manifest.header(), partition, start_key, fetch_record);
-  const std::uint64_t end = end_key.empty()
-                                ? storage::count_records(partition)
-                                : count_preceding_records(manifest.header(), partition, end_key, fetch_record);
-  return {partition_index, first, end - std::min(first, end)};
+  const std::uint64_t record_count = storage::count_records(partition);
+  if (record_count == 0) return {partition_index};
+  // The two searches probe the same records until they part.
+  std::map<std::uint64_t, std::string> keys = {{0, partition.first_key()}, {record_count - 1, partition.last_key()}};
+  const auto get_key = [&](std::uint64_t index) -> const std::string& {
+    if (!keys.contains(index)) {
+      const std::string record = fetch_record(partition, index);
+      keys[index] = record::extract_key(fields_, reinterpret_cast<const std::byte*>(record.data()));
+    }
+    return keys[index];
+  };
+  const auto count_preceding_records = [&](const Bound& bound, bool includes_bound) {
+    const auto precedes = [&](std::uint64_t index) {
+      return compare_key(get_key(index), bound) < (includes_bound ? 1 : 0);
+    };
+    std::uint64_t lower = precedes(record_count - 1) ? record_count : 0;
+    std::uint64_t upper = precedes(0) ? record_count : 0;
+    while (lower < upper) {
+      const std::uint64_t middle = lower + (upper - lower) / 2;
+      if (precedes(middle)) {
+        lower = middle + 1;
+      } else {
+        upper = middle;
+      }
+    }
+    return lower;
+  };
+  const std::uint64_t first = count_preceding_records(start_, /*includes_bound=*/false);
+  return {partition_index, first, subtract_saturating(count_preceding_records(end_, includes_end_), first)};
 }
 
 }  // namespace pipesort::client

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "proto/dataset.pb.h"
+#include "record/key_field.h"
 
 namespace pipesort::client {
 
@@ -17,17 +19,60 @@ struct RecordRange {
   bool operator==(const RecordRange&) const = default;
 };
 
+// Selects records of a sorted dataset; see docs/keys.md. Each list has values for consecutive key fields: text for a
+// text field, and a number for any other.
+struct KeyQuery {
+  // For the leading fields. The members below apply to the fields that follow.
+  std::vector<std::string> equal_values;
+  std::optional<std::string> prefix;
+  // Inclusive and exclusive, in the dataset's order. The last value of each may be a prefix of a text field.
+  std::vector<std::string> from_values;
+  std::vector<std::string> to_values;
+  // The values above are the hex digits of raw fields instead.
+  bool is_hex = false;
+  // Instead of all other members: raw key fields, concatenated, or a prefix of them.
+  std::string from_key;
+  std::string to_key;
+
+  bool operator==(const KeyQuery&) const = default;
+};
+
 // Returns the bytes of one record of the partition.
 using RecordFetcher = std::function<std::string(const pb::Partition& partition, std::uint64_t record_index)>;
 
-// Throws InvalidInputError if a key is given and the dataset is not sorted, if a key is longer than the dataset's, or
-// if `end_key` precedes `start_key` in the dataset's order. The keys are as in DownloadOptions.
-void validate_key_range(const pb::DatasetHeader& header, const std::string& start_key, const std::string& end_key);
+// A query, resolved against the key of one dataset. Immutable.
+class KeyRange {
+ public:
+  // Throws InvalidInputError if the query is not empty and the dataset is not sorted, if a value does not suit its
+  // field, or if the end precedes the start. The message has no values.
+  KeyRange(const pb::DatasetHeader& header, const KeyQuery& query);
 
-// Returns the records of a partition from `start_key`, inclusive, to `end_key`, exclusive, by binary search. The keys
-// must have passed validate_key_range(). Fetches no record of a partition that lies entirely inside or outside the
-// range.
-RecordRange find_key_range(const pb::Manifest& manifest, int partition_index, const std::string& start_key,
-                           const std::string& end_key, const RecordFetcher& fetch_record);
+  // Returns the selected records of a partition, by binary search. Fetches no record of a partition that lies entirely
+  // inside or outside the range.
+  RecordRange find_records(const pb::Manifest& manifest, int partition_index, const RecordFetcher& fetch_record) const;
+
+ private:
+  struct Value {
+    // A number in text, or else raw bytes, which for a text field may be a prefix.
+    bool is_number = false;
+    std::string content;
+  };
+  // Values for the leading key fields.
+  using Bound = std::vector<Value>;
+
+  void append_values(const std::vector<std::string>& texts, bool is_hex, bool may_end_with_prefix, Bound& bound) const;
+  Bound split_key(std::string_view key) const;
+  void append_raw_value(std::string content, Bound& bound) const;
+  const record::KeyField& get_next_field(const Bound& bound) const;
+  void validate_order(std::string_view description) const;
+  int compare_key(std::string_view key, const Bound& bound) const;
+
+  const std::string dataset_name_;
+  const std::vector<record::KeyField> fields_;
+  // Keys that start with a bound compare equal to it.
+  Bound start_;
+  Bound end_;
+  bool includes_end_ = true;
+};
 
 }  // namespace pipesort::client

@@ -7,6 +7,7 @@
 #include "record/payment_record.h"
 #include "record/sort_key.h"
 #include "util/error.h"
+#include "util/hex.h"
 
 namespace pipesort::record {
 namespace {
@@ -87,6 +88,20 @@ Fill make_payments_fill(const GeneratorOptions& options) {
       options, [](MutableBytes record, std::uint64_t, RecordRandom& random) { write_payment_record(record, random); });
 }
 
+// One signed amount of up to 11 digits, as the keys 0:6:packed, 6:11:zoned and 17:13:decimal.
+Fill make_amounts_fill(const GeneratorOptions& options) {
+  return make_record_fill(options, [](MutableBytes record, std::uint64_t, RecordRandom& random) {
+    random.fill(record);
+    const std::uint64_t cents = random.draw_below(100'000'000'000 >> random.draw_below(12));
+    const bool is_negative = random.draw_below(4) == 0;
+    std::string digits = fmt::format("{:011}", cents);
+    const std::string packed = decode_hex(digits + (is_negative ? 'd' : 'c')).value_or("");
+    digits.back() = (is_negative ? "}JKLMNOPQR" : "{ABCDEFGHI")[cents % 10];
+    const std::string decimal = fmt::format("{}{}.{:02}", is_negative ? "-" : "", cents / 100, cents % 100);
+    fmt::format_to_n(reinterpret_cast<char*>(record.data()), record.size(), "{}{}{:>13}", packed, digits, decimal);
+  });
+}
+
 Fill make_heavy_keys_fill(const GeneratorOptions& options) {
   return make_key_fill(options, [seed = options.seed](std::uint64_t, RecordRandom& random) {
     const std::uint64_t percentile = random.draw_below(100);
@@ -161,6 +176,7 @@ constexpr Distribution kDistributions[] = {
     {"sorted", [](const auto& options) { return make_ordered_fill(options, options.record_count, 0); }},
     {"reversed", [](const auto& options) { return make_ordered_fill(options, options.record_count, kMaxKey); }},
     {"payments", make_payments_fill},
+    {"amounts", make_amounts_fill},
     {"shared-prefix", make_shared_prefix_fill},
     {"long-shared-prefix", make_long_shared_prefix_fill},
     {"all-zero", [](const auto& options) { return make_constant_fill(options, 0); }},

@@ -273,13 +273,18 @@ int compare_values(KeyType type, std::string_view left, std::string_view right) 
 }
 
 int compare_with_number(KeyType type, std::string_view value, std::string_view number) {
-  if (is_float(type)) return compare_floats(read_float(type, value), parse_float(number, value.size()).value());
+  if (is_float(type)) return compare_floats(read_float(type, value), parse_float(number, value.size()).value_or(NAN));
   const auto compare_text = [&](std::string_view text) {
     return compare_decimals(parse_decimal(text), parse_decimal(number));
   };
   if (type == pb::KeyField::decimal) return compare_text(value);
   if (type == pb::KeyField::packed) return compare_text(format_packed(value));
   return compare_text(type == pb::KeyField::zoned ? format_zoned(value) : format_integer(type, value));
+}
+
+int compare_numbers(const KeyField& field, std::string_view left, std::string_view right) {
+  if (!is_float(field.type)) return compare_decimals(parse_decimal(left), parse_decimal(right));
+  return compare_floats(parse_float(left, field.length).value_or(NAN), parse_float(right, field.length).value_or(NAN));
 }
 
 bool is_valid_number(const KeyField& field, std::string_view number) {
@@ -301,22 +306,18 @@ bool is_valid_value(KeyType type, std::string_view value) {
   }
 }
 
-std::optional<InvalidKey> find_invalid_key(std::span<const KeyField> fields, Bytes records, std::size_t record_size) {
-  constexpr std::size_t kPrefetchDistance = 16;
-  std::optional<InvalidKey> invalid_key;
-  std::size_t record_count = records.size() / record_size;
-  for (const KeyField& field : fields) {
-    const std::string_view expected = describe_valid_values(field.type);
-    if (expected.empty()) continue;
-    for (std::size_t index = 0; index < record_count; ++index) {
-      __builtin_prefetch(&records[std::min(index + kPrefetchDistance, record_count - 1) * record_size + field.offset]);
-      if (is_valid_value(field.type, field.view_bytes(&records[index * record_size]))) continue;
-      invalid_key = {index,
-                     fmt::format("has an invalid value in key {}; expected {}", format_key_field(field), expected)};
-      record_count = index;
+void validate_keys(std::span<const KeyField> fields, Bytes records, std::size_t record_size,
+                   std::uint64_t first_ordinal) {
+  if (std::ranges::all_of(fields, [](const KeyField& field) { return describe_valid_values(field.type).empty(); }))
+    return;
+  for (std::size_t offset = 0; offset < records.size(); offset += record_size) {
+    for (const KeyField& field : fields) {
+      if (is_valid_value(field.type, field.view_bytes(&records[offset]))) continue;
+      throw InvalidKeyError(first_ordinal + offset / record_size,
+                            fmt::format("has an invalid value in key {}; expected {}", format_key_field(field),
+                                        describe_valid_values(field.type)));
     }
   }
-  return invalid_key;
 }
 
 }  // namespace pipesort::record

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <optional>
-
 #include "record/key_field.h"
 #include "util/buffer.h"
+#include "util/error.h"
 
 // The values of key fields, for the proof and for lookups. This code reads the raw bytes of a field, and shares nothing
 // with the sorter's encoding, so that a defect there cannot hide itself. docs/keys.md defines the types.
@@ -17,18 +16,28 @@ int compare_values(KeyType type, std::string_view left, std::string_view right);
 // floating-point field, `number` is first rounded to the field's precision.
 int compare_with_number(KeyType type, std::string_view value, std::string_view number);
 
+// Compares two such numbers as values of `field`.
+int compare_numbers(const KeyField& field, std::string_view left, std::string_view right);
+
 // Returns whether `number` is a value of type decimal, or for a floating-point field one that std::from_chars() reads.
 bool is_valid_number(const KeyField& field, std::string_view number);
 
 bool is_valid_value(KeyType type, std::string_view value);
 
-struct InvalidKey {
-  std::size_t record_index = 0;
-  // Names the field and what it should hold, but not its content.
-  std::string description;
+// The message continues a sentence that names the record. It names the field, but not its content.
+class InvalidKeyError : public InvalidInputError {
+ public:
+  InvalidKeyError(std::uint64_t ordinal, const std::string& description)
+      : InvalidInputError("{}", description), ordinal_(ordinal) {}
+
+  std::uint64_t get_ordinal() const { return ordinal_; }
+
+ private:
+  std::uint64_t ordinal_;
 };
 
-// Returns the first of the raw `records` that has an invalid value in one of `fields`.
-std::optional<InvalidKey> find_invalid_key(std::span<const KeyField> fields, Bytes records, std::size_t record_size);
+// Throws InvalidKeyError for the first of the raw `records` that has an invalid value in one of `fields`.
+void validate_keys(std::span<const KeyField> fields, Bytes records, std::size_t record_size,
+                   std::uint64_t first_ordinal);
 
 }  // namespace pipesort::record

@@ -27,12 +27,6 @@ bool has_smaller_prefix(const KeyField& field, const std::byte* left, const std:
   return field.descending ? be64toh(right_word) < be64toh(left_word) : be64toh(left_word) < be64toh(right_word);
 }
 
-[[noreturn]] void throw_order_error(std::uint64_t record_index, int key_order) {
-  throw ProofError("record_index={} is out of order: {}", record_index,
-                   key_order > 0 ? "its key sorts before the previous key"
-                                 : "its key equals the previous key, and its ordinal is not greater");
-}
-
 }  // namespace
 
 int compare_record_keys(std::span<const KeyField> fields, const std::byte* left, const std::byte* right) {
@@ -56,8 +50,9 @@ int compare_concatenated_keys(std::span<const KeyField> fields, std::string_view
   return 0;
 }
 
-OrderChecker::OrderChecker(std::size_t record_size, std::vector<KeyField> fields, std::uint64_t first_index)
-    : record_size_(record_size), fields_(std::move(fields)), first_index_(first_index) {}
+OrderChecker::OrderChecker(std::size_t record_size, std::vector<KeyField> fields, std::uint64_t first_index,
+                           EqualKeys equal_keys)
+    : record_size_(record_size), fields_(std::move(fields)), first_index_(first_index), equal_keys_(equal_keys) {}
 
 void OrderChecker::check_without_ordinals(Bytes records) { check(records, {}); }
 
@@ -79,6 +74,16 @@ void OrderChecker::append(const OrderChecker& next) {
   if (next.record_count_ > 0) extend(next.first_, next.last_, next.record_count_);
 }
 
+// `key_order` compares the previous key with that of the record.
+inline void OrderChecker::check_pair(std::uint64_t record_index, int key_order, bool has_ascending_ordinals) const {
+  const bool must_differ = equal_keys_ == EqualKeys::kForbidden;
+  if (key_order < 0 || (key_order == 0 && has_ascending_ordinals && !must_differ)) return;
+  const char* const equality = must_differ ? "its key equals the previous key, but keys must be unique"
+                                           : "its key equals the previous key, and its ordinal is not greater";
+  throw ProofError("record_index={} is out of order: {}", record_index,
+                   key_order > 0 ? "its key sorts before the previous key" : equality);
+}
+
 void OrderChecker::check(Bytes records, std::span<const std::uint64_t> ordinals) {
   if (records.size() % record_size_ != 0) {
     throw ProofError("size={} is not a multiple of record_size={}", records.size(), record_size_);
@@ -91,9 +96,7 @@ void OrderChecker::check(Bytes records, std::span<const std::uint64_t> ordinals)
   for (std::size_t index = 1; index < count; ++index, previous += record_size_) {
     if (has_smaller_prefix(first_field, previous, previous + record_size_)) continue;
     const int order = compare_record_keys(fields_, previous, previous + record_size_);
-    if (order > 0 || (order == 0 && !ordinals.empty() && ordinals[index - 1] >= ordinals[index])) {
-      throw_order_error(first_index_ + record_count_ + index, order);
-    }
+    check_pair(first_index_ + record_count_ + index, order, ordinals.empty() || ordinals[index - 1] < ordinals[index]);
   }
   extend({extract_key(fields_, records.data()), ordinals.empty() ? 0 : ordinals.front()},
          {extract_key(fields_, previous), ordinals.empty() ? 0 : ordinals[count - 1]}, count);
@@ -104,9 +107,7 @@ void OrderChecker::extend(Boundary first, Boundary last, std::uint64_t record_co
     first_ = std::move(first);
   } else {
     const int order = compare_concatenated_keys(fields_, last_.key, first.key);
-    if (order > 0 || (order == 0 && has_ordinals_ && last_.ordinal >= first.ordinal)) {
-      throw_order_error(first_index_ + record_count_, order);
-    }
+    check_pair(first_index_ + record_count_, order, !has_ordinals_ || last_.ordinal < first.ordinal);
   }
   last_ = std::move(last);
   record_count_ += record_count;

@@ -9,15 +9,19 @@
 
 namespace pipesort::record {
 
+enum class EqualKeys : std::uint8_t { kAllowed, kForbidden };
+
 // Checks that a stream of raw records is sorted. It compares the values in the raw bytes, and shares no code with
 // SortKeyFormat's encoding, so that a defect there cannot hide itself. Use only one of the two check methods on an
 // object. Not thread-safe.
 class OrderChecker {
  public:
   // `fields` must lie inside `record_size`. The checker gets the part of the stream that starts at `first_index`.
-  OrderChecker(std::size_t record_size, std::vector<KeyField> fields, std::uint64_t first_index = 0);
+  OrderChecker(std::size_t record_size, std::vector<KeyField> fields, std::uint64_t first_index = 0,
+               EqualKeys equal_keys = EqualKeys::kAllowed);
 
-  // Throws ProofError, naming the record's index in the stream, if a key is less than the previous one.
+  // Throws ProofError, naming the record's index in the stream, if a key is less than the previous one, or equal
+  // where that is forbidden.
   void check_without_ordinals(Bytes records);
 
   // Record i has ordinals[i]. Throws ProofError unless (key, ordinal) ascends strictly.
@@ -44,11 +48,13 @@ class OrderChecker {
   };
 
   void check(Bytes records, std::span<const std::uint64_t> ordinals);
+  void check_pair(std::uint64_t record_index, int key_order, bool has_ascending_ordinals) const;
   void extend(Boundary first, Boundary last, std::uint64_t record_count);
 
   std::size_t record_size_;
   std::vector<KeyField> fields_;
   std::uint64_t first_index_;
+  EqualKeys equal_keys_;
   bool has_ordinals_ = false;
   std::uint64_t record_count_ = 0;
   Boundary first_;

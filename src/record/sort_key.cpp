@@ -5,6 +5,13 @@
 
 namespace pipesort::record {
 
+std::uint64_t get_ordinal(std::string_view sort_key) {
+  std::uint64_t ordinal = 0;
+  for (const char byte : sort_key.substr(subtract_saturating(sort_key.size(), kOrdinalSize)))
+    ordinal = ordinal << 8 | static_cast<unsigned char>(byte);
+  return ordinal;
+}
+
 std::byte* tag_records(Bytes records, std::size_t record_size, std::uint64_t first_ordinal, std::byte* destination) {
   const std::size_t record_count = records.size() / record_size;
   const std::size_t tagged_size = record_size + kOrdinalSize;

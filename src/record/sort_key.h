@@ -35,6 +35,9 @@ inline void store_ordinal(std::byte* destination, std::uint64_t ordinal) {
   std::memcpy(destination, &ordinal, kOrdinalSize);
 }
 
+// Returns the ordinal with which the whole `sort_key` ends.
+std::uint64_t get_ordinal(std::string_view sort_key);
+
 // Copies raw `records` to `destination` as tagged records with consecutive ordinals. Returns the end of the copy.
 std::byte* tag_records(Bytes records, std::size_t record_size, std::uint64_t first_ordinal, std::byte* destination);
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <thread>
 
+#include "record/key_values.h"
 #include "util/logging.h"
 #include "util/mutex.h"
 #include "util/random_id.h"
@@ -39,6 +40,9 @@ pb::TaskFailure describe_failure(const std::exception_ptr& exception) {
     }
     if (const auto* replica_error = dynamic_cast<const storage::BadReplicaError*>(&error)) {
       failure.set_file_id(replica_error->get_file_id());
+    }
+    if (const auto* key_error = dynamic_cast<const record::InvalidKeyError*>(&error)) {
+      failure.set_invalid_key_ordinal(key_error->get_ordinal());
     }
   }
   failure.mutable_error()->set_code(static_cast<std::uint32_t>(code));

@@ -32,18 +32,34 @@ void run_get(Context& context, const client::DownloadOptions& options) {
                                    tally.format_checksum()));
 }
 
+void add_lookup_options(Command command, client::KeyQuery& query) {
+  const auto add_values = [&](const std::string& name, const std::string& description,
+                              std::vector<std::string>& values) {
+    command.add_option(name, "VALUE", description, [&values](const std::string& value) { values.push_back(value); })
+        .allow_repeats();
+  };
+  add_values("--equals", "Only keys that start with this field, as text or a number; repeatable for the next field",
+             query.equal_values);
+  command.add_option("--prefix", "TEXT", "Only keys whose next field starts with TEXT", query.prefix,
+                     parse_nonempty_string);
+  add_values("--from", "First value of the next field to include; repeatable for later fields", query.from_values);
+  add_values("--to", "First value of the next field to exclude; repeatable for later fields", query.to_values);
+  command.add_flag("--hex", "The values above are the fields' bytes in hex", query.is_hex);
+  command.add_option("--from-key", "HEX", "First key, or key prefix, to include", query.from_key, parse_hex_bytes);
+  command.add_option("--to-key", "HEX", "First key, or key prefix, to exclude", query.to_key, parse_hex_bytes);
+}
+
 void add_get_command(Context& context, Command root) {
   const Command command =
       context.add_client_command(root, "get", "Download a dataset, a partition or a key range, verifying checksums",
                                  {"get output sorted.dat", "get output - --partition 3 | head -c 1000",
-                                  "get output part.dat --from-key 40 --to-key 80"});
+                                  "get output - --equals 4111111111111111 --from -12.50 --to 100"});
   const auto options = std::make_shared<client::DownloadOptions>();
   command.add_string("NAME", "", "Dataset to read", options->name).require();
   command.add_path("FILE", "", "Appears atomically; - is stdout", options->output_path).require();
   command.add_option("--partition", "K", "Only this partition, counted from 0", options->partition_index,
                      make_range_parser(0, kMaxUint32));
-  command.add_option("--from-key", "HEX", "First key, or key prefix, to include", options->start_key, parse_hex_bytes);
-  command.add_option("--to-key", "HEX", "First key, or key prefix, to exclude", options->end_key, parse_hex_bytes);
+  add_lookup_options(command, options->query);
   command.set_action([&context, options] { run_get(context, *options); });
 }
 

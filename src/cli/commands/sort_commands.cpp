@@ -18,10 +18,16 @@ constexpr std::size_t kMaxDefaultThreadCount = 8;
 
 void add_key_option(Command command, record::KeyFieldMessages& key, const std::string& default_key = "0:10") {
   command
-      .add_option("--key", "OFFSET:LENGTH[:desc]",
-                  "Key field, compared as unsigned bytes; repeatable (default: " + default_key + ")",
+      .add_option("--key", "OFFSET:LENGTH[:TYPE][:desc]",
+                  fmt::format("Key field; repeatable (default: {}). TYPE is one of {}", default_key,
+                              fmt::join(record::list_key_type_names(), ", ")),
                   [&key](const std::string& value) { *key.Add() = parse_key_field(value); })
       .allow_repeats();
+}
+
+void add_unique_option(Command command, const std::function<void(pb::UniqueMode)>& set_mode) {
+  command.add_option("--unique", "first|last", "Keep only this record of each key, in input order",
+                     [set_mode](const std::string& value) { set_mode(parse_unique_mode(value)); });
 }
 
 // INPUT... and OUTPUT are declared as one list, because the parser cannot end a list before a further argument.
@@ -33,7 +39,7 @@ void add_sort_command(Context& context, Command root) {
   const Command command = context.add_client_command(
       root, "sort", "Sort datasets stably, and publish the result atomically",
       {"sort input output", "sort input output --job-id nightly-0412 --deadline 25m --priority 10 --json",
-       "sort input output --key 20:8:desc --key 0:10", "sort history tonight history --replace"});
+       "sort input output --key 20:8:packed:desc --key 0:10 --unique last", "sort history tonight history --replace"});
   const std::shared_ptr<JobArguments> arguments = declare_job(context, command);
   pb::SortRequest& request = *arguments->request.mutable_sort();
   command
@@ -46,6 +52,7 @@ void add_sort_command(Context& context, Command root) {
       .allow_repeats()
       .require();
   add_key_option(command, *request.mutable_key());
+  add_unique_option(command, [&request](pb::UniqueMode mode) { request.set_unique(mode); });
   add_output_dataset_options(command, request,
                              "--parity from 5 failure domains on, otherwise 2; never less safe than INPUT");
   command.add_option("--exchange", "ROUTE", "auto, direct, two-hop or deferred (default: auto, the planner's choice)",
@@ -87,15 +94,18 @@ void run_sort_file(Context& context, const SortFileArguments& arguments) {
   }
   const sort::FileSortResult result = sort_file_with_progress(context, options);
   if (uses_stdout) return;
-  context.print_result(format_json(Json{{"state", "succeeded"},
-                                        {"record_count", result.tally.record_count},
-                                        {"checksum", result.tally.format_checksum()},
-                                        {"elapsed_seconds", result.elapsed_seconds},
-                                        {"run_count", result.run_count},
-                                        {"spilled_bytes", result.spilled_bytes},
-                                        {"reread_bytes", result.reread_bytes}}),
-                       fmt::format("sorted {} records in {}, checksum {}\n", result.tally.record_count,
-                                   format_duration(Seconds(result.elapsed_seconds)), result.tally.format_checksum()));
+  context.print_result(
+      format_json(Json{{"state", "succeeded"},
+                       {"record_count", result.tally.record_count},
+                       {"dropped_record_count", result.dropped_record_count},
+                       {"checksum", result.tally.format_checksum()},
+                       {"elapsed_seconds", result.elapsed_seconds},
+                       {"run_count", result.run_count},
+                       {"spilled_bytes", result.spilled_bytes},
+                       {"reread_bytes", result.reread_bytes}}),
+      fmt::format("sorted {} records{} in {}, checksum {}\n", result.tally.record_count,
+                  options.unique == pb::keep_all ? "" : fmt::format(", {} dropped,", result.dropped_record_count),
+                  format_duration(Seconds(result.elapsed_seconds)), result.tally.format_checksum()));
 }
 
 void add_sort_file_command(Context& context, Command root) {
@@ -121,6 +131,7 @@ void add_sort_file_command(Context& context, Command root) {
                      parse_record_size);
   add_layout_options(command, options);
   add_key_option(command, arguments->key);
+  add_unique_option(command, [&options](pb::UniqueMode mode) { options.unique = mode; });
   command.add_option("--memory", "SIZE", "Limit for the whole process (default: 256MiB)", options.memory_bytes,
                      parse_size);
   command.add_option("--threads", "T", "Sorting threads (default: one per CPU, up to 8)", options.thread_count,

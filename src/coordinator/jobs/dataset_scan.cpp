@@ -5,7 +5,14 @@
 namespace pipesort::coordinator {
 
 DatasetScan::DatasetScan(JobContext& context, ManifestPointer manifest, record::KeyFieldMessages key)
-    : context_(context), manifest_(std::move(manifest)), key_(std::move(key)), tasks_(context), retries_(context) {}
+    : context_(context),
+      manifest_(std::move(manifest)),
+      key_(std::move(key)),
+      requires_distinct_keys_(manifest_->header().unique() != pb::keep_all &&
+                              record::convert_key_fields(key_) ==
+                                  record::convert_key_fields(manifest_->header().key())),
+      tasks_(context),
+      retries_(context) {}
 
 void DatasetScan::start(Callback on_done) {
   on_done_ = std::move(on_done);
@@ -31,6 +38,7 @@ void DatasetScan::scan_pending_segments() {
   for (const auto& [worker, segments] : assign_segments(manifest_, std::move(pending), workers, readers)) {
     pb::DatasetTaskSpec& spec = get_or_add_spec(specs, worker, manifest_->header());
     *spec.mutable_scan()->mutable_key() = key_;
+    spec.mutable_scan()->set_requires_distinct_keys(requires_distinct_keys_);
     add_segments(spec, *spec.mutable_scan()->mutable_segments(), segments, workers);
   }
   tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) { handle_outcomes(outcomes); });
@@ -58,12 +66,12 @@ std::vector<ScanSummary> DatasetScan::combine_results() const {
   const pb::SegmentResult* previous = nullptr;
   for (const pb::Segment& segment : segments_) {
     const pb::SegmentResult& result = results_.at(segment.index());
-    if (previous != nullptr &&
-        record::compare_concatenated_keys(fields, previous->last_key(), result.first_key()) > 0) {
+    const int order =
+        previous != nullptr ? record::compare_concatenated_keys(fields, previous->last_key(), result.first_key()) : -1;
+    if (order > 0 || (order == 0 && requires_distinct_keys_)) {
       throw ProofError(
-          "dataset {} is out of order: the key at partition_index={} record_index={} is less than the "
-          "previous record's",
-          header.name(), segment.partition_index(), segment.first_record());
+          "dataset {} is out of order: the key at partition_index={} record_index={} is {} the previous record's",
+          header.name(), segment.partition_index(), segment.first_record(), order > 0 ? "less than" : "equal to");
     }
     previous = &result;
     ScanSummary& summary = summaries[segment.partition_index()];

@@ -25,7 +25,7 @@ class DatasetScan {
   // Receives one summary per partition.
   using Callback = std::function<void(const std::vector<ScanSummary>&)>;
 
-  // If `key` is empty, the order is not checked.
+  // If `key` is empty, the order is not checked. If it is that of a dataset with unique keys, they must differ.
   DatasetScan(JobContext& context, ManifestPointer manifest, record::KeyFieldMessages key);
 
   // Throws, from here or from a task callback, ProofError if records are out of order, and Error if a file is
@@ -42,6 +42,7 @@ class DatasetScan {
   JobContext& context_;
   const ManifestPointer manifest_;
   const record::KeyFieldMessages key_;
+  const bool requires_distinct_keys_;
   TaskGroup tasks_;
   RetryBudget retries_;
   Callback on_done_;

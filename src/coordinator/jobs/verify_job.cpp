@@ -58,6 +58,7 @@ class VerifyJob final : public Job {
     if (!tally_) return;
     status.set_record_count(tally_->record_count);
     status.set_checksum(tally_->format_checksum());
+    status.set_dropped_record_count(dataset_->header().dropped_tally().record_count());
   }
 
  private:
@@ -108,7 +109,13 @@ class VerifyJob final : public Job {
   }
 
   void compare_input_tally(const record::Tally& input_tally, bool has_checksum) const {
-    compare_tallies(subject_, tally_.value_or(record::Tally()), input_subject_, input_tally, has_checksum);
+    record::Tally tally = tally_.value_or(record::Tally());
+    const record::Tally dropped_tally = record::Tally::from_message(dataset_->header().dropped_tally());
+    // An input of the same size has to have the same records, of which a sort would then drop none.
+    if (dropped_tally.record_count == 0 || input_tally.record_count == tally.record_count)
+      return compare_tallies(subject_, tally, input_subject_, input_tally, has_checksum);
+    compare_tallies(fmt::format("{} with its {} dropped records", subject_, dropped_tally.record_count),
+                    tally += dropped_tally, input_subject_, input_tally, has_checksum);
   }
 
   JobContext& context_;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "coordinator/sort/sort_admission.h"
+#include "coordinator/sort/unique_keys.h"
 #include "net/transport/address.h"
 #include "plan/range_sizes.h"
 #include "plan/relay_load.h"
@@ -30,6 +31,8 @@ RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec, c
     return Outcome::kSampleExtended;
   }
 
+  const record::SortKeyFormat format(spec.record_size(), spec.key());
+  for (pb::SampleSummary& summary : summaries) place_quantiles_for_unique(format, spec.unique(), summary);
   for (const std::uint32_t index : plan_.scan_only_member_indexes()) summaries[index].set_is_scan_only(true);
   const std::vector<pb::KeyRange> unfinished_ranges(spec.unfinished_ranges().begin(), spec.unfinished_ranges().end());
   const std::vector<pb::KeyRange> ranges = plan::select_ranges(summaries, unfinished_ranges, [&](double record_count) {

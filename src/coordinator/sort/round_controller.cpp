@@ -42,6 +42,10 @@ void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, 
 
 void RoundController::handle_report(std::uint32_t index, const pb::TaskReport& report) {
   if (report.state() == pb::TaskReport::failed) {
+    if (const pb::TaskFailure& failure = report.failure(); failure.has_invalid_key_ordinal()) {
+      throw InvalidInputError("{} {}", describe_input_record(parameters_.inputs, failure.invalid_key_ordinal()),
+                              failure.error().message());
+    }
     fault_detector_.handle_failure(index, report);
     return;
   }

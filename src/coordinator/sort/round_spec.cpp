@@ -28,6 +28,7 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
   spec.set_output_dataset_id(context.get_output_dataset_id());
   spec.set_record_size(parameters.shape.record_size);
   *spec.mutable_key() = parameters.key;
+  spec.set_unique(parameters.unique);
   spec.set_input_record_count(parameters.shape.record_count);
   *spec.mutable_members() = plan.members();
   spec.set_min_memory_bytes(find_min_memory_bytes(plan, context.get_workers()));

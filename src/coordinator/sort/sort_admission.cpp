@@ -197,7 +197,8 @@ std::string describe_uneven_input(const SortParameters& parameters, const Worker
 
 SortParameters resolve_sort_parameters(const pb::SortRequest& request, const ManifestLookup& get_manifest,
                                        const WorkerMap& workers, const pb::SortProgress& progress) {
-  SortParameters parameters{.inputs = resolve_sort_inputs(request, get_manifest), .key = request.key()};
+  SortParameters parameters{
+      .inputs = resolve_sort_inputs(request, get_manifest), .key = request.key(), .unique = request.unique()};
   if (parameters.key.empty()) parameters.key.Add()->set_length(kDefaultKeyLength);
   const record::SortKeyFormat format(parameters.inputs.front().manifest->header().record_size(), parameters.key);
   parameters.files = list_sort_files(parameters.inputs);

@@ -19,6 +19,7 @@ struct SortParameters {
   std::vector<SortInput> inputs;
   std::vector<SortFile> files;
   record::KeyFieldMessages key;
+  pb::UniqueMode unique = pb::keep_all;
   plan::SortShape shape;
 };
 

@@ -31,6 +31,27 @@ std::vector<SortFile> list_sort_files(std::span<const SortInput> inputs) {
   return files;
 }
 
+std::string describe_input_record(std::span<const SortInput> inputs, std::uint64_t ordinal) {
+  for (; inputs.size() > 1 && ordinal >= inputs.front().manifest->header().tally().record_count();
+       inputs = inputs.subspan(1))
+    ordinal -= inputs.front().manifest->header().tally().record_count();
+  const pb::Manifest& manifest = *inputs.front().manifest;
+  const std::uint32_t record_size = manifest.header().record_size();
+  // An import is not striped, and skips the same header in all its files, which it may divide.
+  std::uint64_t header_bytes = UINT64_MAX;
+  std::uint64_t first_ordinal = 0;
+  for (const pb::DataFile* file : storage::list_files(manifest)) {
+    const auto replica = std::ranges::find_if(file->replicas(), &pb::Replica::has_imported);
+    const std::uint64_t index = ordinal - std::exchange(first_ordinal, first_ordinal + file->record_count());
+    if (replica == file->replicas().end()) continue;
+    header_bytes = std::min(header_bytes, replica->imported().offset());
+    if (index >= file->record_count()) continue;
+    return fmt::format("input file {} on worker {}: record_index={}", replica->imported().path(), replica->worker(),
+                       (replica->imported().offset() - header_bytes) / record_size + index);
+  }
+  return fmt::format("dataset {}: record_index={}", manifest.header().name(), ordinal);
+}
+
 std::vector<Protection> list_protections(std::span<const SortInput> inputs, const WorkerMap& workers,
                                          const Protection::ReplicaFilter& is_counted) {
   std::vector<Protection> protections;

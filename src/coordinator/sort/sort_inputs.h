@@ -31,6 +31,9 @@ std::vector<SortInput> resolve_sort_inputs(const pb::SortRequest& request, const
 // Returns the nonempty files in input order. They point into the manifests.
 std::vector<SortFile> list_sort_files(std::span<const SortInput> inputs);
 
+// Names the user's file that has the record with `ordinal`, or else its dataset, and the record's index there.
+std::string describe_input_record(std::span<const SortInput> inputs, std::uint64_t ordinal);
+
 // Returns one entry for each input. The arguments are as for Protection.
 std::vector<Protection> list_protections(std::span<const SortInput> inputs, const WorkerMap& workers,
                                          const Protection::ReplicaFilter& is_counted);

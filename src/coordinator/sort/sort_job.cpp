@@ -5,6 +5,7 @@
 
 #include "coordinator/sort/round_estimate.h"
 #include "coordinator/sort/sort_progress.h"
+#include "coordinator/sort/unique_keys.h"
 #include "sort/partition/key_range.h"
 #include "storage/parity/codec.h"
 
@@ -89,11 +90,24 @@ void SortJob::end_round() {
     progress_.clear_round();
   } else {
     add_round_results(round_->get_members(), parameters_, progress_);
+    remove_ranges_with_lost_keys();
     // The workers keep the results for a new leader until this commit.
     context_.commit_progress(progress_);
   }
   round_.reset();
   for (const TaskId task_id : task_ids) context_.release_task(task_id);
+}
+
+void SortJob::remove_ranges_with_lost_keys() {
+  if (!list_unfinished_ranges(progress_).empty()) return;
+  const std::vector<int> indexes =
+      find_ranges_with_lost_keys(parameters_.key, parameters_.unique, progress_.finished_ranges());
+  if (indexes.empty()) return;
+  progress_.set_last_fault(
+      fmt::format("range_count={} have not kept a record of a key that their bounds divide", indexes.size()));
+  context_.add_event("divided_key_lost", progress_.last_fault());
+  for (auto index = indexes.rbegin(); index != indexes.rend(); ++index)
+    progress_.mutable_finished_ranges()->DeleteSubrange(*index, 1);
 }
 
 bool SortJob::is_output_complete() const {
@@ -229,8 +243,11 @@ void SortJob::handle_pre_commit(PreCommitResult result) {
 void SortJob::fill_status(pb::JobStatus& status) const {
   status.set_record_count(parameters_.shape.record_count);
   if (round_ && round_->get_members().get_phase() == pb::RoundProgress::exchange) status.set_bottleneck(uneven_input_);
-  if (progress_.has_input_tally())
+  if (parameters_.unique != pb::keep_all) {
+    if (pre_commit_) fill_unique_result(progress_.finished_ranges(), status);
+  } else if (progress_.has_input_tally()) {
     status.set_checksum(record::Tally::from_message(progress_.input_tally()).format_checksum());
+  }
   const std::uint32_t started_count = progress_.round_count() + (round_ && !round_->has_ranges() ? 1 : 0);
   status.set_recovery_round_count(std::max(1U, started_count) - 1);
   fill_sort_progress(progress_, round_ ? &round_->get_members() : nullptr, parameters_.shape.record_count, status);

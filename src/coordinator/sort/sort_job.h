@@ -23,6 +23,7 @@ class SortJob final : public Job {
   void create_round();
   void handle_round_change();
   void end_round();
+  void remove_ranges_with_lost_keys();
 
   // Starts the next round or the commit, or goes on waiting.
   void choose_next_step();

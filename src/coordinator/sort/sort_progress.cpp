@@ -71,6 +71,7 @@ void add_round_results(const RoundMembers& members, const SortParameters& parame
     *finished.mutable_partition() = result->partition();
     finished.set_first_sort_key(result->first_sort_key());
     finished.set_last_sort_key(result->last_sort_key());
+    *finished.mutable_dropped() = result->dropped();
   }
   FinishedRanges& ranges = *progress.mutable_finished_ranges();
   std::sort(ranges.pointer_begin(), ranges.pointer_end(),
@@ -107,7 +108,7 @@ int remove_truncated_ranges(std::size_t receiver_count, pb::SortProgress& progre
 std::uint64_t count_finished_records(const pb::SortProgress& progress) {
   std::uint64_t record_count = 0;
   for (const pb::FinishedRange& finished : progress.finished_ranges()) {
-    record_count += finished.partition().tally().record_count();
+    record_count += finished.partition().tally().record_count() + finished.dropped().tally().record_count();
   }
   return record_count;
 }

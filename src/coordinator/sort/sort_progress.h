@@ -23,6 +23,7 @@ int remove_finished_ranges(pb::SortProgress& progress, const std::function<bool(
 int remove_truncated_ranges(std::size_t receiver_count, pb::SortProgress& progress);
 
 std::vector<pb::KeyRange> list_unfinished_ranges(const pb::SortProgress& progress);
+// Includes the dropped records.
 std::uint64_t count_finished_records(const pb::SortProgress& progress);
 
 // Sets progress, the counters of stolen chunks and duplicates, and the output counts and statistics of `status.nodes`.

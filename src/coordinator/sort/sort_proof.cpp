@@ -1,5 +1,7 @@
 #include "coordinator/sort/sort_proof.h"
 
+#include "coordinator/sort/unique_keys.h"
+#include "record/order_checker.h"
 #include "sort/partition/key_range.h"
 
 namespace pipesort::coordinator {
@@ -23,6 +25,18 @@ void check_partition(const pb::FinishedRange& finished, int index) {
     throw ProofError("range {} with record_count={} has a first or last sort key out of order", index, stored_count);
   }
   storage::list_extents(finished.partition());
+}
+
+// Compares the raw keys, which unlike the bounds of the ranges do not depend on the sorter's encoding.
+void check_order(const SortParameters& parameters, const pb::FinishedRange& previous, const pb::FinishedRange& next,
+                 std::size_t index) {
+  const int order = record::compare_concatenated_keys(record::convert_key_fields(parameters.key),
+                                                      previous.partition().last_key(), next.partition().first_key());
+  if (order < 0 || (order == 0 && parameters.unique == pb::keep_all &&
+                    record::get_ordinal(previous.last_sort_key()) < record::get_ordinal(next.first_sort_key()))) {
+    return;
+  }
+  throw ProofError("proof failed: the first record of range {} does not follow the previous record", index);
 }
 
 }  // namespace
@@ -81,12 +95,17 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
                           const record::Tally& input_tally) {
   pb::Manifest manifest;
   record::Tally output_tally;
+  record::Tally dropped_tally;
   std::vector<pb::KeyRange> ranges;
+  const pb::FinishedRange* previous = nullptr;
   for (const pb::FinishedRange& finished : finished_ranges) {
     check_partition(finished, static_cast<int>(ranges.size()));
     ranges.push_back(finished.range());
     output_tally += record::Tally::from_message(finished.partition().tally());
+    if (parameters.unique != pb::keep_all) dropped_tally += record::Tally::from_message(finished.dropped().tally());
     if (finished.partition().tally().record_count() == 0) continue;
+    if (previous != nullptr) check_order(parameters, *previous, finished, ranges.size() - 1);
+    previous = &finished;
     pb::Partition& partition = *manifest.add_partitions() = finished.partition();
     // The hash refers to the ordinals of the input, which the output does not keep.
     partition.mutable_tally()->clear_ordinal_hash();
@@ -94,7 +113,12 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
   if (const std::size_t missing_count = find_missing_ranges(ranges).size(); missing_count > 0) {
     throw ProofError("proof failed: the output lacks range_count={} parts of the key space", missing_count);
   }
-  check_same_tally("the output", output_tally, "the input", input_tally);
+  if (const auto indexes = find_ranges_with_lost_keys(parameters.key, parameters.unique, finished_ranges);
+      !indexes.empty()) {
+    throw ProofError("proof failed: a key at a bound of range {} has no record in the output", indexes.front());
+  }
+  check_same_tally(dropped_tally.record_count > 0 ? "the output with the dropped records" : "the output",
+                   record::Tally(output_tally) += dropped_tally, "the input", input_tally);
 
   pb::DatasetHeader& header = *manifest.mutable_header();
   header.set_record_size(parameters.shape.record_size);
@@ -102,6 +126,9 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
   header.mutable_tally()->clear_ordinal_hash();
   header.set_has_checksum(true);
   *header.mutable_key() = parameters.key;
+  header.set_unique(parameters.unique);
+  dropped_tally.ordinal_hash = 0;
+  if (parameters.unique != pb::keep_all) *header.mutable_dropped_tally() = dropped_tally.to_message();
   header.set_replica_count(parameters.shape.output_replica_count);
   return manifest;
 }

@@ -28,7 +28,8 @@ void check_same_tally(std::string_view actual_name, const record::Tally& actual,
 void check_scanned_inputs(std::span<const SortInput> inputs, std::span<const pb::RoundResult* const> results);
 
 // Returns the manifest of the output. Throws ProofError unless the ranges tile the key space, the records of each lie
-// inside it, and their tallies add up to `input_tally`.
+// inside it and follow those of the previous one, each dropped key is kept elsewhere, and the tallies of all kept and
+// dropped records add up to `input_tally`.
 pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges& finished_ranges,
                           const record::Tally& input_tally);
 

@@ -89,6 +89,21 @@ InputChunk FileInput::read_at(io::Disk& disk, std::uint64_t first_ordinal, std::
                                .stop = stop})};
 }
 
+std::string FileInput::describe_record(std::uint64_t ordinal) {
+  const MutexLock lock(mutex_);
+  std::size_t index = 0;
+  if (!first_ordinals_.empty()) {
+    index = find_source_index(ordinal);
+    ordinal -= first_ordinals_[index];
+  } else if (reader_) {
+    const std::vector<std::uint64_t>& counts = reader_->get_record_counts();
+    for (; index < counts.size() && ordinal >= counts[index]; ++index) ordinal -= counts[index];
+  } else {
+    return fmt::format("all inputs together: record_index={}", ordinal);
+  }
+  return fmt::format("input file {}: record_index={}", sources_[index].file.path, ordinal);
+}
+
 std::size_t FileInput::find_source_index(std::uint64_t ordinal) const {
   return std::ranges::upper_bound(first_ordinals_, ordinal) - first_ordinals_.begin() - 1;
 }

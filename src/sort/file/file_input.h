@@ -48,6 +48,9 @@ class FileInput {
   InputChunk read_at(io::Disk& disk, std::uint64_t first_ordinal, std::size_t max_record_count, Buffer buffer,
                      const std::stop_token& stop) const;
 
+  // Names the input of a record that has been read, and its index there.
+  std::string describe_record(std::uint64_t ordinal);
+
  private:
   std::size_t find_source_index(std::uint64_t ordinal) const;
 

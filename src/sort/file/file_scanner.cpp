@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "record/key_values.h"
 #include "util/thread_group.h"
 
 namespace pipesort::sort {
@@ -21,12 +22,14 @@ void run_on_threads(std::size_t thread_count, const std::function<void(const std
 
 }  // namespace
 
-record::Tally FileScanner::scan(const std::stop_token& stop) {
+record::Tally FileScanner::scan(const std::stop_token& stop) try {
   run_on_threads(options_.thread_count, std::bind_front(&FileScanner::scan_chunks, this), stop);
   std::ranges::sort(withheld_chunks_, {}, &WithheldChunk::lowest_key);
   if (!withheld_chunks_.empty()) store_.raise_merge_limit(withheld_chunks_.front().lowest_key);
   const MutexLock lock(mutex_);
   return tally_;
+} catch (const record::InvalidKeyError& error) {
+  throw InvalidInputError("{} {}", input_.describe_record(error.get_ordinal()), error.what());
 }
 
 std::uint64_t FileScanner::rescan(const std::stop_token& stop) {
@@ -51,8 +54,10 @@ void FileScanner::scan_chunks(const std::stop_token& stop) {
     const MergeLimit cut = cut_chooser_.choose_cut(chunk.records, first_ordinal);
     record::Tally tally;
     const auto check_segment = [&](Bytes segment) {
-      tally.add_consecutive(segment, format_.get_record_size(), first_ordinal + tally.record_count);
+      const std::uint64_t ordinal = first_ordinal + tally.record_count;
+      tally.add_consecutive(segment, format_.get_record_size(), ordinal);
       chunk.check_lines(segment);
+      record::validate_keys(format_.get_fields(), segment, format_.get_record_size(), ordinal);
     };
     MergeLimit lowest_withheld = MergeLimit::make_infinite(format_);
     const Bytes batch = tag_selected_records(chunk, tagged_records, check_segment, [&](const std::byte* record) {

@@ -130,7 +130,9 @@ bool has_dedicated_run_disks(const io::DiskSet& run_disks, const FileInput& inpu
   return true;
 }
 
-void validate_tallies(const record::Tally& input, const record::Tally& output) {
+void validate_tallies(const record::Tally& input, const OutputSummary& summary) {
+  record::Tally output = record::Tally::from_message(summary.dropped.tally());
+  output += summary.tally;
   if (input == output) return;
   throw ProofError("output with record_count={} and checksum={} is not a permutation of the input with {} and {}",
                    output.record_count, output.format_checksum(), input.record_count, input.format_checksum());
@@ -185,13 +187,14 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
   std::uint64_t reread_bytes = 0;
   ThreadGroup threads(stop);
   threads.spawn("merge", [&](const std::stop_token& thread_stop) {
-    result = store.merge(*output, /*extra_memory_bytes=*/0, thread_stop);
+    result = store.merge(*output, /*extra_memory_bytes=*/0, thread_stop, {options.unique});
   });
   threads.spawn("reread", [&](const std::stop_token& thread_stop) { reread_bytes = scanner.rescan(thread_stop); });
   threads.join();
-  validate_tallies(input_tally, result.output.tally);
+  validate_tallies(input_tally, result.output);
   if (output_file) output_file->commit(stop);
-  return {result.output.tally, result.run_count, result.spilled_bytes, reread_bytes, stopwatch.get_seconds()};
+  return {result.output.tally, result.run_count,        result.spilled_bytes,
+          reread_bytes,        stopwatch.get_seconds(), result.output.dropped.tally().record_count()};
 }
 
 }  // namespace pipesort::sort

@@ -29,6 +29,7 @@ struct FileSortOptions {
   std::uint64_t trailer_bytes = 0;
   pb::RecordFormat record_format = pb::auto_detect;
   std::vector<record::KeyField> key = {{.offset = 0, .length = 10}};
+  pb::UniqueMode unique = pb::keep_all;
   // Limit for the whole process.
   std::size_t memory_bytes = 256 * kMiB;
   // Threads that sort. I/O and spilling have threads of their own.
@@ -40,12 +41,14 @@ struct FileSortOptions {
 };
 
 struct FileSortResult {
+  // Of the output.
   record::Tally tally;
   std::uint32_t run_count = 0;
   std::uint64_t spilled_bytes = 0;
   // Input that was read a second time instead of being spilled.
   std::uint64_t reread_bytes = 0;
   double elapsed_seconds = 0;
+  std::uint64_t dropped_record_count = 0;
 };
 
 // Sorts files stably. An output file gets its name only after it is proven and synced; until then it and all runs

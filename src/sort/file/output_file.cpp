@@ -42,20 +42,27 @@ void OutputFile::submit(Buffer stripe, KnownCrcs /*block_crcs*/, const std::stop
   std::copy_n(unaligned_tail_.begin(), head_size, bytes.begin());
   std::ranges::copy(bytes.last(bytes.size() % kIoAlignment), unaligned_tail_.begin());
 
-  // commit() truncates the padding of the last write.
-  const bool is_last = submitted_bytes_ == options_.record_count * options_.record_size;
-  const std::size_t size = is_last ? round_up(bytes.size(), kIoAlignment) : round_down(bytes.size(), kIoAlignment);
-  writes_.push_back(disk_.submit({.direction = io::IoDirection::kWrite,
-                                  .file = file_,
-                                  .offset = offset,
-                                  .spans = {{bytes.data(), size}},
-                                  .memory_owner = std::make_shared<Buffer>(std::move(stripe))}));
+  write(offset, bytes.first(round_down(bytes.size(), kIoAlignment)), std::move(stripe));
   for (; !writes_.empty() && writes_.front().is_ready(); writes_.pop_front()) writes_.front().wait(stop);
   options_.report_progress(submitted_bytes_ / options_.record_size);
 }
 
+void OutputFile::write(std::uint64_t offset, MutableBytes bytes, Buffer owner) {
+  writes_.push_back(disk_.submit({.direction = io::IoDirection::kWrite,
+                                  .file = file_,
+                                  .offset = offset,
+                                  .spans = {bytes},
+                                  .memory_owner = std::make_shared<Buffer>(std::move(owner))}));
+}
+
 void OutputFile::commit(const std::stop_token& stop) {
-  for (const io::DiskFuture& write : writes_) write.wait(stop);
+  if (submitted_bytes_ % kIoAlignment != 0) {
+    Buffer buffer = stripes_->acquire(stop);
+    const MutableBytes padded_tail = buffer.get_bytes().first(kIoAlignment);
+    std::ranges::copy(unaligned_tail_, padded_tail.begin());
+    write(round_down(submitted_bytes_, kIoAlignment), padded_tail, std::move(buffer));
+  }
+  for (const io::DiskFuture& pending_write : writes_) pending_write.wait(stop);
   file_->truncate(submitted_bytes_);
   const io::TemporaryLink link(*file_, disk_.get_directory() / (".pipesort-" + format_id(generate_random_id())));
   disk_.sync(file_, stop);

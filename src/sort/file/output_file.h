@@ -18,6 +18,7 @@ class OutputFile final : public OutputSink {
   struct Options {
     std::filesystem::path path;
     std::size_t record_size = 0;
+    // At most so many are submitted.
     std::uint64_t record_count = 0;
     std::size_t stripe_record_count = 0;
     // Called with the number of records submitted so far.
@@ -36,6 +37,8 @@ class OutputFile final : public OutputSink {
   void commit(const std::stop_token& stop);
 
  private:
+  void write(std::uint64_t offset, MutableBytes bytes, Buffer owner);
+
   const Options options_;
   io::Disk& disk_;
   const std::shared_ptr<io::File> file_;

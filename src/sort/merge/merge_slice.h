@@ -31,7 +31,7 @@ class MergeSlice {
   }
 
   // Like sort(), but unpacks packed records first, and so can free their pages at once.
-  RecordPointers sort_tagged() {
+  std::span<const std::byte*> sort_tagged() {
     for (const Bytes range : raw_ranges_) sorter_.add(range);
     if (!packed_ranges_.empty()) sorter_.add({buffer_.data(), unpack_ranges(packing_, packed_ranges_, buffer_.data())});
     if (raw_ranges_.empty()) release_pages();

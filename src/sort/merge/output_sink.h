@@ -4,6 +4,7 @@
 #include <stop_token>
 #include <string>
 
+#include "proto/sort_round.pb.h"
 #include "record/tally.h"
 #include "util/buffer.h"
 #include "util/crc32.h"
@@ -29,6 +30,17 @@ class OutputSink {
   // Takes the next stripe in key order. Its size() is a positive multiple of the record size. `block_crcs` has
   // the CRC-32 of most of its blocks. Must not wait for a disk.
   virtual void submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& stop) = 0;
+
+  // Reports merged records that no stripe will hold. Calls may run at once.
+  virtual void count_dropped_records(std::uint64_t /*record_count*/) {}
+};
+
+// Which records with equal keys the output gets.
+struct UniqueOptions {
+  pb::UniqueMode mode = pb::keep_all;
+  // Contains all records. If its lower bound (for `first`) or its upper bound (for `last`) divides a key, the range
+  // beyond that bound is expected to hold the record to keep; see pb::DroppedRecords.
+  pb::KeyRange range;
 };
 
 // What the online proof established about the stripes that a sink received.
@@ -40,6 +52,7 @@ struct OutputSummary {
   std::string last_key;
   std::string first_sort_key;
   std::string last_sort_key;
+  pb::DroppedRecords dropped;
 };
 
 }  // namespace pipesort::sort

@@ -15,12 +15,13 @@ constexpr std::size_t kMaxSegmentRecordCount = 1024;
 
 }  // namespace
 
-OutputWriter::OutputWriter(const record::SortKeyFormat& format, OutputSink& sink)
+OutputWriter::OutputWriter(const record::SortKeyFormat& format, OutputSink& sink, record::EqualKeys equal_keys)
     : format_(format),
       sink_(sink),
+      equal_keys_(equal_keys),
       stripe_record_count_(sink.get_stripe_record_count()),
       block_size_(sink.get_checksum_block_size()),
-      order_checker_(format.get_record_size(), format.get_fields()) {}
+      order_checker_(format.get_record_size(), format.get_fields(), /*first_index=*/0, equal_keys) {}
 
 void OutputWriter::write(std::uint64_t first_index, const SortedRecords& records, OutputTimes& times,
                          const std::stop_token& stop) {
@@ -80,7 +81,7 @@ OutputWriter::Part OutputWriter::fill_part(Stripe& stripe, std::uint64_t first_i
   const std::size_t record_size = format_.get_record_size();
   const std::size_t segment_record_count =
       std::clamp(kSegmentBytes / record_size, kMinSegmentRecordCount, kMaxSegmentRecordCount);
-  Part part{.order_checker = record::OrderChecker(record_size, format_.get_fields(), first_index)};
+  Part part{.order_checker = record::OrderChecker(record_size, format_.get_fields(), first_index, equal_keys_)};
   std::size_t offset = first_index % stripe_record_count_ * record_size;
   // A block that two parts share is left to the sink.
   std::size_t block_index = block_size_ > 0 ? divide_rounding_up(offset, block_size_) : 0;

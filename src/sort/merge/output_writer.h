@@ -24,7 +24,8 @@ struct OutputTimes {
 class OutputWriter {
  public:
   // `format` and `sink` must outlive the writer.
-  OutputWriter(const record::SortKeyFormat& format, OutputSink& sink);
+  OutputWriter(const record::SortKeyFormat& format, OutputSink& sink,
+               record::EqualKeys equal_keys = record::EqualKeys::kAllowed);
 
   // Writes `records`, without their ordinals, at `first_index` of the output. Calls may run in any order, but
   // one may wait until those for lower indexes have returned. Throws ProofError unless the sort keys ascend strictly,
@@ -56,6 +57,7 @@ class OutputWriter {
 
   const record::SortKeyFormat& format_;
   OutputSink& sink_;
+  const record::EqualKeys equal_keys_;
   const std::size_t stripe_record_count_;
   const std::size_t block_size_;
 

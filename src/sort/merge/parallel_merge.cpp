@@ -4,6 +4,16 @@
 
 namespace pipesort::sort {
 
+ParallelMerge::ParallelMerge(const SortContext& context, Spiller& spiller, OutputSink& sink,
+                             const UniqueOptions& unique)
+    : context_(context),
+      spiller_(spiller),
+      sink_(sink),
+      writer_(context.format, sink,
+              unique.mode == pb::keep_all ? record::EqualKeys::kAllowed : record::EqualKeys::kForbidden) {
+  if (unique.mode != pb::keep_all) unique_filter_.emplace(context.format, unique);
+}
+
 void ParallelMerge::merge_below(const MergeLimit& limit, const std::stop_token& stop) {
   auto [runs, budget] = spiller_.borrow_runs(limit, stop);
   std::optional<Prefetcher> prefetcher;
@@ -28,8 +38,14 @@ void ParallelMerge::merge_below(const MergeLimit& limit, const std::stop_token& 
   spiller_.return_runs(std::move(runs));
 }
 
-MergeReport ParallelMerge::finish(const std::stop_token& stop) {
+MergeReport ParallelMerge::finish(const MergeLimit& limit, const std::stop_token& stop) {
+  if (unique_filter_) {
+    const MutexLock lock(output_mutex_);
+    OutputTimes times;
+    write_selection(reserved_record_count_, unique_filter_->finish(limit), times, stop);
+  }
   report_.output = writer_.finish(stop);
+  if (unique_filter_) report_.output.dropped = unique_filter_->get_dropped_records();
   return report_;
 }
 
@@ -40,9 +56,17 @@ void ParallelMerge::merge_slices(RunMerger& merger, const Prefetcher& prefetcher
   double sort_seconds = 0;
   while (const std::optional<std::uint64_t> slice_index = cut_slice(merger, slice)) {
     const Stopwatch stopwatch;
-    const SortedRecords records = slice.sort();
-    sort_seconds += stopwatch.get_seconds();
-    writer_.write(reserve_output(*slice_index, records.size(), stop), records, times, stop);
+    if (unique_filter_) {
+      UniqueFilter::Selection selection = unique_filter_->select(slice.sort_tagged());
+      sort_seconds += stopwatch.get_seconds();
+      const auto join = [&] { return unique_filter_->join(selection); };
+      write_selection(reserve_output(*slice_index, join, stop), selection, times, stop);
+    } else {
+      const SortedRecords records = slice.sort();
+      sort_seconds += stopwatch.get_seconds();
+      const auto count_records = [&] { return records.size(); };
+      writer_.write(reserve_output(*slice_index, count_records, stop), records, times, stop);
+    }
     slice.release_pages();
     spiller_.report_merge_progress(prefetcher.get_held_page_count());
   }
@@ -66,14 +90,27 @@ std::optional<std::uint64_t> ParallelMerge::cut_slice(RunMerger& merger, MergeSl
 }
 
 // Returns the output index of a slice's first record. It is known once all earlier slices have dropped their repeats.
-std::uint64_t ParallelMerge::reserve_output(std::uint64_t slice_index, std::size_t record_count,
+// `count_records` is called in the order of the slices.
+std::uint64_t ParallelMerge::reserve_output(std::uint64_t slice_index,
+                                            const std::function<std::size_t()>& count_records,
                                             const std::stop_token& stop) {
   MutexLock lock(output_mutex_);
   wait_until(output_reserved_, lock, stop,
              [&]() REQUIRES(output_mutex_) { return reserved_slice_count_ == slice_index; });
+  const std::size_t record_count = count_records();
   ++reserved_slice_count_;
   output_reserved_.notify_all();
   return std::exchange(reserved_record_count_, reserved_record_count_ + record_count);
+}
+
+void ParallelMerge::write_selection(std::uint64_t first_index, const UniqueFilter::Selection& selection,
+                                    OutputTimes& times, const std::stop_token& stop) {
+  if (!selection.carried_record.empty()) {
+    const std::byte* const record = selection.carried_record.data();
+    writer_.write(first_index++, SortedRecords(RecordPointers(&record, 1)), times, stop);
+  }
+  writer_.write(first_index, SortedRecords(selection.records), times, stop);
+  sink_.count_dropped_records(selection.dropped_tally.record_count);
 }
 
 }  // namespace pipesort::sort

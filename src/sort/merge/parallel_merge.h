@@ -2,6 +2,7 @@
 
 #include "sort/merge/output_writer.h"
 #include "sort/merge/spiller.h"
+#include "sort/merge/unique_filter.h"
 #include "util/mutex.h"
 
 namespace pipesort::sort {
@@ -24,24 +25,29 @@ struct MergeReport {
 class ParallelMerge {
  public:
   // The arguments must outlive the merge.
-  ParallelMerge(const SortContext& context, Spiller& spiller, OutputSink& sink)
-      : context_(context), spiller_(spiller), writer_(context.format, sink) {}
+  ParallelMerge(const SortContext& context, Spiller& spiller, OutputSink& sink, const UniqueOptions& unique);
 
   // Borrows all runs, moves their records below `limit` to the output, and returns the rest to the spiller.
   void merge_below(const MergeLimit& limit, const std::stop_token& stop);
 
-  // Submits the last stripe. Call it once.
-  MergeReport finish(const std::stop_token& stop);
+  // Submits the last stripe. Call it once, with the highest limit that the merge has reached.
+  MergeReport finish(const MergeLimit& limit, const std::stop_token& stop);
 
  private:
   void merge_slices(RunMerger& merger, const Prefetcher& prefetcher, std::size_t thread_index,
                     const std::stop_token& stop);
   std::optional<std::uint64_t> cut_slice(RunMerger& merger, MergeSlice& slice);
-  std::uint64_t reserve_output(std::uint64_t slice_index, std::size_t record_count, const std::stop_token& stop);
+  std::uint64_t reserve_output(std::uint64_t slice_index, const std::function<std::size_t()>& count_records,
+                               const std::stop_token& stop);
+  void write_selection(std::uint64_t first_index, const UniqueFilter::Selection& selection, OutputTimes& times,
+                       const std::stop_token& stop);
 
   const SortContext& context_;
   Spiller& spiller_;
+  OutputSink& sink_;
   OutputWriter writer_;
+  // It joins the slices under output_mutex_.
+  std::optional<UniqueFilter> unique_filter_;
 
   Mutex cut_mutex_;
   bool has_ended_ GUARDED_BY(cut_mutex_) = false;

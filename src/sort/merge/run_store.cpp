@@ -75,17 +75,17 @@ class RunStore::Implementation {
     spiller_.close_input();
   }
 
-  MergeResult merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop) try {
+  MergeResult merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop,
+                    const UniqueOptions& unique) try {
     context_.pool->grow(extra_memory_bytes / context_.layout.page_size, stop);
-    ParallelMerge merge(context_, spiller_, sink);
-    for (MergeLimit reached(context_.format, {});;) {
-      std::optional<MergeLimit> limit = limit_.wait_until_above(reached, stop);
-      if (!limit) break;
+    ParallelMerge merge(context_, spiller_, sink, unique);
+    MergeLimit reached(context_.format, {});
+    while (std::optional<MergeLimit> limit = limit_.wait_until_above(reached, stop)) {
       merge.merge_below(*limit, stop);
       reached = std::move(*limit);
     }
     const SpillStatistics spill = spiller_.finish();
-    const MergeReport report = merge.finish(stop);
+    const MergeReport report = merge.finish(reached, stop);
     const MutexLock lock(mutex_);
     return {.output = report.output,
             .duplicate_record_count =
@@ -148,8 +148,9 @@ void RunStore::add_batch(std::span<const Bytes> pages, const std::stop_token& st
   implementation_->add_batch(pages, stop);
 }
 
-MergeResult RunStore::merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop) {
-  return implementation_->merge(sink, extra_memory_bytes, stop);
+MergeResult RunStore::merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop,
+                            const UniqueOptions& unique) {
+  return implementation_->merge(sink, extra_memory_bytes, stop, unique);
 }
 
 void RunStore::set_expected_record_count(std::uint64_t record_count) {

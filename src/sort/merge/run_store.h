@@ -79,7 +79,8 @@ class RunStore {
   // finish_input() or abandon_input(). Call it once. It first takes `extra_memory_bytes` more from the arena, waiting
   // until they are free. A repeated sort key is dropped. Throws ProofError if its payload differs or the output is out
   // of order, CorruptionError if a run fails its checksum, IoError, and CancelledError.
-  MergeResult merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop);
+  MergeResult merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop,
+                    const UniqueOptions& unique = {});
 
   // Like the free function, but for records that are as dense in memory as those added so far.
   std::uint64_t estimate_record_capacity() const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "record/key_values.h"
 #include "record/record_copy.h"
 
 namespace pipesort::sort {
@@ -37,7 +38,10 @@ std::size_t Partitioner::add_records(const RangeTable& table, Bytes records, std
   while (!records.empty()) {
     const Bytes group = records.first(std::min(group_bytes, records.size()));
     const std::span range_indexes = std::span(storage).first(group.size() / record_size);
-    if (tally != nullptr) tally->add_consecutive(group, record_size, first_ordinal);
+    if (tally != nullptr) {
+      tally->add_consecutive(group, record_size, first_ordinal);
+      record::validate_keys(table.get_format().get_fields(), group, record_size, first_ordinal);
+    }
     table.find_ranges(group.data(), first_ordinal, range_indexes);
     record::run_with_record_copier(
         record_size, [&](auto copy_record) { scatter(group.data(), copy_record, first_ordinal, range_indexes); });

@@ -19,7 +19,8 @@ class Partitioner {
   Partitioner(std::size_t range_count, AcquirePage acquire_page, SendPage send_page);
 
   // Adds the raw records that lie in a range of `table`, and returns their number. `records` have consecutive ordinals.
-  // All of them are added to `tally`, unless it is null. Every call has the same record size and range count.
+  // All of them are added to `tally` and checked by record::validate_keys(), unless it is null. Every call has the same
+  // record size and range count.
   std::size_t add_records(const RangeTable& table, Bytes records, std::uint64_t first_ordinal, record::Tally* tally);
 
   // Sends the pages that are partly filled.

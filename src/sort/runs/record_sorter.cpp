@@ -28,7 +28,7 @@ void RecordSorter::add(Bytes records) {
   for (std::size_t index = 0; index < pointers.size(); ++index) pointers[index] = records.data() + index * tagged_size;
 }
 
-RecordPointers RecordSorter::sort() {
+std::span<const std::byte*> RecordSorter::sort() {
   index_mask_ = std::bit_ceil(records_.size() + 1) - 1;
   entries_.resize(records_.size());
   sorted_records_.resize(records_.size());

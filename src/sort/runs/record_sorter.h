@@ -24,9 +24,9 @@ class RecordSorter {
   // Adds whole tagged records, which must stay valid while the result of sort() is in use.
   void add(Bytes records);
 
-  // Returns the records added since the previous call in ascending order, one for each sort key. The result is valid
-  // until the next call. Throws ProofError as drop_duplicate() does.
-  RecordPointers sort();
+  // Returns the records added since the previous call in ascending order, one for each sort key. The result is valid,
+  // and may be overwritten, until the next call. Throws ProofError as drop_duplicate() does.
+  std::span<const std::byte*> sort();
 
   // Counts `duplicate`, which has the sort key of `original`. Throws ProofError if their payloads differ.
   void drop_duplicate(const std::byte* original, const std::byte* duplicate);

@@ -21,6 +21,8 @@ class PartitionSink final : public sort::OutputSink {
   std::size_t get_checksum_block_size() const override;
   Buffer acquire(const std::stop_token& stop) override { return writer_.acquire(stop); }
   void submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& stop) override;
+  // Progress and offload follow the merged part of the range.
+  void count_dropped_records(std::uint64_t record_count) override { output_record_count_ += record_count; }
 
   pb::Partition finish(const std::stop_token& stop) { return writer_.finish(stop); }
 

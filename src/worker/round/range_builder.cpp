@@ -10,18 +10,6 @@ namespace {
 constexpr double kCapacityTolerance = 0.002;
 constexpr Seconds kProgressInterval{0.2};
 
-// Returns the key fields as they are in the record.
-std::string decode_key(const record::SortKeyFormat& format, std::string sort_key) {
-  if (sort_key.empty()) return sort_key;
-  auto start = sort_key.begin();
-  for (const record::KeyField& field : format.get_fields()) {
-    if (field.descending) std::transform(start, start + field.length, start, std::bit_not<char>());
-    start += field.length;
-  }
-  sort_key.resize(format.get_key_size());
-  return sort_key;
-}
-
 std::vector<double> list_busy_seconds(io::DiskSet& disks) {
   std::vector<double> seconds(disks.get_disk_count());
   for (std::size_t index = 0; index < seconds.size(); ++index)
@@ -173,17 +161,22 @@ pb::RoundResult RangeBuilder::merge_runs(sort::RunStore& store, const std::stop_
   }
   PartitionSink sink(round_, std::max(received_record_count_.load(), get_planned_record_count()), output_record_count_,
                      stop);
-  const sort::MergeResult merged = store.merge(sink, round_.settings.merge_extra_bytes, stop);
+  const pb::KeyRange range = round_.state.read([&](const RoundState& state) {
+    return state.machine.get_update().ranges(static_cast<int>(round_.spec.member_index()));
+  });
+  const sort::MergeResult merged =
+      store.merge(sink, round_.settings.merge_extra_bytes, stop, {round_.spec.unique(), range});
   round_.state.modify([](RoundState& state) { state.machine.start_sync(); });
   round_.context.notify();
 
   pb::RoundResult result;
   pb::Partition& partition = *result.mutable_partition() = sink.finish(stop);
   *partition.mutable_tally() = merged.output.tally.to_message();
-  partition.set_first_key(decode_key(round_.format, merged.output.first_sort_key));
-  partition.set_last_key(decode_key(round_.format, merged.output.last_sort_key));
+  partition.set_first_key(merged.output.first_key);
+  partition.set_last_key(merged.output.last_key);
   result.set_first_sort_key(merged.output.first_sort_key);
   result.set_last_sort_key(merged.output.last_sort_key);
+  *result.mutable_dropped() = merged.output.dropped;
   result.set_run_count(merged.run_count);
   result.set_spilled_bytes(merged.spilled_bytes);
   result.set_duplicate_record_count(merged.duplicate_record_count);

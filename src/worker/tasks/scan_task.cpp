@@ -18,7 +18,11 @@ pb::SegmentResult scan_segment(TaskRun& run, storage::PartitionReader::Options o
                                const std::stop_token& stop) {
   const record::KeyFieldMessages& key = run.get_spec().scan().key();
   std::optional<record::OrderChecker> checker;
-  if (!key.empty()) checker.emplace(options.record_size, record::SortKeyFormat(options.record_size, key).get_fields());
+  if (!key.empty()) {
+    checker.emplace(
+        options.record_size, record::SortKeyFormat(options.record_size, key).get_fields(), /*first_index=*/0,
+        run.get_spec().scan().requires_distinct_keys() ? record::EqualKeys::kForbidden : record::EqualKeys::kAllowed);
+  }
   const std::vector<record::KeyField> fields = record::convert_key_fields(key);
   record::Tally tally;
   options.first_record = segment.first_content_record();
@@ -26,13 +30,13 @@ pb::SegmentResult scan_segment(TaskRun& run, storage::PartitionReader::Options o
   storage::PartitionReader reader(run.get_context().storage, options, segment.content(),
                                   run.get_spec().worker_addresses(), stop);
   while (const Buffer buffer = reader.read_next(stop)) {
-    if (const auto invalid_key = record::find_invalid_key(fields, buffer.get_bytes(), options.record_size)) {
-      throw ProofError("partition_index={} record_index={} {}", segment.partition_index(),
-                       segment.first_record() + tally.record_count + invalid_key->record_index,
-                       invalid_key->description);
-    }
     try {
+      record::validate_keys(fields, buffer.get_bytes(), options.record_size,
+                            segment.first_record() + tally.record_count);
       if (checker) checker->check_without_ordinals(buffer.get_bytes());
+    } catch (const record::InvalidKeyError& error) {
+      throw ProofError("partition_index={}: record_index={} {}", segment.partition_index(), error.get_ordinal(),
+                       error.what());
     } catch (const ProofError& error) {
       throw ProofError("partition_index={} is out of order, counting records from record_index={}: {}",
                        segment.partition_index(), segment.first_record(), error.what());

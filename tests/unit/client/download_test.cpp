@@ -29,8 +29,11 @@ class KeyRangeTest : public testing::Test {
   }
 
   RecordRange find_range(const std::string& start_key, const std::string& end_key) {
-    validate_key_range(manifest.header(), start_key, end_key);
-    return find_key_range(manifest, 0, start_key, end_key, [&](const pb::Partition&, std::uint64_t index) {
+    return find_range({.from_key = start_key, .to_key = end_key});
+  }
+
+  RecordRange find_range(const KeyQuery& query) {
+    return KeyRange(manifest.header(), query).find_records(manifest, 0, [&](const pb::Partition&, std::uint64_t index) {
       ++fetch_count;
       return records.at(index);
     });
@@ -59,6 +62,15 @@ TEST_F(KeyRangeTest, PartitionInsideOrOutsideTheRangeIsNotRead) {
   EXPECT_EQ(find_range("", "\xff").record_count, 12);
   EXPECT_EQ(find_range("\xff", "").record_count, 0);
   EXPECT_EQ(fetch_count, 0);
+}
+
+TEST_F(KeyRangeTest, EqualFieldsConfineTheRange) {
+  EXPECT_EQ(find_range({.equal_values = {"b"}}), (RecordRange{0, 4, 4}));
+  EXPECT_EQ(find_range({.equal_values = {"b", "b"}}), (RecordRange{0, 5, 2}));
+  EXPECT_EQ(find_range({.equal_values = {"b"}, .from_values = {"b"}}), (RecordRange{0, 5, 3}));
+  EXPECT_EQ(find_range({.equal_values = {"b"}, .to_values = {"b"}}), (RecordRange{0, 4, 1}));
+  EXPECT_EQ(find_range({.equal_values = {"fe", "01"}, .is_hex = true}), (RecordRange{0, 11, 1}));
+  EXPECT_EQ(find_range({.equal_values = {"c"}}).record_count, 0);
 }
 
 TEST_F(KeyRangeTest, KeysMustFitASortedDataset) {

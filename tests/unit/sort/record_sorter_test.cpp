@@ -21,11 +21,16 @@ TEST(SortKeyFormatTest, WindowEqualsEncodedBytesAtEveryStart) {
     const record::SortKeyFormat format = draw_format(random, 60);
     const ByteVector record = draw_records(random, format.get_record_size(), 1, 200, 256);
     const std::uint64_t ordinal = random() % record::kMaxRecordCount;
+    ByteVector expected;
+    for (const record::KeyField& field : format.get_fields()) {
+      for (const std::byte byte : Bytes(record).subspan(field.offset, field.length))
+        expected.push_back(field.descending ? ~byte : byte);
+    }
+    for (int shift = 40; shift >= 0; shift -= 8) expected.push_back(static_cast<std::byte>(ordinal >> shift));
+    expected.resize(expected.size() + 2 * sizeof(Uint128));
     for (std::size_t start = 0; start < format.get_sort_key_size() + 2; ++start) {
-      std::array<std::byte, sizeof(Uint128)> expected{};
-      format.encode(record.data(), ordinal, start, expected);
       ASSERT_TRUE(format.load_window(record.data(), ordinal, start) ==
-                  record::SortKeyFormat::load_big_endian(expected.data()))
+                  record::SortKeyFormat::load_big_endian(&expected[start]))
           << "seed=" << seed << " start=" << start;
     }
   }
