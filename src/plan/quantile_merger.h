@@ -35,12 +35,17 @@ class QuantileMerger {
   double consume(const pb::KeyRange& range, double max_weight) {
     double weight = 0;
     while (has_key_in(range) && weight + heap_.top().summary->quantile_weight() / 2 <= max_weight) {
-      const Cursor cursor = heap_.top();
-      heap_.pop();
-      weight += cursor.summary->quantile_weight();
-      push(*cursor.summary, cursor.offset + cursor.key.size());
+      weight += consume_next();
     }
     return weight;
+  }
+
+  // Consumes get_key(), and returns its weight.
+  double consume_next() {
+    const Cursor cursor = heap_.top();
+    heap_.pop();
+    push(*cursor.summary, cursor.offset + cursor.key.size());
+    return cursor.summary->quantile_weight();
   }
 
   bool has_key_in(const pb::KeyRange& range) const {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 #include <string_view>
+#include <utility>
 
 #include "plan/quantile_merger.h"
 #include "sort/partition/key_range.h"
@@ -30,11 +31,10 @@ std::vector<std::size_t> apportion_members(std::span<const double> range_weights
   return counts;
 }
 
-// Appends one range per entry of `sizes`. They tile `range`, which holds `range_weight` records.
+// Appends at most one range per entry of `sizes`. They tile `range`, which holds `range_weight` records.
 void split_range(const pb::KeyRange& range, double range_weight, std::span<const double> sizes, QuantileMerger& merger,
                  std::vector<pb::KeyRange>& ranges) {
   const double weight_per_byte = range_weight / std::reduce(sizes.begin(), sizes.end());
-  const std::size_t end_index = ranges.size() + sizes.size();
   std::string_view lower = range.lower();
   double pending_weight = 0;
   for (const double size : sizes.first(sizes.size() - 1)) {
@@ -48,10 +48,42 @@ void split_range(const pb::KeyRange& range, double range_weight, std::span<const
   }
   ranges.push_back(sort::make_key_range(lower, range.upper()));
   merger.consume(range, HUGE_VAL);
-  ranges.resize(end_index, sort::make_key_range("\xff", "\xff"));
+}
+
+// Like split_range(), but each bound is the nearest start of a group. The excess of a large group is taken from all
+// later ranges, and not only from the next.
+void split_range_at_groups(const pb::KeyRange& range, double range_weight, std::span<const double> sizes,
+                           std::size_t group_key_size, QuantileMerger& merger, std::vector<pb::KeyRange>& ranges) {
+  double total_size = std::reduce(sizes.begin(), sizes.end());
+  std::string_view lower = range.lower();
+  double weight = 0;
+  while (merger.has_key_in(range)) {
+    const std::string_view group = merger.get_key().substr(0, group_key_size);
+    double group_weight = 0;
+    while (merger.has_key_in(range) && merger.get_key().substr(0, group_key_size) == group)
+      group_weight += merger.consume_next();
+    if (sizes.size() > 1 && weight > 0 && group > lower &&
+        (weight + group_weight / 2) * total_size > range_weight * sizes.front()) {
+      ranges.push_back(sort::make_key_range(std::exchange(lower, group), group));
+      range_weight -= std::exchange(weight, 0);
+      total_size -= sizes.front();
+      sizes = sizes.subspan(1);
+    }
+    weight += group_weight;
+  }
+  ranges.push_back(sort::make_key_range(lower, range.upper()));
 }
 
 }  // namespace
+
+std::vector<double> estimate_record_counts(std::span<const pb::SampleSummary> summaries,
+                                           std::span<const pb::KeyRange> ranges) {
+  std::vector<double> record_counts;
+  QuantileMerger merger(summaries);
+  for (const pb::KeyRange& range : ranges)
+    record_counts.push_back(sort::is_empty_range(range) ? 0 : merger.consume(range, HUGE_VAL));
+  return record_counts;
+}
 
 std::uint32_t choose_sample_block_count(std::span<const pb::SampleSummary> summaries, std::size_t record_size) {
   double variance = 0;
@@ -79,12 +111,11 @@ std::uint32_t choose_sample_block_count(std::span<const pb::SampleSummary> summa
 
 std::vector<pb::KeyRange> select_ranges(std::span<const pb::SampleSummary> summaries,
                                         std::span<const pb::KeyRange> unfinished_ranges,
-                                        const std::function<std::vector<double>(double record_count)>& choose_sizes) {
+                                        const std::function<std::vector<double>(double record_count)>& choose_sizes,
+                                        std::size_t group_key_size) {
   const std::size_t receiver_count = std::ranges::count(summaries, false, &pb::SampleSummary::is_scan_only);
   unfinished_ranges = unfinished_ranges.first(std::min(unfinished_ranges.size(), receiver_count));
-  std::vector<double> range_weights;
-  QuantileMerger weighing_merger(summaries);
-  for (const pb::KeyRange& range : unfinished_ranges) range_weights.push_back(weighing_merger.consume(range, HUGE_VAL));
+  const std::vector<double> range_weights = estimate_record_counts(summaries, unfinished_ranges);
 
   const std::vector<double> sizes =
       choose_sizes ? choose_sizes(std::max(1.0, std::reduce(range_weights.begin(), range_weights.end())))
@@ -94,8 +125,15 @@ std::vector<pb::KeyRange> select_ranges(std::span<const pb::SampleSummary> summa
   std::vector<pb::KeyRange> ranges;
   QuantileMerger merger(summaries);
   for (std::size_t index = 0; index < unfinished_ranges.size(); ++index) {
-    split_range(unfinished_ranges[index], range_weights[index],
-                std::span(sizes).subspan(ranges.size(), member_counts[index]), merger, ranges);
+    const auto member_sizes = std::span(sizes).subspan(ranges.size(), member_counts[index]);
+    const std::size_t end_index = ranges.size() + member_sizes.size();
+    if (group_key_size == 0) {
+      split_range(unfinished_ranges[index], range_weights[index], member_sizes, merger, ranges);
+    } else {
+      split_range_at_groups(unfinished_ranges[index], range_weights[index], member_sizes, group_key_size, merger,
+                            ranges);
+    }
+    ranges.resize(end_index, sort::make_key_range("\xff", "\xff"));
   }
   for (auto summary = summaries.begin(); summary != summaries.end(); ++summary) {
     if (summary->is_scan_only())

@@ -24,9 +24,14 @@ std::uint32_t choose_sample_block_count(std::span<const pb::SampleSummary> summa
 // Without it they are equal.
 // A member's range lies inside one unfinished range, and ranges that are not empty ascend with the member index.
 // `unfinished_ranges` must not be empty. If there are more unfinished ranges than members, the last ones are left for
-// another round. Throws CorruptionError if a summary is malformed.
+// another round. Unless `group_key_size` is zero, sort keys that are equal in so many bytes get one range.
+// Throws CorruptionError if a summary is malformed.
 std::vector<pb::KeyRange> select_ranges(
     std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> unfinished_ranges,
-    const std::function<std::vector<double>(double record_count)>& choose_sizes = {});
+    const std::function<std::vector<double>(double record_count)>& choose_sizes = {}, std::size_t group_key_size = 0);
+
+// Returns the number of records in each of `ranges`, which ascend unless they are empty, and cover the sample.
+std::vector<double> estimate_record_counts(std::span<const pb::SampleSummary> summaries,
+                                           std::span<const pb::KeyRange> ranges);
 
 }  // namespace pipesort::plan

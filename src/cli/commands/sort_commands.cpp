@@ -55,6 +55,12 @@ void add_sort_command(Context& context, Command root) {
   add_unique_option(command, [&request](pb::UniqueMode mode) { request.set_unique(mode); });
   add_output_dataset_options(command, request,
                              "--parity from 5 failure domains on, otherwise 2; never less safe than INPUT");
+  command.add_option("--group-prefix", "N", "Keep records whose first N key fields are equal in one partition",
+                     [&request](const std::string& value) {
+                       request.set_group_prefix(make_range_parser(1, record::kMaxKeyFieldCount)(value));
+                     });
+  command.add_string("--partition-like", "DATASET", "Use the partition bounds and the workers of this sorted dataset",
+                     *request.mutable_partition_like());
   command.add_option("--exchange", "ROUTE", "auto, direct, two-hop or deferred (default: auto, the planner's choice)",
                      [&request](const std::string& value) { request.set_exchange_route(parse_exchange_route(value)); });
   const auto dry_run = std::make_shared<bool>();

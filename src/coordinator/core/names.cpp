@@ -14,12 +14,18 @@ RequestNames get_output_name(const Request& request) {
           .allows_empty_output = request.allow_empty()};
 }
 
+std::vector<std::string> list_referenced_datasets(const pb::SortRequest& request) {
+  std::vector<std::string> names = list_inputs(request);
+  if (!request.partition_like().empty()) names.push_back(request.partition_like());
+  return names;
+}
+
 }  // namespace
 
 RequestNames get_request_names(const pb::JobRequest& request) {
   switch (request.kind_case()) {
     case pb::JobRequest::kSort:
-      return {.inputs = list_inputs(request.sort()),
+      return {.inputs = list_referenced_datasets(request.sort()),
               .has_output = true,
               .output = request.sort().output(),
               .replaces_output = request.sort().replace(),

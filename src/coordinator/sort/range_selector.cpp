@@ -1,14 +1,15 @@
 #include "coordinator/sort/range_selector.h"
 
+#include <algorithm>
 #include <utility>
 
-#include "coordinator/sort/sort_admission.h"
 #include "coordinator/sort/unique_keys.h"
 #include "net/transport/address.h"
 #include "plan/range_sizes.h"
 #include "plan/relay_load.h"
 #include "plan/reread_plan.h"
 #include "plan/splitters.h"
+#include "util/units.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -25,7 +26,7 @@ void RangeSelector::add_summary(std::uint32_t member_index, const pb::SampleSumm
 RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec, const WorkerMap& workers) {
   std::vector<pb::SampleSummary> summaries;
   for (auto& [index, summary] : std::exchange(summaries_, {})) summaries.push_back(std::move(summary));
-  block_count_ = plan::choose_sample_block_count(summaries, shape_.record_size);
+  block_count_ = control_.partitions.empty() ? plan::choose_sample_block_count(summaries, shape_.record_size) : 0;
   if (block_count_ > 0) {
     ++stage_;
     return Outcome::kSampleExtended;
@@ -34,10 +35,14 @@ RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec, c
   const record::SortKeyFormat format(spec.record_size(), spec.key());
   for (pb::SampleSummary& summary : summaries) place_quantiles_for_unique(format, spec.unique(), summary);
   for (const std::uint32_t index : plan_.scan_only_member_indexes()) summaries[index].set_is_scan_only(true);
-  const std::vector<pb::KeyRange> unfinished_ranges(spec.unfinished_ranges().begin(), spec.unfinished_ranges().end());
-  const std::vector<pb::KeyRange> ranges = plan::select_ranges(summaries, unfinished_ranges, [&](double record_count) {
-    return choose_sizes(summaries, spec, workers, record_count);
-  });
+  const std::vector<pb::KeyRange> ranges = choose_ranges(summaries, spec, workers);
+  if (control_.is_active()) {
+    const std::vector<double> record_counts = plan::estimate_record_counts(summaries, ranges);
+    const auto largest = std::ranges::max_element(record_counts);
+    if (const auto count = static_cast<std::uint64_t>(*largest); count > spec.max_output_record_count()) {
+      refuse_range(largest - record_counts.begin(), count);
+    }
+  }
   const std::optional<exchange::RelayTopology> topology = exchange::make_relay_topology(spec);
   if (topology && shape_.exchange_route == pb::ExchangeRoute::automatic &&
       plan::has_overloaded_relay(*topology, summaries, ranges, shape_.record_size, plan_.predicted_scan_seconds())) {
@@ -46,6 +51,28 @@ RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec, c
   plan_.mutable_ranges()->Add(ranges.begin(), ranges.end());
   if (spec.may_reread()) *plan_.mutable_reread() = plan::plan_rereading(summaries, ranges, shape_);
   return Outcome::kSelected;
+}
+
+void RangeSelector::refuse_range(std::uint32_t member_index, std::optional<std::uint64_t> record_count) const {
+  const std::uint64_t max_record_count = plan_.max_output_record_count();
+  const auto describe_size = [&](std::uint64_t count) {
+    return fmt::format("record_count={} ({})", count, format_size(count * shape_.record_size));
+  };
+  throw InsufficientSpaceError(
+      "the partition for worker {} has {}, but a worker has room for {}; {} does not allow it to be divided",
+      plan_.members(static_cast<int>(member_index)).worker(),
+      record_count ? "about " + describe_size(*record_count) : "more than " + describe_size(max_record_count),
+      describe_size(max_record_count), control_.partitions.empty() ? "group_prefix" : "partition_like");
+}
+
+std::vector<pb::KeyRange> RangeSelector::choose_ranges(std::span<const pb::SampleSummary> summaries,
+                                                       const pb::RoundSpec& spec, const WorkerMap& workers) const {
+  if (!plan_.prescribed_ranges().empty()) return {plan_.prescribed_ranges().begin(), plan_.prescribed_ranges().end()};
+  const std::vector<pb::KeyRange> unfinished_ranges(spec.unfinished_ranges().begin(), spec.unfinished_ranges().end());
+  return plan::select_ranges(
+      summaries, unfinished_ranges,
+      [&](double record_count) { return choose_sizes(summaries, spec, workers, record_count); },
+      control_.group_key_size);
 }
 
 std::vector<double> RangeSelector::choose_sizes(std::span<const pb::SampleSummary> summaries, const pb::RoundSpec& spec,

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 
 #include "coordinator/core/cluster_view.h"
-#include "plan/sort_shape.h"
+#include "coordinator/sort/sort_admission.h"
 #include "proto/catalog.pb.h"
 
 namespace pipesort::coordinator {
@@ -22,22 +23,30 @@ class RangeSelector {
   };
 
   // The arguments must outlive the object.
-  RangeSelector(const plan::SortShape& shape, pb::RoundPlan& plan) : shape_(shape), plan_(plan) {}
+  RangeSelector(const SortParameters& parameters, pb::RoundPlan& plan)
+      : shape_(parameters.shape), control_(parameters.partition_control), plan_(plan) {}
 
   // Ignores a summary of an earlier stage.
   void add_summary(std::uint32_t member_index, const pb::SampleSummary& summary);
   bool has_all_summaries() const { return std::cmp_equal(summaries_.size(), plan_.members_size()); }
-  // Consumes the summaries, which must be complete.
+  // Consumes the summaries, which must be complete. Throws as refuse_range() does.
   Outcome select_ranges(const pb::RoundSpec& spec, const WorkerMap& workers);
+
+  // Throws InsufficientSpaceError for a range that exceeds max_output_record_count and that the request does not allow
+  // to be divided. `record_count` is an estimate, or nothing if the member has found the limit exceeded.
+  [[noreturn]] void refuse_range(std::uint32_t member_index, std::optional<std::uint64_t> record_count) const;
 
   std::uint32_t get_stage() const { return stage_; }
   std::uint32_t get_block_count() const { return block_count_; }
 
  private:
+  std::vector<pb::KeyRange> choose_ranges(std::span<const pb::SampleSummary> summaries, const pb::RoundSpec& spec,
+                                          const WorkerMap& workers) const;
   std::vector<double> choose_sizes(std::span<const pb::SampleSummary> summaries, const pb::RoundSpec& spec,
                                    const WorkerMap& workers, double record_count) const;
 
   const plan::SortShape& shape_;
+  const PartitionControl& control_;
   pb::RoundPlan& plan_;
   std::map<std::uint32_t, pb::SampleSummary> summaries_;
   std::uint32_t stage_ = 0;

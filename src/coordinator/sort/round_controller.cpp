@@ -22,7 +22,7 @@ RoundController::RoundController(ResumableJobContext& context, const SortParamet
                handle_report(index, report);
                on_change();
              }),
-      range_selector_(parameters.shape, plan_),
+      range_selector_(parameters, plan_),
       fault_detector_(context, progress, members_),
       parity_(context, progress, members_, on_change) {}
 
@@ -31,6 +31,7 @@ void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, 
   plan_.set_predicted_scan_seconds(plan::get_scan_seconds(admission.prediction));
   plan_.set_predicted_merge_seconds(admission.prediction.seconds() - plan_.predicted_scan_seconds());
   pb::RoundSpec spec = make_round_spec(context_, parameters_, progress_, admission);
+  plan_.set_max_output_record_count(spec.max_output_record_count());
   spec.mutable_unfinished_ranges()->Add(unfinished_ranges.begin(), unfinished_ranges.end());
   parity_.plan_parity(parameters_.shape, spec);
   if (const auto& group_indexes = spec.relay_group_indexes(); !group_indexes.empty()) {
@@ -46,6 +47,7 @@ void RoundController::handle_report(std::uint32_t index, const pb::TaskReport& r
       throw InvalidInputError("{} {}", describe_input_record(parameters_.inputs, failure.invalid_key_ordinal()),
                               failure.error().message());
     }
+    if (report.failure().cause() == pb::TaskFailure::range_overflow) check_range_overflow(index);
     fault_detector_.handle_failure(index, report);
     return;
   }
@@ -60,6 +62,14 @@ void RoundController::handle_report(std::uint32_t index, const pb::TaskReport& r
   if (has_ranges() || !report.has_sample()) return;
   range_selector_.add_summary(index, report.sample());
   if (range_selector_.has_all_summaries() && !fault_detector_.has_faulty_members()) select_ranges();
+}
+
+// One overflow may come from a poor sample or from resent records.
+void RoundController::check_range_overflow(std::uint32_t index) {
+  if (!parameters_.partition_control.is_active()) return;
+  if (progress_.first_overflow_round() == 0) progress_.set_first_overflow_round(progress_.round_count());
+  if (progress_.first_overflow_round() == progress_.round_count()) return;
+  range_selector_.refuse_range(index, std::nullopt);
 }
 
 void RoundController::select_ranges() {
@@ -94,6 +104,8 @@ void RoundController::handle_tick() {
 }
 
 void RoundController::offload_output() {
+  // Consumers expect such a partition on one worker.
+  if (parameters_.partition_control.is_active()) return;
   const google::protobuf::Map<std::uint32_t, pb::Offload> previous_offloads = plan_.offloads();
   const std::vector<LaggingMember> lagging_members =
       raise_offloads(members_, context_.get_workers(), parameters_.shape.output_replica_count, plan_);

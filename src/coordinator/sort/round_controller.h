@@ -37,6 +37,7 @@ class RoundController {
 
  private:
   void handle_report(std::uint32_t index, const pb::TaskReport& report);
+  void check_range_overflow(std::uint32_t index);
   void select_ranges();
   void offload_output();
   void remove_faulty_members();

@@ -132,11 +132,15 @@ pb::OutputCandidate make_candidate(std::span<const DiskLocation> locations) {
 
 }  // namespace
 
-pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults) {
+pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults,
+                         std::span<const std::string> first_members) {
   const MemberChooser chooser(parameters, membership, faults);
   pb::RoundPlan plan;
   std::map<std::string, std::uint32_t> member_indexes;
-  for (const std::string& name : chooser.choose_members()) {
+  std::vector<std::string> names(first_members.begin(), first_members.end());
+  std::ranges::copy(chooser.choose_members(), std::back_inserter(names));
+  for (const std::string& name : names) {
+    if (member_indexes.contains(name)) continue;
     const WorkerInfo& worker = membership.get_workers().at(name);
     member_indexes[name] = plan.members_size();
     pb::RoundMember& member = *plan.add_members();

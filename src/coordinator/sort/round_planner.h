@@ -15,8 +15,9 @@ using WorkerFaultMap = google::protobuf::Map<std::string, pb::WorkerFaults>;
 //
 // A worker is left out, unless it holds the only usable replica of some file, if it is draining, has no control
 // connection, was evicted earlier in the job, or keeps crashing. One whose tasks keep failing scans its files but gets
-// no range.
-pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults);
+// no range. The members begin with `first_members`, which must be members of the plan without that argument.
+pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults,
+                         std::span<const std::string> first_members = {});
 
 // Keeps output off `full_disks`. A receiver that has no other disk becomes scan-only; at least one must have.
 void exclude_full_disks(const DiskIdSet& full_disks, const WorkerMap& workers, pb::RoundPlan& plan);

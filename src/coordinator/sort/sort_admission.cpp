@@ -201,6 +201,7 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& request, const Man
       .inputs = resolve_sort_inputs(request, get_manifest), .key = request.key(), .unique = request.unique()};
   if (parameters.key.empty()) parameters.key.Add()->set_length(kDefaultKeyLength);
   const record::SortKeyFormat format(parameters.inputs.front().manifest->header().record_size(), parameters.key);
+  parameters.partition_control = resolve_partition_control(request, format, get_manifest);
   parameters.files = list_sort_files(parameters.inputs);
   std::uint64_t record_count = 0;
   std::set<std::uint32_t> replica_counts;

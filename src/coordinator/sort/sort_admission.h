@@ -7,6 +7,7 @@
 
 #include "coordinator/core/job.h"
 #include "coordinator/core/space_ledger.h"
+#include "coordinator/sort/partition_control.h"
 #include "coordinator/sort/sort_inputs.h"
 #include "plan/sort_shape.h"
 #include "proto/catalog.pb.h"
@@ -21,6 +22,7 @@ struct SortParameters {
   record::KeyFieldMessages key;
   pb::UniqueMode unique = pb::keep_all;
   plan::SortShape shape;
+  PartitionControl partition_control;
 };
 
 // Throws InvalidInputError if the inputs do not fit each other or the key, or the request asks for more replicas than

@@ -74,7 +74,7 @@ void SortJob::handle_round_change() {
   const bool has_ranges = round_->has_ranges();
   const pb::RoundProgress::Phase phase =
       has_ranges ? std::max(pb::RoundProgress::exchange, round_->get_members().get_phase()) : pb::RoundProgress::sample;
-  const bool is_recovery = progress_.round_count() > (has_ranges ? 1 : 0);
+  const bool is_recovery = count_recovery_rounds(progress_.round_count() + (has_ranges ? 0 : 1)) > 0;
   context_.set_phase((is_recovery ? "recovery_" : "") + pb::RoundProgress::Phase_Name(phase));
 }
 
@@ -89,8 +89,13 @@ void SortJob::end_round() {
     ++aborted_round_count_;
     progress_.clear_round();
   } else {
+    if (progress_.round().is_partial() && progress_.round().lost_member_indexes().empty()) {
+      progress_.set_partial_round_count(progress_.partial_round_count() + 1);
+    }
     add_round_results(round_->get_members(), parameters_, progress_);
     remove_ranges_with_lost_keys();
+    // A cut may lie inside a group.
+    if (parameters_.partition_control.is_active()) remove_finished_ranges(progress_, &pb::FinishedRange::is_truncated);
     // The workers keep the results for a new leader until this commit.
     context_.commit_progress(progress_);
   }
@@ -169,7 +174,8 @@ void SortJob::remove_ranges_to_redo() {
 
 void SortJob::start_round() {
   const std::uint32_t max_round_count = context_.get_options().max_round_count;
-  if (progress_.round_count() >= max_round_count || aborted_round_count_ >= kAbortedRoundsPerRound * max_round_count) {
+  if (count_recovery_rounds(progress_.round_count() + 1) >= max_round_count ||
+      aborted_round_count_ >= kAbortedRoundsPerRound * max_round_count) {
     context_.add_event("round_limit_reached", fmt::format("max_round_count={}", max_round_count));
     throw Error(ErrorCode::kFailed,
                 "the sort is unfinished after round_count={} and aborted_round_count={}; last fault: {}",
@@ -190,13 +196,15 @@ void SortJob::start_round() {
     context_.add_event("full_disks_skipped", fmt::format("disk_count={} get no output, among them worker {} disk {}",
                                                          admission.full_disks.size(), worker, disk_index));
   }
-  const std::vector<pb::KeyRange> unfinished_ranges = list_unfinished_ranges(progress_);
+  const std::vector<pb::KeyRange> unfinished_ranges = parameters_.partition_control.partitions.empty()
+                                                          ? list_unfinished_ranges(progress_)
+                                                          : prescribe_ranges(admission.full_disks, plan);
   // The first reservation includes a recovery round.
   if (progress_.round_count() == 0) {
     context_.reserve_space(admission.requirement);
     uneven_input_ = describe_uneven_input(parameters_, context_.get_workers());
     if (!uneven_input_.empty()) context_.add_event("uneven_input", uneven_input_);
-  } else {
+  } else if (count_recovery_rounds(progress_.round_count() + 1) > 0) {
     context_.add_event("recovery_round",
                        fmt::format("round {} redoes range_count={} on member_count={}", progress_.round_count() + 1,
                                    unfinished_ranges.size(), plan.members_size()));
@@ -207,6 +215,35 @@ void SortJob::start_round() {
   round_->start(unfinished_ranges, admission);
   context_.record_progress();
   handle_round_change();
+}
+
+std::vector<pb::KeyRange> SortJob::prescribe_ranges(const DiskIdSet& full_disks, pb::RoundPlan& plan) {
+  const WorkerMap& workers = context_.get_workers();
+  PartitionAssignment assignment =
+      assign_partitions(parameters_.partition_control, progress_, list_receivers(plan, workers));
+  if (assignment.moved_count > 0) {
+    context_.add_event("partitions_moved",
+                       fmt::format("partition_count={} go to other workers than in dataset {}, because those cannot "
+                                   "take output",
+                                   assignment.moved_count, request_.partition_like()));
+  }
+  if (assignment.postponed_count > 0) {
+    context_.add_event("partitions_postponed",
+                       fmt::format("partition_count={} need a further round, because a worker merges one in each",
+                                   assignment.postponed_count));
+  }
+  // Ranges have to ascend with the member index.
+  plan = plan_round(parameters_, context_.get_membership(), progress_.worker_faults(), assignment.workers);
+  exclude_full_disks(full_disks, workers, plan);
+  plan.set_is_partial(assignment.postponed_count > 0);
+  plan.mutable_prescribed_ranges()->Add(assignment.ranges.begin(), assignment.ranges.end());
+  while (plan.prescribed_ranges_size() < plan.members_size())
+    *plan.add_prescribed_ranges() = sort::make_key_range("\xff", "\xff");
+  return std::move(assignment.ranges);
+}
+
+std::uint32_t SortJob::count_recovery_rounds(std::uint32_t round_count) const {
+  return subtract_saturating(round_count, 1 + progress_.partial_round_count());
 }
 
 void SortJob::start_commit() {
@@ -249,7 +286,7 @@ void SortJob::fill_status(pb::JobStatus& status) const {
     status.set_checksum(record::Tally::from_message(progress_.input_tally()).format_checksum());
   }
   const std::uint32_t started_count = progress_.round_count() + (round_ && !round_->has_ranges() ? 1 : 0);
-  status.set_recovery_round_count(std::max(1U, started_count) - 1);
+  status.set_recovery_round_count(count_recovery_rounds(started_count));
   fill_sort_progress(progress_, round_ ? &round_->get_members() : nullptr, parameters_.shape.record_count, status);
   for (const pb::ParityGroup& group : progress_.parity_groups()) {
     for (const pb::DataFile& file : group.files()) {

@@ -31,6 +31,10 @@ class SortJob final : public Job {
   void wait_for_workers(const UnmetPrecondition& precondition);
   void remove_ranges_to_redo();
   void start_round();
+  // Replaces `plan` with one that has prescribed_ranges, and returns those that are not empty.
+  std::vector<pb::KeyRange> prescribe_ranges(const DiskIdSet& full_disks, pb::RoundPlan& plan);
+  // Returns the number of recovery rounds among the first `round_count` rounds.
+  std::uint32_t count_recovery_rounds(std::uint32_t round_count) const;
 
   void start_commit();
   void handle_pre_commit(PreCommitResult result);

@@ -130,6 +130,7 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
   dropped_tally.ordinal_hash = 0;
   if (parameters.unique != pb::keep_all) *header.mutable_dropped_tally() = dropped_tally.to_message();
   header.set_replica_count(parameters.shape.output_replica_count);
+  prove_partitions(parameters.partition_control, manifest);
   return manifest;
 }
 

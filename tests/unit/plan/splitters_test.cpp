@@ -90,5 +90,21 @@ TEST(SplittersTest, GivesAllKeysToOneMemberIfTheSampleIsEmpty) {
   EXPECT_THAT(get_key_space_fractions(ranges), testing::ElementsAre(1, 0, 0));
 }
 
+TEST(GroupSplittersTest, FrequentGroupGetsItsOwnRangeAndTheRestIsBalanced) {
+  // Half of the records have the group 0x20.
+  const KeyFunction get_key = [](std::uint64_t ordinal) {
+    return ordinal % 2 == 0 ? mix_bits(ordinal) : std::uint64_t{0x20} << 56 | mix_bits(ordinal) >> 8;
+  };
+  const std::vector<pb::KeyRange> all_keys(1);
+  const std::vector<pb::SampleSummary> summaries = sample_members(8, get_key, all_keys);
+  const std::vector<pb::KeyRange> ranges = select_ranges(summaries, all_keys, {}, /*group_key_size=*/1);
+  EXPECT_EQ(ranges[1].lower(), "\x20");
+  EXPECT_EQ(ranges[1].upper(), "\x21");
+  const std::vector<double> record_counts = estimate_record_counts(summaries, ranges);
+  const double expected_count = 4.0 * kRecordsPerMember * (256 - 0x21) / 256 / 6;
+  EXPECT_THAT(std::vector(record_counts.begin() + 2, record_counts.end()),
+              Each(DoubleNear(expected_count, 0.05 * expected_count)));
+}
+
 }  // namespace
 }  // namespace pipesort::plan

@@ -5,6 +5,7 @@
 #include "coordinator/core/job_history.h"
 #include "coordinator/simulation/fault_injector.h"
 #include "util/error.h"
+#include "util/request_lists.h"
 
 namespace pipesort::coordinator::simulation {
 namespace {
@@ -39,6 +40,7 @@ class FaultHistory {
     pb::JobRequest request = make_generate_request("input", record_count, has_parity ? 0 : replica_count_);
     request.mutable_generate()->set_parity(has_parity);
     cluster_.run_job(request);
+    if (world_.choose_percent(35)) add_history();
     run_main_job();
     injector_.heal_all();
     check_outcomes();
@@ -50,6 +52,29 @@ class FaultHistory {
 
  private:
   bool choose_parity() { return world_.workers.size() >= kMinParityWorkerCount && world_.choose_percent(40); }
+
+  // Adds a sorted dataset to the inputs of the main job, which may also keep groups whole, or that dataset's bounds.
+  void add_history() {
+    const bool has_parity = replica_count_ > 1 && choose_parity();
+    cluster_.run_job(make_generate_request("unsorted", 1 + world_.choose(100), /*replica_count=*/1));
+    pb::JobRequest request = make_grouped_sort_request("", "unsorted", "history");
+    request.mutable_sort()->set_parity(has_parity);
+    request.mutable_sort()->set_replica_count(has_parity ? 0 : std::min(replica_count_, count_failure_domains()));
+    if (cluster_.run_job(request).state() != pb::JobStatus::succeeded)
+      throw InvariantViolation("a sort without faults has failed");
+    pb::SortRequest& sort = *main_request_.mutable_sort();
+    append_request_value("history", *sort.mutable_input(), *sort.mutable_inputs());
+    if (world_.choose_percent(50)) sort.mutable_inputs()->SwapElements(0, 1);
+    *sort.mutable_key() = request.sort().key();
+    sort.set_group_prefix(world_.choose_percent(30) ? 1 : 0);
+    if (world_.choose_percent(30)) sort.set_partition_like("history");
+  }
+
+  std::uint32_t count_failure_domains() const {
+    std::set<std::string> domains;
+    for (const auto& worker : world_.workers) domains.insert(worker->failure_domain);
+    return domains.size();
+  }
 
   // The client resubmits the job until it sees the result, while faults and other clients interfere.
   void run_main_job() {

@@ -130,9 +130,10 @@ pb::RoundResult ModelBuilder::write_output() {
   auto candidates = member_.machine.get_update().offload().candidates();
   candidates.MergeFrom(member_.spec.output_candidates());
   pb::Partition& partition = *result.mutable_partition();
-  // The default key has 10 bytes, of which the model has the first.
-  partition.set_first_key(std::string(10, result.first_sort_key().front()));
-  partition.set_last_key(std::string(10, result.last_sort_key().front()));
+  // The model has only the first byte of the key.
+  const std::size_t key_size = member_.spec.key(0).length();
+  partition.set_first_key(std::string(key_size, result.first_sort_key().front()));
+  partition.set_last_key(std::string(key_size, result.last_sort_key().front()));
   partition.set_stripe_record_count(kStripeRecordCount);
   record::Tally tally;
   for (const auto& [sort_key, record] : output_) {

@@ -41,6 +41,14 @@ pb::JobRequest make_sort_request(const std::string& job_id, const std::string& i
   return request;
 }
 
+pb::JobRequest make_grouped_sort_request(const std::string& job_id, const std::string& input,
+                                         const std::string& output) {
+  pb::JobRequest request = make_sort_request(job_id, input, output);
+  request.mutable_sort()->add_key()->set_length(1);
+  request.mutable_sort()->set_group_prefix(1);
+  return request;
+}
+
 SimulatedCluster::SimulatedCluster(std::uint64_t seed, std::size_t worker_count, const CoordinatorOptions& options,
                                    double disk_bytes_per_second)
     : world(seed),

@@ -18,6 +18,9 @@ CoordinatorOptions make_short_timeouts();
 
 pb::JobRequest make_generate_request(const std::string& name, std::uint64_t record_count, std::uint32_t replica_count);
 pb::JobRequest make_sort_request(const std::string& job_id, const std::string& input, const std::string& output);
+// Its key is the byte that the model has, and each key is a group.
+pb::JobRequest make_grouped_sort_request(const std::string& job_id, const std::string& input,
+                                         const std::string& output);
 
 // The real coordinator with model workers, control connections that delay messages, and a checked catalog. A leader is
 // elected whenever there is none. All behaviour follows from the seed. Set PIPESORT_SIMULATION_LOG to print the events.
