@@ -229,6 +229,7 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
       result.set_first_sort_key(first_key);
       result.set_last_sort_key(first_key);
       *result.mutable_scan_tally() = make_tally(member.scanned_count);
+      (*result.mutable_input_scan_tallies())[0] = result.scan_tally();
       result.set_scan_coverage(member.scan_coverage);
       return report;
     });
