@@ -50,7 +50,7 @@ def list_names(directories):
     return {path.name for directory in directories for path in directory.glob("*")}
 
 
-@pytest.mark.parametrize("phase", ["submission", "write"])
+@pytest.mark.parametrize("phase", [pytest.param("submission", marks=pytest.mark.slow), "write"])
 def test_resumed_worker_leaves_the_finished_export_alone(cluster, phase):
     add_shared_export_root(cluster)
     cluster.stop()

@@ -1,0 +1,36 @@
+# Tests that failed once
+
+## Problem
+
+Each full run of the integration tests failed in one to three different tests, and one CI run failed on the chaos test. A run
+on a machine with a load average of 100 reproduced three failures, with logs. Rerunning had never shown a cause.
+
+## Causes
+
+| Symptom | Cause | Evidence | Fix |
+| --- | --- | --- | --- |
+| Chaos: "none of worker_count=5 workers is up", with one faulty worker | The test's proxies. Each new connection searched `/proc` for its initiator in a thread of its own. The threads competed for Python's interpreter lock with each other and with the workload. Workers reconnected after 1 s, which added more threads | All workers kept logging for the 14 s in which no connection opened, and a pause of at most 4 s lasted 10.5 s. 60 connections to idle workers took 1.25 s, and 2.41 s beside one busy thread | The proxies are one process with one thread: 0.11 s and 0.18 s |
+| `test_data_larger_than_memory`: one range was 1.32 x the mean | All tests share one real disk. The first reads of three equal workers gave 39, 25 and 21 MB/s, and the planner rightly gave them unequal ranges | `capacity_measured` in the logs | Clusters with their own faults or rates lie on tmpfs |
+| `test_planner_rereads_instead_of_spilling`: nothing was reread | The same: disks emulated at 50 MB/s were measured at 22 | The same | The same |
+| `test_every_group_loses_a_relay_and_the_leader_restarts`: no adoption | The same: at 22 to 35 MB/s "going on should take 4 s, and a new round 3 s" | The event `round_abandoned` | The same |
+
+My first guess for the chaos failure was a stall of the whole machine. The workers' logs ruled that out. The proxies also explain
+the 20-worker run of 0.2.0 that lost its heartbeats.
+
+tmpfs does not enforce the alignment of `O_DIRECT`. The clusters that a module shares, `make demo` and the unit tests therefore
+stay on the real file system.
+
+## What the durations showed
+
+- `cluster throttle` did not speed up a request in flight. A request sized for 1 GB/s that started at 50 kB/s held two export
+  tests for 55 and 59 s after the throttle was lifted. The emulated disk now applies a new rate to the rest of a long request.
+- `test_client_that_attaches_to_a_job_with_an_outdated_input_runs_it_again` took 114 s, and did not test its title: its `put`
+  waited for the slow disk, so the job had ended before the client attached. It now asserts that the job runs, and takes 2 s.
+- A worker that was paused reports that as its delay, so its next pause is detected after 20 s instead of 2 s. That is the
+  limit of the overload extension, and I left it.
+- The four chaos profiles were neighbours in the test order, and so queued in one process at the end. They now start first.
+
+| Step, at a load average of 60 to 100 | Before | After |
+| --- | --- | --- |
+| 582 integration tests, 16 processes | 655 s, 3 failed | 268 s, none failed |
+| Longest unit test process, optimized | 55 s each for two property tests in one program | One process for each test and seed |
