@@ -228,6 +228,8 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
       if (!topologies_.empty()) send_parity_units(connection - 1, result.partition());
       result.set_first_sort_key(first_key);
       result.set_last_sort_key(first_key);
+      result.mutable_partition()->mutable_first_key()->assign(first_key).resize(10);
+      result.mutable_partition()->set_last_key(result.partition().first_key());
       *result.mutable_scan_tally() = make_tally(member.scanned_count);
       (*result.mutable_input_scan_tallies())[0] = result.scan_tally();
       result.set_scan_coverage(member.scan_coverage);
