@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >-
     Responses contain every field, except for objects that are not set. Requests may omit any field, and are refused if
-    they contain an unknown one. A standby answers the /v1 routes with 503. See api.md.
+    they contain an unknown one. A standby forwards the /v1 routes to the leader. See api.md.
 servers:
   - url: http://127.0.0.1:7401
 security:
@@ -189,6 +189,15 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: "#/components/schemas/ExpireResult"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/coordinators:
+    get:
+      operationId: list_coordinators
+      summary: Lists the coordinators that have run in the last 15 seconds.
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/CoordinatorList"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes:
     get:
       operationId: list_nodes
@@ -263,7 +272,7 @@ components:
       description: Success
       content: {application/json: {schema: {type: object, additionalProperties: false}}}
     Error:
-      description: 400 invalid request, 401 wrong token, 404 not found, 409 refused, 500 failed, 503 not the leader
+      description: 400 invalid request, 401 wrong token, 404 not found, 409 refused, 500 failed, 503 no leader
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Health:
       description: The role of this coordinator
@@ -484,6 +493,11 @@ components:
       additionalProperties: false
       properties:
         role: {type: string, enum: [standby, leader]}
+    CoordinatorList:
+      type: object
+      additionalProperties: false
+      properties:
+        api_addresses: {type: array, items: {type: string}}
     SortRequest:
       type: object
       additionalProperties: false

@@ -58,16 +58,19 @@ LeaderElection::LeaderElection(CatalogOptions options, std::string identity)
 
 std::unique_ptr<Leadership> LeaderElection::try_campaign() {
   const std::string key = options_.prefix + "leader";
-  if (const std::optional<EtcdEntry> leader = client_.get(key)) {
+  const std::optional<EtcdEntry> leader = client_.get(key);
+  other_leader_ = leader && leader->value != identity_ ? std::optional(leader->value) : std::nullopt;
+  if (leader) {
     const bool is_predecessor = last_lease_id_ == 0 && leader->value == identity_;
     if (!is_predecessor && leader->lease_id != last_lease_id_) return nullptr;
     client_.revoke_lease(leader->lease_id);
   }
   const Clock::time_point lease_start = Clock::now();
   last_lease_id_ = client_.create_lease(options_.election_timeout);
-  EtcdEntry leader = client_.create(key, identity_, last_lease_id_);
-  if (leader.lease_id != last_lease_id_) return nullptr;
-  return std::make_unique<Leadership>(options_, std::move(leader), lease_start);
+  EtcdEntry winner = client_.create(key, identity_, last_lease_id_);
+  if (winner.lease_id == last_lease_id_) return std::make_unique<Leadership>(options_, std::move(winner), lease_start);
+  other_leader_ = winner.value;
+  return nullptr;
 }
 
 }  // namespace pipesort::catalog

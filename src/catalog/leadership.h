@@ -53,12 +53,16 @@ class LeaderElection {
   // EtcdGateway::post().
   std::unique_ptr<Leadership> try_campaign();
 
+  // Returns the identity of the other process that led at the latest campaign that etcd answered, if any.
+  const std::optional<std::string>& get_other_leader() const { return other_leader_; }
+
  private:
   const CatalogOptions options_;
   const std::string identity_;
   EtcdClient client_;
   // The lease of this process's latest attempt, which can outlive a term that ended without a quorum. Zero if none.
   std::int64_t last_lease_id_ = 0;
+  std::optional<std::string> other_leader_;
 };
 
 }  // namespace pipesort::catalog

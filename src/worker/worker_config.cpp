@@ -1,10 +1,6 @@
 #include "worker/worker_config.h"
 
-#include <unistd.h>
-
 #include <algorithm>
-#include <array>
-#include <climits>
 
 #include "io/config_file.h"
 #include "io/disk_limits.h"
@@ -19,12 +15,6 @@ namespace pipesort::worker {
 namespace {
 
 constexpr std::int64_t kMaxThreadCount = 4096;
-
-std::string get_host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  gethostname(name.data(), HOST_NAME_MAX);
-  return name.data();
-}
 
 std::string get_worker_name(const ConfigTable& table, const std::string& host_name) {
   std::string name = table.get_string("name", host_name);
@@ -57,7 +47,7 @@ std::vector<std::filesystem::path> get_resolved_paths(const ConfigTable& table, 
 void load_addresses(const ConfigTable& table, WorkerConfig& config) {
   config.listen_address = net::get_address(table, "listen_address", "127.0.0.1:7402");
   config.advertised_address = net::get_address(table, "advertised_address", net::format_address(config.listen_address));
-  if (config.advertised_address.host == "0.0.0.0" || config.advertised_address.host == "::") {
+  if (net::is_wildcard_host(config.advertised_address.host)) {
     table.reject_value(table.contains("advertised_address") ? "advertised_address" : "listen_address",
                        "other workers cannot connect to a wildcard; set advertised_address to this host's address");
   }
@@ -96,7 +86,7 @@ WorkerConfig load_worker_config(const std::filesystem::path& path) {
   const ConfigTable table = io::load_config_file(path);
   const ConfigTable emulation = table.get_table("emulation");
   WorkerConfig config;
-  config.host_name = get_host_name();
+  config.host_name = net::get_host_name();
   config.name = get_worker_name(table, config.host_name);
   config.failure_domain = get_failure_domain(table, config.host_name);
   load_addresses(table, config);

@@ -7,7 +7,7 @@ from pathlib import Path
 import jsonschema
 import pytest
 import yaml
-from harness.api import Api, wait_for_leader
+from harness.api import Api
 from harness.program import REPOSITORY
 from harness.records import assert_same_records, make_records, sort_records
 
@@ -18,7 +18,7 @@ OPERATIONS = {
     for method, operation in path_item.items()
     if method != "parameters"
 }
-STATUS_PAGE_PATHS = {"/", "/status.css", "/status.js", "/charts.js"}
+STATUS_PAGE_PATHS = {"/", "/status.css", "/status.js", "/charts.js", "/dom.js"}
 RECORDS = make_records(50_000)
 
 
@@ -72,7 +72,7 @@ def test_every_json_response_matches_its_schema(cluster, api):
     call("POST", "/v1/jobs", document={"job_id": "empty", "put": {"name": "empty", "record_size": 100}})
     call("POST", "/v1/jobs/{job_id}/commit", "empty", {})
     assert call("GET", "/v1/jobs/{job_id}", "empty", query="?wait_seconds=60")["state"] == "succeeded"
-    for path in ["/v1/jobs", "/v1/datasets", "/v1/nodes", "/healthz", "/readyz"]:
+    for path in ["/v1/jobs", "/v1/datasets", "/v1/nodes", "/v1/coordinators", "/healthz", "/readyz"]:
         call("GET", path)
     for name in ["input", "output"]:
         call("GET", "/v1/datasets/{name}/manifest", name)
@@ -167,16 +167,6 @@ def test_layout_suffices_to_read_a_dataset_with_other_programs(cluster, api):
         assert_same_records(records, expected_records)
     for partition in layout["partitions"]:
         assert partition["first_key"] == records[partition["first_ordinal"] * 100:][:10].hex()
-
-
-def test_standby_answers_only_health_checks_and_its_own_metrics(start_cluster):
-    cluster = start_cluster(nodes=1, disks=1, coordinators=2)
-    standby = Api(cluster, 1 - wait_for_leader(cluster))
-    statuses = [standby.request("GET", path).status for path in ["/healthz", "/readyz", "/v1/jobs"]]
-    assert statuses == [200, 503, 503]
-    metrics = standby.get_metrics()
-    assert metrics["pipesort_leader"] == 0
-    assert 'pipesort_workers{state="up"}' not in metrics
 
 
 @pytest.mark.parametrize(

@@ -1,67 +1,148 @@
 """The status page in a headless Chromium."""
 
 import json
-import os
-import shutil
+import re
+import signal
 
 import pytest
-from harness.api import Api
+from harness.api import Api, wait_for_leader
+from harness.browser import count_elements, get_text, open_page, start_browser, wait_for_text
 from harness.program import EXIT_INVALID_INPUT
 from harness.waiting import wait_until
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
+from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
-BROWSER_ARGUMENTS = [
-    "--headless",
-    "--disable-gpu",
-    "--disable-quic",
-    "--disable-dev-shm-usage",
-    "--no-first-run",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-    "--window-size=1400,1100",
-]
+PHONE_WIDTH = 390
+
+
+@pytest.fixture(scope="module")
+def module_browser():
+    with start_browser() as driver:
+        yield driver
 
 
 @pytest.fixture
-def browser():
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    for argument in BROWSER_ARGUMENTS + (["--no-sandbox"] if os.geteuid() == 0 else []):
-        options.add_argument(argument)
-    driver = webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
-    yield driver
-    driver.quit()
+def browser(module_browser):
+    """A new tab, which has its own session storage."""
+    first_tab = module_browser.current_window_handle
+    module_browser.switch_to.new_window("tab")
+    yield module_browser
+    module_browser.close()
+    module_browser.switch_to.window(first_tab)
 
 
-def open_page(browser, cluster):
-    api = Api(cluster)
-    browser.get(f"http://{api.address}/#token={api.token}")
-
-
-def wait_for_text(browser, element_id, text):
-    wait_until(lambda: text in browser.find_element(By.ID, element_id).text, f"#{element_id} shows {text}")
-
-
-def count_elements(browser, selector):
-    return browser.execute_script("return document.querySelectorAll(arguments[0]).length", selector)
+def enter_token(browser, token):
+    token_input = browser.find_element(By.ID, "token")
+    wait_until(token_input.is_displayed, "the page asks for a token")
+    token_input.send_keys(token + "\n")
 
 
 def test_page_shows_no_data_until_the_right_token_is_entered(browser, cluster):
     cluster.run("generate", "payments", "--records", 10)
     api = Api(cluster)
     browser.get(f"http://{api.address}/")
-    token_input = browser.find_element(By.ID, "token")
-    token_input.send_keys("wrong\n")
-    wait_for_text(browser, "error", "token")
-    assert "payments" not in browser.page_source
-    token_input.clear()
-    token_input.send_keys(api.token + "\n")
+    for wrong_token, expected_text in [("wrong", "bearer token"), (f"\u201c{api.token}\u201d", "ASCII")]:
+        enter_token(browser, wrong_token)
+        wait_for_text(browser, "error", expected_text)
+        assert "payments" not in browser.page_source
+    browser.refresh()
+    enter_token(browser, api.token)
     wait_for_text(browser, "datasets", "payments")
     urls = browser.execute_script("return performance.getEntriesByType('resource').map((entry) => entry.name)")
     assert urls and all(url.startswith(f"http://{api.address}/") for url in urls)
+
+
+def test_sign_out_forgets_the_token_and_the_data(browser, cluster):
+    cluster.run("generate", "payments", "--records", 10)
+    open_page(browser, cluster)
+    wait_for_text(browser, "datasets", "payments")
+    browser.find_element(By.ID, "sign-out").click()
+    assert "payments" not in browser.page_source and "worker-0" not in browser.page_source
+    assert browser.execute_script("return sessionStorage.length") == 0
+    enter_token(browser, Api(cluster).token)
+    wait_for_text(browser, "datasets", "payments")
+
+
+def test_link_to_an_unknown_job_shows_no_other_job(browser, cluster):
+    cluster.run("generate", "input", "--records", 10, "--job-id", "known")
+    open_page(browser, cluster, fragment="job=unknown")
+    wait_for_text(browser, "notices", "Job unknown does not exist")
+    assert get_text(browser, "job") == ""
+    browser.find_element(By.LINK_TEXT, "known").click()
+    wait_for_text(browser, "job-title", "known: generate")
+    assert get_text(browser, "notices") == ""
+
+
+def test_phases_are_listed_in_the_order_of_the_job(browser, cluster):
+    cluster.run("generate", "input", "--records", 1000)
+    phases = cluster.run_json("sort", "input", "output")["phases"]
+    open_page(browser, cluster)
+    wait_for_text(browser, "job-facts", "commit")
+    order = ["queued", "sort", "sample", "exchange", "merge", "sync", "replicate", "commit"]
+    shown_names = re.findall(r"(\w+) \d", get_text(browser, "job-facts").split("Time by phase")[1])
+    assert shown_names == sorted(phases, key=order.index)
+
+
+def test_refresh_keeps_focus_selection_and_a_click_in_progress(browser, cluster):
+    cluster.run("generate", "first", "--records", 10, "--job-id", "clicked")
+    open_page(browser, cluster)
+    wait_for_text(browser, "history", "clicked")
+    link = browser.find_element(By.LINK_TEXT, "clicked")
+    browser.execute_script("arguments[0].focus(); getSelection().selectAllChildren(arguments[0])", link)
+    cluster.run("generate", "second", "--records", 10, "--job-id", "later")
+    wait_for_text(browser, "history", "later")
+    assert browser.switch_to.active_element == link
+    assert browser.execute_script("return getSelection().toString()") == "clicked"
+
+    browser.execute_script("getSelection().removeAllRanges()")
+    ActionChains(browser).click_and_hold(link).perform()
+    summary = get_text(browser, "summary")
+    wait_until(lambda: get_text(browser, "summary") != summary, "the page has been refreshed")
+    ActionChains(browser).release().perform()
+    wait_for_text(browser, "job-title", "clicked")
+
+
+def emulate_phone(browser):
+    metrics = {"width": PHONE_WIDTH, "height": 800, "deviceScaleFactor": 2, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    wait_until(lambda: browser.execute_script("return innerWidth") == PHONE_WIDTH, "the window is narrow")
+
+
+def list_overflowing_elements(browser):
+    script = """return [...document.querySelectorAll(arguments[0])]
+        .filter((element) => element.scrollWidth > element.clientWidth).map((element) => element.outerHTML)"""
+    return browser.execute_script(script, "html, section, .scroll")
+
+
+def test_long_names_leave_all_columns_in_view(browser, cluster):
+    long_name = "w" * 200
+    cluster.run("generate", long_name, "--records", 10, "--job-id", long_name)
+    open_page(browser, cluster)
+    wait_for_text(browser, "datasets", long_name)
+    assert list_overflowing_elements(browser) == []
+    emulate_phone(browser)
+    assert list_overflowing_elements(browser) == []
+
+
+def test_page_moves_to_another_coordinator_and_its_link_survives(browser, start_cluster):
+    cluster = start_cluster(nodes=1, disks=1, coordinators=2)
+    cluster.run("generate", "first", "--records", 10, "--job-id", "linked")
+    cluster.run("generate", "second", "--records", 10)
+    first_index = wait_for_leader(cluster)
+    open_page(browser, cluster, first_index, "job=linked")
+    wait_for_text(browser, "summary", "2 coordinator(s)")
+    link = browser.current_url
+    cluster.send_signal("coordinator", first_index, signal.SIGTERM)
+    wait_until(lambda: Api(cluster, 1 - first_index).address in browser.current_url, "the page has moved")
+    wait_for_text(browser, "job-title", "linked")
+    assert "token" not in browser.current_url
+
+    wait_until(lambda: not cluster.is_running("coordinator", first_index), "the first leader has exited")
+    cluster.start()
+    browser.get(link)
+    enter_token(browser, Api(cluster).token)
+    wait_for_text(browser, "job-title", "linked")
+    assert Api(cluster, first_index).get_role() == "standby"
 
 
 def test_markup_in_an_error_message_stays_text(browser, cluster):
@@ -75,7 +156,7 @@ def test_markup_in_an_error_message_stays_text(browser, cluster):
 
 def test_page_follows_a_late_sort_with_a_slow_disk_and_a_lost_worker(browser, start_cluster):
     cluster = start_cluster(nodes=4, disks=2, disk_bandwidth="20MB/s", failure_timeout="2s")
-    cluster.run("generate", "input", "--records", 1_000_000, "--replicas", 2)
+    cluster.run("generate", "input", "--records", 1_000_000, "--replicas", 2, "--job-id", "earlier")
     for node_index in range(4):
         for disk_index in range(2):
             cluster.throttle(node_index, disk_index, "300kB/s" if (node_index, disk_index) == (2, 1) else "1500kB/s")
@@ -89,6 +170,20 @@ def test_page_follows_a_late_sort_with_a_slow_disk_and_a_lost_worker(browser, st
     browser.find_element(By.CSS_SELECTOR, "#heat-map button[value=worker-2]").click()
     wait_for_text(browser, "node-detail", "worker-2/disk-1")
     assert browser.execute_script("return document.querySelector('polyline.disk').points.length") > 1
+
+    browser.find_element(By.LINK_TEXT, "earlier").click()
+    wait_for_text(browser, "job-title", "earlier")
+    wait_for_text(browser, "notices", "Running now: nightly")
+    wait_for_text(browser, "notices", "worker-2 disk 1")
+    wait_until(lambda: count_elements(browser, "button.straggler[value=worker-2]"), "worker-2 is outlined")
+    browser.find_element(By.CSS_SELECTOR, "#notices a").click()
+    wait_for_text(browser, "job-title", "nightly")
+
+    emulate_phone(browser)
+    label_script = "return [...document.querySelectorAll('svg text')].map((label) => label.getBoundingClientRect())"
+    wait_until(lambda: all(box["right"] <= PHONE_WIDTH for box in browser.execute_script(label_script)), "labels fit")
+    assert min(box["height"] for box in browser.execute_script(label_script)) >= 12
+    assert list_overflowing_elements(browser) == []
 
     cluster.kill("worker", 0)
     wait_for_text(browser, "heat-map", "worker-0 (down)")

@@ -5,6 +5,7 @@
 #include "coordinator/leader/result_checker.h"
 #include "coordinator/server/dataset_layout.h"
 #include "coordinator/server/status_page.h"
+#include "proto/access.pb.h"
 #include "util/error.h"
 #include "util/hex.h"
 #include "util/json.h"
@@ -244,19 +245,30 @@ std::vector<Route> create_monitoring_routes(LeaderState& state, const Metrics& m
            }}};
 }
 
+std::vector<Route> create_coordinator_routes(const catalog::CoordinatorRegistry& registry) {
+  return {{"GET", "/v1/coordinators", [&](const HttpRequest&) {
+             pb::CoordinatorList list;
+             for (const std::string& address : registry.list_addresses()) list.add_api_addresses(address);
+             return HttpResponse{format_json(list)};
+           }}};
+}
+
 }  // namespace
 
-std::vector<Route> create_api_routes(LeaderState& state, Metrics& metrics) {
+std::vector<Route> create_api_routes(const ApiContext& context) {
+  LeaderState& state = context.state;
   std::vector<Route> routes;
   for (const std::vector<Route>& group :
        {create_job_routes(state), create_dataset_routes(state), create_node_routes(state),
-        create_monitoring_routes(state, metrics), create_status_page_routes()}) {
+        create_coordinator_routes(context.registry), create_monitoring_routes(state, context.metrics),
+        create_status_page_routes()}) {
     for (const Route& route : group) {
       routes.push_back(route);
-      routes.back().handler = [&counter = metrics.add_request_counter(route.method, route.path),
-                               handler = route.handler](const HttpRequest& request) {
+      routes.back().handler = [context, &counter = context.metrics.add_request_counter(route.method, route.path),
+                               route](const HttpRequest& request) {
         counter.Increment();
-        return handler(request);
+        if (route.path.starts_with("/v1/") && !context.state.is_leader()) return context.proxy.forward_request(request);
+        return route.handler(request);
       };
     }
   }

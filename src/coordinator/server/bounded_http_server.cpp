@@ -1,5 +1,6 @@
 #include "coordinator/server/bounded_http_server.h"
 
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <array>
@@ -12,6 +13,24 @@
 
 namespace pipesort::coordinator {
 namespace {
+
+// Returns an empty string if the connection has been reset.
+std::string get_peer_host(int descriptor) {
+  sockaddr_storage address{};
+  socklen_t size = sizeof address;
+  std::array<char, NI_MAXHOST> host{};
+  if (::getpeername(descriptor, reinterpret_cast<sockaddr*>(&address), &size) == 0) {
+    ::getnameinfo(reinterpret_cast<sockaddr*>(&address), size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  }
+  return host.data();
+}
+
+std::uint32_t get_milliseconds_since_last_data(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_last_data_recv;
+}
 
 // A blocking connection, whose send and receive timeouts cpp-httplib has set on the socket.
 class ConnectionStream final : public httplib::Stream {
@@ -63,8 +82,7 @@ class ConnectionStream final : public httplib::Stream {
   bool is_readable() const override { return !unread_.empty() || BIO_pending(bio_.get()) > 0; }
   bool is_writable() const override { return true; }
   socket_t socket() const override { return descriptor_.get(); }
-  // No route uses the addresses.
-  void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+  void get_remote_ip_and_port(std::string& ip, int& /*port*/) const override { ip = peer_host_; }
   void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
 
  private:
@@ -74,6 +92,7 @@ class ConnectionStream final : public httplib::Stream {
   };
 
   const FileDescriptor descriptor_;
+  const std::string peer_host_ = get_peer_host(descriptor_.get());
   std::unique_ptr<BIO, decltype(&BIO_free_all)> bio_;
   std::array<char, 4 * kKiB> buffer_{};
   std::span<const char> unread_;
@@ -104,6 +123,8 @@ bool BoundedHttpServer::process_and_close_socket(socket_t descriptor) {
     stream.end_head();
     // Overlapping ranges would multiply the size of a response.
     request.ranges.clear();
+    request.headers.erase(kAgeHeader);
+    request.set_header(kAgeHeader, std::to_string(get_milliseconds_since_last_data(stream.socket())));
   };
   bool is_closed = false;
   for (std::size_t remaining_count = keep_alive_max_count_; remaining_count > 0 && !is_closed; --remaining_count) {

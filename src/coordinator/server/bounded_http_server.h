@@ -11,6 +11,8 @@ namespace pipesort::coordinator {
 
 // The request line and all headers of one request.
 inline constexpr std::size_t kMaxHttpHeadSize = 32 * kKiB;
+// The server sets this header of each request to the milliseconds since its last byte so far has reached the kernel.
+inline constexpr const char* kAgeHeader = "REQUEST_AGE_MS";
 
 // A cpp-httplib server that closes a connection when the head of a request exceeds kMaxHttpHeadSize or takes longer
 // than the read timeout. cpp-httplib 0.11 itself buffers a head of any size before a handler can check the token.

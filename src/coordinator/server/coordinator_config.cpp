@@ -28,6 +28,13 @@ catalog::CatalogOptions read_catalog_options(const ConfigTable& table, const net
   return catalog;
 }
 
+net::Address read_advertised_api_address(const ConfigTable& table, net::Address default_address) {
+  if (net::is_wildcard_host(default_address.host)) default_address.host = net::get_host_name();
+  net::Address address = net::get_address(table, "advertised_api_address", net::format_address(default_address));
+  if (net::is_wildcard_host(address.host)) table.reject_value("advertised_api_address", "must not be a wildcard");
+  return address;
+}
+
 CoordinatorOptions read_coordinator_options(const ConfigTable& table) {
   CoordinatorOptions options;
   const auto read_seconds = [&](std::string_view key, double minimum, double& value) {
@@ -52,6 +59,7 @@ CoordinatorConfig load_coordinator_config(const std::filesystem::path& path) {
   config.credentials = net::load_credentials(table.get_path("credentials_directory"));
   config.listen_address = net::get_address(table, "listen_address", "127.0.0.1:7400");
   config.api_address = net::get_address(table, "api_address", "127.0.0.1:7401");
+  config.advertised_api_address = read_advertised_api_address(table, config.api_address);
   config.force_tls = table.get_bool("tls", false);
   config.name = table.get_string("name", "coordinator");
   config.log_level = table.get_string("log_level", "info");

@@ -15,6 +15,8 @@ struct CoordinatorConfig {
   // Where workers connect.
   net::Address listen_address;
   net::Address api_address;
+  // Where standbys and browsers reach the API.
+  net::Address advertised_api_address;
   bool force_tls = false;
   catalog::CatalogOptions catalog;
   // Zero disables compaction.

@@ -17,6 +17,9 @@ constexpr int kKeepAliveSeconds = 2;
 // manifest.
 constexpr std::size_t kMaxRequestsPerConnection = 500;
 constexpr std::chrono::seconds kSocketTimeout{10};
+// The status page connects to other coordinators when its own has failed.
+constexpr const char* kContentSecurityPolicy =
+    "default-src 'self'; connect-src *; img-src data:; frame-ancestors 'none'";
 
 int get_http_status(ErrorCode code) {
   switch (code) {
@@ -110,16 +113,32 @@ RequestBody read_body(const Route& route, const httplib::Request& request, const
   return body;
 }
 
-void dispatch(const Route& route, const httplib::Request& request, std::string body, httplib::Response& response) {
-  for (const auto& [name, value] : request.params) {
+std::string get_bearer_token(const httplib::Request& request, const char* header_name) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string value = request.get_header_value(header_name);
+  return value.starts_with(kScheme) ? value.substr(kScheme.size()) : "";
+}
+
+HttpRequest convert_request(const httplib::Request& request, const net::Credentials& credentials) {
+  const bool is_forwarded = credentials.is_token_accepted(get_bearer_token(request, kProxyAuthorizationHeader));
+  return {.method = request.method == "HEAD" ? "GET" : request.method,
+          .target = request.target,
+          .path_parameter = request.matches.size() > 1 ? request.matches.str(1) : "",
+          .query = {request.params.begin(), request.params.end()},
+          .authorization = request.get_header_value("Authorization"),
+          .client_host = is_forwarded ? request.get_header_value(kForwardedForHeader) : request.remote_addr,
+          .is_forwarded = is_forwarded,
+          .age = std::chrono::milliseconds(request.get_header_value<std::uint64_t>(kAgeHeader))};
+}
+
+void dispatch(const Route& route, HttpRequest request, std::string body, httplib::Response& response) {
+  for (const auto& [name, value] : request.query) {
     if (std::ranges::count(route.query_parameters, name) == 0) {
       throw InvalidInputError("{} {}: unknown query parameter {}", route.method, route.path, name);
     }
   }
-  write_response(route.handler({.path_parameter = request.matches.size() > 1 ? request.matches.str(1) : "",
-                                .query = {request.params.begin(), request.params.end()},
-                                .body = std::move(body)}),
-                 response);
+  request.body = std::move(body);
+  write_response(route.handler(request), response);
 }
 
 }  // namespace
@@ -139,7 +158,7 @@ HttpServer::HttpServer(const net::Address& address, net::Credentials credentials
       .set_error_handler(httplib::Server::HandlerWithResponse(describe_protocol_error))
       .set_default_headers({{"Cache-Control", "no-store"},
                             {"X-Content-Type-Options", "nosniff"},
-                            {"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"}});
+                            {"Content-Security-Policy", kContentSecurityPolicy}});
   check_requests_before_routing();
   for (const Route& route : routes_) add_route(route);
   bind(address);
@@ -156,7 +175,7 @@ void HttpServer::add_route(const Route& route) {
   const auto handle_with_body = [this, &route](const httplib::Request& request, httplib::Response& response,
                                                const httplib::ContentReader& reader) {
     RequestBody body = read_body(route, request, reader, large_body_slots_);
-    dispatch(route, request, std::move(body.text), response);
+    dispatch(route, convert_request(request, credentials_), std::move(body.text), response);
   };
   if (route.method != "GET") body_route_patterns_.emplace_back(route.method + " " + pattern);
   if (route.method == "POST") {
@@ -164,8 +183,8 @@ void HttpServer::add_route(const Route& route) {
   } else if (route.method == "DELETE") {
     server_->Delete(pattern, handle_with_body);
   } else {
-    server_->Get(pattern, [&route](const httplib::Request& request, httplib::Response& response) {
-      dispatch(route, request, "", response);
+    server_->Get(pattern, [this, &route](const httplib::Request& request, httplib::Response& response) {
+      dispatch(route, convert_request(request, credentials_), "", response);
     });
   }
 }
@@ -176,13 +195,10 @@ void HttpServer::check_requests_before_routing() {
     const bool is_public = std::ranges::any_of(routes_, [&](const Route& route) {
       return !route.requires_token && route.method == request.method && route.path == request.path;
     });
-    constexpr std::string_view kScheme = "Bearer ";
-    const std::string authorization = request.get_header_value("Authorization");
     const auto is_match = [&](const std::regex& pattern) {
       return std::regex_match(request.method + " " + request.path, pattern);
     };
-    if (!is_public &&
-        !(authorization.starts_with(kScheme) && credentials_.is_token_accepted(authorization.substr(kScheme.size())))) {
+    if (!is_public && !credentials_.is_token_accepted(get_bearer_token(request, "Authorization"))) {
       write_error(401, ErrorCode::kInvalidInput, "the Authorization header lacks this cluster's bearer token",
                   response);
       response.set_header("WWW-Authenticate", "Bearer");

@@ -11,6 +11,7 @@
 
 #include "net/security/credentials.h"
 #include "net/transport/address.h"
+#include "util/clock.h"
 #include "util/numeric.h"
 
 namespace httplib {
@@ -27,11 +28,25 @@ inline constexpr std::size_t kMaxHttpBodySize = 64 * kMiB;
 // Requests with more than kSmallHttpBodySize that are read and handled at once. Further ones wait.
 inline constexpr std::ptrdiff_t kMaxLargeBodyCount = 2;
 
+// A standby adds these to a request that it forwards: the cluster's bearer token, and the client's IP address.
+inline constexpr const char* kProxyAuthorizationHeader = "Proxy-Authorization";
+inline constexpr const char* kForwardedForHeader = "X-Forwarded-For";
+
 struct HttpRequest {
+  std::string method;
+  // The path and query, as they were sent.
+  std::string target;
   // The segment that matches the route's {parameter}, if it has one.
   std::string path_parameter;
   std::map<std::string, std::string> query;
   std::string body;
+  // The value of the Authorization header.
+  std::string authorization;
+  // An IP address. For a forwarded request it is that of the standby's client.
+  std::string client_host;
+  bool is_forwarded = false;
+  // How long the request had been waiting in the socket when its headers were read.
+  Seconds age{0};
 };
 
 struct HttpResponse {

@@ -1,7 +1,6 @@
 #include "coordinator/server/run_coordinator.h"
 
 #include <malloc.h>
-#include <sys/utsname.h>
 
 #include "catalog/catalog_backup.h"
 #include "coordinator/core/catalog_restore.h"
@@ -19,20 +18,29 @@ constexpr Seconds kCampaignInterval{0.2};
 // Enough for all HTTP connections and a few hundred workers, each of which takes one.
 constexpr std::uint64_t kMinDescriptorCount = 2 * kMaxHttpConnectionCount;
 
-// No other live process has this identity, because this one has bound the address.
-std::string get_process_identity(const net::Address& api_address) {
-  utsname system{};
-  ::uname(&system);
-  return fmt::format("{} {}", system.nodename, net::format_address(api_address));
+// No other live process has this identity, because this one has bound `api_address`. The last word is where
+// standbys reach it.
+std::string get_process_identity(const net::Address& api_address, const net::Address& advertised_address) {
+  const std::string identity = fmt::format("{} {}", net::get_host_name(), net::format_address(api_address));
+  return advertised_address == api_address ? identity : identity + " " + net::format_address(advertised_address);
+}
+
+// Returns nothing for a leader that serves no API, such as `catalog restore`.
+std::optional<net::Address> find_api_address(const std::optional<std::string>& identity) {
+  if (!identity || identity->find(':') == std::string::npos) return std::nullopt;
+  return net::parse_address(identity->substr(identity->rfind(' ') + 1));
 }
 
 // Returns null if `stop` is requested first. Throws InvalidInputError if etcd is too old.
-std::unique_ptr<catalog::Leadership> wait_for_leadership(catalog::LeaderElection& election,
+std::unique_ptr<catalog::Leadership> wait_for_leadership(catalog::LeaderElection& election, LeaderProxy& proxy,
                                                          const std::stop_token& stop) {
+  const std::unique_ptr<LeaderProxy, void (*)(LeaderProxy*)> stop_forwarding_on_exit(
+      &proxy, [](LeaderProxy* stopped_proxy) { stopped_proxy->set_leader(std::nullopt); });
   std::string logged_error;
   while (!stop.stop_requested()) {
     try {
       if (std::unique_ptr<catalog::Leadership> leadership = election.try_campaign()) return leadership;
+      proxy.set_leader(find_api_address(election.get_other_leader()));
       logged_error.clear();
     } catch (const InvalidInputError&) {
       throw;
@@ -58,13 +66,16 @@ void run_coordinator(const std::filesystem::path& config_path, const std::stop_t
       {.credentials = config.credentials, .listen_address = config.listen_address, .force_tls = config.force_tls});
   LeaderState state;
   Metrics metrics;
-  const HttpServer server(config.api_address, config.credentials, config.force_tls, create_api_routes(state, metrics));
+  LeaderProxy proxy(config.credentials, config.force_tls);
+  const catalog::CoordinatorRegistry registry(config.catalog, net::format_address(config.advertised_api_address));
+  const HttpServer server(config.api_address, config.credentials, config.force_tls,
+                          create_api_routes({state, metrics, proxy, registry}));
   const net::Address api_address{config.api_address.host, server.get_port()};
   spdlog::info("coordinator_started listen_address={} api_address={}",
                net::format_address(transport.get_listen_address()), net::format_address(api_address));
 
-  catalog::LeaderElection election(config.catalog, get_process_identity(api_address));
-  while (std::unique_ptr<catalog::Leadership> leadership = wait_for_leadership(election, stop)) {
+  catalog::LeaderElection election(config.catalog, get_process_identity(api_address, config.advertised_api_address));
+  while (std::unique_ptr<catalog::Leadership> leadership = wait_for_leadership(election, proxy, stop)) {
     run_leader_term(config, *leadership, transport, state, metrics, stop);
     leadership.reset();
     // A standby gets the first attempt, in case the term ended for a reason that is local to this process.

@@ -26,13 +26,17 @@ constexpr const char* kScript =
 constexpr const char* kChartScript =
 #include "status_page/charts.js.inc"
     ;
+constexpr const char* kDomScript =
+#include "status_page/dom.js.inc"
+    ;
 
 }  // namespace
 
 std::vector<Route> create_status_page_routes() {
   return {create_file_route("/", "text/html", kDocument), create_file_route("/status.css", "text/css", kStyles),
           create_file_route("/status.js", "text/javascript", kScript),
-          create_file_route("/charts.js", "text/javascript", kChartScript)};
+          create_file_route("/charts.js", "text/javascript", kChartScript),
+          create_file_route("/dom.js", "text/javascript", kDomScript)};
 }
 
 }  // namespace pipesort::coordinator

@@ -1,8 +1,11 @@
 #include "net/transport/address.h"
 
 #include <arpa/inet.h>
+#include <unistd.h>
 
+#include <array>
 #include <charconv>
+#include <climits>
 
 #include "util/error.h"
 
@@ -43,6 +46,12 @@ bool is_loopback_host(const std::string& host) {
   in6_addr ipv6{};
   if (inet_pton(AF_INET6, host.c_str(), &ipv6) == 1) return IN6_IS_ADDR_LOOPBACK(&ipv6);
   return host == "localhost";
+}
+
+std::string get_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
 }
 
 }  // namespace pipesort::net

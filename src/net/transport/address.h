@@ -23,6 +23,11 @@ std::string format_address(const Address& address);
 // Returns true for "localhost", 127.0.0.0/8 and ::1. Does not resolve names.
 bool is_loopback_host(const std::string& host);
 
+// Returns this machine's name, as `hostname` prints it.
+std::string get_host_name();
+
+inline bool is_wildcard_host(const std::string& host) { return host == "0.0.0.0" || host == "::"; }
+
 // The rule for all listeners and clients: TLS, unless `host` is loopback and `force_tls` (`tls = true`) is not set.
 inline bool is_tls_required(const std::string& host, bool force_tls) { return force_tls || !is_loopback_host(host); }
 

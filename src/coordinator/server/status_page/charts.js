@@ -1,13 +1,7 @@
-// Formatting, the utilization chart and the heat map. Text from the API only ever becomes text nodes.
+// Formatting, the utilization chart and the heat map.
+import {createElement, setKey, updateChildren} from './dom.js';
 
 const MAX_LABELED_NODE_COUNT = 48;
-
-export function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
 
 export function formatPercent(ratio) {
   return `${Math.round(100 * ratio)}%`;
@@ -34,24 +28,25 @@ function createSvgElement(tag, attributes, text = '') {
   return element;
 }
 
-// Draws the UtilizationSample array `samples` into an SVG element of 640 x 190 units.
+// Draws the UtilizationSample array `samples`. One unit of `svg` is one pixel, so that labels keep their size.
 export function drawUtilization(svg, samples) {
+  const [left, right, top, bottom] = [44, svg.clientWidth - 28, 8, svg.clientHeight - 22];
   const start = samples[0]?.elapsed_seconds ?? 0;
   const duration = Math.max((samples.at(-1)?.elapsed_seconds ?? 0) - start, 1);
-  const getX = (seconds) => 40 + (570 * (seconds - start)) / duration;
-  const getY = (ratio) => 168 - 160 * ratio;
-  svg.replaceChildren();
-  for (const ratio of [0, 0.25, 0.5, 0.75, 1]) {
-    const seconds = start + ratio * duration;
-    svg.append(
-      createSvgElement('line', {x1: 40, x2: 610, y1: getY(ratio), y2: getY(ratio)}),
-      createSvgElement('text', {x: 34, y: getY(ratio) + 4, 'text-anchor': 'end'}, formatPercent(ratio)),
-      createSvgElement('text', {x: getX(seconds), y: 185, 'text-anchor': 'middle'}, formatDuration(seconds)));
-  }
-  for (const resource of ['cpu', 'link', 'disk']) {
-    const points = samples.map((sample) => `${getX(sample.elapsed_seconds)},${getY(sample[resource])}`);
-    svg.append(createSvgElement('polyline', {class: resource, points: points.join(' ')}));
-  }
+  const getX = (seconds) => left + ((right - left) * (seconds - start)) / duration;
+  const getY = (ratio) => bottom - (bottom - top) * ratio;
+  const ratios = [0, 0.25, 0.5, 0.75, 1];
+  const times = (right - left < 320 ? [0, 0.5, 1] : ratios).map((ratio) => start + ratio * duration);
+  updateChildren(svg,
+    ...ratios.flatMap((ratio) => [
+      createSvgElement('line', {x1: left, x2: right, y1: getY(ratio), y2: getY(ratio)}),
+      createSvgElement('text', {x: left - 6, y: getY(ratio) + 4, 'text-anchor': 'end'}, formatPercent(ratio))]),
+    ...times.map((seconds) =>
+      createSvgElement('text', {x: getX(seconds), y: bottom + 18, 'text-anchor': 'middle'}, formatDuration(seconds))),
+    ...['cpu', 'link', 'disk'].map((resource) => createSvgElement('polyline', {
+      class: resource,
+      points: samples.map((sample) => `${getX(sample.elapsed_seconds)},${getY(sample[resource])}`).join(' '),
+    })));
 }
 
 export function describeNode(node) {
@@ -69,24 +64,22 @@ function createCell(utilization, isDown) {
   return cell;
 }
 
-// Draws one button for each NodeStatus. The buttons are reused, so that focus and tooltips survive an update.
+function createNodeButton(node, isStraggler) {
+  const isDown = node.state === 'down';
+  const diskCells = node.disks.map((disk, diskIndex) =>
+    createCell(node.disk_utilization[diskIndex] ?? 0, isDown || disk.failure !== ''));
+  const cells = createElement('span', 'cells', ...diskCells,
+    createCell(node.link_utilization, isDown), createCell(node.cpu_utilization, isDown));
+  const label = createElement('span', 'name', node.state === 'up' ? node.name : `${node.name} (${node.state})`);
+  const button = createElement('button', isDown ? 'down' : isStraggler ? 'straggler' : '', label, cells);
+  button.value = node.name;
+  button.title = describeNode(node);
+  return setKey(button, node.name);
+}
+
+// Draws one button for each NodeStatus.
 export function drawHeatMap(container, nodes, stragglers) {
   const stragglerNames = new Set(stragglers.map((description) => description.split(' ')[0]));
   container.classList.toggle('dense', nodes.length > MAX_LABELED_NODE_COUNT);
-  while (container.childElementCount > nodes.length) container.lastChild.remove();
-  while (container.childElementCount < nodes.length) container.append(createElement('button', ''));
-  const buttons = [...container.children];
-  nodes.forEach((node, index) => {
-    const isDown = node.state === 'down';
-    const diskCells = node.disks.map((disk, diskIndex) =>
-      createCell(node.disk_utilization[diskIndex] ?? 0, isDown || disk.failure !== ''));
-    const cells = createElement('span', 'cells', ...diskCells,
-      createCell(node.link_utilization, isDown), createCell(node.cpu_utilization, isDown));
-    const label = node.state === 'up' ? node.name : `${node.name} (${node.state})`;
-    const button = buttons[index];
-    button.replaceChildren(createElement('span', 'name', label), cells);
-    button.className = isDown ? 'down' : stragglerNames.has(node.name) ? 'straggler' : '';
-    button.value = node.name;
-    button.title = describeNode(node);
-  });
+  updateChildren(container, ...nodes.map((node) => createNodeButton(node, stragglerNames.has(node.name))));
 }

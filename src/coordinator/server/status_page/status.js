@@ -1,18 +1,31 @@
 // Polls the API and fills the page. The URL fragment may hold token=TOKEN, which is removed at once, and job=ID.
-import {
-  createElement, describeNode, drawHeatMap, drawUtilization, formatDuration, formatPercent, formatSize,
-} from './charts.js';
+import {describeNode, drawHeatMap, drawUtilization, formatDuration, formatPercent, formatSize} from './charts.js';
+import {createElement, setKey, updateChildren} from './dom.js';
 
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10000;
 const MAX_HISTORY_ROW_COUNT = 200;
+// The phases of all kinds of jobs, as they follow each other.
+const PHASE_ORDER = [
+  'disks', 'links', 'list', 'compare', 'upload', 'scan', 'scan_input', 'check',
+  'inspect', 'prepare', 'write', 'publish', 'complete', 'sample', 'exchange', 'merge', 'sync',
+  'waiting_for_input', 'recovery_sample', 'recovery_exchange', 'recovery_merge', 'recovery_sync',
+  'waiting_to_encode', 'replicate', 'encode', 'commit',
+];
+// Anything else could not be sent in a header.
+const TOKEN_PATTERN = /^[!-~]{1,1024}$/;
 
 const getElement = (id) => document.getElementById(id);
+const setContent = (id, ...children) => updateChildren(getElement(id), ...children);
 const isUnfinished = (job) => job.state === 'queued' || job.state === 'running';
 const formatTime = (unixMs) => new Date(unixMs).toLocaleString([], {dateStyle: 'short', timeStyle: 'short'});
 const createBadge = (state) => createElement('b', state, state);
+const createName = (name) => createElement('span', 'name', name);
 
+const emptyDashboard = getElement('dashboard').cloneNode(true);
 let nodes = [];
+let coordinatorAddresses = [];
+let shownJob = null;
 let selectedNodeName = null;
 let latestRefreshId = 0;
 let refreshTimer = 0;
@@ -27,15 +40,20 @@ async function fetchDocument(path) {
   return body;
 }
 
+// The text of its first cell identifies a row.
 function fillTable(id, headings, rows) {
-  const createRow = (tag, cells) => createElement('tr', '', ...cells.map((cell) => createElement(tag, '', cell)));
-  getElement(id).replaceChildren(...(rows.length > 0 ?
+  const createRow = (tag, cells) => {
+    const row = createElement('tr', '', ...cells.map((cell) => createElement(tag, '', cell)));
+    headings.forEach((heading, index) => row.children[index].setAttribute('data-heading', heading));
+    return setKey(row, row.firstChild.textContent);
+  };
+  setContent(id, ...(rows.length > 0 ?
     [createRow('th', headings), ...rows.map((row) => createRow('td', row))] :
     [createElement('tr', 'empty', createElement('td', '', 'None'))]));
 }
 
 function createJobLink(job) {
-  const link = createElement('a', '', job.job_id);
+  const link = createElement('a', 'name', job.job_id);
   link.href = `#${new URLSearchParams({job: job.job_id})}`;
   return link;
 }
@@ -51,13 +69,30 @@ function describeDeadline(job) {
   return `${formatDuration(deadline)}, ${formatDuration(slack)} of slack`;
 }
 
+function describePhases(job) {
+  const order = ['queued', job.kind, ...PHASE_ORDER];
+  // An unlisted phase precedes the last one.
+  const getIndex = (name) => (order.includes(name) ? order.indexOf(name) : order.length - 1.5);
+  return Object.keys(job.phases).sort((first, second) => getIndex(first) - getIndex(second))
+    .map((name) => `${name} ${formatDuration(job.phases[name])}`).join(', ');
+}
+
+function showChart() {
+  const samples = shownJob?.utilization ?? [];
+  getElement('chart').hidden = samples.length === 0;
+  getElement('no-chart').hidden = samples.length > 0;
+  if (samples.length > 0) drawUtilization(getElement('utilization'), samples);
+}
+
 function showJob(job) {
+  shownJob = job;
   getElement('job').hidden = !job;
   if (!job) return;
   const sort = job.request?.sort;
-  getElement('job-title').textContent = `${job.job_id}: ${job.kind}${sort ? ` ${sort.input} → ${sort.output}` : ''}`;
-  getElement('job-state').replaceChildren(createBadge(job.state));
-  getElement('job-error').textContent = job.error?.message ?? '';
+  const inputs = sort?.inputs?.join(', ') || sort?.input;
+  setContent('job-title', `${job.job_id}: ${job.kind}${sort ? ` ${inputs} → ${sort.output}` : ''}`);
+  setContent('job-state', createBadge(job.state));
+  setContent('job-error', ...(job.error ? [job.error.message] : []));
   getElement('job-progress').value = job.progress;
   const facts = {
     'Phase': isUnfinished(job) && `${job.phase || job.state}, ${formatPercent(job.progress)}`,
@@ -68,13 +103,30 @@ function showJob(job) {
     'Bottleneck': job.bottleneck,
     'Slowest': job.stragglers.length > 0 && createElement('span', 'warning', job.stragglers[0]),
     'Recovery rounds': `${job.recovery_round_count}`,
-    'Time by phase': Object.entries(job.phases).map(([name, seconds]) => `${name} ${formatDuration(seconds)}`).join(', '),
+    'Time by phase': describePhases(job),
   };
-  getElement('job-facts').replaceChildren(...Object.entries(facts).filter(([, value]) => value).map(([name, value]) =>
-    createElement('div', '', createElement('dt', '', name), createElement('dd', '', value))));
-  drawUtilization(getElement('utilization'), job.utilization);
-  fillTable('events', ['At', 'Event', 'Details'],
-    job.events.map((event) => [formatDuration(event.elapsed_seconds), event.kind, event.message]).reverse());
+  setContent('job-facts', ...Object.entries(facts).filter(([, value]) => value).map(([name, value]) =>
+    setKey(createElement('div', '', createElement('dt', '', name), createElement('dd', '', value)), name)));
+  showChart();
+  const events = job.events.map((event, index) =>
+    [index + 1, formatDuration(event.elapsed_seconds), event.kind, createElement('span', 'text', event.message)]);
+  fillTable('events', ['No.', 'At', 'Event', 'Details'], events.reverse());
+}
+
+// Says that the linked job does not exist, and what is running if the page shows another job.
+function showNotices({jobs, job, linkedJobId}) {
+  const notices = [];
+  if (linkedJobId && !job) {
+    notices.push(createElement('p', 'failed', `Job ${linkedJobId} does not exist, or has left the history.`));
+  }
+  const runningJob = findRunningJob(jobs);
+  if (runningJob && runningJob.job_id !== job?.job_id) {
+    const warnings = [runningJob.deadline_at_risk && 'deadline at risk', runningJob.stragglers[0]].filter(Boolean);
+    notices.push(setKey(createElement('p', '', 'Running now: ', createJobLink(runningJob),
+      `, ${formatPercent(runningJob.progress)} `, createElement('b', 'warning', warnings.join(', '))), runningJob.job_id));
+  }
+  getElement('notices').hidden = notices.length === 0;
+  setContent('notices', ...notices);
 }
 
 function showJobLists(jobs) {
@@ -94,59 +146,108 @@ function showDatasets(datasets) {
     (first.health === 'healthy') - (second.health === 'healthy'));
   const columns = ['Name', 'Health', 'Size', 'Replicas', 'Parity', 'Survives', 'Sorted', 'Created'];
   fillTable('datasets', columns, unhealthyFirst.map((dataset) => [
-    dataset.name, createBadge(dataset.health), formatSize(dataset.record_count * dataset.record_size),
+    createName(dataset.name), createBadge(dataset.health), formatSize(dataset.record_count * dataset.record_size),
     dataset.replica_count, dataset.parity_count, dataset.tolerated_loss_count,
     dataset.key.length > 0 ? 'yes' : 'no', formatTime(dataset.created_unix_ms)]));
 }
 
 function showSelectedNode() {
   const node = nodes.find((candidate) => candidate.name === selectedNodeName);
-  if (node) getElement('node-detail').textContent = describeNode(node);
+  if (node) setContent('node-detail', describeNode(node));
 }
 
 function showNodes(stragglers) {
   const downCount = nodes.filter((node) => node.state === 'down').length;
-  getElement('summary').textContent =
-    `${nodes.length - downCount} of ${nodes.length} workers up, updated at ${new Date().toLocaleTimeString()}`;
+  setContent('summary', `${nodes.length - downCount} of ${nodes.length} workers up, ` +
+    `${coordinatorAddresses.length} coordinator(s), updated at ${new Date().toLocaleTimeString()}`);
   drawHeatMap(getElement('heat-map'), nodes, stragglers);
   showSelectedNode();
 }
 
-// Returns the job in the URL, or else the running data job, or else the latest job.
+function findRunningJob(jobs) {
+  return jobs.find((job) => job.state === 'running' && job.kind !== 'put');
+}
+
+// Returns the job to show if the URL names none.
 function selectJob(jobs) {
-  const jobId = new URLSearchParams(location.hash.slice(1)).get('job');
-  return jobs.find((job) => job.job_id === jobId) ??
-    jobs.find((job) => job.state === 'running' && job.kind !== 'put') ?? jobs.at(-1);
+  return findRunningJob(jobs) ?? jobs.at(-1);
 }
 
 async function fetchState() {
-  const lists = Object.assign({}, ...await Promise.all(['v1/jobs', 'v1/nodes', 'v1/datasets'].map(fetchDocument)));
-  const selectedJob = selectJob(lists.jobs);
-  return {...lists, job: selectedJob && await fetchDocument(`v1/jobs/${encodeURIComponent(selectedJob.job_id)}`)};
+  const paths = ['v1/jobs', 'v1/nodes', 'v1/datasets', 'v1/coordinators'];
+  const lists = Object.assign({}, ...await Promise.all(paths.map(fetchDocument)));
+  const linkedJobId = new URLSearchParams(location.hash.slice(1)).get('job');
+  const listedJob = linkedJobId ? lists.jobs.find((job) => job.job_id === linkedJobId) : selectJob(lists.jobs);
+  const job = listedJob && await fetchDocument(`v1/jobs/${encodeURIComponent(listedJob.job_id)}`);
+  return {...lists, linkedJobId, job};
 }
 
-function showLogin(isVisible) {
-  getElement('login').hidden = !isVisible;
-  getElement('dashboard').hidden = isVisible;
+function showState(state) {
+  getElement('dashboard').hidden = false;
+  nodes = state.nodes.sort((first, second) => first.name.localeCompare(second.name, 'en', {numeric: true}));
+  coordinatorAddresses = state.api_addresses;
+  showNotices(state);
+  showJob(state.job);
+  showJobLists(state.jobs);
+  showNodes(findRunningJob(state.jobs)?.stragglers ?? []);
+  showDatasets(state.datasets);
+}
+
+// Forgets the token, and everything that was fetched with it.
+function signOut(reason) {
+  sessionStorage.removeItem('token');
+  clearTimeout(refreshTimer);
+  ++latestRefreshId;
+  [nodes, coordinatorAddresses, shownJob] = [[], [], null];
+  getElement('dashboard').replaceChildren(...emptyDashboard.cloneNode(true).childNodes);
+  setContent('summary');
+  setContent('error', reason);
+  getElement('dashboard').hidden = getElement('sign-out').hidden = true;
+  getElement('login').hidden = false;
+  getElement('token').focus();
+}
+
+// Resolves to `origin` if the browser can reach it, and trusts its certificate.
+async function probeOrigin(origin) {
+  await fetch(`${origin}/healthz`, {mode: 'no-cors', signal: AbortSignal.timeout(REFRESH_INTERVAL_MS)});
+  return origin;
+}
+
+// If this page's coordinator is unreachable, opens the same view on another that is not.
+async function switchCoordinator() {
+  if (await probeOrigin(location.origin).catch(() => null)) return;
+  const origins = coordinatorAddresses.map((address) => `${location.protocol}//${address}`);
+  const origin = await Promise.any(origins.map(probeOrigin)).catch(() => null);
+  const token = sessionStorage.getItem('token');
+  if (!origin || origin === location.origin || token === null) return;
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  parameters.set('token', token);
+  // Otherwise it would outlast a sign-out on the other origin.
+  sessionStorage.removeItem('token');
+  clearTimeout(refreshTimer);
+  location.replace(`${origin}/#${parameters}`);
 }
 
 async function refresh() {
   clearTimeout(refreshTimer);
-  if (!sessionStorage.getItem('token')) return showLogin(true);
+  const token = sessionStorage.getItem('token');
+  if (token === null) return signOut('');
+  if (!TOKEN_PATTERN.test(token)) return signOut('A token has 1 to 1024 ASCII characters, and no spaces.');
+  getElement('login').hidden = true;
+  getElement('sign-out').hidden = false;
   const refreshId = ++latestRefreshId;
   const state = await fetchState().catch((error) => ({error}));
   if (refreshId !== latestRefreshId) return;
-  getElement('error').textContent = state.error?.message ?? '';
-  getElement('dashboard').classList.toggle('stale', Boolean(state.error));
-  if (state.error?.status === 401) return showLogin(true);
+  if (state.error?.status === 401) return signOut(state.error.message);
   refreshTimer = setTimeout(refresh, REFRESH_INTERVAL_MS);
-  if (state.error) return;
-  showLogin(false);
-  nodes = state.nodes.sort((first, second) => first.name.localeCompare(second.name, 'en', {numeric: true}));
-  showJob(state.job);
-  showJobLists(state.jobs);
-  showNodes(state.job?.state === 'running' ? state.job.stragglers : []);
-  showDatasets(state.datasets);
+  setContent('error', state.error ? describeError(state.error) : '');
+  getElement('dashboard').classList.toggle('stale', Boolean(state.error));
+  if (!state.error) showState(state);
+  else if (!state.error.status) switchCoordinator();
+}
+
+function describeError(error) {
+  return `${error.status ? error.message : `The coordinator at ${location.host} does not answer`}. Retrying.`;
 }
 
 function applyUrlFragment() {
@@ -156,17 +257,23 @@ function applyUrlFragment() {
     parameters.delete('token');
     history.replaceState(null, '', `#${parameters}`);
   }
+  scrollTo(0, 0);
   refresh();
 }
 
 getElement('login').addEventListener('submit', (event) => {
   event.preventDefault();
   sessionStorage.setItem('token', getElement('token').value.trim());
+  event.target.reset();
   refresh();
 });
-getElement('heat-map').addEventListener('click', (event) => {
-  selectedNodeName = event.target.closest('button')?.value;
+getElement('sign-out').addEventListener('click', () => signOut(''));
+getElement('dashboard').addEventListener('click', (event) => {
+  const button = event.target.closest('#heat-map button');
+  if (!button) return;
+  selectedNodeName = button.value;
   showSelectedNode();
 });
+window.addEventListener('resize', showChart);
 window.addEventListener('hashchange', applyUrlFragment);
 applyUrlFragment();
