@@ -108,7 +108,8 @@ void report_job(Context& context, const pb::JobStatus& status) {
   context.print_result(status, format_job_result(status));
   if (status.state() == pb::JobStatus::cancelled) throw CancelledError("job {} was cancelled", status.job_id());
   if (status.state() == pb::JobStatus::failed) {
-    throw Error(get_failure_code(status.error()), "job {} failed: {}", status.job_id(), status.error().message());
+    throw Error(get_failure_code(status.error()), "job {} failed: {}{}", status.job_id(), status.error().message(),
+                status.advice().empty() ? "" : "\nnext step: " + status.advice());
   }
 }
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 #include <map>
 #include <set>
@@ -42,6 +43,51 @@ std::string format_job_subject(const pb::JobRequest& request) {
   if (request.has_verify()) return request.verify().name();
   if (request.has_export_()) return request.export_().name();
   return kAbsent;
+}
+
+std::string format_job_size(const pb::JobStatus& status) {
+  const std::uint64_t bytes = status.record_count() * status.record_size();
+  return bytes > 0 ? format_size(bytes) : kAbsent;
+}
+
+// Returns whether the job has met its deadline, or is expected to.
+std::string format_deadline_outcome(const pb::JobStatus& status) {
+  const double deadline_seconds = status.request().deadline_seconds();
+  if (deadline_seconds == 0) return kAbsent;
+  const std::string lateness = format_seconds(status.lateness_seconds());
+  if (client::is_job_finished(status)) {
+    if (status.lateness_seconds() > 0) return "missed by " + lateness;
+    return status.state() == pb::JobStatus::succeeded ? "met" : "not met";
+  }
+  if (status.lateness_seconds() > 0) return fmt::format("at risk, {} late", lateness);
+  if (status.deadline_at_risk()) return "at risk";
+  if (status.remaining_is_lower_bound()) return "unknown";
+  return format_seconds(deadline_seconds - status.elapsed_seconds() - status.remaining_seconds()) + " of slack";
+}
+
+// The phases of a sort in their order, each with its prediction, and then the others.
+void add_phase_rows(const pb::JobStatus& status, std::vector<TableRow>& rows) {
+  static constexpr std::array kPhaseOrder = {"queued",
+                                             "sample",
+                                             "exchange",
+                                             "merge",
+                                             "sync",
+                                             "waiting_for_input",
+                                             "recovery_sample",
+                                             "recovery_exchange",
+                                             "recovery_merge",
+                                             "recovery_sync"};
+  std::set<std::tuple<std::ptrdiff_t, bool, std::string>> phases;
+  for (const auto& [name, seconds] : status.phases()) {
+    phases.emplace(std::ranges::find(kPhaseOrder, name) - kPhaseOrder.begin(), name == "commit", name);
+  }
+  const auto& predicted_phases = status.prediction().phases();
+  for (const auto& [order, is_last, name] : phases) {
+    std::string text = format_seconds(status.phases().at(name));
+    const auto predicted = std::ranges::find(predicted_phases, name, &pb::PlanPhase::name);
+    if (predicted != predicted_phases.end()) text += ", predicted " + format_seconds(predicted->seconds());
+    rows.push_back({"phase " + name, text});
+  }
 }
 
 std::string format_disk_usage(const pb::DiskStatus& disk) {
@@ -99,7 +145,10 @@ std::string format_table(const std::vector<TableRow>& rows) {
 std::string format_job_progress(const pb::JobStatus& status) {
   std::string text =
       fmt::format("{}, {} elapsed", format_percentage(status.progress()), format_seconds(status.elapsed_seconds()));
-  if (status.remaining_seconds() > 0) text += fmt::format(", {} left", format_seconds(status.remaining_seconds()));
+  if (status.remaining_seconds() > 0) {
+    text += fmt::format(", {}{} left", status.remaining_is_lower_bound() ? "at least " : "",
+                        format_seconds(status.remaining_seconds()));
+  }
   if (status.deadline_at_risk()) text += ", DEADLINE AT RISK";
   if (!status.bottleneck().empty()) text += ", bottleneck: " + status.bottleneck();
   if (!status.stragglers().empty()) text += ", slow: " + status.stragglers(0);
@@ -116,9 +165,9 @@ std::string format_job_result(const pb::JobStatus& status) {
     if (!status.checksum().empty()) text += ", checksum " + status.checksum();
     if (status.recovery_round_count() > 0) text += fmt::format(", recovery rounds: {}", status.recovery_round_count());
     if (status.skipped().path_count() > 0) text += ", " + storage::describe_skipped_paths(status.skipped());
-    if (status.deadline_at_risk()) {
-      text += ", DEADLINE MISSED by " + format_seconds(status.elapsed_seconds() - status.request().deadline_seconds());
-    }
+  }
+  if (status.deadline_at_risk() && client::is_job_finished(status)) {
+    text += ", DEADLINE MISSED by " + format_seconds(status.lateness_seconds());
   }
   return text + "\n";
 }
@@ -136,17 +185,22 @@ std::string format_job_details(const pb::JobStatus& status) {
                                 {"submitted", format_time(status.submitted_unix_ms())},
                                 {"elapsed", format_seconds(status.elapsed_seconds())},
                                 {"records", std::to_string(status.record_count())}};
-  if (status.request().deadline_seconds() > 0) {
-    rows.push_back({"deadline", format_seconds(status.request().deadline_seconds())});
+  if (status.record_count() * status.record_size() > 0) rows.push_back({"size", format_job_size(status)});
+  if (status.has_prediction()) rows.push_back({"predicted", format_seconds(status.prediction().seconds())});
+  if (const double seconds = status.request().deadline_seconds(); seconds > 0) {
+    rows.push_back({"deadline", format_seconds(seconds) + ", " + format_deadline_outcome(status)});
   }
   if (!client::is_job_finished(status))
     rows.push_back({"progress", status.phase() + ", " + format_job_progress(status)});
   if (status.has_error()) rows.push_back({"error", status.error().message()});
+  if (!status.advice().empty()) rows.push_back({"next step", status.advice()});
   if (!status.checksum().empty()) rows.push_back({"checksum", status.checksum()});
-  std::set<std::pair<double, std::string>, std::greater<>> longest_phases;
-  for (const auto& [name, seconds] : status.phases()) longest_phases.emplace(seconds, name);
-  for (const auto& [seconds, name] : longest_phases) rows.push_back({"phase " + name, format_seconds(seconds)});
-  for (const std::string& straggler : status.stragglers()) rows.push_back({"straggler", straggler});
+  add_phase_rows(status, rows);
+  for (const pb::Slowdown& slowdown : status.slowdowns()) {
+    rows.push_back(
+        {"straggler", fmt::format("{}: {}, from {} to {}", slowdown.resource(), slowdown.description(),
+                                  format_seconds(slowdown.start_seconds()), format_seconds(slowdown.end_seconds()))});
+  }
   for (const pb::JobEvent& event : status.events()) {
     rows.push_back({"at " + format_seconds(event.elapsed_seconds()), event.kind() + ": " + event.message()});
   }
@@ -154,11 +208,13 @@ std::string format_job_details(const pb::JobStatus& status) {
 }
 
 std::string format_job_list(const pb::JobList& list) {
-  std::vector<TableRow> rows = {{"ID", "KIND", "STATE", "PRIORITY", "SUBMITTED", "ELAPSED", "DATASETS"}};
+  std::vector<TableRow> rows = {
+      {"ID", "KIND", "STATE", "PRIORITY", "SUBMITTED", "ELAPSED", "DATASETS", "SIZE", "DEADLINE"}};
   for (const pb::JobStatus& job : list.jobs()) {
     rows.push_back({job.job_id(), job.kind(), pb::JobStatus::State_Name(job.state()),
                     std::to_string(job.request().priority()), format_time(job.submitted_unix_ms()),
-                    format_seconds(job.elapsed_seconds()), format_job_subject(job.request())});
+                    format_seconds(job.elapsed_seconds()), format_job_subject(job.request()), format_job_size(job),
+                    format_deadline_outcome(job)});
   }
   return format_table(rows);
 }

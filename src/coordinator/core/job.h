@@ -99,15 +99,16 @@ class Job {
   // Called when the job leaves the queue, once the known workers have registered or timed out.
   virtual void start() = 0;
 
-  // Returns the expected running time, or 0 if it is unknown. Called before start().
-  virtual double predict_seconds() const { return 0; }
+  // Returns the expected running time, which is 0 if it is unknown. Called before start().
+  virtual pb::Prediction predict_time() const { return {}; }
 
   // Called after start(), about every Coordinator::kTickSeconds.
   virtual void handle_tick() {}
 
   // Sets progress, and as far as known record_count, checksum and nodes[].output_record_count. On entry `status.nodes`
   // has an element, in name order and with usage, for each worker that ran a task. Called only after start(), also
-  // from inside publish() and succeed(), and after a failure.
+  // from inside publish() and succeed(), and after a failure. Unless it sets remaining_seconds or
+  // remaining_is_lower_bound, they are extrapolated from progress.
   virtual void fill_status(pb::JobStatus& status) const = 0;
 
   // The client's requests for a put job. An Error is returned to the client, and fails the job too.

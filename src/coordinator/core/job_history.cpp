@@ -16,6 +16,7 @@ pb::JobStatus extract_detail(pb::JobStatus& status) {
   detail.mutable_nodes()->Swap(status.mutable_nodes());
   detail.mutable_utilization()->Swap(status.mutable_utilization());
   detail.mutable_events()->Swap(status.mutable_events());
+  detail.mutable_slowdowns()->Swap(status.mutable_slowdowns());
   if (status.has_skipped()) detail.mutable_skipped()->mutable_paths()->Swap(status.mutable_skipped()->mutable_paths());
   if (status.request().has_put()) {
     detail.mutable_request()->mutable_put()->mutable_source_paths()->Swap(
@@ -30,7 +31,17 @@ bool is_terminal_state(pb::JobStatus::State state) {
   return state != pb::JobStatus::queued && state != pb::JobStatus::running;
 }
 
+void fill_deadline_status(pb::JobStatus& status) {
+  const double deadline_seconds = status.request().deadline_seconds();
+  if (deadline_seconds == 0) return status.clear_deadline_at_risk();
+  status.set_lateness_seconds(std::max(0.0, status.elapsed_seconds() + status.remaining_seconds() - deadline_seconds));
+  status.set_deadline_at_risk(status.lateness_seconds() > 0 ||
+                              (status.deadline_at_risk() && !is_terminal_state(status.state())));
+}
+
 void JobHistory::restore_job(pb::JobRecord record, std::string detail) {
+  // Release 0.2.0 stored no lateness.
+  fill_deadline_status(*record.mutable_status());
   job_ids_.push_back(record.status().job_id());
   detail_bytes_ += detail.size();
   entries_[job_ids_.back()] = {std::move(record), std::move(detail)};

@@ -10,8 +10,12 @@ namespace pipesort::coordinator {
 
 bool is_terminal_state(pb::JobStatus::State state);
 
-// The most recently finished jobs. Their details (nodes, utilization, events and paths) can be large, and are kept for
-// fewer of them.
+// Sets lateness_seconds and deadline_at_risk from the elapsed and the remaining time. An unfinished job that has set
+// deadline_at_risk keeps it, if it has a deadline.
+void fill_deadline_status(pb::JobStatus& status);
+
+// The most recently finished jobs. Their details (nodes, utilization, events, slowdowns and paths) can be large, and
+// are kept for fewer of them.
 class JobHistory {
  public:
   explicit JobHistory(TermState& term) : term_(term) {}

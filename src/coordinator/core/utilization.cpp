@@ -21,7 +21,6 @@ constexpr double kMinBottleneckUtilization = 0.15;
 // The rate of a hard disk is a mean over several times the seconds of writes that its cache holds.
 constexpr double kHardDiskDecaySeconds = 30;
 constexpr double kMinHardDiskBusySeconds = 10;
-constexpr std::size_t kMaxStragglerCount = 16;
 
 double get_fraction(double used, double capacity) { return capacity > 0 ? std::clamp(used / capacity, 0.0, 1.0) : 0; }
 
@@ -34,27 +33,9 @@ double get_median(std::vector<double> values) {
   return *middle;
 }
 
-// Descriptions by ratio of the straggler's rate to the median.
-using Stragglers = std::multimap<double, std::string>;
-
-void add_straggler(Stragglers& stragglers, const std::string& name, double rate, double median_rate) {
-  stragglers.emplace(rate / median_rate,
-                     fmt::format("{}: {:.1f} MB/s, cluster median {:.1f} MB/s", name, rate / 1e6, median_rate / 1e6));
-}
-
-void add_slow_disks(Stragglers& stragglers, const std::string& worker, const std::vector<double>& rates,
-                    double median_rate, bool has_hard_disks) {
-  const double min_rate = has_hard_disks ? median_rate / io::kZoneRateFactor : kStragglerRatio * median_rate;
-  const auto is_slow = [&](double rate) { return rate > 0 && rate < min_rate; };
-  if (rates.size() > 1 && std::ranges::all_of(rates, is_slow)) {
-    add_straggler(stragglers, worker + " all disks", get_median(rates), median_rate);
-    return;
-  }
-  for (std::size_t index = 0; index < rates.size(); ++index) {
-    if (is_slow(rates[index])) {
-      add_straggler(stragglers, fmt::format("{} disk {}", worker, index), rates[index], median_rate);
-    }
-  }
+SlowResource describe_slow_rate(std::string name, double rate, double median_rate) {
+  return {std::move(name), fmt::format("{:.1f} MB/s, cluster median {:.1f} MB/s", rate / 1e6, median_rate / 1e6),
+          rate / median_rate};
 }
 
 }  // namespace
@@ -137,8 +118,8 @@ void UtilizationTracker::remove_worker(const std::string& worker) {
   if (node) utilization_sum_.add(node.mapped().utilization, -1);
 }
 
-void UtilizationTracker::start_job(double submitted_time, double now) {
-  history_.clear();
+void UtilizationTracker::start_job(const pb::JobStatus& status, double submitted_time, double now) {
+  history_.assign(status.utilization().begin(), status.utilization().end());
   submitted_time_ = submitted_time;
   last_sample_time_ = now;
   sample_interval_seconds_ = 1;
@@ -151,7 +132,7 @@ void UtilizationTracker::start_job(double submitted_time, double now) {
 void UtilizationTracker::extend_history(double now) {
   if (now - last_sample_time_ < sample_interval_seconds_) return;
   last_sample_time_ = now;
-  if (history_.size() == kMaxHistoryLength) {
+  if (history_.size() >= kMaxHistoryLength) {
     for (std::size_t index = 0; index < kMaxHistoryLength / 2; ++index) history_[index] = history_[2 * index + 1];
     history_.resize(kMaxHistoryLength / 2);
     sample_interval_seconds_ *= 2;
@@ -175,8 +156,6 @@ void UtilizationTracker::fill_node_status(const std::string& worker, pb::NodeSta
 
 void UtilizationTracker::fill_job_status(pb::JobStatus& status) const {
   status.mutable_utilization()->Assign(history_.begin(), history_.end());
-  const std::vector<std::string> stragglers = find_stragglers();
-  status.mutable_stragglers()->Assign(stragglers.begin(), stragglers.end());
   if (history_.empty() || !status.bottleneck().empty()) return;
   const pb::UtilizationSample& sample = history_.back();
   // The job waits for something else, such as a lost worker or one slow disk.
@@ -188,7 +167,22 @@ void UtilizationTracker::fill_job_status(pb::JobStatus& status) const {
   }
 }
 
-std::vector<std::string> UtilizationTracker::find_stragglers() const {
+void UtilizationTracker::add_slow_disks(const std::string& worker, const Node& node, double median_rate,
+                                        std::vector<SlowResource>& resources) {
+  const std::vector<double>& rates = node.disk_bytes_per_second;
+  const double min_rate = node.has_hard_disks ? median_rate / io::kZoneRateFactor : kStragglerRatio * median_rate;
+  const auto is_slow = [&](double rate) { return rate > 0 && rate < min_rate; };
+  for (std::size_t index = 0; index < rates.size(); ++index) {
+    if (!is_slow(rates[index]) || node.disk_utilization[index] < kBusyUtilization) continue;
+    if (rates.size() > 1 && std::ranges::all_of(rates, is_slow)) {
+      resources.push_back(describe_slow_rate(worker + " all disks", get_median(rates), median_rate));
+      return;
+    }
+    resources.push_back(describe_slow_rate(fmt::format("{} disk {}", worker, index), rates[index], median_rate));
+  }
+}
+
+std::vector<SlowResource> UtilizationTracker::list_slow_resources() const {
   std::vector<double> disk_rates;
   std::vector<double> link_rates;
   std::vector<double> cpu_utilizations;
@@ -201,23 +195,21 @@ std::vector<std::string> UtilizationTracker::find_stragglers() const {
   const double median_link_rate = get_median(link_rates);
   const double median_cpu = get_median(cpu_utilizations);
 
-  Stragglers stragglers;
+  std::vector<SlowResource> resources;
   for (const auto& [worker, node] : nodes_) {
-    add_slow_disks(stragglers, worker, node.disk_bytes_per_second, median_disk_rate, node.has_hard_disks);
+    add_slow_disks(worker, node, median_disk_rate, resources);
     if (node.utilization.link > kBusyUtilization && node.link_bytes_per_second < kStragglerRatio * median_link_rate) {
-      add_straggler(stragglers, worker + " link", node.link_bytes_per_second, median_link_rate);
+      resources.push_back(describe_slow_rate(worker + " link", node.link_bytes_per_second, median_link_rate));
     }
     if (node.utilization.cpu > kBusyUtilization && median_cpu < kStragglerRatio * node.utilization.cpu) {
-      stragglers.emplace(median_cpu / node.utilization.cpu,
-                         fmt::format("{} cpu: {:.0f}% busy, cluster median {:.0f}%", worker, 100 * node.utilization.cpu,
-                                     100 * median_cpu));
+      resources.push_back(
+          {worker + " cpu",
+           fmt::format("{:.0f}% busy, cluster median {:.0f}%", 100 * node.utilization.cpu, 100 * median_cpu),
+           median_cpu / node.utilization.cpu});
     }
   }
-  std::vector<std::string> descriptions;
-  for (const auto& [ratio, description] : stragglers) {
-    if (descriptions.size() < kMaxStragglerCount) descriptions.push_back(description);
-  }
-  return descriptions;
+  std::ranges::stable_sort(resources, {}, &SlowResource::relative_rate);
+  return resources;
 }
 
 }  // namespace pipesort::coordinator

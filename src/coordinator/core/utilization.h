@@ -10,8 +10,16 @@
 
 namespace pipesort::coordinator {
 
-// Derives utilization, the bottleneck and stragglers from the workers' heartbeats. Times are seconds on any monotonic
-// clock. Not thread-safe.
+// A disk, link or CPU that is busy, and much slower than its peers.
+struct SlowResource {
+  std::string name;
+  std::string description;
+  // Its rate divided by the median.
+  double relative_rate = 0;
+};
+
+// Derives utilization, the bottleneck and slow resources from the workers' heartbeats. Times are seconds on any
+// monotonic clock. Not thread-safe.
 class UtilizationTracker {
  public:
   static constexpr std::size_t kMaxHistoryLength = 240;
@@ -23,15 +31,17 @@ class UtilizationTracker {
   // Forgets a worker that was lost or has restarted.
   void remove_worker(const std::string& worker);
 
-  // Clears the history. Elapsed times in the new history count from `submitted_time`.
-  void start_job(double submitted_time, double now);
+  // Continues the history of `status`, which is empty unless the job has run before.
+  void start_job(const pb::JobStatus& status, double submitted_time, double now);
 
   // Sets disk_utilization, link_utilization and cpu_utilization, over the last few seconds.
   void fill_node_status(const std::string& worker, pb::NodeStatus& status) const;
 
-  // Sets bottleneck, unless the job has, and stragglers and utilization for the time since start_job(). Takes time
-  // proportional to the number of disks in the cluster.
+  // Sets utilization, and bottleneck unless the job has.
   void fill_job_status(pb::JobStatus& status) const;
+
+  // Slowest first. Takes time proportional to the number of disks in the cluster.
+  std::vector<SlowResource> list_slow_resources() const;
 
  private:
   struct Utilization {
@@ -68,8 +78,9 @@ class UtilizationTracker {
 
   static void update_utilization(Node& node, const pb::NodeHardware& hardware);
   static void update_hard_disk_rates(Node& node, const pb::NodeHardware& hardware);
+  static void add_slow_disks(const std::string& worker, const Node& node, double median_rate,
+                             std::vector<SlowResource>& resources);
   void extend_history(double now);
-  std::vector<std::string> find_stragglers() const;
 
   std::map<std::string, Node> nodes_;
   // Over nodes_.

@@ -39,6 +39,10 @@ class ExportJob final : public Job {
     run_step(pb::ExportTask::inspect, &ExportJob::prepare_directories);
   }
 
+  pb::Prediction predict_time() const override {
+    return predict_disk_passes(context_.get_workers(), dataset_->header(), /*pass_count=*/2);
+  }
+
   void fill_status(pb::JobStatus& status) const override {
     const pb::DatasetHeader& header = dataset_->header();
     const std::uint64_t total_bytes = header.tally().record_count() * header.record_size();

@@ -45,6 +45,15 @@ class GenerateJob final : public Job {
     });
   }
 
+  pb::Prediction predict_time() const override {
+    pb::DatasetHeader header;
+    header.set_record_size(request_.record_size());
+    header.mutable_tally()->set_record_count(request_.record_count());
+    resolve_protection(request_.replica_count(), request_.parity(), context_.get_workers(), header);
+    // Parity is computed from the stored files.
+    return predict_disk_passes(context_.get_workers(), header, header.replica_count() + (request_.parity() ? 1 : 0));
+  }
+
   void fill_status(pb::JobStatus& status) const override {
     status.set_progress(get_progress(tasks_.get_processed_bytes(), total_bytes_));
     fill_dataset_status(header_, status);

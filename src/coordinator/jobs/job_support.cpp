@@ -4,6 +4,7 @@
 #include <climits>
 #include <filesystem>
 
+#include "plan/node_model.h"
 #include "record/tally.h"
 
 namespace pipesort::coordinator {
@@ -30,7 +31,20 @@ double get_progress(std::uint64_t done_bytes, std::uint64_t total_bytes) {
   return total_bytes == 0 ? 0 : std::min(1.0, static_cast<double>(done_bytes) / static_cast<double>(total_bytes));
 }
 
+pb::Prediction predict_disk_passes(const WorkerMap& workers, const pb::DatasetHeader& header, double pass_count) {
+  double rate = 0;
+  for (const WorkerInfo* worker : list_writable_workers(workers)) {
+    if (!worker->hardware.disks().empty()) rate += plan::get_nominal_rate(worker->hardware);
+  }
+  pb::Prediction prediction;
+  if (rate == 0) return prediction;
+  prediction.set_seconds(pass_count * static_cast<double>(header.tally().record_count()) * header.record_size() / rate);
+  prediction.set_bottleneck("disk");
+  return prediction;
+}
+
 void fill_dataset_status(const pb::DatasetHeader& header, pb::JobStatus& status) {
+  status.set_record_size(header.record_size());
   status.set_record_count(header.tally().record_count());
   if (header.has_checksum()) status.set_checksum(record::Tally::from_message(header.tally()).format_checksum());
 }

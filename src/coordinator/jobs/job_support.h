@@ -27,7 +27,11 @@ void validate_worker_path(std::string_view parameter, const std::string& path);
 // Returns done_bytes / total_bytes, at most 1, or 0 if total_bytes is 0.
 double get_progress(std::uint64_t done_bytes, std::uint64_t total_bytes);
 
-// Sets record_count and, if the header has one, checksum.
+// Returns the time in which the disks of all workers that accept data read or write the records of `header`,
+// `pass_count` times.
+pb::Prediction predict_disk_passes(const WorkerMap& workers, const pb::DatasetHeader& header, double pass_count);
+
+// Sets record_count, record_size and, if the header has one, checksum.
 void fill_dataset_status(const pb::DatasetHeader& header, pb::JobStatus& status);
 
 }  // namespace pipesort::coordinator

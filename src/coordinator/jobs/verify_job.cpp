@@ -51,6 +51,11 @@ class VerifyJob final : public Job {
     });
   }
 
+  pb::Prediction predict_time() const override {
+    // The inputs that are scanned are together at most as large as the dataset.
+    return predict_disk_passes(context_.get_workers(), dataset_->header(), input_scans_.empty() ? 1 : 2);
+  }
+
   void fill_status(pb::JobStatus& status) const override {
     double progress = scan_.get_progress();
     for (const DatasetScan& scan : input_scans_) progress += scan.get_progress();

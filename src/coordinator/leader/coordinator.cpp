@@ -145,7 +145,7 @@ bool Coordinator::is_check_pending(const pb::JobRequest& request) const {
 
 pb::JobStatus Coordinator::cancel_job(const std::string& job_id) {
   state_->begin_input();
-  if (JobRunner* job = state_->queue.find_job(job_id)) job->abort(ErrorCode::kCancelled, "the job was cancelled");
+  if (JobRunner* job = state_->queue.find_job(job_id)) job->abort(CancelledError("the job was cancelled"));
   pb::JobStatus status = get_job_status(job_id);
   state_->end_input();
   return status;
@@ -159,13 +159,10 @@ pb::JobStatus Coordinator::get_job_status(const std::string& job_id) const {
 bool Coordinator::is_job_finished(const std::string& job_id) const { return state_->queue.find_job(job_id) == nullptr; }
 
 pb::JobList Coordinator::list_jobs() const {
-  std::map<std::uint64_t, pb::JobStatus> statuses;
+  std::map<std::uint64_t, pb::JobStatus> statuses = state_->queue.list_statuses();
   for (const std::string& job_id : state_->cluster.history.get_job_ids()) {
     const pb::JobRecord& record = *state_->cluster.history.find_record(job_id);
     statuses[record.sequence()] = record.status();
-  }
-  for (const auto& [job_id, job] : state_->queue.get_jobs()) {
-    if (!job->is_finished()) statuses[job->get_record().sequence()] = state_->queue.get_status(*job);
   }
   pb::JobList list;
   for (auto& [sequence, status] : statuses) {

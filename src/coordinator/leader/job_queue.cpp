@@ -31,6 +31,10 @@ void check_arguments(const pb::JobRecord& earlier, const pb::JobRequest& request
 
 std::string get_base_job_id(const pb::JobRequest& request) { return request.retry_failed() ? request.job_id() : ""; }
 
+QueueWait get_wait_after(const pb::JobStatus& status) {
+  return {status.remaining_seconds(), status.remaining_is_lower_bound()};
+}
+
 }  // namespace
 
 JobQueue::JobQueue(ClusterState& cluster, catalog::CatalogEntries& entries) : cluster_(cluster) {
@@ -180,9 +184,26 @@ JobRunner* JobQueue::find_job(const std::string& job_id) const {
 }
 
 pb::JobStatus JobQueue::get_status(const JobRunner& job) const {
-  if (job.is_running() || job.get_request().deadline_seconds() == 0) return job.get_status();
-  const JobRunner* data_job = choose_data_job();
-  return job.get_status(data_job != nullptr && data_job->is_running() ? data_job->get_status().remaining_seconds() : 0);
+  if (job.is_data_job() || !job.is_data_job_candidate()) return job.get_status();
+  QueueWait wait;
+  for (const JobRunner* earlier : list_data_jobs()) {
+    if (earlier == &job) break;
+    wait = get_wait_after(earlier->get_status(wait));
+  }
+  return job.get_status(wait);
+}
+
+std::map<std::uint64_t, pb::JobStatus> JobQueue::list_statuses() const {
+  std::map<std::uint64_t, pb::JobStatus> statuses;
+  QueueWait wait;
+  for (const JobRunner* job : list_data_jobs()) {
+    wait = get_wait_after(statuses[job->get_record().sequence()] = job->get_status(wait));
+  }
+  for (const auto& [job_id, job] : jobs_) {
+    if (!job->is_finished() && !job->is_data_job_candidate())
+      statuses[job->get_record().sequence()] = job->get_status();
+  }
+  return statuses;
 }
 
 void JobQueue::handle_tick() {
@@ -191,15 +212,32 @@ void JobQueue::handle_tick() {
   needs_scheduling_ = true;
 }
 
-JobRunner* JobQueue::choose_data_job() const {
-  const auto get_rank = [](const JobRunner& job) {
-    return std::tuple(!job.is_data_job(), -std::int64_t{job.get_request().priority()}, job.get_record().sequence());
-  };
-  JobRunner* chosen = nullptr;
+std::vector<JobRunner*> JobQueue::list_data_jobs() const {
+  std::vector<JobRunner*> data_jobs;
   for (const auto& [job_id, job] : jobs_) {
-    if (job->is_data_job_candidate() && (chosen == nullptr || get_rank(*job) < get_rank(*chosen))) chosen = job.get();
+    if (!job->is_finished() && job->is_data_job_candidate()) data_jobs.push_back(job.get());
   }
-  return chosen;
+  std::ranges::sort(data_jobs, {}, [](const JobRunner* job) {
+    return std::tuple(!job->is_data_job(), -std::int64_t{job->get_request().priority()}, job->get_record().sequence());
+  });
+  return data_jobs;
+}
+
+bool JobQueue::preempt_data_job() {
+  const std::vector<JobRunner*> data_jobs = list_data_jobs();
+  if (data_jobs.empty()) return false;
+  JobRunner& running = *data_jobs.front();
+  // A job that commits has done all of its work.
+  if (!running.is_data_job() || running.get_record().status().phase() == "commit") return false;
+  const auto urgent = std::ranges::find_if(data_jobs, [&](const JobRunner* job) {
+    return job->get_request().deadline_seconds() > 0 &&
+           job->get_request().priority() > running.get_request().priority();
+  });
+  if (urgent == data_jobs.end()) return false;
+  running.preempt((*urgent)->get_job_id());
+  std::unique_ptr<JobRunner>& entry = jobs_.at(running.get_job_id());
+  entry = std::make_unique<JobRunner>(cluster_, running.get_record());
+  return true;
 }
 
 bool JobQueue::schedule_jobs() {
@@ -210,10 +248,12 @@ bool JobQueue::schedule_jobs() {
   needs_scheduling_ = false;
   if (cluster_.membership.is_awaiting_workers()) return has_changed;
 
+  has_changed |= preempt_data_job();
   // A job that was waiting for the space of a retired dataset gets it first.
   cluster_.datasets.stage_unpinned_deletions();
   cluster_.term.catalog.commit();
-  JobRunner* data_job = choose_data_job();
+  const std::vector<JobRunner*> data_jobs = list_data_jobs();
+  JobRunner* data_job = data_jobs.empty() ? nullptr : data_jobs.front();
   if (data_job != nullptr && data_job->get_request().has_put()) data_job->make_data_job();
   for (const auto& [job_id, job] : jobs_) {
     if (job->is_running() || !(job.get() == data_job || job->get_request().has_put())) continue;

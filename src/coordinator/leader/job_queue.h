@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "coordinator/leader/job_runner.h"
 #include "coordinator/leader/result_checker.h"
@@ -10,7 +11,7 @@
 namespace pipesort::coordinator {
 
 // The unfinished jobs. Put jobs run as soon as they are submitted; the others run one at a time, by priority and then
-// in order of submission.
+// in order of submission. A job with a deadline preempts one of lower priority.
 class JobQueue {
  public:
   static constexpr std::size_t kMaxJobCount = 1000;
@@ -29,8 +30,10 @@ class JobQueue {
   // Returns null unless the job is unfinished.
   JobRunner* find_job(const std::string& job_id) const;
   const std::map<std::string, std::unique_ptr<JobRunner>>& get_jobs() const { return jobs_; }
-  // The remaining time of a queued job with a deadline includes that of the running job.
+  // The remaining time of a queued job includes that of the jobs ahead of it.
   pb::JobStatus get_status(const JobRunner& job) const;
+  // Of all unfinished jobs, by JobRecord.sequence.
+  std::map<std::uint64_t, pb::JobStatus> list_statuses() const;
 
   void handle_tick();
   // Destroys the finished jobs, and starts those whose turn it is. Returns whether a job was started or destroyed.
@@ -45,7 +48,9 @@ class JobQueue {
   const pb::JobRecord* choose_attempt(const std::map<std::uint32_t, const pb::JobRecord*>& attempts,
                                       const pb::JobRequest& request);
   void add_job(pb::JobRequest request, const std::string& job_id);
-  JobRunner* choose_data_job() const;
+  // Returns the jobs that run one at a time, in the order in which they do.
+  std::vector<JobRunner*> list_data_jobs() const;
+  bool preempt_data_job();
 
   ClusterState& cluster_;
   ResultChecker result_checker_{cluster_};

@@ -5,6 +5,7 @@
 
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/export_job.h"
+#include "coordinator/leader/failure_advice.h"
 #include "coordinator/sort/sort_job.h"
 #include "storage/manifest_layout.h"
 #include "util/attempt_id.h"
@@ -15,6 +16,10 @@ namespace {
 constexpr int kMaxEventCount = 100;
 // Below this progress, the time so far says little about the remaining time.
 constexpr double kMinExtrapolatedProgress = 0.02;
+constexpr double kSlowdownCheckSeconds = 1;
+// A failover loses at most this much of a running job's chart and events.
+constexpr double kMinRecordIntervalSeconds = 5;
+constexpr double kRecordIntervalFraction = 0.02;
 
 }  // namespace
 
@@ -30,6 +35,7 @@ JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record)
       record_(std::move(record)),
       is_resumed_put_(get_request().has_put() && is_running()) {
   record_.mutable_status()->set_state(pb::JobStatus::queued);
+  record_.mutable_status()->clear_stragglers();
   for (const auto& [name, dataset_id] : record_.input_dataset_ids()) {
     pins_.push_back(cluster_.datasets.find_by_id(dataset_id));
   }
@@ -46,12 +52,27 @@ std::unique_ptr<Job> JobRunner::make_job(pb::SortProgress progress) {
 }
 
 void JobRunner::validate_request() {
-  const std::unique_ptr<Job> job = make_job({});
-  // Only a deadline needs the estimate, which takes time linear in the number of workers.
-  if (get_request().deadline_seconds() > 0) record_.set_predicted_seconds(job->predict_seconds());
+  record_prediction(*make_job({}));
+  if (!pins_.empty()) record_.mutable_status()->set_record_size(pins_.front()->get_header().record_size());
+}
+
+void JobRunner::record_prediction(const Job& job) {
+  if (record_.status().has_prediction() || cluster_.membership.is_awaiting_workers()) return;
+  try {
+    pb::Prediction prediction = job.predict_time();
+    if (prediction.seconds() > 0) *record_.mutable_status()->mutable_prediction() = std::move(prediction);
+  } catch (const Error& error) {
+    // start() fails the job for the same reason, unless the workers change until then.
+    term_.record_event(get_job_id(), "prediction_failed", error.what());
+  }
 }
 
 void JobRunner::stage_record() {
+  if (job_ && !get_request().has_put()) {
+    cluster_.utilization.fill_job_status(*record_.mutable_status());
+    record_.mutable_status()->clear_bottleneck();
+  }
+  staged_seconds_ = get_seconds();
   term_.catalog.put(make_catalog_key(kJobPrefix, get_job_id()), record_);
   staged_phase_ = record_.status().phase();
 }
@@ -67,17 +88,21 @@ std::optional<Error> JobRunner::run_guarded(const std::function<void()>& action)
     action();
     return std::nullopt;
   } catch (const Error& error) {
-    abort(error.get_code(), error.what());
+    abort(error);
     return error;
   }
 }
 
 void JobRunner::start(pb::SortProgress progress) {
   record_progress();
-  if (!get_request().has_put()) cluster_.utilization.start_job(get_seconds() - get_elapsed_seconds(), get_seconds());
+  start_seconds_ = staged_seconds_ = get_seconds();
+  if (!get_request().has_put()) {
+    cluster_.utilization.start_job(record_.status(), get_seconds() - get_elapsed_seconds(), get_seconds());
+  }
   run_guarded([&] {
     check_output_name(cluster_.datasets, get_request_names(get_request()), record_.base_job_id());
     job_ = make_job(std::move(progress));
+    record_prediction(*job_);
     record_.mutable_status()->set_state(pb::JobStatus::running);
     try {
       job_->start();
@@ -108,9 +133,38 @@ void JobRunner::handle_tick() {
     }
     job_->handle_tick();
   });
+  if (!is_running()) return;
+  const bool has_chart = !get_request().has_put();
+  if (has_chart) record_slowdowns();
+  const double interval_seconds =
+      std::max(kMinRecordIntervalSeconds, kRecordIntervalFraction * (get_seconds() - start_seconds_));
   // A new leader adds the time since the stored phase began to that phase. Storing it here, and not in set_phase(),
   // spares a short job most of these commits.
-  if (is_running() && record_.status().phase() != staged_phase_) stage_record();
+  if (record_.status().phase() != staged_phase_ || (has_chart && get_seconds() - staged_seconds_ >= interval_seconds)) {
+    stage_record();
+  }
+}
+
+void JobRunner::record_slowdowns() {
+  if (get_seconds() - slowdown_check_seconds_ < kSlowdownCheckSeconds) return;
+  slowdown_check_seconds_ = get_seconds();
+  const std::vector<std::string> descriptions = slowdown_log_.update_status(
+      cluster_.utilization.list_slow_resources(), get_elapsed_seconds(), *record_.mutable_status());
+  for (const std::string& description : descriptions) add_event("straggler_detected", description);
+  if (!descriptions.empty()) stage_record();
+}
+
+void JobRunner::preempt(const std::string& preempting_job_id) {
+  add_event("job_preempted", fmt::format("job {} has a deadline and a higher priority, so this job starts again later",
+                                         preempting_job_id));
+  stage_attempt_end();
+  if (!get_request().has_put()) {
+    record_.mutable_status()->set_state(pb::JobStatus::queued);
+    set_phase("queued");
+    if (record_.output_dataset_id() != 0) stage_new_output_dataset();
+  }
+  stage_record();
+  term_.catalog.commit();
 }
 
 void JobRunner::run_put_request(const std::function<void()>& action) {
@@ -216,7 +270,15 @@ void JobRunner::add_event(const std::string& kind, const std::string& message) {
   term_.record_event(get_job_id(), kind, message);
 }
 
-pb::JobStatus JobRunner::get_status(double wait_seconds) const {
+void JobRunner::extrapolate_remaining_time(pb::JobStatus& status) const {
+  const double running_seconds = get_seconds() - start_seconds_;
+  status.set_remaining_seconds(status.progress() >= kMinExtrapolatedProgress
+                                   ? running_seconds * (1 - status.progress()) / status.progress()
+                                   : std::max(0.0, status.prediction().seconds() - running_seconds));
+  status.set_remaining_is_lower_bound(status.remaining_seconds() == 0);
+}
+
+pb::JobStatus JobRunner::get_status(const QueueWait& wait) const {
   pb::JobStatus status = record_.status();
   add_phase_time(status);
   if (job_) {
@@ -227,15 +289,18 @@ pb::JobStatus JobRunner::get_status(double wait_seconds) const {
   if (status.state() == pb::JobStatus::succeeded) status.set_progress(1);
   if (is_finished()) {
     status.clear_remaining_seconds();
-  } else if (!is_running()) {
-    status.set_remaining_seconds(wait_seconds + record_.predicted_seconds());
-  } else if (status.remaining_seconds() == 0 && status.progress() >= kMinExtrapolatedProgress) {
-    const double running_seconds = status.elapsed_seconds() - (*status.mutable_phases())["queued"];
-    status.set_remaining_seconds(running_seconds * (1 - status.progress()) / status.progress());
+    status.clear_remaining_is_lower_bound();
+  } else {
+    if (!is_running()) {
+      status.set_remaining_seconds(status.prediction().seconds());
+      status.set_remaining_is_lower_bound(!status.has_prediction());
+    } else if (status.remaining_seconds() == 0 && !status.remaining_is_lower_bound()) {
+      extrapolate_remaining_time(status);
+    }
+    status.set_remaining_seconds(status.remaining_seconds() + wait.seconds);
+    if (wait.is_lower_bound) status.set_remaining_is_lower_bound(true);
   }
-  const double deadline_seconds = get_request().deadline_seconds();
-  status.set_deadline_at_risk(deadline_seconds > 0 &&
-                              status.elapsed_seconds() + status.remaining_seconds() > deadline_seconds);
+  fill_deadline_status(status);
   return status;
 }
 
@@ -253,6 +318,13 @@ void JobRunner::update_placement(pb::Manifest manifest,
   term_.catalog.commit();
 }
 
+void JobRunner::stage_attempt_end() {
+  if (get_request().has_sort()) term_.catalog.erase(make_catalog_key(kSortPrefix, get_job_id()));
+  term_.catalog.run_after_commit([this] {
+    for (const TaskId task_id : usage_.list_task_ids()) release_task(task_id);
+  });
+}
+
 void JobRunner::stage_end(pb::JobStatus::State state) {
   record_.mutable_status()->set_state(state);
   pb::JobRecord final_record = record_;
@@ -260,14 +332,13 @@ void JobRunner::stage_end(pb::JobStatus::State state) {
   *final_record.mutable_status() = get_status();
   cluster_.history.stage_job(std::move(final_record));
   cluster_.membership.stage_changed_records();
-  if (get_request().has_sort()) term_.catalog.erase(make_catalog_key(kSortPrefix, get_job_id()));
   term_.catalog.run_after_commit([this, state] {
     term_.environment.notify_job_changed(get_job_id());
     term_.record_event(
         get_job_id(), "job_" + pb::JobStatus::State_Name(state),
         state == pb::JobStatus::succeeded ? record_.status().kind() : record_.status().error().message());
-    for (const TaskId task_id : usage_.list_task_ids()) release_task(task_id);
   });
+  stage_attempt_end();
   cluster_.exports.stage_job_end(get_job_id());
 }
 
@@ -299,12 +370,14 @@ void JobRunner::succeed() {
   term_.catalog.commit();
 }
 
-void JobRunner::abort(ErrorCode code, const std::string& message) {
+void JobRunner::abort(const Error& error) {
   if (is_finished()) return;
-  pb::Error& error = *record_.mutable_status()->mutable_error();
-  error.set_code(static_cast<std::uint32_t>(code));
-  error.set_message(message);
-  stage_end(code == ErrorCode::kCancelled ? pb::JobStatus::cancelled : pb::JobStatus::failed);
+  pb::JobStatus& status = *record_.mutable_status();
+  status.mutable_error()->set_code(static_cast<std::uint32_t>(error.get_code()));
+  status.mutable_error()->set_message(error.what());
+  const bool is_cancelled = error.get_code() == ErrorCode::kCancelled;
+  if (!is_cancelled) status.set_advice(get_failure_advice(error, status));
+  stage_end(is_cancelled ? pb::JobStatus::cancelled : pb::JobStatus::failed);
   if (record_.output_dataset_id() != 0) {
     cluster_.collector.stage_tombstone(record_.output_dataset_id(), pb::DatasetCommand::abandon);
   }

@@ -8,12 +8,19 @@
 #include "coordinator/core/job_usage.h"
 #include "coordinator/core/names.h"
 #include "coordinator/core/resumable_job_context.h"
+#include "coordinator/core/slowdown_log.h"
 
 namespace pipesort::coordinator {
 
 // Throws RefusedError if the request has an output whose name is taken, and does not replace it. The output of an
 // attempt of `base_job_id` is always replaced.
 void check_output_name(const DatasetRegistry& datasets, const RequestNames& names, const std::string& base_job_id);
+
+// How much longer the jobs ahead of a queued job are expected to take.
+struct QueueWait {
+  double seconds = 0;
+  bool is_lower_bound = false;
+};
 
 // Takes one job from the queue to its committed terminal state, and gives it its context.
 class JobRunner final : public ResumableJobContext {
@@ -30,10 +37,9 @@ class JobRunner final : public ResumableJobContext {
   bool is_data_job() const { return is_running() && (!get_request().has_put() || put_role_ == PutRole::kDataJob); }
   // For a running put that is a candidate.
   void make_data_job() { put_role_ = PutRole::kDataJob; }
-  // `wait_seconds` is how much longer a queued job is expected to wait.
-  pb::JobStatus get_status(double wait_seconds = 0) const;
+  pb::JobStatus get_status(const QueueWait& wait = {}) const;
 
-  // Throws if the job's constructor does. Records the predicted time of a job with a deadline.
+  // Throws if the job's constructor does. Records the predicted time.
   void validate_request();
   void stage_record();
   // Stages the change from the previous leader's attempt, whose files are deleted, to a new output dataset ID.
@@ -43,8 +49,11 @@ class JobRunner final : public ResumableJobContext {
   // about to become free.
   void start(pb::SortProgress progress = {});
   void handle_tick();
-  // `code` is kCancelled or the reason of a failure.
-  void abort(ErrorCode code, const std::string& message);
+  // Commits the job's return to the queue, and gives up its work so far, except for the upload of a put. The caller
+  // replaces this object by one that is constructed from get_record().
+  void preempt(const std::string& preempting_job_id);
+  // The code of `error` is kCancelled or the reason of a failure.
+  void abort(const Error& error);
   pb::PutAllocation allocate_put_files(const pb::PutAllocationRequest& request);
   void commit_put(const pb::PutCommitRequest& request);
 
@@ -85,14 +94,18 @@ class JobRunner final : public ResumableJobContext {
   std::optional<Error> run_guarded(const std::function<void()>& action);
   void run_put_request(const std::function<void()>& action);
   void handle_report(const std::string& worker, const TaskCallback& callback, const pb::TaskReport& report);
+  void record_prediction(const Job& job);
+  void record_slowdowns();
+  void extrapolate_remaining_time(pb::JobStatus& status) const;
   double get_elapsed_seconds() const;
   void add_phase_time(pb::JobStatus& status) const;
-  // Stages the terminal state. The tasks are released after the commit, before any DatasetCommand staged later.
+  // Releases the tasks after the commit, before any DatasetCommand staged later, and deletes a sort's progress.
+  void stage_attempt_end();
   void stage_end(pb::JobStatus::State state);
 
   ClusterState& cluster_;
   TermState& term_;
-  // Has the phases that have ended, and no nodes.
+  // Has the phases that have ended, the utilization as of the last stage_record(), and no nodes.
   pb::JobRecord record_;
   // A put that an earlier leader has admitted. Its client may have written any part of its files, so its first
   // reservation is not checked.
@@ -101,6 +114,11 @@ class JobRunner final : public ResumableJobContext {
   std::string staged_phase_;
   std::vector<DatasetPin> pins_;
   JobUsage usage_;
+  SlowdownLog slowdown_log_;
+  // On the job clock.
+  double start_seconds_ = 0;
+  double staged_seconds_ = 0;
+  double slowdown_check_seconds_ = 0;
   double progress_seconds_ = 0;
   // Last, because its destructor may call this context.
   std::unique_ptr<Job> job_;

@@ -22,19 +22,8 @@ bool RepairTrigger::has_repairable_dataset() const {
 }
 
 void RepairTrigger::handle_tick() {
-  JobRunner* repair = nullptr;
-  bool has_deadline_job = false;
-  for (const auto& [job_id, job] : queue_.get_jobs()) {
-    const pb::JobRequest& request = job->get_request();
-    if (request.has_repair()) repair = job.get();
-    has_deadline_job |= request.deadline_seconds() > 0 && !request.has_put() && !job->is_finished();
-  }
-  if (repair != nullptr) {
-    if (has_deadline_job && repair->is_running() && repair->get_request().priority() == kAutomaticPriority) {
-      repair->abort(ErrorCode::kCancelled, "the automatic repair was postponed for a job with a deadline");
-    }
-    return;
-  }
+  const auto is_repair = [](const auto& entry) { return entry.second->get_request().has_repair(); };
+  if (std::ranges::any_of(queue_.get_jobs(), is_repair)) return;
 
   const double now = cluster_.term.get_seconds();
   const double delay_seconds = cluster_.term.options.repair_delay_seconds;

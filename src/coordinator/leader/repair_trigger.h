@@ -8,7 +8,7 @@
 namespace pipesort::coordinator {
 
 // Submits a repair job of the lowest priority when datasets have lacked replicas for the repair delay, which doubles
-// after each repair that leaves some lacking. The job gives way to a job with a deadline.
+// after each repair that leaves some lacking.
 class RepairTrigger {
  public:
   RepairTrigger(const ClusterState& cluster, JobQueue& queue) : cluster_(cluster), queue_(queue) {}

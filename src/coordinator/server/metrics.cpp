@@ -43,22 +43,32 @@ void add_job_metrics(const pb::JobList& jobs, std::vector<prometheus::MetricFami
   const SnapshotMetric progress(families, "job_progress_ratio", "Progress of an unfinished job.");
   const SnapshotMetric elapsed(families, "job_elapsed_seconds", "Time since the submission of an unfinished job.");
   const SnapshotMetric remaining(families, "job_remaining_seconds", "Estimated time left for an unfinished job.");
+  const SnapshotMetric lower_bound(families, "job_remaining_is_lower_bound",
+                                   "1 if the estimate lacks an unknown wait.");
   const SnapshotMetric at_risk(families, "job_deadline_at_risk", "1 if an unfinished job will miss its deadline.");
-  std::map<std::pair<std::string, std::string>, double> finish_times;
+  // The end and the lateness of the latest job, by kind and state.
+  std::map<std::pair<std::string, std::string>, std::pair<double, double>> latest_jobs;
   for (const pb::JobStatus& job : jobs.jobs()) {
     if (job.state() != pb::JobStatus::queued && job.state() != pb::JobStatus::running) {
-      double& finish_time = finish_times[{job.kind(), pb::JobStatus::State_Name(job.state())}];
-      finish_time = std::max(finish_time, static_cast<double>(job.submitted_unix_ms()) / 1e3 + job.elapsed_seconds());
+      const double finish_time = static_cast<double>(job.submitted_unix_ms()) / 1e3 + job.elapsed_seconds();
+      auto& latest = latest_jobs[{job.kind(), pb::JobStatus::State_Name(job.state())}];
+      latest = std::max(latest, {finish_time, job.lateness_seconds()});
       continue;
     }
     const Labels labels{{"job_id", job.job_id()}, {"kind", job.kind()}};
     progress.add(labels, job.progress());
     elapsed.add(labels, job.elapsed_seconds());
     remaining.add(labels, job.remaining_seconds());
+    lower_bound.add(labels, job.remaining_is_lower_bound());
     at_risk.add(labels, job.deadline_at_risk());
   }
   const SnapshotMetric finished(families, "last_job_finish_timestamp_seconds", "When the latest job ended.");
-  for (const auto& [key, time] : finish_times) finished.add({{"kind", key.first}, {"state", key.second}}, time);
+  const SnapshotMetric late(families, "last_job_lateness_seconds", "How long after its deadline the latest job ended.");
+  for (const auto& [key, latest] : latest_jobs) {
+    const Labels labels{{"kind", key.first}, {"state", key.second}};
+    finished.add(labels, latest.first);
+    late.add(labels, latest.second);
+  }
 }
 
 void add_node_metrics(const pb::NodeList& nodes, std::vector<prometheus::MetricFamily>& families) {

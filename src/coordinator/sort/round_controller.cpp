@@ -112,9 +112,10 @@ void RoundController::offload_output() {
   if (lagging_members.empty()) return;
   for (const LaggingMember& member : lagging_members) {
     if (previous_offloads.contains(member.member_index)) continue;
-    context_.add_event("output_offloaded",
-                       fmt::format("the disks of worker {} lag by {:.1f} s, so it may write to its peers' disks",
-                                   members_.get_name(member.member_index), member.lag_seconds));
+    context_.add_event(
+        "output_offloaded",
+        fmt::format("worker {} needs {:.1f} s more disk time than the median, so it may write to its peers' disks",
+                    members_.get_name(member.member_index), member.lag_seconds));
   }
   context_.commit_progress(progress_);
   for (const LaggingMember& member : lagging_members) tasks_.send_update(member.member_index);

@@ -7,9 +7,6 @@
 namespace pipesort::coordinator {
 namespace {
 
-// From this part of the round on, only its measured rate counts.
-constexpr double kFullyMeasuredFraction = 0.25;
-
 double get_remaining_fraction(double done_count, double total_count) {
   return 1 - std::min(1.0, done_count / std::max(1.0, total_count));
 }
@@ -37,18 +34,6 @@ double predict_remaining_seconds(const pb::SortProgress& progress, const RoundMe
                                    : 0;
   return scan_fraction * progress.round().predicted_scan_seconds() +
          get_remaining_fraction(merged_count, total_merge_count) * progress.round().predicted_merge_seconds();
-}
-
-double estimate_remaining_seconds(const pb::SortProgress& progress, const RoundMembers& members,
-                                  std::uint64_t record_count, double elapsed_seconds) {
-  const pb::RoundPlan& plan = progress.round();
-  const double total_seconds = plan.predicted_scan_seconds() + plan.predicted_merge_seconds();
-  const double remaining_seconds = predict_remaining_seconds(progress, members, record_count);
-  // The part of the measuring interval that still lies ahead counts with its predicted time.
-  const double done_seconds = total_seconds - remaining_seconds;
-  const double interval_seconds = std::max(done_seconds, kFullyMeasuredFraction * total_seconds);
-  const double time_factor = (elapsed_seconds + interval_seconds - done_seconds) / interval_seconds;
-  return time_factor * (remaining_seconds + plan.predicted_recovery_seconds());
 }
 
 }  // namespace pipesort::coordinator

@@ -239,7 +239,7 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
   admission.requirement = spread_reservation(reservation, receivers, admission.full_disks);
 
   std::vector<pb::NodeHardware> nodes;
-  plan::SortScenario scenario;
+  plan::SortScenario scenario{.compression_ratio = parameters.compression_ratio};
   for (const WorkerInfo* worker : receivers) {
     scenario.hosts.push_back(net::parse_address(worker->address).host);
     nodes.push_back(get_usable_hardware(*worker));

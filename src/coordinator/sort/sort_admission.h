@@ -23,6 +23,8 @@ struct SortParameters {
   pb::UniqueMode unique = pb::keep_all;
   plan::SortShape shape;
   PartitionControl partition_control;
+  // For predictions. Only a round can measure it.
+  double compression_ratio = 1;
 };
 
 // Throws InvalidInputError if the inputs do not fit each other or the key, or the request asks for more replicas than

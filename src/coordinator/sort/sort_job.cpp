@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/sort/round_estimate.h"
 #include "coordinator/sort/sort_progress.h"
 #include "coordinator/sort/unique_keys.h"
 #include "sort/partition/key_range.h"
@@ -37,17 +36,17 @@ void SortJob::start() {
   if (progress_.has_round()) {
     context_.add_event("round_resumed", fmt::format("round {} continues", progress_.round_count()));
     create_round();
+    forecast_.start_round(round_->get_members(), std::nullopt);
     round_->resume();
   } else {
     choose_next_step();
   }
 }
 
-double SortJob::predict_seconds() const {
+pb::Prediction SortJob::predict_time() const {
   const std::vector<const WorkerInfo*> receivers = list_writable_workers(context_.get_workers());
-  if (receivers.empty()) return 0;
-  return plan_admission(parameters_, receivers, context_.get_space_ledger(), context_.get_job_id())
-      .prediction.seconds();
+  if (receivers.empty()) return {};
+  return plan_admission(parameters_, receivers, context_.get_space_ledger(), context_.get_job_id()).prediction;
 }
 
 void SortJob::create_round() {
@@ -61,6 +60,7 @@ void SortJob::handle_tick() {
   } else if (!pre_commit_) {
     choose_next_step();
   }
+  forecast_.update_estimate();
 }
 
 void SortJob::handle_round_change() {
@@ -99,6 +99,7 @@ void SortJob::end_round() {
     // The workers keep the results for a new leader until this commit.
     context_.commit_progress(progress_);
   }
+  forecast_.end_round();
   round_.reset();
   for (const TaskId task_id : task_ids) context_.release_task(task_id);
 }
@@ -150,6 +151,7 @@ void SortJob::wait_for_workers(const UnmetPrecondition& precondition) {
     wait_start_seconds_ = context_.get_seconds();
     context_.set_phase("waiting_for_input");
     context_.add_event("input_wait", precondition.description);
+    forecast_.update_estimate();
   }
   context_.record_progress();
   const double timeout_seconds = context_.get_options().input_wait_seconds;
@@ -210,9 +212,10 @@ void SortJob::start_round() {
                                    unfinished_ranges.size(), plan.members_size()));
   }
   *progress_.mutable_round() = std::move(plan);
-  round_start_seconds_ = context_.get_seconds();
   create_round();
   round_->start(unfinished_ranges, admission);
+  forecast_.start_round(round_->get_members(), admission.prediction);
+  forecast_.update_estimate();
   context_.record_progress();
   handle_round_change();
 }
@@ -294,11 +297,9 @@ void SortJob::fill_status(pb::JobStatus& status) const {
           file.replicas_size() * file.record_count() * parameters_.shape.record_size;
     }
   }
-  if (round_ && round_start_seconds_) {
-    status.set_remaining_seconds(estimate_remaining_seconds(progress_, round_->get_members(),
-                                                            parameters_.shape.record_count,
-                                                            context_.get_seconds() - *round_start_seconds_));
-  }
+  forecast_.fill_status(status);
+  // The model does not cover the restoration of lost replicas or parity.
+  if (pre_commit_ && status.phase() != "commit") status.set_remaining_is_lower_bound(true);
 }
 
 }  // namespace pipesort::coordinator

@@ -5,6 +5,7 @@
 
 #include "coordinator/jobs/pre_commit.h"
 #include "coordinator/sort/round_controller.h"
+#include "coordinator/sort/sort_forecast.h"
 
 namespace pipesort::coordinator {
 
@@ -15,7 +16,7 @@ class SortJob final : public Job {
   SortJob(const pb::SortRequest& request, ResumableJobContext& context, pb::SortProgress progress);
 
   void start() override;
-  double predict_seconds() const override;
+  pb::Prediction predict_time() const override;
   void handle_tick() override;
   void fill_status(pb::JobStatus& status) const override;
 
@@ -48,8 +49,7 @@ class SortJob final : public Job {
   std::unique_ptr<PreCommit> pre_commit_;
   std::uint32_t aborted_round_count_ = 0;
   std::optional<double> wait_start_seconds_;
-  // Unknown for a round that an earlier leader has started.
-  std::optional<double> round_start_seconds_;
+  SortForecast forecast_{context_, parameters_, progress_};
   // The result of describe_uneven_input().
   std::string uneven_input_;
 };

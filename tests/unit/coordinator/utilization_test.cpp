@@ -5,6 +5,8 @@
 
 #include <array>
 
+#include "coordinator/core/slowdown_log.h"
+
 namespace pipesort::coordinator {
 namespace {
 
@@ -28,8 +30,9 @@ class UtilizationTrackerTest : public testing::Test {
   pb::JobStatus run_for(int seconds) {
     for (const int end = now_ + seconds; now_ < end; ++now_) {
       for (std::size_t index = 0; index < loads_.size(); ++index) send_heartbeat(index);
+      log_.update_status(tracker_.list_slow_resources(), now_, status_);
     }
-    pb::JobStatus status;
+    pb::JobStatus status = status_;
     tracker_.fill_job_status(status);
     return status;
   }
@@ -59,6 +62,8 @@ class UtilizationTrackerTest : public testing::Test {
   }
 
   UtilizationTracker tracker_;
+  SlowdownLog log_;
+  pb::JobStatus status_;
   std::vector<Load> loads_{8};
   int now_ = 0;
 };
@@ -107,6 +112,42 @@ TEST_F(UtilizationTrackerTest, IgnoresStaleRateOfIdleDisk) {
   EXPECT_THAT(run_for(10).stragglers(), testing::IsEmpty());
 }
 
+TEST_F(UtilizationTrackerTest, SlowDiskThatIsHalfIdleIsNoStraggler) {
+  loads_[1].disk_bytes_per_second[1] = 7e6;
+  loads_[1].disk_utilization[1] = 0.5;
+  EXPECT_THAT(run_for(20).slowdowns(), testing::IsEmpty());
+}
+
+TEST_F(UtilizationTrackerTest, RepeatedShortDelaysAreNoSlowdown) {
+  for (int count = 0; count < 10; ++count) {
+    loads_[1].estimate_factor = 0.2;
+    EXPECT_THAT(run_for(4).stragglers(), testing::IsEmpty());
+    loads_[1].estimate_factor = 1;
+    EXPECT_THAT(run_for(1).slowdowns(), testing::IsEmpty());
+  }
+}
+
+TEST_F(UtilizationTrackerTest, SlowdownOutlastsItsStragglerAndShortInterruptions) {
+  for (const auto& [factor, seconds] : {std::pair(1.0, 10), {0.25, 10}, {1, 5}, {0.25, 2}, {1, 60}}) {
+    loads_[1].estimate_factor = factor;
+    EXPECT_EQ(run_for(seconds).stragglers_size(), factor < 1 ? 1 : 0);
+  }
+  ASSERT_EQ(status_.slowdowns_size(), 1);
+  EXPECT_EQ(status_.slowdowns(0).resource(), "w1 all disks");
+  EXPECT_EQ(status_.slowdowns(0).description(), "5.0 MB/s, cluster median 20.0 MB/s");
+  EXPECT_EQ(status_.slowdowns(0).start_seconds(), 10);
+  EXPECT_EQ(status_.slowdowns(0).end_seconds(), 26);
+}
+
+TEST_F(UtilizationTrackerTest, NumbersOfStragglersAndSlowdownsAreBounded) {
+  loads_.resize(100);
+  for (int period = 0; period < 6; ++period) {
+    for (int index = 0; index < 100; ++index) loads_[index].estimate_factor = index / 20 == period % 2 ? 0.25 : 1;
+    EXPECT_EQ(run_for(30).stragglers_size(), SlowdownLog::kMaxStragglerCount);
+  }
+  EXPECT_EQ(status_.slowdowns_size(), SlowdownLog::kMaxSlowdownCount);
+}
+
 TEST_F(UtilizationTrackerTest, RemovedWorkerLeavesTheMean) {
   loads_.back().disk_utilization = {0, 0};
   run_for(5);
@@ -117,7 +158,7 @@ TEST_F(UtilizationTrackerTest, RemovedWorkerLeavesTheMean) {
 
 TEST_F(UtilizationTrackerTest, BoundedHistoryCoversTheWholeJob) {
   run_for(100);
-  tracker_.start_job(/*submitted_time=*/100, /*now=*/100);
+  tracker_.start_job({}, /*submitted_time=*/100, /*now=*/100);
   const pb::JobStatus status = run_for(3000);
   EXPECT_LE(status.utilization_size(), UtilizationTracker::kMaxHistoryLength);
   EXPECT_LT(status.utilization(0).elapsed_seconds(), 30);

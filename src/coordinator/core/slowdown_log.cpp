@@ -1,0 +1,49 @@
+#include "coordinator/core/slowdown_log.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pipesort::coordinator {
+namespace {
+
+// Healthy disks that share a controller or a host's cache fall behind their peers for a second or two.
+constexpr double kMinSlowSeconds = 5;
+// A shorter interruption, such as an idle period or a failover, does not end a slowdown.
+constexpr double kMaxGapSeconds = 20;
+
+pb::Slowdown* find_recent_slowdown(const std::string& resource, double elapsed_seconds, pb::JobStatus& status) {
+  auto& slowdowns = *status.mutable_slowdowns();
+  const auto entry = std::ranges::find_if(slowdowns, [&](const pb::Slowdown& slowdown) {
+    return slowdown.resource() == resource && elapsed_seconds - slowdown.end_seconds() <= kMaxGapSeconds;
+  });
+  return entry == slowdowns.end() ? nullptr : &*entry;
+}
+
+}  // namespace
+
+std::vector<std::string> SlowdownLog::update_status(std::span<const SlowResource> resources, double elapsed_seconds,
+                                                    pb::JobStatus& status) {
+  const std::map<std::string, double> previous_start_seconds = std::exchange(start_seconds_, {});
+  std::vector<std::string> added_descriptions;
+  status.clear_stragglers();
+  for (const SlowResource& resource : resources) {
+    const auto previous = previous_start_seconds.find(resource.name);
+    const double start_seconds = previous == previous_start_seconds.end() ? elapsed_seconds : previous->second;
+    start_seconds_[resource.name] = start_seconds;
+    pb::Slowdown* slowdown = find_recent_slowdown(resource.name, elapsed_seconds, status);
+    if (slowdown == nullptr && elapsed_seconds - start_seconds < kMinSlowSeconds) continue;
+    if (slowdown != nullptr) slowdown->set_end_seconds(elapsed_seconds);
+    if (status.stragglers_size() == kMaxStragglerCount) continue;
+    status.add_stragglers(resource.name + ": " + resource.description);
+    if (slowdown != nullptr || status.slowdowns_size() == kMaxSlowdownCount) continue;
+    slowdown = status.add_slowdowns();
+    slowdown->set_resource(resource.name);
+    slowdown->set_description(resource.description);
+    slowdown->set_start_seconds(start_seconds);
+    slowdown->set_end_seconds(elapsed_seconds);
+    added_descriptions.push_back(*status.stragglers().rbegin());
+  }
+  return added_descriptions;
+}
+
+}  // namespace pipesort::coordinator

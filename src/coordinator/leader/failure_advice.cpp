@@ -1,0 +1,47 @@
+#include "coordinator/leader/failure_advice.h"
+
+#include "coordinator/core/job.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+template <typename Type>
+bool has_type(const Error& error) {
+  return dynamic_cast<const Type*>(&error) != nullptr;
+}
+
+std::string_view get_remedy(const Error& error, const pb::JobStatus& status) {
+  if (has_type<InsufficientSpaceError>(error)) {
+    return "free disk space: 'pipesort nodes' shows the full disks, and 'pipesort ls' the datasets to remove";
+  }
+  if (has_type<ProofError>(error) && status.request().has_verify()) {
+    return "do not use the dataset; check the names and the key, or create the dataset again";
+  }
+  if (has_type<ProofError>(error)) {
+    return "nothing was published; check the memory and the kernel logs of the workers, and report the error if it "
+           "recurs";
+  }
+  if (error.get_code() == ErrorCode::kInvalidInput) return "correct the input or the argument that the error names";
+  if (error.get_code() != ErrorCode::kFailed) return "remove the obstacle that the error names";
+  if (status.phase() == "waiting_for_input") {
+    return "bring back the workers, disks or import roots that the error names; if they are gone, load the input again";
+  }
+  if (status.phase() == "upload") return "check the client's machine and its network";
+  if (status.counters().contains("no_progress_timeout")) {
+    return "look for a hung disk or mount in 'pipesort nodes' and the workers' logs, and restart that worker";
+  }
+  if (status.counters().contains("round_limit_reached")) {
+    return "drain the workers that the job's events name most often; 'pipesort calibrate' tests their network";
+  }
+  return "restart the workers that 'pipesort nodes' shows as down; 'pipesort ls' shows the datasets that have lost "
+         "files, and have to be loaded again";
+}
+
+}  // namespace
+
+std::string get_failure_advice(const Error& error, const pb::JobStatus& status) {
+  return fmt::format("{}. Then repeat the command, with --retry-failed if it has a --job-id",
+                     get_remedy(error, status));
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,141 @@
+#include "coordinator/sort/sort_forecast.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "coordinator/sort/sort_progress.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// A smaller change of the compression ratio is not worth another evaluation of the model.
+constexpr double kCompressionTolerance = 0.08;
+// Until the commit, some time remains.
+constexpr double kMinRemainingSeconds = 0.1;
+
+// Returns the median of the members that have reported one, or 1.
+double get_compression_ratio(const RoundMembers& members) {
+  std::vector<double> ratios;
+  for (std::uint32_t index = 0; index < members.get_count(); ++index) {
+    const double factor = members.get_progress(index).capacity_factor();
+    if (factor > 0) ratios.push_back(factor);
+  }
+  if (ratios.empty()) return 1;
+  const auto median = ratios.begin() + std::ssize(ratios) / 2;
+  std::ranges::nth_element(ratios, median);
+  return std::max(1.0, *median);
+}
+
+}  // namespace
+
+void SortForecast::start_round(const RoundMembers& members, std::optional<pb::Prediction> prediction) {
+  // The admission assumes incompressible records.
+  if (compression_ratio_ > 1) prediction.reset();
+  round_.emplace(members, RoundForecast(context_, parameters_, progress_, members), context_.get_seconds(),
+                 std::move(prediction));
+  next_round_key_.reset();
+}
+
+void SortForecast::end_round() {
+  round_.reset();
+  next_round_key_.reset();
+}
+
+void SortForecast::update_estimate() {
+  if (context_.get_membership().is_awaiting_workers()) return;
+  update_next_round();
+  const double round_seconds = round_ ? estimate_round_seconds(*round_) : 0;
+  remaining_seconds_ = std::max(kMinRemainingSeconds, pace_.get_time_factor() * (round_seconds + next_round_seconds_));
+}
+
+void SortForecast::fill_status(pb::JobStatus& status) const {
+  status.set_remaining_seconds(remaining_seconds_);
+  // There is no estimate until a new leader has heard from the workers.
+  status.set_remaining_is_lower_bound(lacks_input_ || remaining_seconds_ == 0);
+  status.set_deadline_at_risk(lacks_input_);
+}
+
+pb::Prediction SortForecast::predict_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const {
+  if (receivers.empty()) return {};
+  SortParameters parameters = parameters_;
+  parameters.compression_ratio = compression_ratio_;
+  parameters.shape.exchange_route = route;
+  try {
+    return plan_admission(parameters, receivers, context_.get_space_ledger(), context_.get_job_id(),
+                          static_cast<std::uint64_t>(finished_count))
+        .prediction;
+  } catch (const Error&) {
+    // The round itself fails the job with this error, unless the workers change until then.
+    return {};
+  }
+}
+
+void SortForecast::update_round_prediction(Round& round) {
+  const pb::RoundPlan& plan = progress_.round();
+  const double ratio = get_compression_ratio(round.members);
+  if (ratio > (1 + kCompressionTolerance) * compression_ratio_) {
+    compression_ratio_ = ratio;
+    round.prediction.reset();
+    next_round_key_.reset();
+  }
+  // The planner also knows the samples, and may have decided against the rereading that the admission expected.
+  const bool is_direct = !plan.ranges().empty() && plan.reread().step_count() == 0;
+  if (round.prediction && !(is_direct && round.prediction->exchange_route() == pb::ExchangeRoute::deferred)) return;
+  std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
+  std::erase_if(receivers, [](const WorkerInfo* worker) { return worker->list_writable_disks({}).empty(); });
+  const auto finished_count = static_cast<double>(count_finished_records(progress_));
+  if (!round.prediction) round.prediction = predict_round(receivers, finished_count, parameters_.shape.exchange_route);
+  if (is_direct && round.prediction->exchange_route() == pb::ExchangeRoute::deferred) {
+    round.prediction = predict_round(receivers, finished_count, pb::ExchangeRoute::direct);
+  }
+}
+
+double SortForecast::estimate_round_seconds(Round& round) {
+  // The members of a truncated round have only their current step left.
+  if (progress_.round().is_input_lost()) return 0;
+  update_round_prediction(round);
+  const pb::Prediction& prediction = round.prediction.value();
+  if (!progress_.round().ranges().empty() && round.members.get_phase() > pb::RoundProgress::sample) {
+    return round.forecast.update_estimate(prediction, pace_);
+  }
+  const double sample_seconds = prediction.phases().empty() ? 0 : prediction.phases(0).seconds();
+  return prediction.seconds() - std::min(sample_seconds, context_.get_seconds() - round.start_seconds);
+}
+
+double SortForecast::count_finished_records_after_round() const {
+  const auto record_count = static_cast<double>(parameters_.shape.record_count);
+  double finished_count = 0;
+  for (const pb::FinishedRange& finished : progress_.finished_ranges()) {
+    if (is_range_unreachable(finished, context_.get_workers())) continue;
+    finished_count += static_cast<double>(finished.partition().tally().record_count());
+  }
+  if (!round_) return finished_count;
+  const pb::RoundPlan& plan = progress_.round();
+  const std::vector<std::uint32_t> receiver_indexes = list_receiver_indexes(plan);
+  const int range_count = std::max(1, plan.members_size() - plan.scan_only_member_indexes_size());
+  if (!plan.is_input_lost()) {
+    const double round_count = record_count - static_cast<double>(count_finished_records(progress_));
+    return finished_count + round_count * static_cast<double>(receiver_indexes.size()) / range_count;
+  }
+  // Truncated ranges are discarded unless the rest of each range gets a member.
+  if (std::ssize(list_writable_workers(context_.get_workers())) < range_count) return finished_count;
+  for (const std::uint32_t index : receiver_indexes) {
+    finished_count += static_cast<double>(round_->members.get_progress(index).output_record_count());
+  }
+  return finished_count;
+}
+
+void SortForecast::update_next_round() {
+  const std::tuple key(context_.get_membership().get_version(), progress_.round().lost_member_indexes_size());
+  if (std::exchange(next_round_key_, key) == key) return;
+  const double finished_count = std::round(count_finished_records_after_round());
+  const bool needs_round = finished_count < static_cast<double>(parameters_.shape.record_count);
+  lacks_input_ = needs_round && find_unmet_precondition(parameters_, context_.get_workers());
+  next_round_seconds_ = needs_round ? predict_round(list_writable_workers(context_.get_workers()), finished_count,
+                                                    parameters_.shape.exchange_route)
+                                          .seconds()
+                                    : 0;
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <tuple>
+
+#include "coordinator/core/resumable_job_context.h"
+#include "coordinator/sort/round_forecast.h"
+
+namespace pipesort::coordinator {
+
+// The remaining time of a sort: the rest of its round, and the round that its losses have made necessary, both at the
+// pace that has been measured so far.
+class SortForecast {
+ public:
+  // The arguments must outlive the object.
+  SortForecast(const ResumableJobContext& context, const SortParameters& parameters, const pb::SortProgress& progress)
+      : context_(context), parameters_(parameters), progress_(progress) {}
+
+  // `members` must live until end_round(). A round that an earlier leader has started has no `prediction`.
+  void start_round(const RoundMembers& members, std::optional<pb::Prediction> prediction);
+  void end_round();
+
+  // Evaluates the cost model only if the workers, the losses or the compression ratio have changed.
+  void update_estimate();
+
+  // Sets remaining_seconds. If the sort needs input that it cannot read, that is a lower bound, and the deadline at
+  // risk.
+  void fill_status(pb::JobStatus& status) const;
+
+ private:
+  struct Round {
+    const RoundMembers& members;
+    RoundForecast forecast;
+    double start_seconds = 0;
+    std::optional<pb::Prediction> prediction;
+  };
+
+  // Returns an empty prediction if `receivers` cannot run the round.
+  pb::Prediction predict_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const;
+  void update_round_prediction(Round& round);
+  double estimate_round_seconds(Round& round);
+  // Returns the records whose output will be usable when the current round, if any, has ended.
+  double count_finished_records_after_round() const;
+  void update_next_round();
+
+  const ResumableJobContext& context_;
+  const SortParameters& parameters_;
+  const pb::SortProgress& progress_;
+  std::optional<Round> round_;
+  PaceEstimator pace_;
+  double compression_ratio_ = 1;
+  // What the next three members depend on: the versions of the membership and the round's losses.
+  std::optional<std::tuple<std::uint64_t, int>> next_round_key_;
+  double next_round_seconds_ = 0;
+  bool lacks_input_ = false;
+  double remaining_seconds_ = 0;
+};
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,80 @@
+#include "coordinator/sort/remaining_work.h"
+
+#include <gtest/gtest.h>
+
+#include "coordinator/sort/round_forecast.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// Four members with two disks of 1 byte per second. Each pass moves 200 bytes per member, and takes 100 s.
+class RemainingWorkTest : public testing::Test {
+ protected:
+  RemainingWorkTest() {
+    for (std::uint32_t index = 0; index < 4; ++index) {
+      work_.members.push_back({.member_index = index,
+                               .disks = {2, {.first_read_bytes = 100, .second_read_bytes = 50}},
+                               .output_bytes = 100,
+                               .final_output_bytes = 40});
+    }
+  }
+
+  double estimate_seconds() const { return estimate_work_seconds(work_, rates_); }
+
+  RoundWork work_{.scan_seconds_per_byte = 0.5, .merge_seconds_per_byte = 0.5};
+  RoundRates rates_{4, std::vector<DiskRate>(2, {1, 1})};
+};
+
+TEST_F(RemainingWorkTest, EachPassTakesTheTimeOfTheModel) {
+  EXPECT_DOUBLE_EQ(estimate_seconds(), 200);
+  work_.merge_seconds_per_byte = 2;
+  EXPECT_DOUBLE_EQ(estimate_seconds(), 500);
+  for (MemberWork& member : work_.members) member.disks.assign(2, {.second_read_bytes = 50});
+  EXPECT_DOUBLE_EQ(estimate_seconds(), 400);
+}
+
+TEST_F(RemainingWorkTest, SlowDiskPacesBothPassesOfUnreplicatedInput) {
+  rates_[2][1].current = 0.25;
+  EXPECT_DOUBLE_EQ(estimate_seconds(), 100 / 0.25 + 50 / 0.25 + 40 / 1.25);
+}
+
+TEST_F(RemainingWorkTest, SlowDiskOfReplicatedInputCostsItsShareOfTheBandwidth) {
+  rates_[2][1].current = 0.25;
+  work_.can_steal = true;
+  EXPECT_DOUBLE_EQ(estimate_seconds(), 200 * 8 / 7.25);
+}
+
+TEST_F(RemainingWorkTest, NoPeerReadsTheRunsOfASlowDisk) {
+  for (MemberWork& member : work_.members) member.disks.assign(2, {.run_bytes = 50});
+  rates_[2][1].current = 0.25;
+  work_.can_steal = true;
+  EXPECT_DOUBLE_EQ(estimate_seconds(), 50 / 0.25);
+}
+
+TEST_F(RemainingWorkTest, SlowMemberWritesAndReadsItsOwnRuns) {
+  work_.can_steal = true;
+  work_.members[2].spill_bytes = 200;
+  rates_[2].assign(2, {1, 0.25});
+  EXPECT_GT(estimate_seconds(), 2 * 200 / 0.5);
+}
+
+TEST_F(RemainingWorkTest, RoundWithoutUsableDisksHasNoEstimate) {
+  rates_.assign(4, std::vector<DiskRate>(2));
+  EXPECT_EQ(estimate_seconds(), 0);
+}
+
+TEST(PaceEstimatorTest, FollowsTheRecentPaceAndStaysFiniteWithoutProgress) {
+  PaceEstimator pace;
+  EXPECT_EQ(pace.get_time_factor(), 1);
+  const auto run_for = [&](int seconds, double work_seconds) {
+    for (int count = 0; count < seconds; ++count) pace.add_interval(1, work_seconds, /*decay_seconds=*/20);
+    return pace.get_time_factor();
+  };
+  EXPECT_LT(run_for(1, 0), 1.2);
+  EXPECT_NEAR(run_for(100, 0.5), 2, 0.05);
+  EXPECT_NEAR(run_for(100, 2), 0.5, 0.05);
+  EXPECT_DOUBLE_EQ(run_for(1000, 0), 20);
+}
+
+}  // namespace
+}  // namespace pipesort::coordinator
