@@ -586,6 +586,11 @@ components:
         scrub:
           type: boolean
           description: "Also reads every managed replica, to find corruption that no reader has met yet."
+        datasets:
+          type: array
+          items:
+            type: string
+          description: "Repairs only the datasets with these names. Empty means all."
     CalibrateRequest:
       type: object
       additionalProperties: false

@@ -164,6 +164,7 @@ std::string format_job_result(const pb::JobStatus& status) {
       text += fmt::format(", {} dropped", status.dropped_record_count());
     if (!status.checksum().empty()) text += ", checksum " + status.checksum();
     if (status.recovery_round_count() > 0) text += fmt::format(", recovery rounds: {}", status.recovery_round_count());
+    if (status.counters().contains("parity_reduced")) text += ", survives only one lost domain until repair";
     if (status.skipped().path_count() > 0) text += ", " + storage::describe_skipped_paths(status.skipped());
   }
   if (status.deadline_at_risk() && client::is_job_finished(status)) {

@@ -14,7 +14,8 @@ constexpr std::size_t kMaxWaitingRequestCount = 16'384;
 
 TransferMemory::TransferMemory(std::shared_ptr<MemoryArena> arena)
     : arena_(std::move(arena)),
-      reserve_(std::make_shared<BufferPool>(arena_, kPeerServiceReserveBytes, 1)),
+      allowance_(arena_->withhold(kPeerServiceReserveBytes)),
+      reserve_(std::make_shared<MemoryArena>(kPeerServiceReserveBytes)),
       max_borrowed_bytes_(std::min(arena_->get_capacity() / 2, kGiB)) {}
 
 void TransferMemory::request(std::size_t size, Callback callback) {
@@ -48,7 +49,7 @@ void TransferMemory::serve_requests() {
   while (!requests_.empty()) {
     const std::size_t size = requests_.front().size;
     Buffer buffer = borrowed_bytes_ + size <= max_borrowed_bytes_ ? arena_->try_borrow(size) : Buffer();
-    if (!buffer) buffer = reserve_->try_acquire();
+    if (!buffer) buffer = reserve_->try_allocate(size);
     if (!buffer) break;
     buffer.resize(size);
     borrowed_bytes_ += size;

@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "util/buffer_pool.h"
+#include "util/memory_arena.h"
 #include "util/mutex.h"
 
 namespace pipesort::storage {
@@ -39,7 +39,9 @@ class TransferMemory final : public std::enable_shared_from_this<TransferMemory>
   };
 
   const std::shared_ptr<MemoryArena> arena_;
-  const std::shared_ptr<BufferPool> reserve_;
+  const Buffer allowance_;
+  // Has the withheld bytes. Small requests share it, so that several disks can work for them.
+  const std::shared_ptr<MemoryArena> reserve_;
   const std::size_t max_borrowed_bytes_;
   Mutex mutex_;
   std::deque<Request> requests_ GUARDED_BY(mutex_);

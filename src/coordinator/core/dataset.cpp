@@ -44,13 +44,18 @@ void add_parity_condition(const storage::ParityIndex& index, const Membership& m
   const WorkerMap& workers = membership.get_workers();
   if (std::cmp_less(condition.tolerance, header.parity_count())) condition.health = pb::DatasetStatus::degraded;
   std::set<std::string> draining_workers;
+  bool has_absent_replica = false;
   const Protection staying(index, workers, [&](std::uint64_t file_id, const pb::Replica& replica) {
-    if (!is_replica_present(membership, file_id, replica)) return false;
+    if (!is_replica_present(membership, file_id, replica)) {
+      has_absent_replica = true;
+      return false;
+    }
     if (workers.at(replica.worker()).is_draining) draining_workers.insert(replica.worker());
     return !workers.at(replica.worker()).is_draining;
   });
   if (staying.get_dataset_tolerance() >= get_reachable_tolerance(header, workers)) return;
   condition.is_repairable |= count_writable_failure_domains(workers) > 0;
+  condition.needs_encoding = condition.is_repairable && !has_absent_replica && draining_workers.empty();
   condition.needed_draining_workers.merge(draining_workers);
 }
 

@@ -17,6 +17,8 @@ struct DatasetCondition {
   int tolerance = 0;
   // Some readable file has fewer replicas or less parity outside draining workers than the live workers could hold.
   bool is_repairable = false;
+  // It is repairable although every listed replica is present, so no worker that returns would restore its parity.
+  bool needs_encoding = false;
   // Draining workers with a replica that has not been replaced yet.
   std::set<std::string> needed_draining_workers;
 };

@@ -44,6 +44,7 @@ void DatasetRegistry::stage_manifest(const DatasetPin& dataset) {
 }
 
 void DatasetRegistry::stage_publication(pb::Manifest manifest) {
+  ++publication_count_;
   const auto dataset = std::make_shared<Dataset>(std::move(manifest));
   const std::string& name = dataset->get_header().name();
   if (has_name(name)) stage_retirement(name);

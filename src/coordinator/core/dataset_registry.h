@@ -27,6 +27,8 @@ class DatasetRegistry {
   DatasetPin find_by_id(std::uint64_t dataset_id) const;
   // In name order.
   std::vector<DatasetPin> list_named() const;
+  // Counts the publications of this term.
+  std::uint64_t get_publication_count() const { return publication_count_; }
 
   // Retires the previous dataset of the same name.
   void stage_publication(pb::Manifest manifest);
@@ -55,6 +57,7 @@ class DatasetRegistry {
   std::map<std::uint64_t, std::shared_ptr<Dataset>> datasets_;
   std::map<std::string, std::uint64_t> ids_by_name_;
   std::set<std::uint64_t> retired_ids_;
+  std::uint64_t publication_count_ = 0;
   // By dataset ID. A new leader learns them from the inventories.
   std::map<std::uint64_t, SurplusReplicas> surplus_replicas_;
 };

@@ -143,21 +143,26 @@ class RebuildPlanner {
     return target;
   }
 
-  // Rebuilding a byte means receiving one of each column, so the links of the rebuilding workers are the limit.
-  const std::string& choose_rebuilder(const pb::DataFile& file, const std::string& target) {
+  // Rebuilding a byte means receiving one of each column, so the links of the rebuilding workers are the limit. A
+  // worker writes its files for one disk index one after another, and the last ones would leave the target's other
+  // disks idle.
+  const std::string& choose_rebuilder(const pb::DataFile& file, const pb::Replica& target) {
+    const std::uint64_t byte_count = std::max<std::uint64_t>(
+        1, file.record_count() * header_.record_size() * find_neighbors(file.id()).max_column_count);
     const WorkerInfo* worker = std::ranges::min(list_writable_workers(workers_), {}, [&](const WorkerInfo* candidate) {
-      return std::tuple(avoided_workers_.contains(candidate->name), received_bytes_[candidate->name],
-                        candidate->name != target);
+      return std::tuple(avoided_workers_.contains(candidate->name), received_bytes_[candidate->name] / byte_count,
+                        queued_file_counts_[{candidate->name, target.disk_index()}],
+                        candidate->name != target.worker());
     });
-    received_bytes_[worker->name] +=
-        file.record_count() * header_.record_size() * find_neighbors(file.id()).max_column_count;
+    ++queued_file_counts_[{worker->name, target.disk_index()}];
+    received_bytes_[worker->name] += byte_count;
     rebuilt_file_ids_[worker->name].push_back(file.id());
     return worker->name;
   }
 
   void add_copy(const pb::DataFile& file, const pb::Replica& target) {
     const std::vector<pb::Replica> replicas = list_usable_replicas(workers_, file);
-    const std::string& worker = replicas.empty() ? choose_rebuilder(file, target.worker()) : target.worker();
+    const std::string& worker = replicas.empty() ? choose_rebuilder(file, target) : target.worker();
     pb::DatasetTaskSpec& spec = get_or_add_spec(plan_.specs, worker, header_);
     pb::CopyTask::File& copy = *spec.mutable_copy()->add_files();
     *copy.mutable_source() = file;
@@ -183,6 +188,8 @@ class RebuildPlanner {
   // Of the dataset, without its parity: what each disk reads for this repair and for any later scan.
   std::map<DiskId, std::uint64_t> data_bytes_;
   std::map<std::string, std::vector<std::uint64_t>> rebuilt_file_ids_;
+  // By rebuilding worker and the target's disk index.
+  std::map<DiskId, int> queued_file_counts_;
   CopyPlan plan_;
 };
 

@@ -4,6 +4,7 @@
 #include <unordered_map>
 #include <utility>
 
+#include "coordinator/core/protection.h"
 #include "coordinator/jobs/file_replicas.h"
 #include "coordinator/jobs/replica_tasks.h"
 
@@ -12,7 +13,7 @@ namespace {
 
 // A target that keeps restarting or cannot reach the holders must not fail a job whose files are all synced.
 constexpr int kMaxPartitionedAttemptCount = 3;
-// Repair restores the rest after the commit.
+// A repair restores the rest directly after the commit, while the dataset is already readable.
 constexpr int kRequiredParityTolerance = 1;
 
 bool is_parity_file(const pb::Manifest& manifest, std::uint64_t file_id) {
@@ -124,6 +125,15 @@ void PreCommit::remove_replica(pb::DataFile& file, const std::string& worker, co
   remove_replicas(file, [&](const pb::Replica& replica) { return replica.worker() == worker; });
 }
 
+void PreCommit::report_reduced_parity() {
+  const storage::ParityIndex index(std::make_shared<pb::Manifest>(result_.manifest));
+  const int tolerance = Protection(index, context_.get_workers()).get_dataset_tolerance();
+  const std::uint32_t parity_count = result_.manifest.header().parity_count();
+  if (std::cmp_greater_equal(tolerance, parity_count)) return;
+  context_.add_event("parity_reduced", fmt::format("the dataset has tolerated_loss_count={} instead of {} until repair",
+                                                   tolerance, parity_count));
+}
+
 void PreCommit::finish() {
   const std::uint32_t replica_count = result_.manifest.header().replica_count();
   const auto degraded_count = std::ranges::count_if(list_files(result_.manifest), [&](const pb::DataFile* file) {
@@ -131,7 +141,9 @@ void PreCommit::finish() {
   });
   if (result_.lost_file_ids.empty() && !encoding_failure_.empty()) {
     context_.add_event("dataset_degraded", "some units have no parity: " + encoding_failure_);
-  } else if (result_.lost_file_ids.empty() && degraded_count > 0 && result_.manifest.header().parity_count() == 0) {
+  } else if (result_.lost_file_ids.empty() && result_.manifest.header().parity_count() > 0) {
+    report_reduced_parity();
+  } else if (result_.lost_file_ids.empty() && degraded_count > 0) {
     context_.add_event(
         "dataset_degraded",
         fmt::format("file_count={} files have fewer than replica_count={} replicas: {}", degraded_count, replica_count,

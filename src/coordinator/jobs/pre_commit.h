@@ -49,6 +49,7 @@ class PreCommit {
   // Returns whether any replica was removed.
   bool remove_unusable_replicas();
   void remove_replica(pb::DataFile& file, const std::string& worker, const std::string& reason);
+  void report_reduced_parity();
   void finish();
 
   JobContext& context_;

@@ -18,10 +18,17 @@ namespace {
 class RepairJob final : public Job {
  public:
   RepairJob(const pb::RepairRequest& request, JobContext& context)
-      : context_(context), should_scrub_(request.scrub()), tasks_(context), encoding_(context) {}
+      : context_(context),
+        should_scrub_(request.scrub()),
+        names_(request.datasets().begin(), request.datasets().end()),
+        tasks_(context),
+        encoding_(context) {}
 
   void start() override {
     datasets_ = context_.pin_all_datasets();
+    std::erase_if(datasets_, [this](const ManifestPointer& dataset) {
+      return !names_.empty() && !names_.contains(dataset->header().name());
+    });
     continue_repair();
   }
 
@@ -202,6 +209,7 @@ class RepairJob final : public Job {
 
   JobContext& context_;
   const bool should_scrub_;
+  const std::set<std::string> names_;
   TaskGroup tasks_;
   ParityEncoding encoding_;
   std::vector<ManifestPointer> datasets_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 #include "util/random_id.h"
 
@@ -25,9 +26,10 @@ void RepairTrigger::handle_tick() {
   const auto is_repair = [](const auto& entry) { return entry.second->get_request().has_repair(); };
   if (std::ranges::any_of(queue_.get_jobs(), is_repair)) return;
 
+  if (cluster_.membership.is_awaiting_workers() || queue_.is_full() || encode_new_datasets()) return;
   const double now = cluster_.term.get_seconds();
   const double delay_seconds = cluster_.term.options.repair_delay_seconds;
-  if (now - checked_seconds_ < delay_seconds / kChecksPerDelay || cluster_.membership.is_awaiting_workers()) return;
+  if (now - checked_seconds_ < delay_seconds / kChecksPerDelay) return;
   checked_seconds_ = now;
   if (!has_repairable_dataset()) {
     repairable_since_seconds_.reset();
@@ -36,16 +38,31 @@ void RepairTrigger::handle_tick() {
   }
   repairable_since_seconds_ = repairable_since_seconds_.value_or(now);
   const double wait_seconds = std::ldexp(delay_seconds, std::min(attempt_count_, kMaxDoublingCount));
-  if (now - *repairable_since_seconds_ < wait_seconds || queue_.is_full()) return;
+  if (now - *repairable_since_seconds_ < wait_seconds) return;
 
   repairable_since_seconds_.reset();
   ++attempt_count_;
+  submit_repair({}, fmt::format("datasets have lacked replicas for {} s", wait_seconds));
+}
+
+bool RepairTrigger::encode_new_datasets() {
+  const std::uint64_t count = cluster_.datasets.get_publication_count();
+  if (std::exchange(publication_count_, count) == count) return false;
+  pb::RepairRequest repair;
+  for (const DatasetPin& dataset : cluster_.datasets.list_named()) {
+    if (dataset->get_condition(cluster_.membership).needs_encoding) repair.add_datasets(dataset->get_header().name());
+  }
+  if (repair.datasets().empty()) return false;
+  submit_repair(repair, fmt::format("dataset_count={} were published with reduced parity", repair.datasets_size()));
+  return true;
+}
+
+void RepairTrigger::submit_repair(const pb::RepairRequest& repair, const std::string& reason) {
   pb::JobRequest request;
   request.set_job_id("auto-repair-" + format_id(cluster_.term.environment.generate_id()));
   request.set_priority(kAutomaticPriority);
-  request.mutable_repair();
-  cluster_.term.record_event(queue_.submit_job(request), "repair_triggered",
-                             fmt::format("datasets have lacked replicas for {} s", wait_seconds));
+  *request.mutable_repair() = repair;
+  cluster_.term.record_event(queue_.submit_job(request), "repair_triggered", reason);
 }
 
 }  // namespace pipesort::coordinator

@@ -1,8 +1,12 @@
 #include "storage/peer_client.h"
+#include "storage/piece_rebuild.h"
 #include "worker/tasks/replica_write_queue.h"
 
 namespace pipesort::worker {
 namespace {
+
+constexpr std::size_t kRowsInFlight = 2;
+constexpr std::size_t kMinRebuildBytes = 8 * kMiB;
 
 using FileList = std::vector<const pb::CopyTask::File*>;
 
@@ -45,8 +49,13 @@ void run_copy_task(TaskRun& run, const std::stop_token& stop) {
   for (const pb::CopyTask::File& file : run.get_spec().copy().files()) queues[file.disk_index()].push_back(&file);
   process_disk_queues(queues, stop, [&](const FileList& files, const std::stop_token& queue_stop) {
     // A file's last buffers are still being written when the next file's reader starts.
-    copy_files(run, run.get_reader_options(2 * queues.size(), run.get_spec().copy().parity_sources()), files,
-               queue_stop);
+    auto options = run.get_reader_options(2 * queues.size(), run.get_spec().copy().parity_sources());
+    if (options.parity) {
+      // With the same number of requests in flight, the files of all workers finish together.
+      const std::size_t row_bytes = storage::get_useful_rebuild_bytes(options.parity->get_index().get_unit_size());
+      options.memory_bytes = std::min(options.memory_bytes, std::max(kRowsInFlight * row_bytes, kMinRebuildBytes));
+    }
+    copy_files(run, options, files, queue_stop);
   });
 }
 

@@ -6,6 +6,8 @@ namespace {
 // The checked catalog makes sure that each published file would survive the loss of its domain.
 class ParityRecoveryTest : public ClusterTest {
  protected:
+  using ClusterTest::ClusterTest;
+
   void submit_sort() {
     generate_input(2);
     pb::JobRequest request = make_sort_request("sort", "input", "output");
@@ -30,6 +32,7 @@ TEST_F(ParityRecoveryTest, FaultFreeSortReadsNothingAgain) {
   submit_sort();
   const pb::JobStatus status = expect_success();
   EXPECT_EQ(get_counter(status, "parity_encoded"), 0);
+  EXPECT_EQ(get_counter(status, "parity_reduced"), 0);
   EXPECT_GE(get_counter(status, "parity_bytes"), kRecordCount * kRecordSize);
   EXPECT_EQ(get_tolerance("output"), 2);
 }
@@ -63,6 +66,33 @@ TEST_F(ParityRecoveryTest, LostHolderCostsOnlyItsOwnRows) {
   ASSERT_EQ(get_counter(status, "parity_encoded"), 1);
   const std::string& message = std::ranges::find(status.events(), "parity_encoded", &pb::JobEvent::kind)->message();
   EXPECT_LT(std::stoull(message.substr(message.rfind('=') + 1)), kRecordCount * kRecordSize / 2) << message;
+}
+
+class DelayedRepairTest : public ParityRecoveryTest {
+ protected:
+  DelayedRepairTest() : ParityRecoveryTest(make_options()) {}
+
+  static CoordinatorOptions make_options() {
+    CoordinatorOptions options = make_short_timeouts();
+    options.repair_delay_seconds = 1e6;
+    return options;
+  }
+};
+
+TEST_F(DelayedRepairTest, OnlyOutputWithReducedParityIsRepairedAtOnce) {
+  cluster_.get_worker(0).is_merge_slow = true;
+  submit_sort();
+  cluster_.run_until("worker 1 has merged",
+                     [&] { return cluster_.get_worker(1).get_round_phase() >= pb::RoundProgress::sync; });
+  cluster_.stop_worker(3);
+  cluster_.get_worker(0).is_merge_slow = false;
+  EXPECT_EQ(get_counter(expect_success(), "parity_reduced"), 1);
+  EXPECT_EQ(get_tolerance("output"), 1);
+  cluster_.run_until("the output survives two losses", [&] { return get_tolerance("output") == 2; });
+  cluster_.run_for(10);
+  EXPECT_EQ(cluster_.counters["repair_triggered"], 1);
+  // Its holder may still return.
+  EXPECT_EQ(get_tolerance("input"), 0);
 }
 
 TEST_F(ParityRecoveryTest, AdmissionReservesParityInsteadOfAReplica) {
