@@ -8,6 +8,7 @@
 #include "plan/exchange_route.h"
 #include "plan/node_model.h"
 #include "plan/range_sizes.h"
+#include "plan/rebuild_load.h"
 #include "plan/recovery_choice.h"
 #include "plan/replica_peers.h"
 #include "plan/reread_plan.h"
@@ -54,9 +55,10 @@ void validate_scenario(const SortScenario& scenario, const SortShape& shape, std
   }
   if (!scenario.node_loss_progress) return;
   const double progress = *scenario.node_loss_progress;
-  if (!(progress >= 0 && progress <= 1) || shape.input_replica_count < 2) {
-    throw InvalidInputError("node_loss_progress={} must be in [0, 1], with input_replica_count={} at least 2", progress,
-                            shape.input_replica_count);
+  if (!(progress >= 0 && progress <= 1) || (shape.input_replica_count < 2 && shape.input_column_count == 0)) {
+    throw InvalidInputError(
+        "node_loss_progress={} must be in [0, 1], with input parity or input_replica_count={} at least 2", progress,
+        shape.input_replica_count);
   }
 }
 
@@ -111,6 +113,7 @@ RoundPrediction predict_round(std::span<const pb::NodeHardware> hardware, const 
     round.sample.raise_to(node.predict_sample(input_bytes_per_node));
     ResourceSeconds exchange =
         node.predict_exchange(input, sorted_fraction * first_fraction, range_bytes * first_fraction);
+    node.add_rebuilding(input.bytes, exchange);
     ResourceSeconds merge = node.predict_merge(
         range_bytes, sorted_bytes * (shape.output_replica_count - 1) * rate_share, input.bytes, schedule);
     round.exchange.raise_to(exchange);
@@ -147,15 +150,19 @@ void add_recovery_phase(std::span<const pb::NodeHardware> nodes, const SortShape
   const bool is_sealed = loss.remaining_seconds <= round.sealed_fraction * round.merge.get_seconds();
   const double stall_seconds =
       std::max(0.0, scenario.failure_timeout_seconds - (is_sealed ? loss.remaining_seconds : 0));
+  const bool is_rebuilt = shape.input_replica_count < 2;
   if (!is_sealed) {
     loss.adopted_fraction = 1 / node_count;
-    loss.adopter_load = std::min(1.0, kAdoptionImbalance / std::min<double>(kMaxReplicaPeerCount, node_count - 1));
+    loss.adopter_load =
+        is_rebuilt ? estimate_adoption_scan_count(shape, 1 / node_count, nodes.size() - 1)
+                   : std::min(1.0, kAdoptionImbalance / std::min<double>(kMaxReplicaPeerCount, node_count - 1));
   }
   scenario.node_loss_progress.reset();
   pb::PlanPhase& phase = *prediction.add_phases();
   const RecoveryPrediction recovery = predict_recovery(loss, [&](double sorted_fraction) {
     SortShape round_shape = shape;
     round_shape.sorted_fraction = sorted_fraction;
+    if (is_rebuilt) round_shape.rebuilt_fraction = 1 / node_count;
     pb::Prediction next_round = predict_route(nodes.first(nodes.size() - 1), round_shape, scenario, route);
     phase.set_bottleneck(next_round.bottleneck());
     return next_round;

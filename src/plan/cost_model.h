@@ -18,7 +18,7 @@ struct SortScenario {
   double slow_disk_factor = 1;
   // The network core carries the sum of the link rates divided by this. At least 1.
   double network_oversubscription = 1;
-  // One node is lost at this fraction, in [0, 1], of the fault-free time. Needs at least 2 input replicas.
+  // One node is lost at this fraction, in [0, 1], of the fault-free time. Needs input replicas or parity.
   std::optional<double> node_loss_progress;
   double failure_timeout_seconds = 10;
   bool uses_tls = false;

@@ -6,6 +6,7 @@
 #include "io/rate_estimator.h"
 #include "plan/exchange_route.h"
 #include "plan/parity_settings.h"
+#include "plan/rebuild_load.h"
 #include "plan/reread_plan.h"
 #include "plan/splitters.h"
 #include "record/sort_key.h"
@@ -35,6 +36,8 @@ constexpr double kSampleBlockBytes = 76 * kKiB;
 constexpr double kMinMergeBytesPerRun = 64 * kKiB;
 // Each disk syncs an output file, its checksums and their directory.
 constexpr double kSyncsPerDisk = 3;
+// The requests of rebuilders reach the disks at random.
+constexpr double kRebuildDiskUtilization = 0.9;
 
 double get_effective_rate(double bytes_per_second, double seek_seconds, double request_bytes) {
   return request_bytes / (request_bytes / bytes_per_second + seek_seconds);
@@ -91,6 +94,8 @@ RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortS
                    .member_count = nodes.size(),
                    .bytes_per_member = static_cast<std::uint64_t>(shape.get_bytes()) / nodes.size(),
                    .output_replica_count = shape.output_replica_count,
+                   .input_unit_bytes = shape.input_unit_bytes,
+                   .has_rebuilt_input = shape.rebuilt_fraction > 0,
                    .min_memory_bytes = std::ranges::min(nodes, {}, &pb::NodeHardware::memory_bytes).memory_bytes(),
                    .may_reread = route == pb::ExchangeRoute::deferred};
   if (route == pb::ExchangeRoute::two_hop) round.relay = predict_relay_shape(scenario.hosts, nodes.size());
@@ -207,6 +212,19 @@ ResourceSeconds NodeModel::predict_exchange(const NodeInput& input, double sent_
           .link = link_bytes / link_rate_,
           .cpu = std::max({cpu_seconds / get_parallel_speedup(),
                            network_seconds / get_network_parallelism(thread_count_), spill_seconds})};
+}
+
+// The members rebuild first, and then scan what they have not served meanwhile.
+void NodeModel::add_rebuilding(double scan_bytes, ResourceSeconds& exchange) const {
+  const RebuildLoad load = estimate_rebuild_load(shape_, shape_.rebuilt_fraction, round_shape_.member_count);
+  if (load.max_reads == 0) return;
+  const double stored_bytes = scan_bytes * (1 - shape_.rebuilt_fraction);
+  const double read_rate = kRebuildDiskUtilization * get_read_rate(static_cast<double>(settings_.rebuild.piece_bytes));
+  const double saved_bytes = scan_bytes - stored_bytes * (1 - load.shared_fraction);
+  exchange.disk += load.max_reads * stored_bytes / std::min(read_rate, link_rate_) - saved_bytes / get_scan_rate();
+  exchange.link += load.max_reads * stored_bytes / link_rate_;
+  exchange.cpu +=
+      get_cpu_seconds(load.mean_reads * stored_bytes, get_network_nanoseconds_per_byte(), 0) / get_parallel_speedup();
 }
 
 ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_bytes, double scan_bytes,

@@ -73,6 +73,8 @@ class NodeModel {
   ResourceSeconds predict_sample(double scan_bytes) const;
   // The node receives `range_bytes`. It sends the `sent_fraction` of what it scans.
   ResourceSeconds predict_exchange(const NodeInput& input, double sent_fraction, double range_bytes) const;
+  // Adds the rebuilding of shape.rebuilt_fraction to such a prediction. `scan_bytes` include the node's share of it.
+  void add_rebuilding(double scan_bytes, ResourceSeconds& exchange) const;
   // The node writes `range_bytes` of its own output and `replica_bytes` for its peers.
   // Meanwhile it reads a part of its `scan_bytes` again.
   ResourceSeconds predict_merge(double range_bytes, double replica_bytes, double scan_bytes,

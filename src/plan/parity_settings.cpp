@@ -36,6 +36,12 @@ constexpr std::size_t kHolderRowCount = 6;
 constexpr std::size_t kMaxHolderRowCount = 256;
 constexpr std::size_t kArenaBytesPerHolderByte = 6;
 
+double estimate_column_count(std::size_t node_count) {
+  const double ring_size =
+      static_cast<double>(node_count) / static_cast<double>(storage::count_rings(node_count, node_count));
+  return ring_size - storage::kMaxParityCount;
+}
+
 }  // namespace
 
 std::uint64_t choose_parity_unit_record_count(std::span<const pb::NodeHardware> nodes, std::uint64_t record_count,
@@ -103,9 +109,14 @@ void validate_parity_domain_count(std::size_t failure_domain_count) {
 }
 
 double estimate_parity_fraction(std::size_t node_count) {
-  const double ring_size =
-      static_cast<double>(node_count) / static_cast<double>(storage::count_rings(node_count, node_count));
-  return storage::kMaxParityCount / (ring_size - storage::kMaxParityCount);
+  return storage::kMaxParityCount / estimate_column_count(node_count);
+}
+
+void assume_input_parity(std::span<const pb::NodeHardware> nodes, SortShape& shape) {
+  const std::size_t node_count = std::max<std::size_t>(nodes.size(), storage::kMaxParityCount + 1);
+  shape.input_column_count = static_cast<std::uint32_t>(std::ceil(estimate_column_count(node_count)));
+  shape.input_unit_bytes =
+      choose_parity_unit_record_count(nodes, shape.record_count, shape.record_size) * shape.record_size;
 }
 
 }  // namespace pipesort::plan

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 
+#include "plan/sort_shape.h"
 #include "proto/common.pb.h"
 #include "proto/parity.pb.h"
 
@@ -33,5 +34,8 @@ void validate_parity_domain_count(std::size_t failure_domain_count);
 
 // Returns the parity bytes per data byte on `node_count` nodes, at least 3, that are each their own failure domain.
 double estimate_parity_fraction(std::size_t node_count);
+
+// Gives the input of `shape` the parity that it would have if such `nodes` had written it.
+void assume_input_parity(std::span<const pb::NodeHardware> nodes, SortShape& shape);
 
 }  // namespace pipesort::plan

@@ -30,14 +30,25 @@ struct RoundShape {
   std::size_t output_replica_count = 1;
   // Zero if the output has no parity.
   std::size_t parity_unit_bytes = 0;
-  // Of the input. Zero unless this member rebuilds some of it.
-  std::size_t rebuilt_unit_bytes = 0;
+  // Zero if the input has no parity.
+  std::size_t input_unit_bytes = 0;
+  // The round starts with input that has to be rebuilt.
+  bool has_rebuilt_input = false;
   // Of the member with the least.
   std::size_t min_memory_bytes = 0;
   // Present in a two-hop exchange.
   std::optional<exchange::RelayShape> relay;
   // The exchange may continue during the merge.
   bool may_reread = false;
+};
+
+// The memory for rebuilding input from parity. All zero if the input has none.
+struct RebuildSettings {
+  // The most bytes of a unit that one request reads.
+  std::size_t piece_bytes = 0;
+  // The pieces that are rebuilt at a time, and their requests in flight.
+  std::size_t output_buffer_count = 0;
+  std::size_t column_buffer_count = 0;
 };
 
 // How one member divides its memory and threads among the stages of a round.
@@ -76,8 +87,7 @@ struct PipelineSettings {
   std::size_t stripe_buffer_count = 0;
   // Of the parity holder. Zero also if it does not fit: the member's output is then encoded from its files.
   std::size_t parity_row_count = 0;
-  // For rebuilding input from parity.
-  std::size_t rebuild_bytes = 0;
+  RebuildSettings rebuild;
   std::size_t merge_thread_count = 0;
   // Memory of the exchange stages that the merge may add to run_memory_bytes.
   std::size_t merge_extra_bytes = 0;

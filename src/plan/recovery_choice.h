@@ -16,8 +16,8 @@ struct RoundLoss {
   // The parts of all records that lie in the ranges of the round, and in those of its lost members.
   double sorted_fraction = 1;
   double lost_fraction = 0;
-  // The part of the input that other holders have to scan again if the round goes on, and what the busiest disk has of
-  // it, as a multiple of a disk's share of the whole input.
+  // The part of the input that other members have to scan or rebuild if the round goes on, and what the busiest disk
+  // reads for it, as a multiple of a disk's share of the whole input.
   double adopted_fraction = 0;
   double adopter_load = 0;
 };

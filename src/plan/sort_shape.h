@@ -11,6 +11,11 @@ struct SortShape {
   std::uint64_t record_count = 0;
   std::uint32_t record_size = 100;
   std::uint32_t input_replica_count = 1;
+  // Of the input's parity groups. Zero if it has none.
+  std::uint32_t input_column_count = 0;
+  std::uint64_t input_unit_bytes = 0;
+  // The part of the input that has no usable replica, and is rebuilt from parity.
+  double rebuilt_fraction = 0;
   std::uint32_t output_replica_count = 1;
   bool has_output_parity = false;
   // Parity bytes per output byte on the node that stores the most, which depends on the failure domains.

@@ -8,6 +8,7 @@
 #include "io/disk_set.h"
 #include "proto/control.pb.h"
 #include "storage/managed_directory.h"
+#include "storage/read_observers.h"
 #include "storage/storage_context.h"
 
 namespace pipesort::storage {
@@ -27,6 +28,7 @@ class FileStore {
 
   const std::string& get_worker_name() const { return worker_name_; }
   io::DiskSet& get_disks() const { return disks_; }
+  ReadObservers& get_read_observers() { return read_observers_; }
 
   // Returns the complete managed files on the usable disks.
   std::vector<pb::StoredDataset> list_datasets() const;
@@ -71,6 +73,7 @@ class FileStore {
   io::DiskSet& disks_;
   std::vector<std::filesystem::path> import_roots_;
   std::vector<std::unique_ptr<ManagedDirectory>> directories_;
+  ReadObservers read_observers_;
 };
 
 }  // namespace pipesort::storage

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/file_store.h"
 #include "storage/parity/codec.h"
 #include "storage/peer_client.h"
 
@@ -74,6 +75,13 @@ std::unique_ptr<PieceRead> ParitySources::start_read(const FileRange& range, con
     return local_readers_.try_emplace(&replica, *context_.store, file, replica).first->second;
   }();
   return std::make_unique<PieceRead>(reader.read(range.offset, range.size, std::move(buffer)));
+}
+
+void ParitySources::share_read(const FileRange& range, const pb::Replica& replica, Buffer bytes) const {
+  if (!context_.is_local(replica.worker())) return;
+  const auto owner = std::make_shared<Buffer>(std::move(bytes));
+  context_.store->get_read_observers().notify_observers(
+      {index_.get_manifest().header().dataset_id(), range.file->id(), range.offset, owner->get_bytes(), owner});
 }
 
 std::shared_ptr<ParitySources> create_parity_sources(const StorageContext& context, const pb::Manifest& manifest,

@@ -41,6 +41,8 @@ class ParitySources {
 
   // `replica` is from list_replicas(), and `buffer` needs get_read_capacity(range.size).
   std::unique_ptr<PieceRead> start_read(const FileRange& range, const pb::Replica& replica, Buffer buffer);
+  // Passes the result of such a read to the observers of this worker's files, if the replica is one of them.
+  void share_read(const FileRange& range, const pb::Replica& replica, Buffer bytes) const;
 
  private:
   const StorageContext context_;

@@ -155,18 +155,25 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
 
   void start_read(const Call& call, const pb::ReadFileRequest& request, Buffer buffer) {
     const auto on_complete = [self = shared_from_this(), call, request](const PendingRead& read) {
-      self->post(request.replica().disk_index(), call,
-                 [self, call, request, read](const std::stop_token& stop) { self->finish_read(call, read, stop); });
+      self->post(request.replica().disk_index(), call, [self, call, request, read](const std::stop_token& stop) {
+        self->finish_read(call, request, read, stop);
+      });
     };
     readers_.get_reader(request).read(request.first_record(), request.record_count(), std::move(buffer),
                                       ReadMode::kVerified, on_complete);
   }
 
-  void finish_read(const Call& call, PendingRead read, const std::stop_token& stop) {
+  void finish_read(const Call& call, const pb::ReadFileRequest& request, PendingRead read,
+                   const std::stop_token& stop) {
     pb::ReadFileReply reply;
     try {
       RecordBlock block = read.wait(stop);
-      call->reply(reply, slice_buffer(std::make_shared<Buffer>(std::move(block.buffer)), block.records));
+      const auto buffer = std::make_shared<const Buffer>(std::move(block.buffer));
+      call->reply(reply, slice_buffer(buffer, block.records));
+      if (request.replica().has_imported()) return;
+      store_.get_read_observers().notify_observers({request.dataset_id(), request.file_id(),
+                                                    request.first_record() * request.record_size(), block.records,
+                                                    buffer});
     } catch (const record::InvalidRecordError& error) {
       reply.set_invalid_record(error.what());
       call->reply(reply);

@@ -109,7 +109,9 @@ Buffer PieceRebuild::advance(BufferPool& pool, const std::stop_token& stop) {
   if (reads_.empty()) start_next_read(pool.acquire(stop));
   const Source& source = plan_->sources[added_count_];
   try {
-    add_source(source, reads_.front()->wait(stop).get_bytes());
+    Buffer column = reads_.front()->wait(stop);
+    add_source(source, column.get_bytes());
+    sources_.share_read(source.range, *source.replica, std::move(column));
   } catch (const CancelledError&) {
     throw;
   } catch (const Error& error) {

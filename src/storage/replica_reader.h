@@ -38,6 +38,7 @@ class PendingRead {
   PendingRead() = default;
   explicit PendingRead(std::shared_ptr<State> state) : state_(std::move(state)) {}
   // Not a disk's read: wait_for_disk() calls `fill`, which writes the records to the bytes of `buffer`, or throws.
+  // Without `fill` they are there already, and only visit_records() may be called.
   PendingRead(Buffer buffer, std::function<void(MutableBytes, const std::stop_token&)> fill);
 
   // Waits for the disk, then verifies checksums, or an imported file's identity and lines, on the calling thread. Call

@@ -23,6 +23,7 @@ struct PlanArguments {
   std::optional<std::uint64_t> input_bytes;
   plan::SortShape shape;
   std::optional<std::uint32_t> output_replica_count;
+  bool has_input_parity = false;
   bool has_output_parity = false;
   plan::SortScenario scenario;
   // Each hardware option overrides the profile or, without one, the live cluster.
@@ -76,13 +77,14 @@ std::vector<pb::NodeHardware> select_hardware(Context& context, const PlanArgume
   return nodes;
 }
 
-plan::SortShape get_dataset_shape(Context& context, const std::string& name) {
+void describe_dataset(Context& context, PlanArguments& arguments) {
   const pb::DatasetList list = context.get_api().list_datasets();
-  const auto dataset = std::ranges::find(list.datasets(), name, &pb::DatasetStatus::name);
-  if (dataset == list.datasets().end()) throw NotFoundError("dataset {} does not exist", name);
-  return {.record_count = dataset->record_count(),
-          .record_size = dataset->record_size(),
-          .input_replica_count = dataset->replica_count()};
+  const auto dataset = std::ranges::find(list.datasets(), arguments.input, &pb::DatasetStatus::name);
+  if (dataset == list.datasets().end()) throw NotFoundError("dataset {} does not exist", arguments.input);
+  arguments.record_count = dataset->record_count();
+  arguments.shape.record_size = dataset->record_size();
+  arguments.shape.input_replica_count = dataset->replica_count();
+  arguments.has_input_parity = dataset->parity_count() > 0;
 }
 
 std::uint64_t select_record_count(const PlanArguments& arguments) {
@@ -106,19 +108,16 @@ void resolve_protection(const PlanArguments& arguments, std::size_t node_count, 
   }
 }
 
-void run_plan(Context& context, const PlanArguments& arguments) {
+void run_plan(Context& context, PlanArguments arguments) {
+  if (!arguments.input.empty()) describe_dataset(context, arguments);
   plan::SortShape shape = arguments.shape;
-  if (arguments.input.empty()) {
-    shape.record_count = select_record_count(arguments);
-  } else {
-    shape = get_dataset_shape(context, arguments.input);
-  }
+  shape.record_count = select_record_count(arguments);
   if (shape.record_count > record::kMaxRecordCount) {
     throw InvalidInputError("record_count={} exceeds the limit of {}", shape.record_count, record::kMaxRecordCount);
   }
-  shape.exchange_route = arguments.shape.exchange_route;
   const std::vector<pb::NodeHardware> nodes = select_hardware(context, arguments);
   resolve_protection(arguments, nodes.size(), shape);
+  if (arguments.has_input_parity) plan::assume_input_parity(nodes, shape);
   const pb::Prediction prediction = plan::predict_sort(nodes, shape, arguments.scenario);
   context.print_result(prediction, format_prediction(prediction));
 }
@@ -132,8 +131,13 @@ void add_input_options(Command command, PlanArguments& arguments) {
       .exclude(records);
   command.add_option("--record-size", "SIZE", "Default: 100", arguments.shape.record_size, parse_record_size)
       .exclude(input);
-  command.add_option("--input-replicas", "R", "Default: 1", arguments.shape.input_replica_count, parse_replica_count)
-      .exclude(input);
+  const Option input_replicas =
+      command
+          .add_option("--input-replicas", "R", "Default: 1", arguments.shape.input_replica_count, parse_replica_count)
+          .exclude(input);
+  command.add_flag("--input-parity", "The input has one copy and parity", arguments.has_input_parity)
+      .exclude(input)
+      .exclude(input_replicas);
   const Option replicas = command.add_option("--replicas", "R", "Of the output (default: as for sort)",
                                              arguments.output_replica_count, parse_replica_count);
   command.add_flag("--parity", "The output has one copy and parity", arguments.has_output_parity).exclude(replicas);
@@ -160,7 +164,7 @@ void add_scenario_options(Command command, plan::SortScenario& scenario) {
   command.add_option("--slow-disk", "X", "One disk is X times slower", scenario.slow_disk_factor, parse_real_number);
   command.add_option("--oversubscription", "X", "The network core carries 1/X of the link rates",
                      scenario.network_oversubscription, parse_real_number);
-  command.add_option("--lose-node-at", "FRACTION", "One node is lost at this point in [0, 1]; needs 2 input replicas",
+  command.add_option("--lose-node-at", "FRACTION", "One node is lost at this point in [0, 1]; needs protected input",
                      scenario.node_loss_progress, parse_real_number);
   command.add_flag("--tls", "Traffic is encrypted", scenario.uses_tls);
 }

@@ -1,27 +1,28 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "coordinator/sort/sort_admission.h"
 
-// Input files without a usable replica are divided into shares, which different members rebuild from parity.
+// Input files that no member can scan are divided into shares, which all members rebuild from parity.
 namespace pipesort::coordinator {
 
-// Sets rebuilder_indexes for each file of `plan` that has no holder.
-void assign_rebuilders(const SortParameters& parameters, pb::RoundPlan& plan);
+// Returns all records of a file, without a member.
+pb::RebuiltShare make_whole_share(const SortParameters& parameters, std::size_t file_index);
 
-struct RebuiltShare {
-  // In the plan's files.
-  int file_index = 0;
-  // In the file's rebuilder_indexes.
-  int share_index = 0;
-};
+// Divides the records of `shares` evenly among the disks of the members that have not left, and appends the parts to
+// plan.rebuilt_shares. They count as adopted if the plan has its ranges.
+void assign_rebuilders(const SortParameters& parameters, const WorkerMap& workers,
+                       std::span<const pb::RebuiltShare> shares, pb::RoundPlan& plan);
 
-// Returns the shares of each member.
-std::vector<std::vector<RebuiltShare>> list_rebuilt_shares(const pb::RoundPlan& plan);
+// Returns the shares of one member, in the plan's order.
+std::vector<pb::RebuiltShare> list_member_shares(const pb::RoundPlan& plan, std::uint32_t member_index);
 
-// Appends the shares of spec.member_index to its input files, and sets the sources for rebuilding them.
-void add_rebuilt_shares(const SortParameters& parameters, const pb::RoundPlan& plan, const WorkerMap& workers,
-                        std::span<const RebuiltShare> shares, pb::RoundSpec& spec);
+pb::InputFile make_share_file(const SortParameters& parameters, const pb::RebuiltShare& share);
+
+// Returns the parity groups with rows of `shares`, and the addresses of their live holders but for the lost members.
+pb::RebuildSources make_rebuild_sources(const SortParameters& parameters, const pb::RoundPlan& plan,
+                                        const WorkerMap& workers, std::span<const pb::RebuiltShare> shares);
 
 }  // namespace pipesort::coordinator

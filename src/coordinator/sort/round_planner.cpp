@@ -150,6 +150,7 @@ pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& mem
   }
   choose_scan_only_members(chooser, membership.get_workers(), plan);
 
+  std::vector<pb::RebuiltShare> lost_files;
   std::vector<std::size_t> file_indexes;
   std::vector<std::vector<std::uint32_t>> holder_indexes;
   for (const SortFile& entry : parameters.files) {
@@ -160,11 +161,14 @@ pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& mem
       }
     }
     plan.add_files()->mutable_holder_indexes()->Add(indexes.begin(), indexes.end());
-    if (indexes.empty()) continue;
+    if (indexes.empty()) {
+      lost_files.push_back(make_whole_share(parameters, plan.files_size() - 1));
+      continue;
+    }
     file_indexes.push_back(plan.files_size() - 1);
     holder_indexes.push_back(std::move(indexes));
   }
-  assign_rebuilders(parameters, plan);
+  assign_rebuilders(parameters, membership.get_workers(), lost_files, plan);
   assign_owners(parameters, file_indexes, holder_indexes, plan);
   for (pb::FilePlan& file : *plan.mutable_files()) file.set_initial_owner_index(file.owner_index());
   return plan;

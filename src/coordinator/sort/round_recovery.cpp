@@ -4,6 +4,7 @@
 
 #include "coordinator/sort/round_estimate.h"
 #include "coordinator/sort/sort_progress.h"
+#include "plan/rebuild_load.h"
 #include "plan/recovery_choice.h"
 
 namespace pipesort::coordinator {
@@ -12,15 +13,18 @@ namespace {
 plan::RoundLoss describe_loss(const SortParameters& parameters, const RoundMembers& members, const WorkerMap& workers,
                               const pb::SortProgress& progress, const Adoption& adoption) {
   double disk_count = 0;
-  for (const WorkerInfo* worker : list_receivers(progress.round(), workers))
-    disk_count += static_cast<double>(worker->disks.size());
+  const std::vector<const WorkerInfo*> receivers = list_receivers(progress.round(), workers);
+  for (const WorkerInfo* worker : receivers) disk_count += static_cast<double>(worker->disks.size());
   const auto record_count = static_cast<double>(parameters.shape.record_count);
   const double sorted_fraction = 1 - static_cast<double>(count_finished_records(progress)) / record_count;
+  const double rebuilt_fraction = static_cast<double>(adoption.rebuilt_record_count) / record_count;
   return {.remaining_seconds = predict_remaining_seconds(progress, members, parameters.shape.record_count),
           .sorted_fraction = sorted_fraction,
           .lost_fraction = sorted_fraction * progress.round().lost_member_indexes_size() / members.get_count(),
-          .adopted_fraction = static_cast<double>(adoption.record_count) / record_count,
-          .adopter_load = static_cast<double>(adoption.max_disk_record_count) * disk_count / record_count};
+          .adopted_fraction = static_cast<double>(adoption.record_count) / record_count + rebuilt_fraction,
+          .adopter_load = static_cast<double>(adoption.max_disk_record_count) * disk_count / record_count +
+                          plan::estimate_adoption_scan_count(parameters.shape, rebuilt_fraction,
+                                                             std::max<std::size_t>(1, receivers.size()))};
 }
 
 // Returns zeros if no remaining member could take a range.
@@ -80,6 +84,9 @@ void recover_round(ResumableJobContext& context, const SortParameters& parameter
     handle_lost_input(context, unsealed_indexes, members, plan);
   } else if (may_abandon && prediction.should_restart()) {
     abandon_round(context, prediction, members);
+  } else if (adoption->rebuilt_record_count > 0) {
+    context.add_event("shares_adopted", fmt::format("the members rebuild record_count={} from parity; {}",
+                                                    adoption->rebuilt_record_count, describe_prediction(prediction)));
   } else {
     context.add_event("files_adopted", fmt::format("other members scan file_count={} again; {}", adoption->file_count,
                                                    describe_prediction(prediction)));

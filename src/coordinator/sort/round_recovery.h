@@ -10,7 +10,8 @@ namespace pipesort::coordinator {
 //   (none)                    No remaining member needs more input, or the round has been truncated before.
 //   round_abandoned           Sorting all of the round's ranges again is faster than going on. Only if `may_abandon`.
 //   files_adopted             Other holders scan the lost members' files again.
-//   round_truncated           Some file has no other holder. Unsealed members end their output at a cut.
+//   shares_adopted            The same, and all members rebuild from parity the files that have no other holder.
+//   round_truncated           Some file has neither. Unsealed members end their output at a cut.
 //   unsealed_members_removed  The same, but none of them has reached a cut.
 void recover_round(ResumableJobContext& context, const SortParameters& parameters, bool may_abandon,
                    RoundMembers& members, pb::SortProgress& progress);

@@ -31,6 +31,8 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
   spec.set_unique(parameters.unique);
   spec.set_input_record_count(parameters.shape.record_count);
   *spec.mutable_members() = plan.members();
+  spec.set_input_unit_bytes(parameters.shape.input_unit_bytes);
+  spec.set_has_rebuilt_input(!plan.rebuilt_shares().empty());
   spec.set_min_memory_bytes(find_min_memory_bytes(plan, context.get_workers()));
   spec.set_max_output_record_count(admission.max_output_record_count);
   if (admission.prediction.exchange_route() == pb::ExchangeRoute::two_hop) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/sort/rebuilt_input.h"
 #include "coordinator/sort/round_spec.h"
 
 namespace pipesort::coordinator {
@@ -15,8 +16,7 @@ void RoundTasks::start(pb::RoundSpec spec) {
   spec_.set_job_id(context_.get_job_id());
   *spec_.mutable_round() = std::move(spec);
   output_candidates_ = plan_output_candidates(plan_, context_.get_workers(), parameters_.shape.output_replica_count);
-  rebuilt_shares_ = list_rebuilt_shares(plan_);
-  if (const auto count = std::ranges::count_if(plan_.files(), &pb::FilePlan::rebuilder_indexes_size); count > 0) {
+  if (const auto count = std::ranges::count(plan_.files(), 0, &pb::FilePlan::holder_indexes_size); count > 0) {
     context_.add_event("input_rebuilt",
                        fmt::format("the members rebuild file_count={} input files from parity", count));
   }
@@ -48,7 +48,11 @@ pb::TaskSpec& RoundTasks::build_spec(std::uint32_t index) {
     *spec.add_input_files() =
         make_input_file(parameters_.files[file_index], plan_.files(file_index), members_.get_name(index));
   }
-  add_rebuilt_shares(parameters_, plan_, context_.get_workers(), rebuilt_shares_[index], spec);
+  const std::vector<pb::RebuiltShare> shares = list_member_shares(plan_, index);
+  for (const pb::RebuiltShare& share : shares) {
+    if (!share.is_adopted()) *spec.add_input_files() = make_share_file(parameters_, share);
+  }
+  *spec.mutable_rebuild_sources() = make_rebuild_sources(parameters_, plan_, context_.get_workers(), shares);
   spec.mutable_output_candidates()->Assign(output_candidates_[index].begin(), output_candidates_[index].end());
   // A member without a range writes nothing, but its writer needs a candidate.
   if (spec.output_candidates().empty()) spec.add_output_candidates()->add_targets()->set_member_index(index);
@@ -68,6 +72,15 @@ pb::RoundUpdate& RoundTasks::build_update(std::uint32_t index) {
     if (file.owner_index() == index && file.initial_owner_index() != index) {
       update_.add_adopted_file_ids(parameters_.files[file_index].file->id());
     }
+  }
+  update_.clear_adopted_shares();
+  update_.clear_rebuild_sources();
+  const std::vector<pb::RebuiltShare> shares = list_member_shares(plan_, index);
+  for (const pb::RebuiltShare& share : shares) {
+    if (share.is_adopted()) *update_.add_adopted_shares() = make_share_file(parameters_, share);
+  }
+  if (!update_.adopted_shares().empty()) {
+    *update_.mutable_rebuild_sources() = make_rebuild_sources(parameters_, plan_, context_.get_workers(), shares);
   }
   const auto offload = plan_.offloads().find(index);
   *update_.mutable_offload() = offload != plan_.offloads().end() ? offload->second : pb::Offload();

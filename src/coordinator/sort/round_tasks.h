@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "coordinator/core/resumable_job_context.h"
-#include "coordinator/sort/rebuilt_input.h"
 #include "coordinator/sort/round_members.h"
 
 namespace pipesort::coordinator {
@@ -47,7 +46,6 @@ class RoundTasks {
   const ReportCallback on_report_;
   // By member index.
   std::vector<std::vector<pb::OutputCandidate>> output_candidates_;
-  std::vector<std::vector<RebuiltShare>> rebuilt_shares_;
   // Reused for all members, because copying the lists of members and ranges for each takes quadratic time.
   pb::TaskSpec spec_;
   pb::RoundUpdate update_;

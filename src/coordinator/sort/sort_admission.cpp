@@ -101,6 +101,36 @@ DiskIdSet find_full_disks(const plan::SortShape& shape, WorkerList candidates, c
   });
 }
 
+// Sets the largest columns and units among the inputs.
+void describe_input_parity(std::span<const SortInput> inputs, plan::SortShape& shape) {
+  for (const SortInput& input : inputs) {
+    for (const pb::ParityGroup& group : input.manifest->parity_groups()) {
+      shape.input_column_count = std::max<std::uint32_t>(shape.input_column_count, group.columns_size());
+      shape.input_unit_bytes = std::max(shape.input_unit_bytes, input.parity_index->get_unit_size());
+    }
+  }
+}
+
+// Returns the part of the input that has parity, and no usable replica on any of `workers`.
+double find_rebuilt_fraction(const SortParameters& parameters, WorkerList workers) {
+  if (parameters.shape.input_column_count == 0) return 0;
+  std::map<std::string_view, const WorkerInfo*> workers_by_name;
+  for (const WorkerInfo* worker : workers) workers_by_name[worker->name] = worker;
+  double record_count = 0;
+  for (const SortFile& entry : parameters.files) {
+    const auto is_usable = [&](const pb::Replica& replica) {
+      const auto worker = workers_by_name.find(replica.worker());
+      return worker != workers_by_name.end() && worker->second->is_disk_usable(replica.disk_index()) &&
+             !worker->second->bad_file_ids.contains(entry.file->id());
+    };
+    if (std::ranges::none_of(entry.file->replicas(), is_usable) &&
+        !parameters.inputs[entry.input_index].parity_index->get_group_indexes(entry.file->id()).empty()) {
+      record_count += static_cast<double>(entry.file->record_count());
+    }
+  }
+  return record_count / static_cast<double>(std::max<std::uint64_t>(1, parameters.shape.record_count));
+}
+
 using DiskInputBytes = std::map<std::pair<std::string_view, std::uint32_t>, double>;
 
 // Counts each file on the disk of its first replica.
@@ -219,6 +249,7 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& request, const Man
           has_parity ? 1 : resolve_output_replica_count(request.replica_count(), max_replica_count, workers),
       .has_output_parity = has_parity,
       .exchange_route = request.exchange_route()};
+  describe_input_parity(parameters.inputs, parameters.shape);
   return parameters;
 }
 
@@ -235,6 +266,7 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
     shape.sorted_fraction = static_cast<double>(std::max<std::uint64_t>(1, unfinished_shape.record_count)) /
                             static_cast<double>(shape.record_count);
   }
+  shape.rebuilt_fraction = find_rebuilt_fraction(parameters, candidates);
   const plan::SpaceReservation reservation = compute_reservation(shape, receivers);
   admission.requirement = spread_reservation(reservation, receivers, admission.full_disks);
 

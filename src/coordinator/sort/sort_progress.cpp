@@ -62,6 +62,7 @@ void add_round_results(const RoundMembers& members, const SortParameters& parame
     progress.set_stolen_chunk_count(progress.stolen_chunk_count() + result->stolen_chunk_count());
     progress.set_duplicate_record_count(progress.duplicate_record_count() + result->duplicate_record_count());
     progress.set_reread_bytes(progress.reread_bytes() + result->reread_bytes());
+    progress.set_shared_read_bytes(progress.shared_read_bytes() + result->shared_read_bytes());
     if (!result->range_upper_bound().empty()) range.set_upper(result->range_upper_bound());
     if (sort::is_empty_range(range) || result->is_range_incomplete()) continue;
     pb::FinishedRange& finished = *progress.add_finished_ranges();
@@ -141,9 +142,10 @@ void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* me
                                                  kScanWeight * get_fraction(scanned_count) * (1 - finished_fraction) +
                                                  (1 - kScanWeight) * get_fraction(merged_count)));
 
-  for (const auto& [kind, count] : {std::pair("chunks_stolen", progress.stolen_chunk_count()),
-                                    std::pair("duplicates_dropped", progress.duplicate_record_count()),
-                                    std::pair("bytes_reread", progress.reread_bytes())}) {
+  for (const auto& [kind, count] :
+       {std::pair("chunks_stolen", progress.stolen_chunk_count()),
+        std::pair("duplicates_dropped", progress.duplicate_record_count()),
+        std::pair("bytes_reread", progress.reread_bytes()), std::pair("bytes_shared", progress.shared_read_bytes())}) {
     if (count > 0) (*status.mutable_counters())[kind] = count;
   }
 

@@ -24,6 +24,21 @@ void validate_group(const pb::ParityGroup& group, int group_index) {
   }
 }
 
+// Returns the rows in which `column` has a unit of `range`.
+std::vector<int> list_rows(const pb::ParityColumn& column, const UnitRange& range) {
+  const auto position = std::ranges::find(column.file_ids(), range.file_id);
+  if (position == column.file_ids().end()) return {};
+  const auto file_number = static_cast<std::uint32_t>(position - column.file_ids().begin() + 1);
+  std::vector<int> row_indexes;
+  for (int index = 0; index < column.file_numbers_size(); ++index) {
+    if (column.file_numbers(index) == file_number && column.unit_indexes(index) >= range.first_index &&
+        column.unit_indexes(index) < range.end_index) {
+      row_indexes.push_back(index);
+    }
+  }
+  return row_indexes;
+}
+
 }  // namespace
 
 ParityIndex::ParityIndex(std::shared_ptr<const pb::Manifest> manifest) : manifest_(std::move(manifest)) {
@@ -108,14 +123,8 @@ std::vector<UnitPosition> ParityIndex::find_unit(std::uint64_t file_id, std::uin
   for (const int group_index : get_group_indexes(file_id)) {
     const pb::ParityGroup& group = manifest_->parity_groups(group_index);
     for (int column_index = 0; column_index < group.columns_size(); ++column_index) {
-      const pb::ParityColumn& column = group.columns(column_index);
-      const auto position = std::ranges::find(column.file_ids(), file_id);
-      if (position == column.file_ids().end()) continue;
-      const auto file_number = static_cast<std::uint32_t>(position - column.file_ids().begin() + 1);
-      for (int row_index = 0; row_index < column.file_numbers_size(); ++row_index) {
-        if (column.file_numbers(row_index) == file_number && column.unit_indexes(row_index) == unit_index) {
-          positions.push_back({&group, column_index, row_index});
-        }
+      for (const int row_index : list_rows(group.columns(column_index), {file_id, unit_index, unit_index + 1})) {
+        positions.push_back({&group, column_index, row_index});
       }
     }
   }
@@ -127,6 +136,21 @@ pb::Manifest ParityIndex::extract_sources(std::span<const std::uint64_t> file_id
   for (const std::uint64_t file_id : file_ids) {
     std::ranges::copy(get_group_indexes(file_id), std::inserter(group_indexes, group_indexes.end()));
   }
+  return extract_groups(group_indexes);
+}
+
+pb::Manifest ParityIndex::extract_unit_sources(std::span<const UnitRange> ranges) const {
+  std::set<int> group_indexes;
+  for (const UnitRange& range : ranges) {
+    const auto has_unit = [&](const pb::ParityColumn& column) { return !list_rows(column, range).empty(); };
+    for (const int index : get_group_indexes(range.file_id)) {
+      if (std::ranges::any_of(manifest_->parity_groups(index).columns(), has_unit)) group_indexes.insert(index);
+    }
+  }
+  return extract_groups(group_indexes);
+}
+
+pb::Manifest ParityIndex::extract_groups(const std::set<int>& group_indexes) const {
   pb::Manifest sources;
   *sources.mutable_header() = manifest_->header();
   pb::Partition& partition = *sources.add_partitions();

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -18,6 +19,13 @@ struct UnitPosition {
   const pb::ParityGroup* group = nullptr;
   int column_index = 0;
   int row_index = 0;
+};
+
+// The units [first_index, end_index) of a data file.
+struct UnitRange {
+  std::uint64_t file_id = 0;
+  std::uint64_t first_index = 0;
+  std::uint64_t end_index = 0;
 };
 
 // The parity groups of a manifest by data file. Thread-safe.
@@ -43,6 +51,8 @@ class ParityIndex {
 
   // Returns a manifest with the groups of these files, and one partition with the data files of those groups.
   pb::Manifest extract_sources(std::span<const std::uint64_t> file_ids) const;
+  // The same for only the groups of these units.
+  pb::Manifest extract_unit_sources(std::span<const UnitRange> ranges) const;
 
  private:
   struct FileEntry {
@@ -50,6 +60,7 @@ class ParityIndex {
     std::vector<int> group_indexes;
   };
 
+  pb::Manifest extract_groups(const std::set<int>& group_indexes) const;
   void add_column(int group_index, const pb::ParityColumn& column);
   std::uint64_t count_units(const pb::DataFile& file) const;
 

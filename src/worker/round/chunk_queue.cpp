@@ -105,6 +105,35 @@ void ChunkQueue::add(const ChunkRead& read) {
   queue.bytes += input_.get_size(read.chunk);
 }
 
+std::vector<ChunkRead> ChunkQueue::take_first_reads(const Chunk& chunk) {
+  const std::size_t disk_index = input_.get_disk_index(chunk.file_index);
+  if (find_first_step(disk_index) != 0U) return {};
+  StepQueue& queue = queues_[disk_index].at(0);
+  std::vector<ChunkRead> taken;
+  for (auto position = queue.reads.begin(); position != queue.reads.end();) {
+    const ChunkRead read = *position;
+    const auto make_part = [&](std::uint64_t first_record, std::uint64_t end_record) {
+      ChunkRead part = read;
+      part.chunk = {chunk.file_index, first_record, end_record - first_record};
+      return part;
+    };
+    const std::uint64_t read_end = read.chunk.first_record + read.chunk.record_count;
+    const std::uint64_t first = std::max(read.chunk.first_record, chunk.first_record);
+    const std::uint64_t end = std::min(read_end, chunk.first_record + chunk.record_count);
+    if (read.chunk.file_index != chunk.file_index || first >= end) {
+      ++position;
+      continue;
+    }
+    queue.bytes -= input_.get_size(taken.emplace_back(make_part(first, end)).chunk);
+    position = queue.reads.erase(position);
+    if (end < read_end) position = queue.reads.insert(position, make_part(end, read_end));
+    if (read.chunk.first_record < first)
+      position = queue.reads.insert(position, make_part(read.chunk.first_record, first));
+  }
+  if (queue.reads.empty()) queues_[disk_index].erase(0);
+  return taken;
+}
+
 pb::StealResponse ChunkQueue::take_for_steal(const pb::StealRequest& request, std::span<const double> disk_rates) {
   const std::set<std::uint64_t> file_ids(request.file_ids().begin(), request.file_ids().end());
   const auto get_file_id = [&](const ChunkRead& read) { return input_.get_file(read.chunk.file_index).file_id(); };
@@ -163,10 +192,23 @@ void ChunkQueue::apply_update(const pb::RoundUpdate& update) {
   for (const std::uint64_t file_id : update.adopted_file_ids()) {
     if (adopted_file_ids_.insert(file_id).second) add_file(input_.find_file_index(file_id));
   }
+  while (adopted_share_count_ < update.adopted_shares_size())
+    add_file(input_.get_file_count() + adopted_share_count_++);
+  if (!update.ranges().empty()) move_shares_to_front();
   for (const std::uint32_t member_index : update.lost_member_indexes()) {
     const auto given = given_reads_by_member_.extract(member_index);
     if (given.empty()) continue;
     for (const ChunkRead& read : given.mapped()) add({.chunk = read.chunk, .step = read.step, .crc = read.crc});
+  }
+}
+
+// All members rebuild at the same time, and each scans its own files from the reads that it serves meanwhile.
+void ChunkQueue::move_shares_to_front() {
+  for (std::size_t index = 0; index < queues_.size(); ++index) {
+    if (find_first_step(index) != 0U) continue;
+    std::ranges::stable_partition(queues_[index].at(0).reads, [&](const ChunkRead& read) {
+      return input_.get_file(read.chunk.file_index).has_first_rebuilt_record();
+    });
   }
 }
 
@@ -211,7 +253,7 @@ void ChunkQueue::order_first_reads(std::size_t disk_index) {
     if (!is_stored(read)) continue;
     read.tail_fraction = (tail_bytes + point * size) / static_cast<double>(queue.bytes);
   }
-  // While the members scan their own files, a rebuild waits behind those reads, and this disk would be idle meanwhile.
+  // Shares wait for the ranges, without which the members cannot scan the reads that they serve.
   std::stable_partition(reads.begin(), reads.end(), is_stored);
   queue.reads.swap(reads);
 }

@@ -50,6 +50,8 @@ class ChunkQueue {
   // Removes a read of the disk's earliest step. The disk must have one.
   ChunkRead take(std::size_t disk_index);
   void add(const ChunkRead& read);
+  // Removes and returns the parts of the queued first reads that lie in `chunk`. Their other parts stay.
+  std::vector<ChunkRead> take_first_reads(const Chunk& chunk);
 
   // Serves a thief, from the disk that needs the longest to reach the end of the thief's step.
   pb::StealResponse take_for_steal(const pb::StealRequest& request, std::span<const double> disk_rates);
@@ -57,6 +59,7 @@ class ChunkQueue {
   void add_stolen(const pb::StealResponse& response, std::uint32_t step);
 
   // Queues the work of the members that have left. These reads withhold nothing, because receivers may be merging.
+  // The input must have the update's shares.
   void apply_update(const pb::RoundUpdate& update);
 
  private:
@@ -68,6 +71,7 @@ class ChunkQueue {
   using DiskQueue = std::map<std::uint32_t, StepQueue>;
 
   void add_file(std::size_t file_index);
+  void move_shares_to_front();
   ChunkRead remove(DiskQueue& queue, std::uint32_t step, std::size_t position);
   void order_first_reads(std::size_t disk_index);
 
@@ -76,6 +80,7 @@ class ChunkQueue {
   std::vector<DiskQueue> queues_;
   std::uint64_t owned_bytes_ = 0;
   std::set<std::uint64_t> adopted_file_ids_;
+  int adopted_share_count_ = 0;
   std::map<std::uint32_t, std::vector<ChunkRead>> given_reads_by_member_;
 };
 

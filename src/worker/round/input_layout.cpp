@@ -5,16 +5,39 @@
 #include "util/random_id.h"
 
 namespace pipesort::worker {
+namespace {
+
+void validate_stripes(const pb::InputFile& file) {
+  const std::uint64_t stripe_count = file.stripe_first_ordinals().size();
+  if (file.stripe_record_count() * stripe_count >= file.record_count()) return;
+  throw CorruptionError("input file {}: stripe_count={} does not cover record_count={}", format_id(file.file_id()),
+                        stripe_count, file.record_count());
+}
+
+}  // namespace
 
 InputLayout::InputLayout(const pb::RoundSpec& spec) : spec_(spec) {
-  for (const pb::InputFile& file : spec.input_files()) {
-    const std::uint64_t stripe_count = file.stripe_first_ordinals().size();
-    if (file.stripe_record_count() * stripe_count < file.record_count()) {
-      throw CorruptionError("input file {}: stripe_count={} does not cover record_count={}", format_id(file.file_id()),
-                            stripe_count, file.record_count());
-    }
-    file_indexes_.emplace(file.file_id(), file_indexes_.size());
+  for (int index = 0; index < spec.input_files_size(); ++index) {
+    const pb::InputFile& file = spec.input_files(index);
+    validate_stripes(file);
+    if (!file.has_first_rebuilt_record()) file_indexes_.emplace(file.file_id(), index);
   }
+}
+
+bool InputLayout::add_shares(const pb::RoundUpdate& update) {
+  const MutexLock lock(mutex_);
+  const auto known_count = static_cast<int>(adopted_shares_.size());
+  for (int index = known_count; index < update.adopted_shares_size(); ++index) {
+    validate_stripes(update.adopted_shares(index));
+    adopted_shares_.push_back(update.adopted_shares(index));
+  }
+  return known_count < update.adopted_shares_size();
+}
+
+const pb::InputFile& InputLayout::get_file(std::size_t file_index) const {
+  if (file_index < get_file_count()) return spec_.input_files(static_cast<int>(file_index));
+  const MutexLock lock(mutex_);
+  return adopted_shares_.at(file_index - get_file_count());
 }
 
 std::size_t InputLayout::find_file_index(std::uint64_t file_id) const {
@@ -26,6 +49,12 @@ std::size_t InputLayout::find_file_index(std::uint64_t file_id) const {
 Chunk InputLayout::make_chunk(std::size_t file_index, std::uint64_t first_record,
                               std::uint64_t max_record_count) const {
   const pb::InputFile& file = get_file(file_index);
+  // A chunk of a share that ends inside a unit would cost each column another seek.
+  if (const std::uint64_t unit_count = file.unit_record_count(); unit_count > 0) {
+    const std::uint64_t unit_offset = (file.first_rebuilt_record() + first_record) % unit_count;
+    const std::uint64_t aligned_end = round_down(unit_offset + max_record_count, unit_count);
+    if (aligned_end > 0) max_record_count = aligned_end - unit_offset;
+  }
   const std::uint64_t end_record =
       std::min(file.record_count(), round_up(first_record + 1, file.stripe_record_count()));
   return {file_index, first_record, std::min(max_record_count, end_record - first_record)};

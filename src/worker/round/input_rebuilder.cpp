@@ -2,47 +2,78 @@
 
 #include <algorithm>
 
-#include "storage/partition_reader.h"
 #include "storage/piece_rebuild.h"
 #include "util/random_id.h"
 
 namespace pipesort::worker {
+namespace {
+
+// Divides a unit into equal pieces of at most `max_bytes`, and of whole records if one fits.
+std::size_t choose_piece_bytes(std::uint64_t unit_record_count, std::size_t record_size, std::size_t max_bytes) {
+  if (record_size > max_bytes) return max_bytes;
+  const std::uint64_t piece_count = divide_rounding_up(unit_record_count, max_bytes / record_size);
+  return divide_rounding_up(unit_record_count, piece_count) * record_size;
+}
+
+}  // namespace
 
 InputRebuilder::InputRebuilder(const storage::StorageContext& context, const InputLayout& input,
-                               std::size_t memory_bytes, const std::stop_token& stop)
-    : input_(input), allowance_(context.arena->withhold(memory_bytes, stop)), context_(context) {
-  for (const pb::InputDataset& dataset : input.get_spec().inputs()) {
-    sources_.push_back(
-        storage::create_parity_sources(context, dataset.parity_sources(), input.get_spec().source_addresses()));
+                               const plan::RebuildSettings& settings, const std::stop_token& stop)
+    : context_(context),
+      input_(input),
+      max_piece_bytes_(settings.piece_bytes),
+      output_pool_(std::make_shared<BufferPool>(context.arena, storage::get_rebuild_capacity(settings.piece_bytes),
+                                                settings.output_buffer_count, stop)),
+      column_pool_(std::make_shared<BufferPool>(context.arena, storage::get_rebuild_capacity(settings.piece_bytes),
+                                                settings.column_buffer_count, stop)) {
+  set_sources(input.get_spec().rebuild_sources());
+}
+
+void InputRebuilder::set_sources(const pb::RebuildSources& sources) {
+  for (const auto& [input_index, manifest] : sources.manifests()) {
+    auto parity = storage::create_parity_sources(context_, manifest, sources.addresses());
+    const MutexLock lock(mutex_);
+    sources_[input_index] = std::move(parity);
   }
-  context_.arena = std::make_shared<MemoryArena>(memory_bytes);
 }
 
 storage::PendingRead InputRebuilder::read(const Chunk& chunk, Buffer buffer) const {
   buffer.resize(input_.get_size(chunk));
-  return {std::move(buffer), std::bind_front(&InputRebuilder::rebuild, this, chunk)};
+  return {std::move(buffer), std::bind_front(&InputRebuilder::rebuild_chunk, this, chunk)};
 }
 
-void InputRebuilder::rebuild(const Chunk& chunk, MutableBytes records, const std::stop_token& stop) const {
+std::shared_ptr<storage::ParitySources> InputRebuilder::find_sources(const pb::InputFile& share) const {
+  const MutexLock lock(mutex_);
+  const auto entry = sources_.find(share.input_index());
+  if (entry == sources_.end() || !entry->second || entry->second->get_index().find_file(share.file_id()) == nullptr) {
+    throw CorruptionError("input file {} is in no parity group", format_id(share.file_id()));
+  }
+  return entry->second;
+}
+
+void InputRebuilder::rebuild_chunk(const Chunk& chunk, MutableBytes records, const std::stop_token& stop) const {
   const pb::InputFile& share = input_.get_file(chunk.file_index);
-  const std::shared_ptr<storage::ParitySources>& sources = sources_.at(share.input_index());
-  const pb::DataFile* file = sources ? sources->get_index().find_file(share.file_id()) : nullptr;
-  if (file == nullptr) throw CorruptionError("input file {} is in no parity group", format_id(share.file_id()));
-  pb::Partition partition = storage::make_single_file_partition(*file);
-  partition.mutable_files(0)->clear_replicas();
-  const std::size_t memory_bytes =
-      std::min(context_.arena->get_capacity(), storage::get_useful_rebuild_bytes(sources->get_index().get_unit_size()));
-  storage::PartitionReader reader(context_,
-                                  {.dataset_id = input_.get_dataset(chunk.file_index).dataset_id(),
-                                   .record_size = input_.get_spec().record_size(),
-                                   .first_record = share.first_rebuilt_record() + chunk.first_record,
-                                   .record_count = chunk.record_count,
-                                   .memory_bytes = memory_bytes,
-                                   .parity = sources},
-                                  partition, {}, stop);
-  while (const Buffer piece = reader.read_next(stop)) {
-    std::ranges::copy(piece.get_bytes(), records.begin());
-    records = records.subspan(piece.size());
+  const std::shared_ptr<storage::ParitySources> sources = find_sources(share);
+  const pb::DataFile* file = sources->get_index().find_file(share.file_id());
+  const std::size_t record_size = input_.get_spec().record_size();
+  const std::uint64_t unit_bytes = sources->get_index().get_unit_size();
+  const std::size_t piece_bytes = choose_piece_bytes(unit_bytes / record_size, record_size, max_piece_bytes_);
+  for (std::uint64_t offset = (share.first_rebuilt_record() + chunk.first_record) * record_size; !records.empty();) {
+    const std::uint64_t unit_offset = offset % unit_bytes;
+    const std::size_t size =
+        std::min({records.size(), unit_bytes - unit_offset, piece_bytes - unit_offset % piece_bytes});
+    std::ranges::copy(rebuild_piece(*sources, {file, offset, size}, stop).get_bytes(), records.begin());
+    records = records.subspan(size);
+    offset += size;
+  }
+}
+
+Buffer InputRebuilder::rebuild_piece(storage::ParitySources& sources, const storage::FileRange& piece,
+                                     const std::stop_token& stop) const {
+  storage::PieceRebuild rebuild(sources, piece, output_pool_->acquire(stop));
+  while (true) {
+    rebuild.start_reads(*column_pool_);
+    if (Buffer output = rebuild.advance(*column_pool_, stop)) return output;
   }
 }
 

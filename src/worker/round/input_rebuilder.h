@@ -1,33 +1,44 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
-#include "proto/sort_round.pb.h"
+#include "plan/pipeline_settings.h"
 #include "storage/parity_sources.h"
+#include "util/buffer_pool.h"
 #include "worker/round/input_layout.h"
 
 namespace pipesort::worker {
 
-// Reads this member's shares of the input files that have no usable replica. Thread-safe.
+// Reads this member's shares of the input files that no member can scan. Thread-safe.
 class InputRebuilder {
  public:
-  // Withholds `memory_bytes` from the arena of `context`, waiting until it has room. `input` must outlive the object.
-  InputRebuilder(const storage::StorageContext& context, const InputLayout& input, std::size_t memory_bytes,
-                 const std::stop_token& stop);
+  // Waits until the arena of `context` has room for the buffers. `input` must outlive the object.
+  InputRebuilder(const storage::StorageContext& context, const InputLayout& input,
+                 const plan::RebuildSettings& settings, const std::stop_token& stop);
 
-  // The chunk is rebuilt when the caller waits for it, as many at a time as the memory allows. That throws
-  // UnavailableError if too many columns are lost. `buffer` needs room for the records.
+  // Replaces the sources of the round's spec, for the chunks that are started from now on. Does not block.
+  void set_sources(const pb::RebuildSources& sources);
+
+  // The chunk is rebuilt when the caller waits for it. That throws UnavailableError if too many columns are lost.
+  // `buffer` needs room for the records.
   storage::PendingRead read(const Chunk& chunk, Buffer buffer) const;
 
  private:
-  void rebuild(const Chunk& chunk, MutableBytes records, const std::stop_token& stop) const;
+  std::shared_ptr<storage::ParitySources> find_sources(const pb::InputFile& share) const;
+  void rebuild_chunk(const Chunk& chunk, MutableBytes records, const std::stop_token& stop) const;
+  Buffer rebuild_piece(storage::ParitySources& sources, const storage::FileRange& piece,
+                       const std::stop_token& stop) const;
 
+  const storage::StorageContext context_;
   const InputLayout& input_;
-  const Buffer allowance_;
-  // Its arena has the withheld bytes, so that neither the sort nor peers' requests can take them.
-  storage::StorageContext context_;
-  // By input index. Null for an input of which the member rebuilds nothing.
-  std::vector<std::shared_ptr<storage::ParitySources>> sources_;
+  const std::size_t max_piece_bytes_;
+  // Separate pools, so that a piece that has its output never waits for one that has none.
+  const std::shared_ptr<BufferPool> output_pool_;
+  const std::shared_ptr<BufferPool> column_pool_;
+  mutable Mutex mutex_;
+  // By input index.
+  std::map<std::uint32_t, std::shared_ptr<storage::ParitySources>> sources_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::worker

@@ -28,14 +28,6 @@ std::size_t get_output_replica_count(const pb::RoundSpec& spec) {
   return spec.output_candidates().empty() ? 1 : std::max(1, spec.output_candidates(0).targets().size());
 }
 
-std::uint64_t find_max_rebuilt_unit_bytes(const pb::RoundSpec& spec) {
-  std::uint64_t record_count = 0;
-  for (const pb::InputDataset& input : spec.inputs()) {
-    record_count = std::max(record_count, input.parity_sources().header().parity_unit_record_count());
-  }
-  return record_count * spec.record_size();
-}
-
 }  // namespace
 
 Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
@@ -48,7 +40,8 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
             .bytes_per_member = get_bytes_per_member(),
             .output_replica_count = get_output_replica_count(spec),
             .parity_unit_bytes = spec.parity().unit_record_count() * spec.record_size(),
-            .rebuilt_unit_bytes = find_max_rebuilt_unit_bytes(spec),
+            .input_unit_bytes = spec.input_unit_bytes(),
+            .has_rebuilt_input = spec.has_rebuilt_input(),
             .min_memory_bytes = spec.min_memory_bytes(),
             .relay = relay_topology ? std::optional(relay_topology->get_shape(spec.member_index())) : std::nullopt,
             .may_reread = spec.may_reread()},

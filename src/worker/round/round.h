@@ -35,8 +35,8 @@ struct Round {
   const std::optional<exchange::RelayTopology> relay_topology;
   const plan::RoundShape shape;
   const plan::PipelineSettings settings;
-  const RoundInput input;
-  // Present if settings.rebuild_bytes is not zero, once the task runs.
+  RoundInput input;
+  // Present if the input has parity, once the task runs.
   std::optional<InputRebuilder> rebuilder;
   SharedRoundState state;
 };

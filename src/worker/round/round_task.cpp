@@ -57,8 +57,8 @@ class RoundTask final : public Task {
 
   void run(const std::stop_token& stop) override {
     round_.context.peer_memory->resize(round_.settings.peer_heap_bytes, stop);
-    if (const std::size_t bytes = round_.settings.rebuild_bytes; bytes > 0) {
-      round_.rebuilder.emplace(round_.context.storage, round_.input, bytes, stop);
+    if (round_.spec.input_unit_bytes() > 0) {
+      round_.rebuilder.emplace(round_.context.storage, round_.input, round_.settings.rebuild, stop);
     }
     pipeline_.emplace(round_, stop);
     has_pipeline_ = true;
@@ -72,6 +72,7 @@ class RoundTask final : public Task {
   void update(const pb::TaskUpdate& task_update) override {
     if (!has_pipeline_) return;
     const pb::RoundUpdate& update = task_update.round();
+    if (round_.input.add_shares(update)) round_.rebuilder.value().set_sources(update.rebuild_sources());
     round_.state.modify([&](RoundState& state) { state.machine.apply_update(update); });
     pipeline_->exchange.remove_members(
         {update.lost_member_indexes().data(), static_cast<std::size_t>(update.lost_member_indexes().size())});

@@ -1,6 +1,8 @@
 #include "worker/round/scanner.h"
 
 #include "io/disk_set.h"
+#include "storage/buffers.h"
+#include "storage/file_store.h"
 #include "util/crc32.h"
 #include "util/random_id.h"
 #include "util/thread_group.h"
@@ -13,7 +15,9 @@ Scanner::Scanner(Round& round, exchange::Exchange& exchange, const std::stop_tok
       exchange_(exchange),
       declared_reads_(round.context.disks->get_disk_count()),
       steal_endpoint_(*round.context.round_service, round.spec.round_id(),
-                      std::bind_front(&Scanner::serve_steal, this)) {
+                      std::bind_front(&Scanner::serve_steal, this)),
+      read_observer_(round.context.storage.store->get_read_observers(),
+                     std::bind_front(&Scanner::scan_served_bytes, this)) {
   allocate_buffers(ScanMemory::kFull, stop);
 }
 
@@ -198,6 +202,26 @@ pb::StealResponse Scanner::serve_steal(const pb::StealRequest& request) {
     pb::StealResponse response = state.machine.get_sender().serve_steal(request, disk_rates);
     declare_reads(state);
     return response;
+  });
+}
+
+// A rebuild reads the other columns of its rows, so scanning those bytes on the way saves their first read.
+void Scanner::scan_served_bytes(const storage::ServedBytes& served) {
+  if (!round_.rebuilder || !round_.input.holds_file(served.file_id)) return;
+  const std::size_t file_index = round_.input.find_file_index(served.file_id);
+  const std::size_t record_size = round_.spec.record_size();
+  const std::uint64_t first_record = divide_rounding_up(served.offset, record_size);
+  const std::uint64_t end_record = (served.offset + served.bytes.size()) / record_size;
+  if (round_.input.get_dataset(file_index).dataset_id() != served.dataset_id || first_record >= end_record) return;
+  round_.state.modify([&](RoundState& state) {
+    if (!state.machine.is_scanning()) return;
+    for (const ChunkRead& read :
+         state.machine.get_sender().take_served_reads({file_index, first_record, end_record - first_record})) {
+      const MutableBytes records = served.bytes.subspan(read.chunk.first_record * record_size - served.offset,
+                                                        round_.input.get_size(read.chunk));
+      loaded_chunks_.push_back({read, storage::PendingRead(storage::slice_buffer(served.owner, records), nullptr)});
+    }
+    declare_reads(state);
   });
 }
 

@@ -6,6 +6,7 @@
 #include "exchange/exchange.h"
 #include "io/declared_bytes.h"
 #include "sort/partition/partitioner.h"
+#include "storage/read_observers.h"
 #include "util/buffer_pool.h"
 #include "util/mutex.h"
 #include "worker/round/round.h"
@@ -48,6 +49,7 @@ class Scanner {
   void send_markers(std::span<PartitionLane> lanes, const std::stop_token& stop);
   Buffer acquire_page(const std::stop_token& stop);
   pb::StealResponse serve_steal(const pb::StealRequest& request);
+  void scan_served_bytes(const storage::ServedBytes& served);
   void declare_reads(const RoundState& state);
 
   Round& round_;
@@ -68,6 +70,7 @@ class Scanner {
   std::atomic<double> page_wait_seconds_ = 0;
 
   const RoundService::Endpoint steal_endpoint_;
+  const storage::ReadObservers::Registration read_observer_;
 };
 
 }  // namespace pipesort::worker

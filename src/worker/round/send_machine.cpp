@@ -59,11 +59,29 @@ std::optional<ChunkRead> SendMachine::take_read(std::size_t disk_index) {
   // A second read on a disk that is behind would pace every merge, and the other disks have time to spill.
   const bool may_withhold = !queue_.is_disk_behind(disk_index);
   ChunkRead read = queue_.take(disk_index);
-  if (read.step == 0 && may_withhold) read.cut_step = schedule_.choose_step(read.tail_fraction);
-  assert(read.cut_step <= last_step_ && (read.cut_step == 0 || completed_step_count_ == 0));
-  disks_[disk_index].running_steps.insert(read.step);
+  start_read(read, may_withhold);
   advance_steps();
   return read;
+}
+
+// The records wait in memory that also receives peers' output. No merge can need that before this member's first
+// marker.
+std::vector<ChunkRead> SendMachine::take_served_reads(const Chunk& chunk) {
+  if (!has_ranges_ || marker_.step_count > 0) return {};
+  const bool may_withhold = !queue_.is_disk_behind(input_.get_disk_index(chunk.file_index));
+  std::vector<ChunkRead> reads = queue_.take_first_reads(chunk);
+  for (ChunkRead& read : reads) {
+    start_read(read, may_withhold);
+    shared_read_bytes_ += input_.get_size(read.chunk);
+  }
+  advance_steps();
+  return reads;
+}
+
+void SendMachine::start_read(ChunkRead& read, bool may_withhold) {
+  if (read.step == 0 && may_withhold) read.cut_step = schedule_.choose_step(read.tail_fraction);
+  assert(read.cut_step <= last_step_ && (read.cut_step == 0 || completed_step_count_ == 0));
+  disks_[input_.get_disk_index(read.chunk.file_index)].running_steps.insert(read.step);
 }
 
 void SendMachine::finish_read(const ChunkRead& read, const ChunkOutcome& outcome) {
@@ -151,6 +169,7 @@ void SendMachine::fill_result(pb::RoundResult& result) const {
   for (const auto& [index, tally] : tallies_by_input_)
     (*result.mutable_input_scan_tallies())[index] = tally.to_message();
   result.set_scan_coverage(coverage_);
+  result.set_shared_read_bytes(shared_read_bytes_);
   result.set_stolen_chunk_count(stolen_chunk_count_);
   result.set_reread_bytes(reread_record_count_ * input_.get_spec().record_size());
 }

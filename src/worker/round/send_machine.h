@@ -45,6 +45,8 @@ class SendMachine {
   // Returns whether take_read() or take_steal_requests() has something for the disk.
   bool has_disk_work(std::size_t disk_index) const;
   std::optional<ChunkRead> take_read(std::size_t disk_index);
+  // The records of `chunk` are in memory, because they were read for a rebuild. Takes the first reads that they cover.
+  std::vector<ChunkRead> take_served_reads(const Chunk& chunk);
   // Returns whether the records of a read that was taken may be sent now.
   bool may_send(const ChunkRead& read) const { return has_ranges_ && read.step <= open_step_; }
   // The read's records are in pages. Call it before the read's buffer is used again.
@@ -80,6 +82,7 @@ class SendMachine {
 
   static void enter_step(DiskState& disk, std::uint32_t step);
   bool has_read(std::size_t disk_index) const;
+  void start_read(ChunkRead& read, bool may_withhold);
   void advance_steps();
   exchange::Marker find_marker() const;
 
@@ -98,6 +101,7 @@ class SendMachine {
   record::Tally tally_;
   std::map<std::uint32_t, record::Tally> tallies_by_input_;
   std::uint64_t coverage_ = 0;
+  std::uint64_t shared_read_bytes_ = 0;
   std::uint64_t stolen_chunk_count_ = 0;
   std::uint64_t reread_record_count_ = 0;
 };

@@ -63,6 +63,7 @@ DIRECTED_FAULTS = {
     "full_receiver": make_fault("put-large", "direct", fill_disks, "task_failed", progress=0, disk_bandwidth="4MB/s"),
     # These need requests that are much smaller than the input.
     "late_lost_sender": make_fault("put-large", "deferred", crash_worker, "files_adopted", **SECOND_PASS),
+    "late_lost_parity": make_fault("put-parity", "deferred", crash_worker, "shares_adopted", **SECOND_PASS),
     "late_lost_input": make_fault("import-single", "deferred", crash_worker, "round_truncated", **SECOND_PASS),
 }
 

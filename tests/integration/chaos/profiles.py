@@ -47,7 +47,7 @@ REREADING = Profile(
     {"threads": 2},
     exchange_routes=("deferred",),
     must_reread=True,
-    directed_faults=("late_lost_sender", "late_lost_input"),
+    directed_faults=("late_lost_sender", "late_lost_input", "late_lost_parity"),
 )
 
 # Each stage has several threads, on all workers but one.

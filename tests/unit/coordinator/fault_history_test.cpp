@@ -72,19 +72,32 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
                            "truncated_ranges_discarded"}) {
     EXPECT_TRUE(counters[kind] > 0 || GetParam() != pb::ExchangeRoute::deferred) << kind;
   }
-  for (const char* kind :
-       {"bad_replica",           "commit_interrupted", "coordinator_failover", "dataset_degraded",
-        "dataset_deleted",       "disk_failed",        "file_rebuilt",         "files_adopted",
-        "finished_ranges_lost",  "first_read_stolen",  "input_rebuilt",        "input_wait",
-        "job_cancelled",         "lease_expired",      "main_failed",          "main_succeeded",
-        "member_evicted",        "member_lost",        "no_progress_timeout",  "one_faulty_worker_main_succeeded",
-        "output_offloaded",      "parity_encoded",     "parity_file_failed",   "parity_published",
-        "parity_repair_checked", "parity_unit_resent", "partitions_moved",     "partitions_postponed",
-        "proof_failed",          "range_overflow",     "recovery_round",       "repair_triggered",
-        "replicas_copied",       "replicas_missing",   "replicas_restored",    "round_abandoned",
-        "round_restarted",       "round_resumed",      "sample_extended",      "scan_during_merge",
-        "steal_call_failed",     "tally_rescan",       "task_failed",          "unsealed_members_removed",
-        "worker_lost",           "worker_reconnected", "worker_restarted"}) {
+  for (const char* kind : {"bad_replica",           "commit_interrupted",
+                           "coordinator_failover",  "dataset_degraded",
+                           "dataset_deleted",       "disk_failed",
+                           "file_rebuilt",          "files_adopted",
+                           "finished_ranges_lost",  "first_read_stolen",
+                           "input_rebuilt",         "input_wait",
+                           "job_cancelled",         "lease_expired",
+                           "main_failed",           "main_succeeded",
+                           "member_evicted",        "member_lost",
+                           "no_progress_timeout",   "one_faulty_worker_main_succeeded",
+                           "output_offloaded",      "parity_encoded",
+                           "parity_file_failed",    "parity_published",
+                           "parity_repair_checked", "parity_unit_resent",
+                           "partitions_moved",      "partitions_postponed",
+                           "proof_failed",          "range_overflow",
+                           "recovery_round",        "repair_triggered",
+                           "replicas_copied",       "replicas_missing",
+                           "replicas_restored",     "round_abandoned",
+                           "round_restarted",       "round_resumed",
+                           "sample_extended",       "scan_during_merge",
+                           "steal_call_failed",     "tally_rescan",
+                           "task_failed",           "unsealed_members_removed",
+                           "worker_lost",           "worker_reconnected",
+                           "worker_restarted",      "parity_reduced",
+                           "served_read_scanned",   "share_adopted_during_merge",
+                           "shares_adopted"}) {
     EXPECT_GT(counters[kind], 0) << kind;
   }
 }

@@ -5,7 +5,9 @@
 #include <cmath>
 #include <numbers>
 
+#include "plan/parity_settings.h"
 #include "plan/profiles.h"
+#include "plan/rebuild_load.h"
 #include "plan/space.h"
 #include "util/error.h"
 #include "util/numeric.h"
@@ -124,6 +126,33 @@ TEST(CostModelTest, LostNodeCostsAboutOneScan) {
   // A restart loses the time so far and the failure timeout.
   const double seconds = cluster.predict().seconds();
   EXPECT_NEAR(cluster.predict({.node_loss_progress = 0.2}).seconds(), 1.2 * seconds + 10, 0.01 * seconds);
+}
+
+TEST(CostModelTest, LossWithInputParityCostsRebuildingButNoRestart) {
+  Cluster cluster("ledger", 400);
+  Cluster replicated = cluster;
+  replicated.shape.input_replica_count = 2;
+  assume_input_parity(cluster.nodes, cluster.shape);
+  EXPECT_LT(cluster.predict().seconds(), 1.005 * replicated.predict().seconds());
+  for (const double progress : {0.7, 0.95}) {
+    const SortScenario scenario{.node_loss_progress = progress};
+    EXPECT_THAT(cluster.predict(scenario).seconds() / replicated.predict(scenario).seconds(), AllOf(Ge(1.03), Le(1.25)));
+  }
+}
+
+TEST(CostModelTest, OneRingSharesItsReadsAndManyRingsSpreadThem) {
+  Cluster ring("tenth", 16);
+  assume_input_parity(ring.nodes, ring.shape);
+  const RebuildLoad ring_load = estimate_rebuild_load(ring.shape, 1.0 / 16, 15);
+  EXPECT_DOUBLE_EQ(ring_load.max_reads, 14.0 / 15);
+  EXPECT_DOUBLE_EQ(ring_load.shared_fraction, 13.0 / 15);
+
+  Cluster rings("tenth", 400);
+  assume_input_parity(rings.nodes, rings.shape);
+  const RebuildLoad rings_load = estimate_rebuild_load(rings.shape, 1.0 / 400, 399);
+  // The busiest node shares two of the lost one's eight rings.
+  EXPECT_DOUBLE_EQ(rings_load.max_reads, 2.0 / 8 * 14 / 15);
+  EXPECT_EQ(rings_load.shared_fraction, 0);
 }
 
 TEST(CostModelTest, RereadsOnlyWhereThatIsFaster) {

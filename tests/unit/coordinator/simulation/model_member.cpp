@@ -18,6 +18,7 @@ ModelMember::ModelMember(World& member_world, ModelWorker& member_worker, const 
       worker(member_worker),
       spec(round_spec),
       input(spec),
+      rebuild_sources(spec.rebuild_sources()),
       machine(input, worker.disks.size(), /*chunk_record_count=*/1 + world.choose(3)),
       exchange(world, spec, [this](std::uint32_t member_index) {
         ModelMember* peer = find_peer(member_index);
@@ -35,20 +36,25 @@ ModelMember* ModelMember::find_peer(std::uint32_t member_index) const {
   return can_reach(member_index) ? get_worker(member_index).find_member(spec.round_id()) : nullptr;
 }
 
-void ModelMember::check_rebuild(const pb::InputDataset& input, std::uint64_t file_id) const {
+void ModelMember::check_rebuild(const pb::InputFile& share, std::uint64_t first_record,
+                                std::uint64_t record_count) const {
+  if (spec.input_unit_bytes() == 0) throw InvariantViolation("a member has no memory for rebuilding");
+  const pb::Manifest& manifest = rebuild_sources.manifests().at(share.input_index());
   const auto is_readable = [&](const pb::DataFile& source) {
     return std::ranges::any_of(source.replicas(), [&](const pb::Replica& replica) {
       const ModelWorker& holder = world.get_worker(replica.worker());
-      return (&holder == &worker || spec.source_addresses().contains(holder.name)) &&
+      return (&holder == &worker || rebuild_sources.addresses().contains(holder.name)) &&
              world.can_communicate(worker, holder) &&
-             holder.can_read(replica.disk_index(), input.dataset_id(), source.id());
+             holder.can_read(replica.disk_index(), manifest.header().dataset_id(), source.id());
     });
   };
-  const auto& files = input.parity_sources().partitions().at(0).files();
-  const auto file = std::ranges::find(files, file_id, &pb::DataFile::id);
-  if (file == files.end()) throw InvariantViolation("a member has no parity for a file that it has to rebuild");
-  if (!is_readable(*file) && !can_rebuild_file(input.parity_sources(), *file, is_readable)) {
-    throw make_failure(pb::TaskFailure::transient, "the file cannot be rebuilt");
+  const std::set<std::uint32_t> listed_units =
+      list_rebuildable_units(manifest, share.file_id(), [](const pb::DataFile&) { return true; });
+  const std::set<std::uint32_t> rebuildable_units = list_rebuildable_units(manifest, share.file_id(), is_readable);
+  for (std::uint64_t index = first_record; index < first_record + record_count; ++index) {
+    const std::uint64_t unit_index = (share.first_rebuilt_record() + index) / share.unit_record_count();
+    if (!listed_units.contains(unit_index)) throw InvariantViolation("a member has no parity for a unit of its share");
+    if (!rebuildable_units.contains(unit_index)) throw make_failure(pb::TaskFailure::transient, "too many erasures");
   }
 }
 
@@ -56,7 +62,7 @@ TaggedRecords ModelMember::read_records(const pb::InputFile& file, std::uint64_t
                                         std::uint64_t record_count) const {
   const pb::InputDataset& input = spec.inputs(static_cast<int>(file.input_index()));
   if (file.has_first_rebuilt_record()) {
-    check_rebuild(input, file.file_id());
+    check_rebuild(file, first_record, record_count);
   } else if (!worker.can_read(file.replica().disk_index(), input.dataset_id(), file.file_id())) {
     throw make_failure(pb::TaskFailure::bad_replica, "the replica is unreadable", file.file_id());
   }

@@ -21,15 +21,16 @@ struct ModelMember {
   ModelMember* find_peer(std::uint32_t member_index) const;
   // Returns the records of an input file from `first_record` on. Throws pb::TaskFailure.
   TaggedRecords read_records(const pb::InputFile& file, std::uint64_t first_record, std::uint64_t record_count) const;
-  // Throws pb::TaskFailure unless the member can reach enough of the file's rows.
-  void check_rebuild(const pb::InputDataset& input, std::uint64_t file_id) const;
+  // Throws pb::TaskFailure unless the member can reach enough of the rows of these records of a share.
+  void check_rebuild(const pb::InputFile& share, std::uint64_t first_record, std::uint64_t record_count) const;
 
   World& world;
   ModelWorker& worker;
   const pb::RoundSpec& spec;
   // By member index.
   std::vector<ModelWorker*> workers;
-  const worker::InputLayout input;
+  worker::InputLayout input;
+  pb::RebuildSources rebuild_sources;
   worker::RoundMachine machine;
   ModelExchange exchange;
   // Also the percentage of the substeps in which a disk works.

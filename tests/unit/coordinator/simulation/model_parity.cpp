@@ -102,12 +102,12 @@ std::vector<std::uint32_t> list_unit_indexes(const pb::DataFile& file, std::uint
   return unit_indexes;
 }
 
-bool can_rebuild_file(const pb::Manifest& manifest, const pb::DataFile& file,
-                      const std::function<bool(const pb::DataFile&)>& is_readable) {
+std::set<std::uint32_t> list_rebuildable_units(const pb::Manifest& manifest, std::uint64_t rebuilt_file_id,
+                                               const std::function<bool(const pb::DataFile&)>& is_readable) {
   std::set<std::uint64_t> readable_file_ids;
   for (const pb::Partition& partition : manifest.partitions()) {
     for (const pb::DataFile& other : partition.files()) {
-      if (other.id() != file.id() && is_readable(other)) readable_file_ids.insert(other.id());
+      if (other.id() != rebuilt_file_id && is_readable(other)) readable_file_ids.insert(other.id());
     }
   }
   std::set<std::uint32_t> unit_indexes;
@@ -120,12 +120,18 @@ bool can_rebuild_file(const pb::Manifest& manifest, const pb::DataFile& file,
         if (column.file_numbers(row_index) == 0) continue;
         const std::uint64_t file_id = column.file_ids(static_cast<int>(column.file_numbers(row_index)) - 1);
         erasure_count += readable_file_ids.contains(file_id) ? 0 : 1;
-        if (file_id == file.id()) unit_index = column.unit_indexes(row_index);
+        if (file_id == rebuilt_file_id) unit_index = column.unit_indexes(row_index);
       }
       if (unit_index && erasure_count <= parity_count) unit_indexes.insert(*unit_index);
     }
   }
-  return std::ranges::equal(unit_indexes, list_unit_indexes(file, manifest.header().parity_unit_record_count()));
+  return unit_indexes;
+}
+
+bool can_rebuild_file(const pb::Manifest& manifest, const pb::DataFile& file,
+                      const std::function<bool(const pb::DataFile&)>& is_readable) {
+  return std::ranges::equal(list_rebuildable_units(manifest, file.id(), is_readable),
+                            list_unit_indexes(file, manifest.header().parity_unit_record_count()));
 }
 
 }  // namespace pipesort::coordinator::simulation

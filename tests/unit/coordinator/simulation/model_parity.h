@@ -50,5 +50,8 @@ std::vector<std::uint32_t> list_unit_indexes(const pb::DataFile& file, std::uint
 // counts as an erasure. It shares no code with the coordinator's tolerances.
 bool can_rebuild_file(const pb::Manifest& manifest, const pb::DataFile& file,
                       const std::function<bool(const pb::DataFile&)>& is_readable);
+// Returns the units of a file for which that holds.
+std::set<std::uint32_t> list_rebuildable_units(const pb::Manifest& manifest, std::uint64_t rebuilt_file_id,
+                                               const std::function<bool(const pb::DataFile&)>& is_readable);
 
 }  // namespace pipesort::coordinator::simulation

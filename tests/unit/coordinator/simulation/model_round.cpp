@@ -1,6 +1,9 @@
 #include "coordinator/simulation/model_round.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "coordinator/simulation/model_worker.h"
@@ -23,9 +26,16 @@ void ModelRound::update(const pb::RoundUpdate& update) {
       (std::ranges::equal(previous.ranges(), update.ranges(), {}, &pb::KeyRange::upper, &pb::KeyRange::upper) &&
        previous.reread().step_count() == update.reread().step_count());
   if (!keeps_ranges || !is_prefix(previous.lost_member_indexes(), update.lost_member_indexes()) ||
+      !std::ranges::equal(previous.adopted_shares(),
+                          update.adopted_shares() | std::views::take(previous.adopted_shares_size()),
+                          google::protobuf::util::MessageDifferencer::Equals) ||
       (previous.is_input_lost() && !update.is_input_lost()) ||
       previous.offload().fraction() > update.offload().fraction()) {
     throw InvariantViolation("an update contradicts an earlier one");
+  }
+  if (member_.input.add_shares(update)) member_.rebuild_sources = update.rebuild_sources();
+  if (update.adopted_shares_size() > previous.adopted_shares_size() && member_.has_running_merge) {
+    ++member_.world.path_counts["share_adopted_during_merge"];
   }
   member_.machine.apply_update(update);
   is_exchange_update_due_ = true;

@@ -25,6 +25,7 @@ void ModelScanner::advance() {
   for (std::size_t index = 0; index < member_.disk_rates.size(); ++index) {
     if (world.choose_percent(static_cast<std::size_t>(member_.disk_rates[index]))) read_disk(index);
   }
+  if (member_.spec.input_unit_bytes() > 0 && world.choose_percent(30)) serve_read();
   std::erase_if(chunks_, [&](const LoadedChunk& chunk) {
     const bool is_sent = sender_.may_send(chunk.read) &&
                          member_.exchange.get_queued_page_count() < max_queued_page_count_ && world.choose_percent(70);
@@ -63,6 +64,21 @@ void ModelScanner::read_disk(std::size_t disk_index) {
                                               (member_.world.choose_percent(50) ? 0.01 : 10));
     calls_.push_back(
         {.disk_index = disk_index, .request = std::move(request), .contact_seconds = member_.world.seconds});
+  }
+}
+
+// A peer may read any records of any file, also ones that are scanned already.
+void ModelScanner::serve_read() {
+  World& world = member_.world;
+  if (member_.input.get_file_count() == 0) return;
+  const std::size_t file_index = world.choose(member_.input.get_file_count());
+  const pb::InputFile& file = member_.input.get_file(file_index);
+  if (file.has_first_rebuilt_record()) return;
+  const std::uint64_t first_record = world.choose(file.record_count());
+  const worker::Chunk served{file_index, first_record, 1 + world.choose(file.record_count() - first_record)};
+  for (const worker::ChunkRead& read : sender_.take_served_reads(served)) {
+    chunks_.push_back({read, member_.read_records(file, read.chunk.first_record, read.chunk.record_count)});
+    ++world.path_counts["served_read_scanned"];
   }
 }
 

@@ -32,6 +32,7 @@ class ModelScanner {
   void start_scan();
   bool has_free_buffer(std::size_t disk_index) const;
   void read_disk(std::size_t disk_index);
+  void serve_read();
   // Returns whether the call has ended.
   bool advance_call(StealCall& call);
   void partition_chunk(const LoadedChunk& chunk);

@@ -1,0 +1,44 @@
+#include "plan/rebuild_load.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "plan/parity_settings.h"
+#include "storage/parity/codec.h"
+
+namespace pipesort::plan {
+namespace {
+
+// With a few requests for each disk, some disks are idle. docs/planning.md says how the constants were obtained.
+constexpr double kAdoptionSlowdown = 1.2;
+
+}  // namespace
+
+RebuildLoad estimate_rebuild_load(const SortShape& shape, double rebuilt_fraction, std::size_t node_count) {
+  if (shape.input_column_count == 0 || rebuilt_fraction <= 0) return {};
+  const auto remaining_count = static_cast<double>(node_count);
+  const double column_count = shape.input_column_count;
+  const double lost_count = remaining_count * rebuilt_fraction / std::max(1 - rebuilt_fraction, 1 / column_count / 2);
+  const std::size_t ring_size = shape.input_column_count + storage::kMaxParityCount;
+  const double layout_count =
+      count_parity_layouts(static_cast<std::size_t>(std::lround(remaining_count + lost_count)), ring_size,
+                           static_cast<std::uint64_t>(shape.get_bytes()) / shape.input_unit_bytes);
+
+  // A remaining node is in each ring of the lost ones with the same probability. The busiest one is in about this many.
+  const double ring_count = std::max(1.0, std::round(layout_count * lost_count));
+  const double probability = std::min(1.0, (column_count + 1) / remaining_count);
+  const double mean_count = ring_count * probability;
+  const double max_count =
+      std::clamp(std::round(mean_count + std::sqrt(2 * std::log(remaining_count) * mean_count * (1 - probability))),
+                 1.0, ring_count);
+  const double mean_reads = lost_count * column_count / remaining_count;
+  return {.max_reads = mean_reads * std::max(1.0, max_count / mean_count),
+          .mean_reads = mean_reads,
+          .shared_fraction = probability < 1 ? 0 : std::min(1.0, lost_count) * (column_count - 1) / (column_count + 1)};
+}
+
+double estimate_adoption_scan_count(const SortShape& shape, double rebuilt_fraction, std::size_t node_count) {
+  return kAdoptionSlowdown * estimate_rebuild_load(shape, rebuilt_fraction, node_count).max_reads;
+}
+
+}  // namespace pipesort::plan

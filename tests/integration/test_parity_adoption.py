@@ -1,0 +1,72 @@
+"""A sort whose input has parity keeps its round when it loses a member, and reads its input about once per round."""
+
+import pytest
+from harness.records import assert_same_records, make_records_with_ties, sort_records
+from harness.waiting import wait_until
+
+RECORDS = make_records_with_ties(600_000)
+SORTED_RECORDS = sort_records(RECORDS)
+JOB_ID = "nightly"
+WORKER_COUNT = 6
+# Each worker needs 5 s to read its input. The workers are calibrated with fast disks, so no restart seems faster.
+SLOW_BANDWIDTH = "1MB/s"
+FAST_BANDWIDTH = "1GB/s"
+FAST_DISKS = {"disk_bandwidth": FAST_BANDWIDTH, "seek_time": "0s"}
+SECOND_PASS_PROGRESS = 0.51
+WAIT_TIMEOUT_SECONDS = 90
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(nodes=WORKER_COUNT, disks=2, memory="64MiB", failure_timeout="3s", **FAST_DISKS)
+    cluster.put_bytes("input", RECORDS, "--parity")
+    return cluster
+
+
+def start_sort(cluster, progress):
+    """Returns once the job has passed `progress`."""
+    cluster.throttle_workers(SLOW_BANDWIDTH)
+    cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--exchange", "deferred", "--detach")
+    cluster.wait_for_status(JOB_ID, lambda status: status["progress"] > progress, f"progress > {progress}")
+
+
+def wait_for_adoptions(cluster, count):
+    cluster.wait_for_status(
+        JOB_ID, lambda status: status["counters"].get("shares_adopted", 0) == count, f"{count} adoptions"
+    )
+
+
+def finish_sort(cluster):
+    """Checks the output, and returns the job's counters."""
+    cluster.throttle_workers(FAST_BANDWIDTH)
+    status = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)
+    assert_same_records(cluster.get_bytes("output"), SORTED_RECORDS)
+    assert status["recovery_round_count"] == 1
+    assert not {"round_truncated", "unsealed_members_removed", "round_abandoned"} & set(status["counters"])
+    return status["counters"]
+
+
+@pytest.mark.sanitizer
+def test_loss_in_the_second_pass_keeps_the_round_and_repair_restores_the_parity(cluster):
+    start_sort(cluster, SECOND_PASS_PROGRESS)
+    cluster.kill("worker", 1)
+    wait_for_adoptions(cluster, 1)
+    counters = finish_sort(cluster)
+    assert counters["bytes_shared"] > 0 and counters["parity_reduced"] == 1
+    assert b"survives only one lost domain until repair" in cluster.run("wait", JOB_ID).stdout
+
+    wait_until(lambda: cluster.list_datasets()["output"]["tolerated_loss_count"] == 2, "the output is repaired")
+    repairs = [job["request"]["repair"] for job in cluster.run_json("jobs")["jobs"] if "repair" in job["request"]]
+    assert ["output"] in [repair["datasets"] for repair in repairs]
+
+
+def test_shares_of_a_second_lost_member_are_divided_again_under_a_new_leader(cluster):
+    start_sort(cluster, progress=0)
+    cluster.kill("worker", 1)
+    wait_for_adoptions(cluster, 1)
+    cluster.throttle_workers("100kB/s")
+    cluster.kill("coordinator", 0)
+    cluster.kill("worker", 4)
+    cluster.start_process("coordinator", 0)
+    wait_for_adoptions(cluster, 2)
+    assert finish_sort(cluster)["round_resumed"] == 1
