@@ -9,7 +9,7 @@
 namespace pipesort::plan {
 namespace {
 
-// With a few requests for each disk, some disks are idle. docs/planning.md says how the constants were obtained.
+// With a few requests for each disk, some disks are idle.
 constexpr double kAdoptionSlowdown = 1.2;
 
 }  // namespace
