@@ -136,7 +136,8 @@ TEST(CostModelTest, LossWithInputParityCostsRebuildingButNoRestart) {
   EXPECT_LT(cluster.predict().seconds(), 1.005 * replicated.predict().seconds());
   for (const double progress : {0.7, 0.95}) {
     const SortScenario scenario{.node_loss_progress = progress};
-    EXPECT_THAT(cluster.predict(scenario).seconds() / replicated.predict(scenario).seconds(), AllOf(Ge(1.03), Le(1.25)));
+    EXPECT_THAT(cluster.predict(scenario).seconds() / replicated.predict(scenario).seconds(),
+                AllOf(Ge(1.03), Le(1.25)));
   }
 }
 
