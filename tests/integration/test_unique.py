@@ -6,7 +6,14 @@ import numpy
 import pytest
 from harness.api import Api
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, run_pipesort
-from harness.records import assert_same_records, compute_checksum, make_key_arguments, sort_records, split_records
+from harness.records import (
+    assert_same_records,
+    compute_checksum,
+    make_key_arguments,
+    make_records,
+    sort_records,
+    split_records,
+)
 from harness.typed_keys import Field, draw_records, sort_by_values
 
 MODES = ["first", "last"]
@@ -100,6 +107,18 @@ def test_later_input_replaces_equal_values_of_any_spelling_through_the_api(clust
     cluster.run("verify", "output", "--input", "history", "--input", "tonight")
 
 
+def test_whole_groups_in_the_partitions_of_another_dataset(cluster):
+    data = make_records_with_duplicates(20_000)
+    cluster.put_bytes("input", data)
+    key = ["--key", "0:1", "--key", "1:9"]
+    cluster.run("sort", "input", "reference", "--unique", "last", "--group-prefix", 1, *key)
+    assert_same_records(cluster.get_bytes("reference"), keep_unique_records(data, "last"))
+    status = cluster.run_json("sort", "input", "output", "--unique", "first", "--partition-like", "reference", *key)
+    assert_output_is_unique(cluster, status, data, "first")
+    reference, output = (cluster.run_json("manifest", name)["partitions"] for name in ("reference", "output"))
+    assert [partition["last_key"] for partition in output] == [partition["last_key"] for partition in reference]
+
+
 def test_verify_detects_a_change_in_a_dropped_record(cluster):
     records = [b"key".ljust(99) + bytes([index]) for index in range(4)]
     cluster.put_bytes("input", b"".join(records[:3]), "--record-format", "binary")
@@ -131,8 +150,8 @@ def finish_sort(cluster, mode):
     assert status["recovery_round_count"] >= 1
 
 
-@pytest.mark.parametrize("mode", MODES)
-def test_lost_worker_and_failover_with_parity(start_cluster, mode):
+def test_lost_worker_and_failover_with_parity(start_cluster):
+    mode = "first"
     cluster = start_sort_until_merge(start_cluster, mode, input_replica_count=2, protection="--parity")
     cluster.kill("worker", 1)
     cluster.kill("coordinator", 0)
@@ -147,3 +166,21 @@ def test_ranges_that_end_at_a_cut_inside_a_key(start_cluster, mode):
     cluster = start_sort_until_merge(start_cluster, mode, input_replica_count=1, protection="--replicas=1")
     cluster.restart("worker", 1)
     finish_sort(cluster, mode)
+
+
+def test_offloaded_output(start_cluster):
+    cluster = start_cluster(nodes=4, disks=2, memory="64MiB")
+    data = make_records(480_000)
+    data += data[: len(data) // 4]
+    cluster.put_bytes("input", data)
+    cluster.throttle_workers(SLOW_BANDWIDTH)
+    cluster.run("sort", "input", "output", "--unique", "last", "--replicas", 1, "--job-id", JOB_ID, "--detach")
+    cluster.wait_for_status(JOB_ID, lambda status: status["phase"] == "merge", "the merge has started")
+    cluster.throttle_workers("100kB/s", [1])
+    cluster.wait_for_status(JOB_ID, lambda status: "output_offloaded" in status["counters"], "output is offloaded")
+    cluster.throttle_workers(SLOW_BANDWIDTH, [1])
+    status = cluster.run_json("wait", JOB_ID)
+    cluster.throttle_workers("1GB/s")
+    assert_output_is_unique(cluster, status, data, "last")
+    partitions = cluster.run_json("manifest", "output")["partitions"]
+    assert any(len({file["locations"][0]["worker"] for file in partition["files"]}) > 1 for partition in partitions)

@@ -157,6 +157,15 @@ TEST_F(SortRecoveryTest, DroppedRecordFailsTheProof) {
   expect_failure(AllOf(HasSubstr("proof failed"), HasSubstr("record_count=95")));
 }
 
+TEST_F(SortRecoveryTest, RangesThatHaveLostADividedKeyAreRedone) {
+  generate_input(1);
+  cluster_.get_worker(1).loses_divided_key = true;
+  const pb::JobStatus status = cluster_.run_job(make_sort_request("sort", "input", "output"));
+  EXPECT_EQ(status.state(), pb::JobStatus::succeeded);
+  EXPECT_EQ(status.recovery_round_count(), 1);
+  EXPECT_EQ(get_counter(status, "divided_key_lost"), 1);
+}
+
 TEST_F(SortRecoveryTest, StripedOutputIsAValidInput) {
   generate_input(2);
   cluster_.run_job(make_sort_request("first", "input", "sorted"));

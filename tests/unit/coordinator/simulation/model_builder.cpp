@@ -123,6 +123,7 @@ void ModelBuilder::merge_records() {
 pb::RoundResult ModelBuilder::write_output() {
   pb::RoundResult result;
   if (!output_.empty() && std::exchange(member_.worker.drops_record, false)) output_.erase(output_.begin());
+  if (std::exchange(member_.worker.loses_divided_key, false)) result.mutable_dropped()->set_divided_key("0123456789");
   if (output_.empty()) return result;
   result.set_first_sort_key(encode_sort_key(output_.front().first));
   result.set_last_sort_key(encode_sort_key(output_.back().first));

@@ -73,6 +73,8 @@ class ModelWorker {
   bool are_writes_failing = false;
   // The next merge loses one record without noticing.
   bool drops_record = false;
+  // The next merge reports that it has dropped a divided key, which no other range has.
+  bool loses_divided_key = false;
 
  private:
   struct Task {
