@@ -24,7 +24,7 @@ Uint128 invert_if(bool condition, Uint128 value) { return value ^ -static_cast<U
 
 Uint128 load_integer(const KeyField& field, Bytes record, bool is_little_endian) {
   const Uint128 bytes = load_left_aligned(record, field.offset);
-  return is_little_endian ? __builtin_bswap128(bytes) << (8 * (sizeof(Uint128) - field.length)) : bytes;
+  return is_little_endian ? reverse_bytes(bytes) << (8 * (sizeof(Uint128) - field.length)) : bytes;
 }
 
 // Both zeros have one encoding, and all NaNs the highest.

@@ -16,6 +16,11 @@ inline Uint128 load_big_endian(const std::byte* source) {
   return Uint128{__builtin_bswap64(words[0])} << 64 | __builtin_bswap64(words[1]);
 }
 
+inline Uint128 reverse_bytes(Uint128 value) {
+  return Uint128{__builtin_bswap64(static_cast<std::uint64_t>(value))} << 64 |
+         __builtin_bswap64(static_cast<std::uint64_t>(value >> 64));
+}
+
 inline int count_leading_zeros(Uint128 value) {
   const auto high = static_cast<std::uint64_t>(value >> 64);
   return high != 0 ? std::countl_zero(high) : 64 + std::countl_zero(static_cast<std::uint64_t>(value));

@@ -57,7 +57,7 @@ SortKeyFormat::SortKeyFormat(std::size_t record_size, const KeyFieldMessages& fi
 void SortKeyFormat::encode(const std::byte* record, std::uint64_t ordinal, std::size_t start,
                            MutableBytes output) const {
   for (; !output.empty(); start += sizeof(Uint128)) {
-    const Uint128 window = __builtin_bswap128(load_window(record, ordinal, start));
+    const Uint128 window = reverse_bytes(load_window(record, ordinal, start));
     const std::size_t size = std::min(output.size(), sizeof window);
     std::memcpy(output.data(), &window, size);
     output = output.subspan(size);
