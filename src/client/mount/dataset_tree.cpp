@@ -176,9 +176,9 @@ std::shared_ptr<const std::vector<TreeEntry>> DatasetTree::list_entries(std::uin
   return get_handle(handle).entries;
 }
 
-std::size_t DatasetTree::read_file(std::uint64_t handle, std::uint64_t offset, MutableBytes output) {
+StreamPool::PendingRead DatasetTree::start_read(std::uint64_t handle, std::uint64_t offset, std::size_t size) {
   const Handle file = get_handle(handle);
-  return streams_.read(*file.pin, get_partition_index(file.inode), offset, output, stop_);
+  return streams_.start_read(file.pin, get_partition_index(file.inode), offset, size);
 }
 
 void DatasetTree::handle_tick() {

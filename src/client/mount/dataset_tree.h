@@ -46,8 +46,8 @@ class DatasetTree {
   void close_handle(std::uint64_t handle);
   // Returns what the directory held when it was opened.
   std::shared_ptr<const std::vector<TreeEntry>> list_entries(std::uint64_t handle);
-  // See StreamPool::read().
-  std::size_t read_file(std::uint64_t handle, std::uint64_t offset, MutableBytes output);
+  // Does not block.
+  StreamPool::PendingRead start_read(std::uint64_t handle, std::uint64_t offset, std::size_t size);
 
   // Renews the leases in use, and releases the others. Call it about once per second.
   void handle_tick();

@@ -6,6 +6,8 @@
 #include <sys/eventfd.h>
 
 #include <array>
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 
 #include "client/mount/dataset_tree.h"
 #include "io/paths.h"
@@ -30,6 +32,9 @@ constexpr blksize_t kPreferredReadBytes = kMiB;
 struct MountState {
   DatasetTree& tree;
   const MountOptions& options;
+  std::stop_token stop;
+  // Whatever may block runs here, in the order of arrival. A ThreadPool would start a thread for each request.
+  asio::thread_pool threads{kThreadCount};
 };
 
 struct stat make_attributes(const MountOptions& options, const TreeEntry& entry) {
@@ -62,12 +67,15 @@ void serve_request(fuse_req_t request, Reply reply) {
   }
 }
 
-// Without FUSE_CAP_ASYNC_READ, the reads of one consumer arrive in order. The streams do the read-ahead.
-void handle_init(void* /*state*/, fuse_conn_info* connection) { connection->want &= ~FUSE_CAP_ASYNC_READ; }
+// Like serve_request(), on the thread pool.
+template <typename Reply>
+void post_request(fuse_req_t request, Reply reply) {
+  asio::post(static_cast<MountState*>(fuse_req_userdata(request))->threads, [=] { serve_request(request, reply); });
+}
 
 void handle_lookup(fuse_req_t request, fuse_ino_t directory, const char* name) {
-  serve_request(request, [&](const MountState& state) {
-    const TreeEntry entry = state.tree.look_up(directory, name);
+  post_request(request, [=, entry_name = std::string(name)](const MountState& state) {
+    const TreeEntry entry = state.tree.look_up(directory, entry_name);
     const fuse_entry_param reply{.ino = entry.inode,
                                  .attr = make_attributes(state.options, entry),
                                  .attr_timeout = kCacheSeconds,
@@ -83,12 +91,13 @@ void handle_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file
   });
 }
 
-void handle_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-  serve_request(request, [&](const MountState& state) {
-    file->fh = state.tree.open_handle(inode);
-    file->keep_cache = 1;
+void handle_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
+  post_request(request, [=](const MountState& state) {
+    fuse_file_info file{};
+    file.fh = state.tree.open_handle(inode);
+    file.keep_cache = 1;
     // No release follows an open that was interrupted.
-    if (fuse_reply_open(request, file) != 0) state.tree.close_handle(file->fh);
+    if (fuse_reply_open(request, &file) != 0) state.tree.close_handle(file.fh);
   });
 }
 
@@ -101,10 +110,12 @@ void handle_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* fi
 
 void handle_read(fuse_req_t request, fuse_ino_t /*inode*/, std::size_t size, off_t offset, fuse_file_info* file) {
   serve_request(request, [&](const MountState& state) {
-    thread_local std::vector<char> buffer;
-    buffer.resize(std::max(buffer.size(), size));
-    const MutableBytes output = std::as_writable_bytes(std::span(buffer).first(size));
-    fuse_reply_buf(request, buffer.data(), state.tree.read_file(file->fh, offset, output));
+    const StreamPool::PendingRead read = state.tree.start_read(file->fh, offset, size);
+    post_request(request, [=](const MountState& thread_state) {
+      thread_local std::vector<char> buffer;
+      buffer.resize(std::max(buffer.size(), size));
+      fuse_reply_buf(request, buffer.data(), read(std::as_writable_bytes(std::span(buffer)), thread_state.stop));
+    });
   });
 }
 
@@ -125,10 +136,10 @@ void handle_readdir(fuse_req_t request, fuse_ino_t /*inode*/, std::size_t size, 
   });
 }
 
-// A mounted FUSE file system. libfuse's own loop ends its threads with pthread_cancel(), and only after a signal.
+// A mounted FUSE file system. libfuse's own loops end only after a signal, and the one with threads reorders reads.
 class Session {
  public:
-  explicit Session(MountState& state) : session_(create_session(state), fuse_session_destroy) {
+  explicit Session(MountState& state) : state_(state), session_(create_session(state), fuse_session_destroy) {
     if (!stop_event_ || !session_ || fuse_session_mount(session_.get(), state.options.directory.c_str()) != 0) {
       throw IoError(
           "cannot mount {}; that needs /dev/fuse, fusermount3, and for --group of a user other than root "
@@ -140,9 +151,12 @@ class Session {
   }
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
-  ~Session() { fuse_session_unmount(session_.get()); }
+  ~Session() {
+    state_.threads.join();
+    fuse_session_unmount(session_.get());
+  }
 
-  // Returns after the unmount or a stop request. Several threads may call it.
+  // Returns after the unmount or a stop request.
   void serve_requests(const std::stop_token& stop) {
     const std::stop_callback on_stop(stop, [this] { eventfd_write(stop_event_.get(), 1); });
     fuse_buf request{};
@@ -158,8 +172,7 @@ class Session {
     std::string program = "pipesort";
     std::array values{program.data(), options.data()};
     fuse_args arguments = FUSE_ARGS_INIT(values.size(), values.data());
-    const fuse_lowlevel_ops operations{.init = handle_init,
-                                       .lookup = handle_lookup,
+    const fuse_lowlevel_ops operations{.lookup = handle_lookup,
                                        .getattr = handle_getattr,
                                        .open = handle_open,
                                        .read = handle_read,
@@ -173,7 +186,6 @@ class Session {
   }
 
   bool receive_request(fuse_buf& request, const std::stop_token& stop) {
-    const MutexLock lock(receive_mutex_);
     std::array<pollfd, 2> events{
         {{.fd = fuse_session_fd(session_.get()), .events = POLLIN}, {.fd = stop_event_.get(), .events = POLLIN}}};
     while (!stop.stop_requested() && fuse_session_exited(session_.get()) == 0) {
@@ -185,10 +197,9 @@ class Session {
     return false;
   }
 
+  MountState& state_;
   const std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_;
   const FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
-  // One thread at a time waits for a request, so that each request wakes only one.
-  Mutex receive_mutex_;
 };
 
 void validate_mount_point(const std::filesystem::path& directory) {
@@ -205,15 +216,14 @@ void run_mount(ApiClient& api, net::Transport& transport, const MountOptions& op
   std::stop_source end_source;
   const std::stop_callback on_stop(stop, [&] { end_source.request_stop(); });
   DatasetTree tree(api, transport, options.local_workers, end_source.get_token());
-  MountState state{tree, options};
+  MountState state{tree, options, end_source.get_token()};
   Session session(state);
   ThreadGroup threads(end_source.get_token());
-  for (int index = 0; index < kThreadCount; ++index) {
-    threads.spawn("mount", [&](const std::stop_token& thread_stop) {
-      session.serve_requests(thread_stop);
-      end_source.request_stop();
-    });
-  }
+  const std::stop_callback on_failure(threads.get_stop_token(), [&] { end_source.request_stop(); });
+  threads.spawn("mount", [&](const std::stop_token& thread_stop) {
+    session.serve_requests(thread_stop);
+    end_source.request_stop();
+  });
   threads.spawn("mount-leases", [&](const std::stop_token& thread_stop) {
     while (sleep_unless_stopped(kTickInterval, thread_stop)) tree.handle_tick();
   });

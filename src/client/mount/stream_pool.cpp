@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "storage/manifest_layout.h"
+#include "util/wait.h"
 
 namespace pipesort::client {
 namespace {
@@ -12,7 +13,7 @@ constexpr std::size_t kFirstWindowBytes = 256 * kKiB;
 // Bounds the bytes that are read in vain when a consumer seeks, relative to those that it has consumed.
 constexpr std::size_t kWindowGrowthFactor = 8;
 // The kernel does not request pages that it has cached.
-constexpr std::size_t kMaxGapBytes = kMiB;
+constexpr std::size_t kMaxGapBytes = 256 * kKiB;
 // A new window gets half of what is left of this, and at least kMinReaderBytes.
 constexpr std::size_t kReadAheadBudgetBytes = 512 * kMiB;
 constexpr std::size_t kMinReaderBytes = 2 * kMiB;
@@ -24,148 +25,146 @@ constexpr double kIdleTimeoutSeconds = 30;
 }  // namespace
 
 // Reads a partition in consecutive *windows*, each with its own PartitionReader. The last one reaches to the end.
+// Thread-safe.
 class StreamPool::Stream {
  public:
-  Stream(PartitionKey key, std::uint64_t first_record, std::size_t record_size, std::atomic<std::size_t>& used_bytes)
-      : key_(std::move(key)),
-        record_size_(record_size),
-        used_bytes_(used_bytes),
-        buffer_offset_(first_record * record_size) {}
+  Stream(StreamPool& pool, int partition_index, std::uint64_t record_offset)
+      : pool_(pool), partition_index_(partition_index), buffer_offset_(record_offset) {}
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
-  ~Stream() { used_bytes_ -= memory_bytes_; }
+  ~Stream() { pool_.used_bytes_ -= memory_bytes_; }
 
-  const PartitionKey& get_key() const { return key_; }
-  double get_idle_seconds() const { return idle_time_.get_seconds(); }
-
-  bool can_continue_at(std::uint64_t offset) const {
-    const std::size_t max_gap_bytes = window_bytes_ > kFirstWindowBytes ? kMaxGapBytes : 0;
-    return offset >= buffer_offset_ && offset <= get_end_offset() + max_gap_bytes;
-  }
-
-  // The range must lie within the partition.
-  void read(const PinnedDataset& dataset, std::uint64_t offset, MutableBytes output, const std::stop_token& stop) {
+  // Waits for the reads with a lower `read_index`. The range must follow theirs, and lie within the partition.
+  void read(std::uint64_t read_index, PinnedDataset& dataset, std::uint64_t offset, MutableBytes output,
+            const std::stop_token& stop) {
+    MutexLock lock(mutex_);
+    wait_until(read_started_, lock, stop, [&]() REQUIRES(mutex_) { return read_count_ == read_index; });
+    ++read_count_;
+    read_started_.notify_all();
     while (!output.empty()) {
-      while (offset >= get_end_offset()) read_next_buffer(dataset, stop);
-      const std::size_t size = std::min<std::uint64_t>(output.size(), get_end_offset() - offset);
-      std::memcpy(output.data(), buffer_.data() + (offset - buffer_offset_), size);
+      while (offset >= buffer_offset_ + buffer_.size()) read_next_buffer(dataset, stop);
+      const Bytes source = buffer_.get_bytes().subspan(offset - buffer_offset_);
+      const std::size_t size = std::min(output.size(), source.size());
+      std::memcpy(output.data(), source.data(), size);
       output = output.subspan(size);
       offset += size;
     }
-    idle_time_.restart();
   }
 
  private:
-  std::uint64_t get_end_offset() const { return buffer_offset_ + buffer_.size(); }
-
-  void read_next_buffer(const PinnedDataset& dataset, const std::stop_token& stop) {
-    buffer_offset_ = get_end_offset();
+  void read_next_buffer(PinnedDataset& dataset, const std::stop_token& stop) REQUIRES(mutex_) {
+    buffer_offset_ += buffer_.size();
     buffer_ = {};
-    if (reader_) buffer_ = reader_->read_next(stop);
-    if (!buffer_) {
-      open_next_window(dataset, stop);
-      buffer_ = reader_->read_next(stop);
+    Buffer buffer;
+    try {
+      buffer = fetch_buffer(dataset, stop);
+    } catch (const UnavailableError&) {
+      // A worker may have returned, or a repair may have moved the file.
+      dataset.refresh(stop);
+      buffer = fetch_buffer(dataset, stop);
     }
-    // Only a stream that has begun with the first record has a tally.
-    if (tally_.record_count * record_size_ != buffer_offset_) return;
-    tally_.add_without_ordinals(buffer_.get_bytes(), record_size_);
-    if (tally_.record_count == record_count_) verify_partition_checksum(dataset.get_manifest(), key_.second, tally_);
+    verify_checksum(dataset.get_manifest(), buffer.get_bytes());
+    buffer_ = std::move(buffer);
   }
 
-  void open_next_window(const PinnedDataset& dataset, const std::stop_token& stop) {
-    reader_.reset();
-    used_bytes_ -= std::exchange(memory_bytes_, 0);
-    const pb::Partition& partition = dataset.get_manifest().partitions(key_.second);
-    record_count_ = storage::count_records(partition);
-    const std::size_t read_ahead_bytes = get_read_ahead_bytes(partition, record_size_);
-    window_bytes_ = std::clamp(window_bytes_ * kWindowGrowthFactor, kFirstWindowBytes, read_ahead_bytes);
-    const std::size_t free_bytes = kReadAheadBudgetBytes - std::min(kReadAheadBudgetBytes, used_bytes_.load());
+  // After an exception, the next call opens a new window.
+  Buffer fetch_buffer(const PinnedDataset& dataset, const std::stop_token& stop) REQUIRES(mutex_) {
+    std::unique_ptr<storage::PartitionReader> reader = std::move(reader_);
+    Buffer buffer = reader ? reader->read_next(stop) : Buffer();
+    if (!buffer) {
+      reader.reset();
+      reader = open_next_window(dataset, stop);
+      buffer = reader->read_next(stop);
+    }
+    reader_ = std::move(reader);
+    return buffer;
+  }
+
+  std::unique_ptr<storage::PartitionReader> open_next_window(const PinnedDataset& dataset, const std::stop_token& stop)
+      REQUIRES(mutex_) {
+    pool_.used_bytes_ -= std::exchange(memory_bytes_, 0);
+    window_bytes_ = std::clamp(window_bytes_ * kWindowGrowthFactor, kFirstWindowBytes, kMaxReaderMemoryBytes);
+    const std::size_t free_bytes = subtract_saturating(kReadAheadBudgetBytes, pool_.used_bytes_);
     memory_bytes_ = std::max(kMinReaderBytes, std::min(window_bytes_, free_bytes / 2));
-    used_bytes_ += memory_bytes_;
-    const std::uint64_t window_record_count =
-        window_bytes_ == read_ahead_bytes ? record_count_ : window_bytes_ / record_size_ + 2;
-    reader_ =
-        dataset.create_reader(key_.second, buffer_offset_ / record_size_, window_record_count, memory_bytes_, stop);
+    pool_.used_bytes_ += memory_bytes_;
+    const std::size_t record_size = dataset.get_manifest().header().record_size();
+    const std::uint64_t record_count =
+        window_bytes_ == kMaxReaderMemoryBytes ? UINT64_MAX : window_bytes_ / record_size + 2;
+    return dataset.create_reader(partition_index_, buffer_offset_ / record_size, record_count, memory_bytes_, stop);
   }
 
-  const PartitionKey key_;
-  const std::size_t record_size_;
-  std::atomic<std::size_t>& used_bytes_;
-  // Of the partition.
-  std::uint64_t record_count_ = 0;
-  std::size_t window_bytes_ = 0;
-  std::size_t memory_bytes_ = 0;
-  std::unique_ptr<storage::PartitionReader> reader_;
+  // Only a stream that has begun with the first record has a tally.
+  void verify_checksum(const pb::Manifest& manifest, Bytes records) REQUIRES(mutex_) {
+    if (tally_.record_count * manifest.header().record_size() != buffer_offset_) return;
+    record::Tally tally = tally_;
+    tally.add_without_ordinals(records, manifest.header().record_size());
+    try {
+      if (tally.record_count == storage::count_records(manifest.partitions(partition_index_))) {
+        verify_partition_checksum(manifest, partition_index_, tally);
+      }
+    } catch (const CorruptionError&) {
+      // The kernel repeats a failed read, and a new stream would have no tally.
+      const MutexLock lock(pool_.mutex_);
+      pool_.corrupt_partitions_.emplace(manifest.header().dataset_id(), partition_index_);
+      throw;
+    }
+    tally_ = tally;
+  }
+
+  StreamPool& pool_;
+  const int partition_index_;
+  Mutex mutex_;
+  std::condition_variable_any read_started_;
+  std::uint64_t read_count_ GUARDED_BY(mutex_) = 0;
+  std::size_t window_bytes_ GUARDED_BY(mutex_) = 0;
+  std::size_t memory_bytes_ GUARDED_BY(mutex_) = 0;
+  std::unique_ptr<storage::PartitionReader> reader_ GUARDED_BY(mutex_);
   // The latest records, and their byte offset in the partition.
-  Buffer buffer_;
-  std::uint64_t buffer_offset_;
-  record::Tally tally_;
-  Stopwatch idle_time_;
+  Buffer buffer_ GUARDED_BY(mutex_);
+  std::uint64_t buffer_offset_ GUARDED_BY(mutex_);
+  record::Tally tally_ GUARDED_BY(mutex_);
 };
 
-StreamPool::StreamPool() = default;
-StreamPool::~StreamPool() = default;
-
-std::size_t StreamPool::read(PinnedDataset& dataset, int partition_index, std::uint64_t offset, MutableBytes output,
-                             const std::stop_token& stop) {
-  const PartitionKey key(dataset.get_manifest().header().dataset_id(), partition_index);
-  try {
-    return read_once(dataset, key, offset, output, stop);
-  } catch (const UnavailableError&) {
-    // A worker may have returned, or a repair may have moved the file.
-    dataset.refresh(stop);
-    return read_once(dataset, key, offset, output, stop);
-  }
-}
-
-std::size_t StreamPool::read_once(const PinnedDataset& dataset, const PartitionKey& key, std::uint64_t offset,
-                                  MutableBytes output, const std::stop_token& stop) {
-  const pb::Manifest& manifest = dataset.get_manifest();
+StreamPool::PendingRead StreamPool::start_read(const std::shared_ptr<PinnedDataset>& dataset, int partition_index,
+                                               std::uint64_t offset, std::size_t size) {
+  const pb::Manifest& manifest = dataset->get_manifest();
   const std::size_t record_size = manifest.header().record_size();
-  const std::uint64_t partition_size = storage::count_records(manifest.partitions(key.second)) * record_size;
-  if (offset >= partition_size) return 0;
-  output = output.first(std::min<std::uint64_t>(output.size(), partition_size - offset));
-  std::unique_ptr<Stream> stream = take_stream(key, offset);
-  if (!stream) stream = std::make_unique<Stream>(key, offset / record_size, record_size, used_bytes_);
-  try {
-    stream->read(dataset, offset, output, stop);
-  } catch (const CorruptionError&) {
-    // The kernel repeats a failed read, and a new stream would have no tally.
-    const MutexLock lock(mutex_);
-    corrupt_partitions_.insert(key);
-    throw;
-  }
-  const MutexLock lock(mutex_);
-  streams_.push_front(std::move(stream));
-  std::size_t count = 0;
-  streams_.remove_if(
-      [&](const auto& other) { return other->get_key() == key && ++count > kMaxStreamCountPerPartition; });
-  if (streams_.size() > kMaxStreamCount) streams_.pop_back();
-  return output.size();
-}
-
-std::unique_ptr<StreamPool::Stream> StreamPool::take_stream(const PartitionKey& key, std::uint64_t offset) {
+  const std::uint64_t partition_size = storage::count_records(manifest.partitions(partition_index)) * record_size;
+  size = std::min<std::uint64_t>(size, subtract_saturating(partition_size, offset));
+  const PartitionKey key(manifest.header().dataset_id(), partition_index);
   const MutexLock lock(mutex_);
   if (corrupt_partitions_.contains(key)) {
-    throw CorruptionError("partition={} has failed an earlier checksum comparison", key.second);
+    throw CorruptionError("partition {} of dataset {} has failed an earlier checksum comparison", partition_index,
+                          manifest.header().name());
   }
-  const auto entry = std::ranges::find_if(
-      streams_, [&](const auto& stream) { return stream->get_key() == key && stream->can_continue_at(offset); });
-  if (entry == streams_.end()) return nullptr;
-  std::unique_ptr<Stream> stream = std::move(*entry);
-  streams_.erase(entry);
-  return stream;
+  const auto match = std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return entry.key == key && offset >= entry.end_offset && offset <= entry.end_offset + kMaxGapBytes;
+  });
+  if (match != entries_.end()) {
+    entries_.splice(entries_.begin(), entries_, match);
+  } else {
+    entries_.push_front({key, std::make_shared<Stream>(*this, partition_index, round_down(offset, record_size))});
+    std::size_t count = 0;
+    entries_.remove_if([&](const Entry& entry) { return entry.key == key && ++count > kMaxStreamCountPerPartition; });
+    if (entries_.size() > kMaxStreamCount) entries_.pop_back();
+  }
+  Entry& entry = entries_.front();
+  entry.end_offset = offset + size;
+  entry.idle_time.restart();
+  return [=, stream = entry.stream, read_index = entry.read_count++](MutableBytes output, const std::stop_token& stop) {
+    stream->read(read_index, *dataset, offset, output.first(size), stop);
+    return size;
+  };
 }
 
 void StreamPool::close_streams(std::uint64_t dataset_id, int partition_index) {
   const MutexLock lock(mutex_);
-  streams_.remove_if(
-      [&](const auto& stream) { return stream->get_key() == PartitionKey(dataset_id, partition_index); });
+  entries_.remove_if([&](const Entry& entry) { return entry.key == PartitionKey(dataset_id, partition_index); });
 }
 
 void StreamPool::close_idle_streams() {
   const MutexLock lock(mutex_);
-  streams_.remove_if([](const auto& stream) { return stream->get_idle_seconds() > kIdleTimeoutSeconds; });
+  entries_.remove_if([](const Entry& entry) { return entry.idle_time.get_seconds() > kIdleTimeoutSeconds; });
 }
 
 }  // namespace pipesort::client

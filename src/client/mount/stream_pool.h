@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <list>
 #include <memory>
 #include <set>
@@ -17,13 +19,14 @@ inline constexpr std::size_t kStreamArenaBytes = 2 * kGiB;
 // that it has delivered, until it keeps all disks of the partition busy. Thread-safe.
 class StreamPool {
  public:
-  StreamPool();
-  ~StreamPool();
-
-  // Fills `output` from byte `offset` of the partition, and returns the size, which is less only at its end. Throws
+  // Fills a buffer of the requested size, and returns the size read, which is less only at the partition's end. Throws
   // like PartitionReader, and CorruptionError once a stream has found that the partition differs from the manifest.
-  std::size_t read(PinnedDataset& dataset, int partition_index, std::uint64_t offset, MutableBytes output,
-                   const std::stop_token& stop);
+  using PendingRead = std::function<std::size_t(MutableBytes output, const std::stop_token& stop)>;
+
+  // Does not block. Each result must be called once, and waits for the earlier ones of its stream. So the kernel may
+  // have several reads of one consumer in flight, on any threads.
+  PendingRead start_read(const std::shared_ptr<PinnedDataset>& dataset, int partition_index, std::uint64_t offset,
+                         std::size_t size);
 
   // These cancel read-ahead, and free its memory.
   void close_streams(std::uint64_t dataset_id, int partition_index);
@@ -34,15 +37,20 @@ class StreamPool {
   // Dataset ID and partition index.
   using PartitionKey = std::pair<std::uint64_t, int>;
 
-  std::size_t read_once(const PinnedDataset& dataset, const PartitionKey& key, std::uint64_t offset,
-                        MutableBytes output, const std::stop_token& stop);
-  std::unique_ptr<Stream> take_stream(const PartitionKey& key, std::uint64_t offset);
+  struct Entry {
+    PartitionKey key;
+    std::shared_ptr<Stream> stream;
+    // Of the reads that have been started.
+    std::uint64_t read_count = 0;
+    std::uint64_t end_offset = 0;
+    Stopwatch idle_time;
+  };
 
-  // The memory of all streams, in use or not.
+  // The read-ahead memory of all streams.
   std::atomic<std::size_t> used_bytes_ = 0;
   Mutex mutex_;
-  // Those that no thread uses, the most recently used first.
-  std::list<std::unique_ptr<Stream>> streams_ GUARDED_BY(mutex_);
+  // The most recently used first.
+  std::list<Entry> entries_ GUARDED_BY(mutex_);
   std::set<PartitionKey> corrupt_partitions_ GUARDED_BY(mutex_);
 };
 
