@@ -306,6 +306,7 @@ components:
         import: {$ref: "#/components/schemas/ImportRequest"}
         verify: {$ref: "#/components/schemas/VerifyRequest"}
         export: {$ref: "#/components/schemas/ExportRequest"}
+        unexport: {$ref: "#/components/schemas/UnexportRequest"}
         repair: {$ref: "#/components/schemas/RepairRequest"}
         calibrate: {$ref: "#/components/schemas/CalibrateRequest"}
     JobStatus:
@@ -326,6 +327,7 @@ components:
         record_count: {type: integer, format: int64, minimum: 0}
         checksum: {type: string, description: "valsort's hex. Empty if unknown."}
         dropped_record_count: {type: integer, format: int64, minimum: 0, description: "Of a sort with unique, whose record_count and checksum are then those of the output."}
+        export_directories: {type: array, items: {type: string}, description: "Of an unexport; at most 1,000."}
         recovery_round_count: {type: integer, minimum: 0}
         phases: {type: object, additionalProperties: {type: number}}
         nodes: {type: array, items: {$ref: "#/components/schemas/JobNodeStatus"}}
@@ -579,6 +581,14 @@ components:
         directory:
           type: string
           description: "A relative directory is resolved below the export roots of each worker."
+        replace: {type: boolean, description: "Replaces a completed export, once the new files have been written."}
+    UnexportRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        directory: {type: string}
+        older_than_seconds: {type: number, description: "Selects every export of at least this age in or below the directory."}
+        dry_run: {type: boolean}
     RepairRequest:
       type: object
       additionalProperties: false

@@ -42,6 +42,7 @@ std::string format_job_subject(const pb::JobRequest& request) {
   if (request.has_import()) return request.import().name();
   if (request.has_verify()) return request.verify().name();
   if (request.has_export_()) return request.export_().name();
+  if (request.has_unexport()) return request.unexport().directory();
   return kAbsent;
 }
 
@@ -170,7 +171,11 @@ std::string format_job_result(const pb::JobStatus& status) {
   if (status.deadline_at_risk() && client::is_job_finished(status)) {
     text += ", DEADLINE MISSED by " + format_seconds(status.lateness_seconds());
   }
-  return text + "\n";
+  std::vector<TableRow> rows;
+  for (const std::string& directory : status.export_directories()) {
+    rows.push_back({status.request().unexport().dry_run() ? "would remove" : "removed", directory});
+  }
+  return (status.state() == pb::JobStatus::succeeded ? format_table(rows) : "") + text + "\n";
 }
 
 std::string format_finished_job_notice(const pb::JobStatus& status) {

@@ -11,9 +11,9 @@ void add_cluster_commands(Context& context, Command root);
 void add_input_commands(Context& context, Command root);
 // sort, sort-file and verify.
 void add_sort_commands(Context& context, Command root);
-// get, export, manifest, ls, rm, expire and repair.
+// get, manifest, ls, rm, expire and repair.
 void add_dataset_commands(Context& context, Command root);
-// mount.
+// mount, export and unexport.
 void add_handover_commands(Context& context, Command root);
 // jobs, status, wait and cancel.
 void add_job_commands(Context& context, Command root);

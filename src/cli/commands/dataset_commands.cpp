@@ -63,18 +63,6 @@ void add_get_command(Context& context, Command root) {
   command.set_action([&context, options] { run_get(context, *options); });
 }
 
-void add_export_command(Context& context, Command root) {
-  const Command command =
-      context.add_client_command(root, "export", "Write each partition as a plain file on its node, in parallel",
-                                 {"export output sorted/2027-01-08"});
-  pb::ExportRequest& request = *declare_job(context, command)->request.mutable_export_();
-  command.add_string("NAME", "", "Dataset to export", *request.mutable_name()).require();
-  command
-      .add_string("DIRECTORY", "", "A relative path is resolved below each worker's export roots",
-                  *request.mutable_directory())
-      .require();
-}
-
 void add_manifest_command(Context& context, Command root) {
   const Command command = context.add_client_command(
       root, "manifest", "Print a dataset's hosts, paths and key ranges as JSON", {"manifest output"});
@@ -143,7 +131,6 @@ void add_repair_command(Context& context, Command root) {
 
 void add_dataset_commands(Context& context, Command root) {
   add_get_command(context, root);
-  add_export_command(context, root);
   add_manifest_command(context, root);
   add_ls_command(context, root);
   add_rm_command(context, root);

@@ -5,6 +5,7 @@
 #include "client/mount/mount.h"
 #include "util/error.h"
 #include "util/json.h"
+#include "util/units.h"
 #include "util/utf8.h"
 
 namespace pipesort::cli {
@@ -39,8 +40,38 @@ void add_mount_command(Context& context, Command root) {
   });
 }
 
+void add_export_command(Context& context, Command root) {
+  const Command command =
+      context.add_client_command(root, "export", "Write each partition as a plain file on its node, in parallel",
+                                 {"export output sorted/2027-01-08"});
+  pb::ExportRequest& request = *declare_job(context, command)->request.mutable_export_();
+  command.add_string("NAME", "", "Dataset to export", *request.mutable_name()).require();
+  command
+      .add_string("DIRECTORY", "", "A relative path is resolved below each worker's export roots",
+                  *request.mutable_directory())
+      .require();
+  command.add_flag("--replace", "Replace an earlier export, once the new files have been written",
+                   [&request] { request.set_replace(true); });
+}
+
+void add_unexport_command(Context& context, Command root) {
+  const Command command =
+      context.add_client_command(root, "unexport", "Remove exports from all nodes",
+                                 {"unexport sorted/2027-01-08", "unexport sorted --older-than 7d --dry-run"});
+  pb::UnexportRequest& request = *declare_job(context, command)->request.mutable_unexport();
+  command.add_string("DIRECTORY", "", "As for export", *request.mutable_directory()).require();
+  command.add_option(
+      "--older-than", "DURATION", "Every export of at least this age in or below DIRECTORY",
+      [&request](const std::string& value) { request.set_older_than_seconds(parse_duration(value).count()); });
+  command.add_flag("--dry-run", "List the exports without removing them", [&request] { request.set_dry_run(true); });
+}
+
 }  // namespace
 
-void add_handover_commands(Context& context, Command root) { add_mount_command(context, root); }
+void add_handover_commands(Context& context, Command root) {
+  add_mount_command(context, root);
+  add_export_command(context, root);
+  add_unexport_command(context, root);
+}
 
 }  // namespace pipesort::cli

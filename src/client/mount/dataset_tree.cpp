@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "client/api_client.h"
+#include "net/transport/address.h"
 #include "storage/manifest_layout.h"
-#include "util/host_name.h"
 
 namespace pipesort::client {
 namespace {
@@ -116,7 +116,7 @@ std::vector<TreeEntry> DatasetTree::list_partitions(Inode directory) {
 // An empty directory would let a consumer on a host with another name succeed without reading anything.
 std::set<std::string> DatasetTree::find_local_workers() {
   if (!local_workers_.empty()) return local_workers_;
-  const std::string host_name = get_host_name();
+  const std::string host_name = net::get_host_name();
   const pb::NodeList nodes = api_.list_nodes(stop_);
   std::set<std::string> workers;
   for (const pb::NodeStatus& node : nodes.nodes()) {

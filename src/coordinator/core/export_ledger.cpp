@@ -40,26 +40,43 @@ std::map<std::uint64_t, ExportLedger::Cleanup>::iterator ExportLedger::find_runn
   });
 }
 
+// The clock keeps the order if the catalog is restored.
+std::uint64_t ExportLedger::get_next_attempt() const {
+  return std::max<std::uint64_t>(last_attempt_ + 1, term_.environment.get_unix_ms());
+}
+
 std::uint64_t ExportLedger::begin_attempt(const pb::ExportTask& task) {
   const std::string& job_id = task.marker().job_id();
-  if (const auto earlier = find_running_job(job_id); earlier != cleanups_.end()) cleanups_.erase(earlier);
+  // Until begin_retirement(), a revocation must leave the export that the job was to replace.
+  pb::ExportTask::Mode mode = task.mode() == pb::ExportTask::replace ? pb::ExportTask::create : task.mode();
+  if (const auto earlier = find_running_job(job_id); earlier != cleanups_.end()) {
+    mode = earlier->second.record.task().mode();
+    cleanups_.erase(earlier);
+  }
   if (cleanups_.size() >= kMaxCleanupCount) {
     const auto oldest = cleanups_.extract(cleanups_.begin());
     for (const auto& [worker, progress] : oldest.mapped().workers) tasks_.release_task(progress.task_id.value_or(0));
   }
-  // The clock keeps the order if the catalog is restored. The next number is for the revocation of this attempt.
-  const std::uint64_t attempt = std::max<std::uint64_t>(last_attempt_ + 1, term_.environment.get_unix_ms());
+  const std::uint64_t attempt = get_next_attempt();
+  // That number is for the revocation of this attempt.
   last_attempt_ = attempt + 1;
 
   Cleanup& cleanup = cleanups_[attempt];
   pb::ExportTask& revocation = *cleanup.record.mutable_task() = task;
-  revocation.set_step(pb::ExportTask::revoke);
+  revocation.set_mode(mode);
+  revocation.set_step(mode == pb::ExportTask::unexport ? pb::ExportTask::remove : pb::ExportTask::revoke);
   revocation.add_unsuccessful_job_ids(job_id);
   revocation.mutable_marker()->set_attempt(attempt + 1);
   for (const auto& entry : membership_.get_workers()) cleanup.workers[entry.first];
   stage_record();
   term_.catalog.commit();
   return attempt;
+}
+
+void ExportLedger::begin_retirement(const std::string& job_id) {
+  find_running_job(job_id)->second.record.mutable_task()->set_mode(pb::ExportTask::replace);
+  stage_record();
+  term_.catalog.commit();
 }
 
 void ExportLedger::stage_success(const std::string& job_id, const std::set<std::string>& completed_workers) {

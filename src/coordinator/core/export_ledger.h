@@ -20,8 +20,14 @@ class ExportLedger {
   // Returns the exports that have begun an attempt, have not succeeded, and may have written a marker.
   std::vector<std::string> list_unsuccessful_job_ids() const;
 
+  bool has_begun(const std::string& job_id) { return find_running_job(job_id) != cleanups_.end(); }
+  // Returns the number that an attempt would get now. It is about the Unix time in milliseconds.
+  std::uint64_t get_next_attempt() const;
+
   // Commits an attempt of the job in `task.marker`, and returns a number above those of all earlier attempts.
   std::uint64_t begin_attempt(const pb::ExportTask& task);
+  // Commits that the job, in mode replace, is about to remove the completed export. A failure then finishes that.
+  void begin_retirement(const std::string& job_id);
   // The job must succeed in the same commit. `completed_workers` have a marker below each of their roots.
   void stage_success(const std::string& job_id, const std::set<std::string>& completed_workers);
   // Starts the cleanup after the commit. Ignores a job without an attempt.

@@ -1,6 +1,6 @@
 #include "coordinator/jobs/export_job.h"
 
-#include "coordinator/core/imported_file_set.h"
+#include "coordinator/jobs/export_steps.h"
 #include "coordinator/jobs/retry_budget.h"
 #include "coordinator/jobs/segments.h"
 #include "coordinator/jobs/worker_selection.h"
@@ -9,7 +9,6 @@
 namespace pipesort::coordinator {
 namespace {
 
-constexpr std::uint32_t kMarkerFormatVersion = 1;
 constexpr int kMaxLossCount = 2;
 
 // Writes each segment as plain files on the worker that holds it. All live workers take part in each step, so that
@@ -25,6 +24,7 @@ class ExportJob final : public Job {
     validate_worker_path("directory", request.directory());
     task_.set_directory(request.directory());
     task_.set_base_job_id(base_job_id);
+    task_.set_mode(request.replace() ? pb::ExportTask::replace : pb::ExportTask::create);
   }
 
   void start() override {
@@ -33,9 +33,7 @@ class ExportJob final : public Job {
     written_paths_.clear();
     const std::vector<std::string> job_ids = ledger_.list_unsuccessful_job_ids();
     task_.mutable_unsuccessful_job_ids()->Assign(job_ids.begin(), job_ids.end());
-    task_.clear_marker();
-    task_.mutable_marker()->set_format_version(kMarkerFormatVersion);
-    task_.mutable_marker()->set_job_id(context_.get_job_id());
+    *task_.mutable_marker() = make_export_marker(context_.get_job_id());
     run_step(pb::ExportTask::inspect, &ExportJob::prepare_directories);
   }
 
@@ -103,25 +101,9 @@ class ExportJob final : public Job {
   }
 
   void prepare_directories(const TaskOutcomes& outcomes) {
-    refuse_imported_files(outcomes);
+    refuse_imported_export_files(context_, task_, outcomes);
     task_.mutable_marker()->set_attempt(ledger_.begin_attempt(task_));
     run_step(pb::ExportTask::prepare, &ExportJob::write_files);
-  }
-
-  void refuse_imported_files(const TaskOutcomes& outcomes) {
-    std::vector<pb::ImportedFile> files;
-    for (const auto& [worker, outcome] : outcomes) {
-      const auto& export_files = outcome.report.dataset_result().export_files();
-      files.insert(files.end(), export_files.begin(), export_files.end());
-    }
-    if (files.empty()) return;
-    const ImportedFileSet replaced_files(files);
-    for (const ManifestPointer& dataset : context_.pin_all_datasets()) {
-      if (const pb::Replica* replica = replaced_files.find_replica(*dataset)) {
-        throw RefusedError("the export would replace worker {} path {}, which is an imported file of dataset {}",
-                           replica->worker(), replica->imported().path(), dataset->header().name());
-      }
-    }
   }
 
   void write_files(const TaskOutcomes& outcomes) {
@@ -130,11 +112,11 @@ class ExportJob final : public Job {
         context_.add_event("export_root_skipped", attribute_error(worker, reason));
       }
     }
-    run_step(pb::ExportTask::write, &ExportJob::publish_files);
+    run_step(pb::ExportTask::write, &ExportJob::check_files);
   }
 
   // Throws ProofError if the written records are not the dataset's.
-  void publish_files(const TaskOutcomes& outcomes) {
+  void check_files(const TaskOutcomes& outcomes) {
     record::Tally tally;
     std::uint64_t file_count = 0;
     for (const auto& [worker, outcome] : outcomes) {
@@ -152,17 +134,17 @@ class ExportJob final : public Job {
     marker.set_record_count(tally.record_count);
     marker.set_checksum(tally.format_checksum());
     marker.set_file_count(file_count);
-    run_step(pb::ExportTask::publish, &ExportJob::write_markers);
+    if (task_.mode() != pb::ExportTask::replace) return publish_files(outcomes);
+    ledger_.begin_retirement(context_.get_job_id());
+    run_step(pb::ExportTask::retire, &ExportJob::publish_files);
   }
+
+  void publish_files(const TaskOutcomes& /*outcomes*/) { run_step(pb::ExportTask::publish, &ExportJob::write_markers); }
 
   void write_markers(const TaskOutcomes& /*outcomes*/) { run_step(pb::ExportTask::complete, &ExportJob::finish); }
 
   void finish(const TaskOutcomes& outcomes) {
-    std::set<std::string> completed_workers;
-    for (const auto& [worker, outcome] : outcomes) {
-      if (outcome.report.dataset_result().export_skip_reasons().empty()) completed_workers.insert(worker);
-    }
-    ledger_.stage_success(context_.get_job_id(), completed_workers);
+    ledger_.stage_success(context_.get_job_id(), list_completed_workers(outcomes));
     context_.succeed();
   }
 

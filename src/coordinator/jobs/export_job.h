@@ -12,4 +12,6 @@ namespace pipesort::coordinator {
 std::unique_ptr<Job> create_export_job(const pb::ExportRequest& request, const std::string& base_job_id,
                                        JobContext& context, ExportLedger& ledger);
 
+std::unique_ptr<Job> create_unexport_job(const pb::UnexportRequest& request, JobContext& context, ExportLedger& ledger);
+
 }  // namespace pipesort::coordinator

@@ -48,6 +48,7 @@ std::unique_ptr<Job> JobRunner::make_job(pb::SortProgress progress) {
   if (get_request().has_export_()) {
     return create_export_job(get_request().export_(), record_.base_job_id(), *this, cluster_.exports);
   }
+  if (get_request().has_unexport()) return create_unexport_job(get_request().unexport(), *this, cluster_.exports);
   return create_job(get_request(), *this);
 }
 

@@ -1,13 +1,12 @@
 #include "worker/tasks/export_directory.h"
 
-#include <fnmatch.h>
-
 #include <algorithm>
 #include <optional>
 
 #include "io/file.h"
 #include "io/paths.h"
 #include "io/small_file.h"
+#include "storage/export_file_name.h"
 #include "util/attempt_id.h"
 #include "util/fingerprint.h"
 #include "util/hex.h"
@@ -18,13 +17,13 @@ namespace pipesort::worker {
 namespace {
 
 namespace fs = std::filesystem;
+using storage::is_export_file_name;
 
 constexpr const char* kIncompleteMarkerName = "_INCOMPLETE";
 constexpr const char* kCompleteMarkerName = "_SUCCESS";
 constexpr std::string_view kStagingPrefix = ".attempt-";
 constexpr std::size_t kAttemptDigitCount = 16;
-
-bool is_export_file_name(const std::string& name) { return ::fnmatch("part-[0-9]*-[0-9]*.dat", name.c_str(), 0) == 0; }
+constexpr int kMaxSearchDepth = 32;
 
 // Returns nothing unless `name` is that of a staging directory.
 std::optional<std::uint64_t> parse_staging_name(std::string_view name) {
@@ -68,7 +67,42 @@ std::optional<pb::ImportedFile> describe_file(const fs::path& path) {
   return file;
 }
 
+// A worker that shares the directory may be replacing either marker with the other. It writes the new one first.
+constexpr std::array kMarkerSearchOrder{kIncompleteMarkerName, kCompleteMarkerName, kIncompleteMarkerName};
+
+bool is_selected_export(const fs::path& directory, const pb::ExportTask& task) {
+  for (const std::string_view name : kMarkerSearchOrder) {
+    const std::optional<pb::ImportedFile> file = describe_file(directory / name);
+    const std::optional<pb::ExportMarker> marker = read_marker(directory / name);
+    if (!file || !marker) continue;
+    // Release 0.2.0 wrote an empty _INCOMPLETE, and no attempts.
+    if (name == kCompleteMarkerName && marker->format_version() == 0) return false;
+    const auto unix_ms =
+        marker->attempt() > 0 ? static_cast<std::int64_t>(marker->attempt()) : file->mtime_ns() / 1'000'000;
+    // An interrupted removal has left its own, recent marker.
+    return !task.has_max_unix_ms() || unix_ms <= task.max_unix_ms() || marker->job_id() == task.marker().job_id();
+  }
+  return false;
+}
+
+void add_exports(const fs::path& directory, const pb::ExportTask& task, int max_depth, PathList& directories) {
+  if (io::get_entry_type(directory) != S_IFDIR) return;
+  for (const std::string& name : max_depth > 0 ? list_names(directory) : std::vector<std::string>()) {
+    if (!parse_staging_name(name) && !is_export_file_name(name)) {
+      add_exports(directory / name, task, max_depth - 1, directories);
+    }
+  }
+  // After its subdirectories, so that it is empty when its turn comes.
+  if (is_selected_export(directory, task)) directories.push_back(directory);
+}
+
 }  // namespace
+
+PathList find_exports(const fs::path& directory, const pb::ExportTask& task) {
+  PathList directories;
+  add_exports(directory, task, task.has_max_unix_ms() ? kMaxSearchDepth : 0, directories);
+  return directories;
+}
 
 PathList resolve_export_directories(const fs::path& directory, const PathList& roots, const PathList& usable_roots) {
   PathList directories;
@@ -84,10 +118,6 @@ PathList resolve_export_directories(const fs::path& directory, const PathList& r
   return directories;
 }
 
-std::string make_export_file_name(std::uint32_t partition_index, std::uint64_t first_record) {
-  return fmt::format("part-{:07}-{:015}.dat", partition_index, first_record);
-}
-
 ExportDirectory::ExportDirectory(fs::path path, const pb::ExportTask& task, const std::string& worker)
     : path_(std::move(path)),
       task_(&task),
@@ -98,19 +128,27 @@ bool ExportDirectory::is_claimed() const { return io::is_accessible(staging_path
 
 bool ExportDirectory::has_complete_marker() const { return io::is_accessible(path_ / kCompleteMarkerName); }
 
-// Another worker may be replacing either marker with the other. It writes the new one first.
+bool ExportDirectory::keeps_completed_export() const {
+  const bool is_before_retirement = task_->step() == pb::ExportTask::prepare || task_->step() == pb::ExportTask::write;
+  return task_->mode() == pb::ExportTask::replace && is_before_retirement && has_complete_marker();
+}
+
 bool ExportDirectory::holds_export() const {
-  return std::ranges::any_of(std::array{kIncompleteMarkerName, kCompleteMarkerName, kIncompleteMarkerName},
-                             [this](const char* name) { return io::is_present(path_ / name); });
+  return std::ranges::any_of(kMarkerSearchOrder, [this](const char* name) { return io::is_present(path_ / name); });
+}
+
+bool ExportDirectory::may_replace(const pb::ExportMarker& marker) const {
+  return (task_->mode() != pb::ExportTask::create && marker.format_version() > 0) ||
+         std::ranges::count(task_->unsuccessful_job_ids(), marker.job_id()) > 0 ||
+         parse_attempt_number(marker.job_id(), task_->base_job_id());
 }
 
 pb::DatasetTaskResult ExportDirectory::inspect() const {
   const std::vector<std::string> names = list_names(path_);
-  if (const std::optional<pb::ExportMarker> marker = read_marker(path_ / kCompleteMarkerName)) {
-    if (std::ranges::count(task_->unsuccessful_job_ids(), marker->job_id()) == 0 &&
-        !parse_attempt_number(marker->job_id(), task_->base_job_id())) {
-      throw RefusedError("export directory {} already holds a completed export", path_.string());
-    }
+  const std::optional<pb::ExportMarker> marker = read_marker(path_ / kCompleteMarkerName);
+  if (marker && !may_replace(*marker)) {
+    throw RefusedError("export directory {} already holds a completed export{}", path_.string(),
+                       marker->format_version() > 0 ? "; --replace replaces it" : " of another program");
   }
   const bool is_export = holds_export();
   pb::DatasetTaskResult result;
@@ -118,7 +156,7 @@ pb::DatasetTaskResult ExportDirectory::inspect() const {
     if (name.starts_with('_') || name.starts_with('.')) continue;
     if (is_export && is_export_file_name(name)) {
       if (const std::optional<pb::ImportedFile> file = describe_file(path_ / name)) *result.add_export_files() = *file;
-    } else if (io::get_entry_type(path_ / name) != 0) {
+    } else if (task_->mode() != pb::ExportTask::unexport && io::get_entry_type(path_ / name) != 0) {
       throw RefusedError("export directory {} is not empty: it holds {:?}", path_.string(), name);
     }
   }
@@ -159,17 +197,22 @@ void ExportDirectory::claim() const {
   io::make_directory(staging_path_);
   try {
     check_attempt();
-    inspect();
+    // Before a refusal, since a replacement that has failed leaves its staged files beside the completed export.
     for (const std::string& name : list_names(path_)) {
       if (parse_staging_name(name).value_or(UINT64_MAX) < task_->marker().attempt()) remove_entry(name);
     }
-    write_marker(kIncompleteMarkerName, task_->marker());
-    remove_entry(kCompleteMarkerName);
-    io::sync_directory(path_);
+    inspect();
+    if (!keeps_completed_export()) mark_incomplete();
   } catch (const std::exception&) {
     release();
     throw;
   }
+}
+
+void ExportDirectory::mark_incomplete() const {
+  write_marker(kIncompleteMarkerName, task_->marker());
+  remove_entry(kCompleteMarkerName);
+  io::sync_directory(path_);
 }
 
 void ExportDirectory::remove_files() const {

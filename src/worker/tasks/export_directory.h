@@ -18,8 +18,9 @@ using SupersededError = CodedError<ErrorCode::kCancelled, struct SupersededError
 PathList resolve_export_directories(const std::filesystem::path& directory, const PathList& roots,
                                     const PathList& usable_roots);
 
-// Returns the name of the file that starts at the given record. Names sort in record order.
-std::string make_export_file_name(std::uint32_t partition_index, std::uint64_t first_record);
+// Returns the directories that an unexport selects, if `directory` is its directory below one root. Follows no symbolic
+// link. Throws IoError.
+PathList find_exports(const std::filesystem::path& directory, const pb::ExportTask& task);
 
 // One export directory, as one worker uses it in one attempt. Several workers may use the same directory at once.
 //
@@ -44,8 +45,13 @@ class ExportDirectory {
   // Lists the unmodified files of the export that the task's job has completed. Changes nothing.
   pb::DatasetTaskResult list_completed_files() const;
 
-  // Creates and claims the directory, and replaces _SUCCESS with _INCOMPLETE. Throws SupersededError and RefusedError.
+  // Creates and claims the directory, and replaces _SUCCESS with _INCOMPLETE, unless the task is to keep that export
+  // for now. Throws SupersededError and RefusedError.
   void claim() const;
+  // Whether the directory holds a completed export that stays until mark_incomplete().
+  bool keeps_completed_export() const;
+  // Replaces _SUCCESS with _INCOMPLETE.
+  void mark_incomplete() const;
   // Removes the files of earlier attempts.
   void remove_files() const;
   // Moves a file out of the staging directory. The caller syncs the directory.
@@ -59,6 +65,7 @@ class ExportDirectory {
  private:
   // Whether it has either marker.
   bool holds_export() const;
+  bool may_replace(const pb::ExportMarker& marker) const;
   void check_attempt() const;
   void write_marker(const std::string& name, const pb::ExportMarker& marker) const;
   // Ignores a missing entry.

@@ -34,7 +34,10 @@ class ExportStep {
  public:
   explicit ExportStep(TaskRun& run) : run_(run), task_(run.get_spec().export_()) {
     const WorkerContext& context = run.get_context();
-    if (context.export_roots.empty()) throw InvalidInputError("the worker's configuration has no export_roots");
+    const bool is_unexport = task_.mode() == pb::ExportTask::unexport;
+    if (context.export_roots.empty() && !is_unexport) {
+      throw InvalidInputError("the worker's configuration has no export_roots");
+    }
     PathList roots;
     for (const fs::path& root : context.export_roots) {
       if (is_root_usable(*context.disks, root)) {
@@ -44,7 +47,11 @@ class ExportStep {
       }
     }
     for (fs::path& path : resolve_export_directories(task_.directory(), context.export_roots, roots)) {
-      directories_.emplace_back(std::move(path), task_, context.name);
+      if (is_unexport) {
+        add_exports(path);
+      } else {
+        directories_.emplace_back(std::move(path), task_, context.name);
+      }
     }
   }
 
@@ -59,6 +66,8 @@ class ExportStep {
         return claim_directories();
       case pb::ExportTask::write:
         return write_files(stop);
+      case pb::ExportTask::retire:
+        return retire_completed_exports();
       case pb::ExportTask::publish:
         return publish_files();
       case pb::ExportTask::complete:
@@ -73,6 +82,19 @@ class ExportStep {
   }
 
  private:
+  void add_exports(const fs::path& directory) {
+    try {
+      pb::DatasetTaskResult result;
+      for (const fs::path& path : find_exports(directory, task_)) {
+        directories_.emplace_back(path, task_, run_.get_context().name);
+        result.add_export_paths(path.lexically_relative(directory));
+      }
+      run_.add_result(result);
+    } catch (const IoError& error) {
+      record_skip(error.what());
+    }
+  }
+
   void record_skip(const std::string& reason) {
     pb::DatasetTaskResult result;
     result.add_export_skip_reasons(replace_invalid_utf8(reason));
@@ -127,8 +149,19 @@ class ExportStep {
 
   void write_files(const std::stop_token& stop) {
     visit_directories(require_claim);
-    visit_directories(std::mem_fn(&ExportDirectory::remove_files), [](const ExportDirectory&) { return true; });
+    for (const ExportDirectory& directory : directories_) {
+      if (!directory.keeps_completed_export()) directory.remove_files();
+    }
     write_export_files(run_, directories_, stop);
+  }
+
+  // Workers that share a directory may all find its marker gone, so each removes the files.
+  void retire_completed_exports() {
+    visit_directories(require_claim, std::mem_fn(&ExportDirectory::has_complete_marker));
+    for (const ExportDirectory& directory : directories_) {
+      directory.mark_incomplete();
+      directory.remove_files();
+    }
   }
 
   void publish_files() {

@@ -4,6 +4,7 @@
 
 #include "io/disk_set.h"
 #include "record/tally.h"
+#include "storage/export_file_name.h"
 #include "storage/file_store.h"
 #include "storage/manifest_layout.h"
 #include "storage/parity_sources.h"
@@ -71,8 +72,8 @@ void write_piece(TaskRun& run, storage::PartitionReader::Options options, const 
                  const Piece& piece, const std::stop_token& stop) {
   const WorkerContext& context = run.get_context();
   const ExportDirectory& directory = *piece.destination->directory;
-  const std::string name =
-      make_export_file_name(piece.segment->partition_index(), piece.segment->first_record() + piece.first_record);
+  const std::string name = storage::make_export_file_name(piece.segment->partition_index(),
+                                                          piece.segment->first_record() + piece.first_record);
   options.parity = storage::create_parity_sources(context.storage, piece.segment->parity_sources(),
                                                   run.get_spec().worker_addresses());
   options.first_record = piece.segment->first_content_record() + piece.first_record;

@@ -8,6 +8,7 @@
 #include "power_loss/sample_records.h"
 #include "power_loss/scenarios.h"
 #include "storage/block_checksums.h"
+#include "storage/export_file_name.h"
 #include "storage/managed_directory.h"
 #include "storage/manifest_layout.h"
 #include "worker/disk_identity.h"
@@ -194,7 +195,7 @@ struct ExportAttempt {
 Files make_export_files(std::size_t file_count) {
   Files files;
   for (std::size_t index = 0; index < file_count; ++index) {
-    files[worker::make_export_file_name(0, index)] = fmt::format("file {} of {}", index, file_count);
+    files[storage::make_export_file_name(0, index)] = fmt::format("file {} of {}", index, file_count);
   }
   return files;
 }

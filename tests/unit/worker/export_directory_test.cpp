@@ -9,6 +9,7 @@
 
 #include "io/small_file.h"
 #include "record/sort_key.h"
+#include "storage/export_file_name.h"
 #include "temporary_directory.h"
 #include "util/json.h"
 
@@ -75,13 +76,13 @@ class ExportDirectoryTest : public testing::Test {
   const TemporaryDirectory temporary_directory_;
   const fs::path root_ = fs::canonical(temporary_directory_.get_path());
   const fs::path directory_ = root_ / "a/b";
-  const std::string file_name_ = make_export_file_name(1, 2);
+  const std::string file_name_ = storage::make_export_file_name(1, 2);
   std::deque<pb::ExportTask> tasks_;
 };
 
 TEST_F(ExportDirectoryTest, FileNamesSortInRecordOrder) {
-  EXPECT_LT(make_export_file_name(2, 9), make_export_file_name(2, 10));
-  EXPECT_LT(make_export_file_name(9, record::kMaxRecordCount), make_export_file_name(10, 0));
+  EXPECT_LT(storage::make_export_file_name(2, 9), storage::make_export_file_name(2, 10));
+  EXPECT_LT(storage::make_export_file_name(9, record::kMaxRecordCount), storage::make_export_file_name(10, 0));
 }
 
 TEST_F(ExportDirectoryTest, CompletedExportIsReplacedOnlyByARetry) {

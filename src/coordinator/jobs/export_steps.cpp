@@ -1,0 +1,71 @@
+#include "coordinator/jobs/export_steps.h"
+
+#include <filesystem>
+
+#include "coordinator/core/imported_file_set.h"
+#include "storage/export_file_name.h"
+#include "storage/manifest_layout.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+constexpr std::uint32_t kMarkerFormatVersion = 1;
+
+// The worker's roots are unknown here, so a relative directory may begin at any component of `path`.
+bool may_be_export_file(const std::filesystem::path& path, const pb::ExportTask& task) {
+  if (!storage::is_export_file_name(path.filename())) return false;
+  const std::string directory = (std::filesystem::path("/") / task.directory() / "").lexically_normal();
+  const std::string parent = path.parent_path() / "";
+  return task.has_max_unix_ms() ? parent.find(directory) != std::string::npos : parent.ends_with(directory);
+}
+
+const pb::Replica* find_uninspected_replica(const pb::Manifest& manifest, const pb::ExportTask& task,
+                                            const std::set<std::string>& inspected_workers) {
+  for (const pb::DataFile* file : storage::list_files(manifest)) {
+    for (const pb::Replica& replica : file->replicas()) {
+      if (inspected_workers.contains(replica.worker()) || !replica.has_imported()) continue;
+      if (may_be_export_file(replica.imported().path(), task)) return &replica;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+pb::ExportMarker make_export_marker(const std::string& job_id) {
+  pb::ExportMarker marker;
+  marker.set_format_version(kMarkerFormatVersion);
+  marker.set_job_id(job_id);
+  return marker;
+}
+
+void refuse_imported_export_files(JobContext& context, const pb::ExportTask& task, const TaskOutcomes& outcomes) {
+  std::vector<pb::ImportedFile> files;
+  for (const auto& [worker, outcome] : outcomes) {
+    const auto& export_files = outcome.report.dataset_result().export_files();
+    files.insert(files.end(), export_files.begin(), export_files.end());
+  }
+  const std::set<std::string> inspected_workers = list_completed_workers(outcomes);
+  const bool defers_removal =
+      task.mode() != pb::ExportTask::create && inspected_workers.size() < context.get_workers().size();
+  if (files.empty() && !defers_removal) return;
+  const ImportedFileSet removed_files(files);
+  for (const ManifestPointer& dataset : context.pin_all_datasets()) {
+    const pb::Replica* replica = removed_files.find_replica(*dataset);
+    if (replica == nullptr && defers_removal) replica = find_uninspected_replica(*dataset, task, inspected_workers);
+    if (replica == nullptr) continue;
+    throw RefusedError("the job would remove worker {} path {}, which is an imported file of dataset {}",
+                       replica->worker(), replica->imported().path(), dataset->header().name());
+  }
+}
+
+std::set<std::string> list_completed_workers(const TaskOutcomes& outcomes) {
+  std::set<std::string> workers;
+  for (const auto& [worker, outcome] : outcomes) {
+    if (outcome.has_succeeded() && outcome.report.dataset_result().export_skip_reasons().empty())
+      workers.insert(worker);
+  }
+  return workers;
+}
+
+}  // namespace pipesort::coordinator
