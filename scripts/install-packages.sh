@@ -8,9 +8,9 @@ declare -A packages_by_group=(
     nlohmann-json3-dev prometheus-cpp-dev libgtest-dev libgmock-dev libbenchmark-dev libfuse3-dev etcd-server"
   [bench]="fio xfsprogs"
   [test]="python3 python3-pytest python3-pytest-xdist python3-numpy python3-yaml python3-jsonschema
-    python3-selenium chromium chromium-driver bindfs"
+    python3-selenium chromium chromium-driver bindfs fuse3 etcd-client prometheus"
   [lint]="git clang libclang-rt-14-dev clang-format clang-tidy flake8 mypy shellcheck"
-  [package]="dpkg-dev patchelf"
+  [package]="dpkg-dev patchelf etcd-client libstdc++-12-pic"
 )
 if [[ $(uname --machine) == x86_64 ]]; then packages_by_group[build]+=" libipsec-mb-dev"; fi
 
@@ -32,7 +32,9 @@ echo "Installing: ${missing_packages[*]}" >&2
 run_as_root apt-get update
 run_as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends "${missing_packages[@]}"
 
-# Debian starts an unauthenticated etcd on installation. pipesort runs its own, and needs only the program.
-if [[ " ${missing_packages[*]} " == *" etcd-server "* && -d /run/systemd/system ]]; then
-  run_as_root systemctl disable --now etcd.service
-fi
+# Debian starts an unauthenticated etcd and Prometheus on installation. pipesort needs only their programs.
+for package in "${missing_packages[@]}"; do
+  if [[ $package =~ ^(etcd-server|prometheus)$ && -d /run/systemd/system ]]; then
+    run_as_root systemctl disable --now "${package%-server}.service"
+  fi
+done

@@ -42,7 +42,7 @@ class ExampleDeployment:
 
     def start_service(self, host_name, role, file_name):
         unit = (REPOSITORY / "packaging" / "systemd" / f"pipesort-{role}.service").read_text()
-        program, *arguments = re.search(r"ExecStart=/usr/bin/(.*) /etc/pipesort/" + file_name, unit).group(1).split()
+        program, *arguments = re.search(r"ExecStart=\S*/(\w+ .*) /etc/pipesort/" + file_name, unit).group(1).split()
         command = [BINARY if program == "pipesort" else program, *arguments, self.write_config(host_name, file_name)]
         log_path = self.directory / host_name / f"{role}.log"
         self.teardown.callback(lambda: assert_no_sanitizer_report(log_path.read_text(), log_path))
