@@ -7,20 +7,19 @@ namespace pipesort::coordinator {
 namespace {
 
 // The part of its output that a slow member writes itself, because offload begins late and grows in steps.
-constexpr double kLocalOutputFraction = 0.2;
+constexpr double kLocalOutputFraction = 0.3;
+// Equal disks differ by less than this factor until shortly before the end of a pass.
+constexpr double kLaggardFactor = 1.2;
 
-struct PassSeconds {
-  double scan = 0;
-  double merge = 0;
-};
-
-// Returns the times that `member` needs even if its peers take over all that they can.
-PassSeconds estimate_member_seconds(const MemberWork& member, std::span<const DiskRate> rates, bool can_steal) {
+// Returns the times that `member` needs even if its peers, whose disks have `peer_rate`, take over all that they can.
+PassSeconds estimate_member_seconds(const MemberWork& member, std::span<const DiskRate> rates, double peer_rate,
+                                    bool can_steal) {
   const double input_factor = can_steal ? 0 : 1;
   PassSeconds seconds;
   double total_rate = 0;
   double scan_bytes = member.spill_bytes;
-  double merge_bytes = member.spill_bytes + kLocalOutputFraction * member.output_bytes;
+  double merge_bytes =
+      input_factor * member.withheld_bytes + member.spill_bytes + kLocalOutputFraction * member.output_bytes;
   for (std::size_t index = 0; index < member.disks.size(); ++index) {
     const DiskWork& disk = member.disks[index];
     const double rate = rates[index].current;
@@ -34,35 +33,50 @@ PassSeconds estimate_member_seconds(const MemberWork& member, std::span<const Di
   }
   if (total_rate == 0) return {};
   // No merge can write its final output while second reads are missing.
-  const double final_seconds = input_factor * member.final_output_bytes / total_rate;
+  const double final_seconds = input_factor * member.final_output_bytes / peer_rate;
   return {std::max(seconds.scan, scan_bytes / total_rate),
           std::max(seconds.merge + final_seconds, merge_bytes / total_rate)};
 }
 
 }  // namespace
 
-double estimate_work_seconds(const RoundWork& work, const RoundRates& rates) {
-  PassSeconds slowest;
+double WorkSeconds::get_total(double time_factor) const {
+  // Disks that are faster than their calibration also shorten the slowest one's time.
+  const double slowest_factor = std::min(1.0, time_factor);
+  return std::max(slowest_factor * slowest.scan, time_factor * mean.scan) +
+         std::max(slowest_factor * slowest.merge, time_factor * mean.merge);
+}
+
+bool WorkSeconds::has_laggard(double time_factor) const {
+  const double factor = kLaggardFactor * std::max(1.0, time_factor);
+  return mean.scan > 0 ? slowest.scan > factor * mean.scan : slowest.merge > factor * mean.merge;
+}
+
+WorkSeconds estimate_work_seconds(const RoundWork& work, const RoundRates& rates) {
   DiskRate total_rate;
   double scan_bytes = 0;
   double merge_bytes = 0;
   for (const MemberWork& member : work.members) {
-    const std::vector<DiskRate>& member_rates = rates[member.member_index];
-    const PassSeconds seconds = estimate_member_seconds(member, member_rates, work.can_steal);
-    slowest = {std::max(slowest.scan, seconds.scan), std::max(slowest.merge, seconds.merge)};
     scan_bytes += member.spill_bytes;
-    merge_bytes += member.spill_bytes + member.output_bytes;
+    merge_bytes += member.withheld_bytes + member.spill_bytes + member.output_bytes;
     for (std::size_t index = 0; index < member.disks.size(); ++index) {
       scan_bytes += member.disks[index].first_read_bytes;
       merge_bytes += member.disks[index].second_read_bytes + member.disks[index].run_bytes;
-      total_rate.calibrated += member_rates[index].calibrated;
-      total_rate.current += member_rates[index].current;
+      total_rate.calibrated += rates[member.member_index][index].calibrated;
+      total_rate.current += rates[member.member_index][index].current;
     }
   }
-  if (total_rate.current == 0) return 0;
-  const double mean_factor = total_rate.calibrated / total_rate.current / static_cast<double>(work.members.size());
-  return std::max(slowest.scan, mean_factor * scan_bytes * work.scan_seconds_per_byte) +
-         std::max(slowest.merge, mean_factor * merge_bytes * work.merge_seconds_per_byte);
+  if (total_rate.current == 0) return {};
+  const auto member_count = static_cast<double>(work.members.size());
+  const double mean_factor = total_rate.calibrated / total_rate.current / member_count;
+  WorkSeconds seconds{.mean = {mean_factor * scan_bytes * work.scan_seconds_per_byte,
+                               mean_factor * merge_bytes * work.merge_seconds_per_byte}};
+  for (const MemberWork& member : work.members) {
+    const PassSeconds own =
+        estimate_member_seconds(member, rates[member.member_index], total_rate.current / member_count, work.can_steal);
+    seconds.slowest = {std::max(seconds.slowest.scan, own.scan), std::max(seconds.slowest.merge, own.merge)};
+  }
+  return seconds;
 }
 
 }  // namespace pipesort::coordinator

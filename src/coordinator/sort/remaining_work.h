@@ -8,7 +8,6 @@ namespace pipesort::coordinator {
 
 struct DiskWork {
   double first_read_bytes = 0;
-  // Including those that the first reads will add.
   double second_read_bytes = 0;
   // Of the runs on the disk, what the merge has not read.
   double run_bytes = 0;
@@ -17,6 +16,8 @@ struct DiskWork {
 struct MemberWork {
   std::uint32_t member_index = 0;
   std::vector<DiskWork> disks;
+  // The second reads that the remaining first reads will add. A disk that falls behind the member's others gets none.
+  double withheld_bytes = 0;
   // Runs that are not written yet.
   double spill_bytes = 0;
   // With replicas.
@@ -44,8 +45,24 @@ struct DiskRate {
 // By member index and disk index.
 using RoundRates = std::vector<std::vector<DiskRate>>;
 
-// Each pass takes its share of the model's time, unless a disk or a member needs longer for the work that no other can
-// take over. `rates` has an element for each disk in `work`.
-double estimate_work_seconds(const RoundWork& work, const RoundRates& rates);
+struct PassSeconds {
+  double scan = 0;
+  double merge = 0;
+};
+
+struct WorkSeconds {
+  // The remaining share of the model's time.
+  PassSeconds mean;
+  // What the slowest disk or member needs for the work that no other can take over.
+  PassSeconds slowest;
+
+  // The work goes `time_factor` times slower than the model says.
+  double get_total(double time_factor) const;
+  // Returns whether the current pass waits for one disk or member, so that its pace says nothing about the others.
+  bool has_laggard(double time_factor) const;
+};
+
+// `rates` has an element for each disk in `work`.
+WorkSeconds estimate_work_seconds(const RoundWork& work, const RoundRates& rates);
 
 }  // namespace pipesort::coordinator

@@ -13,6 +13,8 @@ namespace {
 
 constexpr double kMinTimeFactor = 0.2;
 constexpr double kMaxTimeFactor = 20;
+// Progress runs ahead of the disks whenever buffers fill, so a factor between this and 1 counts as 1.
+constexpr double kMaxFastFactor = 0.85;
 // The pace is measured over this part of the round's predicted time, which evens out the ends of the passes.
 constexpr double kPaceDecayFraction = 0.4;
 constexpr double kMinPaceDecaySeconds = 1;
@@ -47,7 +49,8 @@ void PaceEstimator::add_interval(double elapsed_seconds, double work_seconds, do
 
 double PaceEstimator::get_time_factor() const {
   if (elapsed_seconds_ == 0) return 1;
-  return std::max(kMinTimeFactor, elapsed_seconds_ / std::max(work_seconds_, elapsed_seconds_ / kMaxTimeFactor));
+  const double factor = elapsed_seconds_ / std::max(work_seconds_, elapsed_seconds_ / kMaxTimeFactor);
+  return factor >= 1 ? factor : std::clamp(factor / kMaxFastFactor, kMinTimeFactor, 1.0);
 }
 
 double RoundForecast::update_estimate(const pb::Prediction& prediction, PaceEstimator& pace) {
@@ -57,7 +60,7 @@ double RoundForecast::update_estimate(const pb::Prediction& prediction, PaceEsti
   const RoundRates rates = update_disks(elapsed_seconds);
   RoundWork work = describe_work(prediction);
   apply_prediction(prediction, work);
-  const double seconds = estimate_work_seconds(work, rates);
+  const WorkSeconds seconds = estimate_work_seconds(work, rates);
 
   // Neither the stall until a loss is detected, nor the work that it or a new prediction adds, is part of the pace.
   const double report_seconds = kReportTimeoutFraction * context_.get_options().failure_timeout_seconds;
@@ -67,13 +70,14 @@ double RoundForecast::update_estimate(const pb::Prediction& prediction, PaceEsti
   const bool has_new_prediction = std::exchange(predicted_seconds_, prediction.seconds()) != prediction.seconds();
   if (!work_ || has_new_prediction || has_silent_member || work_->members.size() != work.members.size()) {
     measurement_start_seconds_ = now + report_seconds;
-  } else if (now > measurement_start_seconds_) {
+  } else if (now > measurement_start_seconds_ && !seconds.has_laggard(pace.get_time_factor())) {
     // Both estimates use the same rates, so that only progress makes a difference.
-    pace.add_interval(elapsed_seconds, estimate_work_seconds(*work_, rates) - seconds,
+    const PassSeconds before = estimate_work_seconds(*work_, rates).mean;
+    pace.add_interval(elapsed_seconds, before.scan + before.merge - seconds.mean.scan - seconds.mean.merge,
                       std::max(kMinPaceDecaySeconds, kPaceDecayFraction * prediction.seconds()));
   }
   work_ = std::move(work);
-  return seconds + get_phase_seconds(prediction, "commit");
+  return seconds.get_total(pace.get_time_factor()) + get_phase_seconds(prediction, "commit");
 }
 
 const WorkerInfo& RoundForecast::get_worker(std::uint32_t index) const {
@@ -169,8 +173,8 @@ MemberWork RoundForecast::describe_member(std::uint32_t index, double range_byte
   for (int disk_index = 0; disk_index < std::min<int>(progress.backlogs_size(), std::ssize(disks)); ++disk_index) {
     DiskWork& disk = member.disks[disk_index];
     disk.first_read_bytes = static_cast<double>(progress.backlogs(disk_index).first_read_bytes());
-    disk.second_read_bytes = static_cast<double>(progress.backlogs(disk_index).second_read_bytes()) +
-                             reread_fraction * disk.first_read_bytes;
+    disk.second_read_bytes = static_cast<double>(progress.backlogs(disk_index).second_read_bytes());
+    member.withheld_bytes += reread_fraction * disk.first_read_bytes;
     if (disk.second_read_bytes == 0) continue;
     member.final_output_bytes =
         std::min<double>(unmerged_fraction, 1 - progress.scheduled_merged_fraction()) * output_bytes;
@@ -186,7 +190,7 @@ void RoundForecast::apply_prediction(const pb::Prediction& prediction, RoundWork
   }
   double reread_bytes = 0;
   for (const MemberWork& member : work.members) {
-    reread_bytes += get_bytes(members_.get_progress(member.member_index).reread_record_count());
+    reread_bytes += member.withheld_bytes + get_bytes(members_.get_progress(member.member_index).reread_record_count());
     for (const DiskWork& disk : member.disks) reread_bytes += disk.second_read_bytes;
   }
   reread_bytes /= static_cast<double>(std::max<std::size_t>(1, work.members.size()));

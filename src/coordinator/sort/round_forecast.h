@@ -28,8 +28,8 @@ class RoundForecast {
                 const RoundMembers& members)
       : context_(context), parameters_(parameters), progress_(progress), members_(members) {}
 
-  // Returns the remaining seconds at the disks' current rates, and tells `pace` how much of them has gone since the
-  // last call. `prediction` is for the whole round. Takes time proportional to the number of disks.
+  // Tells `pace` the progress since the last call, and returns the remaining seconds. `prediction` is for the whole
+  // round. Takes time proportional to the number of disks.
   double update_estimate(const pb::Prediction& prediction, PaceEstimator& pace);
 
  private:

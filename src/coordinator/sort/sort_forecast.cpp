@@ -46,7 +46,7 @@ void SortForecast::update_estimate() {
   if (context_.get_membership().is_awaiting_workers()) return;
   update_next_round();
   const double round_seconds = round_ ? estimate_round_seconds(*round_) : 0;
-  remaining_seconds_ = std::max(kMinRemainingSeconds, pace_.get_time_factor() * (round_seconds + next_round_seconds_));
+  remaining_seconds_ = std::max(kMinRemainingSeconds, round_seconds + pace_.get_time_factor() * next_round_seconds_);
 }
 
 void SortForecast::fill_status(pb::JobStatus& status) const {
@@ -100,7 +100,8 @@ double SortForecast::estimate_round_seconds(Round& round) {
     return round.forecast.update_estimate(prediction, pace_);
   }
   const double sample_seconds = prediction.phases().empty() ? 0 : prediction.phases(0).seconds();
-  return prediction.seconds() - std::min(sample_seconds, context_.get_seconds() - round.start_seconds);
+  return pace_.get_time_factor() *
+         (prediction.seconds() - std::min(sample_seconds, context_.get_seconds() - round.start_seconds));
 }
 
 double SortForecast::count_finished_records_after_round() const {

@@ -19,7 +19,9 @@ class RemainingWorkTest : public testing::Test {
     }
   }
 
-  double estimate_seconds() const { return estimate_work_seconds(work_, rates_); }
+  double estimate_seconds(double time_factor = 1) const {
+    return estimate_work_seconds(work_, rates_).get_total(time_factor);
+  }
 
   RoundWork work_{.scan_seconds_per_byte = 0.5, .merge_seconds_per_byte = 0.5};
   RoundRates rates_{4, std::vector<DiskRate>(2, {1, 1})};
@@ -27,6 +29,8 @@ class RemainingWorkTest : public testing::Test {
 
 TEST_F(RemainingWorkTest, EachPassTakesTheTimeOfTheModel) {
   EXPECT_DOUBLE_EQ(estimate_seconds(), 200);
+  EXPECT_DOUBLE_EQ(estimate_seconds(/*time_factor=*/0.5), 100);
+  EXPECT_FALSE(estimate_work_seconds(work_, rates_).has_laggard(1));
   work_.merge_seconds_per_byte = 2;
   EXPECT_DOUBLE_EQ(estimate_seconds(), 500);
   for (MemberWork& member : work_.members) member.disks.assign(2, {.second_read_bytes = 50});
@@ -35,7 +39,9 @@ TEST_F(RemainingWorkTest, EachPassTakesTheTimeOfTheModel) {
 
 TEST_F(RemainingWorkTest, SlowDiskPacesBothPassesOfUnreplicatedInput) {
   rates_[2][1].current = 0.25;
-  EXPECT_DOUBLE_EQ(estimate_seconds(), 100 / 0.25 + 50 / 0.25 + 40 / 1.25);
+  EXPECT_DOUBLE_EQ(estimate_seconds(), 100 / 0.25 + 50 / 0.25 + 40 / (7.25 / 4));
+  EXPECT_DOUBLE_EQ(estimate_seconds(/*time_factor=*/1.5), estimate_seconds());
+  EXPECT_TRUE(estimate_work_seconds(work_, rates_).has_laggard(1.5));
 }
 
 TEST_F(RemainingWorkTest, SlowDiskOfReplicatedInputCostsItsShareOfTheBandwidth) {
@@ -72,7 +78,8 @@ TEST(PaceEstimatorTest, FollowsTheRecentPaceAndStaysFiniteWithoutProgress) {
   };
   EXPECT_LT(run_for(1, 0), 1.2);
   EXPECT_NEAR(run_for(100, 0.5), 2, 0.05);
-  EXPECT_NEAR(run_for(100, 2), 0.5, 0.05);
+  EXPECT_EQ(run_for(100, 1.1), 1);
+  EXPECT_NEAR(run_for(100, 4), 0.25, 0.05);
   EXPECT_DOUBLE_EQ(run_for(1000, 0), 20);
 }
 
