@@ -167,6 +167,8 @@ def test_page_follows_a_late_sort_with_a_slow_disk_and_a_lost_worker(browser, st
     wait_for_text(browser, "queue", "waiting sort queued")
     wait_for_text(browser, "job-facts", "at risk")
     wait_for_text(browser, "job-facts", "worker-2 disk 1")
+    wait_for_text(browser, "job-slowdowns", "worker-2 disk 1")
+    assert count_elements(browser, "#utilization rect") > 0
     browser.find_element(By.CSS_SELECTOR, "#heat-map button[value=worker-2]").click()
     wait_for_text(browser, "node-detail", "worker-2/disk-1")
     assert browser.execute_script("return document.querySelector('polyline.disk').points.length") > 1
@@ -191,17 +193,63 @@ def test_page_follows_a_late_sort_with_a_slow_disk_and_a_lost_worker(browser, st
     wait_for_text(browser, "datasets", "degraded")
 
 
+def test_job_is_compared_with_its_prediction_and_earlier_nights(browser, cluster):
+    cluster.run("generate", "input", "--records", 10_000)
+    for job_id, deadline in [("night-0411", "1h"), ("adhoc", "1h"), ("night-0412", "1ms"), ("night-0413", "1h")]:
+        cluster.run("sort", "input", f"out-{job_id}", "--job-id", job_id, "--deadline", deadline)
+    open_page(browser, cluster, fragment="job=night-0412")
+    wait_for_text(browser, "job-facts", "missed by")
+    names = [cell.text for cell in browser.find_elements(By.CSS_SELECTOR, "#comparison td:first-child")]
+    assert names == ["night-0412", "(predicted)", "night-0411"]
+    history = get_text(browser, "history")
+    assert re.search(r"night-0412 sort succeeded input → out-night-0412 1 MB [^→]*, missed by", history)
+
+
+def replace_document(browser, path, document):
+    """Makes the page receive `document` from its next request for `path` on."""
+    browser.execute_script(
+        """const [replacedPath, text, fetchFromServer] = [...arguments, window.fetch];
+        window.fetch = async (path, init) => path === replacedPath ? new Response(text) : fetchFromServer(path, init);
+        """,
+        path,
+        json.dumps(document),
+    )
+
+
+def test_automatic_repair_does_not_displace_a_failed_job_and_its_advice(browser, start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
+    cluster.kill("coordinator", 0)
+    cluster.configure("coordinator", 0, repair_delay="1s")
+    cluster.start()
+    cluster.run("generate", "input", "--records", 1000, "--replicas", 2)
+    cluster.run("import", "late", "--glob", "absent", "--job-id", "nightly", expected_exit_code=EXIT_INVALID_INPUT)
+    cluster.kill("worker", 0)
+    open_page(browser, cluster)
+    wait_for_text(browser, "history", "auto-repair-")
+    assert get_text(browser, "job-title") == "nightly: import late"
+    assert get_text(browser, "job-advice").startswith("Next step: correct the input")
+
+
+def test_full_disk_stands_out(browser, cluster):
+    document = Api(cluster).call("GET", "/v1/nodes")
+    for node in document["nodes"]:
+        for index, disk in enumerate(node["disks"]):
+            disk.update(total_bytes=100, available_bytes=3 if (node["name"], index) == ("worker-1", 1) else 75)
+    open_page(browser, cluster)
+    replace_document(browser, "v1/nodes", document)
+    wait_for_text(browser, "disk-space", "Fullest: worker-1 disk 1, 97%. 1 of 6 disks are over 90% full.")
+    assert count_elements(browser, "i.full") == count_elements(browser, "button[value=worker-1] i.full") == 1
+    browser.find_element(By.CSS_SELECTOR, "#heat-map button[value=worker-1]").click()
+    wait_for_text(browser, "node-detail", "25% full, 75 B free")
+    wait_for_text(browser, "node-detail", f"version {document['coordinator_version']}")
+
+
 def test_heat_map_of_1000_nodes_fits_half_the_window(browser, cluster):
     template = Api(cluster).call("GET", "/v1/nodes")["nodes"][0]
     nodes = [{**template, "name": f"worker-{index}", "disks": template["disks"] * 2} for index in range(1000)]
     nodes[777]["state"] = "down"
     open_page(browser, cluster)
-    browser.execute_script(
-        """const [nodeList, fetchFromServer] = [arguments[0], window.fetch];
-        window.fetch = async (path, init) => path === 'v1/nodes' ? new Response(nodeList) : fetchFromServer(path, init);
-        """,
-        json.dumps({"nodes": nodes}),
-    )
+    replace_document(browser, "v1/nodes", {"nodes": nodes})
     wait_for_text(browser, "summary", "999 of 1000 workers up")
     assert count_elements(browser, "#heat-map i") == 6000
     assert browser.find_element(By.ID, "heat-map").size["height"] < 550

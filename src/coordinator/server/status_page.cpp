@@ -26,6 +26,9 @@ constexpr const char* kScript =
 constexpr const char* kChartScript =
 #include "status_page/charts.js.inc"
     ;
+constexpr const char* kJobScript =
+#include "status_page/jobs.js.inc"
+    ;
 constexpr const char* kDomScript =
 #include "status_page/dom.js.inc"
     ;
@@ -33,9 +36,11 @@ constexpr const char* kDomScript =
 }  // namespace
 
 std::vector<Route> create_status_page_routes() {
-  return {create_file_route("/", "text/html", kDocument), create_file_route("/status.css", "text/css", kStyles),
+  return {create_file_route("/", "text/html", kDocument),
+          create_file_route("/status.css", "text/css", kStyles),
           create_file_route("/status.js", "text/javascript", kScript),
           create_file_route("/charts.js", "text/javascript", kChartScript),
+          create_file_route("/jobs.js", "text/javascript", kJobScript),
           create_file_route("/dom.js", "text/javascript", kDomScript)};
 }
 

@@ -2,6 +2,8 @@
 import {createElement, setKey, updateChildren} from './dom.js';
 
 const MAX_LABELED_NODE_COUNT = 48;
+// The threshold of the alert PipesortDiskAlmostFull.
+const FULL_DISK_RATIO = 0.9;
 
 export function formatPercent(ratio) {
   return `${Math.round(100 * ratio)}%`;
@@ -28,8 +30,9 @@ function createSvgElement(tag, attributes, text = '') {
   return element;
 }
 
-// Draws the UtilizationSample array `samples`. One unit of `svg` is one pixel, so that labels keep their size.
-export function drawUtilization(svg, samples) {
+// Draws the UtilizationSample array `samples`, and shades the intervals of `slowdowns`. One unit of `svg` is one pixel,
+// so that labels keep their size.
+export function drawUtilization(svg, samples, slowdowns) {
   const [left, right, top, bottom] = [44, svg.clientWidth - 28, 8, svg.clientHeight - 22];
   const start = samples[0]?.elapsed_seconds ?? 0;
   const duration = Math.max((samples.at(-1)?.elapsed_seconds ?? 0) - start, 1);
@@ -37,7 +40,10 @@ export function drawUtilization(svg, samples) {
   const getY = (ratio) => bottom - (bottom - top) * ratio;
   const ratios = [0, 0.25, 0.5, 0.75, 1];
   const times = (right - left < 320 ? [0, 0.5, 1] : ratios).map((ratio) => start + ratio * duration);
+  const clampX = (seconds) => Math.min(Math.max(getX(seconds), left), right);
   updateChildren(svg,
+    ...slowdowns.map(({start_seconds: from, end_seconds: to}) =>
+      createSvgElement('rect', {x: clampX(from), y: top, width: clampX(to) - clampX(from), height: bottom - top})),
     ...ratios.flatMap((ratio) => [
       createSvgElement('line', {x1: left, x2: right, y1: getY(ratio), y2: getY(ratio)}),
       createSvgElement('text', {x: left - 6, y: getY(ratio) + 4, 'text-anchor': 'end'}, formatPercent(ratio))]),
@@ -49,12 +55,29 @@ export function drawUtilization(svg, samples) {
     })));
 }
 
+// A disk that takes no writes reports no available bytes, and is not full for that reason.
+function getUsedRatio(disk) {
+  return disk.total_bytes > 0 && !disk.failure && !disk.write_failure ? 1 - disk.available_bytes / disk.total_bytes : 0;
+}
+
+export function describeDiskSpace(nodes) {
+  const disks = nodes.filter((node) => node.state !== 'down').flatMap((node) =>
+    node.disks.map((disk, index) => ({name: `${node.name} disk ${index}`, ratio: getUsedRatio(disk)})));
+  if (disks.length === 0) return '';
+  const fullest = disks.reduce((first, second) => (second.ratio > first.ratio ? second : first));
+  const fullCount = disks.filter((disk) => disk.ratio > FULL_DISK_RATIO).length;
+  const text = `Fullest: ${fullest.name}, ${formatPercent(fullest.ratio)}.`;
+  return fullCount === 0 ? text : createElement('b', 'warning',
+    `${text} ${fullCount} of ${disks.length} disks are over ${formatPercent(FULL_DISK_RATIO)} full.`);
+}
+
 export function describeNode(node) {
   const disks = node.disks.map((disk, index) => `disk ${index} (${disk.directory}): ` + (disk.failure ||
     `${formatPercent(node.disk_utilization[index] ?? 0)} busy, ${formatSize(disk.current_bytes_per_second)}/s, ` +
-    `${formatSize(disk.available_bytes)} free`));
+    (disk.write_failure ? `read-only: ${disk.write_failure}` :
+      `${formatPercent(getUsedRatio(disk))} full, ${formatSize(disk.available_bytes)} free`)));
   const summary = `${node.name} on ${node.host}: ${node.state}, link ${formatPercent(node.link_utilization)}, ` +
-    `CPU ${formatPercent(node.cpu_utilization)}`;
+    `CPU ${formatPercent(node.cpu_utilization)}, version ${node.version || 'unknown'}`;
   return [summary, ...disks].join('\n');
 }
 
@@ -64,10 +87,16 @@ function createCell(utilization, isDown) {
   return cell;
 }
 
+function createDiskCell(disk, utilization, isDown) {
+  const cell = createCell(utilization, isDown || disk.failure !== '');
+  cell.style.setProperty('--used', formatPercent(getUsedRatio(disk)));
+  cell.classList.toggle('full', !isDown && getUsedRatio(disk) > FULL_DISK_RATIO);
+  return cell;
+}
+
 function createNodeButton(node, isStraggler) {
   const isDown = node.state === 'down';
-  const diskCells = node.disks.map((disk, diskIndex) =>
-    createCell(node.disk_utilization[diskIndex] ?? 0, isDown || disk.failure !== ''));
+  const diskCells = node.disks.map((disk, index) => createDiskCell(disk, node.disk_utilization[index] ?? 0, isDown));
   const cells = createElement('span', 'cells', ...diskCells,
     createCell(node.link_utilization, isDown), createCell(node.cpu_utilization, isDown));
   const label = createElement('span', 'name', node.state === 'up' ? node.name : `${node.name} (${node.state})`);

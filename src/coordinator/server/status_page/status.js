@@ -1,23 +1,21 @@
 // Polls the API and fills the page. The URL fragment may hold token=TOKEN, which is removed at once, and job=ID.
-import {describeNode, drawHeatMap, drawUtilization, formatDuration, formatPercent, formatSize} from './charts.js';
+import {
+  describeDiskSpace, describeNode, drawHeatMap, drawUtilization, formatDuration, formatPercent, formatSize,
+} from './charts.js';
 import {createElement, setKey, updateChildren} from './dom.js';
+import {
+  describeDatasets, describeDeadline, describePhases, describeRemainingTime, describeSize, describeSlowdown,
+  getPredictedTimes, isAutomatic, isUnfinished, listEarlierJobs, listSignificantPhases,
+} from './jobs.js';
 
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10000;
 const MAX_HISTORY_ROW_COUNT = 200;
-// The phases of all kinds of jobs, as they follow each other.
-const PHASE_ORDER = [
-  'disks', 'links', 'list', 'compare', 'upload', 'scan', 'scan_input', 'check',
-  'inspect', 'prepare', 'write', 'publish', 'complete', 'sample', 'exchange', 'merge', 'sync',
-  'waiting_for_input', 'recovery_sample', 'recovery_exchange', 'recovery_merge', 'recovery_sync',
-  'waiting_to_encode', 'replicate', 'encode', 'commit',
-];
 // Anything else could not be sent in a header.
 const TOKEN_PATTERN = /^[!-~]{1,1024}$/;
 
 const getElement = (id) => document.getElementById(id);
 const setContent = (id, ...children) => updateChildren(getElement(id), ...children);
-const isUnfinished = (job) => job.state === 'queued' || job.state === 'running';
 const formatTime = (unixMs) => new Date(unixMs).toLocaleString([], {dateStyle: 'short', timeStyle: 'short'});
 const createBadge = (state) => createElement('b', state, state);
 const createName = (name) => createElement('span', 'name', name);
@@ -58,55 +56,51 @@ function createJobLink(job) {
   return link;
 }
 
-function describeDeadline(job) {
-  const deadline = job.request?.deadline_seconds;
-  if (!deadline) return 'none';
-  if (job.deadline_at_risk || job.elapsed_seconds > deadline) {
-    return createElement('span', 'failed', `${formatDuration(deadline)}, ${isUnfinished(job) ? 'at risk' : 'missed'}`);
-  }
-  if (job.state !== 'running') return formatDuration(deadline);
-  const slack = Math.max(deadline - job.elapsed_seconds - job.remaining_seconds, 0);
-  return `${formatDuration(deadline)}, ${formatDuration(slack)} of slack`;
-}
-
-function describePhases(job) {
-  const order = ['queued', job.kind, ...PHASE_ORDER];
-  // An unlisted phase precedes the last one.
-  const getIndex = (name) => (order.includes(name) ? order.indexOf(name) : order.length - 1.5);
-  return Object.keys(job.phases).sort((first, second) => getIndex(first) - getIndex(second))
-    .map((name) => `${name} ${formatDuration(job.phases[name])}`).join(', ');
-}
-
 function showChart() {
   const samples = shownJob?.utilization ?? [];
   getElement('chart').hidden = samples.length === 0;
   getElement('no-chart').hidden = samples.length > 0;
-  if (samples.length > 0) drawUtilization(getElement('utilization'), samples);
+  if (samples.length > 0) drawUtilization(getElement('utilization'), samples, shownJob.slowdowns);
 }
 
-function showJob(job) {
+function showComparison(job, jobs) {
+  const describeJob = (other, name) =>
+    ({...other, cells: [name, formatTime(other.submitted_unix_ms), describeSize(other)]});
+  const rows = [
+    describeJob(job, createName(job.job_id)),
+    ...(job.prediction ? [{...getPredictedTimes(job), cells: [createName('(predicted)'), '', '']}] : []),
+    ...listEarlierJobs(job, jobs).map((other) => describeJob(other, createJobLink(other)))];
+  const phases = listSignificantPhases(rows, job.kind);
+  getElement('comparison-section').hidden = rows.length === 1;
+  fillTable('comparison', ['Job', 'Submitted', 'Size', ...phases, 'Total', 'Deadline'], rows.map((row) => [
+    ...row.cells, ...phases.map((name) => (name in row.phases ? formatDuration(row.phases[name]) : '')),
+    formatDuration(row.elapsed_seconds), describeDeadline(row)]));
+}
+
+function showJob(job, jobs) {
   shownJob = job;
   getElement('job').hidden = !job;
   if (!job) return;
-  const sort = job.request?.sort;
-  const inputs = sort?.inputs?.join(', ') || sort?.input;
-  setContent('job-title', `${job.job_id}: ${job.kind}${sort ? ` ${inputs} → ${sort.output}` : ''}`);
+  setContent('job-title', `${job.job_id}: ${job.kind} ${describeDatasets(job)}`);
   setContent('job-state', createBadge(job.state));
   setContent('job-error', ...(job.error ? [job.error.message] : []));
+  setContent('job-advice', ...(job.advice ? [`Next step: ${job.advice}`] : []));
   getElement('job-progress').value = job.progress;
   const facts = {
     'Phase': isUnfinished(job) && `${job.phase || job.state}, ${formatPercent(job.progress)}`,
     'Elapsed': formatDuration(job.elapsed_seconds),
-    'ETA': isUnfinished(job) && job.remaining_seconds > 0 && `in ${formatDuration(job.remaining_seconds)}`,
-    'Deadline': describeDeadline(job),
+    'ETA': describeRemainingTime(job),
+    'Deadline': describeDeadline(job) || 'none',
     'Records': job.record_count.toLocaleString(),
     'Bottleneck': job.bottleneck,
-    'Slowest': job.stragglers.length > 0 && createElement('span', 'warning', job.stragglers[0]),
+    'Slowest': isUnfinished(job) && job.stragglers.length > 0 && createElement('span', 'warning', job.stragglers[0]),
     'Recovery rounds': `${job.recovery_round_count}`,
     'Time by phase': describePhases(job),
   };
   setContent('job-facts', ...Object.entries(facts).filter(([, value]) => value).map(([name, value]) =>
     setKey(createElement('div', '', createElement('dt', '', name), createElement('dd', '', value)), name)));
+  setContent('job-slowdowns', ...job.slowdowns.map((slowdown) => createElement('li', '', describeSlowdown(slowdown))));
+  showComparison(job, jobs);
   showChart();
   const events = job.events.map((event, index) =>
     [index + 1, formatDuration(event.elapsed_seconds), event.kind, createElement('span', 'text', event.message)]);
@@ -132,13 +126,14 @@ function showNotices({jobs, job, linkedJobId}) {
 function showJobLists(jobs) {
   const queue = jobs.filter(isUnfinished).sort((first, second) =>
     (second.state === 'running') - (first.state === 'running') || second.request.priority - first.request.priority);
-  fillTable('queue', ['Job', 'Kind', 'State', 'Priority', 'Progress', 'Deadline'], queue.map((job) => [
+  fillTable('queue', ['Job', 'Kind', 'State', 'Priority', 'Progress', 'ETA', 'Deadline'], queue.map((job) => [
     createJobLink(job), job.kind, createBadge(job.state), job.request.priority, formatPercent(job.progress),
-    describeDeadline(job)]));
+    describeRemainingTime(job), describeDeadline(job)]));
   const history = jobs.filter((job) => !isUnfinished(job)).slice(-MAX_HISTORY_ROW_COUNT).reverse();
-  fillTable('history', ['Job', 'Kind', 'State', 'Submitted', 'Elapsed'], history.map((job) => [
-    createJobLink(job), job.kind, createBadge(job.state), formatTime(job.submitted_unix_ms),
-    formatDuration(job.elapsed_seconds)]));
+  const columns = ['Job', 'Kind', 'State', 'Datasets', 'Size', 'Submitted', 'Elapsed', 'Deadline'];
+  fillTable('history', columns, history.map((job) => [
+    createJobLink(job), job.kind, createBadge(job.state), createName(describeDatasets(job)), describeSize(job),
+    formatTime(job.submitted_unix_ms), formatDuration(job.elapsed_seconds), describeDeadline(job)]));
 }
 
 function showDatasets(datasets) {
@@ -161,6 +156,7 @@ function showNodes(stragglers) {
   setContent('summary', `${nodes.length - downCount} of ${nodes.length} workers up, ` +
     `${coordinatorAddresses.length} coordinator(s), updated at ${new Date().toLocaleTimeString()}`);
   drawHeatMap(getElement('heat-map'), nodes, stragglers);
+  setContent('disk-space', describeDiskSpace(nodes));
   showSelectedNode();
 }
 
@@ -168,9 +164,10 @@ function findRunningJob(jobs) {
   return jobs.find((job) => job.state === 'running' && job.kind !== 'put');
 }
 
-// Returns the job to show if the URL names none.
+// Returns the job to show if the URL names none. An automatic repair often follows a failure, and must not hide it.
 function selectJob(jobs) {
-  return findRunningJob(jobs) ?? jobs.at(-1);
+  const submittedJobs = jobs.filter((job) => !isAutomatic(job));
+  return findRunningJob(submittedJobs) ?? submittedJobs.at(-1) ?? jobs.at(-1);
 }
 
 async function fetchState() {
@@ -187,7 +184,7 @@ function showState(state) {
   nodes = state.nodes.sort((first, second) => first.name.localeCompare(second.name, 'en', {numeric: true}));
   coordinatorAddresses = state.api_addresses;
   showNotices(state);
-  showJob(state.job);
+  showJob(state.job, state.jobs);
   showJobLists(state.jobs);
   showNodes(findRunningJob(state.jobs)?.stragglers ?? []);
   showDatasets(state.datasets);
