@@ -134,15 +134,14 @@ def run_scenario(name: str, arguments: argparse.Namespace) -> bool:
         (arguments.trace_directory / f"{name}.json").write_text(json.dumps({"samples": samples, "status": status}))
     seconds = status["elapsed_seconds"]
     errors = list_errors(samples, seconds, sort_arguments.fault_seconds if sort_arguments.fault else None)
-    # Each scenario with a slow disk should have slowdowns, and no other.
-    slowdown_count = len(status.get("slowdowns", []))
-    print(f"{name:22}{seconds:8.1f}{min(errors):+8.1%}{max(errors):+8.1%}{slowdown_count:10}", flush=True)
+    counts = "".join(f"{status['counters'].get(kind, 0):11}" for kind in ("straggler_detected", "output_offloaded"))
+    print(f"{name:22}{seconds:8.1f}{min(errors):+8.1%}{max(errors):+8.1%}{counts}", flush=True)
     return max(map(abs, errors)) <= MAX_ERROR
 
 
 def main() -> None:
     arguments = parse_arguments()
-    print(f"{'SCENARIO':22}{'SECONDS':>8}{'MIN':>8}{'MAX':>8}{'SLOWDOWNS':>10}", flush=True)
+    print(f"{'SCENARIO':22}{'SECONDS':>8}{'MIN':>8}{'MAX':>8}{'STRAGGLERS':>11}{'OFFLOADS':>11}", flush=True)
     with ThreadPoolExecutor(arguments.parallel) as executor:
         results = list(executor.map(lambda name: run_scenario(name, arguments), arguments.scenarios or SCENARIOS))
     sys.exit(0 if all(results) else 1)

@@ -11,6 +11,8 @@ constexpr double kMinLagSeconds = 1;
 constexpr double kMinLagFraction = 0.05;
 // A member whose disks are less busy is limited by something else.
 constexpr double kMinBusyFraction = 0.5;
+// Progress is counted in whole requests, so equal members seem to lag by two or three of them now and then.
+constexpr double kMinLoadFactor = 1.04;
 // The offload starts with one step, and grows by another for each further third of the minimum lag. A writer that only
 // compares queues would give away far more than evens out the load, because one of its peers nearly always has less.
 constexpr double kOffloadStepCount = 6;
@@ -31,7 +33,16 @@ double find_median(std::span<const MergeProgress> members, Projection get_value)
   return *median;
 }
 
-std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, const pb::RoundPlan& plan) {
+double get_load(const WorkerInfo& worker, std::uint64_t record_count) {
+  double rate = 0;
+  for (std::size_t index = 0; index < worker.disks.size(); ++index) {
+    if (worker.is_disk_usable(index)) rate += worker.disks[index].current_bytes_per_second();
+  }
+  return rate > 0 ? static_cast<double>(record_count) / rate : 0;
+}
+
+std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, const WorkerMap& workers,
+                                               const pb::RoundPlan& plan) {
   std::vector<MergeProgress> merges;
   for (const std::uint32_t index : list_receiver_indexes(plan)) {
     const pb::RoundProgress& progress = members.get_progress(index);
@@ -43,11 +54,14 @@ std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, cons
       return static_cast<double>(count) / static_cast<double>(range_count);
     };
     const bool has_merged = progress.phase() > pb::RoundProgress::merge;
-    merges.push_back({.member_index = index,
-                      .merged_fraction = has_merged ? 1 : std::min(1.0, get_fraction(progress.output_record_count())),
-                      .elapsed_seconds = progress.merge_seconds(),
-                      .disk_seconds = progress.merge_disk_seconds(),
-                      .reread_fraction = get_fraction(progress.reread_record_count())});
+    merges.push_back(
+        {.member_index = index,
+         .merged_fraction = has_merged ? 1 : std::min(1.0, get_fraction(progress.output_record_count())),
+         .elapsed_seconds = progress.merge_seconds(),
+         .disk_seconds = progress.merge_disk_seconds(),
+         .reread_fraction = get_fraction(progress.reread_record_count()),
+         .load = get_load(workers.at(members.get_name(index)),
+                          range_count + progress.reread_record_count() + progress.pending_reread_record_count())});
   }
   return merges;
 }
@@ -68,12 +82,13 @@ std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> m
   };
   const double median_seconds = find_median(members, project_disk_seconds);
   const double min_seconds = std::max(kMinLagSeconds, kMinLagFraction * merge_seconds);
+  const double min_load = kMinLoadFactor * find_median(members, &MergeProgress::load);
 
   std::vector<LaggingMember> lagging_members;
   for (const MergeProgress& member : members) {
     const double lag_seconds = project_disk_seconds(member) - median_seconds;
     const double remaining_seconds = (1 - member.merged_fraction) * get_pass_seconds(member);
-    if (std::min(lag_seconds, remaining_seconds) > min_seconds &&
+    if (std::min(lag_seconds, remaining_seconds) > min_seconds && member.load >= min_load &&
         member.disk_seconds > kMinBusyFraction * member.elapsed_seconds) {
       const double step_count = 1 + std::floor(kOffloadStepsPerMinLag * (lag_seconds / min_seconds - 1));
       lagging_members.push_back({member.member_index, lag_seconds, std::min(1.0, step_count / kOffloadStepCount)});
@@ -85,7 +100,7 @@ std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> m
 std::vector<LaggingMember> raise_offloads(const RoundMembers& members, const WorkerMap& workers,
                                           std::uint32_t replica_count, pb::RoundPlan& plan) {
   if (members.get_phase() != pb::RoundProgress::merge || plan.is_input_lost()) return {};
-  std::vector<LaggingMember> lagging_members = find_lagging_members(list_merge_progress(members, plan));
+  std::vector<LaggingMember> lagging_members = find_lagging_members(list_merge_progress(members, workers, plan));
   std::erase_if(lagging_members, [&](const LaggingMember& member) {
     const auto offload = plan.offloads().find(member.member_index);
     return offload != plan.offloads().end() && offload->second.fraction() >= member.offload_fraction;

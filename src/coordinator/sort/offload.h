@@ -5,7 +5,8 @@
 
 #include "coordinator/sort/round_members.h"
 
-// Lets a member whose disks delay the merge write output to its peers' disks. No rate estimate enters.
+// Lets a member whose disks delay the merge write output to its peers' disks. Rate estimates can only rule a
+// member out.
 namespace pipesort::coordinator {
 
 struct MergeProgress {
@@ -19,6 +20,8 @@ struct MergeProgress {
   double disk_seconds = 0;
   // What it has read a second time, as a part of its range.
   double reread_fraction = 0;
+  // The records of its range and all its second reads, divided by the current rate of its disks. Zero if unknown.
+  double load = 0;
 };
 
 struct LaggingMember {
@@ -29,7 +32,8 @@ struct LaggingMember {
   double offload_fraction = 0;
 };
 
-// Returns the members that their disks limit, and whose lag and remaining work are both significant.
+// Returns the members that their disks limit, and whose lag and remaining work are both significant, and
+// whose load explains the lag.
 std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> members);
 
 // Adds or raises the offload in `plan` of each lagging member that needs more, and returns those members.

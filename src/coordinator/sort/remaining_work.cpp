@@ -1,13 +1,15 @@
 #include "coordinator/sort/remaining_work.h"
 
 #include <algorithm>
+#include <cmath>
 #include <span>
 
 namespace pipesort::coordinator {
 namespace {
 
-// The part of its output that a slow member writes itself, because offload begins late and grows in steps.
-constexpr double kLocalOutputFraction = 0.3;
+// Of the work that a slow member could leave to its peers in the merge, the part that it does itself: offload begins
+// late and grows in steps, and each step of second reads waits for the chunks that it has started.
+constexpr double kKeptFraction = 0.3;
 // Equal disks differ by less than this factor until shortly before the end of a pass.
 constexpr double kLaggardFactor = 1.2;
 
@@ -18,8 +20,8 @@ PassSeconds estimate_member_seconds(const MemberWork& member, std::span<const Di
   PassSeconds seconds;
   double total_rate = 0;
   double scan_bytes = member.spill_bytes;
-  double merge_bytes =
-      input_factor * member.withheld_bytes + member.spill_bytes + kLocalOutputFraction * member.output_bytes;
+  double run_bytes = member.spill_bytes;
+  double reread_bytes = member.withheld_bytes;
   for (std::size_t index = 0; index < member.disks.size(); ++index) {
     const DiskWork& disk = member.disks[index];
     const double rate = rates[index].current;
@@ -29,13 +31,18 @@ PassSeconds estimate_member_seconds(const MemberWork& member, std::span<const Di
     seconds = {std::max(seconds.scan, first_bytes / rate), std::max(seconds.merge, second_bytes / rate)};
     total_rate += rate;
     scan_bytes += first_bytes;
-    merge_bytes += second_bytes;
+    run_bytes += disk.run_bytes;
+    reread_bytes += disk.second_read_bytes;
   }
   if (total_rate == 0) return {};
+  const double own_seconds =
+      (run_bytes + input_factor * reread_bytes + kKeptFraction * member.output_bytes) / total_rate;
+  const double merge_bytes = run_bytes + reread_bytes + member.output_bytes;
+  const double shared_seconds = std::lerp(merge_bytes / peer_rate, merge_bytes / total_rate, kKeptFraction);
   // No merge can write its final output while second reads are missing.
   const double final_seconds = input_factor * member.final_output_bytes / peer_rate;
   return {std::max(seconds.scan, scan_bytes / total_rate),
-          std::max(seconds.merge + final_seconds, merge_bytes / total_rate)};
+          std::max({seconds.merge + final_seconds, own_seconds, can_steal ? shared_seconds : 0})};
 }
 
 }  // namespace

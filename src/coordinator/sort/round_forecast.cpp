@@ -30,6 +30,13 @@ double get_phase_seconds(const pb::Prediction& prediction, std::string_view name
   return phase == prediction.phases().end() ? 0 : phase->seconds();
 }
 
+// Where the two cost about the same, the model may spill what the members read again.
+double get_spill_bytes(const pb::Prediction& prediction, const pb::RoundPlan& plan) {
+  const bool rereads_instead =
+      plan.reread().step_count() > 0 && prediction.exchange_route() != pb::ExchangeRoute::deferred;
+  return rereads_instead ? 0 : static_cast<double>(prediction.spilled_bytes_per_node());
+}
+
 DiskRate get_disk_rate(const WorkerInfo& worker, int disk_index, double live_rate) {
   const pb::DiskRates& calibration =
       disk_index < worker.hardware.disks_size() ? worker.hardware.disks(disk_index) : pb::DiskRates::default_instance();
@@ -53,7 +60,7 @@ double PaceEstimator::get_time_factor() const {
   return factor >= 1 ? factor : std::clamp(factor / kMaxFastFactor, kMinTimeFactor, 1.0);
 }
 
-double RoundForecast::update_estimate(const pb::Prediction& prediction, PaceEstimator& pace) {
+double RoundForecast::update_estimate(const pb::Prediction& prediction) {
   const double now = context_.get_seconds();
   const double elapsed_seconds = work_ ? now - update_seconds_ : 0;
   update_seconds_ = now;
@@ -62,22 +69,26 @@ double RoundForecast::update_estimate(const pb::Prediction& prediction, PaceEsti
   apply_prediction(prediction, work);
   const WorkSeconds seconds = estimate_work_seconds(work, rates);
 
-  // Neither the stall until a loss is detected, nor the work that it or a new prediction adds, is part of the pace.
+  // The stall until a loss is detected, the adoption that follows it, and the work that a new prediction adds or
+  // removes are no part of the pace.
+  const bool has_lost_member = work_ && work_->members.size() != work.members.size();
+  if (has_lost_member) pace_ = {};
+  const bool is_adopting = !progress_.round().lost_member_indexes().empty() && seconds.mean.scan > 0;
+  const bool has_new_prediction = std::exchange(predicted_seconds_, prediction.seconds()) != prediction.seconds();
   const double report_seconds = kReportTimeoutFraction * context_.get_options().failure_timeout_seconds;
   const bool has_silent_member = std::ranges::any_of(work.members, [&](const MemberWork& member) {
     return now - get_worker(member.member_index).usage_seconds > report_seconds;
   });
-  const bool has_new_prediction = std::exchange(predicted_seconds_, prediction.seconds()) != prediction.seconds();
-  if (!work_ || has_new_prediction || has_silent_member || work_->members.size() != work.members.size()) {
+  if (!work_ || has_lost_member || is_adopting || has_new_prediction || has_silent_member) {
     measurement_start_seconds_ = now + report_seconds;
-  } else if (now > measurement_start_seconds_ && !seconds.has_laggard(pace.get_time_factor())) {
+  } else if (now > measurement_start_seconds_ && !seconds.has_laggard(pace_.get_time_factor())) {
     // Both estimates use the same rates, so that only progress makes a difference.
     const PassSeconds before = estimate_work_seconds(*work_, rates).mean;
-    pace.add_interval(elapsed_seconds, before.scan + before.merge - seconds.mean.scan - seconds.mean.merge,
-                      std::max(kMinPaceDecaySeconds, kPaceDecayFraction * prediction.seconds()));
+    pace_.add_interval(elapsed_seconds, before.scan + before.merge - seconds.mean.scan - seconds.mean.merge,
+                       std::max(kMinPaceDecaySeconds, kPaceDecayFraction * prediction.seconds()));
   }
   work_ = std::move(work);
-  return seconds.get_total(pace.get_time_factor()) + get_phase_seconds(prediction, "commit");
+  return seconds.get_total(pace_.get_time_factor()) + get_phase_seconds(prediction, "commit");
 }
 
 const WorkerInfo& RoundForecast::get_worker(std::uint32_t index) const {
@@ -129,7 +140,7 @@ RoundWork RoundForecast::describe_work(const pb::Prediction& prediction) const {
   for (const std::uint32_t index : receiver_indexes) {
     received_bytes += get_bytes(members_.get_progress(index).received_record_count());
   }
-  const auto mean_spill_bytes = static_cast<double>(prediction.spilled_bytes_per_node());
+  const double mean_spill_bytes = get_spill_bytes(prediction, plan);
 
   RoundWork work{.can_steal = parameters_.shape.input_replica_count > 1 && plan.lost_member_indexes().empty()};
   for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
@@ -195,7 +206,7 @@ void RoundForecast::apply_prediction(const pb::Prediction& prediction, RoundWork
   }
   reread_bytes /= static_cast<double>(std::max<std::size_t>(1, work.members.size()));
   const double node_count = std::max(1U, prediction.node_count());
-  const auto spill_bytes = static_cast<double>(prediction.spilled_bytes_per_node());
+  const double spill_bytes = get_spill_bytes(prediction, progress_.round());
   const double output_bytes = get_sorted_bytes() * parameters_.shape.output_replica_count / node_count;
   work.scan_seconds_per_byte =
       get_phase_seconds(prediction, "exchange") / (parameters_.shape.get_bytes() / node_count + spill_bytes);

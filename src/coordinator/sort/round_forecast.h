@@ -28,9 +28,9 @@ class RoundForecast {
                 const RoundMembers& members)
       : context_(context), parameters_(parameters), progress_(progress), members_(members) {}
 
-  // Tells `pace` the progress since the last call, and returns the remaining seconds. `prediction` is for the whole
-  // round. Takes time proportional to the number of disks.
-  double update_estimate(const pb::Prediction& prediction, PaceEstimator& pace);
+  // Returns the remaining seconds. `prediction` is for the whole round. Takes time proportional to the number of disks.
+  double update_estimate(const pb::Prediction& prediction);
+  double get_time_factor() const { return pace_.get_time_factor(); }
 
  private:
   struct DiskHistory {
@@ -56,6 +56,7 @@ class RoundForecast {
   const RoundMembers& members_;
   // By member index and disk index.
   std::vector<std::vector<DiskHistory>> disks_;
+  PaceEstimator pace_;
   // As of the last update.
   std::optional<RoundWork> work_;
   double update_seconds_ = 0;

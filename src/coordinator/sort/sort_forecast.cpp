@@ -46,7 +46,8 @@ void SortForecast::update_estimate() {
   if (context_.get_membership().is_awaiting_workers()) return;
   update_next_round();
   const double round_seconds = round_ ? estimate_round_seconds(*round_) : 0;
-  remaining_seconds_ = std::max(kMinRemainingSeconds, round_seconds + pace_.get_time_factor() * next_round_seconds_);
+  const double time_factor = round_ ? round_->forecast.get_time_factor() : 1;
+  remaining_seconds_ = std::max(kMinRemainingSeconds, round_seconds + time_factor * next_round_seconds_);
 }
 
 void SortForecast::fill_status(pb::JobStatus& status) const {
@@ -97,11 +98,10 @@ double SortForecast::estimate_round_seconds(Round& round) {
   update_round_prediction(round);
   const pb::Prediction& prediction = round.prediction.value();
   if (!progress_.round().ranges().empty() && round.members.get_phase() > pb::RoundProgress::sample) {
-    return round.forecast.update_estimate(prediction, pace_);
+    return round.forecast.update_estimate(prediction);
   }
   const double sample_seconds = prediction.phases().empty() ? 0 : prediction.phases(0).seconds();
-  return pace_.get_time_factor() *
-         (prediction.seconds() - std::min(sample_seconds, context_.get_seconds() - round.start_seconds));
+  return prediction.seconds() - std::min(sample_seconds, context_.get_seconds() - round.start_seconds);
 }
 
 double SortForecast::count_finished_records_after_round() const {

@@ -47,9 +47,8 @@ class SortForecast {
   const SortParameters& parameters_;
   const pb::SortProgress& progress_;
   std::optional<Round> round_;
-  PaceEstimator pace_;
   double compression_ratio_ = 1;
-  // What the next three members depend on: the versions of the membership and the round's losses.
+  // What the next two members depend on: the version of the membership, and the number of lost members.
   std::optional<std::tuple<std::uint64_t, int>> next_round_key_;
   double next_round_seconds_ = 0;
   bool lacks_input_ = false;

@@ -37,6 +37,13 @@ TEST(OffloadTest, MemberWithIdleDisksDoesNotLag) {
   EXPECT_THAT(list_lagging_indexes(10, {{0.2, 4.9}, {0.2, 1}, {0.2, 1}}), IsEmpty());
 }
 
+TEST(OffloadTest, MemberWithTheLoadOfItsPeersDoesNotLag) {
+  std::vector<MergeProgress> members = {{0, 0.2, 10, 10, 0, 1.01}, {1, 0.2, 10, 5, 0, 1}, {2, 0.2, 10, 5, 0, 1}};
+  EXPECT_THAT(find_lagging_members(members), IsEmpty());
+  members[0].load = 1.2;
+  EXPECT_EQ(find_lagging_members(members).size(), 1);
+}
+
 TEST(OffloadTest, OffloadGrowsWithTheLag) {
   const auto get_fraction = [](double median_disk_seconds) {
     const std::vector<MergeProgress> members = {{0, 0.2, 10, 10}, {1, 0.2, 10, median_disk_seconds}};

@@ -44,10 +44,11 @@ TEST_F(RemainingWorkTest, SlowDiskPacesBothPassesOfUnreplicatedInput) {
   EXPECT_TRUE(estimate_work_seconds(work_, rates_).has_laggard(1.5));
 }
 
-TEST_F(RemainingWorkTest, SlowDiskOfReplicatedInputCostsItsShareOfTheBandwidth) {
+TEST_F(RemainingWorkTest, SlowDiskOfReplicatedInputCostsLittleMoreThanItsShareOfTheBandwidth) {
   rates_[2][1].current = 0.25;
   work_.can_steal = true;
-  EXPECT_DOUBLE_EQ(estimate_seconds(), 200 * 8 / 7.25);
+  EXPECT_GT(estimate_seconds(), 200 * 8 / 7.25);
+  EXPECT_LT(estimate_seconds(), 1.1 * 200 * 8 / 7.25);
 }
 
 TEST_F(RemainingWorkTest, NoPeerReadsTheRunsOfASlowDisk) {
