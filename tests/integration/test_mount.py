@@ -80,7 +80,7 @@ def test_reads_at_any_offset(cluster, mount, record_size):
 
 def test_each_partition_is_local_to_one_worker(cluster, mount, tmp_path):
     cluster.put_bytes("input", RECORDS[:3_000_000])
-    cluster.run("sort", "input", "output", "--replicas", 2)
+    cluster.run("sort", "input", "output", "--replicas", 2, "--group-prefix", 1)
     partitions = cluster.run_json("manifest", "output")["partitions"]
     local_names = []
     for worker in cluster.list_nodes():
