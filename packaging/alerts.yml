@@ -21,6 +21,14 @@ groups:
         annotations:
           summary: No sort has succeeded for 26 hours.
           action: Check the scheduler that submits the nightly sort.
+      # The series above exists only once a sort has succeeded.
+      - alert: PipesortNoRecentSort
+        expr: absent(pipesort_last_job_finish_timestamp_seconds{kind="sort", state="succeeded"})
+        for: 26h
+        labels: {severity: critical, history: empty}
+        annotations:
+          summary: No sort has succeeded for 26 hours, and the job history has no earlier one.
+          action: Check the scheduler that submits the nightly sort, and run `pipesort jobs`.
       - alert: PipesortDatasetUnavailable
         expr: pipesort_dataset_unhealthy{health="unavailable"} == 1
         for: 2m
@@ -69,3 +77,10 @@ groups:
         annotations:
           summary: Catalog commits take more than a second.
           action: Check the disks of the etcd members.
+      # 70% of quota-backend-bytes in etcd.yaml.
+      - alert: PipesortCatalogAlmostFull
+        expr: max(pipesort_catalog_size_bytes) > 0.7 * 2147483648
+        labels: {severity: warning}
+        annotations:
+          summary: The database of an etcd member has {{ $value | humanize1024 }}B. At its quota, no job can start or finish.
+          action: Follow "etcd is full" in docs/catalog.md.

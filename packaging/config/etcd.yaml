@@ -9,6 +9,8 @@ initial-advertise-peer-urls: https://sort1.example.com:2380
 initial-cluster: sort1=https://sort1.example.com:2380,sort2=https://sort2.example.com:2380,sort3=https://sort3.example.com:2380
 # The coordinator uses the JSON gateway, which is off by default when etcd reads a configuration file.
 enable-grpc-gateway: true
+# etcd's default. The alert PipesortCatalogAlmostFull repeats it.
+quota-backend-bytes: 2147483648
 logger: zap
 # At level warn, etcd logs each request to its JSON gateway.
 log-level: error

@@ -134,6 +134,10 @@ void EtcdClient::revoke_lease(std::int64_t lease_id) {
   }
 }
 
+std::int64_t EtcdClient::get_database_size() {
+  return get_integer(gateway_.post("maintenance/status", Json::object()), "dbSize");
+}
+
 std::int64_t EtcdClient::get_revision() {
   return get_integer(gateway_.post("maintenance/status", Json::object()).at("header"), "revision");
 }

@@ -64,6 +64,8 @@ class EtcdClient {
   // Deletes the lease's keys. Ignores an unknown lease.
   void revoke_lease(std::int64_t lease_id);
 
+  // Returns the bytes that count toward the quota of the member that answers.
+  std::int64_t get_database_size();
   std::int64_t get_revision();
   // Discards the history below `revision`. Throws RefusedError if it has been discarded already.
   void compact(std::int64_t revision);

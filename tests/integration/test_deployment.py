@@ -1,5 +1,6 @@
-"""The example configurations and the rotation of credentials."""
+"""The example configurations, the etcd runbook and the rotation of credentials."""
 
+import os
 import random
 import re
 import shutil
@@ -13,6 +14,7 @@ from harness.program import BINARY, EXIT_UNAVAILABLE, REPOSITORY, assert_no_sani
 from harness.records import make_records, sort_records
 from harness.waiting import wait_until
 
+ETCD_QUOTA_BYTES = 4 << 20
 HOST_NAMES = ["sort1", "sort2", "sort3", "node17"]
 
 
@@ -25,9 +27,10 @@ class ExampleDeployment:
         network = f"127.{random.SystemRandom().randint(1, 254)}.{random.SystemRandom().randint(1, 254)}"
         self.addresses = {name: f"{network}.{index + 1}" for index, name in enumerate(HOST_NAMES)}
 
-    def write_config(self, host_name, file_name):
+    def write_config(self, host_name, file_name, extra_text=""):
         host_directory = self.directory / host_name
-        text = (REPOSITORY / "packaging" / "config" / file_name).read_text()
+        text = (REPOSITORY / "packaging" / "config" / file_name).read_text() + extra_text
+        text = text.replace("quota-backend-bytes: 2147483648", f"quota-backend-bytes: {ETCD_QUOTA_BYTES}")
         text = re.sub(r"(?m)^((?:name|\S*advertise\S*):.*)sort1", rf"\1{host_name}", text)
         text = re.sub(r"(\w+)\.example\.com", lambda match: self.addresses[match.group(1)], text)
         text = text.replace("0.0.0.0", self.addresses[host_name]).replace("56GB", "256MiB")
@@ -40,16 +43,55 @@ class ExampleDeployment:
         (host_directory / file_name).write_text(text + ("tls = true\n" if file_name.endswith(".toml") else ""))
         return host_directory / file_name
 
-    def start_service(self, host_name, role, file_name):
+    def start_service(self, host_name, role, file_name, extra_text=""):
         unit = (REPOSITORY / "packaging" / "systemd" / f"pipesort-{role}.service").read_text()
         program, *arguments = re.search(r"ExecStart=\S*/(\w+ .*) /etc/pipesort/" + file_name, unit).group(1).split()
-        command = [BINARY if program == "pipesort" else program, *arguments, self.write_config(host_name, file_name)]
+        config_path = self.write_config(host_name, file_name, extra_text)
+        command = [BINARY if program == "pipesort" else program, *arguments, config_path]
         log_path = self.directory / host_name / f"{role}.log"
         self.teardown.callback(lambda: assert_no_sanitizer_report(log_path.read_text(), log_path))
         with log_path.open("w") as log:
             process = subprocess.Popen(command, stdout=log, stderr=log)
         self.teardown.callback(process.wait)
         self.teardown.callback(process.kill)
+        return process
+
+    def run_on_etcd_host(self, script, **options):
+        environment = {
+            "PATH": f"{REPOSITORY / 'packaging'}:{os.environ['PATH']}",
+            "PIPESORT_ETCD_CONFIG": self.directory / "sort1" / "etcd.yaml",
+        }
+        script = re.sub(r"(\w+)\.example\.com", lambda match: self.addresses[match.group(1)], script)
+        return subprocess.run(["sh", "-euc", script], env=environment, capture_output=True, text=True, **options)
+
+
+def read_runbook_script(heading):
+    runbook = (REPOSITORY / "docs" / "catalog.md").read_text()
+    return re.search(f"### {heading}.*?```sh\n(.*?)```", runbook, re.DOTALL).group(1)
+
+
+def replace_etcd_member(deployment, process):
+    process.kill()
+    process.wait()
+    shutil.rmtree(deployment.directory / "sort3" / "etcd")
+    list_command, *commands = read_runbook_script("Replace an etcd member").splitlines()
+    member_id = re.search(r"(\w+), started, sort3", deployment.run_on_etcd_host(list_command).stdout).group(1)
+    for command in [command.replace(" ID", " " + member_id) for command in commands]:
+        # etcd refuses changes until its members have been connected for 5 s.
+        wait_until(lambda: deployment.run_on_etcd_host(command).returncode == 0, command)
+    deployment.start_service("sort3", "etcd", "etcd.yaml", "initial-cluster-state: existing\n")
+    health_command = "pipesort-etcdctl endpoint health --cluster"
+    wait_until(lambda: deployment.run_on_etcd_host(health_command).stderr.count(" is healthy") == 3, "all are healthy")
+
+
+def fill_and_recover_etcd(deployment):
+    def put_value():
+        return deployment.run_on_etcd_host("pipesort-etcdctl put filler", input="x" * (ETCD_QUOTA_BYTES // 16))
+
+    wait_until(lambda: "database space exceeded" in put_value().stderr, "etcd is full")
+    process = deployment.run_on_etcd_host(read_runbook_script("etcd is full"))
+    assert process.returncode == 0, process.stderr
+    wait_until(lambda: put_value().returncode == 0, "etcd accepts writes")
 
 
 @pytest.fixture
@@ -58,11 +100,10 @@ def deployment(tmp_path):
         yield ExampleDeployment(tmp_path, teardown)
 
 
-def test_example_configurations_form_a_cluster(deployment, tmp_path):
+def test_example_configurations_form_a_cluster_that_survives_the_runbook(deployment, tmp_path):
     host_arguments = [argument for name in HOST_NAMES[:3] for argument in ("--host", deployment.addresses[name])]
     run_pipesort("credentials", "create", "--directory", tmp_path / "credentials", *host_arguments)
-    for host_name in HOST_NAMES[:3]:
-        deployment.start_service(host_name, "etcd", "etcd.yaml")
+    etcd_processes = [deployment.start_service(host_name, "etcd", "etcd.yaml") for host_name in HOST_NAMES[:3]]
     for host_name in HOST_NAMES[:2]:
         deployment.start_service(host_name, "coordinator", "coordinator.toml")
     deployment.start_service("node17", "worker", "worker.toml")
@@ -70,6 +111,8 @@ def test_example_configurations_form_a_cluster(deployment, tmp_path):
     wait_until(cluster.list_nodes, "the worker has registered")
     data = make_records(10_000)
     cluster.put_bytes("input", data)
+    replace_etcd_member(deployment, etcd_processes[2])
+    fill_and_recover_etcd(deployment)
     cluster.run("sort", "input", "output")
     assert cluster.get_bytes("output") == sort_records(data)
 

@@ -22,6 +22,7 @@ def test_metrics_report_a_deadline_at_risk_a_lost_worker_and_a_degraded_dataset(
     assert metrics['pipesort_workers{state="up"}'] == 2
     assert metrics['pipesort_datasets{health="healthy"}'] == 1
     assert metrics["pipesort_catalog_commit_seconds_count"] > 0
+    wait_until(lambda: api.get_metrics()["pipesort_catalog_size_bytes"] > 0, "the size of the catalog is reported")
     written_series = 'pipesort_disk_written_bytes_total{worker="worker-0",disk="0"}'
     wait_until(lambda: api.get_metrics()[written_series] >= 10_000_000, "the written bytes are reported")
 

@@ -136,6 +136,11 @@ Metrics::Metrics()
     : events_(add_counters(registry_, "events_total", "State changes and recovery steps.")),
       requests_(add_counters(registry_, "api_requests_total", "Authorized HTTP requests.")),
       worker_messages_(add_counters(registry_, "worker_messages_total", "Control messages from workers.").Add({})),
+      catalog_size_(prometheus::BuildGauge()
+                        .Name("pipesort_catalog_size_bytes")
+                        .Help("The largest database of an etcd member.")
+                        .Register(registry_)
+                        .Add({})),
       commit_seconds_(prometheus::BuildHistogram()
                           .Name("pipesort_catalog_commit_seconds")
                           .Help("Duration of catalog commits.")

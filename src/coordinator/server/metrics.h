@@ -1,6 +1,7 @@
 #pragma once
 
 #include <prometheus/counter.h>
+#include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 
@@ -25,6 +26,7 @@ class Metrics {
 
   void count_event(const std::string& kind) { events_.Add({{"kind", kind}}).Increment(); }
   void count_worker_message() { worker_messages_.Increment(); }
+  void set_catalog_size(std::int64_t size) { catalog_size_.Set(static_cast<double>(size)); }
   void observe_commit(double seconds) { commit_seconds_.Observe(seconds); }
 
   // Returns the counter of the requests to one route, which lives as long as this object.
@@ -38,6 +40,7 @@ class Metrics {
   prometheus::Family<prometheus::Counter>& events_;
   prometheus::Family<prometheus::Counter>& requests_;
   prometheus::Counter& worker_messages_;
+  prometheus::Gauge& catalog_size_;
   prometheus::Histogram& commit_seconds_;
 };
 

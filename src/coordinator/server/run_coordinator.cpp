@@ -3,12 +3,14 @@
 #include <malloc.h>
 
 #include "catalog/catalog_backup.h"
+#include "catalog/database_size.h"
 #include "coordinator/core/catalog_restore.h"
 #include "coordinator/server/api_routes.h"
 #include "coordinator/server/term_driver.h"
 #include "util/descriptor_limit.h"
 #include "util/logging.h"
 #include "util/random_id.h"
+#include "util/thread_group.h"
 #include "util/wait.h"
 
 namespace pipesort::coordinator {
@@ -74,6 +76,12 @@ void run_coordinator(const std::filesystem::path& config_path, const std::stop_t
   spdlog::info("coordinator_started listen_address={} api_address={}",
                net::format_address(transport.get_listen_address()), net::format_address(api_address));
 
+  // On standbys too, since a full etcd may leave no leader.
+  ThreadGroup threads(stop);
+  threads.spawn("catalog-size", [&](const std::stop_token& thread_stop) {
+    catalog::watch_database_size(config.catalog.etcd, std::bind_front(&Metrics::set_catalog_size, &metrics),
+                                 thread_stop);
+  });
   catalog::LeaderElection election(config.catalog, get_process_identity(api_address, config.advertised_api_address));
   while (std::unique_ptr<catalog::Leadership> leadership = wait_for_leadership(election, proxy, stop)) {
     run_leader_term(config, *leadership, transport, state, metrics, stop);

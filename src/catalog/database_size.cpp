@@ -1,0 +1,33 @@
+#include "catalog/database_size.h"
+
+#include <deque>
+
+#include "catalog/etcd_client.h"
+#include "util/logging.h"
+#include "util/wait.h"
+
+namespace pipesort::catalog {
+
+void watch_database_size(const EtcdOptions& options, const std::function<void(std::int64_t)>& on_size,
+                         const std::stop_token& stop) {
+  constexpr Seconds kInterval{5};
+  constexpr Seconds kRequestTimeout{1};
+  std::deque<EtcdClient> members;
+  for (const net::Address& endpoint : options.endpoints) {
+    members.emplace_back(EtcdOptions{{endpoint}, options.credentials}, kRequestTimeout);
+  }
+  do {
+    std::optional<std::int64_t> max_size;
+    for (EtcdClient& member : members) {
+      if (stop.stop_requested()) return;
+      try {
+        max_size = std::max(max_size.value_or(0), member.get_database_size());
+      } catch (const Error& error) {
+        spdlog::debug("catalog_size_unknown error={}", quote_log_value(error.what()));
+      }
+    }
+    if (max_size) on_size(*max_size);
+  } while (sleep_unless_stopped(kInterval, stop));
+}
+
+}  // namespace pipesort::catalog
