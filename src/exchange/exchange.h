@@ -9,13 +9,22 @@
 #include <string>
 #include <vector>
 
+#include "exchange/exchange_mailbox.h"
 #include "exchange/exchange_status.h"
+#include "exchange/page_batcher.h"
 #include "exchange/relay_topology.h"
 #include "net/transport/transport.h"
 #include "util/memory_arena.h"
 #include "util/numeric.h"
 
+namespace pipesort::net {
+class EventLoop;
+class LoopTrigger;
+}  // namespace pipesort::net
+
 namespace pipesort::exchange {
+
+class ExchangeHops;
 
 struct ExchangeMember {
   // "host:port".
@@ -93,20 +102,44 @@ class Exchange {
   // Waits for `max_page_count` pages and returns them, from any senders. Returns fewer if all receive pages are in use,
   // so that no more can arrive, or if they complete a step. Returns none only when sealed and drained.
   // Destroying a page lets the next one arrive. Throws CancelledError.
-  std::vector<Buffer> receive(std::size_t max_page_count, const std::stop_token& stop);
+  std::vector<Buffer> receive(std::size_t max_page_count, const std::stop_token& stop) {
+    return mailbox_.receive(max_page_count, stop);
+  }
 
   // Stops all traffic with these members, and sets the epoch to the length of the list, which is cumulative. Pages that
   // have already arrived from them are still returned by receive().
   void remove_members(std::span<const std::uint32_t> lost_member_indexes);
 
-  ExchangeStatus get_status() const;
+  ExchangeStatus get_status() const { return mailbox_.get_status(); }
 
   // Waits for ExchangeStatus::is_delivered(epoch). Throws CancelledError.
-  void wait_until_delivered(std::uint32_t epoch, const std::stop_token& stop);
+  void wait_until_delivered(std::uint32_t epoch, const std::stop_token& stop) {
+    mailbox_.wait_until_delivered(epoch, stop);
+  }
 
  private:
-  class State;
-  std::shared_ptr<State> state_;
+  struct Route {
+    std::uint32_t queue_index = 0;
+    std::uint32_t target_index = 0;
+  };
+
+  // Runs `function` on the event loop, after those posted earlier, and then updates the hops.
+  template <typename Function>
+  void post_update(Function function);
+  void post_pages(std::uint32_t queue_index, std::vector<ExchangePage> pages);
+
+  net::EventLoop& loop_;
+  const std::size_t page_size_;
+  // By receiver.
+  std::vector<Route> routes_;
+  // By queue: the first session's index of the member at which it ends.
+  std::vector<std::uint32_t> peer_indexes_;
+  // Released receive pages, which may outlive this object, request an update through it.
+  const std::shared_ptr<net::LoopTrigger> update_trigger_;
+  std::optional<PageBatcher> batcher_;
+  ExchangeMailbox mailbox_;
+  // For event loop handlers only.
+  std::unique_ptr<ExchangeHops> hops_;
 };
 
 }  // namespace pipesort::exchange

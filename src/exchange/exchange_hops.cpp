@@ -55,9 +55,7 @@ void ExchangeHops::create_relay_hop(net::EventLoop& loop, ExchangeRouter& router
   const RelayOptions& relay = options.relay.value();
   const auto group_size = static_cast<std::uint32_t>(hops_.front().member_indexes.size());
   relay_batcher_.emplace(group_size, relay.held_page_count,
-                         [this](std::uint32_t index, std::vector<ExchangePage> pages) {
-                           for (ExchangePage& page : pages) get_last_session().send(index, std::move(page));
-                         });
+                         std::bind_front(&ExchangeSession::send, &get_last_session()));
   Hop hop{.member_indexes = relay.topology.list_first_hop_members(options.member_index)};
   ExchangeOptions hop_options = select_members(options, hop.member_indexes);
   hop_options.round_id = ~options.round_id;
@@ -74,11 +72,6 @@ void ExchangeHops::create_relay_hop(net::EventLoop& loop, ExchangeRouter& router
                         publish_status();
                       }});
   hops_.push_back(std::move(hop));
-}
-
-void ExchangeHops::send(std::uint32_t member_index, ExchangePage page) {
-  const Hop& hop = get_first_hop();
-  hop.session->send(hop.find_index(member_index).value(), std::move(page));
 }
 
 void ExchangeHops::remove_members(const std::vector<std::uint32_t>& lost_member_indexes) {
@@ -105,7 +98,7 @@ void ExchangeHops::forward_pages(std::vector<ExchangePage> pages) {
 }
 
 void ExchangeHops::forward_marker() {
-  const Marker marker = get_first_hop().session->get_status().completed_marker;
+  const Marker marker = get_first_session().get_status().completed_marker;
   if (marker == Marker()) return;
   relay_batcher_->flush();
   get_last_session().send_marker(marker);
@@ -118,7 +111,7 @@ void ExchangeHops::publish_status() {
       .completed_step_count = std::max(status_.completed_step_count, last_status.completed_marker.step_count),
       .completed_page_count = status_.completed_page_count,
       .has_lost_relay = has_lost_relay_,
-      .delivered_marker = get_first_hop().session->get_status().delivered_marker,
+      .delivered_marker = get_first_session().get_status().delivered_marker,
       .min_capacity_factor = last_status.min_capacity_factor};
   if (status.completed_step_count != status_.completed_step_count)
     status.completed_page_count = mailbox_.get_published_page_count();

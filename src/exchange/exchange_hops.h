@@ -20,12 +20,17 @@ class ExchangeHops {
                std::shared_ptr<BufferPool> receive_pool, std::shared_ptr<BufferPool> relay_pool,
                ExchangeMailbox& mailbox);
 
-  // `member_index` is the page's receiver, or its relay if there are two hops. Call update() after each of these.
-  void send(std::uint32_t member_index, ExchangePage page);
-  void send_marker(Marker marker) { get_first_hop().session->send_marker(marker); }
-  void announce_capacity(double factor) { get_last_session().announce_capacity(factor); }
+  // The session on which this member sends its pages, and that on which it receives its own. A direct exchange has one.
+  ExchangeSession& get_first_session() const { return *hops_.back().session; }
+  ExchangeSession& get_last_session() const { return *hops_.front().session; }
+  // Returns the first session's index of a member of that hop.
+  std::uint32_t get_first_peer_index(std::uint32_t member_index) const {
+    return hops_.back().find_index(member_index).value();
+  }
+
   void remove_members(const std::vector<std::uint32_t>& lost_member_indexes);
 
+  // Call it after each change to the members or a session.
   void update();
 
  private:
@@ -40,8 +45,6 @@ class ExchangeHops {
 
   void create_relay_hop(net::EventLoop& loop, ExchangeRouter& router, const ExchangeOptions& options,
                         std::shared_ptr<BufferPool> pool);
-  Hop& get_first_hop() { return hops_.back(); }
-  ExchangeSession& get_last_session() const { return *hops_.front().session; }
   bool has_relay() const { return hops_.size() > 1; }
   void forward_pages(std::vector<ExchangePage> pages);
   void forward_marker();

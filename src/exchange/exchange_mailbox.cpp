@@ -49,12 +49,6 @@ std::uint64_t ExchangeMailbox::get_published_page_count() const {
   return taken_page_count_ + pages_.size();
 }
 
-void ExchangeMailbox::drop_pages() {
-  std::deque<Buffer> pages;
-  const MutexLock lock(mutex_);
-  pages.swap(pages_);
-}
-
 bool ExchangeMailbox::is_batch_ready(std::size_t page_count) const {
   return status_.is_sealed() || taken_page_count_ < status_.completed_page_count || pages_.size() >= page_count ||
          (is_exhausted_ && !pages_.empty());

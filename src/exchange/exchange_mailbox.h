@@ -23,7 +23,6 @@ class ExchangeMailbox {
   ExchangeStatus get_status() const;
 
   std::uint64_t get_published_page_count() const;
-  void drop_pages();
 
  private:
   bool is_batch_ready(std::size_t page_count) const REQUIRES(mutex_);

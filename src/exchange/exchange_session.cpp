@@ -53,8 +53,10 @@ void ExchangeSession::start() {
   start_tick_timer();
 }
 
-void ExchangeSession::send(std::uint32_t member_index, ExchangePage page) {
-  if (peers_[member_index].sender.add_page(std::move(page))) request_header(member_index);
+void ExchangeSession::send(std::uint32_t member_index, std::vector<ExchangePage> pages) {
+  for (ExchangePage& page : pages) {
+    if (peers_[member_index].sender.add_page(std::move(page))) request_header(member_index);
+  }
 }
 
 void ExchangeSession::send_marker(Marker marker) {

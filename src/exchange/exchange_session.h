@@ -46,7 +46,7 @@ class ExchangeSession final : public RoundHandler {
   void start();
 
   // See the functions of Exchange. Call update() afterwards.
-  void send(std::uint32_t member_index, ExchangePage page);
+  void send(std::uint32_t member_index, std::vector<ExchangePage> pages);
   void send_marker(Marker marker);
   void announce_capacity(double factor);
   void remove_member(std::uint32_t member_index);
