@@ -90,7 +90,6 @@ class RunStore::Implementation {
     return {.output = report.output,
             .duplicate_record_count =
                 batch_totals_.duplicate_record_count + spill.duplicate_record_count + report.duplicate_record_count,
-            .limit_wait_seconds = get_limit_wait_seconds(),
             .run_count = spill.run_count,
             .spilled_bytes = get_progress_bytes(),
             .stage_times = make_stage_times(spill, report)};
@@ -102,8 +101,6 @@ class RunStore::Implementation {
   std::uint64_t estimate_record_capacity() const {
     return sort::estimate_record_capacity(context_, spiller_.measure_density());
   }
-
-  double get_limit_wait_seconds() const { return limit_.get_wait_seconds(); }
 
   std::uint64_t get_progress_bytes() {
     return spiller_.get_scratch_space().get_written_page_count() * context_.layout.page_size;
@@ -164,8 +161,6 @@ void RunStore::finish_input() { implementation_->finish_input(); }
 void RunStore::abandon_input() { implementation_->abandon_input(); }
 
 std::uint64_t RunStore::estimate_record_capacity() const { return implementation_->estimate_record_capacity(); }
-
-double RunStore::get_limit_wait_seconds() const { return implementation_->get_limit_wait_seconds(); }
 
 std::uint64_t RunStore::get_progress_bytes() const { return implementation_->get_progress_bytes(); }
 

@@ -22,8 +22,6 @@ namespace pipesort::sort {
 struct MergeResult {
   OutputSummary output;
   std::uint64_t duplicate_record_count = 0;
-  // Time that the merge has waited at its limit.
-  double limit_wait_seconds = 0;
   // Runs written to disk, and their stored bytes. Both include intermediate merges.
   std::uint32_t run_count = 0;
   std::uint64_t spilled_bytes = 0;
@@ -84,9 +82,6 @@ class RunStore {
 
   // Like the free function, but for records that are as dense in memory as those added so far.
   std::uint64_t estimate_record_capacity() const;
-
-  // Returns the time that merge() has waited at its limit, including a wait in progress.
-  double get_limit_wait_seconds() const;
 
   // Returns the bytes written by spills and intermediate merges so far.
   std::uint64_t get_progress_bytes() const;

@@ -28,7 +28,7 @@ class SharedMergeLimit {
     if (is_final_ || !limit.is_above(limit_)) return;
     limit_ = std::move(limit);
     is_final_ = limit_.is_infinite();
-    if (current_wait_) report_waiting_(false);
+    if (is_waiting_) report_waiting_(false);
     changed_.notify_all();
   }
 
@@ -44,18 +44,12 @@ class SharedMergeLimit {
     const auto is_decided = [&]() REQUIRES(mutex_) { return is_final_ || limit_.is_above(reached); };
     if (!is_decided()) {
       report_waiting_(true);
-      current_wait_.emplace();
+      is_waiting_ = true;
       changed_.wait(lock, stop, is_decided);
-      wait_seconds_ += std::exchange(current_wait_, std::nullopt)->get_seconds();
+      is_waiting_ = false;
     }
     throw_if_cancelled(stop);
     return limit_.is_above(reached) ? std::optional(limit_) : std::nullopt;
-  }
-
-  // Includes a wait that is in progress.
-  double get_wait_seconds() const {
-    const MutexLock lock(mutex_);
-    return wait_seconds_ + (current_wait_ ? current_wait_->get_seconds() : 0);
   }
 
  private:
@@ -64,8 +58,7 @@ class SharedMergeLimit {
   std::condition_variable_any changed_;
   MergeLimit limit_ GUARDED_BY(mutex_);
   bool is_final_ GUARDED_BY(mutex_) = false;
-  std::optional<Stopwatch> current_wait_ GUARDED_BY(mutex_);
-  double wait_seconds_ GUARDED_BY(mutex_) = 0;
+  bool is_waiting_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace pipesort::sort

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "record/generator.h"
+#include "sort/merge/shared_merge_limit.h"
 #include "sort/run_store_fixture.h"
 #include "sort/runs/merge_limit.h"
 #include "util/wait.h"
@@ -70,10 +71,9 @@ class MergeLimitTest : public RunStoreTest {
     return result;
   }
 
-  // Waits until the merge has ended, or has waited at its limit for some time.
-  void wait_for_merge_to_wait() {
-    const double initial_seconds = store_->get_limit_wait_seconds();
-    while (store_->get_limit_wait_seconds() == initial_seconds &&
+  // Waits until the merge has ended, or has written `stripe_count` stripes.
+  void wait_for_stripes(std::size_t stripe_count) {
+    while (sink_->get_submitted_stripe_count() < stripe_count &&
            merge_.wait_for(Seconds(0.001)) != std::future_status::ready) {
     }
   }
@@ -96,11 +96,10 @@ class MergeLimitTest : public RunStoreTest {
     store_->set_expected_record_count(std::ranges::count(steps, 0));
     for (std::size_t step = 0; step <= kStepCount; ++step) {
       add_selected([&](std::size_t ordinal, std::size_t /*rank*/) { return steps[ordinal] == step; });
-      if (step == 0) {
-        start_merge(1000);
-        wait_for_merge_to_wait();
-      }
+      if (step == 0) start_merge(1000);
       if (step < kStepCount) store_->raise_merge_limit(get_sort_key((step + 1) * step_size));
+      // Batches that arrive before the merge has started would be spilled.
+      wait_for_stripes(1);
     }
     store_->finish_input();
     return finish_merge(record_count);
@@ -207,13 +206,14 @@ TEST_F(MergeLimitTest, DropsRepeatsThatRaceWithTheLimit) {
   set_records(record::generate_records({.record_count = 60'000}));
   open_store(kSmallSettings);
   add_records(tagged_);
-  start_merge(1000);
+  constexpr std::size_t kStripeRecordCount = 500;
+  start_merge(kStripeRecordCount);
   std::future<void> repeats = std::async(std::launch::async, [&] {
     for (int count = 0; count < 3; ++count) add_records(tagged_, 2);
   });
-  for (std::size_t rank = 0; rank < ranks_.size(); rank += 500) {
+  for (std::size_t rank = 0; rank < ranks_.size(); rank += kStripeRecordCount) {
     store_->raise_merge_limit(get_sort_key(rank));
-    wait_for_merge_to_wait();
+    wait_for_stripes(rank / kStripeRecordCount);
   }
   repeats.get();
   store_->finish_input();
@@ -235,9 +235,21 @@ TEST_F(MergeLimitTest, IgnoresLimitsAndRecordsAfterTheInputIsAbandoned) {
 }
 
 TEST_F(MergeLimitTest, CancelsWhileItWaitsAtTheLimit) {
+  std::promise<void> waiting;
+  SharedMergeLimit limit(format_, [&](bool /*is_waiting*/) { waiting.set_value(); });
+  auto result = std::async(std::launch::async, [&] { return limit.wait_until_above(limit.get(), stop_.get_token()); });
+  waiting.get_future().wait();
+  stop_.request_stop();
+  EXPECT_THROW(result.get(), CancelledError);
+}
+
+TEST_F(MergeLimitTest, CancelsBeforeTheInputEnds) {
+  set_records(record::generate_records({.record_count = 2000}));
   open_store(kSmallSettings);
+  add_records(tagged_);
   start_merge(1000);
-  wait_for_merge_to_wait();
+  store_->raise_merge_limit(get_sort_key(1000));
+  wait_for_stripes(1);
   stop_.request_stop();
   EXPECT_THROW(merge_.get(), CancelledError);
 }

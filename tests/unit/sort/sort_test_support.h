@@ -86,14 +86,18 @@ class CollectingSink : public OutputSink {
   Buffer acquire(const std::stop_token& stop) override { return pool_->acquire(stop); }
   void submit(Buffer stripe, KnownCrcs /*block_crcs*/, const std::stop_token& /*stop*/) override {
     records_.insert(records_.end(), stripe.data(), stripe.data() + stripe.size());
+    ++submitted_stripe_count_;
   }
 
   const ByteVector& get_records() const { return records_; }
+  // Thread-safe.
+  std::size_t get_submitted_stripe_count() const { return submitted_stripe_count_; }
 
  private:
   const std::size_t stripe_record_count_;
   const std::shared_ptr<BufferPool> pool_;
   ByteVector records_;
+  std::atomic<std::size_t> submitted_stripe_count_ = 0;
 };
 
 }  // namespace pipesort::sort
