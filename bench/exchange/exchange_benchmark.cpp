@@ -48,6 +48,8 @@ struct MemberResult {
   double connection_bytes = 0;
   double peak_rss_bytes = 0;
   std::uint64_t received_bytes = 0;
+  // Without the first and last tenth of the bytes, and so without the start and the end of the round.
+  double sustained_bytes_per_second = 0;
   // Sum of the tags sent minus the tags received.
   std::uint64_t tag_balance = 0;
   std::atomic<bool> has_reported_unreachable = false;
@@ -165,16 +167,26 @@ class Member {
   std::uint64_t receive_pages(Exchange& exchange, const std::stop_token& stop) {
     const std::size_t batch_page_count = divide_rounding_up(2 * kMiB, settings_.exchange.page_size);
     std::uint64_t tag_sum = 0;
+    const Stopwatch stopwatch;
+    // The received bytes and the seconds after each batch.
+    std::vector<std::pair<double, double>> progress;
     while (true) {
       const std::vector<Buffer> pages = exchange.receive(batch_page_count, stop);
-      if (pages.empty()) return tag_sum;
+      if (pages.empty()) break;
       for (const Buffer& page : pages) {
         std::uint64_t tag = 0;
         std::memcpy(&tag, page.data(), sizeof(tag));
         tag_sum += tag;
         result_.received_bytes += page.size();
       }
+      progress.emplace_back(result_.received_bytes, stopwatch.get_seconds());
     }
+    if (progress.size() > 1) {
+      const auto& [first_bytes, first_seconds] = progress[progress.size() / 10];
+      const auto& [last_bytes, last_seconds] = progress[progress.size() - 1 - progress.size() / 10];
+      result_.sustained_bytes_per_second = (last_bytes - first_bytes) / (last_seconds - first_seconds);
+    }
+    return tag_sum;
   }
 
   Settings settings_;
@@ -226,11 +238,12 @@ void print_results(const Settings& settings, std::span<const MemberResult> resul
   const MemberResult& first = results.front();
   fmt::print(
       "{{\"connect_seconds\": {:.2f}, \"transfer_seconds\": {:.2f}, \"received_megabytes_per_second\": {:.1f}, "
-      "\"cpu_seconds_per_gigabyte\": {:.3f}, \"bytes_per_peer\": {:.0f}, \"peak_rss_megabytes\": {:.1f}, "
+      "\"sustained_megabytes_per_second\": {:.2f}, \"cpu_seconds_per_gigabyte\": {:.3f}, \"bytes_per_peer\": {:.0f}, "
+      "\"peak_rss_megabytes\": {:.1f}, "
       "\"false_report_count\": {}}}\n",
       first.connect_seconds, first.transfer_seconds, first.received_bytes / first.transfer_seconds / 1e6,
-      cpu_seconds / gigabytes, first.connection_bytes / (settings.member_count - 1), first.peak_rss_bytes / 1e6,
-      false_report_count);
+      first.sustained_bytes_per_second / 1e6, cpu_seconds / gigabytes,
+      first.connection_bytes / (settings.member_count - 1), first.peak_rss_bytes / 1e6, false_report_count);
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ def run_command(command: str) -> str:
 
 
 @contextlib.contextmanager
-def create_namespaces(congestion_control: str) -> Iterator[Namespaces]:
+def create_namespaces(route_options: str) -> Iterator[Namespaces]:
     namespaces = Namespaces(*(f"pipesort-incast-{os.getpid()}-{role}" for role in ("receiver", "senders")))
     with contextlib.ExitStack() as stack:
         for namespace, host in ((namespaces.receiver, RECEIVER_HOST), (namespaces.senders, SENDER_HOST)):
@@ -40,7 +40,7 @@ def create_namespaces(congestion_control: str) -> Iterator[Namespaces]:
             run_command(f"ip -n {namespace} address add {host}/32 dev eth0")
             # Only the switch drops packets.
             run_command(f"ip -n {namespace} link set eth0 txqueuelen 30000 up")
-            run_command(f"ip -n {namespace} route add default dev eth0 congctl {congestion_control}")
+            run_command(f"ip -n {namespace} route add default dev eth0 {route_options}")
         yield namespaces
 
 
@@ -51,7 +51,8 @@ def read_tcp_counters(namespace: str) -> dict[str, int]:
 
 def measure_incast(arguments: argparse.Namespace, grant_options: str) -> dict[str, float]:
     bytes_per_second = arguments.megabits_per_second * 1e6 / 8
-    with create_namespaces(arguments.congestion_control) as namespaces:
+    route_options = f"congctl {arguments.congestion_control} rto_min {arguments.min_timeout_ms}ms"
+    with create_namespaces(route_options) as namespaces:
         switch_command = (
             f"{arguments.build}/packet_switch --namespaces {namespaces.senders} {namespaces.receiver} "
             f"--bytes-per-second {bytes_per_second} --buffer-bytes {arguments.buffer_bytes} "
@@ -69,6 +70,7 @@ def measure_incast(arguments: argparse.Namespace, grant_options: str) -> dict[st
             result: dict[str, float] = json.loads(output) | json.loads(switch.communicate()[0])
         result |= read_tcp_counters(namespaces.senders)
     result["link_fraction"] = round(result["received_megabytes_per_second"] * 1e6 / bytes_per_second, 3)
+    result["sustained_fraction"] = round(result["sustained_megabytes_per_second"] * 1e6 / bytes_per_second, 3)
     return result
 
 
@@ -78,6 +80,7 @@ def main() -> None:
     parser.add_argument("--senders", type=int, default=400, help="number of sender processes")
     parser.add_argument("--megabits-per-second", type=int, default=250, help="rate of the switch port")
     parser.add_argument("--round-trip-ms", type=float, default=0.4, help="round-trip time without queueing")
+    parser.add_argument("--min-timeout-ms", type=int, default=200, help="lowest retransmission timeout of TCP")
     parser.add_argument("--congestion-control", default="cubic", help="TCP algorithm of both ends")
     parser.add_argument("--buffer-bytes", type=int, default=128 * 1024, help="buffer of the switch port")
     parser.add_argument("--bytes-per-sender", type=int, default=1_500_000, help="bytes that each sender sends")
