@@ -50,7 +50,8 @@ set_source_files_properties(src/util/version.cpp PROPERTIES COMPILE_DEFINITIONS 
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   # Without this flag a prefetch for writing is compiled as one for reading. Older CPUs execute it as a no-op.
   set_source_files_properties(src/sort/partition/partitioner.cpp src/sort/runs/packed_block.cpp
-                              src/sort/runs/record_sorter.cpp PROPERTIES COMPILE_OPTIONS -mprfchw)
+                              src/sort/runs/record_sorter.cpp src/net/security/tls_record.cpp
+                              PROPERTIES COMPILE_OPTIONS -mprfchw)
 endif()
 # At -O2, GCC 12 otherwise vectorizes only loops whose iteration count it knows.
 set_property(SOURCE src/record/tally.cpp src/sort/merge/packed_sorter.cpp src/sort/runs/record_sorter.cpp

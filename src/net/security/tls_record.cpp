@@ -22,6 +22,23 @@ constexpr std::array kHeaderStart = {kApplicationData, std::byte{3}, std::byte{3
 constexpr std::array kKeyUpdate = {std::byte{SSL3_MT_KEY_UPDATE}, std::byte{0}, std::byte{0}, std::byte{1},
                                    std::byte{SSL_KEY_UPDATE_NOT_REQUESTED}};
 
+// Runs `cipher` in steps, and prefetches the plain text of each during the previous one. Frames' buffers are rarely in
+// the CPU cache, and the CPU's own prefetcher stops at each 4 KiB page.
+template <CipherDirection kDirection>
+void update_with_prefetch(AesGcm& cipher, Bytes input, std::byte* output) {
+  // A multiple of the 96 and 768 bytes that the two ciphers process at a time.
+  constexpr std::size_t kStepSize = 3 * kKiB;
+  constexpr bool kIsDecrypting = kDirection == CipherDirection::kDecrypt;
+  const std::byte* const plain_text = kIsDecrypting ? output : input.data();
+  const std::size_t prefetch_size = input.size() < kStepSize ? 0 : input.size();
+  for (std::size_t offset = 0; offset < input.size(); offset += kStepSize) {
+    for (std::size_t line = offset; line < std::min(offset + kStepSize, prefetch_size); line += kCacheLineSize) {
+      __builtin_prefetch(plain_text + line + kStepSize, kIsDecrypting);
+    }
+    cipher.update(input.subspan(offset, std::min(kStepSize, input.size() - offset)), output + offset);
+  }
+}
+
 OSSL_PARAM make_parameter(const char* name, const void* data, std::size_t size) {
   return OSSL_PARAM_construct_octet_string(name, const_cast<void*>(data), size);
 }
@@ -124,7 +141,7 @@ std::size_t RecordEncryptor::encrypt_record(std::byte content_type, PieceCursor&
   AesGcm& cipher = key_.start_record(record.first(kHeaderSize));
   for (std::size_t offset = 0; offset < size;) {
     const Bytes bytes = input.take_bytes(size - offset);
-    cipher.update(bytes, &record[kHeaderSize + offset]);
+    update_with_prefetch<CipherDirection::kEncrypt>(cipher, bytes, &record[kHeaderSize + offset]);
     offset += bytes.size();
   }
   cipher.update({&content_type, 1}, &record[kHeaderSize + size]);
@@ -152,7 +169,7 @@ MutableBytes RecordDecryptor::decrypt(MutableBytes record, PieceCursor& output) 
   const bool may_be_control = text.size() - 1 <= kKeyUpdate.size();
   while (!may_be_control && text.size() > 1 && output.get_remaining_size() > 0) {
     const MutableBytes destination = output.take_bytes(text.size() - 1);
-    cipher.update(text.first(destination.size()), destination.data());
+    update_with_prefetch<CipherDirection::kDecrypt>(cipher, text.first(destination.size()), destination.data());
     text = text.subspan(destination.size());
   }
   cipher.update(text, text.data());
