@@ -28,7 +28,8 @@ ConnectionContext::ConnectionContext(EventLoop& event_loop, TransportOptions tra
       send_link(loop, options.link_bytes_per_second),
       receive_link(loop, options.link_bytes_per_second),
       delay_monitor(loop),
-      shard_selector(loop.get_shard_count(), options.shard_activation_load) {}
+      shard_selector(loop.get_shard_count(), options.max_shard_load,
+                     std::bind_front(&EventLoop::get_cpu_seconds, &loop)) {}
 
 struct Connection::Setup {
   explicit Setup(EventLoop& loop) : lookup_timer(loop) {}
@@ -169,6 +170,7 @@ bool Connection::advance_handshake() {
     return false;
   }
   request_ = setup_->handshake->get_request();
+  if (request_.service == Service::kExchange) avoid_bbr(socket_.native_handle());
   setup_.reset();
   reader_.emplace(get_payload_check(*stream_));
   if (!writer_.is_empty()) start_writing();
@@ -177,7 +179,7 @@ bool Connection::advance_handshake() {
 }
 
 void Connection::run_step(Step step, bool has_turn) {
-  // A step that was pending when the connection moved arrives on shard 0.
+  // A step that was pending when the connection moved arrives on its previous shard.
   if (!context_.loop.is_current_shard(shard_index_)) return post_step(step);
   run_guarded([&] { (this->*step)(has_turn); });
 }
@@ -207,11 +209,12 @@ void Connection::wait_for_link(Link& link, bool has_priority, Step step) {
 }
 
 bool Connection::try_move_to_shard(std::size_t size) {
-  if (size < kMinShardedTransferSize || has_assigned_shard_) return false;
-  const std::optional<std::size_t> index = context_.shard_selector.select_shard(request_.service);
-  has_assigned_shard_ = index.has_value();
-  if (!index || *index == 0) return false;
-  tcp::socket socket(context_.loop.get_context(*index));
+  if (size < kMinShardedTransferSize) return false;
+  ShardSelector& selector = context_.shard_selector;
+  if (!number_) number_ = selector.take_connection_number(request_.service);
+  const std::size_t index = selector.select_shard(*number_, Clock::now());
+  if (index == shard_index_) return false;
+  tcp::socket socket(context_.loop.get_context(index));
   const tcp protocol = socket_.local_endpoint().protocol();
   // This completes the wait of the other direction's step.
   const int descriptor = socket_.release();
@@ -222,7 +225,7 @@ bool Connection::try_move_to_shard(std::size_t size) {
     throw;
   }
   socket_ = std::move(socket);
-  shard_index_ = *index;
+  shard_index_ = index;
   return true;
 }
 

@@ -53,7 +53,7 @@ class ConnectionHandler {
 // An authenticated stream of frames over TCP. For event loop handlers only. Use std::make_shared, and then connect()
 // or accept().
 //
-// It starts on shard 0 of the event loop, and a large transfer under load assigns it to a shard. That shard runs its
+// It starts on shard 0 of the event loop, and each large transfer may move it to another. Its shard runs its
 // transfers without the loop's lock, and delivers its events.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
@@ -144,7 +144,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::uint64_t sent_byte_count_ = 0;
   bool is_writing_ = false;
   std::size_t shard_index_ = 0;
-  bool has_assigned_shard_ = false;
+  // For the ShardSelector. Present from the first large transfer on.
+  std::optional<std::size_t> number_;
   // Held while a transfer uses stream_, and reader_ or writer_, without the loop's lock.
   std::mutex transfer_mutex_;
   // A transfer has thrown, so the stream cannot be used. Guarded by transfer_mutex_.

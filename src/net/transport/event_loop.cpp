@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "util/clock.h"
+
 namespace pipesort::net {
 
 EventLoop::EventLoop(std::size_t shard_count) : shards_(shard_count) {
@@ -13,6 +15,7 @@ EventLoop::EventLoop(std::size_t shard_count) : shards_(shard_count) {
         pthread_setname_np(pthread_self(), "network");
         shard.context.run();
       });
+      pthread_getcpuclockid(shard.thread.native_handle(), &shard.cpu_clock);
     }
   } catch (...) {
     stop();
@@ -31,6 +34,13 @@ void EventLoop::stop() {
   for (Shard& shard : shards_) {
     if (shard.thread.joinable()) shard.thread.join();
   }
+}
+
+// The clock of a thread that stop() has ended reads as zero.
+double EventLoop::get_cpu_seconds(std::size_t shard_index) const {
+  timespec time{};
+  clock_gettime(shards_[shard_index].cpu_clock, &time);
+  return Seconds(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec)).count();
 }
 
 void EventLoop::run_and_wait(const std::function<void()>& function) {

@@ -58,6 +58,8 @@ class EventLoop {
   }
 
   std::size_t get_shard_count() const { return shards_.size(); }
+  // Returns the CPU time of the shard's thread. For event loop handlers only.
+  double get_cpu_seconds(std::size_t shard_index) const;
   bool is_current_shard(std::size_t shard_index) {
     return get_context(shard_index).get_executor().running_in_this_thread();
   }
@@ -68,6 +70,7 @@ class EventLoop {
     asio::io_context context{/*concurrency_hint=*/1};
     asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
     std::thread thread;
+    clockid_t cpu_clock = 0;
   };
 
   std::mutex mutex_;

@@ -1,35 +1,45 @@
 #include "net/transport/shard_selector.h"
 
-#include <ctime>
+#include <algorithm>
 #include <utility>
 
 namespace pipesort::net {
 namespace {
 
-constexpr double kLoadSampleSeconds = 0.05;
-
-double get_thread_cpu_seconds() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return Seconds(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec)).count();
-}
+constexpr Seconds kLoadSampleInterval{0.05};
+// A shard is given up when the others would stay this far below the highest load.
+constexpr double kHysteresisFactor = 0.75;
 
 }  // namespace
 
-std::optional<std::size_t> ShardSelector::select_shard(Service service) {
-  if (shard_count_ == 1) return 0;
-  if (measure_load() < activation_load_) return std::nullopt;
-  // Shard 0 comes last, because it also runs the posted functions.
-  return ++assigned_connection_counts_[service] % shard_count_;
+ShardSelector::ShardSelector(std::size_t shard_count, double max_load, GetCpuSeconds get_cpu_seconds)
+    : max_load_(max_load),
+      get_cpu_seconds_(std::move(get_cpu_seconds)),
+      used_count_(max_load == 0 ? shard_count : 1),
+      cpu_seconds_(shard_count) {}
+
+std::size_t ShardSelector::select_shard(std::size_t connection_number, Clock::time_point now) {
+  if (now - sample_time_ >= kLoadSampleInterval) {
+    update_used_count(Seconds(now - std::exchange(sample_time_, now)).count());
+  }
+  return connection_number % used_count_;
 }
 
 // CPU time, unlike elapsed time, stays low on a machine that has no CPU to spare.
-double ShardSelector::measure_load() {
-  if (sample_stopwatch_.get_seconds() >= kLoadSampleSeconds) {
-    const double cpu_seconds = get_thread_cpu_seconds();
-    load_ = (cpu_seconds - std::exchange(sample_cpu_seconds_, cpu_seconds)) / sample_stopwatch_.restart();
+void ShardSelector::update_used_count(double elapsed_seconds) {
+  double total_load = 0;
+  double highest_load = 0;
+  for (std::size_t index = 0; index < cpu_seconds_.size(); ++index) {
+    const double seconds = get_cpu_seconds_(index);
+    const double load = (seconds - std::exchange(cpu_seconds_[index], seconds)) / elapsed_seconds;
+    total_load += load;
+    highest_load = std::max(highest_load, load);
   }
-  return load_;
+  if (highest_load >= max_load_) {
+    used_count_ = std::min(used_count_ + 1, cpu_seconds_.size());
+  } else if (total_load < kHysteresisFactor * max_load_ * static_cast<double>(used_count_ - 1)) {
+    --used_count_;
+  }
 }
 
 }  // namespace pipesort::net

@@ -4,6 +4,9 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <array>
+#include <string_view>
+
 #include "util/error.h"
 #include "util/numeric.h"
 
@@ -33,6 +36,16 @@ void set_socket_options(int descriptor, bool is_channel_client) {
   if (is_channel_client) {
     set_socket_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, kChannelAcknowledgementTimeoutMs);
   }
+}
+
+void avoid_bbr(int descriptor) {
+  // The kernel's names have at most 15 characters.
+  std::array<char, 16> name{};
+  socklen_t size = name.size();
+  getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+  if (!std::string_view(name.data(), size).starts_with("bbr")) return;
+  constexpr std::string_view kCubic = "cubic";
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCubic.data(), kCubic.size());
 }
 
 }  // namespace pipesort::net

@@ -5,4 +5,8 @@ namespace pipesort::net {
 // Configures the connected TCP socket of a Connection. Throws UnavailableError.
 void set_socket_options(int descriptor, bool is_channel_client);
 
+// Replaces BBR by CUBIC, unless the system forbids that. BBR does not slow down for drops, so several senders overflow
+// a switch port with it; see journal/exchange-flow-control.md. Other algorithms, such as DCTCP, stay.
+void avoid_bbr(int descriptor);
+
 }  // namespace pipesort::net

@@ -24,8 +24,8 @@ struct TransportOptions {
   std::chrono::milliseconds handshake_timeout{10'000};
   // The socket I/O, encryption and checksums of large frames use one thread with 1 or 2 CPUs, and otherwise up to 4.
   std::size_t cpu_count = get_cpu_count();
-  // Connections move to the further threads while the first uses this fraction of a CPU.
-  double shard_activation_load = 0.5;
+  // Connections spread over one more thread when a thread uses this fraction of a CPU.
+  double max_shard_load = 0.8;
   // Must outlive the transport.
   HostResolver* resolver = &get_system_resolver();
 };

@@ -35,6 +35,28 @@ TEST_P(ShardedExchangeTest, DeliversEveryPageOverEmulatedLinks) {
   check_all_to_all(/*page_count=*/10);
 }
 
+TEST_P(ShardedExchangeTest, DeliversEveryPageWhileConnectionsChangeShards) {
+  constexpr std::size_t kShardCount = 4;
+  add_sharded_members(3, /*link_bytes_per_second=*/100e6);
+  std::atomic<std::size_t> sample_count = 0;
+  for (const auto& transport : transports) {
+    // The shards appear saturated for two samples, and then idle for two.
+    const auto get_cpu_seconds = [&sample_count, own_count = std::size_t{0}, seconds = 0.0](std::size_t index) mutable {
+      if (index != 0) return 0.0;
+      ++sample_count;
+      return seconds += own_count++ % 4 < 2 ? 1e12 : 0;
+    };
+    net::TransportCore& core = transport->get_core();
+    core.loop.run_and_wait([&] { core.context.shard_selector = {kShardCount, /*max_load=*/0.8, get_cpu_seconds}; });
+  }
+  while (sample_count < 8 * transports.size() && !HasFailure()) {
+    start_round();
+    check_all_to_all(/*page_count=*/10);
+    exchanges.clear();
+  }
+  transports.clear();
+}
+
 TEST_P(ShardedExchangeTest, RoundThatIsAbandonedDuringTransfersReturnsAllPages) {
   add_sharded_members(3);
   const std::size_t free_bytes = arena->get_free_bytes();

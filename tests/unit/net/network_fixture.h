@@ -41,7 +41,7 @@ class NetworkTest : public testing::Test {
   std::unique_ptr<Transport> create_transport(TransportOptions options = {}) const {
     if (options.credentials.token.empty()) options.credentials = credentials;
     if (!options.listen_address) options.listen_address = Address{.host = "127.0.0.1"};
-    options.shard_activation_load = 0;
+    options.max_shard_load = 0;
     auto transport = std::make_unique<Transport>(std::move(options));
     TransportCore& core = transport->get_core();
     core.loop.run_and_wait([&] { core.get_service<RpcDispatcher>(); });
