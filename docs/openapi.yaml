@@ -892,3 +892,4 @@ components:
         write_bytes_per_second: {type: number}
         seek_seconds: {type: number}
         is_hard_disk: {type: boolean}
+        is_duplex: {type: boolean}

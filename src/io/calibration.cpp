@@ -27,6 +27,9 @@ constexpr std::size_t kHardDiskRequestBytes = kMiB;
 // Half a revolution at 7,200 rpm and a seek of medium length. A scratch file spans too few tracks to measure that.
 constexpr double kHardDiskSeekSeconds = 0.008;
 
+// Of a concurrent read and write, a duplex disk adds at most this part of the shorter one's time to the longer one's.
+constexpr double kMaxDuplexSerialFraction = 0.3;
+
 struct Effort {
   double stream_seconds;
   std::uint64_t max_file_bytes;
@@ -34,10 +37,12 @@ struct Effort {
   // The best result counts, because one stall spoils a short stream, and a rate that is too low shrinks every range of
   // the worker.
   std::size_t attempt_count;
+  // A short burst passes any rate limit. Duplex disks also shift the bottleneck to the link, which must then be known.
+  bool tests_duplex;
 };
 
-constexpr Effort kQuickEffort{0.07, 16 * kMiB, 5, 2};
-constexpr Effort kFullEffort{0.5, 256 * kMiB, 21, 1};
+constexpr Effort kQuickEffort{0.07, 16 * kMiB, 5, 2, false};
+constexpr Effort kFullEffort{0.5, 256 * kMiB, 21, 1, true};
 
 // Measures one disk with a scratch file.
 class DiskProbe {
@@ -63,10 +68,26 @@ class DiskProbe {
     rates.set_read_bytes_per_second(measure_stream(IoDirection::kRead, request_bytes, request_count));
     rates.set_seek_seconds(
         std::max(0.0, measure_read_latency(file_bytes) - kIoAlignment / rates.read_bytes_per_second()));
+    rates.set_is_duplex(effort_.tests_duplex && test_duplex(rates, request_bytes, request_count));
     return rates;
   }
 
  private:
+  // Reads the first half of the scratch file while the second half is overwritten.
+  bool test_duplex(const pb::DiskRates& rates, std::size_t request_bytes, std::size_t request_count) {
+    const std::size_t pair_count = request_count / 2;
+    const Stopwatch stopwatch;
+    for (std::size_t index = 0; index < pair_count; ++index) {
+      const DiskFuture write = disk_.submit(
+          make_request(IoDirection::kWrite, (pair_count + index) * request_bytes, request_bytes, /*slot=*/1));
+      time_request(IoDirection::kRead, index * request_bytes, request_bytes);
+      write.wait(stop_);
+    }
+    const double seconds_per_byte = stopwatch.get_seconds() / static_cast<double>(pair_count * request_bytes);
+    const auto [shorter, longer] = std::minmax({1 / rates.read_bytes_per_second(), 1 / rates.write_bytes_per_second()});
+    return seconds_per_byte < longer + kMaxDuplexSerialFraction * shorter;
+  }
+
   // The drive's cache can hold the whole scratch file, so only a write and a sync take the time of the platters, whose
   // read and write rates are equal. Returns nothing for other devices.
   std::optional<pb::DiskRates> measure_hard_disk() {

@@ -4,8 +4,11 @@
 
 #include "io/disk_request.h"
 #include "util/clock.h"
+#include "util/numeric.h"
 
 namespace pipesort::io {
+
+inline constexpr std::uint64_t kMaxReadOverlapBytes = 16 * kKiB;
 
 // Where a disk's head is after a request. The default value is a position that no request continues.
 struct HeadPosition {
@@ -31,7 +34,13 @@ struct DiskOperation {
   HeadPosition get_end() const {
     return is_sync ? HeadPosition{} : HeadPosition{request.file->get_id(), request.offset + size};
   }
-  bool continues(const HeadPosition& position) const { return !is_sync && get_start() == position; }
+  // Reads of unaligned records are extended to whole blocks, so they repeat the last block, which the drive has cached.
+  bool continues(const HeadPosition& position) const {
+    if (is_sync || request.file->get_id() != position.file_id || request.offset > position.offset) return false;
+    const std::uint64_t overlap = position.offset - request.offset;
+    return overlap == 0 ||
+           (request.direction == IoDirection::kRead && overlap <= kMaxReadOverlapBytes && overlap < size);
+  }
 };
 
 // What lies below a disk's scheduler. Implementations are thread-safe.

@@ -89,6 +89,10 @@ std::vector<pb::NodeHardware> ignore_slowest_links(std::span<const pb::NodeHardw
   return results;
 }
 
+bool has_duplex_disks(const pb::NodeHardware& node) {
+  return 2 * std::ranges::count_if(node.disks(), &pb::DiskRates::is_duplex) > node.disks_size();
+}
+
 void scale_disk_rates(pb::NodeHardware& node, double factor) {
   for (pb::DiskRates& disk : *node.mutable_disks()) {
     disk.set_read_bytes_per_second(disk.read_bytes_per_second() * factor);

@@ -24,6 +24,9 @@ std::vector<pb::NodeHardware> remove_calibration_noise(std::span<const pb::NodeH
 // measure their link while their machine is busy.
 std::vector<pb::NodeHardware> ignore_slowest_links(std::span<const pb::NodeHardware> nodes);
 
+// Returns whether most disks of `node` were found to be duplex.
+bool has_duplex_disks(const pb::NodeHardware& node);
+
 // Multiplies the rates of all disks.
 void scale_disk_rates(pb::NodeHardware& node, double factor);
 

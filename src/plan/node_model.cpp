@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "io/rate_estimator.h"
+#include "plan/calibration_noise.h"
 #include "plan/exchange_route.h"
 #include "plan/parity_settings.h"
 #include "plan/rebuild_load.h"
@@ -124,7 +125,8 @@ NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, c
       hop_count_(round_shape.relay ? get_remote_fraction(round_shape.relay->group_count) +
                                          get_remote_fraction(round_shape.relay->group_size)
                                    : get_remote_fraction(round_shape.member_count)),
-      uses_tls_(scenario.uses_tls || hardware.uses_tls()) {
+      uses_tls_(scenario.uses_tls || hardware.uses_tls()),
+      has_duplex_disks_(has_duplex_disks(hardware)) {
   for (const pb::DiskRates& disk : disks_) {
     mean_seek_seconds_ += disk.seek_seconds() / static_cast<double>(disks_.size());
   }
@@ -141,8 +143,7 @@ NodeInput NodeModel::make_input(std::span<const double> disk_bytes) const {
   NodeInput input;
   for (std::size_t index = 0; index < disk_bytes.size(); ++index) {
     const pb::DiskRates& disk = disks_[std::min(index, disks_.size() - 1)];
-    const double rate = get_effective_rate(disk.read_bytes_per_second(), disk.seek_seconds(),
-                                           static_cast<double>(settings_.request_bytes));
+    const double rate = get_effective_rate(disk.read_bytes_per_second(), disk.seek_seconds(), get_extent_bytes());
     input.bytes += disk_bytes[index];
     input.slowest_disk_seconds = std::max(input.slowest_disk_seconds, disk_bytes[index] / rate);
   }
@@ -181,6 +182,7 @@ sort::RereadSchedule NodeModel::choose_schedule(double range_bytes) const {
   pb::MemberCapacity capacity;
   capacity.set_disk_bytes_per_second(get_scan_rate());
   capacity.set_link_bytes_per_second(std::isinf(link_rate_) ? 0 : link_rate_);
+  capacity.set_has_duplex_disks(has_duplex_disks_);
   capacity.set_retained_bytes(static_cast<std::uint64_t>(get_retained_bytes()));
   sort::RereadConditions conditions = make_reread_conditions(capacity, range_bytes, shape_, round_shape_.member_count);
   conditions.compression_ratio = spill_compression_ratio_;
@@ -208,7 +210,8 @@ ResourceSeconds NodeModel::predict_exchange(const NodeInput& input, double sent_
   const double cpu_seconds = io_cpu_seconds + scan_seconds + network_seconds + sort_seconds + spill_seconds +
                              (compression_ratio_ > 1 && spilled_bytes > 0 ? compression_seconds : 0);
   return {.disk = std::max(input.slowest_disk_seconds,
-                           scan_bytes / get_scan_rate() + spilled_bytes / get_write_rate(settings_.request_bytes)),
+                           combine_disk_seconds(scan_bytes / get_scan_rate(),
+                                                spilled_bytes / get_write_rate(settings_.request_bytes))),
           .link = link_bytes / link_rate_,
           .cpu = std::max({cpu_seconds / get_parallel_speedup(),
                            network_seconds / get_network_parallelism(thread_count_), spill_seconds})};
@@ -246,14 +249,18 @@ ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_byte
   const double network_seconds = get_cpu_seconds(link_bytes, get_network_nanoseconds_per_byte(), 0);
   const double write_bytes = spill.remerged_bytes + range_bytes + replica_bytes;
   const double io_cpu_seconds = get_cpu_seconds(read_bytes + write_bytes, kDiskPerByte, 0);
-  const double output_seconds = read_seconds + write_bytes / get_write_rate(settings_.request_bytes) +
-                                (parity_bytes > 0 ? parity_bytes / get_write_rate(round_shape_.parity_unit_bytes) : 0);
+  const double write_seconds = write_bytes / get_write_rate(settings_.request_bytes) +
+                               (parity_bytes > 0 ? parity_bytes / get_write_rate(round_shape_.parity_unit_bytes) : 0);
+  const double output_seconds = combine_disk_seconds(read_seconds, write_seconds);
+  const double open_fraction = schedule.merged_fraction;
   // The link has to deliver the second reads before the last part of the merge.
   const double last_part_seconds =
       withheld_bytes > 0
-          ? (1 - schedule.merged_fraction) * std::max(output_seconds - (link_bytes - resent_bytes) / link_rate_, 0.0)
+          ? (1 - open_fraction) * std::max(output_seconds - (link_bytes - resent_bytes) / link_rate_, 0.0)
           : 0;
-  return {.disk = output_seconds + reread_bytes / get_scan_rate(),
+  return {.disk = (1 - open_fraction) * output_seconds +
+                  combine_disk_seconds(open_fraction * read_seconds + reread_bytes / get_scan_rate(),
+                                       open_fraction * write_seconds),
           .link = link_bytes / link_rate_ + last_part_seconds,
           .cpu = std::max({(io_cpu_seconds + merge_seconds + proof_seconds + network_seconds + resend_seconds) /
                                get_parallel_speedup(),
@@ -279,6 +286,10 @@ double NodeModel::get_write_rate(std::size_t request_bytes) const {
     rate += get_effective_rate(disk.write_bytes_per_second(), disk.seek_seconds(), static_cast<double>(request_bytes));
   }
   return rate;
+}
+
+double NodeModel::combine_disk_seconds(double read_seconds, double write_seconds) const {
+  return has_duplex_disks_ ? std::max(read_seconds, write_seconds) : read_seconds + write_seconds;
 }
 
 double NodeModel::get_run_bytes_per_byte(double compression_ratio) const {

@@ -82,11 +82,13 @@ class NodeModel {
   ResourceSeconds predict_commit() const;
 
   // Returns the total rate of the disks for reads of input chunks.
-  double get_scan_rate() const { return get_read_rate(static_cast<double>(settings_.request_bytes)); }
+  double get_scan_rate() const { return get_read_rate(get_extent_bytes()); }
 
  private:
   double get_read_rate(double request_bytes) const;
   double get_write_rate(std::size_t request_bytes) const;
+  double get_extent_bytes() const { return static_cast<double>(settings_.chunks_per_extent * settings_.chunk_bytes); }
+  double combine_disk_seconds(double read_seconds, double write_seconds) const;
   double get_tagged_factor() const { return 1 + static_cast<double>(record::kOrdinalSize) / shape_.record_size; }
   double get_run_bytes_per_byte(double compression_ratio) const;
   // `nanoseconds_per_byte` applies to `bytes`, and `nanoseconds_per_record` to the records in them.
@@ -110,6 +112,7 @@ class NodeModel {
   double compression_ratio_ = 1;
   double spill_compression_ratio_ = 1;
   bool uses_tls_;
+  bool has_duplex_disks_;
 };
 
 }  // namespace pipesort::plan

@@ -2,13 +2,16 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "plan/parity_settings.h"
 #include "sort/merge/run_store.h"
 #include "sort/runs/block.h"
+#include "storage/manifest_layout.h"
 #include "storage/parity_holder.h"
 #include "storage/piece_rebuild.h"
+#include "storage/replica_reader.h"
 #include "storage/striped_partition_writer.h"
 #include "util/error.h"
 
@@ -29,8 +32,14 @@ constexpr std::size_t kPeerOverheadBytes = 31 * kKiB;
 constexpr std::size_t kDataBytesPerIndexByte = 1500;
 // Left in the arena for readers and uploads that run beside the sort.
 constexpr std::size_t kServiceReserveBytes = 4 * kMiB;
-// The size of a checksum block. A read buffer holds one more than a request, because reads cover whole blocks.
 constexpr std::size_t kRequestGranularity = 64 * kKiB;
+constexpr std::size_t kChunksPerRequest = 4;
+// Extents are the units that get a step, and each step should get a few from every disk.
+constexpr std::size_t kMinExtentsPerDisk = 128;
+// What is read before the ranges arrive withholds nothing.
+constexpr std::size_t kInputBytesPerEarlyByte = 32;
+// Smaller reads cost noticeable CPU time.
+constexpr std::size_t kMinChunkBytes = 256 * kKiB;
 // Input bytes per second that one thread partitions or sorts, with slack for slow processors. A sort thread also
 // compresses, and takes the page faults of a worker's first sort.
 constexpr double kPartitionRate = 800e6;
@@ -64,6 +73,25 @@ std::size_t choose_request_bytes(const DiskSummary& disks, std::size_t usable_by
   const std::size_t bytes = std::min(std::max(balanced_bytes, kMiB), max_bytes);
   return std::max({round_up(shape.record_size, kIoAlignment), round_down(bytes, kRequestGranularity),
                    storage::get_min_stripe_buffer_bytes(shape.parity_unit_bytes)});
+}
+
+// Beside a merge, chunk buffers displace records, so an extent passes through a few small ones. A round that only
+// spills reuses their memory for its stripes.
+void choose_chunks(std::size_t disk_count, std::size_t arena_bytes, const RoundShape& shape,
+                   PipelineSettings& settings) {
+  // A rebuilt chunk costs a seek in each of its sources.
+  std::size_t bytes = std::max({settings.request_bytes / (shape.may_reread ? kChunksPerRequest : 1),
+                                shape.has_rebuilt_input ? shape.input_unit_bytes : 0, kMinChunkBytes});
+  // Reads cover whole checksum blocks, so an unaligned chunk does not continue the previous one.
+  bytes = std::min(settings.request_bytes, round_up(bytes, std::lcm(shape.record_size, storage::kChecksumBlockSize)));
+  settings.chunk_bytes = shape.record_size * storage::choose_aligned_record_count(shape.record_size, bytes);
+  const std::size_t extent_bytes =
+      std::max(settings.request_bytes, shape.bytes_per_member / disk_count / kMinExtentsPerDisk);
+  settings.chunks_per_extent = extent_bytes / settings.chunk_bytes;
+  // The second reader queues the continuation of the running read.
+  settings.readers_per_disk = disk_count == 1 || settings.chunks_per_extent > 1 ? 2 : 1;
+  settings.chunk_buffers_per_disk =
+      shape.record_size > arena_bytes / 64 ? 1 : settings.readers_per_disk + (disk_count == 1 ? 2 : 1);
 }
 
 // A partitioner keeps one open page per member, so pages shrink as the cluster grows. Small pages cost more CPU time.
@@ -168,8 +196,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   const DiskSummary disks = summarize_disks(hardware);
   PipelineSettings settings;
   settings.request_bytes = choose_request_bytes(disks, arena_bytes, shape);
-  settings.readers_per_disk = disks.count == 1 ? 2 : 1;
-  settings.chunk_buffers_per_disk = shape.record_size > arena_bytes / 64 ? 1 : 2 * settings.readers_per_disk;
+  choose_chunks(disks.count, arena_bytes, shape, settings);
 
   settings.page_bytes = choose_page_bytes(shape);
   const auto count_pages = [&](std::size_t bytes) { return divide_rounding_up(bytes, settings.page_bytes); };
@@ -196,14 +223,14 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   }
 
   settings.seek_bytes = static_cast<std::size_t>(disks.seek_bytes);
-  settings.queued_write_count = disks.count * settings.readers_per_disk + 2;
+  settings.queued_write_count = std::max<std::size_t>(disks.count, 2) + 2;
   // A replicated stripe is held until it has also crossed the link and passed the queue of a peer's disk.
   settings.stripe_buffer_count =
       std::max(settings.queued_write_count, std::min(settings.queued_write_count * (2 * shape.output_replica_count - 1),
                                                      arena_bytes / 4 / settings.request_bytes));
 
-  const std::size_t chunk_pool_bytes =
-      settings.chunk_buffers_per_disk * round_up(settings.request_bytes + kRequestGranularity, kRequestGranularity);
+  const std::size_t chunk_buffer_bytes = storage::get_read_capacity(settings.chunk_bytes);
+  const std::size_t chunk_pool_bytes = settings.chunk_buffers_per_disk * chunk_buffer_bytes;
   const std::size_t exchange_bytes =
       disks.count * chunk_pool_bytes + (settings.send_page_count + settings.receive_page_count) * settings.page_bytes;
   const std::size_t replica_bytes = (shape.output_replica_count - 1) * disks.count * settings.request_bytes;
@@ -213,6 +240,9 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
       output_bytes +
       (shape.may_reread ? exchange_bytes : chunk_pool_bytes + settings.min_send_page_count * settings.page_bytes);
   const std::size_t stage_bytes = std::max(exchange_bytes, merge_bytes);
+  settings.early_chunk_buffers_per_disk =
+      std::min(stage_bytes - exchange_bytes, shape.bytes_per_member / kInputBytesPerEarlyByte) / disks.count /
+      chunk_buffer_bytes;
   const record::SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
   choose_heap_bytes(format, shape, arena_bytes, settings);
   const std::size_t relay_bytes =

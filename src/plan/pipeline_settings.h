@@ -53,10 +53,15 @@ struct RebuildSettings {
 
 // How one member divides its memory and threads among the stages of a round.
 struct PipelineSettings {
-  // Size of input chunks, run writes and output stripes: the balance between seeks and memory that could retain runs.
+  // Size of run writes and output stripes: the balance between seeks and memory that could retain runs.
   std::size_t request_bytes = 0;
+  // Input is read in extents of consecutive chunks, so that its buffers are smaller than what a disk reads per seek.
+  std::size_t chunk_bytes = 0;
+  std::size_t chunks_per_extent = 0;
   std::size_t readers_per_disk = 0;
   std::size_t chunk_buffers_per_disk = 0;
+  // Further buffers for reading ahead during the sample, in memory that only the merge needs.
+  std::size_t early_chunk_buffers_per_disk = 0;
 
   // The same on all members.
   std::size_t page_bytes = 0;

@@ -49,6 +49,7 @@ sort::RereadConditions get_conditions(const pb::RereadPlan& plan) {
           .link_cost = plan.link_cost(),
           .output_disk_factor = plan.output_disk_factor(),
           .output_link_factor = plan.output_link_factor(),
+          .has_duplex_disks = plan.has_duplex_disks(),
           .is_forced = plan.is_forced()};
 }
 
@@ -90,7 +91,8 @@ sort::RereadConditions make_reread_conditions(const pb::MemberCapacity& capacity
                                   kMaxStepFraction),
       .retained_fraction = (1 - kMemoryMargin) * static_cast<double>(capacity.retained_bytes()) / (range_bytes + 1),
       .output_disk_factor = shape.output_replica_count + shape.output_parity_fraction,
-      .output_link_factor = shape.get_output_link_factor()};
+      .output_link_factor = shape.get_output_link_factor(),
+      .has_duplex_disks = capacity.has_duplex_disks()};
   conditions.is_forced = shape.exchange_route == pb::ExchangeRoute::deferred;
   if (capacity.link_bytes_per_second() > 0) {
     const double tagged_factor = 1 + static_cast<double>(record::kOrdinalSize) / shape.record_size;
@@ -125,6 +127,8 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
   const auto median = conditions.begin() + std::ssize(conditions) / 2;
   std::ranges::nth_element(conditions, median, {}, &sort::RereadConditions::link_cost);
   plan.set_link_cost(median->link_cost);
+  plan.set_has_duplex_disks(2 * std::ranges::count(conditions, true, &sort::RereadConditions::has_duplex_disks) >
+                            std::ssize(conditions));
   for (; plan.step_fraction() <= kMaxCoarseStepFraction;
        plan.set_step_fraction(kCoarseningFactor * plan.step_fraction())) {
     plan.set_step_count(choose_reread_schedule(get_conditions(plan)).get_step_count());

@@ -191,7 +191,7 @@ PendingRead ReplicaReader::read(std::uint64_t first_record, std::uint64_t record
   }
   auto state = std::make_shared<PendingRead::State>();
   state->source = source_;
-  state->has_checksums = mode == ReadMode::kVerified && !source_->replica.has_imported();
+  state->has_checksums = mode != ReadMode::kSample && !source_->replica.has_imported();
   if (source_->replica.imported().has_lines())
     state->lines = describe_lines(source_->replica.imported(), info.record_size);
   const std::uint64_t start = source_->replica.imported().offset() + first_record * info.record_size;
@@ -217,7 +217,7 @@ PendingRead ReplicaReader::read(std::uint64_t first_record, std::uint64_t record
     state->file = source_->open_file();
     if (state->has_checksums) source_->request_checksums();
     io::DiskRequest request = make_read_request(state->file, state->read_offset, state->read_size, state->buffer);
-    request.is_urgent = mode == ReadMode::kSample;
+    request.is_urgent = mode != ReadMode::kVerified;
     request.stop = state->stop_source.get_token();
     source_->get_directory().get_disk().submit(std::move(request), callback);
   } catch (const Error&) {

@@ -20,6 +20,8 @@ constexpr std::size_t get_sample_read_capacity(std::size_t size) { return round_
 enum class ReadMode : std::uint8_t {
   // Queued in order. Extended to whole checksum blocks if the replica is managed.
   kVerified,
+  // The same, but before the disk's other requests.
+  kVerifiedUrgent,
   // Overtakes other requests, and is not checked against checksums.
   kSample,
 };

@@ -64,7 +64,8 @@ void Prefetcher::submit_reads() {
     if (runs_[run_index].unread_extents.empty()) return;
     const std::size_t page_count = plan_read(run_index, next_ranks_[run_index] + get_read_horizon());
     if (page_count > count_spare_pages()) return;
-    submit_read(run_index, page_count);
+    // A limited budget cannot cover the wait behind queued writes.
+    submit_read(run_index, page_count, /*is_urgent=*/budget_.max_page_count != SIZE_MAX);
   }
 }
 

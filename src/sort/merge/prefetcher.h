@@ -46,7 +46,7 @@ class Prefetcher {
   std::size_t count_spare_pages() const;
   double get_read_horizon() const;
   std::size_t plan_read(std::size_t run_index, double end_rank) const;
-  void submit_read(std::size_t run_index, std::size_t page_count, bool is_urgent = false);
+  void submit_read(std::size_t run_index, std::size_t page_count, bool is_urgent);
   void update_next_rank(std::size_t run_index);
 
   const SortContext& context_;

@@ -9,8 +9,11 @@ namespace {
 // A spilled byte is transferred with its ordinal, and read back in smaller requests than input is.
 constexpr double kSpillCost = 1.03;
 // Where a planned part is spilled and another is withheld, each receiver's spills stall the steps of all.
-constexpr double kMixedCostFactor = 1.06;
+constexpr double kMixedCostFactor = 1.04;
 constexpr double kMinMixedFraction = 0.01;
+// A link is calibrated on idle machines, and with two peers. In a sort it shares the processors and the network's core.
+constexpr double kSlowLinkFactor = 2;
+constexpr double kSlowLinkWeight = 0.15;
 constexpr double kMaxForcedRetainedFraction = 0.6;
 constexpr int kMergedFractionCount = 512;
 constexpr int kResendRatioCount = 8;
@@ -18,22 +21,26 @@ constexpr int kResendRatioCount = 8;
 // Returns the part of a chunk that the first step withholds. A chunk's cut lies half a step above the exact position.
 double get_first_withheld_fraction(double step_fraction) { return 1 - (kLookaheadStepCount - 0.5) * step_fraction; }
 
-// At merge position x, a chunk's second read sends the part first_withheld - x of it. The merge is paced by the link up
-// to some position, and from there on by the disks.
-double compute_cost(const RereadConditions& conditions, const RereadSchedule& schedule) {
+// At merge position x, a chunk's second read sends the part first_withheld - x of it. The merge is paced by the link,
+// or by the writes of duplex disks, up to some position, and from there on by the second reads.
+double compute_cost(const RereadConditions& conditions, double link_cost, const RereadSchedule& schedule) {
+  const auto combine = [&](double read_cost, double write_cost) {
+    return conditions.has_duplex_disks ? std::max(read_cost, write_cost) : read_cost + write_cost;
+  };
   const double ratio = schedule.resend_ratio;
   const double end = schedule.merged_fraction;
   const double first_withheld = get_first_withheld_fraction(schedule.step_fraction);
   const double spill_cost = kSpillCost * schedule.spilled_fraction / conditions.compression_ratio;
-  const double merge_disk_cost = conditions.output_disk_factor + spill_cost;
-  const double merge_link_cost = conditions.link_cost * conditions.output_link_factor;
-  const double link_cost = merge_link_cost + conditions.link_cost * ratio;
-  const double link_bound_end =
-      link_cost > merge_disk_cost ? std::clamp(first_withheld - ratio / (link_cost - merge_disk_cost), 0.0, end) : 0;
-  return std::max(1 + spill_cost, conditions.link_cost * (1 - schedule.get_withheld_fraction())) +
-         link_cost * link_bound_end + merge_disk_cost * (end - link_bound_end) +
-         ratio * std::log((first_withheld - link_bound_end) / (first_withheld - end)) +
-         std::max(merge_disk_cost, merge_link_cost) * (1 - end);
+  const double sealed_cost =
+      std::max(combine(spill_cost, conditions.output_disk_factor), link_cost * conditions.output_link_factor);
+  const double early_cost = std::max(sealed_cost, link_cost * (conditions.output_link_factor + ratio));
+  // Without the second reads.
+  const double late_cost = spill_cost + (conditions.has_duplex_disks ? 0 : conditions.output_disk_factor);
+  const double early_end =
+      early_cost > late_cost ? std::clamp(first_withheld - ratio / (early_cost - late_cost), 0.0, end) : 0;
+  return std::max(combine(1, spill_cost), link_cost * (1 - schedule.get_withheld_fraction())) + early_cost * early_end +
+         late_cost * (end - early_end) + ratio * std::log((first_withheld - early_end) / (first_withheld - end)) +
+         sealed_cost * (1 - end);
 }
 
 }  // namespace
@@ -60,7 +67,9 @@ RereadSchedule choose_reread_schedule(RereadConditions conditions) {
   const auto make_schedule = [&](double merged_fraction, double resend_ratio) {
     RereadSchedule schedule{conditions.step_fraction, merged_fraction, resend_ratio};
     schedule.spilled_fraction = std::max(0.0, 1 - schedule.get_withheld_fraction() - conditions.retained_fraction);
-    schedule.cost = compute_cost(conditions, schedule);
+    schedule.cost =
+        std::lerp(compute_cost(conditions, conditions.link_cost, schedule),
+                  compute_cost(conditions, kSlowLinkFactor * conditions.link_cost, schedule), kSlowLinkWeight);
     if (!conditions.is_forced && merged_fraction > 0 && schedule.spilled_fraction > kMinMixedFraction) {
       schedule.cost *= kMixedCostFactor;
     }
@@ -80,6 +89,7 @@ RereadSchedule choose_reread_schedule(RereadConditions conditions) {
       if (schedule.cost < best.cost) best = schedule;
     }
   }
+  best.cost = compute_cost(conditions, conditions.link_cost, best);
   if (best.merged_fraction > 0) {
     const double spare_fraction = conditions.retained_fraction - (1 - best.get_withheld_fraction());
     best.lookahead_step_count +=

@@ -25,6 +25,8 @@ struct RereadConditions {
   // The bytes that a node writes, and sends, for each byte of its output.
   double output_disk_factor = 1;
   double output_link_factor = 0;
+  // Reads and writes do not share the disks' time.
+  bool has_duplex_disks = false;
   // Rereads even if memory holds everything, or spilling would be faster.
   bool is_forced = false;
   // Limits RereadSchedule::merged_fraction.
@@ -53,7 +55,8 @@ struct RereadSchedule {
   std::uint32_t choose_step(double tail_fraction) const;
 };
 
-// Returns the schedule that takes the least time. It withholds nothing if that is no slower.
+// Returns the schedule that takes the least time, allowing for a link that is slower than `conditions` say. It
+// withholds nothing if that is no slower.
 RereadSchedule choose_reread_schedule(RereadConditions conditions);
 
 }  // namespace pipesort::sort

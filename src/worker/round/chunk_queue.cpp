@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numbers>
 #include <numeric>
+#include <ranges>
 
 #include "util/error.h"
 #include "util/numeric.h"
@@ -21,6 +22,10 @@ constexpr double kBehindFraction = 0.08;
 // The part of the input from which receivers learn how well the records compress.
 constexpr double kProbeFraction = 0.1;
 
+// A disk reads a few extents per seek, but in enough sequences to spread ordered input over the receivers.
+constexpr std::size_t kMaxExtentsPerSequence = 4;
+constexpr std::size_t kMinSequenceCount = 16;
+
 // Returns a step of about `fraction` x `count` that visits each of `count` indexes.
 std::size_t choose_stride(std::size_t count, double fraction) {
   auto stride = static_cast<std::size_t>(static_cast<double>(count) * fraction);
@@ -30,8 +35,11 @@ std::size_t choose_stride(std::size_t count, double fraction) {
 
 }  // namespace
 
-ChunkQueue::ChunkQueue(const InputLayout& input, std::size_t disk_count, std::uint64_t chunk_record_count)
-    : input_(input), chunk_record_count_(chunk_record_count), queues_(disk_count) {
+ChunkQueue::ChunkQueue(const InputLayout& input, std::size_t disk_count, const ChunkSizes& sizes)
+    : input_(input),
+      chunk_record_count_(sizes.record_count),
+      chunks_per_extent_(sizes.chunks_per_extent),
+      queues_(disk_count) {
   for (std::size_t index = 0; index < input.get_file_count(); ++index) {
     if (input.is_owned(index)) add_file(index);
   }
@@ -70,28 +78,29 @@ bool ChunkQueue::is_disk_behind(std::size_t disk_index) const {
     if (index != disk_index) other_bytes += static_cast<double>(get_first_read_bytes(index));
   }
   const auto disk_count = static_cast<double>(queues_.size());
-  const auto chunk_bytes = static_cast<double>(chunk_record_count_ * input_.get_spec().record_size());
+  const auto chunk_bytes =
+      static_cast<double>(chunks_per_extent_ * chunk_record_count_ * input_.get_spec().record_size());
   return static_cast<double>(get_first_read_bytes(disk_index)) >
          kBehindFactor * (other_bytes / (disk_count - 1) + chunk_bytes) +
              kBehindFraction * static_cast<double>(owned_bytes_) / disk_count;
 }
 
-void ChunkQueue::interleave_steps() {
+void ChunkQueue::interleave_steps(double leading_fraction) {
   for (std::size_t disk_index = 0; disk_index < queues_.size(); ++disk_index) {
     if (find_first_step(disk_index) != 0U) continue;
-    std::vector<ChunkRead*> reads;
+    // Each read, and the index of its extent.
+    std::vector<std::pair<ChunkRead*, std::size_t>> reads;
     std::vector<double> fractions;
     for (ChunkRead& read : queues_[disk_index].at(0).reads) {
-      if (read.tail_fraction > 1 - kProbeFraction) continue;
-      reads.push_back(&read);
-      fractions.push_back(read.tail_fraction);
+      if (read.tail_fraction > 1 - std::max(leading_fraction, kProbeFraction)) continue;
+      if (fractions.empty() || fractions.back() != read.tail_fraction) fractions.push_back(read.tail_fraction);
+      reads.emplace_back(&read, fractions.size() - 1);
     }
     // Another stride than that of the chunks, so that the steps of ordered input do not follow its keys.
-    const std::size_t stride = choose_stride(reads.size(), std::numbers::sqrt2 - 1);
+    const std::size_t stride = choose_stride(fractions.size(), std::numbers::sqrt2 - 1);
     const std::size_t offset = mix_bits(input_.get_spec().member_index() * queues_.size() + disk_index) >> 32;
-    for (std::size_t index = 0; index < reads.size(); ++index) {
-      reads[index]->tail_fraction = fractions[(offset + index * stride) % reads.size()];
-    }
+    for (const auto& [read, index] : reads)
+      read->tail_fraction = fractions[(offset + index * stride) % fractions.size()];
   }
 }
 
@@ -229,15 +238,19 @@ ChunkRead ChunkQueue::remove(DiskQueue& queue, std::uint32_t step, std::size_t p
   return read;
 }
 
-// Orders the chunks by golden-ratio steps from an offset that differs for each member. If each file sweeps the key
-// space, the members then send to different receivers at all times; a random order would collide.
+// Orders sequences of extents by golden-ratio steps from an offset that differs for each member. If each file sweeps
+// the key space, the members then send to different receivers at all times; a random order would collide.
 void ChunkQueue::order_first_reads(std::size_t disk_index) {
   StepQueue& queue = queues_[disk_index].at(0);
-  const std::size_t count = queue.reads.size();
-  const std::size_t stride = choose_stride(count, 1 / std::numbers::phi);
+  const std::size_t chunk_count = queue.reads.size();
+  const std::size_t sequence_size =
+      chunks_per_extent_ *
+      std::clamp<std::size_t>(chunk_count / chunks_per_extent_ / kMinSequenceCount, 1, kMaxExtentsPerSequence);
+  const std::size_t sequence_count = divide_rounding_up(chunk_count, sequence_size);
+  const std::size_t stride = choose_stride(sequence_count, 1 / std::numbers::phi);
   const pb::RoundSpec& spec = input_.get_spec();
-  const std::size_t offset = count * spec.member_index() / spec.members().size();
-  // The point of a chunk that selects its step differs for each disk, so that the disks' rounding errors cancel.
+  const std::size_t offset = sequence_count * spec.member_index() / spec.members().size();
+  // The point of an extent that selects its step differs for each disk, so that the disks' rounding errors cancel.
   const double point =
       std::fmod(static_cast<double>(spec.member_index() * queues_.size() + disk_index + 1) * std::numbers::phi, 1);
   auto tail_bytes = static_cast<double>(queue.bytes);
@@ -245,13 +258,20 @@ void ChunkQueue::order_first_reads(std::size_t disk_index) {
     return !input_.get_file(read.chunk.file_index).has_first_rebuilt_record();
   };
   std::deque<ChunkRead> reads;
-  for (std::size_t index = 0; index < count; ++index) {
-    ChunkRead& read = reads.emplace_back(queue.reads[(offset + index * stride) % count]);
-    const auto size = static_cast<double>(input_.get_size(read.chunk));
+  const auto add_extent = [&](std::size_t first_index) {
+    const auto extent = queue.reads | std::views::drop(first_index) | std::views::take(chunks_per_extent_);
+    double size = 0;
+    for (const ChunkRead& read : extent) size += static_cast<double>(input_.get_size(read.chunk));
     tail_bytes -= size;
-    // Rebuilding a chunk twice costs far more than spilling it.
-    if (!is_stored(read)) continue;
-    read.tail_fraction = (tail_bytes + point * size) / static_cast<double>(queue.bytes);
+    for (ChunkRead read : extent) {
+      // Rebuilding a chunk twice costs far more than spilling it.
+      if (is_stored(read)) read.tail_fraction = (tail_bytes + point * size) / static_cast<double>(queue.bytes);
+      reads.push_back(read);
+    }
+  };
+  for (std::size_t count = 0; count < sequence_count; ++count) {
+    const std::size_t first_index = (offset + count * stride) % sequence_count * sequence_size;
+    for (std::size_t index = 0; index < sequence_size; index += chunks_per_extent_) add_extent(first_index + index);
   }
   // Shares wait for the ranges, without which the members cannot scan the reads that they serve.
   std::stable_partition(reads.begin(), reads.end(), is_stored);

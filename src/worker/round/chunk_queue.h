@@ -16,14 +16,20 @@ struct ChunkRead {
   Chunk chunk;
   // Zero for a first read. A second read sends the records from the cut of its step on.
   std::uint32_t step = 0;
-  // Of a first read: its position among its disk's chunks, counted from the last. It selects `cut_step`; 1 selects
-  // none.
+  // Of a first read: its extent's position among those of its disk, counted from the last. It selects `cut_step`; 1
+  // selects none.
   double tail_fraction = 1;
   // Of a first read that has been taken: it withholds the records from the cut of this step on, or none if zero.
   std::uint32_t cut_step = 0;
   // Of a second read: the CRC-32 of the first. A thief with smaller buffers divides a chunk, and has none; the tallies
   // of the job's input and output still have to agree.
   std::optional<std::uint32_t> crc;
+};
+
+struct ChunkSizes {
+  std::uint64_t record_count = 0;
+  // An extent is a sequence of consecutive chunks that have the same step, so that its second read needs one seek.
+  std::size_t chunks_per_extent = 1;
 };
 
 // The reads that this member still has to start, by disk and step. It does no I/O. Not thread-safe.
@@ -33,7 +39,7 @@ struct ChunkRead {
 class ChunkQueue {
  public:
   // Queues the files that the member owns. `input` must outlive the queue.
-  ChunkQueue(const InputLayout& input, std::size_t disk_count, std::uint64_t chunk_record_count);
+  ChunkQueue(const InputLayout& input, std::size_t disk_count, const ChunkSizes& sizes);
 
   // Returns the earliest step of a disk's reads.
   std::optional<std::uint32_t> find_first_step(std::size_t disk_index) const;
@@ -43,9 +49,10 @@ class ChunkQueue {
   // Returns whether the disk's first reads will end long after those of the member's other disks.
   bool is_disk_behind(std::size_t disk_index) const;
 
-  // Permutes the tail fractions of all but the next first reads. Chunks that withhold much then alternate with those
-  // that withhold nothing, and the link has the same load during the whole pass.
-  void interleave_steps();
+  // Permutes the tail fractions of the first reads, except for at least the `leading_fraction` of the input that comes
+  // first. Chunks that withhold much then alternate with those that withhold nothing, and the link has the same load
+  // during the whole pass.
+  void interleave_steps(double leading_fraction);
 
   // Removes a read of the disk's earliest step. The disk must have one.
   ChunkRead take(std::size_t disk_index);
@@ -77,6 +84,7 @@ class ChunkQueue {
 
   const InputLayout& input_;
   const std::uint64_t chunk_record_count_;
+  const std::size_t chunks_per_extent_;
   std::vector<DiskQueue> queues_;
   std::uint64_t owned_bytes_ = 0;
   std::set<std::uint64_t> adopted_file_ids_;

@@ -47,9 +47,8 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
             .may_reread = spec.may_reread()},
       settings(plan::choose_pipeline_settings(context.hardware, shape)),
       input(*context.storage.store, spec),
-      state({.machine =
-                 RoundMachine(input, context.disks->get_disk_count(),
-                              storage::choose_aligned_record_count(spec.record_size(), settings.request_bytes))}) {}
+      state({.machine = RoundMachine(input, context.disks->get_disk_count(),
+                                     {settings.chunk_bytes / spec.record_size(), settings.chunks_per_extent})}) {}
 
 storage::PendingRead Round::read_chunk(const Chunk& chunk, Buffer buffer, storage::ReadMode mode) const {
   if (input.get_file(chunk.file_index).has_first_rebuilt_record())

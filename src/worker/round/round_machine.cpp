@@ -27,8 +27,8 @@ void validate_update(const pb::RoundUpdate& update, const pb::RoundSpec& spec) {
 
 }  // namespace
 
-RoundMachine::RoundMachine(const InputLayout& input, std::size_t disk_count, std::uint64_t chunk_record_count)
-    : spec_(input.get_spec()), sender_(input, disk_count, chunk_record_count) {}
+RoundMachine::RoundMachine(const InputLayout& input, std::size_t disk_count, const ChunkSizes& sizes)
+    : spec_(input.get_spec()), sender_(input, disk_count, sizes) {}
 
 void RoundMachine::apply_update(const pb::RoundUpdate& update) {
   validate_update(update, spec_);

@@ -42,7 +42,7 @@ enum class ScanMemory : std::uint8_t {
 class RoundMachine {
  public:
   // `input` must outlive the machine.
-  RoundMachine(const InputLayout& input, std::size_t disk_count, std::uint64_t chunk_record_count);
+  RoundMachine(const InputLayout& input, std::size_t disk_count, const ChunkSizes& sizes);
 
   // Throws CorruptionError if the ranges or cuts do not match the members.
   void apply_update(const pb::RoundUpdate& update);

@@ -2,8 +2,8 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <optional>
-#include <set>
 
 #include "util/mutex.h"
 #include "util/wait.h"
@@ -17,8 +17,8 @@ struct RoundState {
   // Kept until the ranges arrive, because a report can be lost with its connection.
   std::optional<pb::SampleSummary> sample;
   bool is_sample_reported = false;
-  // Disks that have read a chunk, so that their rate estimate is current, or that have none to read.
-  std::set<std::size_t> measured_disk_indexes;
+  // Bytes per second to plan with, by disk index. A disk gets its entry after its first reads.
+  std::map<std::size_t, double> disk_rates;
   std::optional<pb::RoundResult> result;
 };
 

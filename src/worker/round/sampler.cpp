@@ -48,7 +48,7 @@ class Sampler {
       summary = summarize_blocks(std::min(block_count, record_count_), stop);
     }
     round_.state.wait(stop, [&](const RoundState& state) {
-      return state.measured_disk_indexes.size() == round_.context.disks->get_disk_count();
+      return state.disk_rates.size() == round_.context.disks->get_disk_count();
     });
     *summary.mutable_capacity() = measure_capacity();
     return summary;
@@ -134,16 +134,14 @@ class Sampler {
     return pieces;
   }
 
-  // Only the sample and the first chunks have been read.
-  static double estimate_disk_rate(const io::Disk& disk) {
-    return plan::estimate_sustained_rate(disk.get_bytes_per_second(), disk.get_rates());
+  double get_disk_rate(std::size_t disk_index) const {
+    return round_.state.read([&](const RoundState& state) { return state.disk_rates.at(disk_index); });
   }
 
   double estimate_node_rate() const {
     double rate = 0;
     for (std::size_t index = 0; index < round_.context.disks->get_disk_count(); ++index) {
-      const io::Disk& disk = round_.context.disks->get_disk(index);
-      if (disk.is_usable()) rate += estimate_disk_rate(disk);
+      if (round_.context.disks->get_disk(index).is_usable()) rate += get_disk_rate(index);
     }
     return std::min(rate, kDiskRatePerThread * round_.context.hardware.thread_count());
   }
@@ -153,6 +151,7 @@ class Sampler {
     pb::MemberCapacity capacity;
     capacity.set_disk_bytes_per_second(estimate_node_rate());
     capacity.set_link_bytes_per_second(round_.context.hardware.link_bytes_per_second());
+    capacity.set_has_duplex_disks(plan::has_duplex_disks(round_.context.hardware));
     capacity.set_retained_bytes(plan::estimate_retained_bytes(round_.format, round_.settings, round_.shape));
     capacity.set_scan_bytes(record_count_ * round_.spec.record_size());
     std::vector<double> scan_seconds(disks.get_disk_count());
@@ -163,7 +162,7 @@ class Sampler {
       }
       const std::size_t disk_index = round_.input.get_disk_index(index);
       const auto bytes = static_cast<double>(round_.input.get_file(index).record_count() * round_.spec.record_size());
-      scan_seconds.at(disk_index) += bytes / estimate_disk_rate(disks.get_disk(disk_index));
+      scan_seconds.at(disk_index) += bytes / get_disk_rate(disk_index);
     }
     capacity.set_scan_seconds(std::ranges::max(scan_seconds));
     spdlog::info("capacity_measured disk_bytes_per_second={:.0f} link_bytes_per_second={:.0f} scan_seconds={:.1f}",

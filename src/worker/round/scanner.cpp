@@ -1,6 +1,7 @@
 #include "worker/round/scanner.h"
 
 #include "io/disk_set.h"
+#include "plan/calibration_noise.h"
 #include "storage/buffers.h"
 #include "storage/file_store.h"
 #include "util/crc32.h"
@@ -13,12 +14,19 @@ namespace pipesort::worker {
 Scanner::Scanner(Round& round, exchange::Exchange& exchange, const std::stop_token& stop)
     : round_(round),
       exchange_(exchange),
+      early_buffers_(round.context.disks->get_disk_count()),
+      read_counts_(early_buffers_.size()),
       declared_reads_(round.context.disks->get_disk_count()),
       steal_endpoint_(*round.context.round_service, round.spec.round_id(),
                       std::bind_front(&Scanner::serve_steal, this)),
       read_observer_(round.context.storage.store->get_read_observers(),
                      std::bind_front(&Scanner::scan_served_bytes, this)) {
   allocate_buffers(ScanMemory::kFull, stop);
+  for (std::vector<Buffer>& buffers : early_buffers_) {
+    buffers.resize(round.settings.early_chunk_buffers_per_disk);
+    for (Buffer& buffer : buffers)
+      buffer = round.context.storage.arena->allocate(storage::get_read_capacity(round.settings.chunk_bytes), stop);
+  }
 }
 
 void Scanner::run(const std::stop_token& stop) {
@@ -29,6 +37,7 @@ void Scanner::run(const std::stop_token& stop) {
     if (page_pool_ == nullptr) allocate_buffers(memory, stop);
     scan(memory == ScanMemory::kFull ? round_.settings.partition_thread_count : 1, stop);
     chunk_pools_.clear();
+    early_buffers_.clear();
     page_pool_.reset();
   }
 }
@@ -49,7 +58,7 @@ void Scanner::allocate_buffers(ScanMemory memory, const std::stop_token& stop) {
   const std::shared_ptr<MemoryArena>& arena = round_.context.storage.arena;
   const plan::PipelineSettings& settings = round_.settings;
   const auto create_chunk_pool = [&] {
-    return std::make_shared<BufferPool>(arena, storage::get_read_capacity(settings.request_bytes),
+    return std::make_shared<BufferPool>(arena, storage::get_read_capacity(settings.chunk_bytes),
                                         settings.chunk_buffers_per_disk, stop);
   };
   const bool is_full = memory == ScanMemory::kFull;
@@ -77,18 +86,40 @@ void Scanner::scan(std::size_t lane_count, const std::stop_token& stop) {
   threads.join();
 }
 
-void Scanner::read_disk(std::size_t disk_index, const std::stop_token& stop) {
-  round_.state.modify([&](RoundState& state) {
-    if (state.machine.get_sender().get_queue().get_queued_bytes(disk_index) == 0)
-      state.measured_disk_indexes.insert(disk_index);
+Buffer Scanner::acquire_chunk_buffer(std::size_t disk_index, const std::stop_token& stop) {
+  Buffer buffer;
+  round_.state.modify([&](const RoundState& state) {
+    if (state.machine.has_ranges()) early_buffers_.clear();
+    if (early_buffers_.empty() || early_buffers_[disk_index].empty()) return;
+    buffer = std::move(early_buffers_[disk_index].back());
+    early_buffers_[disk_index].pop_back();
   });
+  return buffer ? std::move(buffer) : chunk_pools_[disk_index]->acquire(stop);
+}
+
+// One stall makes a disk seem slow, and would change the plan of all members. A low rate therefore counts only if it
+// lasts until the disk has filled all its buffers.
+void Scanner::measure_disk_rate(std::size_t disk_index, RoundState& state) const {
+  const plan::PipelineSettings& settings = round_.settings;
+  const io::Disk& disk = round_.context.disks->get_disk(disk_index);
+  const double rate = plan::estimate_sustained_rate(disk.get_bytes_per_second(), disk.get_rates());
+  const bool is_plausible = (read_counts_[disk_index] + 1) * settings.chunk_bytes > settings.request_bytes &&
+                            rate >= disk.get_rates().read_bytes_per_second();
+  const bool is_final =
+      read_counts_[disk_index] >= settings.chunk_buffers_per_disk + settings.early_chunk_buffers_per_disk ||
+      state.machine.get_sender().get_queue().get_queued_bytes(disk_index) == 0;
+  if (is_plausible || is_final) state.disk_rates.emplace(disk_index, rate);
+}
+
+void Scanner::read_disk(std::size_t disk_index, const std::stop_token& stop) {
+  round_.state.modify([&](RoundState& state) { measure_disk_rate(disk_index, state); });
   const auto is_ready = [&](const RoundState& state) {
     return !state.machine.is_scanning() || state.machine.get_sender().has_disk_work(disk_index);
   };
   while (round_.state.wait_and_modify(stop, is_ready,
                                       [](const RoundState& state) { return state.machine.is_scanning(); })) {
     Stopwatch stopwatch;
-    Buffer buffer = chunk_pools_[disk_index]->acquire(stop);
+    Buffer buffer = acquire_chunk_buffer(disk_index, stop);
     buffer_wait_seconds_ += stopwatch.restart();
     std::optional<ChunkRead> read;
     std::vector<OwnerRequest> requests;
@@ -103,12 +134,15 @@ void Scanner::read_disk(std::size_t disk_index, const std::stop_token& stop) {
       steal_chunks(round_, disk_index, std::move(requests), stop);
       continue;
     }
-    storage::PendingRead records = round_.read_chunk(read->chunk, std::move(buffer), storage::ReadMode::kVerified);
+    // All merges wait for a second read, whereas output can wait in its buffers.
+    const auto mode = read->step > 0 ? storage::ReadMode::kVerifiedUrgent : storage::ReadMode::kVerified;
+    storage::PendingRead records = round_.read_chunk(read->chunk, std::move(buffer), mode);
     records.wait_for_disk(stop);
     read_seconds_ += stopwatch.get_seconds();
     round_.state.modify([&](RoundState& state) {
       loaded_chunks_.push_back({*read, std::move(records)});
-      state.measured_disk_indexes.insert(disk_index);
+      ++read_counts_[disk_index];
+      measure_disk_rate(disk_index, state);
     });
   }
 }

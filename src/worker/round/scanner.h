@@ -43,6 +43,8 @@ class Scanner {
 
   void allocate_buffers(ScanMemory memory, const std::stop_token& stop);
   void scan(std::size_t lane_count, const std::stop_token& stop);
+  Buffer acquire_chunk_buffer(std::size_t disk_index, const std::stop_token& stop);
+  void measure_disk_rate(std::size_t disk_index, RoundState& state) const;
   void read_disk(std::size_t disk_index, const std::stop_token& stop);
   void partition_chunks(PartitionLane& lane, const std::stop_token& stop);
   ChunkOutcome partition_chunk(const LoadedChunk& chunk, const sort::RangeTable& table, PartitionLane& lane) const;
@@ -60,6 +62,9 @@ class Scanner {
 
   // Guarded by the round's state.
   std::list<LoadedChunk> loaded_chunks_;
+  // By disk. An early buffer is used once, and only before the ranges arrive.
+  std::vector<std::vector<Buffer>> early_buffers_;
+  std::vector<std::size_t> read_counts_;
   std::vector<io::DeclaredBytes> declared_reads_;
 
   std::atomic<double> read_seconds_ = 0;

@@ -6,14 +6,9 @@
 #include "plan/reread_plan.h"
 
 namespace pipesort::worker {
-namespace {
 
-constexpr double kMaxInterleavedSpilledFraction = 0.05;
-
-}  // namespace
-
-SendMachine::SendMachine(const InputLayout& input, std::size_t disk_count, std::uint64_t chunk_record_count)
-    : input_(input), queue_(input, disk_count, chunk_record_count), disks_(disk_count) {
+SendMachine::SendMachine(const InputLayout& input, std::size_t disk_count, const ChunkSizes& sizes)
+    : input_(input), queue_(input, disk_count, sizes), disks_(disk_count) {
   for (std::size_t index = 0; index < input.get_file_count(); ++index) {
     if (input.is_owned(index)) continue;
     const pb::InputFile& file = input.get_file(index);
@@ -27,8 +22,8 @@ void SendMachine::apply_update(const pb::RoundUpdate& update, bool may_steal) {
     has_ranges_ = true;
     last_step_ = update.reread().step_count();
     schedule_ = plan::choose_reread_schedule(update.reread(), /*capacity_factor=*/1);
-    // Where a part is spilled, the chunks without a step have to come first, because receivers spill the oldest.
-    if (last_step_ > 0 && schedule_.spilled_fraction < kMaxInterleavedSpilledFraction) queue_.interleave_steps();
+    // What is spilled has to come from chunks without a step, and receivers spill the oldest.
+    if (last_step_ > 0) queue_.interleave_steps(schedule_.spilled_fraction);
   }
   queue_.apply_update(update);
   if (const auto epoch = static_cast<std::uint32_t>(update.lost_member_indexes().size()); epoch != epoch_) {

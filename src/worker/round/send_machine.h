@@ -32,7 +32,7 @@ struct OwnerRequest {
 class SendMachine {
  public:
   // `input` must outlive the machine.
-  SendMachine(const InputLayout& input, std::size_t disk_count, std::uint64_t chunk_record_count);
+  SendMachine(const InputLayout& input, std::size_t disk_count, const ChunkSizes& sizes);
 
   // `may_steal` says whether the disks steal again if the update starts a new epoch.
   void apply_update(const pb::RoundUpdate& update, bool may_steal);

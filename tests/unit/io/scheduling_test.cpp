@@ -41,6 +41,13 @@ TEST_F(RequestQueueTest, StartsAStreamAtItsLowestQueuedOffset) {
   EXPECT_THAT(drain_queue(), ElementsAre(10, 11, 12, 50));
 }
 
+TEST_F(RequestQueueTest, ReadThatRepeatsTheLastBlockContinuesTheStream) {
+  for (const std::uint64_t offset : {std::uint64_t{0}, 9 * kMiB, kMiB - kIoAlignment}) {
+    queue.push({.request = {.file = file, .offset = offset}, .size = kMiB});
+  }
+  EXPECT_THAT(drain_queue(), ElementsAre(0, kMiB - kIoAlignment, 9 * kMiB));
+}
+
 TEST_F(RequestQueueTest, UrgentRequestsGoFirst) {
   push_blocks({10, 11});
   push_blocks({90, 70}, /*is_urgent=*/true);

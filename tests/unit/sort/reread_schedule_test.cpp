@@ -60,5 +60,20 @@ TEST(RereadScheduleTest, DataThatFitsIsWithheldOnlyForASlowLink) {
   EXPECT_LT(schedule.cost, 3.6);
 }
 
+TEST(RereadScheduleTest, DuplexDisksLetASlowLinkWorkLonger) {
+  const RereadSchedule shared = choose_reread_schedule({.retained_fraction = 0.45, .link_cost = 2});
+  const RereadSchedule duplex =
+      choose_reread_schedule({.retained_fraction = 0.45, .link_cost = 2, .has_duplex_disks = true});
+  EXPECT_GT(duplex.merged_fraction, shared.merged_fraction + 0.1);
+  EXPECT_LE(find_peak_memory(duplex), 0.452);
+}
+
+TEST(RereadScheduleTest, DuplexDisksOnlySpillIfTheLinkIsFast) {
+  const RereadSchedule schedule =
+      choose_reread_schedule({.retained_fraction = 0.6, .link_cost = 0.3, .has_duplex_disks = true});
+  EXPECT_EQ(schedule.get_step_count(), 0);
+  EXPECT_DOUBLE_EQ(schedule.cost, 2);
+}
+
 }  // namespace
 }  // namespace pipesort::sort

@@ -31,7 +31,7 @@ void refuse_all_requests(SendMachine& machine) {
 TEST(SendMachineTest, MarkerWaitsForTheSecondReadOfAChunkStolenInALaterEpoch) {
   const pb::RoundSpec spec = make_thief_spec();
   const InputLayout input(spec);
-  SendMachine machine(input, /*disk_count=*/1, /*chunk_record_count=*/1);
+  SendMachine machine(input, /*disk_count=*/1, {.record_count = 1});
   pb::RoundUpdate update;
   update.add_ranges();
   update.mutable_reread()->set_step_count(4);
@@ -58,7 +58,7 @@ TEST(SendMachineTest, MarkerWaitsForTheSecondReadOfAChunkStolenInALaterEpoch) {
 TEST(SendMachineTest, SecondReadsWaitForTheMergeToFreeMemory) {
   const pb::RoundSpec spec = make_thief_spec();
   const InputLayout input(spec);
-  SendMachine machine(input, /*disk_count=*/1, /*chunk_record_count=*/1);
+  SendMachine machine(input, /*disk_count=*/1, {.record_count = 1});
   pb::RoundUpdate update;
   update.add_ranges();
   update.mutable_reread()->set_step_count(4);
@@ -89,7 +89,7 @@ TEST(SendMachineTest, RebuiltChunksFollowTheStoredOnes) {
   stored_file.set_stripe_first_ordinals(0, kChunkCount);
   share.set_first_rebuilt_record(0);
   const InputLayout input(spec);
-  ChunkQueue queue(input, /*disk_count=*/1, /*chunk_record_count=*/1);
+  ChunkQueue queue(input, /*disk_count=*/1, {.record_count = 1});
   for (std::uint64_t index = 0; index < 2 * kChunkCount; ++index) {
     EXPECT_EQ(input.get_file(queue.take(0).chunk.file_index).has_first_rebuilt_record(), index >= kChunkCount);
   }

@@ -19,7 +19,8 @@ ModelMember::ModelMember(World& member_world, ModelWorker& member_worker, const 
       spec(round_spec),
       input(spec),
       rebuild_sources(spec.rebuild_sources()),
-      machine(input, worker.disks.size(), /*chunk_record_count=*/1 + world.choose(3)),
+      machine(input, worker.disks.size(),
+              {.record_count = 1 + world.choose(3), .chunks_per_extent = 1 + world.choose(2)}),
       exchange(world, spec, [this](std::uint32_t member_index) {
         ModelMember* peer = find_peer(member_index);
         return peer != nullptr ? &peer->exchange : nullptr;
