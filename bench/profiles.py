@@ -32,6 +32,11 @@ class Profile:
         merge_bytes = spilled_bytes + output_replica_count * self.input_bytes
         return exchange_seconds + max(merge_bytes / node_rate, (output_replica_count - 1) * link_seconds)
 
+    def compute_uneven_bound_seconds(self, file_to_input_ratio: float) -> float:
+        """Returns the time to read a file of that multiple of input_bytes, and then to merge into one output copy."""
+        merge_bytes = self.input_bytes + max(0.0, self.input_bytes - self.memory_bytes)
+        return (file_to_input_ratio * self.input_bytes + merge_bytes / self.disk_count) / self.disk_rate
+
 
 PROFILES = {
     "tenth": Profile(10e9, 6_400_000_000, 20e6, 125e6),

@@ -7,6 +7,8 @@ are throttled only during the sort.
 
 import argparse
 import json
+import os
+import random
 import secrets
 import signal
 import statistics
@@ -40,6 +42,7 @@ def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--disk-mb", type=float, help="rate of each disk in MB/s; default: the profile's")
     parser.add_argument("--link-mb", type=float, help="link rate in MB/s; default: the profile's")
     parser.add_argument("--distribution", default="uniform")
+    parser.add_argument("--largest-file", type=float, help="import random input, with this fraction in a single file")
     parser.add_argument("--record-size", type=int, default=RECORD_SIZE)
     parser.add_argument("--key", default="0:10")
     parser.add_argument("--input-replicas", type=int, default=1)
@@ -89,6 +92,21 @@ def generate_input(client: Client, profile: Profile, arguments: argparse.Namespa
     client.run("generate", "input", *shape, "--distribution", arguments.distribution, "--seed", seed)
 
 
+def import_uneven_input(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace, seed: int) -> None:
+    """Puts the largest file on one disk, and divides the rest of the input among the other disks."""
+    disks = [disk for node_disks in cluster.list_disks() for disk in node_disks]
+    record_count = int(profile.input_bytes * arguments.nodes) // arguments.record_size
+    generator = random.Random(seed)
+    for index, disk in enumerate(disks):
+        fraction = arguments.largest_file if index == 0 else (1 - arguments.largest_file) / (len(disks) - 1)
+        size = int(fraction * record_count) * arguments.record_size
+        with (disk / "import" / f"part-{index}").open("wb") as file:
+            for offset in range(0, size, MIB):
+                file.write(generator.randbytes(min(MIB, size - offset)))
+            os.fsync(file.fileno())
+    cluster.run("import", "input", "--glob", "part-*", "--record-size", arguments.record_size)
+
+
 def sort_input(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace) -> Document:
     options = ["--key", arguments.key, "--json"]
     options += ["--parity"] if arguments.parity else ["--replicas", arguments.output_replicas]
@@ -127,7 +145,7 @@ def run_on_new_cluster(binary: Path, profile: Profile, arguments: argparse.Names
     cluster.start_with_profile(profile, *options)
     try:
         cluster.set_all_disk_rates(0)
-        generate_input(cluster, profile, arguments, seed)
+        (import_uneven_input if arguments.largest_file else generate_input)(cluster, profile, arguments, seed)
         cluster.set_all_disk_rates(profile.disk_rate)
         cluster.restart_workers(profile.memory_bytes if arguments.cgroup else None)
         if arguments.cores:
@@ -152,6 +170,8 @@ def summarize(status: Document, profile: Profile, arguments: argparse.Namespace)
     if profile.disk_rate:
         compression_ratio = COMPRESSION_RATIOS.get(arguments.distribution, 1.0)
         bound = profile.compute_bound_seconds(arguments.record_size, compression_ratio, arguments.output_replicas)
+        if arguments.largest_file:
+            bound = profile.compute_uneven_bound_seconds(arguments.largest_file * arguments.nodes)
         summary["ratio_to_t2"] = seconds / profile.compute_two_pass_seconds()
         summary["ratio_to_bound"] = seconds / bound
         summary["link_utilization"] = statistics.fmean(node["link_bytes_sent"] for node in nodes) / (
