@@ -13,6 +13,7 @@ import subprocess
 import tempfile
 import time
 import zlib
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
@@ -32,6 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--input-mb", type=float, help="data per node; default: the profile's")
     parser.add_argument("--repeats", type=int, default=3, help="of the reads")
     parser.add_argument("--mount-only", action="store_true")
+    parser.add_argument("--output-replicas", type=int, help="default: that of sort")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build" / "pipesort")
     parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
@@ -76,6 +78,17 @@ def compute_crc(*command: object) -> int:
     return crc
 
 
+def compute_layout_bound(benchmark: Benchmark) -> float:
+    """Returns the fraction of its disks' rate that the fullest disk leaves to the most uneven partition."""
+    bounds = []
+    for partition in benchmark.cluster.run_json("manifest", "sorted")["partitions"]:
+        record_counts: Counter[Path] = Counter()
+        for file in partition["files"]:
+            record_counts[Path(file["locations"][0]["path"]).parent] += file["record_count"]
+        bounds.append(record_counts.total() / benchmark.profile.disk_count / max(record_counts.values()))
+    return min(bounds)
+
+
 def time_mounts(benchmark: Benchmark, checks_content: bool) -> None:
     cluster, profile = benchmark.cluster, benchmark.profile
     with ExitStack() as teardown, ThreadPoolExecutor(benchmark.node_count) as executor:
@@ -89,8 +102,9 @@ def time_mounts(benchmark: Benchmark, checks_content: bool) -> None:
         result = {
             "job": "mount",
             "seconds": round(max(seconds for _, seconds in results), 3),
-            "node_mb_per_second": [round(rate / 1e6, 1) for rate in rates],
+            "min_and_max_mb_per_second": [round(rates[0] / 1e6, 1), round(rates[-1] / 1e6, 1)],
             "min_fraction_of_disk_rate": round(rates[0] / disk_rate, 3) if disk_rate else None,
+            "layout_bound": round(compute_layout_bound(benchmark), 3),
             "lookup_ms": round(lookup_ms, 1),
         }
         print(json.dumps(result), flush=True)
@@ -112,7 +126,8 @@ def main() -> None:
         cluster.start_with_profile(profile, "--nodes", arguments.nodes, *(["--tls"] if arguments.tls else []))
         benchmark = Benchmark(cluster, profile, arguments.nodes, RECORD_SIZE)
         cluster.run("generate", "input", *create_generate_options(benchmark), "--replicas", 1)
-        jobs = {"sort": ["sort", "input", "sorted"]}
+        protection = ["--replicas", str(arguments.output_replicas)] if arguments.output_replicas else []
+        jobs = {"sort": ["sort", "input", "sorted", *protection]}
         if not arguments.mount_only:
             export = ["export", "sorted", "files"]
             jobs |= {"export": export, "export --replace": [*export, "--replace"], "unexport": ["unexport", "files"]}
