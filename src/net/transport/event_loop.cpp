@@ -34,6 +34,7 @@ void EventLoop::stop() {
   for (Shard& shard : shards_) {
     if (shard.thread.joinable()) shard.thread.join();
   }
+  is_stopped_ = true;
 }
 
 // The clock of a thread that stop() has ended reads as zero.
@@ -44,6 +45,7 @@ double EventLoop::get_cpu_seconds(std::size_t shard_index) const {
 }
 
 void EventLoop::run_and_wait(const std::function<void()>& function) {
+  if (is_stopped_) return function();
   for (std::size_t shard_index = 0; shard_index < shards_.size(); ++shard_index) {
     if (is_current_shard(shard_index)) return function();
   }

@@ -3,6 +3,7 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -29,7 +30,8 @@ class EventLoop {
     asio::post(get_context(shard_index), make_handler(std::forward<Function>(function)));
   }
 
-  // Runs `function` as a handler of shard 0, or at once if the caller is a handler, and passes on its exception.
+  // Runs `function` as a handler of shard 0, or at once if the caller is a handler or stop() has returned, and passes
+  // on its exception.
   void run_and_wait(const std::function<void()>& function);
 
   // Returns a completion handler that calls and destroys `function` under the lock. Every asynchronous operation on
@@ -74,6 +76,7 @@ class EventLoop {
   };
 
   std::mutex mutex_;
+  std::atomic<bool> is_stopped_ = false;
   std::deque<Shard> shards_;
 };
 

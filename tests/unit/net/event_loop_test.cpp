@@ -11,6 +11,15 @@ namespace {
 
 constexpr std::size_t kShardCount = 4;
 
+// A transport closes its connections after its loop has stopped, which may destroy a channel.
+TEST(EventLoopTest, RunAndWaitRunsAtOnceAfterStop) {
+  EventLoop loop(kShardCount);
+  loop.stop();
+  bool has_run = false;
+  loop.run_and_wait([&] { has_run = true; });
+  EXPECT_TRUE(has_run);
+}
+
 TEST(EventLoopTest, HandlersOfAllShardsRunOneAtATime) {
   constexpr std::size_t kHandlerCount = 2000;
   std::size_t finished_count = 0;
