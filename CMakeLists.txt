@@ -111,6 +111,8 @@ target_link_libraries(power_loss_test PRIVATE pipesort_cli GTest::gtest_main)
 set_source_files_properties(tests/unit/power_loss/power_loss_test.cpp PROPERTIES
                             COMPILE_DEFINITIONS PIPESORT_SOURCE_DIRECTORY="${CMAKE_SOURCE_DIR}/src")
 add_test(NAME power_loss_test COMMAND power_loss_test)
+# The longest test starts first.
+set_tests_properties(power_loss_test PROPERTIES COST 1000)
 
 # Wraps each file of the status page in a string literal, which status_page.cpp includes.
 file(GLOB status_page_files CONFIGURE_DEPENDS src/coordinator/server/status_page/*)

@@ -34,3 +34,11 @@ stay on the real file system.
 | --- | --- | --- |
 | 582 integration tests, 16 processes | 655 s, 3 failed | 268 s, none failed |
 | Longest unit test process, optimized | 55 s each for two property tests in one program | One process for each test and seed |
+
+## Found by running each unit test alone under ThreadSanitizer
+
+- `ChannelTest` hung once. If the server's transport was destroyed before it had seen the client's close, it closed the
+  connection after stopping its loop, and the channel's destructor waited for that loop. `run_and_wait` now runs at once on a
+  stopped loop.
+- Two HTTP tests reported races on static variables of cpp-httplib, which an earlier test of the same process used to initialize.
+  `called_from_lib` did not cover the templates that the library shares with the program, so the fixture sends a first request.

@@ -51,14 +51,15 @@ TEST_P(SeededRunStoreTest, MatchesStableSortForRandomFormatsAndSettings) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SeededRunStoreTest, testing::Range<std::uint64_t>(0, 32));
 
-TEST_F(RunStoreTest, SortsEveryDistributionWithManyRuns) {
-  for (const std::string& distribution : record::get_distribution_names()) {
-    SCOPED_TRACE(distribution);
-    RunStoreSettings settings = kSmallSettings;
-    settings.memory_bytes = kMiB;
-    EXPECT_GE(sort_and_compare(record::generate_records({distribution, 100, 50'000, 1}), settings).run_count, 5);
-  }
+class DistributionRunStoreTest : public RunStoreTest, public testing::WithParamInterface<std::string> {};
+
+TEST_P(DistributionRunStoreTest, SortsWithManyRuns) {
+  RunStoreSettings settings = kSmallSettings;
+  settings.memory_bytes = kMiB;
+  EXPECT_GE(sort_and_compare(record::generate_records({GetParam(), 100, 50'000, 1}), settings).run_count, 5);
 }
+
+INSTANTIATE_TEST_SUITE_P(All, DistributionRunStoreTest, testing::ValuesIn(record::get_distribution_names()));
 
 TEST_F(RunStoreTest, SortsRecordsOfTheMaximumSizeInTheMinimumMemory) {
   Random random(1);

@@ -20,6 +20,9 @@ class HttpServerTest : public testing::Test {
  protected:
   static constexpr int kBlockedClientCount = 100;
 
+  // The first request initializes static variables of cpp-httplib, whose guards ThreadSanitizer cannot see.
+  void SetUp() override { ASSERT_TRUE(connect(credentials.token).Post("/echo/first", "{}", "application/json")); }
+
   std::vector<Route> create_routes() {
     return {{"POST",
              "/echo/{name}",
