@@ -155,28 +155,31 @@ std::size_t choose_parity_rows(const RoundShape& shape, std::size_t arena_bytes,
   return storage::get_holder_memory_bytes(shape.parity_unit_bytes, settings.parity_row_count);
 }
 
-// Returns the memory of the buffers, and that for serving the other members' requests. A piece waits for the slowest of
-// its columns, so the disks need several requests each. A round that rebuilds only if it loses a member gets few and
-// small ones, because they displace records in every sort.
+// Returns the memory for rebuilding, and for serving the other members' requests. A piece waits for the slowest of its
+// columns, so the disks need several requests each. The buffers displace records in every sort, so they are few and
+// small. A round that is known to rebuild borrows more, first from the `idle_bytes` that only its merge needs.
 std::size_t choose_rebuild_settings(const DiskSummary& disks, const RoundShape& shape, std::size_t arena_bytes,
-                                    RebuildSettings& settings) {
+                                    std::size_t idle_bytes, RebuildSettings& settings) {
   if (shape.input_unit_bytes == 0) return 0;
   constexpr std::size_t kMinBufferCount = 12;
-  constexpr std::size_t kBuffersPerOutput = 12;
-  constexpr double kSeeksPerStandbyPiece = 8;
-  const std::size_t buffers_per_disk = shape.has_rebuilt_input ? 12 : 6;
-  const std::size_t max_bytes = std::max(kMiB, arena_bytes / (shape.has_rebuilt_input ? 10 : 32));
+  constexpr std::size_t kBuffersPerDisk = 6;
+  constexpr std::size_t kBuffersPerOutput = 4;
+  constexpr std::size_t kSeeksPerPiece = 8;
+  const std::size_t max_bytes = std::max(kMiB, arena_bytes / 32);
   const std::size_t efficient_bytes =
-      shape.has_rebuilt_input ? SIZE_MAX
-                              : std::max(kMiB, static_cast<std::size_t>(kSeeksPerStandbyPiece * disks.seek_bytes));
+      shape.has_rebuilt_input ? SIZE_MAX : std::max(kMiB, kSeeksPerPiece * static_cast<std::size_t>(disks.seek_bytes));
   settings.piece_bytes =
       std::min({shape.input_unit_bytes, storage::kMaxRebuildSize, efficient_bytes, max_bytes / kMinBufferCount});
   const std::size_t buffer_bytes = storage::get_rebuild_capacity(settings.piece_bytes);
   const std::size_t count =
-      std::min(max_bytes / buffer_bytes, std::max(kMinBufferCount, buffers_per_disk * disks.count));
-  settings.output_buffer_count = 1 + divide_rounding_up(count, kBuffersPerOutput);
+      std::min(max_bytes / buffer_bytes, std::max(kMinBufferCount, kBuffersPerDisk * disks.count));
+  settings.output_buffer_count = divide_rounding_up(count, kBuffersPerOutput);
   settings.column_buffer_count = count - settings.output_buffer_count;
-  return count * buffer_bytes + subtract_saturating(count * buffer_bytes * 2 / 3, kServiceReserveBytes);
+  const std::size_t bytes = count * buffer_bytes;
+  return bytes + std::max(subtract_saturating(bytes / 2, kServiceReserveBytes),
+                          shape.has_rebuilt_input
+                              ? subtract_saturating(shape.may_reread ? 2 * bytes : 4 * bytes, idle_bytes)
+                              : 0);
 }
 
 }  // namespace
@@ -247,7 +250,8 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   choose_heap_bytes(format, shape, arena_bytes, settings);
   const std::size_t relay_bytes =
       (settings.relay_receive_page_count + settings.relay_held_page_count) * settings.page_bytes;
-  const std::size_t rebuild_bytes = choose_rebuild_settings(disks, shape, arena_bytes, settings.rebuild);
+  const std::size_t rebuild_bytes =
+      choose_rebuild_settings(disks, shape, arena_bytes, stage_bytes - exchange_bytes, settings.rebuild);
   std::size_t reserved_bytes = stage_bytes + rebuild_bytes + relay_bytes + settings.peer_heap_bytes +
                                settings.sort_heap_bytes + kServiceReserveBytes;
   const std::size_t min_run_memory_bytes = sort::get_min_run_store_bytes(format);

@@ -38,6 +38,8 @@ class PieceRebuild {
 
   // Starts reads while `pool` has free buffers. Returns whether all have been started.
   bool start_reads(BufferPool& pool);
+  // Starts one more read in a buffer from elsewhere. start_reads() must have returned false.
+  void start_next_read(Buffer buffer);
   bool has_pending_read() const { return !reads_.empty(); }
 
   // Waits for one read. Returns an empty buffer until the piece is complete, and then `output` with the piece at its
@@ -69,7 +71,6 @@ class PieceRebuild {
   std::optional<Plan> make_plan(const UnitPosition& position, unsigned parity_mask) const;
   // Starts over with the cheapest plan that has not failed, if there is one.
   void choose_plan();
-  void start_next_read(Buffer buffer);
   void add_source(const Source& source, Bytes bytes);
   bool matches_checksums() const;
 

@@ -110,7 +110,14 @@ ChunkRead ChunkQueue::take(std::size_t disk_index) {
 
 void ChunkQueue::add(const ChunkRead& read) {
   StepQueue& queue = queues_.at(input_.get_disk_index(read.chunk.file_index))[read.step];
-  queue.reads.push_back(read);
+  // Served reads end in any order, and would cost a seek each if their second reads kept that.
+  const bool is_ordered = read.step > 0 && input_.get_spec().has_rebuilt_input();
+  const auto get_position = [](const ChunkRead& entry) {
+    return std::pair(entry.chunk.file_index, entry.chunk.first_record);
+  };
+  queue.reads.insert(
+      is_ordered ? std::ranges::upper_bound(queue.reads, get_position(read), {}, get_position) : queue.reads.end(),
+      read);
   queue.bytes += input_.get_size(read.chunk);
 }
 
@@ -253,15 +260,19 @@ void ChunkQueue::order_first_reads(std::size_t disk_index) {
   // The point of an extent that selects its step differs for each disk, so that the disks' rounding errors cancel.
   const double point =
       std::fmod(static_cast<double>(spec.member_index() * queues_.size() + disk_index + 1) * std::numbers::phi, 1);
-  auto tail_bytes = static_cast<double>(queue.bytes);
   const auto is_stored = [&](const ChunkRead& read) {
     return !input_.get_file(read.chunk.file_index).has_first_rebuilt_record();
   };
+  const auto get_stored_size = [&](const ChunkRead& read) {
+    return is_stored(read) ? static_cast<double>(input_.get_size(read.chunk)) : 0;
+  };
+  double tail_bytes = 0;
+  for (const ChunkRead& read : queue.reads) tail_bytes += get_stored_size(read);
   std::deque<ChunkRead> reads;
   const auto add_extent = [&](std::size_t first_index) {
     const auto extent = queue.reads | std::views::drop(first_index) | std::views::take(chunks_per_extent_);
     double size = 0;
-    for (const ChunkRead& read : extent) size += static_cast<double>(input_.get_size(read.chunk));
+    for (const ChunkRead& read : extent) size += get_stored_size(read);
     tail_bytes -= size;
     for (ChunkRead read : extent) {
       // Rebuilding a chunk twice costs far more than spilling it.

@@ -72,7 +72,12 @@ Buffer InputRebuilder::rebuild_piece(storage::ParitySources& sources, const stor
                                      const std::stop_token& stop) const {
   storage::PieceRebuild rebuild(sources, piece, output_pool_->acquire(stop));
   while (true) {
-    rebuild.start_reads(*column_pool_);
+    while (!rebuild.start_reads(*column_pool_)) {
+      // Before its merge, a round has memory to spare.
+      Buffer buffer = context_.arena->try_borrow(storage::get_rebuild_capacity(max_piece_bytes_));
+      if (!buffer) break;
+      rebuild.start_next_read(std::move(buffer));
+    }
     if (Buffer output = rebuild.advance(*column_pool_, stop)) return output;
   }
 }
