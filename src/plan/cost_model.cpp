@@ -154,7 +154,7 @@ void add_recovery_phase(std::span<const pb::NodeHardware> nodes, const SortShape
   if (!is_sealed) {
     loss.adopted_fraction = 1 / node_count;
     loss.adopter_load =
-        is_rebuilt ? estimate_adoption_scan_count(shape, 1 / node_count, nodes.size() - 1)
+        is_rebuilt ? estimate_rebuild_load(shape, 1 / node_count, nodes.size() - 1).max_reads
                    : std::min(1.0, kAdoptionImbalance / std::min<double>(kMaxReplicaPeerCount, node_count - 1));
   }
   scenario.node_loss_progress.reset();

@@ -7,12 +7,6 @@
 #include "storage/parity/codec.h"
 
 namespace pipesort::plan {
-namespace {
-
-// With a few requests for each disk, some disks are idle.
-constexpr double kAdoptionSlowdown = 1.2;
-
-}  // namespace
 
 RebuildLoad estimate_rebuild_load(const SortShape& shape, double rebuilt_fraction, std::size_t node_count) {
   if (shape.input_column_count == 0 || rebuilt_fraction <= 0) return {};
@@ -35,10 +29,6 @@ RebuildLoad estimate_rebuild_load(const SortShape& shape, double rebuilt_fractio
   return {.max_reads = mean_reads * std::max(1.0, max_count / mean_count),
           .mean_reads = mean_reads,
           .shared_fraction = probability < 1 ? 0 : std::min(1.0, lost_count) * (column_count - 1) / (column_count + 1)};
-}
-
-double estimate_adoption_scan_count(const SortShape& shape, double rebuilt_fraction, std::size_t node_count) {
-  return kAdoptionSlowdown * estimate_rebuild_load(shape, rebuilt_fraction, node_count).max_reads;
 }
 
 }  // namespace pipesort::plan

@@ -16,7 +16,4 @@ struct RebuildLoad {
 // `rebuilt_fraction` of the input is lost, and `node_count` nodes remain. Returns zeros for input without parity.
 RebuildLoad estimate_rebuild_load(const SortShape& shape, double rebuilt_fraction, std::size_t node_count);
 
-// Returns the scans that a running round needs to rebuild that part, with the few buffers that it keeps for this.
-double estimate_adoption_scan_count(const SortShape& shape, double rebuilt_fraction, std::size_t node_count);
-
 }  // namespace pipesort::plan

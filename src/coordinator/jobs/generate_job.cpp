@@ -67,8 +67,10 @@ class GenerateJob final : public Job {
                      Targets& targets) {
     if (record_count == 0) return;
     const std::uint32_t replica_count = manifest_.header().replica_count();
-    const std::size_t file_count = std::min<std::uint64_t>(
-        placement.choose_file_count(node_index, record_count * request_.record_size(), replica_count), record_count);
+    const std::size_t file_count =
+        std::min<std::uint64_t>(placement.choose_file_count(node_index, record_count * request_.record_size(),
+                                                            replica_count, request_.parity()),
+                                record_count);
     pb::Partition& partition = *manifest_.add_partitions();
     for (std::size_t file_index = 0; file_index < file_count; ++file_index) {
       pb::DataFile& file = *partition.add_files();

@@ -7,6 +7,9 @@
 namespace pipesort::coordinator {
 namespace {
 
+// One worker rebuilds each lost file, onto one disk. The last unit of each file wastes some parity.
+constexpr std::size_t kMaxParityFilesPerDisk = 8;
+constexpr std::uint64_t kMinParityFileBytes = 12'000'000;
 constexpr std::size_t kReplicatedFileCount = 64;
 // Each file costs about four seeks, so beyond one file per peer disk, files are not made smaller than this.
 constexpr std::uint64_t kPreferredFileBytes = 30'000'000;
@@ -42,9 +45,11 @@ ReplicaPlacement::ReplicaPlacement(std::vector<PlacementNode> nodes) : nodes_(st
 }
 
 std::size_t ReplicaPlacement::choose_file_count(std::uint32_t node_index, std::uint64_t byte_count,
-                                                std::uint32_t replica_count) const {
+                                                std::uint32_t replica_count, bool has_parity) const {
   const std::size_t disk_count = std::max<std::size_t>(nodes_[node_index].disk_indexes.size(), 1);
   std::size_t file_count = disk_count;
+  if (has_parity)
+    file_count *= std::clamp<std::size_t>(byte_count / disk_count / kMinParityFileBytes, 1, kMaxParityFilesPerDisk);
   if (replica_count > 1 && domain_count_ > 1 && !nodes_[node_index].disk_indexes.empty()) {
     // place_file() visits each pair of peer and disk once per cycle.
     const std::size_t cycle_length = disk_count * find_peers(node_index).size();

@@ -52,9 +52,10 @@ class ReplicaPlacement {
   std::uint32_t get_domain_count() const { return domain_count_; }
 
   // Returns the number of files to cut `byte_count` bytes of node `node_index` into: one per disk for a single replica,
-  // otherwise a multiple of the number of peer disks, up to about 64. Files are not made smaller than 1 MB. The result
-  // is at least 1.
-  std::size_t choose_file_count(std::uint32_t node_index, std::uint64_t byte_count, std::uint32_t replica_count) const;
+  // up to eight per disk with parity, and otherwise a multiple of the number of peer disks, up to about 64. Files are
+  // not made smaller than 1 MB. The result is at least 1.
+  std::size_t choose_file_count(std::uint32_t node_index, std::uint64_t byte_count, std::uint32_t replica_count,
+                                bool has_parity = false) const;
 
   // Returns the disks of file `file_index` of node `node_index`, which must have a usable disk. The first is on that
   // node. There are `replica_count` of them, but at most one per failure domain.

@@ -187,7 +187,8 @@ class PutJob final : public Job {
     std::uint64_t file_bytes = choose_stream_file_bytes(allocated_bytes_, disk_count);
     if (request_.expected_bytes() > 0) {
       const std::uint64_t node_bytes = divide_rounding_up(request_.expected_bytes(), node_count);
-      file_bytes = divide_rounding_up(node_bytes, placement.choose_file_count(0, node_bytes, header_.replica_count()));
+      file_bytes = divide_rounding_up(
+          node_bytes, placement.choose_file_count(0, node_bytes, header_.replica_count(), request_.parity()));
     }
     return divide_rounding_up(file_bytes, request_.record_size());
   }

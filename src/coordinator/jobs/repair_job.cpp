@@ -12,9 +12,9 @@
 namespace pipesort::coordinator {
 namespace {
 
-// Restores the replicas or the parity of one dataset after another, and moves replicas off draining workers. A replica
-// leaves the manifest only when its file has enough others, so that a worker that returns can still contribute its
-// copy.
+// Restores the replicas or the parity of one dataset after another, newest first, and moves replicas off draining
+// workers. A replica leaves the manifest only when its file has enough others, so that a worker that returns can still
+// contribute its copy.
 class RepairJob final : public Job {
  public:
   RepairJob(const pb::RepairRequest& request, JobContext& context)
@@ -29,6 +29,9 @@ class RepairJob final : public Job {
     std::erase_if(datasets_, [this](const ManifestPointer& dataset) {
       return !names_.empty() && !names_.contains(dataset->header().name());
     });
+    // The output of a sort that has lost a worker does not wait for its input.
+    std::ranges::stable_sort(datasets_, std::greater(),
+                             [](const ManifestPointer& dataset) { return dataset->header().created_unix_ms(); });
     continue_repair();
   }
 

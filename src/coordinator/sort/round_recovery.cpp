@@ -23,8 +23,9 @@ plan::RoundLoss describe_loss(const SortParameters& parameters, const RoundMembe
           .lost_fraction = sorted_fraction * progress.round().lost_member_indexes_size() / members.get_count(),
           .adopted_fraction = static_cast<double>(adoption.record_count) / record_count + rebuilt_fraction,
           .adopter_load = static_cast<double>(adoption.max_disk_record_count) * disk_count / record_count +
-                          plan::estimate_adoption_scan_count(parameters.shape, rebuilt_fraction,
-                                                             std::max<std::size_t>(1, receivers.size()))};
+                          plan::estimate_rebuild_load(parameters.shape, rebuilt_fraction,
+                                                      std::max<std::size_t>(1, receivers.size()))
+                              .max_reads};
 }
 
 // Returns zeros if no remaining member could take a range.

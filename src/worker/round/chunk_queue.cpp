@@ -222,7 +222,8 @@ void ChunkQueue::apply_update(const pb::RoundUpdate& update) {
 void ChunkQueue::move_shares_to_front() {
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     if (find_first_step(index) != 0U) continue;
-    std::ranges::stable_partition(queues_[index].at(0).reads, [&](const ChunkRead& read) {
+    std::deque<ChunkRead>& reads = queues_[index].at(0).reads;
+    std::stable_partition(reads.begin(), reads.end(), [&](const ChunkRead& read) {
       return input_.get_file(read.chunk.file_index).has_first_rebuilt_record();
     });
   }

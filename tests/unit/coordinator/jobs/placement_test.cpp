@@ -76,6 +76,8 @@ TEST(ReplicaPlacementTest, SmallDataGetsFewFiles) {
   EXPECT_EQ(placement.choose_file_count(0, 10'000'000, 2), 8);
   EXPECT_EQ(placement.choose_file_count(0, 400'000'000, 2), 28);
   EXPECT_EQ(placement.choose_file_count(0, kNodeBytes, 1), 4);
+  EXPECT_EQ(placement.choose_file_count(0, 40'000'000, 1, /*has_parity=*/true), 4);
+  EXPECT_EQ(placement.choose_file_count(0, 400'000'000, 1, /*has_parity=*/true), 32);
 }
 
 TEST(ReplicaPlacementTest, AdditionalReplicasFillDisksEvenly) {

@@ -3,7 +3,6 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "coordinator/simulation/model_worker.h"
@@ -18,17 +17,16 @@ ModelRound::ModelRound(World& world, ModelWorker& worker, const pb::RoundSpec& s
 
 void ModelRound::update(const pb::RoundUpdate& update) {
   const pb::RoundUpdate& previous = member_.machine.get_update();
-  const auto is_prefix = [](const auto& prefix, const auto& list) {
-    return prefix.size() <= list.size() && std::equal(prefix.begin(), prefix.end(), list.begin());
+  const auto is_prefix = [](const auto& prefix, const auto& list, auto is_equal) {
+    return prefix.size() <= list.size() && std::equal(prefix.begin(), prefix.end(), list.begin(), is_equal);
   };
   const bool keeps_ranges =
       previous.ranges().empty() ||
       (std::ranges::equal(previous.ranges(), update.ranges(), {}, &pb::KeyRange::upper, &pb::KeyRange::upper) &&
        previous.reread().step_count() == update.reread().step_count());
-  if (!keeps_ranges || !is_prefix(previous.lost_member_indexes(), update.lost_member_indexes()) ||
-      !std::ranges::equal(previous.adopted_shares(),
-                          update.adopted_shares() | std::views::take(previous.adopted_shares_size()),
-                          google::protobuf::util::MessageDifferencer::Equals) ||
+  if (!keeps_ranges || !is_prefix(previous.lost_member_indexes(), update.lost_member_indexes(), std::equal_to()) ||
+      !is_prefix(previous.adopted_shares(), update.adopted_shares(),
+                 google::protobuf::util::MessageDifferencer::Equals) ||
       (previous.is_input_lost() && !update.is_input_lost()) ||
       previous.offload().fraction() > update.offload().fraction()) {
     throw InvariantViolation("an update contradicts an earlier one");
