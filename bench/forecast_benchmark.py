@@ -60,6 +60,7 @@ SCENARIOS = {
     "standin-slow-disk": "standin --fault slow-disk --fault-seconds 20",
     "standin-slow-node": "standin --fault slow-node --fault-seconds 50",
     "standin-destroy": "standin --input-replicas 2 --fault destroy --fault-seconds 40",
+    "unthrottled": "unthrottled",
     "tenth": "tenth --input-parity --parity --distribution heavy-keys",
 }
 

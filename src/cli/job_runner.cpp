@@ -45,7 +45,7 @@ void add_job_options(Command command, pb::JobRequest& request) {
   command.add_option("--priority", "N", "Higher values leave the queue first (default: 0)",
                      [&request](const std::string& value) { request.set_priority(parse_signed_integer(value)); });
   command.add_option(
-      "--deadline", "DURATION", "Report risk if the job may take longer; it is not stopped",
+      "--deadline", "DURATION", "Preempt a job of lower priority, and report risk; the job is not stopped",
       [&request](const std::string& value) { request.set_deadline_seconds(parse_duration(value).count()); });
 }
 
