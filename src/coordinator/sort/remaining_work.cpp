@@ -47,6 +47,15 @@ PassSeconds estimate_member_seconds(const MemberWork& member, std::span<const Di
 
 }  // namespace
 
+double get_mean_scan_bytes(const RoundWork& work) {
+  double bytes = 0;
+  for (const MemberWork& member : work.members) {
+    bytes += member.spill_bytes;
+    for (const DiskWork& disk : member.disks) bytes += disk.first_read_bytes;
+  }
+  return work.members.empty() ? 0 : bytes / static_cast<double>(work.members.size());
+}
+
 double WorkSeconds::get_total(double time_factor) const {
   // Disks that are faster than their calibration also shorten the slowest one's time.
   const double slowest_factor = std::min(1.0, time_factor);
@@ -61,13 +70,10 @@ bool WorkSeconds::has_laggard(double time_factor) const {
 
 WorkSeconds estimate_work_seconds(const RoundWork& work, const RoundRates& rates) {
   DiskRate total_rate;
-  double scan_bytes = 0;
   double merge_bytes = 0;
   for (const MemberWork& member : work.members) {
-    scan_bytes += member.spill_bytes;
     merge_bytes += member.withheld_bytes + member.spill_bytes + member.output_bytes;
     for (std::size_t index = 0; index < member.disks.size(); ++index) {
-      scan_bytes += member.disks[index].first_read_bytes;
       merge_bytes += member.disks[index].second_read_bytes + member.disks[index].run_bytes;
       total_rate.calibrated += rates[member.member_index][index].calibrated;
       total_rate.current += rates[member.member_index][index].current;
@@ -75,9 +81,9 @@ WorkSeconds estimate_work_seconds(const RoundWork& work, const RoundRates& rates
   }
   if (total_rate.current == 0) return {};
   const auto member_count = static_cast<double>(work.members.size());
-  const double mean_factor = total_rate.calibrated / total_rate.current / member_count;
-  WorkSeconds seconds{.mean = {mean_factor * scan_bytes * work.scan_seconds_per_byte,
-                               mean_factor * merge_bytes * work.merge_seconds_per_byte}};
+  const double rate_factor = total_rate.calibrated / total_rate.current;
+  WorkSeconds seconds{.mean = {rate_factor * get_mean_scan_bytes(work) * work.seconds_per_byte.scan,
+                               rate_factor * merge_bytes / member_count * work.seconds_per_byte.merge}};
   for (const MemberWork& member : work.members) {
     const PassSeconds own =
         estimate_member_seconds(member, rates[member.member_index], total_rate.current / member_count, work.can_steal);

@@ -6,6 +6,11 @@
 // The time for what remains of a round, from the bytes that each disk has still to transfer.
 namespace pipesort::coordinator {
 
+struct PassSeconds {
+  double scan = 0;
+  double merge = 0;
+};
+
 struct DiskWork {
   double first_read_bytes = 0;
   double second_read_bytes = 0;
@@ -32,9 +37,11 @@ struct RoundWork {
   // Other members can take over reads of the input.
   bool can_steal = false;
   // From the cost model: the time of each pass, divided by the bytes that the disks of a mean member transfer in it.
-  double scan_seconds_per_byte = 0;
-  double merge_seconds_per_byte = 0;
+  PassSeconds seconds_per_byte;
 };
+
+// Returns the first reads and spills of a mean member.
+double get_mean_scan_bytes(const RoundWork& work);
 
 // In bytes per second. Both are positive, or zero for a disk that is not usable.
 struct DiskRate {
@@ -44,11 +51,6 @@ struct DiskRate {
 
 // By member index and disk index.
 using RoundRates = std::vector<std::vector<DiskRate>>;
-
-struct PassSeconds {
-  double scan = 0;
-  double merge = 0;
-};
 
 struct WorkSeconds {
   // The remaining share of the model's time.

@@ -60,18 +60,20 @@ double PaceEstimator::get_time_factor() const {
   return factor >= 1 ? factor : std::clamp(factor / kMaxFastFactor, kMinTimeFactor, 1.0);
 }
 
-double RoundForecast::update_estimate(const pb::Prediction& prediction) {
+double RoundForecast::update_estimate(const pb::Prediction& prediction, double adoption_seconds) {
   const double now = context_.get_seconds();
   const double elapsed_seconds = work_ ? now - update_seconds_ : 0;
   update_seconds_ = now;
   const RoundRates rates = update_disks(elapsed_seconds);
   RoundWork work = describe_work(prediction);
+  const bool has_lost_member = work_ && work_->members.size() != work.members.size();
+  if (has_lost_member) adoption_backlog_ = {.initial_bytes = get_mean_scan_bytes(*work_)};
   apply_prediction(prediction, work);
+  apply_adoption(adoption_seconds, work);
   const WorkSeconds seconds = estimate_work_seconds(work, rates);
 
   // The stall until a loss is detected, the adoption that follows it, and the work that a new prediction adds or
   // removes are no part of the pace.
-  const bool has_lost_member = work_ && work_->members.size() != work.members.size();
   if (has_lost_member) pace_ = {};
   const bool is_adopting = !progress_.round().lost_member_indexes().empty() && seconds.mean.scan > 0;
   const bool has_new_prediction = std::exchange(predicted_seconds_, prediction.seconds()) != prediction.seconds();
@@ -193,10 +195,9 @@ MemberWork RoundForecast::describe_member(std::uint32_t index, double range_byte
   return member;
 }
 
-void RoundForecast::apply_prediction(const pb::Prediction& prediction, RoundWork& work) const {
-  if (work_ && members_.get_phase() >= pb::RoundProgress::merge) {
-    work.scan_seconds_per_byte = work_->scan_seconds_per_byte;
-    work.merge_seconds_per_byte = work_->merge_seconds_per_byte;
+void RoundForecast::apply_prediction(const pb::Prediction& prediction, RoundWork& work) {
+  if (seconds_per_byte_ && members_.get_phase() >= pb::RoundProgress::merge) {
+    work.seconds_per_byte = *seconds_per_byte_;
     return;
   }
   double reread_bytes = 0;
@@ -208,9 +209,19 @@ void RoundForecast::apply_prediction(const pb::Prediction& prediction, RoundWork
   const double node_count = std::max(1U, prediction.node_count());
   const double spill_bytes = get_spill_bytes(prediction, progress_.round());
   const double output_bytes = get_sorted_bytes() * parameters_.shape.output_replica_count / node_count;
-  work.scan_seconds_per_byte =
-      get_phase_seconds(prediction, "exchange") / (parameters_.shape.get_bytes() / node_count + spill_bytes);
-  work.merge_seconds_per_byte = get_phase_seconds(prediction, "merge") / (output_bytes + reread_bytes + spill_bytes);
+  seconds_per_byte_ = work.seconds_per_byte = {
+      get_phase_seconds(prediction, "exchange") / (parameters_.shape.get_bytes() / node_count + spill_bytes),
+      get_phase_seconds(prediction, "merge") / (output_bytes + reread_bytes + spill_bytes)};
+}
+
+// An adopted byte costs more than others: it may be spilled, or have to be rebuilt from many.
+void RoundForecast::apply_adoption(double adoption_seconds, RoundWork& work) {
+  if (!adoption_backlog_) return;
+  auto& [initial_bytes, peak_bytes] = *adoption_backlog_;
+  peak_bytes = std::max(peak_bytes, get_mean_scan_bytes(work));
+  if (peak_bytes == 0) return;
+  double& cost = work.seconds_per_byte.scan;
+  cost = std::max(cost, (cost * initial_bytes + adoption_seconds) / peak_bytes);
 }
 
 }  // namespace pipesort::coordinator

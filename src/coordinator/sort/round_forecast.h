@@ -28,8 +28,9 @@ class RoundForecast {
                 const RoundMembers& members)
       : context_(context), parameters_(parameters), progress_(progress), members_(members) {}
 
-  // Returns the remaining seconds. `prediction` is for the whole round. Takes time proportional to the number of disks.
-  double update_estimate(const pb::Prediction& prediction);
+  // Returns the remaining seconds. `prediction` is for the whole round. `adoption_seconds` is the model's time for
+  // reading the input of the members that have left last. Takes time proportional to the number of disks.
+  double update_estimate(const pb::Prediction& prediction, double adoption_seconds);
   double get_time_factor() const { return pace_.get_time_factor(); }
 
  private:
@@ -41,6 +42,12 @@ class RoundForecast {
     double spilled_bytes = 0;
   };
 
+  // The bytes that a mean member had to scan before the latest loss, and the most since.
+  struct Backlog {
+    double initial_bytes = 0;
+    double peak_bytes = 0;
+  };
+
   const WorkerInfo& get_worker(std::uint32_t index) const;
   double get_bytes(std::uint64_t record_count) const;
   double get_sorted_bytes() const;
@@ -48,7 +55,8 @@ class RoundForecast {
   RoundWork describe_work(const pb::Prediction& prediction) const;
   // The member's range has `range_bytes`, of which it is expected to spill `spill_bytes`.
   MemberWork describe_member(std::uint32_t index, double range_bytes, double spill_bytes) const;
-  void apply_prediction(const pb::Prediction& prediction, RoundWork& work) const;
+  void apply_prediction(const pb::Prediction& prediction, RoundWork& work);
+  void apply_adoption(double adoption_seconds, RoundWork& work);
 
   const JobContext& context_;
   const SortParameters& parameters_;
@@ -57,6 +65,9 @@ class RoundForecast {
   // By member index and disk index.
   std::vector<std::vector<DiskHistory>> disks_;
   PaceEstimator pace_;
+  // Without adoption.
+  std::optional<PassSeconds> seconds_per_byte_;
+  std::optional<Backlog> adoption_backlog_;
   // As of the last update.
   std::optional<RoundWork> work_;
   double update_seconds_ = 0;

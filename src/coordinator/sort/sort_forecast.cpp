@@ -98,7 +98,8 @@ double SortForecast::estimate_round_seconds(Round& round) {
   update_round_prediction(round);
   const pb::Prediction& prediction = round.prediction.value();
   if (!progress_.round().ranges().empty() && round.members.get_phase() > pb::RoundProgress::sample) {
-    return round.forecast.update_estimate(prediction);
+    const double adoption_seconds = progress_.round().predicted_recovery_seconds() - next_round_seconds_;
+    return round.forecast.update_estimate(prediction, std::max(0.0, adoption_seconds));
   }
   const double sample_seconds = prediction.phases().empty() ? 0 : prediction.phases(0).seconds();
   return prediction.seconds() - std::min(sample_seconds, context_.get_seconds() - round.start_seconds);

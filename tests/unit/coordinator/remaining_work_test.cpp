@@ -23,7 +23,7 @@ class RemainingWorkTest : public testing::Test {
     return estimate_work_seconds(work_, rates_).get_total(time_factor);
   }
 
-  RoundWork work_{.scan_seconds_per_byte = 0.5, .merge_seconds_per_byte = 0.5};
+  RoundWork work_{.seconds_per_byte = {0.5, 0.5}};
   RoundRates rates_{4, std::vector<DiskRate>(2, {1, 1})};
 };
 
@@ -31,7 +31,7 @@ TEST_F(RemainingWorkTest, EachPassTakesTheTimeOfTheModel) {
   EXPECT_DOUBLE_EQ(estimate_seconds(), 200);
   EXPECT_DOUBLE_EQ(estimate_seconds(/*time_factor=*/0.5), 100);
   EXPECT_FALSE(estimate_work_seconds(work_, rates_).has_laggard(1));
-  work_.merge_seconds_per_byte = 2;
+  work_.seconds_per_byte.merge = 2;
   EXPECT_DOUBLE_EQ(estimate_seconds(), 500);
   for (MemberWork& member : work_.members) member.disks.assign(2, {.second_read_bytes = 50});
   EXPECT_DOUBLE_EQ(estimate_seconds(), 400);
