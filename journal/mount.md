@@ -1,0 +1,43 @@
+# The mount
+
+## Problem
+
+Consumers run on the nodes. `export` reads and writes every byte again, so it takes about as long as the sort, and doubles the
+space. Reading in place needs the service user, and code that reassembles stripes, checks blocks and rebuilds from parity.
+
+## Choices
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Who reads the disks | The worker, over the RPC that `get` uses | Opening the files in the mount process: it needs the service user, bypasses the disk queues of a running sort, and is a second read path |
+| libfuse API | Low level: an inode belongs to one generation | High level: it has only paths, so a consumer in `NAME/` would see files of two generations across `--replace` |
+| Names | Resolved at the coordinator on every lookup, 3 to 7 ms | A cache of a second: a script that sorts with `--replace` and then reads would get last night's data |
+| Page cache | Kept | `direct_io` saves a copy, but before Linux 6.6 it refuses the shared mappings that `numpy.memmap` uses |
+| Local partitions | A second tree, `.local/NAME/`, with the same inodes | A file or directory inside `NAME/`, which `NAME/*` would match |
+| What is local | The worker whose first replicas hold most of the partition | Any replica: a per-node GROUP BY would count twice. Live workers only: two mounts could disagree |
+| Access | The mounting user, and an optional group | World-readable: the mount would hand its credentials' rights to every local user |
+
+On a host without a worker of its name, `.local/NAME` fails. An empty directory would let the consumer succeed with nothing.
+
+libfuse's own loops end only after a signal, and the threaded one uses `pthread_cancel`. Ours polls `/dev/fuse` and an eventfd.
+
+## Read-ahead
+
+The kernel asks for 128 KiB to 1 MiB at a time, but four disks need tens of MiB in flight. A *stream* of consecutive reads gets
+windows of 256 KiB, 2 MiB, 16 MiB and then the rest of the file, so a seek wastes at most eight times what was consumed.
+
+One consumer, one worker, 1 GB on tmpfs, no throttle, on a machine with a load of 20 to 100, so only large differences count:
+
+| Version | MB/s |
+| --- | --- |
+| One synchronous read at a time | 423 to 484; 633 to 899 with a raised priority |
+| Asynchronous reads, each on the thread that received it, with 384 KiB kept for late ones | 334 to 884 with a raised priority, and 570 MB of memory instead of 95 |
+| Asynchronous reads that get their stream and turn in the receiving thread | 855 to 1,084 |
+
+The second version assumed requests of 128 KiB. `strace` showed 1 MiB, so a read that was overtaken opened a second stream with
+its own read-ahead. No size of that margin is right for every kernel; keeping the order of arrival needs none.
+`util::ThreadPool` would have started a thread for each request, so the pool is Asio's.
+
+The first measurement with emulated disks gave 58% of their rate, on five nodes with 150 MB each. We suspected the read-ahead, but
+`get` was as slow: the parity of each node lay on two disks, so the sort had put 84% of the partition on the other two. The
+benchmark therefore prints `layout_bound`, the rate that the fullest disk allows.
