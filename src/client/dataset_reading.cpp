@@ -1,7 +1,5 @@
 #include "client/dataset_reading.h"
 
-#include <algorithm>
-
 #include "client/api_client.h"
 #include "util/logging.h"
 
@@ -9,17 +7,15 @@ namespace pipesort::client {
 namespace {
 
 constexpr double kRenewalsPerTtl = 4;
-constexpr std::size_t kSingleDiskReaderBytes = 16 * kMiB;
-constexpr std::size_t kReadAheadStripesPerFile = 2;
 
 }  // namespace
 
 Lease::Lease(ApiClient& api, const std::string& name, const std::stop_token& stop)
-    : api_(api), lease_(api.acquire_lease(name, stop)) {}
+    : api_(api), stop_(stop), lease_(api.acquire_lease(name, stop)) {}
 
 Lease::~Lease() {
   try {
-    api_.release_lease(lease_.lease_id());
+    api_.release_lease(lease_.lease_id(), stop_);
   } catch (const Error& error) {
     spdlog::warn("lease_not_released error={}", quote_log_value(error.what()));
   }
@@ -35,12 +31,6 @@ std::optional<storage::WorkerAddresses> Lease::renew(const std::stop_token& stop
 }
 
 Seconds Lease::get_renewal_interval() const { return Seconds(lease_.ttl_seconds() / kRenewalsPerTtl); }
-
-std::size_t get_read_ahead_bytes(const pb::Partition& partition, std::size_t record_size) {
-  const std::uint64_t stripe_bytes = partition.stripe_record_count() * record_size;
-  return std::clamp(kReadAheadStripesPerFile * stripe_bytes * partition.files_size(), kSingleDiskReaderBytes,
-                    kMaxReaderMemoryBytes);
-}
 
 void verify_checksum(const std::string& subject, const record::Tally& actual, const pb::Tally& expected_message) {
   const record::Tally expected = record::Tally::from_message(expected_message);

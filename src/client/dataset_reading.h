@@ -23,7 +23,7 @@ class Lease {
   Lease(ApiClient& api, const std::string& name, const std::stop_token& stop);
   Lease(const Lease&) = delete;
   Lease& operator=(const Lease&) = delete;
-  // A lease that cannot be released ends by its timeout.
+  // A lease that cannot be released ends by its timeout. After a stop request, there is only one attempt.
   ~Lease();
 
   // Returns the addresses of the live workers, or nothing after a failure. That does not end the reading: if the files
@@ -35,11 +35,9 @@ class Lease {
 
  private:
   ApiClient& api_;
+  const std::stop_token stop_;
   const pb::ReadLease lease_;
 };
-
-// Returns what a reader of `partition` needs in flight to keep its disks busy, at most kMaxReaderMemoryBytes.
-std::size_t get_read_ahead_bytes(const pb::Partition& partition, std::size_t record_size);
 
 // Throws CorruptionError, naming `subject`, if the count or the checksum differs from the manifest's.
 void verify_checksum(const std::string& subject, const record::Tally& actual, const pb::Tally& expected_message);

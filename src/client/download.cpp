@@ -23,8 +23,17 @@ namespace {
 
 // The most files or partitions that are read at once.
 constexpr std::size_t kMaxStreamCount = 64;
+constexpr std::size_t kSingleDiskReaderBytes = 16 * kMiB;
+constexpr std::size_t kReadAheadStripesPerFile = 2;
 // The rest of the arena absorbs fragmentation.
 constexpr std::size_t kTotalReaderMemoryBytes = kTransferMemoryBytes * 3 / 4;
+
+// Returns what a reader of `partition` needs in flight to keep its disks busy.
+std::size_t get_read_ahead_bytes(const pb::Partition& partition, std::size_t record_size) {
+  const std::uint64_t stripe_bytes = partition.stripe_record_count() * record_size;
+  return std::clamp(kReadAheadStripesPerFile * stripe_bytes * partition.files_size(), kSingleDiskReaderBytes,
+                    kMaxReaderMemoryBytes);
+}
 
 void refuse_imported_output(ApiClient& api, const std::string& path, const std::stop_token& stop) {
   struct stat status {};
