@@ -16,15 +16,17 @@ constexpr std::size_t kPageBytes = 32 * kKiB;
 // Sent pages are reused in order, so that they have left the CPU cache as they have in a sort.
 constexpr std::size_t kPageCount = 2048;
 
-KeyRangeMessages make_equal_ranges(std::size_t range_count) {
+// The ranges cover `sent_percentage` of the key space, as they do in a chunk that is read twice.
+KeyRangeMessages make_equal_ranges(std::size_t range_count, std::size_t sent_percentage) {
   KeyRangeMessages ranges;
-  std::string lower;
-  for (std::size_t index = 1; index <= range_count; ++index) {
-    const std::size_t bound = index * 0x10000 / range_count;
+  const auto make_bound = [&](std::size_t percentage) {
+    const std::size_t bound = percentage * 0x10000 / (100 * range_count);
+    return bound % 0x10000 == 0 ? std::string() : std::string{static_cast<char>(bound >> 8), static_cast<char>(bound)};
+  };
+  for (std::size_t index = 0; index < range_count; ++index) {
     pb::KeyRange& range = *ranges.Add();
-    range.set_lower(lower);
-    lower = {static_cast<char>(bound >> 8), static_cast<char>(bound)};
-    if (index < range_count) range.set_upper(lower);
+    range.set_lower(make_bound(100 * index));
+    range.set_upper(make_bound(100 * index + sent_percentage));
   }
   return ranges;
 }
@@ -34,7 +36,7 @@ void partition_records(benchmark::State& state) {
   const std::size_t record_count = kInputBytes / record_size;
   const std::vector<std::byte> records = record::generate_records({"uniform", record_size, record_count, 1});
   const RangeTable table(record::SortKeyFormat(record_size, {{.offset = 0, .length = 10}}),
-                         make_equal_ranges(state.range(1)));
+                         make_equal_ranges(state.range(1), state.range(2)));
   const auto pool =
       std::make_shared<BufferPool>(std::make_shared<MemoryArena>(kPageCount * kPageBytes), kPageBytes, kPageCount);
   std::deque<Buffer> sent_pages;
@@ -50,7 +52,9 @@ void partition_records(benchmark::State& state) {
                               benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
 }
 
-BENCHMARK(partition_records)->ArgNames({"record_size", "range_count"})->ArgsProduct({{16, 100}, {8, 400}});
+BENCHMARK(partition_records)
+    ->ArgNames({"record_size", "range_count", "sent_percentage"})
+    ->ArgsProduct({{16, 100}, {8, 400}, {50, 100}});
 
 }  // namespace
 }  // namespace pipesort::sort

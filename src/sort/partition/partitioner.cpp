@@ -35,6 +35,7 @@ std::size_t Partitioner::add_records(const RangeTable& table, Bytes records, std
   const std::size_t group_bytes =
       std::clamp<std::size_t>(kGroupBytes / record_size, 1, RangeTable::kMaxGroupRecordCount) * record_size;
   std::array<std::uint32_t, RangeTable::kMaxGroupRecordCount> storage;
+  std::array<SelectedRecord, RangeTable::kMaxGroupRecordCount> selection;
   while (!records.empty()) {
     const Bytes group = records.first(std::min(group_bytes, records.size()));
     const std::span range_indexes = std::span(storage).first(group.size() / record_size);
@@ -43,9 +44,16 @@ std::size_t Partitioner::add_records(const RangeTable& table, Bytes records, std
       record::validate_keys(table.get_format().get_fields(), group, record_size, first_ordinal);
     }
     table.find_ranges(group.data(), first_ordinal, range_indexes);
-    record::run_with_record_copier(
-        record_size, [&](auto copy_record) { scatter(group.data(), copy_record, first_ordinal, range_indexes); });
-    added_count += range_indexes.size() - std::ranges::count(range_indexes, RangeTable::kNoRange);
+    // A branch per record would be mispredicted often when a part of each range is withheld.
+    std::size_t selected_count = 0;
+    for (std::uint32_t index = 0; index < range_indexes.size(); ++index) {
+      selection[selected_count] = {.record_index = index, .range_index = range_indexes[index]};
+      selected_count += static_cast<std::size_t>(range_indexes[index] != RangeTable::kNoRange);
+    }
+    record::run_with_record_copier(record_size, [&](auto copy_record) {
+      scatter(group.data(), copy_record, first_ordinal, std::span(selection).first(selected_count));
+    });
+    added_count += selected_count;
     first_ordinal += range_indexes.size();
     records = records.subspan(group.size());
   }
@@ -59,27 +67,23 @@ void Partitioner::flush() {
 }
 
 template <typename Copier>
-void Partitioner::scatter(const std::byte* record, Copier copy_record, std::uint64_t ordinal,
-                          std::span<const std::uint32_t> range_indexes) {
+void Partitioner::scatter(const std::byte* records, Copier copy_record, std::uint64_t first_ordinal,
+                          std::span<const SelectedRecord> selection) {
   // Local copies, which the stores cannot alias.
   const std::span cursors = cursors_;
   const std::size_t lookahead_bytes = lookahead_bytes_;
-  for (const std::uint32_t range_index : range_indexes) {
-    if (range_index != RangeTable::kNoRange) {
-      Cursor& cursor = cursors[range_index];
-      if (cursor.next == nullptr) [[unlikely]]
-        open_page(range_index);
-      std::byte* const destination = cursor.next;
-      std::byte* const next = cursor.next = destination + copy_record.size + record::kOrdinalSize;
-      const bool is_full = next == cursor.end;
-      record::prefetch_lines<Copier::kLineCount, /*kIsForWriting=*/true>(destination + lookahead_bytes);
-      copy_record(destination, record);
-      record::store_ordinal(destination + copy_record.size, ordinal);
-      if (is_full) [[unlikely]]
-        close_page(range_index);
-    }
-    record += copy_record.size;
-    ++ordinal;
+  for (const auto [record_index, range_index] : selection) {
+    Cursor& cursor = cursors[range_index];
+    if (cursor.next == nullptr) [[unlikely]]
+      open_page(range_index);
+    std::byte* const destination = cursor.next;
+    std::byte* const next = cursor.next = destination + copy_record.size + record::kOrdinalSize;
+    const bool is_full = next == cursor.end;
+    record::prefetch_lines<Copier::kLineCount, /*kIsForWriting=*/true>(destination + lookahead_bytes);
+    copy_record(destination, records + record_index * copy_record.size);
+    record::store_ordinal(destination + copy_record.size, first_ordinal + record_index);
+    if (is_full) [[unlikely]]
+      close_page(range_index);
   }
 }
 

@@ -32,9 +32,14 @@ class Partitioner {
     std::byte* end = nullptr;
   };
 
+  struct SelectedRecord {
+    std::uint32_t record_index;
+    std::uint32_t range_index;
+  };
+
   template <typename Copier>
-  void scatter(const std::byte* record, Copier copy_record, std::uint64_t ordinal,
-               std::span<const std::uint32_t> range_indexes);
+  void scatter(const std::byte* records, Copier copy_record, std::uint64_t first_ordinal,
+               std::span<const SelectedRecord> selection);
   [[gnu::noinline]] void open_page(std::uint32_t range_index);
   [[gnu::noinline]] void close_page(std::uint32_t range_index);
 
