@@ -59,9 +59,10 @@ pixels, so that 1,000 nodes with four disks take about 350 pixels of a 1,400-pix
 a real node list repeated to 1,000 entries. In that screenshot an outline alone did not make the straggler stand out among
 busy disks, so its cells now change colour too.
 
-## Why connections do not use `ThreadPool`
+## Connections and `ThreadPool`
 
 `ConnectionThreads` looks like a second copy of `ThreadPool`, so I built it on that. `test_refused_body_costs_little_memory`
 then failed once. Over eight runs each, the coordinator's peak grew by 160 to 161 MiB with the old pool, and by 160 to 236 MiB
 with `ThreadPool`, whose threads exit when idle. The likely cause is that a new thread may get the other malloc arena, while the
-first keeps what the previous request has freed. I reverted it.
+first keeps what the previous request has freed. I reverted it. [A second attempt](threads-and-send-path.md), with threads that stay,
+succeeded.

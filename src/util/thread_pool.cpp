@@ -13,7 +13,8 @@ void ThreadPool::post(Function function) {
   const MutexLock lock(mutex_);
   if (stop_source_.stop_requested()) return;
   queue_.push_back(std::move(function));
-  if (thread_count_ == max_thread_count_) return;
+  function_posted_.notify_one();
+  if (queue_.size() <= idle_thread_count_ || thread_count_ == max_thread_count_) return;
   std::erase_if(threads_, has_exited);
   threads_.push_back(std::async(std::launch::async, [this] { run_queue(); }));
   ++thread_count_;
@@ -36,7 +37,11 @@ void ThreadPool::run_queue() {
   while (true) {
     Function function;
     {
-      const MutexLock lock(mutex_);
+      MutexLock lock(mutex_);
+      ++idle_thread_count_;
+      function_posted_.wait_for(lock, stop_source_.get_token(), idle_timeout_,
+                                [&]() REQUIRES(mutex_) { return !queue_.empty(); });
+      --idle_thread_count_;
       if (queue_.empty()) {
         --thread_count_;
         return;

@@ -28,5 +28,20 @@ TEST(ThreadPoolTest, FunctionsRunConcurrentlyUpToTheLimit) {
   EXPECT_TRUE(all_started.try_wait());
 }
 
+TEST(ThreadPoolTest, IdleThreadRunsLaterFunctionsAndEndsWithTheShutdown) {
+  ThreadPool pool(1, /*idle_timeout=*/std::chrono::hours(1));
+  for (const int expected_count : {1, 2, 3}) {
+    const auto count = std::make_shared<std::promise<int>>();
+    std::future<int> result = count->get_future();
+    pool.post([count](const std::stop_token&) {
+      thread_local int call_count = 0;
+      count->set_value(++call_count);
+    });
+    EXPECT_EQ(result.get(), expected_count);
+    sleep_for(Seconds(0.01), {});
+  }
+  pool.shut_down();
+}
+
 }  // namespace
 }  // namespace pipesort
