@@ -90,15 +90,15 @@ pb::ParityPlan make_encoding_plan(const std::vector<ParityNode>& nodes, const pb
   return plan;
 }
 
+// Adds the parity files to `space`.
 SpaceRequirement plan_space(const std::vector<ParityNode>& nodes, const pb::DatasetHeader& header,
-                            std::uint64_t byte_count) {
+                            std::uint64_t byte_count, SpaceRequirement space) {
   const std::vector<double> parity_bytes = estimate_parity_bytes(nodes);
   std::set<std::string_view> domains;
   for (const ParityNode& node : nodes) domains.insert(node.worker->failure_domain);
   const std::uint32_t layout_count = plan::count_parity_layouts(
       nodes.size(), domains.size(), byte_count / header.record_size() / header.parity_unit_record_count());
   const std::size_t file_count = storage::kMaxParityCount * std::max(layout_count, storage::kGroupsPerLayout);
-  SpaceRequirement space;
   for (std::uint32_t index = 0; index < nodes.size(); ++index) {
     const ParityNode& node = nodes[index];
     if (node.disk_indexes.empty()) continue;
@@ -123,7 +123,8 @@ std::uint64_t choose_unit_record_count(const pb::Manifest& manifest, const Worke
 
 }  // namespace
 
-void ParityEncoding::start(pb::Manifest manifest, int required_tolerance, DrainPolicy policy, Callback on_done) {
+void ParityEncoding::start(pb::Manifest manifest, int required_tolerance, DrainPolicy policy, Callback on_done,
+                           SpaceRequirement other_space) {
   result_ = {.manifest = std::move(manifest)};
   if (pb::DatasetHeader& header = *result_.manifest.mutable_header(); header.parity_unit_record_count() == 0) {
     header.set_parity_unit_record_count(choose_unit_record_count(result_.manifest, context_.get_workers()));
@@ -131,6 +132,7 @@ void ParityEncoding::start(pb::Manifest manifest, int required_tolerance, DrainP
   required_tolerance_ = required_tolerance;
   policy_ = policy;
   on_done_ = std::move(on_done);
+  other_space_ = std::move(other_space);
   attempt_count_ = 0;
   avoided_workers_.clear();
   last_failure_ = "no holder has accepted some units";
@@ -157,13 +159,13 @@ void ParityEncoding::start_attempt() {
     avoided_workers_.clear();
   const pb::DatasetHeader& header = result_.manifest.header();
   const auto plan_placement_space = [&](const ReplicaPlacement& placement) {
-    return plan_space(choose_nodes(pending, placement, workers), header, pending.byte_count);
+    return plan_space(choose_nodes(pending, placement, workers), header, pending.byte_count, other_space_);
   };
   const DiskIdSet full_disks = find_full_disks(context_, tolerance + 1, plan_placement_space, avoided_workers_);
   const std::vector<ParityNode> nodes =
       choose_nodes(pending, make_placement(workers, avoided_workers_, full_disks), workers);
   try {
-    context_.reserve_space(plan_space(nodes, header, pending.byte_count));
+    context_.reserve_space(plan_space(nodes, header, pending.byte_count, other_space_));
   } catch (const InsufficientSpaceError& error) {
     result_.is_out_of_space = true;
     return finish(error.what());
@@ -192,6 +194,8 @@ void ParityEncoding::run_attempt(const pb::ParityPlan& plan, TaskSpecs send_spec
     add_parity_groups(outcomes, *result_.manifest.mutable_parity_groups());
     const int group_count = result_.manifest.parity_groups_size() - previous_count;
     result_.has_changed |= group_count > 0;
+    const auto& groups = result_.manifest.parity_groups();
+    result_.new_groups.insert(result_.new_groups.end(), groups.begin() + previous_count, groups.end());
     context_.add_event("parity_encoded", fmt::format("group_count={} for data_bytes={}", group_count, byte_count_));
     holder_tasks_.reset();
     start_attempt();

@@ -13,6 +13,8 @@ struct ParityEncodingResult {
   pb::Manifest manifest;
   // Groups were added or removed.
   bool has_changed = false;
+  // All that were added, also those that a later attempt has replaced.
+  std::vector<pb::ParityGroup> new_groups;
   // Not empty if some unit of a readable file is left below the required tolerance.
   std::string failure;
   // The failure is a lack of disk space.
@@ -29,8 +31,10 @@ class ParityEncoding {
   explicit ParityEncoding(JobContext& context) : context_(context), tasks_(context) {}
 
   // `manifest` needs dataset_id and record_size, and gets parity_unit_record_count if that is zero. `on_done` may
-  // destroy this object or call start() again, and is called from inside start() if no task is needed.
-  void start(pb::Manifest manifest, int required_tolerance, DrainPolicy policy, Callback on_done);
+  // destroy this object or call start() again, and is called from inside start() if no task is needed. The job's
+  // reservation becomes `other_space` plus that of the parity.
+  void start(pb::Manifest manifest, int required_tolerance, DrainPolicy policy, Callback on_done,
+             SpaceRequirement other_space = {});
 
   // Returns the finished fraction of the latest attempt, or 0 if there has been none.
   double get_progress() const;
@@ -49,6 +53,7 @@ class ParityEncoding {
   int required_tolerance_ = 0;
   DrainPolicy policy_ = DrainPolicy::kKeep;
   Callback on_done_;
+  SpaceRequirement other_space_;
   int attempt_count_ = 0;
   // Holders whose task or disk has failed.
   std::set<std::string> avoided_workers_;

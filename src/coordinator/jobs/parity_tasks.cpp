@@ -210,6 +210,20 @@ CopyPlan plan_rebuilds(const storage::ParityIndex& index, const WorkerMap& worke
   return RebuildPlanner(index, workers, avoided_workers).plan();
 }
 
+pb::Manifest remove_lost_columns(const storage::ParityIndex& index, const WorkerMap& workers) {
+  const auto is_lost = [&](std::uint64_t file_id) {
+    const pb::DataFile* file = index.find_file(file_id);
+    return file != nullptr && list_usable_replicas(workers, *file).empty();
+  };
+  pb::Manifest manifest = index.get_manifest();
+  for (pb::ParityGroup& group : *manifest.mutable_parity_groups()) {
+    for (pb::ParityColumn& column : *group.mutable_columns()) {
+      if (std::ranges::any_of(column.file_ids(), is_lost)) column.Clear();
+    }
+  }
+  return manifest;
+}
+
 ScrubPlan plan_parity_scrubs(const storage::ParityIndex& index, const WorkerMap& workers) {
   const pb::DatasetHeader& header = index.get_manifest().header();
   const auto is_usable = [&](std::uint64_t file_id) {

@@ -20,6 +20,10 @@ void add_source_addresses(storage::WorkerAddresses& addresses, const WorkerMap& 
 CopyPlan plan_rebuilds(const storage::ParityIndex& index, const WorkerMap& workers,
                        const std::set<std::string>& avoided_workers);
 
+// Returns the manifest without the columns of data files that have no usable replica. Its groups have the tolerances
+// that rebuilding those files in further domains would give them. It is for planning only.
+pb::Manifest remove_lost_columns(const storage::ParityIndex& index, const WorkerMap& workers);
+
 struct ScrubPlan {
   TaskSpecs specs;
   std::uint64_t byte_count = 0;

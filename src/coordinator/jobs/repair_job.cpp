@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "coordinator/core/protection.h"
@@ -85,16 +86,36 @@ class RepairJob final : public Job {
       failure_ = error.what();
       return restore_parity();
     }
+    if (has_parity() && attempt_count_ == 0) encode_during_copies(plan.space);
     context_.set_phase("replicate");
     copy_byte_count_ = plan.byte_count;
-    tasks_.run(std::move(plan.specs), [this](const TaskOutcomes& outcomes) { handle_copies(outcomes); });
+    tasks_.run(std::move(plan.specs), [this](const TaskOutcomes& outcomes) {
+      copy_outcomes_ = outcomes;
+      handle_copies();
+    });
   }
 
-  void handle_copies(const TaskOutcomes& outcomes) {
-    const CopyResult copies = apply_copies(manifest_, outcomes);
-    if (!copies.new_replicas.empty()) {
-      // This makes rewritten replicas usable, so it precedes the removal of the replicas that they supersede.
+  // Encodes the units that no rebuilt file would help, while the other disks wait for those of the target.
+  void encode_during_copies(const SpaceRequirement& copy_space) {
+    is_encoding_ = true;
+    const auto on_done = [this](const ParityEncodingResult& result) {
+      new_groups_ = result.new_groups;
+      is_encoding_ = false;
+      handle_copies();
+    };
+    encoding_.start(remove_lost_columns(make_index(), context_.get_workers()),
+                    static_cast<int>(manifest_.header().parity_count()), DrainPolicy::kKeep, on_done, copy_space);
+  }
+
+  void handle_copies() {
+    if (is_encoding_ || !copy_outcomes_) return;
+    const CopyResult copies = apply_copies(manifest_, std::exchange(copy_outcomes_, std::nullopt).value());
+    manifest_.mutable_parity_groups()->Add(new_groups_.begin(), new_groups_.end());
+    // This makes rewritten replicas usable, so it precedes the removal of the replicas that they supersede.
+    if (!std::exchange(new_groups_, {}).empty() || !copies.new_replicas.empty()) {
       context_.update_placement(manifest_, copies.new_replicas);
+    }
+    if (!copies.new_replicas.empty()) {
       context_.add_event("replicas_restored", fmt::format("dataset {}: replica_count={}", manifest_.header().name(),
                                                           copies.new_replicas.size()));
     }
@@ -227,6 +248,10 @@ class RepairJob final : public Job {
   // The reason to report if replicas remain missing.
   std::string failure_;
   std::uint64_t copy_byte_count_ = 0;
+  // The copies and the encoding beside them are committed together, once both have ended.
+  std::optional<TaskOutcomes> copy_outcomes_;
+  bool is_encoding_ = false;
+  std::vector<pb::ParityGroup> new_groups_;
 };
 
 }  // namespace

@@ -95,6 +95,25 @@ TEST_F(DelayedRepairTest, OnlyOutputWithReducedParityIsRepairedAtOnce) {
   EXPECT_EQ(get_tolerance("input"), 0);
 }
 
+TEST_F(DelayedRepairTest, RepairEncodesWhileItRebuilds) {
+  pb::JobRequest generate = make_generate_request("data", kRecordCount, 0);
+  generate.mutable_generate()->set_parity(true);
+  cluster_.run_job(generate);
+  cluster_.get_worker(3).disks.assign(2, {});
+  cluster_.restart_worker(3);
+  cluster_.run_until("the files are missed", [&] { return get_tolerance("data") == 1; });
+  pb::JobRequest request;
+  request.mutable_repair();
+  const pb::JobStatus status = cluster_.run_job(request);
+  EXPECT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
+  const auto find_event = [&](const char* kind) {
+    return std::ranges::find(status.events(), kind, &pb::JobEvent::kind);
+  };
+  EXPECT_EQ(get_counter(status, "replicas_restored"), 1);
+  EXPECT_TRUE(find_event("parity_encoded") < find_event("replicas_restored"));
+  EXPECT_EQ(get_tolerance("data"), 2);
+}
+
 TEST_F(ParityRecoveryTest, AdmissionReservesParityInsteadOfAReplica) {
   generate_input(1);
   const auto get_reserved_bytes = [&](std::uint32_t replica_count, bool has_parity) {

@@ -21,8 +21,7 @@ constexpr std::uint64_t kUnitsPerFile = 256;
 constexpr std::uint64_t kUnitRecordCount = 4;
 constexpr std::size_t kRecordSize = 100;
 
-// Runs the real encoding tasks, one after another. The windows of the holders cover all rows, so that neither this
-// order nor any timing changes the groups.
+// Runs the real encoding tasks, one after another. The windows of the holders cover all rows, so no sender waits.
 class ParityEncodingTest : public storage::StorageTest {
  protected:
   struct Worker {
@@ -126,10 +125,14 @@ TEST_F(ParityEncodingTest, StoredFilesAreSpreadOverTheRingsOfAllLayouts) {
     for (const pb::DataFile& file : partition.files()) EXPECT_GT(list_peers(index, file.id()).size(), kMaxRingSize);
   }
 
-  // The rows of the smaller ring have 6 units. Each group may end with incomplete ones.
-  std::uint64_t row_count = 0;
-  for (const pb::ParityGroup& group : manifest_.parity_groups()) row_count += group.columns(0).file_numbers_size();
-  EXPECT_LE(row_count, kWorkerCount * storage::StorageNode::kDiskCount * kUnitsPerFile / 6);
+  // Timing decides which holder gets a unit, but not how often it is encoded.
+  std::uint64_t unit_count = 0;
+  for (const pb::ParityGroup& group : manifest_.parity_groups()) {
+    for (const pb::ParityColumn& column : group.columns()) {
+      unit_count += column.file_numbers_size() - std::ranges::count(column.file_numbers(), 0U);
+    }
+  }
+  EXPECT_EQ(unit_count, kWorkerCount * storage::StorageNode::kDiskCount * kUnitsPerFile);
 
   const pb::DataFile& file = manifest_.partitions(0).files(0);
   EXPECT_EQ(rebuild_file(file, *list_peers(index, file.id()).rbegin()), make_content(file.id()));
