@@ -92,7 +92,7 @@ def scale_profile(profile: Profile, input_bytes: float) -> Profile:
 
 def poll_sort(binary: Path, directory: Path, run: Future[Document]) -> list[Document]:
     """Returns the statuses of the running sort on the cluster below `directory`, until it or `run` ends."""
-    samples = []
+    samples: list[Document] = []
     while not run.done():
         time.sleep(POLL_SECONDS)
         for client_config in directory.glob("*/client.toml"):
@@ -137,7 +137,7 @@ def run_scenario(name: str, arguments: argparse.Namespace) -> bool:
     errors = list_errors(samples, seconds, sort_arguments.fault_seconds if sort_arguments.fault else None)
     counts = "".join(f"{status['counters'].get(kind, 0):11}" for kind in ("straggler_detected", "output_offloaded"))
     print(f"{name:22}{seconds:8.1f}{min(errors):+8.1%}{max(errors):+8.1%}{counts}", flush=True)
-    return max(map(abs, errors)) <= MAX_ERROR
+    return all(abs(error) <= MAX_ERROR for error in errors)
 
 
 def main() -> None:

@@ -4,10 +4,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <cctype>
 #include <map>
-#include <set>
+#include <tuple>
 
 #include "client/api_client.h"
 #include "record/key_field.h"
@@ -66,29 +65,28 @@ std::string format_deadline_outcome(const pb::JobStatus& status) {
   return format_seconds(deadline_seconds - status.elapsed_seconds() - status.remaining_seconds()) + " of slack";
 }
 
-// The phases of a sort in their order, each with its prediction, and then the others.
+// Lists the phases of a sort in their order, and then the others. A predicted phase has no time before it begins, or if
+// it has passed during a failover.
 void add_phase_rows(const pb::JobStatus& status, std::vector<TableRow>& rows) {
-  static constexpr std::array kPhaseOrder = {"queued",
-                                             "sample",
-                                             "exchange",
-                                             "merge",
-                                             "sync",
-                                             "waiting_for_input",
-                                             "recovery_sample",
-                                             "recovery_exchange",
-                                             "recovery_merge",
-                                             "recovery_sync"};
-  std::set<std::tuple<std::ptrdiff_t, bool, std::string>> phases;
-  for (const auto& [name, seconds] : status.phases()) {
-    phases.emplace(std::ranges::find(kPhaseOrder, name) - kPhaseOrder.begin(), name == "commit", name);
+  const std::vector<std::string> order = {"queued",
+                                          "sample",
+                                          "exchange",
+                                          "merge",
+                                          "sync",
+                                          "waiting_for_input",
+                                          "recovery_sample",
+                                          "recovery_exchange",
+                                          "recovery_merge",
+                                          "recovery_sync"};
+  const auto get_key = [&](const std::string& name) {
+    return std::tuple(std::ranges::find(order, name) - order.begin(), name == "commit", name);
+  };
+  std::map<decltype(get_key("")), std::string> texts;
+  for (const auto& [name, seconds] : status.phases()) texts[get_key(name)] = format_seconds(seconds);
+  for (const pb::PlanPhase& phase : status.prediction().phases()) {
+    texts.try_emplace(get_key(phase.name()), kAbsent).first->second += ", predicted " + format_seconds(phase.seconds());
   }
-  const auto& predicted_phases = status.prediction().phases();
-  for (const auto& [order, is_last, name] : phases) {
-    std::string text = format_seconds(status.phases().at(name));
-    const auto predicted = std::ranges::find(predicted_phases, name, &pb::PlanPhase::name);
-    if (predicted != predicted_phases.end()) text += ", predicted " + format_seconds(predicted->seconds());
-    rows.push_back({"phase " + name, text});
-  }
+  for (const auto& [key, text] : texts) rows.push_back({"phase " + std::get<std::string>(key), text});
 }
 
 std::string format_disk_usage(const pb::DiskStatus& disk) {

@@ -5,6 +5,7 @@ import re
 import pytest
 
 from harness.api import Api, configure_coordinator, wait_for_leader
+from harness.exports import list_export_directories, read_export
 from harness.program import EXIT_FAILED, run_pipesort
 from harness.records import assert_same_records, make_records, sort_records
 
@@ -35,6 +36,20 @@ def test_job_with_a_deadline_preempts_a_sort_that_still_succeeds(start_cluster):
         assert_same_records(cluster.get_bytes(name), sort_records(records))
     row = find_row(cluster.run("jobs").stdout, "nightly")
     assert (row["DATASETS"], row["SIZE"], row["DEADLINE"]) == ("input -> nightly", "5 MB", "met")
+
+
+def test_preempted_export_is_completed(start_cluster):
+    records = make_records(100_000)
+    cluster = start_cluster(nodes=2, disks=1)
+    cluster.put_bytes("data", records)
+    cluster.throttle(1, 0, "20kB/s")
+    cluster.run("export", "data", "night", "--job-id", "export", "--detach")
+    cluster.wait_for_status("export", lambda status: status["phase"] == "write" and status["progress"] > 0, "it writes")
+    cluster.run("verify", "data", "--priority", 1, "--deadline", "1h", "--detach")
+    cluster.wait_for_status("export", lambda status: status["state"] == "queued", "it is preempted")
+    cluster.throttle(1, 0, "1GB/s")
+    assert cluster.run_json("wait", "export")["counters"]["job_preempted"] == 1
+    assert_same_records(read_export(list_export_directories(cluster)), records)
 
 
 def test_late_job_names_a_disk_that_was_slow_before_a_failover(start_cluster):
