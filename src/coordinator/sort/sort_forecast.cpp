@@ -32,8 +32,8 @@ double get_compression_ratio(const RoundMembers& members) {
 void SortForecast::start_round(const RoundMembers& members, std::optional<pb::Prediction> prediction) {
   // The admission assumes incompressible records.
   if (compression_ratio_ > 1) prediction.reset();
-  round_.emplace(members, RoundForecast(context_, parameters_, progress_, members), context_.get_seconds(),
-                 std::move(prediction));
+  round_.emplace(Round{members, RoundForecast(context_, parameters_, progress_, members), context_.get_seconds(),
+                       std::move(prediction)});
   next_round_key_.reset();
 }
 
