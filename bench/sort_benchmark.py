@@ -22,6 +22,7 @@ from profiles import MIB, PROFILES, RECORD_SIZE, Profile
 
 SLOW_FACTOR = 3
 EMULATION_RELOAD_SECONDS = 1
+REPAIR_TIMEOUT_SECONDS = 900
 COMPRESSION_RATIOS = {"payments": 2.0}
 FAULTS = {
     "destroy": "one worker stops responding permanently",
@@ -107,6 +108,17 @@ def import_uneven_input(cluster: LocalCluster, profile: Profile, arguments: argp
     cluster.run("import", "input", "--glob", "part-*", "--record-size", arguments.record_size)
 
 
+def time_output_repair(client: Client) -> float:
+    """Returns the seconds until the automatic repair has restored the output's parity."""
+    start_time = time.monotonic()
+    while time.monotonic() - start_time < REPAIR_TIMEOUT_SECONDS:
+        health = {dataset["name"]: dataset["health"] for dataset in client.run_json("ls")["datasets"]}
+        if health["output"] == "healthy":
+            return time.monotonic() - start_time
+        time.sleep(0.2)
+    raise TimeoutError(f"the output is still degraded after timeout={REPAIR_TIMEOUT_SECONDS} s")
+
+
 def sort_input(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace) -> Document:
     options = ["--key", arguments.key, "--json"]
     options += ["--parity"] if arguments.parity else ["--replicas", arguments.output_replicas]
@@ -122,6 +134,8 @@ def sort_input(cluster: LocalCluster, profile: Profile, arguments: argparse.Name
         time.sleep(arguments.fault_seconds)
         inject_fault(cluster, profile, arguments)
     status: Document = json.loads(cluster.wait_for_output(sort))
+    if "parity_reduced" in status["counters"]:
+        status["repair_seconds"] = time_output_repair(cluster)
     return {**status, "predicted_seconds": prediction["seconds"]}
 
 
@@ -167,6 +181,8 @@ def summarize(status: Document, profile: Profile, arguments: argparse.Namespace)
     disks = [disk for node in nodes for disk in node["disks"]]
     total_bytes = status["record_count"] * arguments.record_size
     summary = {"seconds": seconds, "predicted_seconds": status["predicted_seconds"]}
+    if "repair_seconds" in status:
+        summary["repair_seconds"] = status["repair_seconds"]
     if profile.disk_rate:
         compression_ratio = COMPRESSION_RATIOS.get(arguments.distribution, 1.0)
         bound = profile.compute_bound_seconds(arguments.record_size, compression_ratio, arguments.output_replicas)
