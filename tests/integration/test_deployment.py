@@ -74,13 +74,21 @@ def replace_etcd_member(deployment, process):
     process.kill()
     process.wait()
     shutil.rmtree(deployment.directory / "sort3" / "etcd")
-    list_command, *commands = read_runbook_script("Replace an etcd member").splitlines()
+    list_command, remove_command, add_command = read_runbook_script("Replace an etcd member").splitlines()
+    # A change that is forwarded to the lost leader is never answered.
+    health_command = "pipesort-etcdctl endpoint health"
+    wait_until(lambda: deployment.run_on_etcd_host(health_command).returncode == 0, "etcd has a leader")
     member_id = re.search(r"(\w+), started, sort3", deployment.run_on_etcd_host(list_command).stdout).group(1)
-    for command in [command.replace(" ID", " " + member_id) for command in commands]:
-        # etcd refuses changes until its members have been connected for 5 s.
-        wait_until(lambda: deployment.run_on_etcd_host(command).returncode == 0, command)
+
+    def count_members_after(command):
+        deployment.run_on_etcd_host(command + " --command-timeout 10s")
+        return len(deployment.run_on_etcd_host(list_command).stdout.splitlines())
+
+    # etcd refuses changes until its members have been connected for 5 s.
+    wait_until(lambda: count_members_after(remove_command.replace("ID", member_id)) == 2, "the member is removed")
+    wait_until(lambda: count_members_after(add_command) == 3, "the member is added")
     deployment.start_service("sort3", "etcd", "etcd.yaml", "initial-cluster-state: existing\n")
-    health_command = "pipesort-etcdctl endpoint health --cluster"
+    health_command += " --cluster"
     wait_until(lambda: deployment.run_on_etcd_host(health_command).stderr.count(" is healthy") == 3, "all are healthy")
 
 

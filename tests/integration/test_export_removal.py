@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import time
 
 import pytest
@@ -102,15 +103,36 @@ def kill_worker(cluster, index):
     wait_until(lambda: cluster.list_nodes()[f"worker-{index}"]["state"] == "down", "the worker is down")
 
 
+def start_blocked_replacement(cluster):
+    """Returns the staging directory of worker 0 once that has written its files. Worker 2 is throttled."""
+    cluster.put_bytes("new", NEW_RECORDS)
+    cluster.throttle_workers("10kB/s", [2])
+    cluster.run("export", "new", "night", "--replace", "--job-id", "job", "--detach")
+    [directory] = list_export_directories(cluster, node_pattern="0")
+    paths = wait_until(lambda: list(directory.glob(".attempt-*/part-*")), "worker 0 has staged a file")
+    wait_until(lambda: not cluster.count_threads("worker", 0, "task"), "worker 0 has ended its task")
+    return paths[0].parent
+
+
+def test_replacement_that_fails_while_it_removes_the_old_export_leaves_none_of_it(faulty_cluster):
+    cluster = faulty_cluster
+    export_old_records(cluster)
+    directories = list_export_directories(cluster)
+    # Worker 0 cannot remove its old files without this directory, and the foreign file fails the next attempt.
+    shutil.rmtree(start_blocked_replacement(cluster))
+    (directories[1] / "notes.txt").touch()
+    cluster.throttle_workers("1GB/s", [2])
+    cluster.run("wait", "job", expected_exit_code=EXIT_REFUSED)
+    expected_names = [["_INCOMPLETE"], ["_INCOMPLETE", "notes.txt"], ["_INCOMPLETE"]]
+    wait_until(lambda: [sorted(os.listdir(path)) for path in directories] == expected_names, "no export is left")
+
+
 def test_unfinished_replacement_keeps_the_old_export(faulty_cluster):
     cluster = faulty_cluster
     export_old_records(cluster)
-    cluster.put_bytes("new", NEW_RECORDS)
     directories = list_export_directories(cluster)
     expected_files = snapshot_files(directories)
-    cluster.throttle_workers("10kB/s", [2])
-    cluster.run("export", "new", "night", "--replace", "--job-id", "job", "--detach")
-    cluster.wait_for_status("job", lambda status: status["phase"] == "write" and status["progress"] > 0.3, "it writes")
+    start_blocked_replacement(cluster)
     cluster.run("cancel", "job")
     cluster.run("wait", "job", expected_exit_code=EXIT_CANCELLED)
     cluster.throttle_workers("1GB/s", [2])
