@@ -24,6 +24,7 @@ namespace {
 // The most files or partitions that are read at once.
 constexpr std::size_t kMaxStreamCount = 64;
 constexpr std::size_t kSingleDiskReaderBytes = 16 * kMiB;
+constexpr std::size_t kLookupReaderBytes = 32 * kMaxFetchBytes;
 constexpr std::size_t kReadAheadStripesPerFile = 2;
 // The rest of the arena absorbs fragmentation.
 constexpr std::size_t kTotalReaderMemoryBytes = kTransferMemoryBytes * 3 / 4;
@@ -82,13 +83,17 @@ class Downloader {
                               *options.partition_index, options.name, manifest_.partitions_size());
     }
     const KeyRange key_range(manifest_.header(), options.query);
-    const auto fetch_record = [&](const pb::Partition& partition, std::uint64_t record_index) {
-      const Buffer record = create_reader(partition, record_index, 1, /*memory_bytes=*/0, stop)->read_next(stop);
-      return std::string(reinterpret_cast<const char*>(record.data()), record.size());
+    const auto fetch_records = [&](const RecordRange& range) {
+      const auto reader = create_reader(manifest_.partitions(range.partition_index), range.first_record,
+                                        range.record_count, kLookupReaderBytes, stop);
+      std::string records;
+      while (const Buffer buffer = reader->read_next(stop))
+        records.append(reinterpret_cast<const char*>(buffer.data()), buffer.size());
+      return records;
     };
     for (int index = 0; index < manifest_.partitions_size(); ++index) {
       if (options.partition_index && std::cmp_not_equal(index, *options.partition_index)) continue;
-      const RecordRange range = key_range.find_records(manifest_, index, fetch_record);
+      const RecordRange range = key_range.find_records(manifest_, index, fetch_records);
       if (range.record_count == 0) continue;
       ranges_.push_back(range);
       output_offsets_.push_back(output_offsets_.back() + range.record_count * manifest_.header().record_size());

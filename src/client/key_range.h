@@ -7,6 +7,7 @@
 
 #include "proto/dataset.pb.h"
 #include "record/key_field.h"
+#include "util/numeric.h"
 
 namespace pipesort::client {
 
@@ -37,8 +38,11 @@ struct KeyQuery {
   bool operator==(const KeyQuery&) const = default;
 };
 
-// Returns the bytes of one record of the partition.
-using RecordFetcher = std::function<std::string(const pb::Partition& partition, std::uint64_t record_index)>;
+// A search ends with one fetch of at most this size, which takes about as long as that of one record.
+inline constexpr std::size_t kMaxFetchBytes = 128 * kKiB;
+
+// Returns the bytes of the records.
+using RecordFetcher = std::function<std::string(const RecordRange& range)>;
 
 // A query, resolved against the key of one dataset. Immutable.
 class KeyRange {
@@ -49,7 +53,7 @@ class KeyRange {
 
   // Returns the selected records of a partition, by binary search. Fetches no record of a partition that lies entirely
   // inside or outside the range.
-  RecordRange find_records(const pb::Manifest& manifest, int partition_index, const RecordFetcher& fetch_record) const;
+  RecordRange find_records(const pb::Manifest& manifest, int partition_index, const RecordFetcher& fetch_records) const;
 
  private:
   struct Value {

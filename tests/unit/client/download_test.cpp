@@ -13,6 +13,7 @@ namespace {
 class KeyRangeTest : public testing::Test {
  protected:
   KeyRangeTest() {
+    manifest.mutable_header()->set_record_size(3);
     for (const std::uint32_t offset : {2, 0}) {
       pb::KeyField& field = *manifest.mutable_header()->add_key();
       field.set_offset(offset);
@@ -33,9 +34,9 @@ class KeyRangeTest : public testing::Test {
   }
 
   RecordRange find_range(const KeyQuery& query) {
-    return KeyRange(manifest.header(), query).find_records(manifest, 0, [&](const pb::Partition&, std::uint64_t index) {
+    return KeyRange(manifest.header(), query).find_records(manifest, 0, [&](const RecordRange& range) {
       ++fetch_count;
-      return records.at(index);
+      return fmt::format("{}", fmt::join(std::span(records).subspan(range.first_record, range.record_count), ""));
     });
   }
 
@@ -71,6 +72,13 @@ TEST_F(KeyRangeTest, EqualFieldsConfineTheRange) {
   EXPECT_EQ(find_range({.equal_values = {"b"}, .to_values = {"b"}}), (RecordRange{0, 4, 1}));
   EXPECT_EQ(find_range({.equal_values = {"fe", "01"}, .is_hex = true}), (RecordRange{0, 11, 1}));
   EXPECT_EQ(find_range({.equal_values = {"c"}}).record_count, 0);
+}
+
+TEST_F(KeyRangeTest, BothBoundsShareTheirFetchesAndEndWithOneBlock) {
+  records.insert(records.begin(), kMaxFetchBytes, records.front());
+  manifest.mutable_partitions(0)->mutable_files(0)->set_record_count(records.size());
+  EXPECT_EQ(find_range({.equal_values = {"b", "b"}}), (RecordRange{0, kMaxFetchBytes + 5, 2}));
+  EXPECT_EQ(fetch_count, 3);
 }
 
 TEST_F(KeyRangeTest, KeysMustFitASortedDataset) {
