@@ -79,8 +79,12 @@ std::vector<pb::NodeHardware> remove_calibration_noise(std::span<const pb::NodeH
   return results;
 }
 
+double find_limiting_link_rate(std::span<const pb::NodeHardware> nodes) {
+  return find_link_quantile(nodes, kIgnoredLinkFraction);
+}
+
 std::vector<pb::NodeHardware> ignore_slowest_links(std::span<const pb::NodeHardware> nodes) {
-  const double min_rate = find_link_quantile(nodes, 0.1);
+  const double min_rate = find_limiting_link_rate(nodes);
   std::vector<pb::NodeHardware> results(nodes.begin(), nodes.end());
   for (pb::NodeHardware& node : results) {
     if (node.link_bytes_per_second() > 0)

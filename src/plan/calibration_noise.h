@@ -20,8 +20,14 @@ std::vector<pb::NodeHardware> remove_zone_differences(std::span<const pb::NodeHa
 // Returns `nodes`, where disks and links whose rates are missing or close to the median have the median's.
 std::vector<pb::NodeHardware> remove_calibration_noise(std::span<const pb::NodeHardware> nodes);
 
-// Returns `nodes`, where the slowest tenth of the links has the next higher rate. Among hundreds of nodes, a few
-// measure their link while their machine is busy.
+// Among hundreds of nodes, a few measure their link while their machine is busy, so this part of the links is ignored.
+// The slowest of the others paces the exchange.
+inline constexpr double kIgnoredLinkFraction = 0.1;
+
+// Returns the rate of the link that paces the exchange, or zero if none has been measured.
+double find_limiting_link_rate(std::span<const pb::NodeHardware> nodes);
+
+// Returns `nodes`, where no measured link is below the limiting rate.
 std::vector<pb::NodeHardware> ignore_slowest_links(std::span<const pb::NodeHardware> nodes);
 
 // Returns whether most disks of `node` were found to be duplex.

@@ -100,7 +100,9 @@ RoundPrediction predict_round(std::span<const pb::NodeHardware> hardware, const 
     for (std::size_t index = 1; index < nodes.size(); ++index) {
       if (get_retained_fraction(index) < get_retained_fraction(fullest_index)) fullest_index = index;
     }
-    schedule = nodes[fullest_index].choose_schedule(range_sizes[fullest_index] * kRangeImbalance);
+    schedule =
+        nodes[fullest_index].choose_schedule(range_sizes[fullest_index] * kRangeImbalance,
+                                             find_limiting_link_rate(hardware) / scenario.network_oversubscription);
   }
   const double first_fraction = 1 - schedule.get_withheld_fraction();
 

@@ -177,11 +177,11 @@ SpillEstimate NodeModel::estimate_spill(double range_bytes) const {
           .remerged_bytes = spilled_bytes * (1 - fan_in / run_count)};
 }
 
-sort::RereadSchedule NodeModel::choose_schedule(double range_bytes) const {
+sort::RereadSchedule NodeModel::choose_schedule(double range_bytes, double link_rate) const {
   if (!round_shape_.may_reread) return {};
   pb::MemberCapacity capacity;
   capacity.set_disk_bytes_per_second(get_scan_rate());
-  capacity.set_link_bytes_per_second(std::isinf(link_rate_) ? 0 : link_rate_);
+  capacity.set_link_bytes_per_second(link_rate);
   capacity.set_has_duplex_disks(has_duplex_disks_);
   capacity.set_retained_bytes(static_cast<std::uint64_t>(get_retained_bytes()));
   sort::RereadConditions conditions = make_reread_conditions(capacity, range_bytes, shape_, round_shape_.member_count);

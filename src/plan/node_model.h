@@ -67,8 +67,9 @@ class NodeModel {
 
   SpillEstimate estimate_spill(double range_bytes) const;
 
-  // Returns how the node would withhold records if all nodes were like it.
-  sort::RereadSchedule choose_schedule(double range_bytes) const;
+  // Returns how the node would withhold records if all nodes were like it, and had `link_rate`, or no limit if that is
+  // zero.
+  sort::RereadSchedule choose_schedule(double range_bytes, double link_rate) const;
 
   ResourceSeconds predict_sample(double scan_bytes) const;
   // The node receives `range_bytes`. It sends the `sent_fraction` of what it scans.

@@ -87,7 +87,7 @@ void choose_chunks(std::size_t disk_count, std::size_t arena_bytes, const RoundS
   settings.chunk_bytes = shape.record_size * storage::choose_aligned_record_count(shape.record_size, bytes);
   const std::size_t extent_bytes =
       std::max(settings.request_bytes, shape.bytes_per_member / disk_count / kMinExtentsPerDisk);
-  settings.chunks_per_extent = extent_bytes / settings.chunk_bytes;
+  settings.chunks_per_extent = (extent_bytes + settings.chunk_bytes / 2) / settings.chunk_bytes;
   // The second reader queues the continuation of the running read.
   settings.readers_per_disk = disk_count == 1 || settings.chunks_per_extent > 1 ? 2 : 1;
   settings.chunk_buffers_per_disk =

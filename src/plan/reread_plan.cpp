@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "plan/calibration_noise.h"
 #include "plan/quantile_merger.h"
 #include "record/sort_key.h"
 #include "util/numeric.h"
@@ -124,9 +125,9 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
   plan.set_retained_fraction(
       std::ranges::min(conditions, {}, &sort::RereadConditions::retained_fraction).retained_fraction);
   if (!plan.is_forced() && has_time_to_spill(summaries, plan.retained_fraction())) return {};
-  const auto median = conditions.begin() + std::ssize(conditions) / 2;
-  std::ranges::nth_element(conditions, median, {}, &sort::RereadConditions::link_cost);
-  plan.set_link_cost(median->link_cost);
+  std::ranges::sort(conditions, std::greater(), &sort::RereadConditions::link_cost);
+  plan.set_link_cost(
+      conditions[static_cast<std::size_t>(kIgnoredLinkFraction * static_cast<double>(conditions.size()))].link_cost);
   plan.set_has_duplex_disks(2 * std::ranges::count(conditions, true, &sort::RereadConditions::has_duplex_disks) >
                             std::ssize(conditions));
   for (; plan.step_fraction() <= kMaxCoarseStepFraction;

@@ -20,6 +20,7 @@ InputLayout::InputLayout(const pb::RoundSpec& spec) : spec_(spec) {
   for (int index = 0; index < spec.input_files_size(); ++index) {
     const pb::InputFile& file = spec.input_files(index);
     validate_stripes(file);
+    can_steal_ |= file.owner_index() != spec.member_index();
     if (!file.has_first_rebuilt_record()) file_indexes_.emplace(file.file_id(), index);
   }
 }

@@ -35,6 +35,8 @@ class InputLayout {
   }
   std::size_t get_disk_index(std::size_t file_index) const { return get_file(file_index).replica().disk_index(); }
   bool is_owned(std::size_t file_index) const { return get_file(file_index).owner_index() == spec_.member_index(); }
+  // Returns whether the member holds replicas of files that others own.
+  bool can_steal() const { return can_steal_; }
   // Throws CorruptionError if the member holds no such file.
   std::size_t find_file_index(std::uint64_t file_id) const;
   bool holds_file(std::uint64_t file_id) const { return file_indexes_.contains(file_id); }
@@ -47,6 +49,7 @@ class InputLayout {
  private:
   const pb::RoundSpec& spec_;
   std::unordered_map<std::uint64_t, std::size_t> file_indexes_;
+  bool can_steal_ = false;
   mutable Mutex mutex_;
   // Its elements never move or change.
   std::deque<pb::InputFile> adopted_shares_ GUARDED_BY(mutex_);

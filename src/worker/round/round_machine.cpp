@@ -47,7 +47,8 @@ void RoundMachine::apply_exchange_status(const exchange::ExchangeStatus& status)
     sender_.set_schedule(plan::choose_reread_schedule(update_.reread(), status.min_capacity_factor));
   }
   status_ = status;
-  sender_.set_completed_step_count(status.completed_step_count);
+  // No merge passes its cut after input is lost, so further second reads would only delay the output.
+  if (!update_.is_input_lost()) sender_.set_completed_step_count(status.completed_step_count);
   count_sorted_steps();
 }
 

@@ -153,13 +153,11 @@ class Sampler {
     capacity.set_link_bytes_per_second(round_.context.hardware.link_bytes_per_second());
     capacity.set_has_duplex_disks(plan::has_duplex_disks(round_.context.hardware));
     capacity.set_retained_bytes(plan::estimate_retained_bytes(round_.format, round_.settings, round_.shape));
+    capacity.set_can_steal(round_.input.can_steal());
     capacity.set_scan_bytes(record_count_ * round_.spec.record_size());
     std::vector<double> scan_seconds(disks.get_disk_count());
     for (std::size_t index = 0; index < round_.input.get_file_count(); ++index) {
-      if (!round_.input.is_owned(index)) {
-        capacity.set_can_steal(true);
-        continue;
-      }
+      if (!round_.input.is_owned(index)) continue;
       const std::size_t disk_index = round_.input.get_disk_index(index);
       const auto bytes = static_cast<double>(round_.input.get_file(index).record_count() * round_.spec.record_size());
       scan_seconds.at(disk_index) += bytes / get_disk_rate(disk_index);

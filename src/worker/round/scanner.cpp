@@ -97,14 +97,14 @@ Buffer Scanner::acquire_chunk_buffer(std::size_t disk_index, const std::stop_tok
   return buffer ? std::move(buffer) : chunk_pools_[disk_index]->acquire(stop);
 }
 
-// One stall makes a disk seem slow, and would change the plan of all members. A low rate therefore counts only if it
-// lasts until the disk has filled all its buffers.
+// One stall makes a disk seem slow, and with a single input replica all members would then spill. Such a rate therefore
+// counts only if it lasts until the disk has filled all its buffers.
 void Scanner::measure_disk_rate(std::size_t disk_index, RoundState& state) const {
   const plan::PipelineSettings& settings = round_.settings;
   const io::Disk& disk = round_.context.disks->get_disk(disk_index);
   const double rate = plan::estimate_sustained_rate(disk.get_bytes_per_second(), disk.get_rates());
   const bool is_plausible = (read_counts_[disk_index] + 1) * settings.chunk_bytes > settings.request_bytes &&
-                            rate >= disk.get_rates().read_bytes_per_second();
+                            (rate >= disk.get_rates().read_bytes_per_second() || round_.input.can_steal());
   const bool is_final =
       read_counts_[disk_index] >= settings.chunk_buffers_per_disk + settings.early_chunk_buffers_per_disk ||
       state.machine.get_sender().get_queue().get_queued_bytes(disk_index) == 0;

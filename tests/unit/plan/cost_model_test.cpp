@@ -178,6 +178,17 @@ TEST(CostModelTest, RereadingLetsASlowLinkWorkDuringTheMerge) {
   EXPECT_THAT(deferred.seconds(), AllOf(Ge(direct.phases(1).seconds()), Le(0.95 * direct.seconds())));
 }
 
+TEST(CostModelTest, DuplexDisksRereadOnlyForTheSlowestLink) {
+  Cluster cluster("tenth", 8);
+  for (pb::NodeHardware& node : cluster.nodes) {
+    for (pb::DiskRates& disk : *node.mutable_disks()) disk.set_is_duplex(true);
+  }
+  EXPECT_EQ(cluster.predict().exchange_route(), pb::ExchangeRoute::direct);
+  EXPECT_LT(cluster.predict_t2_ratio(), 0.53);
+  cluster.nodes.back().set_link_bytes_per_second(cluster.nodes.back().link_bytes_per_second() / 3);
+  EXPECT_EQ(cluster.predict().exchange_route(), pb::ExchangeRoute::deferred);
+}
+
 TEST(CostModelTest, UnevenInputIsLimitedByItsFullestDiskAndNotReread) {
   const Cluster cluster("ratio", 4);
   const double bytes = cluster.shape.get_bytes();

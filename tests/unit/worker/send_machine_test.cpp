@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "worker/round/round_machine.h"
+
 namespace pipesort::worker {
 namespace {
 
@@ -75,6 +77,29 @@ TEST(SendMachineTest, SecondReadsWaitForTheMergeToFreeMemory) {
     machine.take_marker();
   }
   EXPECT_FALSE(machine.may_send({.step = 3}));
+}
+
+TEST(SendMachineTest, NoStepOpensAfterInputIsLost) {
+  for (const bool is_input_lost : {false, true}) {
+    pb::RoundSpec spec = make_thief_spec();
+    spec.set_may_reread(true);
+    const InputLayout input(spec);
+    RoundMachine machine(input, /*disk_count=*/1, {.record_count = 1});
+    pb::RoundUpdate update;
+    update.mutable_reread()->set_step_count(1);
+    update.mutable_reread()->set_step_fraction(0.1);
+    update.mutable_reread()->set_retained_fraction(0.5);
+    while (update.ranges_size() < spec.members_size()) {
+      update.add_ranges();
+      update.mutable_reread()->add_ranges()->add_keys();
+    }
+    update.set_is_input_lost(is_input_lost);
+    machine.apply_update(update);
+    refuse_all_requests(machine.get_sender());
+    machine.get_sender().take_marker();
+    machine.apply_exchange_status({.completed_step_count = 1});
+    EXPECT_EQ(machine.get_sender().may_send({.step = 1}), !is_input_lost);
+  }
 }
 
 TEST(SendMachineTest, RebuiltChunksFollowTheStoredOnes) {
