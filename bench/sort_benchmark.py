@@ -46,6 +46,9 @@ def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--largest-file", type=float, help="import random input, with this fraction in a single file")
     parser.add_argument("--record-size", type=int, default=RECORD_SIZE)
     parser.add_argument("--key", default="0:10")
+    parser.add_argument("--history", type=float, default=0, help="the part of the input that is sorted and uniform")
+    parser.add_argument("--group-prefix", type=int)
+    parser.add_argument("--partition-like", action="store_true", help="keep the bounds of the history")
     parser.add_argument("--input-replicas", type=int, default=1)
     parser.add_argument("--output-replicas", type=int, default=1)
     parser.add_argument("--parity", action="store_true", help="protect the output by parity instead of replicas")
@@ -88,8 +91,12 @@ def inject_fault(cluster: LocalCluster, profile: Profile, arguments: argparse.Na
 
 def generate_input(client: Client, profile: Profile, arguments: argparse.Namespace, seed: int) -> None:
     record_count = int(profile.input_bytes * arguments.nodes) // arguments.record_size
-    shape = ["--records", record_count, "--record-size", arguments.record_size]
+    shape = ["--record-size", arguments.record_size]
     shape += ["--parity"] if arguments.input_parity else ["--replicas", arguments.input_replicas]
+    if history_count := int(record_count * arguments.history):
+        client.run("generate", "history", "--records", history_count, *shape, "--seed", seed + 1)
+        client.run("sort", "history", "history", "--replace", "--key", arguments.key, *shape[2:])
+    shape += ["--records", record_count - history_count]
     client.run("generate", "input", *shape, "--distribution", arguments.distribution, "--seed", seed)
 
 
@@ -119,17 +126,28 @@ def time_output_repair(client: Client) -> float:
     raise TimeoutError(f"the output is still degraded after timeout={REPAIR_TIMEOUT_SECONDS} s")
 
 
+def list_inputs(arguments: argparse.Namespace) -> list[str]:
+    return ["history", "input"] if arguments.history else ["input"]
+
+
+def verify_output(client: Client, arguments: argparse.Namespace) -> None:
+    client.run("verify", "output", *(f"--input={name}" for name in list_inputs(arguments)))
+
+
 def sort_input(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace) -> Document:
     options = ["--key", arguments.key, "--json"]
     options += ["--parity"] if arguments.parity else ["--replicas", arguments.output_replicas]
     options += ["--exchange", arguments.exchange] if arguments.exchange else []
+    options += ["--group-prefix", arguments.group_prefix] if arguments.group_prefix else []
+    options += ["--partition-like", "history"] if arguments.partition_like else []
+    command = ["sort", *list_inputs(arguments), "output", *options]
     if arguments.fault and not arguments.fault_seconds:
         inject_fault(cluster, profile, arguments)
         time.sleep(EMULATION_RELOAD_SECONDS)
     if arguments.calibrate:
         cluster.run("calibrate")
-    prediction = json.loads(cluster.run("sort", "input", "output", "--dry-run", *options))
-    sort = cluster.spawn("sort", "input", "output", *options)
+    prediction = json.loads(cluster.run(*command, "--dry-run"))
+    sort = cluster.spawn(*command)
     if arguments.fault and arguments.fault_seconds:
         time.sleep(arguments.fault_seconds)
         inject_fault(cluster, profile, arguments)
@@ -145,8 +163,8 @@ def run_on_existing_cluster(binary: Path, profile: Profile, arguments: argparse.
     generate_input(cluster, profile, arguments, seed)
     status = sort_input(cluster, profile, arguments)
     cluster.set_all_disk_rates(profile.disk_rate)
-    cluster.run("verify", "output", "--input", "input")
-    for name in ("input", "output"):
+    verify_output(cluster, arguments)
+    for name in (*list_inputs(arguments), "output"):
         cluster.run("rm", name)
     return status
 
@@ -169,7 +187,7 @@ def run_on_new_cluster(binary: Path, profile: Profile, arguments: argparse.Names
             cluster.run("rm", "warm-up")
         status = sort_input(cluster, profile, arguments)
         cluster.set_all_disk_rates(0)
-        cluster.run("verify", "output", "--input", "input")
+        verify_output(cluster, arguments)
         return status
     finally:
         cluster.destroy()

@@ -104,20 +104,27 @@ RoundPrediction predict_round(std::span<const pb::NodeHardware> hardware, const 
         nodes[fullest_index].choose_schedule(range_sizes[fullest_index] * kRangeImbalance,
                                              find_limiting_link_rate(hardware) / scenario.network_oversubscription);
   }
-  const double first_fraction = 1 - schedule.get_withheld_fraction();
+  const double streamed_fraction =
+      nodes.front().get_streamed_fraction(sorted_bytes / static_cast<double>(nodes.size()));
+  const double first_fraction =
+      1 - streamed_fraction - (1 - shape.presorted_fraction) * schedule.get_withheld_fraction();
 
-  RoundPrediction round{.sealed_fraction = (1 - schedule.merged_fraction) / (1 + schedule.get_reread_fraction())};
+  RoundPrediction round{.sealed_fraction = streamed_fraction > 0
+                                               ? 0
+                                               : (1 - schedule.merged_fraction) / (1 + schedule.get_reread_fraction())};
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const NodeModel& node = nodes[index];
     const double rate_share = node.get_scan_rate() / total_scan_rate;
     const NodeInput& input = receivers.inputs[index];
     const double range_bytes = std::min(sorted_bytes, range_sizes[index] * kRangeImbalance);
     round.sample.raise_to(node.predict_sample(input_bytes_per_node));
-    ResourceSeconds exchange =
-        node.predict_exchange(input, sorted_fraction * first_fraction, range_bytes * first_fraction);
+    ResourceSeconds exchange = node.predict_exchange(
+        {input.bytes * (1 - streamed_fraction), input.slowest_disk_seconds * (1 - streamed_fraction)},
+        sorted_fraction * first_fraction / (1 - streamed_fraction), range_bytes * first_fraction);
     node.add_rebuilding(input.bytes, exchange);
-    ResourceSeconds merge = node.predict_merge(
-        range_bytes, sorted_bytes * (shape.output_replica_count - 1) * rate_share, input.bytes, schedule);
+    ResourceSeconds merge =
+        node.predict_merge(range_bytes, sorted_bytes * (shape.output_replica_count - 1) * rate_share, input.bytes,
+                           schedule, streamed_fraction);
     round.exchange.raise_to(exchange);
     round.merge.raise_to(merge);
     round.commit.raise_to(node.predict_commit());

@@ -7,11 +7,13 @@
 #include "plan/calibration_noise.h"
 #include "plan/exchange_route.h"
 #include "plan/parity_settings.h"
+#include "plan/presorted_input.h"
 #include "plan/rebuild_load.h"
 #include "plan/reread_plan.h"
 #include "plan/splitters.h"
 #include "record/sort_key.h"
 #include "sort/runs/compression_policy.h"
+#include "storage/manifest_layout.h"
 #include "util/error.h"
 
 namespace pipesort::plan {
@@ -189,10 +191,31 @@ sort::RereadSchedule NodeModel::choose_schedule(double range_bytes, double link_
   return choose_reread_schedule(conditions);
 }
 
+double NodeModel::get_streamed_fraction(double range_bytes) const {
+  if (!has_presorted_input()) return 0;
+  const double fraction = shape_.presorted_fraction;
+  const double retained_fraction = get_retained_bytes() / (range_bytes + 1);
+  const double window_fraction = choose_merge_window(fraction, retained_fraction).get_range_fraction(fraction);
+  // What a window has beyond the memory is spilled.
+  return std::max(0.0, fraction - window_fraction) * std::min(1.0, retained_fraction / window_fraction);
+}
+
+bool NodeModel::has_presorted_input() const {
+  return round_shape_.may_reread && shape_.presorted_fraction > 0 && shape_.sorted_fraction >= kMinRereadSortedFraction;
+}
+
 ResourceSeconds NodeModel::predict_sample(double scan_bytes) const {
   const double sample_bytes = std::min(
       scan_bytes, std::min<double>(kFirstStageBlockCount, 1 + scan_bytes / kMinStratumBytes) * kSampleBlockBytes);
-  return {.disk = sample_bytes / get_read_rate(kSampleBlockBytes), .cpu = get_cpu_seconds(sample_bytes, 0, 200)};
+  const std::uint32_t input_count = shape_.presorted_input_count;
+  const std::uint64_t probe_count =
+      has_presorted_input()
+          ? input_count * choose_probe_count(shape_.presorted_fraction * scan_bytes / input_count, input_count)
+          : 0;
+  const double probe_seconds =
+      static_cast<double>(probe_count * storage::kChecksumBlockSize) / get_read_rate(storage::kChecksumBlockSize);
+  return {.disk = sample_bytes / get_read_rate(kSampleBlockBytes) + probe_seconds,
+          .cpu = get_cpu_seconds(sample_bytes, 0, 200)};
 }
 
 ResourceSeconds NodeModel::predict_exchange(const NodeInput& input, double sent_fraction, double range_bytes) const {
@@ -231,9 +254,12 @@ void NodeModel::add_rebuilding(double scan_bytes, ResourceSeconds& exchange) con
 }
 
 ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_bytes, double scan_bytes,
-                                         const sort::RereadSchedule& schedule) const {
-  const double withheld_bytes = range_bytes * schedule.get_withheld_fraction();
-  const double reread_bytes = scan_bytes * schedule.get_reread_fraction();
+                                         const sort::RereadSchedule& schedule, double streamed_fraction) const {
+  const double unsorted_fraction = 1 - shape_.presorted_fraction;
+  const double withheld_bytes =
+      range_bytes * (streamed_fraction + unsorted_fraction * schedule.get_withheld_fraction());
+  const double reread_bytes = scan_bytes * (streamed_fraction + unsorted_fraction * schedule.get_reread_fraction());
+  const double open_fraction = streamed_fraction > 0 ? 1 : schedule.merged_fraction;
   const double resent_bytes = withheld_bytes * get_tagged_factor() * hop_count_;
   const SpillEstimate spill = estimate_spill(range_bytes - withheld_bytes);
   const double read_bytes = spill.spilled_bytes + spill.remerged_bytes;
@@ -252,7 +278,6 @@ ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_byte
   const double write_seconds = write_bytes / get_write_rate(settings_.request_bytes) +
                                (parity_bytes > 0 ? parity_bytes / get_write_rate(round_shape_.parity_unit_bytes) : 0);
   const double output_seconds = combine_disk_seconds(read_seconds, write_seconds);
-  const double open_fraction = schedule.merged_fraction;
   // The link has to deliver the second reads before the last part of the merge.
   const double last_part_seconds =
       withheld_bytes > 0

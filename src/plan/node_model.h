@@ -71,21 +71,25 @@ class NodeModel {
   // zero.
   sort::RereadSchedule choose_schedule(double range_bytes, double link_rate) const;
 
+  // Returns the part of a range that arrives from presorted inputs during the merge.
+  double get_streamed_fraction(double range_bytes) const;
+
   ResourceSeconds predict_sample(double scan_bytes) const;
   // The node receives `range_bytes`. It sends the `sent_fraction` of what it scans.
   ResourceSeconds predict_exchange(const NodeInput& input, double sent_fraction, double range_bytes) const;
   // Adds the rebuilding of shape.rebuilt_fraction to such a prediction. `scan_bytes` include the node's share of it.
   void add_rebuilding(double scan_bytes, ResourceSeconds& exchange) const;
   // The node writes `range_bytes` of its own output and `replica_bytes` for its peers.
-  // Meanwhile it reads a part of its `scan_bytes` again.
+  // Meanwhile it reads a part of its `scan_bytes` again, and `streamed_fraction` of them for the first time.
   ResourceSeconds predict_merge(double range_bytes, double replica_bytes, double scan_bytes,
-                                const sort::RereadSchedule& schedule) const;
+                                const sort::RereadSchedule& schedule, double streamed_fraction = 0) const;
   ResourceSeconds predict_commit() const;
 
   // Returns the total rate of the disks for reads of input chunks.
   double get_scan_rate() const { return get_read_rate(get_extent_bytes()); }
 
  private:
+  bool has_presorted_input() const;
   double get_read_rate(double request_bytes) const;
   double get_write_rate(std::size_t request_bytes) const;
   double get_extent_bytes() const { return static_cast<double>(settings_.chunks_per_extent * settings_.chunk_bytes); }

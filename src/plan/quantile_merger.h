@@ -27,6 +27,9 @@ class QuantileMerger {
   explicit QuantileMerger(std::span<const pb::SampleSummary> summaries) {
     for (const pb::SampleSummary& summary : summaries) {
       if (get_quantile_count(summary) > 0) push(summary, 0);
+      for (const pb::SampleSummary& part : summary.presorted_inputs()) {
+        if (get_quantile_count(part) > 0) push(part, 0);
+      }
     }
   }
 

@@ -4,7 +4,9 @@
 #include <cmath>
 
 #include "plan/calibration_noise.h"
+#include "plan/presorted_input.h"
 #include "plan/quantile_merger.h"
+#include "plan/splitters.h"
 #include "record/sort_key.h"
 #include "util/numeric.h"
 
@@ -21,6 +23,7 @@ constexpr double kCoarseningFactor = 1.25;
 constexpr double kMaxCoarseStepFraction = 1.0 / 6;
 // The part of memory that is left for the sampling errors of the size of a range and of its cuts.
 constexpr double kMemoryMargin = 0.01;
+constexpr double kMinRetainedFraction = 1e-3;
 
 // Returns the shortest prefix of `key` that is above `previous_key`, plus two bytes for precision.
 std::string_view shorten_cut(std::string_view key, std::string_view previous_key) {
@@ -68,6 +71,14 @@ void set_cuts(std::span<const pb::SampleSummary> summaries, std::span<const pb::
   }
 }
 
+std::vector<double> estimate_presorted_counts(std::span<const pb::SampleSummary> summaries,
+                                              std::span<const pb::KeyRange> ranges) {
+  std::vector<pb::SampleSummary> parts;
+  for (const pb::SampleSummary& summary : summaries)
+    std::ranges::copy(summary.presorted_inputs(), std::back_inserter(parts));
+  return estimate_record_counts(parts, ranges);
+}
+
 // Returns whether the other members could spill while they wait for the slowest disk's first pass.
 bool has_time_to_spill(std::span<const pb::SampleSummary> summaries, double retained_fraction) {
   double slowest_seconds = 0;
@@ -94,6 +105,13 @@ sort::RereadConditions make_reread_conditions(const pb::MemberCapacity& capacity
       .output_disk_factor = shape.output_replica_count + shape.output_parity_fraction,
       .output_link_factor = shape.get_output_link_factor(),
       .has_duplex_disks = capacity.has_duplex_disks()};
+  if (const double fraction = shape.presorted_fraction; fraction > 0) {
+    const MergeWindow window = choose_merge_window(fraction, conditions.retained_fraction);
+    conditions.step_fraction = window.step_fraction;
+    const double spare_fraction = conditions.retained_fraction - window.get_range_fraction(fraction);
+    conditions.retained_fraction =
+        std::max(kMinRetainedFraction, spare_fraction / std::max(1 - fraction, kMinRetainedFraction));
+  }
   conditions.is_forced = shape.exchange_route == pb::ExchangeRoute::deferred;
   if (capacity.link_bytes_per_second() > 0) {
     const double tagged_factor = 1 + static_cast<double>(record::kOrdinalSize) / shape.record_size;
@@ -105,26 +123,40 @@ sort::RereadConditions make_reread_conditions(const pb::MemberCapacity& capacity
 
 pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> ranges,
                               const SortShape& shape) {
-  std::vector<double> record_counts;
+  const std::vector<double> record_counts = estimate_record_counts(summaries, ranges);
+  const std::vector<double> presorted_counts = estimate_presorted_counts(summaries, ranges);
   std::vector<sort::RereadConditions> conditions;
-  QuantileMerger weighing_merger(summaries);
   double total_count = 0;
+  double min_retained_fraction = HUGE_VAL;
   for (std::size_t index = 0; index < ranges.size(); ++index) {
-    const double count = sort::is_empty_range(ranges[index]) ? 0 : weighing_merger.consume(ranges[index], HUGE_VAL);
-    total_count += record_counts.emplace_back(count);
+    const double count = record_counts[index];
+    total_count += count;
+    if (presorted_counts[index] > 0) {
+      const auto retained_bytes = static_cast<double>(summaries[index].capacity().retained_bytes());
+      min_retained_fraction = std::min(min_retained_fraction, retained_bytes / (count * shape.record_size));
+    }
+    SortShape range_shape = shape;
+    range_shape.presorted_fraction = presorted_counts[index] / std::max(1.0, count);
     conditions.push_back(
-        make_reread_conditions(summaries[index].capacity(), count * shape.record_size, shape, ranges.size()));
+        make_reread_conditions(summaries[index].capacity(), count * shape.record_size, range_shape, ranges.size()));
   }
   if (total_count < kMinRereadSortedFraction * static_cast<double>(shape.record_count)) return {};
 
   pb::RereadPlan plan;
+  plan.set_has_presorted_input(std::ranges::max(presorted_counts) > 0);
   plan.set_step_fraction(conditions.front().step_fraction);
+  if (plan.has_presorted_input()) {
+    const MergeWindow window = choose_merge_window(shape.presorted_fraction, min_retained_fraction);
+    plan.set_step_fraction(window.step_fraction);
+    plan.set_lead_step_count(window.lead_step_count);
+  }
   plan.set_output_disk_factor(conditions.front().output_disk_factor);
   plan.set_is_forced(conditions.front().is_forced);
   plan.set_output_link_factor(conditions.front().output_link_factor);
   plan.set_retained_fraction(
       std::ranges::min(conditions, {}, &sort::RereadConditions::retained_fraction).retained_fraction);
-  if (!plan.is_forced() && has_time_to_spill(summaries, plan.retained_fraction())) return {};
+  if (!plan.is_forced() && !plan.has_presorted_input() && has_time_to_spill(summaries, plan.retained_fraction()))
+    return {};
   std::ranges::sort(conditions, std::greater(), &sort::RereadConditions::link_cost);
   plan.set_link_cost(
       conditions[static_cast<std::size_t>(kIgnoredLinkFraction * static_cast<double>(conditions.size()))].link_cost);
@@ -132,9 +164,13 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
                             std::ssize(conditions));
   for (; plan.step_fraction() <= kMaxCoarseStepFraction;
        plan.set_step_fraction(kCoarseningFactor * plan.step_fraction())) {
-    plan.set_step_count(choose_reread_schedule(get_conditions(plan)).get_step_count());
+    plan.set_step_count(plan.has_presorted_input() ? count_merge_steps(plan.step_fraction())
+                                                   : choose_reread_schedule(get_conditions(plan)).get_step_count());
     if (plan.step_count() == 0) break;
     set_cuts(summaries, ranges, record_counts, plan);
+    for (int index = 0; index < plan.ranges_size(); ++index) {
+      plan.mutable_ranges(index)->set_presorted_record_count(static_cast<std::uint64_t>(presorted_counts[index]));
+    }
     if (plan.ByteSizeLong() * ranges.size() <= kMaxTotalPlanBytes) return plan;
   }
   return {};
@@ -146,7 +182,10 @@ sort::RereadSchedule choose_reread_schedule(const pb::RereadPlan& plan, double c
   conditions.retained_fraction *= capacity_factor;
   conditions.compression_ratio = std::max(1.0, capacity_factor);
   conditions.max_merged_fraction = (plan.step_count() - 1e-6) * plan.step_fraction();
-  return choose_reread_schedule(conditions);
+  sort::RereadSchedule schedule = choose_reread_schedule(conditions);
+  // The schedule's spare memory has no room for the presorted records of further steps.
+  if (plan.has_presorted_input()) schedule.lookahead_step_count = sort::kLookaheadStepCount;
+  return schedule;
 }
 
 }  // namespace pipesort::plan

@@ -19,6 +19,9 @@ void SortShape::validate() const {
     throw InvalidInputError("input_replica_count={} and output_replica_count={} must be at least 1",
                             input_replica_count, output_replica_count);
   }
+  if (!(presorted_fraction >= 0 && presorted_fraction <= 1)) {
+    throw InvalidInputError("presorted_fraction={} must be in [0, 1]", presorted_fraction);
+  }
   if (!pb::ExchangeRoute_IsValid(exchange_route)) {
     throw InvalidInputError("exchange_route={} is not a known route", static_cast<int>(exchange_route));
   }

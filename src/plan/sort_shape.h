@@ -23,6 +23,9 @@ struct SortShape {
   pb::ExchangeRoute exchange_route = pb::ExchangeRoute::automatic;
   // A recovery round scans all records, but sorts only this part of them.
   double sorted_fraction = 1;
+  // The part of the records that is in inputs which are sorted by the job's key already, and the number of these.
+  double presorted_fraction = 0;
+  std::uint32_t presorted_input_count = 1;
 
   // Size of one replica of the input or output.
   double get_bytes() const { return static_cast<double>(record_count) * record_size; }

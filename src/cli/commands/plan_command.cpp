@@ -138,6 +138,8 @@ void add_input_options(Command command, PlanArguments& arguments) {
   command.add_flag("--input-parity", "The input has one copy and parity", arguments.has_input_parity)
       .exclude(input)
       .exclude(input_replicas);
+  command.add_option("--presorted", "FRACTION", "The part of the input that is a sorted dataset (default: 0)",
+                     arguments.shape.presorted_fraction, parse_real_number);
   const Option replicas = command.add_option("--replicas", "R", "Of the output (default: as for sort)",
                                              arguments.output_replica_count, parse_replica_count);
   command.add_flag("--parity", "The output has one copy and parity", arguments.has_output_parity).exclude(replicas);

@@ -83,6 +83,11 @@ void RoundController::select_ranges() {
       needs_direct_exchange_ = true;
       break;
     case RangeSelector::Outcome::kSelected:
+      if (plan_.reread().has_presorted_input()) {
+        context_.add_event("sorted_input_merged",
+                           fmt::format("{:.0f}% of the records are sorted already, and are read once",
+                                       100 * parameters_.shape.presorted_fraction));
+      }
       progress_.set_round_count(progress_.round_count() + 1);
       context_.commit_progress(progress_);
       tasks_.send_updates();

@@ -22,9 +22,6 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
   const pb::RoundPlan& plan = progress.round();
   pb::RoundSpec spec;
   spec.set_round_id(plan.round_id());
-  for (const SortInput& input : parameters.inputs) {
-    spec.add_inputs()->set_dataset_id(input.manifest->header().dataset_id());
-  }
   spec.set_output_dataset_id(context.get_output_dataset_id());
   spec.set_record_size(parameters.shape.record_size);
   *spec.mutable_key() = parameters.key;
@@ -40,6 +37,11 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
     spec.mutable_relay_group_indexes()->Add(group_indexes.begin(), group_indexes.end());
   }
   spec.set_may_reread(admission.prediction.exchange_route() == pb::ExchangeRoute::deferred);
+  for (const SortInput& input : parameters.inputs) {
+    pb::InputDataset& dataset = *spec.add_inputs();
+    dataset.set_dataset_id(input.manifest->header().dataset_id());
+    dataset.set_is_presorted(input.is_presorted && spec.may_reread());
+  }
   return spec;
 }
 

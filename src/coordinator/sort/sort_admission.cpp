@@ -250,6 +250,7 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& request, const Man
       .has_output_parity = has_parity,
       .exchange_route = request.exchange_route()};
   describe_input_parity(parameters.inputs, parameters.shape);
+  mark_presorted_inputs(format.get_fields(), parameters.inputs, parameters.shape);
   return parameters;
 }
 

@@ -1,5 +1,8 @@
 #include "coordinator/sort/sort_inputs.h"
 
+#include <algorithm>
+
+#include "plan/presorted_input.h"
 #include "util/request_lists.h"
 
 namespace pipesort::coordinator {
@@ -16,6 +19,19 @@ std::vector<SortInput> resolve_sort_inputs(const pb::SortRequest& request, const
     }
   }
   return inputs;
+}
+
+void mark_presorted_inputs(std::span<const record::KeyField> key, std::span<SortInput> inputs, plan::SortShape& shape) {
+  for (SortInput& input : inputs) {
+    const pb::DatasetHeader& header = input.manifest->header();
+    const double fraction =
+        static_cast<double>(header.tally().record_count()) / static_cast<double>(shape.record_count + 1);
+    // Further key fields of the input only order records that the job's key leaves in input order.
+    input.is_presorted = fraction >= plan::kMinPresortedFraction &&
+                         std::ranges::mismatch(key, record::convert_key_fields(header.key())).in1 == key.end();
+    if (input.is_presorted) shape.presorted_fraction += fraction;
+  }
+  shape.presorted_input_count = std::max<std::ptrdiff_t>(1, std::ranges::count_if(inputs, &SortInput::is_presorted));
 }
 
 std::vector<SortFile> list_sort_files(std::span<const SortInput> inputs) {

@@ -7,6 +7,8 @@
 
 #include "coordinator/core/job.h"
 #include "coordinator/core/protection.h"
+#include "plan/sort_shape.h"
+#include "record/key_field.h"
 #include "storage/manifest_layout.h"
 
 // The datasets that a sort reads, as one sequence of records.
@@ -18,6 +20,8 @@ using ManifestLookup = std::function<ManifestPointer(const std::string& name)>;
 struct SortInput {
   ManifestPointer manifest;
   std::shared_ptr<const storage::ParityIndex> parity_index;
+  // As in pb::InputDataset, for a round that has steps.
+  bool is_presorted = false;
 };
 
 // The ordinals count from the start of the first input.
@@ -27,6 +31,9 @@ struct SortFile : storage::FileOrdinals {
 
 // Returns at least one input. Throws InvalidInputError if their record sizes differ.
 std::vector<SortInput> resolve_sort_inputs(const pb::SortRequest& request, const ManifestLookup& get_manifest);
+
+// Marks the inputs whose manifest proves them sorted by `key`, unless they are small, and describes them in `shape`.
+void mark_presorted_inputs(std::span<const record::KeyField> key, std::span<SortInput> inputs, plan::SortShape& shape);
 
 // Returns the nonempty files in input order. They point into the manifests.
 std::vector<SortFile> list_sort_files(std::span<const SortInput> inputs);

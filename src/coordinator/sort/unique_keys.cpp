@@ -9,6 +9,7 @@ namespace pipesort::coordinator {
 
 // A record lies at or above any prefix of its sort key, which suits `last`.
 void place_quantiles_for_unique(const record::SortKeyFormat& format, pb::UniqueMode mode, pb::SampleSummary& summary) {
+  for (pb::SampleSummary& part : *summary.mutable_presorted_inputs()) place_quantiles_for_unique(format, mode, part);
   const std::size_t size = summary.quantile_size();
   if (mode != pb::first || size <= format.get_key_size()) return;
   std::string& quantiles = *summary.mutable_quantiles();

@@ -41,7 +41,7 @@ ChunkQueue::ChunkQueue(const InputLayout& input, std::size_t disk_count, const C
       chunks_per_extent_(sizes.chunks_per_extent),
       queues_(disk_count) {
   for (std::size_t index = 0; index < input.get_file_count(); ++index) {
-    if (input.is_owned(index)) add_file(index);
+    if (input.is_owned(index) && !input.is_presorted(index)) add_file(index);
   }
   for (std::size_t index = 0; index < disk_count; ++index) {
     owned_bytes_ += get_first_read_bytes(index);
@@ -54,9 +54,9 @@ std::optional<std::uint32_t> ChunkQueue::find_first_step(std::size_t disk_index)
   return queue.empty() ? std::nullopt : std::optional(queue.begin()->first);
 }
 
-std::uint64_t ChunkQueue::get_queued_bytes(std::size_t disk_index) const {
+std::uint64_t ChunkQueue::get_queued_bytes(std::size_t disk_index, std::uint32_t last_step) const {
   std::uint64_t bytes = 0;
-  for (const auto& [step, queue] : queues_[disk_index]) bytes += queue.bytes;
+  for (const auto& [step, queue] : queues_[disk_index]) bytes += step <= last_step ? queue.bytes : 0;
   return bytes;
 }
 
@@ -150,6 +150,15 @@ std::vector<ChunkRead> ChunkQueue::take_first_reads(const Chunk& chunk) {
   return taken;
 }
 
+void ChunkQueue::add_presorted_files(const PresortedIndex& index, const pb::RoundUpdate& update) {
+  for (std::size_t file_index = 0; file_index < input_.get_file_count(); ++file_index) {
+    if (!input_.is_owned(file_index) || !input_.is_presorted(file_index)) continue;
+    for (const Chunk& chunk : list_chunks(file_index)) {
+      add({.chunk = chunk, .step = index.find_step(chunk, update), .is_presorted = true});
+    }
+  }
+}
+
 pb::StealResponse ChunkQueue::take_for_steal(const pb::StealRequest& request, std::span<const double> disk_rates) {
   const std::set<std::uint64_t> file_ids(request.file_ids().begin(), request.file_ids().end());
   const auto get_file_id = [&](const ChunkRead& read) { return input_.get_file(read.chunk.file_index).file_id(); };
@@ -183,6 +192,7 @@ pb::StealResponse ChunkQueue::take_for_steal(const pb::StealRequest& request, st
   response.set_record_count(read.chunk.record_count);
   response.set_tail_fraction(read.tail_fraction);
   if (read.crc) response.set_crc(*read.crc);
+  response.set_is_presorted(read.is_presorted);
   return response;
 }
 
@@ -197,7 +207,10 @@ void ChunkQueue::add_stolen(const pb::StealResponse& response, std::uint32_t ste
   const std::uint64_t end = response.first_record_index() + response.record_count();
   for (std::uint64_t first = response.first_record_index(); first < end;) {
     const Chunk chunk = input_.make_chunk(file_index, first, std::min(end - first, chunk_record_count_));
-    ChunkRead read{.chunk = chunk, .step = step, .tail_fraction = response.tail_fraction()};
+    ChunkRead read{.chunk = chunk,
+                   .step = step,
+                   .tail_fraction = response.tail_fraction(),
+                   .is_presorted = response.is_presorted()};
     if (response.has_crc() && chunk.record_count == response.record_count()) read.crc = response.crc();
     add(read);
     first += chunk.record_count;
@@ -214,7 +227,8 @@ void ChunkQueue::apply_update(const pb::RoundUpdate& update) {
   for (const std::uint32_t member_index : update.lost_member_indexes()) {
     const auto given = given_reads_by_member_.extract(member_index);
     if (given.empty()) continue;
-    for (const ChunkRead& read : given.mapped()) add({.chunk = read.chunk, .step = read.step, .crc = read.crc});
+    for (const ChunkRead& read : given.mapped())
+      add({.chunk = read.chunk, .step = read.step, .crc = read.crc, .is_presorted = read.is_presorted});
   }
 }
 
@@ -230,11 +244,15 @@ void ChunkQueue::move_shares_to_front() {
 }
 
 void ChunkQueue::add_file(std::size_t file_index) {
+  for (const Chunk& chunk : list_chunks(file_index)) add({.chunk = chunk});
+}
+
+std::vector<Chunk> ChunkQueue::list_chunks(std::size_t file_index) const {
+  std::vector<Chunk> chunks;
   for (std::uint64_t first = 0; first < input_.get_file(file_index).record_count();) {
-    const Chunk chunk = input_.make_chunk(file_index, first, chunk_record_count_);
-    add({.chunk = chunk});
-    first += chunk.record_count;
+    first += chunks.emplace_back(input_.make_chunk(file_index, first, chunk_record_count_)).record_count;
   }
+  return chunks;
 }
 
 ChunkRead ChunkQueue::remove(DiskQueue& queue, std::uint32_t step, std::size_t position) {

@@ -8,13 +8,14 @@
 #include <vector>
 
 #include "worker/round/input_layout.h"
+#include "worker/round/presorted_index.h"
 
 namespace pipesort::worker {
 
 // A chunk that has to be read.
 struct ChunkRead {
   Chunk chunk;
-  // Zero for a first read. A second read sends the records from the cut of its step on.
+  // Zero for a first read, unless it is presorted. A second read sends the records from the cut of its step on.
   std::uint32_t step = 0;
   // Of a first read: its extent's position among those of its disk, counted from the last. It selects `cut_step`; 1
   // selects none.
@@ -24,6 +25,10 @@ struct ChunkRead {
   // Of a second read: the CRC-32 of the first. A thief with smaller buffers divides a chunk, and has none; the tallies
   // of the job's input and output still have to agree.
   std::optional<std::uint32_t> crc;
+  // A first read in any step, and the chunk's only one. None of its records lies below the cut of that step.
+  bool is_presorted = false;
+
+  bool is_first_read() const { return step == 0 || is_presorted; }
 };
 
 struct ChunkSizes {
@@ -38,12 +43,12 @@ struct ChunkSizes {
 // returns to the queue when its thief leaves the round.
 class ChunkQueue {
  public:
-  // Queues the files that the member owns. `input` must outlive the queue.
+  // Queues the files that the member owns, except the presorted ones. `input` must outlive the queue.
   ChunkQueue(const InputLayout& input, std::size_t disk_count, const ChunkSizes& sizes);
 
   // Returns the earliest step of a disk's reads.
   std::optional<std::uint32_t> find_first_step(std::size_t disk_index) const;
-  std::uint64_t get_queued_bytes(std::size_t disk_index) const;
+  std::uint64_t get_queued_bytes(std::size_t disk_index, std::uint32_t last_step = UINT32_MAX) const;
   std::uint64_t get_first_read_bytes(std::size_t disk_index) const;
   std::uint64_t get_second_read_bytes() const;
   // Returns whether the disk's first reads will end long after those of the member's other disks.
@@ -59,6 +64,8 @@ class ChunkQueue {
   void add(const ChunkRead& read);
   // Removes and returns the parts of the queued first reads that lie in `chunk`. Their other parts stay.
   std::vector<ChunkRead> take_first_reads(const Chunk& chunk);
+  // Queues the presorted files that the member owns. `update` has the ranges.
+  void add_presorted_files(const PresortedIndex& index, const pb::RoundUpdate& update);
 
   // Serves a thief, from the disk that needs the longest to reach the end of the thief's step.
   pb::StealResponse take_for_steal(const pb::StealRequest& request, std::span<const double> disk_rates);
@@ -79,6 +86,7 @@ class ChunkQueue {
 
   void add_file(std::size_t file_index);
   void move_shares_to_front();
+  std::vector<Chunk> list_chunks(std::size_t file_index) const;
   ChunkRead remove(DiskQueue& queue, std::uint32_t step, std::size_t position);
   void order_first_reads(std::size_t disk_index);
 

@@ -37,6 +37,10 @@ class InputLayout {
   bool is_owned(std::size_t file_index) const { return get_file(file_index).owner_index() == spec_.member_index(); }
   // Returns whether the member holds replicas of files that others own.
   bool can_steal() const { return can_steal_; }
+  // Returns whether the file's chunks can wait for the merges. Rebuilding is too slow for that.
+  bool is_presorted(std::size_t file_index) const {
+    return get_dataset(file_index).is_presorted() && !get_file(file_index).has_first_rebuilt_record();
+  }
   // Throws CorruptionError if the member holds no such file.
   std::size_t find_file_index(std::uint64_t file_id) const;
   bool holds_file(std::uint64_t file_id) const { return file_indexes_.contains(file_id); }

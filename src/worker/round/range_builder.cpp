@@ -1,6 +1,7 @@
 #include "worker/round/range_builder.h"
 
 #include "io/disk_set.h"
+#include "plan/presorted_input.h"
 #include "util/logging.h"
 
 namespace pipesort::worker {
@@ -116,8 +117,13 @@ void RangeBuilder::announce_capacity(const sort::RunStore& store) {
 
 void RangeBuilder::update_expected_record_count(sort::RunStore& store) const {
   if (plan_.step_count() == 0) return;
+  const pb::RangeCuts& cuts = plan_.ranges(static_cast<int>(round_.spec.member_index()));
+  const plan::MergeWindow window{plan_.step_fraction(), plan_.lead_step_count()};
+  const auto record_count = static_cast<double>(cuts.record_count());
+  const double presorted_fraction = static_cast<double>(cuts.presorted_record_count()) / (record_count + 1);
   store.set_expected_record_count(
-      static_cast<std::uint64_t>(static_cast<double>(get_planned_record_count()) * (1 - get_withheld_fraction())));
+      static_cast<std::uint64_t>(record_count * ((1 - presorted_fraction) * (1 - get_withheld_fraction()) +
+                                                 window.get_range_fraction(presorted_fraction))));
 }
 
 double RangeBuilder::get_withheld_fraction() const {
@@ -159,8 +165,10 @@ pb::RoundResult RangeBuilder::merge_runs(sort::RunStore& store, const std::stop_
     merge_stopwatch_.emplace();
     merge_start_busy_seconds_ = list_busy_seconds(*round_.context.disks);
   }
-  PartitionSink sink(round_, std::max(received_record_count_.load(), get_planned_record_count()), output_record_count_,
-                     stop);
+  // Like the reads, the writes of a round with lead steps are balanced only for the near future.
+  const std::uint64_t declared_record_count =
+      plan_.lead_step_count() > 0 ? 0 : std::max(received_record_count_.load(), get_planned_record_count());
+  PartitionSink sink(round_, declared_record_count, output_record_count_, stop);
   const pb::KeyRange range = round_.state.read([&](const RoundState& state) {
     return state.machine.get_update().ranges(static_cast<int>(round_.spec.member_index()));
   });

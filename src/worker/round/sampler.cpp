@@ -11,6 +11,7 @@
 #include "plan/splitters.h"
 #include "sort/partition/sample.h"
 #include "util/random_id.h"
+#include "worker/round/presorted_index.h"
 
 namespace pipesort::worker {
 namespace {
@@ -24,6 +25,8 @@ constexpr std::size_t kShortKeySize = 64;
 // Limits for the whole cluster, which bound the coordinator's memory and its messages.
 constexpr std::size_t kClusterQuantileBytes = 48 * kMiB;
 constexpr std::size_t kClusterSplitterBytes = 4 * kMiB;
+// For the keys of one member's probes.
+constexpr std::size_t kMaxProbeBytes = 64 * kKiB;
 // The disk traffic that one processor can keep up with.
 constexpr double kDiskRatePerThread = 1e9;
 
@@ -32,6 +35,8 @@ class Sampler {
   explicit Sampler(Round& round) : round_(round), member_count_(round.spec.members().size()) {
     for (std::size_t index = 0; index < round.input.get_file_count(); ++index) {
       if (!round.input.is_owned(index) || round.input.get_file(index).record_count() == 0) continue;
+      scan_record_count_ += round.input.get_file(index).record_count();
+      if (round.input.is_presorted(index)) continue;
       file_indexes_by_first_record_.emplace(record_count_, index);
       record_count_ += round.input.get_file(index).record_count();
     }
@@ -40,13 +45,16 @@ class Sampler {
   // A `block_count` of zero selects the first stage's.
   pb::SampleSummary sample(std::uint64_t block_count, const std::stop_token& stop) {
     pb::SampleSummary summary;
-    if (record_count_ > 0 && member_count_ > 1) {
+    const bool has_presorted_input = std::ranges::any_of(round_.spec.inputs(), &pb::InputDataset::is_presorted);
+    if (record_count_ > 0 && (member_count_ > 1 || has_presorted_input)) {
       if (block_count == 0) {
         block_count = std::min(plan::kFirstStageBlockCount,
                                1 + record_count_ * round_.spec.record_size() / plan::kMinStratumBytes);
       }
       summary = summarize_blocks(std::min(block_count, record_count_), stop);
     }
+    if (!presorted_index_) probe_presorted_files(stop);
+    presorted_index_->summarize(summary);
     round_.state.wait(stop, [&](const RoundState& state) {
       return state.disk_rates.size() == round_.context.disks->get_disk_count();
     });
@@ -58,8 +66,45 @@ class Sampler {
   // A part of a sample block, and where its keys go.
   struct Piece {
     Chunk chunk;
-    std::size_t key_index;
+    std::size_t key_index = 0;
   };
+
+  // A wrong key would make a receiver drop records and fail the proof, so these reads are verified, unlike a sample's.
+  void probe_presorted_files(const std::stop_token& stop) {
+    PresortedIndex& index = presorted_index_.emplace(round_.input);
+    std::vector<Piece> pieces;
+    for (const Chunk& probe : index.get_probes()) pieces.push_back({probe});
+    if (pieces.empty()) return;
+    std::ranges::shuffle(pieces, random_);
+    const std::size_t max_key_size = std::min(kClusterSplitterBytes / member_count_, kMaxProbeBytes / pieces.size());
+    const std::size_t key_size = std::min(round_.format.get_sort_key_size(), std::max(kShortKeySize, max_key_size));
+    read_pieces(pieces, storage::get_read_capacity(round_.spec.record_size()), storage::ReadMode::kVerified, stop,
+                [&](const Piece& piece, Bytes record) {
+                  std::string key(key_size, '\0');
+                  round_.format.encode(record.data(), round_.input.get_first_ordinal(piece.chunk), 0,
+                                       std::as_writable_bytes(std::span(key)));
+                  index.set_sort_key(piece.chunk, std::move(key));
+                });
+    round_.state.modify([&](RoundState& state) { state.machine.get_sender().set_presorted_index(index); });
+  }
+
+  void read_pieces(std::span<const Piece> pieces, std::size_t buffer_size, storage::ReadMode mode,
+                   const std::stop_token& stop, const std::function<void(const Piece&, Bytes)>& store_records) {
+    const std::size_t buffer_count =
+        std::clamp<std::size_t>(get_memory_bytes() / buffer_size, 1, plan::kFirstStageBlockCount);
+    std::deque<std::pair<Piece, storage::PendingRead>> reads;
+    const auto store_oldest_read = [&] {
+      auto& [piece, read] = reads.front();
+      store_records(piece, read.wait(stop).records);
+      reads.pop_front();
+    };
+    for (const Piece& piece : pieces) {
+      if (reads.size() == buffer_count) store_oldest_read();
+      reads.emplace_back(
+          piece, round_.read_chunk(piece.chunk, round_.context.storage.arena->allocate(buffer_size, stop), mode));
+    }
+    while (!reads.empty()) store_oldest_read();
+  }
 
   pb::SampleSummary summarize_blocks(std::uint64_t block_count, const std::stop_token& stop) {
     const std::size_t sort_key_size = round_.format.get_sort_key_size();
@@ -96,21 +141,11 @@ class Sampler {
     sort::Sample sample(round_.format, key_size, block_count, records_per_block,
                         arena->allocate(block_count * records_per_block * key_size, stop));
 
-    const std::size_t buffer_size = storage::get_sample_read_capacity(records_per_block * record_size);
-    const std::size_t buffer_count =
-        std::clamp<std::size_t>(get_memory_bytes() / buffer_size, 1, plan::kFirstStageBlockCount);
-    std::deque<std::pair<Piece, storage::PendingRead>> reads;
-    const auto store_oldest_read = [&] {
-      auto& [piece, read] = reads.front();
-      sample.store_records(piece.key_index, read.wait(stop).records, round_.input.get_first_ordinal(piece.chunk));
-      reads.pop_front();
-    };
-    for (const Piece& piece : choose_pieces(block_count, records_per_block)) {
-      if (reads.size() == buffer_count) store_oldest_read();
-      reads.emplace_back(
-          piece, round_.read_chunk(piece.chunk, arena->allocate(buffer_size, stop), storage::ReadMode::kSample));
-    }
-    while (!reads.empty()) store_oldest_read();
+    read_pieces(choose_pieces(block_count, records_per_block),
+                storage::get_sample_read_capacity(records_per_block * record_size), storage::ReadMode::kSample, stop,
+                [&](const Piece& piece, Bytes records) {
+                  sample.store_records(piece.key_index, records, round_.input.get_first_ordinal(piece.chunk));
+                });
     sample.sort();
     return sample;
   }
@@ -154,7 +189,7 @@ class Sampler {
     capacity.set_has_duplex_disks(plan::has_duplex_disks(round_.context.hardware));
     capacity.set_retained_bytes(plan::estimate_retained_bytes(round_.format, round_.settings, round_.shape));
     capacity.set_can_steal(round_.input.can_steal());
-    capacity.set_scan_bytes(record_count_ * round_.spec.record_size());
+    capacity.set_scan_bytes(scan_record_count_ * round_.spec.record_size());
     std::vector<double> scan_seconds(disks.get_disk_count());
     for (std::size_t index = 0; index < round_.input.get_file_count(); ++index) {
       if (!round_.input.is_owned(index)) continue;
@@ -170,9 +205,12 @@ class Sampler {
 
   Round& round_;
   const std::size_t member_count_;
-  // The owned files, as one sequence of record_count_ records.
+  // The owned files that are not presorted, as one sequence of record_count_ records.
   std::map<std::uint64_t, std::size_t> file_indexes_by_first_record_;
   std::uint64_t record_count_ = 0;
+  // Of all owned files.
+  std::uint64_t scan_record_count_ = 0;
+  std::optional<PresortedIndex> presorted_index_;
   std::mt19937_64 random_{generate_random_id()};
 };
 

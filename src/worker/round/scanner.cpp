@@ -189,7 +189,7 @@ ChunkOutcome Scanner::partition_chunk(const LoadedChunk& chunk, const sort::Rang
   chunk.records.visit_records([&](Bytes records) REQUIRES(lane.mutex) {
     if (read.cut_step != 0 || read.crc) outcome.crc = compute_crc32(records, outcome.crc);
     outcome.sent_record_count +=
-        lane.partitioner->add_records(table, records, ordinal, read.step == 0 ? &outcome.tally : nullptr);
+        lane.partitioner->add_records(table, records, ordinal, read.is_first_read() ? &outcome.tally : nullptr);
     ordinal += records.size() / round_.spec.record_size();
   });
   if (read.crc && outcome.crc != *read.crc) {
@@ -261,8 +261,8 @@ void Scanner::scan_served_bytes(const storage::ServedBytes& served) {
 
 void Scanner::declare_reads(const RoundState& state) {
   for (std::size_t index = 0; index < declared_reads_.size(); ++index) {
-    declared_reads_[index] = round_.context.disks->get_disk(index).declare_reads(
-        state.machine.get_sender().get_queue().get_queued_bytes(index));
+    declared_reads_[index] =
+        round_.context.disks->get_disk(index).declare_reads(state.machine.get_sender().get_upcoming_read_bytes(index));
   }
 }
 

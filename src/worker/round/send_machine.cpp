@@ -21,9 +21,12 @@ void SendMachine::apply_update(const pb::RoundUpdate& update, bool may_steal) {
   if (!has_ranges_ && !update.ranges().empty()) {
     has_ranges_ = true;
     last_step_ = update.reread().step_count();
+    lead_step_count_ = update.reread().lead_step_count();
     schedule_ = plan::choose_reread_schedule(update.reread(), /*capacity_factor=*/1);
     // What is spilled has to come from chunks without a step, and receivers spill the oldest.
     if (last_step_ > 0) queue_.interleave_steps(schedule_.spilled_fraction);
+    if (presorted_index_) queue_.add_presorted_files(*presorted_index_, update);
+    presorted_index_.reset();
   }
   queue_.apply_update(update);
   if (const auto epoch = static_cast<std::uint32_t>(update.lost_member_indexes().size()); epoch != epoch_) {
@@ -33,7 +36,8 @@ void SendMachine::apply_update(const pb::RoundUpdate& update, bool may_steal) {
       if (!may_steal) disk.file_ids_by_owner.clear();
       enter_step(disk, 0);
       // Reads that wait for their step would keep the buffers from the new first reads.
-      if (!disk.running_steps.empty()) open_step_ = std::max(open_step_, *disk.running_steps.rbegin());
+      if (disk.running_steps.empty()) continue;
+      open_step_ = std::max(open_step_ + lead_step_count_, *disk.running_steps.rbegin()) - lead_step_count_;
     }
   }
   advance_steps();
@@ -45,8 +49,7 @@ void SendMachine::set_completed_step_count(std::uint32_t count) {
 }
 
 bool SendMachine::has_disk_work(std::size_t disk_index) const {
-  const DiskState& disk = disks_[disk_index];
-  return has_read(disk_index) || (has_ranges_ && disk.request_count == 0 && !disk.candidate_indexes.empty());
+  return has_read(disk_index) || has_steal_candidates(disk_index);
 }
 
 std::optional<ChunkRead> SendMachine::take_read(std::size_t disk_index) {
@@ -74,7 +77,7 @@ std::vector<ChunkRead> SendMachine::take_served_reads(const Chunk& chunk) {
 }
 
 void SendMachine::start_read(ChunkRead& read, bool may_withhold) {
-  if (read.step == 0 && may_withhold) read.cut_step = schedule_.choose_step(read.tail_fraction);
+  if (read.step == 0 && !read.is_presorted && may_withhold) read.cut_step = schedule_.choose_step(read.tail_fraction);
   assert(read.cut_step <= last_step_ && (read.cut_step == 0 || completed_step_count_ == 0));
   disks_[input_.get_disk_index(read.chunk.file_index)].running_steps.insert(read.step);
 }
@@ -83,7 +86,8 @@ void SendMachine::finish_read(const ChunkRead& read, const ChunkOutcome& outcome
   std::multiset<std::uint32_t>& running_steps = disks_[input_.get_disk_index(read.chunk.file_index)].running_steps;
   assert(may_send(read) && running_steps.contains(read.step));
   running_steps.erase(running_steps.find(read.step));
-  if (read.step == 0) {
+  if (read.step > 0) late_record_count_ += read.chunk.record_count;
+  if (read.is_first_read()) {
     tally_ += outcome.tally;
     tallies_by_input_[input_.get_file(read.chunk.file_index).input_index()] += outcome.tally;
     coverage_ += record::get_ordinal_coverage(input_.get_first_ordinal(read.chunk), read.chunk.record_count);
@@ -145,9 +149,13 @@ exchange::Marker SendMachine::take_marker() {
   return marker_;
 }
 
+std::uint64_t SendMachine::get_upcoming_read_bytes(std::size_t disk_index) const {
+  return queue_.get_queued_bytes(disk_index, lead_step_count_ > 0 ? open_step_ + lead_step_count_ + 1 : UINT32_MAX);
+}
+
 void SendMachine::fill_progress(pb::RoundProgress& progress) const {
   progress.set_scanned_record_count(tally_.record_count);
-  progress.set_reread_record_count(reread_record_count_);
+  progress.set_reread_record_count(late_record_count_);
   progress.set_pending_reread_record_count(queue_.get_second_read_bytes() / input_.get_spec().record_size());
   progress.set_scheduled_reread_fraction(static_cast<float>(schedule_.get_reread_fraction()));
   progress.set_scheduled_merged_fraction(static_cast<float>(schedule_.merged_fraction));
@@ -176,8 +184,18 @@ void SendMachine::enter_step(DiskState& disk, std::uint32_t step) {
 }
 
 bool SendMachine::has_read(std::size_t disk_index) const {
-  const std::optional<std::uint32_t> step = queue_.find_first_step(disk_index);
-  return step && *step <= disks_[disk_index].step;
+  return has_read_up_to(disk_index,
+                        disks_[disk_index].step + (has_steal_candidates(disk_index) ? 0 : lead_step_count_));
+}
+
+bool SendMachine::has_read_up_to(std::size_t disk_index, std::uint32_t step) const {
+  const std::optional<std::uint32_t> first_step = queue_.find_first_step(disk_index);
+  return first_step && *first_step <= step;
+}
+
+bool SendMachine::has_steal_candidates(std::size_t disk_index) const {
+  const DiskState& disk = disks_[disk_index];
+  return has_ranges_ && disk.request_count == 0 && !disk.candidate_indexes.empty();
 }
 
 // A step opens once the previous one has its marker, so that its pages cannot delay that marker, and once the receivers
@@ -192,8 +210,8 @@ void SendMachine::advance_steps() {
   for (std::size_t index = 0; index < disks_.size(); ++index) {
     DiskState& disk = disks_[index];
     // A running first read may still add a read to any step.
-    while (disk.step <= std::min(open_step_, last_step_) && !has_disk_work(index) && disk.request_count == 0 &&
-           !disk.running_steps.contains(0)) {
+    while (disk.step <= std::min(open_step_, last_step_) && !has_read_up_to(index, disk.step) &&
+           !has_steal_candidates(index) && disk.request_count == 0 && !disk.running_steps.contains(0)) {
       enter_step(disk, disk.step + 1);
       if (disk.step > last_step_) disk.candidate_indexes.clear();
     }

@@ -27,6 +27,7 @@ struct OwnerRequest {
 // no I/O. Not thread-safe.
 //
 // Each disk works through the steps in order. In each it takes its own reads, and then steals until all owners refuse.
+// Then it may take reads of the lead steps.
 // A marker covers a step once every disk is past it and its reads are finished. A stolen chunk is covered by its
 // thief's marker, which is not sent yet and has the owner's epoch.
 class SendMachine {
@@ -34,6 +35,8 @@ class SendMachine {
   // `input` must outlive the machine.
   SendMachine(const InputLayout& input, std::size_t disk_count, const ChunkSizes& sizes);
 
+  // Call it before the ranges arrive, if the member owns presorted files.
+  void set_presorted_index(PresortedIndex index) { presorted_index_.emplace(std::move(index)); }
   // `may_steal` says whether the disks steal again if the update starts a new epoch.
   void apply_update(const pb::RoundUpdate& update, bool may_steal);
   // The steps that the member's own receiver has completed. They pace the second reads.
@@ -48,7 +51,7 @@ class SendMachine {
   // The records of `chunk` are in memory, because they were read for a rebuild. Takes the first reads that they cover.
   std::vector<ChunkRead> take_served_reads(const Chunk& chunk);
   // Returns whether the records of a read that was taken may be sent now.
-  bool may_send(const ChunkRead& read) const { return has_ranges_ && read.step <= open_step_; }
+  bool may_send(const ChunkRead& read) const { return has_ranges_ && read.step <= open_step_ + lead_step_count_; }
   // The read's records are in pages. Call it before the read's buffer is used again.
   void finish_read(const ChunkRead& read, const ChunkOutcome& outcome);
 
@@ -64,6 +67,9 @@ class SendMachine {
   bool is_finished() const { return marker_ == exchange::Marker{epoch_, exchange::kAllSteps}; }
 
   const ChunkQueue& get_queue() const { return queue_; }
+  // Returns the bytes that writes should be placed around. With lead steps that is only the reads in those, because the
+  // disks with the most to read change every few steps.
+  std::uint64_t get_upcoming_read_bytes(std::size_t disk_index) const;
   void fill_progress(pb::RoundProgress& progress) const;
   void fill_result(pb::RoundResult& result) const;
 
@@ -83,15 +89,20 @@ class SendMachine {
   static void enter_step(DiskState& disk, std::uint32_t step);
   bool has_read(std::size_t disk_index) const;
   void start_read(ChunkRead& read, bool may_withhold);
+  bool has_read_up_to(std::size_t disk_index, std::uint32_t step) const;
+  bool has_steal_candidates(std::size_t disk_index) const;
   void advance_steps();
   exchange::Marker find_marker() const;
 
   const InputLayout& input_;
   ChunkQueue queue_;
+  // Until the ranges arrive.
+  std::optional<PresortedIndex> presorted_index_;
   std::vector<DiskState> disks_;
   sort::RereadSchedule schedule_;
   bool has_ranges_ = false;
   std::uint32_t last_step_ = 0;
+  std::uint32_t lead_step_count_ = 0;
   std::uint32_t epoch_ = 0;
   std::uint32_t completed_step_count_ = 0;
   // The latest step whose records may be sent. It never decreases.
@@ -104,6 +115,8 @@ class SendMachine {
   std::uint64_t shared_read_bytes_ = 0;
   std::uint64_t stolen_chunk_count_ = 0;
   std::uint64_t reread_record_count_ = 0;
+  // Of the reads after step 0, presorted ones included.
+  std::uint64_t late_record_count_ = 0;
 };
 
 }  // namespace pipesort::worker

@@ -69,7 +69,7 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
   if (seed_count < kDefaultSeedCount) return;
   EXPECT_EQ(counters["relay_lost"] > 0, GetParam() == pb::ExchangeRoute::two_hop);
   for (const char* kind : {"range_truncated", "record_below_limit_dropped", "round_truncated", "second_read_stolen",
-                           "truncated_ranges_discarded"}) {
+                           "truncated_ranges_discarded", "presorted_read", "presorted_read_stolen"}) {
     EXPECT_TRUE(counters[kind] > 0 || GetParam() != pb::ExchangeRoute::deferred) << kind;
   }
   for (const char* kind : {"bad_replica",           "commit_interrupted",

@@ -53,6 +53,19 @@ TEST(CostModelTest, PhasesAddUpAndLieAboveTheDiskBound) {
   }
 }
 
+TEST(CostModelTest, PresortedInputIsReadOnce) {
+  for (const char* profile : {"standin", "ratio", "ledger"}) {
+    Cluster cluster(profile, 8);
+    double previous_ratio = cluster.predict_t2_ratio();
+    for (const double fraction : {0.5, 0.9, 1.0}) {
+      cluster.shape.presorted_fraction = fraction;
+      EXPECT_THAT(cluster.predict_t2_ratio(), AllOf(Ge(0.5), Le(previous_ratio + 0.001))) << profile << " " << fraction;
+      previous_ratio = cluster.predict_t2_ratio();
+    }
+    EXPECT_LE(previous_ratio, 0.57) << profile;
+  }
+}
+
 TEST(CostModelTest, DirectRouteLiesAboveTheBoundOfSpilling) {
   for (const Profile& profile : get_profiles()) {
     Cluster cluster(profile.name, 8);

@@ -15,6 +15,7 @@ constexpr std::uint64_t kChunkCount = 250 * kChunksPerExtent + 1;
 std::vector<ChunkRead> take_first_reads(double leading_fraction) {
   pb::RoundSpec spec;
   spec.set_record_size(100);
+  spec.add_inputs();
   spec.add_members();
   pb::InputFile& file = *spec.add_input_files();
   file.set_record_count(kChunkCount);

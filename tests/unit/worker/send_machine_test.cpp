@@ -13,6 +13,7 @@ constexpr std::uint64_t kFileId = 7;
 pb::RoundSpec make_thief_spec() {
   pb::RoundSpec spec;
   spec.set_record_size(100);
+  spec.add_inputs();
   while (spec.members_size() < 3) spec.add_members();
   pb::InputFile& file = *spec.add_input_files();
   file.set_file_id(kFileId);

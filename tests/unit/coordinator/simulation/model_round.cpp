@@ -43,8 +43,9 @@ void ModelRound::take_sample() {
   World& world = member_.world;
   const pb::RoundSpec& spec = member_.spec;
   std::set<std::uint64_t> sort_keys;
-  for (const pb::InputFile& file : spec.input_files()) {
-    if (file.owner_index() != spec.member_index()) continue;
+  for (std::size_t file_index = 0; file_index < member_.input.get_file_count(); ++file_index) {
+    if (!member_.input.is_owned(file_index) || member_.input.is_presorted(file_index)) continue;
+    const pb::InputFile& file = member_.input.get_file(file_index);
     for (const auto& entry : member_.read_records(file, 0, file.record_count())) {
       const auto is_inside = [&](const pb::KeyRange& range) { return contains_key(range, entry.first); };
       if (world.choose_percent(50) && std::ranges::any_of(spec.unfinished_ranges(), is_inside)) {
@@ -57,6 +58,13 @@ void ModelRound::take_sample() {
   sample.set_quantile_size(sizeof(std::uint64_t));
   sample.set_quantile_weight(2);
   for (const std::uint64_t sort_key : sort_keys) sample.mutable_quantiles()->append(encode_sort_key(sort_key));
+  worker::PresortedIndex index(member_.input);
+  for (const worker::Chunk& probe : index.get_probes()) {
+    const TaggedRecords records = member_.read_records(member_.input.get_file(probe.file_index), probe.first_record, 1);
+    index.set_sort_key(probe, encode_sort_key(records.front().first));
+  }
+  index.summarize(sample);
+  member_.machine.get_sender().set_presorted_index(std::move(index));
   sample.set_block_count(1);
   sample.set_seconds_per_block(0.01);
   sample.set_variance(world.choose_percent(3) ? 1e4 : 0);

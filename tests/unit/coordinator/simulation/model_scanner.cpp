@@ -107,7 +107,8 @@ bool ModelScanner::advance_call(StealCall& call) {
     return false;
   }
   if (call.response->record_count() > 0) {
-    ++world.path_counts[call.request.request.step() == 0 ? "first_read_stolen" : "second_read_stolen"];
+    const char* late_kind = call.response->is_presorted() ? "presorted_read_stolen" : "second_read_stolen";
+    ++world.path_counts[call.request.request.step() == 0 ? "first_read_stolen" : late_kind];
   }
   sender_.finish_steal(call.disk_index, call.request, *call.response);
   return true;
@@ -129,7 +130,7 @@ void ModelScanner::partition_chunk(const LoadedChunk& chunk) {
   }
   outcome.crc = static_cast<std::uint32_t>(outcome.tally.ordinal_hash);
   if (read.crc && *read.crc != outcome.crc) throw InvariantViolation("a second read has the CRC of other records");
-  if (read.step > 0) ++member_.world.path_counts["second_read"];
+  if (read.step > 0) ++member_.world.path_counts[read.is_presorted ? "presorted_read" : "second_read"];
   sender_.finish_read(read, outcome);
 }
 

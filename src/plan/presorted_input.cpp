@@ -1,0 +1,49 @@
+#include "plan/presorted_input.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "exchange/marker.h"
+#include "plan/splitters.h"
+#include "sort/partition/reread_schedule.h"
+
+namespace pipesort::plan {
+namespace {
+
+// Each probe costs a seek. The records between two probes arrive early, and add to the error of a range's size.
+constexpr double kProbeCount = 256;
+constexpr double kMinProbeCount = 32;
+constexpr double kMinStepFraction = 1.0 / (exchange::kAllSteps - 5);
+constexpr double kMaxStepFraction = 1.0 / 64;
+// Of the steps that memory would hold, the window takes the lead steps, two more, and the slack of the probes.
+constexpr double kStepsInMemory = 10;
+// The stripes of a few consecutive steps often lie on only one or two disks.
+constexpr double kMaxLeadStepCount = 5;
+
+}  // namespace
+
+std::uint64_t choose_probe_count(double bytes, std::size_t input_count) {
+  return static_cast<std::uint64_t>(
+      std::min(kProbeCount / std::sqrt(input_count), std::max(kMinProbeCount, bytes / kMinStratumBytes)));
+}
+
+double MergeWindow::get_range_fraction(double presorted_fraction) const {
+  // Lead steps also admit second reads early.
+  return presorted_fraction * (sort::get_cut_fraction(1, step_fraction) + 2 / kProbeCount) +
+         lead_step_count * step_fraction;
+}
+
+MergeWindow choose_merge_window(double presorted_fraction, double retained_fraction) {
+  MergeWindow window{std::clamp(retained_fraction / kStepsInMemory, kMinStepFraction, kMaxStepFraction)};
+  const double spare_step_count =
+      (retained_fraction - window.get_range_fraction(presorted_fraction)) / window.step_fraction;
+  window.lead_step_count =
+      static_cast<std::uint32_t>(std::clamp(spare_step_count, 0.0, std::round(kMaxLeadStepCount * presorted_fraction)));
+  return window;
+}
+
+std::uint32_t count_merge_steps(double step_fraction) {
+  return static_cast<std::uint32_t>(std::ceil(1 / step_fraction)) - sort::kLookaheadStepCount;
+}
+
+}  // namespace pipesort::plan
