@@ -46,7 +46,7 @@ pool's, and 40% above that figure. But one thread that waits for a link, in the 
 rise seems to come from threads that sleep between frames, and not from the lock. It was not profiled.
 
 The third row made sharding conditional. In 67422b6 every connection with a large transfer moved, which cost 4% to 9% at a rate that
-one thread can carry. Now connections move only while the first thread uses half a CPU. They never move back.
+one thread can carry. Now connections move only while the first thread uses half a CPU. They never move back. ([That changed](cpu-at-full-rates.md).)
 
 With that rule (a4828ef, on another such machine, not pinned) 4 threads moved 1,356, 1,279 and 1,312 MB/s at 2.1 to 2.2 core-seconds
 per GB. On a link of 125 MB/s they took 1.81, 1.97 and 1.79, against 1.95, 1.89 and 1.77 with `--cpus 1`.

@@ -137,3 +137,36 @@ is about 10 round trips, or 0.4 s of 5 s, in the rows with 40 ms. `--calibration
 - The credit is not free where it is not needed: in the last two rows it raises timeouts from 6 to 148 and from 177 to 622.
   Probably the round's start and each stall leave credit, which admits a burst of senders; that was not checked.
 - The rows with 40 ms stay below 0.90. A longer run would show how much of that is the tail; it was not made.
+
+## The two remaining misses
+
+**The long link was a fault of the benchmark.** Its runs lasted 125 round trips, and the slow start of the first grants and the
+last stragglers took 10 to 40 of them. A pass of the firm lasts 100,000. The benchmark now also reports the *sustained* goodput,
+between 10% and 90% of the bytes, and can scale TCP's lowest retransmission timeout with the round trip. With 8 s for 200 ms, an idle
+connection keeps its window, as it does at the firm: 400 pages of 256 KiB take 84 ms there.
+
+`incast.py --mode grants --senders 60 --page-size 262144 --send-pages 2 --round-trip-ms 40 --bytes-per-sender 10000000`, emulated,
+one run each, four side by side on an 8-core virtual machine. Sustained goodput, and in parentheses that of the whole run:
+
+| Buffer, lowest timeout | CUBIC | BBR | Reno | CUBIC, paced at the link rate |
+| --- | --- | --- | --- | --- |
+| 1.25 MB, 200 ms | 0.917 (0.893) | 0.922 (0.899) | 0.911 (0.874) | 0.917 (0.896) |
+| 128 KiB, 200 ms | 0.919 (0.845) | 0.925 (0.902) | 0.892 (0.851) | 0.919 (0.838) |
+| 1.25 MB, 8 s | 0.918 (0.893) | 0.921 (0.896) | 0.915 (0.886) | 0.921 (0.899) |
+| 128 KiB, 8 s | 0.922 (0.797) | 0.926 (0.867) | 0.891 (0.845) | 0.920 (0.800) |
+
+The limit is the credit's own 95% of 0.956. Nothing was changed for this case.
+
+**Incast with BBR was real.** `incast.py --mode grants`, 400 senders, one run each:
+
+| Senders use | Whole run | Sustained | Drops | Timeouts |
+| --- | --- | --- | --- | --- |
+| BBR | 0.838 | 0.909 | 17% | 661 |
+| BBR, paced at a quarter of the link | 0.928 | 0.928 | 1.9% | 7 |
+| Reno | 0.928 | 0.930 | 3.1% | 17 |
+| CUBIC | 0.931 | 0.953 | 1.6% | 19 |
+| CUBIC, paced at the link rate | 0.944 | 0.949 | 1.2% | 2 |
+
+Each BBR sender remembers the whole link's rate from a moment when it was alone. A pacing limit cures that, but would also cap the
+single sender of ordered input. So an exchange connection whose system default is BBR asks for CUBIC, which also takes
+[less CPU time](cpu-at-full-rates.md). Any other default stays, because DCTCP would be the better choice where it is deployed.

@@ -151,3 +151,4 @@ memory.
 ## The pool is gone
 
 The sections above describe release 0.2.0. [event-loop-shards.md](event-loop-shards.md) has the design that replaced its pool.
+[tls-record-layer.md](tls-record-layer.md) replaced its cipher provider.
