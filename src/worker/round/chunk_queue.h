@@ -22,8 +22,8 @@ struct ChunkRead {
   double tail_fraction = 1;
   // Of a first read that has been taken: it withholds the records from the cut of this step on, or none if zero.
   std::uint32_t cut_step = 0;
-  // Of a second read: the CRC-32 of the first. A thief with smaller buffers divides a chunk, and has none; the tallies
-  // of the job's input and output still have to agree.
+  // Of a second read: the CRC-32 of the first, if any. A thief with smaller buffers divides a chunk, and has none; the
+  // tallies of the job's input and output still have to agree.
   std::optional<std::uint32_t> crc;
   // A first read in any step, and the chunk's only one. None of its records lies below the cut of that step.
   bool is_presorted = false;

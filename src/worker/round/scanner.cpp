@@ -183,18 +183,20 @@ void Scanner::partition_chunks(PartitionLane& lane, const std::stop_token& stop)
 ChunkOutcome Scanner::partition_chunk(const LoadedChunk& chunk, const sort::RangeTable& table,
                                       PartitionLane& lane) const {
   const ChunkRead& read = chunk.read;
+  const pb::InputFile& file = round_.input.get_file(read.chunk.file_index);
   ChunkOutcome outcome;
+  // Both reads of a managed file are verified against its block checksums.
+  if (read.crc || (read.cut_step != 0 && file.replica().has_imported())) outcome.crc = 0;
   std::uint64_t ordinal = round_.input.get_first_ordinal(read.chunk);
   const MutexLock lock(lane.mutex);
   chunk.records.visit_records([&](Bytes records) REQUIRES(lane.mutex) {
-    if (read.cut_step != 0 || read.crc) outcome.crc = compute_crc32(records, outcome.crc);
+    if (outcome.crc) outcome.crc = compute_crc32(records, *outcome.crc);
     outcome.sent_record_count +=
         lane.partitioner->add_records(table, records, ordinal, read.is_first_read() ? &outcome.tally : nullptr);
     ordinal += records.size() / round_.spec.record_size();
   });
-  if (read.crc && outcome.crc != *read.crc) {
+  if (read.crc && outcome.crc != read.crc) {
     // Its records may already be in pages, so no other replica can correct this round.
-    const pb::InputFile& file = round_.input.get_file(read.chunk.file_index);
     throw ProofError(
         "input file {}: record_count={} from record_index={} on differ between their first and second read",
         file.replica().has_imported() ? file.replica().imported().path() : format_id(file.file_id()),

@@ -11,9 +11,9 @@ namespace pipesort::worker {
 
 // What the partitioning of one read has found.
 struct ChunkOutcome {
-  // Of a first read: the tally of all its records, and their CRC-32 if it has a cut.
+  // Of a first read: the tally of all its records, and their CRC-32 if it has a cut and no block checksums.
   record::Tally tally;
-  std::uint32_t crc = 0;
+  std::optional<std::uint32_t> crc;
   std::uint64_t sent_record_count = 0;
 };
 
