@@ -13,6 +13,8 @@ constexpr double kMinLagFraction = 0.05;
 constexpr double kMinBusyFraction = 0.5;
 // Progress is counted in whole requests, so equal members seem to lag by two or three of them now and then.
 constexpr double kMinLoadFactor = 1.04;
+// Disks that are this much slower than the median member's confirm a lag, so half of it is enough.
+constexpr double kClearRateFactor = 1.15;
 // The offload starts with one step, and grows by another for each further third of the minimum lag. A writer that only
 // compares queues would give away far more than evens out the load, because one of its peers nearly always has less.
 constexpr double kOffloadStepCount = 6;
@@ -33,12 +35,12 @@ double find_median(std::span<const MergeProgress> members, Projection get_value)
   return *median;
 }
 
-double get_load(const WorkerInfo& worker, std::uint64_t record_count) {
+double sum_disk_rates(const WorkerInfo& worker) {
   double rate = 0;
   for (std::size_t index = 0; index < worker.disks.size(); ++index) {
     if (worker.is_disk_usable(index)) rate += worker.disks[index].current_bytes_per_second();
   }
-  return rate > 0 ? static_cast<double>(record_count) / rate : 0;
+  return rate;
 }
 
 std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, const WorkerMap& workers,
@@ -54,14 +56,16 @@ std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, cons
       return static_cast<double>(count) / static_cast<double>(range_count);
     };
     const bool has_merged = progress.phase() > pb::RoundProgress::merge;
-    merges.push_back(
-        {.member_index = index,
-         .merged_fraction = has_merged ? 1 : std::min(1.0, get_fraction(progress.output_record_count())),
-         .elapsed_seconds = progress.merge_seconds(),
-         .disk_seconds = progress.merge_disk_seconds(),
-         .reread_fraction = get_fraction(progress.reread_record_count()),
-         .load = get_load(workers.at(members.get_name(index)),
-                          range_count + progress.reread_record_count() + progress.pending_reread_record_count())});
+    const double rate = sum_disk_rates(workers.at(members.get_name(index)));
+    const std::uint64_t work_count =
+        range_count + progress.reread_record_count() + progress.pending_reread_record_count();
+    merges.push_back({.member_index = index,
+                      .merged_fraction = has_merged ? 1 : std::min(1.0, get_fraction(progress.output_record_count())),
+                      .elapsed_seconds = progress.merge_seconds(),
+                      .disk_seconds = progress.merge_disk_seconds(),
+                      .reread_fraction = get_fraction(progress.reread_record_count()),
+                      .load = rate > 0 ? static_cast<double>(work_count) / rate : 0,
+                      .disk_bytes_per_second = rate});
   }
   return merges;
 }
@@ -81,11 +85,13 @@ std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> m
     return member.disk_seconds + (1 - member.merged_fraction) * pass_seconds;
   };
   const double median_seconds = find_median(members, project_disk_seconds);
-  const double min_seconds = std::max(kMinLagSeconds, kMinLagFraction * merge_seconds);
+  const double median_rate = find_median(members, &MergeProgress::disk_bytes_per_second);
   const double min_load = kMinLoadFactor * find_median(members, &MergeProgress::load);
 
   std::vector<LaggingMember> lagging_members;
   for (const MergeProgress& member : members) {
+    const bool has_slow_disks = kClearRateFactor * member.disk_bytes_per_second < median_rate;
+    const double min_seconds = std::max(kMinLagSeconds, kMinLagFraction * merge_seconds) / (has_slow_disks ? 2 : 1);
     const double lag_seconds = project_disk_seconds(member) - median_seconds;
     const double remaining_seconds = (1 - member.merged_fraction) * get_pass_seconds(member);
     if (std::min(lag_seconds, remaining_seconds) > min_seconds && member.load >= min_load &&

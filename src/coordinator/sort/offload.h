@@ -22,6 +22,8 @@ struct MergeProgress {
   double reread_fraction = 0;
   // The records of its range and all its second reads, divided by the current rate of its disks. Zero if unknown.
   double load = 0;
+  // Sum of the current rates of its usable disks.
+  double disk_bytes_per_second = 0;
 };
 
 struct LaggingMember {

@@ -44,6 +44,14 @@ TEST(OffloadTest, MemberWithTheLoadOfItsPeersDoesNotLag) {
   EXPECT_EQ(find_lagging_members(members).size(), 1);
 }
 
+TEST(OffloadTest, SlowDisksHalveTheMinimumLag) {
+  std::vector<MergeProgress> members = {
+      {0, 0.2, 10, 10, 0, 1.1, 0.95}, {1, 0.2, 10, 8.5, 0, 1, 1}, {2, 0.2, 10, 8.5, 0, 1, 1}};
+  EXPECT_THAT(find_lagging_members(members), IsEmpty());
+  members[0].disk_bytes_per_second = 0.83;
+  EXPECT_EQ(find_lagging_members(members).size(), 1);
+}
+
 TEST(OffloadTest, OffloadGrowsWithTheLag) {
   const auto get_fraction = [](double median_disk_seconds) {
     const std::vector<MergeProgress> members = {{0, 0.2, 10, 10}, {1, 0.2, 10, median_disk_seconds}};
