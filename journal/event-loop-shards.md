@@ -64,4 +64,4 @@ reduced to 2.5 GB of input and 1.6 GB of memory per node. The last row has a ten
 
 The target of 1.05 times the last row is missed: the median is 1.19 times. The network is not the limit, because the disks
 are as busy as in the slow run. They move 1.16 times the bytes, because the fast job spills instead of rereading, and rereads
-little even when forced. Why was not found. A guess: requests that are large enough for 200 MB/s take much of the reduced memory.
+little even when forced. Requests that are large enough for 200 MB/s take much of the reduced memory: see [extents](extents.md).

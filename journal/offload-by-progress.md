@@ -34,3 +34,9 @@ reaches the full quota after 13% of a healthy merge's time has been lost. A fals
 peers 1% of their remaining writes.
 
 Not tried: withdrawing an offload when the lag has gone.
+
+## A lower threshold for slow disks
+
+With one of four disks slow and two input replicas, the offload began after about 30 of the merge's 40 s, and all merges had lost the 2.6 s of lag by then.
+Halving the minimum lag for a load 15% above the median changed nothing, probably because thieves take that disk's second reads, which
+lowers the load. It is now halved if the sum of the member's disk rates is that much lower.

@@ -92,3 +92,16 @@ of memory per node, idle Zen 3, alternating, before the inlining and AVX2: 4.09,
 | Disk | 0.12 | 0.11 |
 
 The target needs 1.1 less, and sort and merge together take 1.26.
+
+## The table of ordinals, measured
+
+A throwaway prototype replaced the high bits of each ordinal by an index into a table of its batch. On `ratio --nodes 16`, with 12
+or 13 low bits, memory held 2,034,000 records instead of 2,012,500: 100.3 bytes per record instead of 101.4. Disk bytes per input byte fell from 2.785 to
+2.771, which is worth 0.3 s of 60. Two pairs of runs gave 60.8 against 60.7 s and 61.5 against 62.2 s, and its CPU cost was below the noise too.
+
+It was not kept. A batch of 16 senders has about 200 ranges of ordinals. One of 400 senders, with four disks each, has over 1,000 by calculation, so
+the firm's merge would look up every record in 24 MB of tables, on a node that is short of CPU time. A badly chosen split lost 0.1% of the capacity.
+
+**100 cannot be reached by a stable sort.** Sorting n records from N nodes saves log2(N n) - 1.4 bits of each key, and telling which of
+their N n / f input positions it had costs log2(N n / f) bits, if senders send the fraction f. That leaves 100.3 bytes. [Extents](extents.md)
+gained more: 2.9% more records on `ratio`.

@@ -116,3 +116,46 @@ Offload did not start, because it judged by the mean busy time of the disks, whi
 With step 1 held back nothing was spilled, but pass 1 still took 46 s instead of 31: a few senders waited for pages, and at
 the barrier each flushed 45 MB of held pages in 400 small batches. The send reserve, which had just been cut to 1 MiB, now
 grows by 64 KiB for each member, up to 1/64 of memory.
+
+## When the network is the limit
+
+[Extents](extents.md) made mixed rounds efficient. `standin --nodes 4`, one run each, alternating on one machine:
+
+| Link, MB/s | Now | 0.2.0 |
+| --- | --- | --- |
+| 31.25, a quarter | 104.5 s | 107.7 s |
+| 20.8, a sixth | 124.9 s | 131.0 s |
+| 17.9, on two machines | 133.7 s | 143.4 s |
+
+**Wrong figure.** The loss of 21% at a sixth had compared two models. Measured, 0.2.0 did not start deferring on these links.
+
+The capped one-core machines remain slower. Their disks are *duplex*: reads and writes have separate limits. `calibrate` now
+times a read beside a write, and found that on all 24 machines. The schedule then knows that second reads and output overlap, and
+spreads the resending over more of the merge. Three sets of eight machines, 6 GB each:
+
+| Set | Version | Seconds | Pass 1 | Pass 2 | Withheld |
+| --- | --- | --- | --- | --- | --- |
+| A | Duplex, planned for one node's link | 184.4 | 125.6 | 58.1 | 0 |
+| A | 0.2.0 | 138.3 | 66.1 | 71.2 | 0.5, deferred |
+| B | Duplex, planned for the median link | 186.0 | 107.8 | 77.3 | 0.33, and 0.21 spilled |
+| B | 0.2.0 | 135.6 | 67.4 | 67.4 | 0.47, deferred |
+| C | Duplex, planned for the slowest link (kept) | 175.5 | 84.8 | 89.8 | 0.54 |
+| C | 0.2.0 | 153.2 | 80.1 | 72.3 | 0.48, deferred |
+
+Knowing that spilling is free is dangerous if the link is overrated. Links calibrated at 21 to 145 MB/s, and the exchange ran at
+35 to 44 MB/s, so the slowest link is the right one, less the slowest tenth in large clusters. The schedule also gives a weight of 0.15 to a link of half that rate.
+
+The rest of the gap is inherent. A second read at merge position x sends only 1 - x of its chunk, so the link cannot stay busy
+to the end: with a link that needs L scans, at least 1 / (2L) scans are lost, 12 s here. Second reads also take time from the one core that
+tunnels the network. Capping the rate of second reads, instead of ending them, would gain 0.1 scans by calculation, and was not built. The
+only full cure is to write withheld records to the sender's disk, by step. That is deferred runs again, which the design removes.
+
+## Uneven input
+
+`ratio --largest-file F` puts that part of the input in one file. The bound is the time to read that file, and then to merge.
+
+| Nodes, F | Seconds | x bound | Predicted |
+| --- | --- | --- | --- |
+| 4, 0.47 | 198.0 (0.2.0: 199.7) | 1.06 | 197.1 (0.2.0: 68.8) |
+| 8, 0.47 | 361.8 | 1.05 | 360.9 |
+| 8, 0.08 | 90.1 | 1.09 | 89.1 |

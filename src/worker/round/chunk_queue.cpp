@@ -4,7 +4,6 @@
 #include <cmath>
 #include <numbers>
 #include <numeric>
-#include <ranges>
 
 #include "util/error.h"
 #include "util/numeric.h"
@@ -25,6 +24,8 @@ constexpr double kProbeFraction = 0.1;
 // A disk reads a few extents per seek, but in enough sequences to spread ordered input over the receivers.
 constexpr std::size_t kMaxExtentsPerSequence = 4;
 constexpr std::size_t kMinSequenceCount = 16;
+// What a slow disk leaves should be spread over its files, because each has other thieves.
+constexpr std::size_t kMinSequencesPerFile = 4;
 
 // Returns a step of about `fraction` x `count` that visits each of `count` indexes.
 std::size_t choose_stride(std::size_t count, double fraction) {
@@ -269,9 +270,12 @@ ChunkRead ChunkQueue::remove(DiskQueue& queue, std::uint32_t step, std::size_t p
 void ChunkQueue::order_first_reads(std::size_t disk_index) {
   StepQueue& queue = queues_[disk_index].at(0);
   const std::size_t chunk_count = queue.reads.size();
+  const std::size_t file_count =
+      std::ranges::count(queue.reads, 0, [](const ChunkRead& read) { return read.chunk.first_record; });
+  const std::size_t min_sequence_count = std::max(kMinSequenceCount, kMinSequencesPerFile * file_count);
   const std::size_t sequence_size =
       chunks_per_extent_ *
-      std::clamp<std::size_t>(chunk_count / chunks_per_extent_ / kMinSequenceCount, 1, kMaxExtentsPerSequence);
+      std::clamp<std::size_t>(chunk_count / chunks_per_extent_ / min_sequence_count, 1, kMaxExtentsPerSequence);
   const std::size_t sequence_count = divide_rounding_up(chunk_count, sequence_size);
   const std::size_t stride = choose_stride(sequence_count, 1 / std::numbers::phi);
   const pb::RoundSpec& spec = input_.get_spec();
@@ -289,11 +293,13 @@ void ChunkQueue::order_first_reads(std::size_t disk_index) {
   for (const ChunkRead& read : queue.reads) tail_bytes += get_stored_size(read);
   std::deque<ChunkRead> reads;
   const auto add_extent = [&](std::size_t first_index) {
-    const auto extent = queue.reads | std::views::drop(first_index) | std::views::take(chunks_per_extent_);
+    std::vector<ChunkRead> extent;
+    for (std::size_t index = first_index; index < std::min(chunk_count, first_index + chunks_per_extent_); ++index)
+      extent.push_back(queue.reads[index]);
     double size = 0;
     for (const ChunkRead& read : extent) size += get_stored_size(read);
     tail_bytes -= size;
-    for (ChunkRead read : extent) {
+    for (ChunkRead& read : extent) {
       // Rebuilding a chunk twice costs far more than spilling it.
       if (is_stored(read)) read.tail_fraction = (tail_bytes + point * size) / static_cast<double>(queue.bytes);
       reads.push_back(read);
