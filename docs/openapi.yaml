@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >-
     Responses contain every field, except for objects that are not set. Requests may omit any field, and are refused if
-    they contain an unknown one. A standby forwards the /v1 routes to the leader. See api.md.
+    they contain an unknown one. A standby forwards the /v1 routes to the leader. x-role is the lowest role
+    that may use an operation. See api.md.
 servers:
   - url: http://127.0.0.1:7401
 security:
@@ -13,6 +14,7 @@ paths:
   /v1/jobs:
     post:
       operationId: submit_job
+      x-role: writer
       summary: Submits a job, or returns the earlier job with the same ID and request.
       parameters: [{$ref: "#/components/parameters/wait_seconds"}, {$ref: "#/components/parameters/view"}]
       requestBody:
@@ -25,6 +27,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: list_jobs
+      x-role: monitor
       summary: Lists the history and the queue, oldest first.
       responses:
         "200":
@@ -35,6 +38,7 @@ paths:
     parameters: [{name: job_id, in: path, required: true, schema: {type: string}}]
     get:
       operationId: get_job
+      x-role: monitor
       summary: Returns the status of a job.
       parameters: [{$ref: "#/components/parameters/wait_seconds"}, {$ref: "#/components/parameters/view"}]
       responses:
@@ -46,6 +50,7 @@ paths:
     parameters: [{name: job_id, in: path, required: true, schema: {type: string}}]
     post:
       operationId: cancel_job
+      x-role: writer
       summary: Cancels a job. A job that has finished keeps its outcome.
       responses:
         "200":
@@ -56,6 +61,7 @@ paths:
     parameters: [{name: job_id, in: path, required: true, schema: {type: string}}]
     post:
       operationId: allocate_put_files
+      x-role: writer
       summary: Chooses the workers and disks for files of a put job.
       requestBody:
         required: true
@@ -69,6 +75,7 @@ paths:
     parameters: [{name: job_id, in: path, required: true, schema: {type: string}}]
     post:
       operationId: commit_put
+      x-role: writer
       summary: Starts to publish the files of a put job.
       requestBody:
         required: true
@@ -81,6 +88,7 @@ paths:
   /v1/plan:
     post:
       operationId: plan_job
+      x-role: monitor
       summary: Applies the checks of a submission to a sort, and predicts its time. Changes nothing.
       requestBody:
         required: true
@@ -93,6 +101,7 @@ paths:
   /v1/datasets:
     get:
       operationId: list_datasets
+      x-role: monitor
       summary: Lists the published datasets.
       parameters:
         - name: check_imports
@@ -108,6 +117,7 @@ paths:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     delete:
       operationId: remove_dataset
+      x-role: writer
       summary: Frees the name. The files are deleted when no job or lease pins them.
       parameters:
         - name: dataset_id
@@ -121,6 +131,7 @@ paths:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     get:
       operationId: get_manifest
+      x-role: reader
       summary: Returns the manifest as the catalog stores it.
       responses:
         "200":
@@ -131,6 +142,7 @@ paths:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     get:
       operationId: get_layout
+      x-role: reader
       summary: Returns the hosts, paths, offsets and key ranges of a dataset.
       responses:
         "200":
@@ -141,6 +153,7 @@ paths:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     post:
       operationId: acquire_lease
+      x-role: reader
       summary: Pins the current generation of a dataset against deletion.
       responses:
         "200":
@@ -151,6 +164,7 @@ paths:
     parameters: [{name: lease_id, in: path, required: true, schema: {type: string}}]
     post:
       operationId: renew_lease
+      x-role: reader
       summary: Extends a lease by its TTL, and returns it without the manifest.
       responses:
         "200":
@@ -161,6 +175,7 @@ paths:
     parameters: [{name: lease_id, in: path, required: true, schema: {type: string}}]
     delete:
       operationId: release_lease
+      x-role: reader
       summary: Releases a lease. Ignores an unknown one.
       responses:
         "200": {$ref: "#/components/responses/Empty"}
@@ -168,6 +183,7 @@ paths:
   /v1/imported-files/lookup:
     post:
       operationId: find_importing_datasets
+      x-role: reader
       summary: Lists the datasets that have imported a file with this inode, size and mtime_ns.
       requestBody:
         required: true
@@ -180,6 +196,7 @@ paths:
   /v1/expire:
     post:
       operationId: expire_datasets
+      x-role: writer
       summary: Removes old datasets. prefix must not be empty, and older_than_seconds or keep_count must be positive.
       requestBody:
         required: true
@@ -189,9 +206,34 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: "#/components/schemas/ExpireResult"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/clients:
+    get:
+      operationId: list_clients
+      x-role: administrator
+      summary: Lists the names of the tokens that have been used or revoked.
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClientList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/clients/{name}/revoke:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: revoke_client
+      x-role: administrator
+      summary: Revokes the existing tokens with this name.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/RevokeRequest"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClientStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/coordinators:
     get:
       operationId: list_coordinators
+      x-role: monitor
       summary: Lists the coordinators that have run in the last 15 seconds.
       responses:
         "200":
@@ -201,6 +243,7 @@ paths:
   /v1/nodes:
     get:
       operationId: list_nodes
+      x-role: monitor
       summary: Lists the workers with their disks and utilization.
       responses:
         "200":
@@ -211,6 +254,7 @@ paths:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     delete:
       operationId: remove_node
+      x-role: administrator
       summary: Forgets a worker that is down.
       responses:
         "200": {$ref: "#/components/responses/Empty"}
@@ -219,6 +263,7 @@ paths:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     post:
       operationId: drain_node
+      x-role: administrator
       summary: Moves a worker's replicas to other workers, and gives it no new data.
       responses:
         "200": {$ref: "#/components/responses/Empty"}
@@ -227,6 +272,7 @@ paths:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     post:
       operationId: undrain_node
+      x-role: administrator
       summary: Returns a draining or drained worker to service.
       responses:
         "200": {$ref: "#/components/responses/Empty"}
@@ -249,13 +295,14 @@ paths:
   /metrics:
     get:
       operationId: get_metrics
+      x-role: monitor
       summary: Returns the Prometheus metrics of a leader or standby.
       responses:
         "200": {description: Success, content: {text/plain: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The file `token` of the credentials directory.}
+    token: {type: http, scheme: bearer, description: The file `token` of a credentials directory.}
   parameters:
     wait_seconds:
       name: wait_seconds
@@ -272,7 +319,7 @@ components:
       description: Success
       content: {application/json: {schema: {type: object, additionalProperties: false}}}
     Error:
-      description: 400 invalid request, 401 wrong token, 404 not found, 409 refused, 500 failed, 503 no leader
+      description: 400 invalid request, 401 wrong token, 403 role too low, 404 not found, 409 refused, 500 failed, 503 no leader
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Health:
       description: The role of this coordinator
@@ -495,6 +542,24 @@ components:
       additionalProperties: false
       properties:
         role: {type: string, enum: [standby, leader]}
+    ClientStatus:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        role: {type: string, description: "Of the newest token that has been used, or empty."}
+        created_unix_ms: {type: integer}
+        revoked_unix_ms: {type: integer, description: The tokens created until then are revoked.}
+    ClientList:
+      type: object
+      additionalProperties: false
+      properties:
+        clients: {type: array, items: {$ref: "#/components/schemas/ClientStatus"}}
+    RevokeRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        unix_ms: {type: integer, description: "The time on the host that creates tokens, if it is ahead of the leader's."}
     CoordinatorList:
       type: object
       additionalProperties: false
@@ -801,6 +866,7 @@ components:
           type: integer
           minimum: 0
           description: "Index in the worker's configured disks. For an imported file, the disk whose queue serves it."
+        signature: {type: string, description: In a named client's lease or allocation. It permits access on the worker.}
         imported:
           $ref: "#/components/schemas/ImportedFile"
           description: >-

@@ -51,8 +51,8 @@ net::Transport& Context::get_transport() {
   // The event loop thread must inherit the signal mask.
   get_stop_token();
   const client::ClientConfig& config = get_config();
-  return transport_.emplace(net::TransportOptions{.credentials = net::load_credentials(config.credentials_directory),
-                                                  .force_tls = config.tls});
+  return transport_.emplace(net::TransportOptions{
+      .credentials = net::load_client_credentials(config.credentials_directory), .force_tls = config.tls});
 }
 
 void Context::print_result(const std::string& json, const std::string& text) {

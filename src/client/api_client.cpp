@@ -126,6 +126,17 @@ void ApiClient::remove_node(const std::string& name, const std::stop_token& stop
   connection_->send({"DELETE", get_node_path(name)}, stop);
 }
 
+pb::ClientList ApiClient::list_clients(const std::stop_token& stop) {
+  return fetch_message<pb::ClientList>(*connection_, {"GET", "/v1/clients"}, stop);
+}
+
+pb::ClientStatus ApiClient::revoke_client(const std::string& name, std::int64_t unix_ms, const std::stop_token& stop) {
+  pb::RevokeRequest request;
+  request.set_unix_ms(unix_ms);
+  return fetch_message<pb::ClientStatus>(
+      *connection_, {"POST", "/v1/clients/" + encode_path_segment(name) + "/revoke", format_json(request)}, stop);
+}
+
 std::string generate_job_id(const pb::JobRequest& request) {
   const google::protobuf::FieldDescriptor* kind = pb::JobRequest::descriptor()->FindFieldByNumber(request.kind_case());
   return fmt::format("{}-{}", kind != nullptr ? kind->name() : "job", format_id(generate_random_id()));

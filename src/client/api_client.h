@@ -6,6 +6,7 @@
 #include <string>
 
 #include "client/client_config.h"
+#include "proto/access.pb.h"
 #include "proto/api.pb.h"
 #include "proto/api_server.pb.h"
 
@@ -58,6 +59,10 @@ class ApiClient {
   void drain_node(const std::string& name, const std::stop_token& stop = {});
   void undrain_node(const std::string& name, const std::stop_token& stop = {});
   void remove_node(const std::string& name, const std::stop_token& stop = {});
+
+  pb::ClientList list_clients(const std::stop_token& stop = {});
+  // Revokes the tokens with `name` that were created until `unix_ms`, or until the leader's time if that is later.
+  pb::ClientStatus revoke_client(const std::string& name, std::int64_t unix_ms, const std::stop_token& stop = {});
 
  private:
   std::unique_ptr<LeaderConnection> connection_;

@@ -71,14 +71,13 @@ struct LeaderConnection::Response {
 };
 
 LeaderConnection::LeaderConnection(ClientConfig config)
-    : config_(std::move(config)), credentials_(net::load_credentials(config_.credentials_directory)) {}
+    : config_(std::move(config)), credentials_(net::load_client_credentials(config_.credentials_directory)) {}
 
 LeaderConnection::Response LeaderConnection::send_once(const net::Address& address, const ApiRequest& request,
                                                        Seconds timeout) {
   std::unique_ptr<httplib::ClientImpl> client;
   if (net::is_tls_required(address.host, config_.tls)) {
-    client = std::make_unique<httplib::SSLClient>(address.host, address.port, credentials_.certificate_path.string(),
-                                                  credentials_.key_path.string());
+    client = std::make_unique<httplib::SSLClient>(address.host, address.port);
     client->set_ca_cert_path(credentials_.ca_path.string());
   } else {
     client = std::make_unique<httplib::ClientImpl>(address.host, address.port);

@@ -10,9 +10,11 @@
 #include "storage/buffers.h"
 #include "storage/peer_protocol.h"
 #include "storage/reader_cache.h"
+#include "storage/replica_signature.h"
 #include "storage/replica_writer.h"
 #include "storage/transfer_memory.h"
 #include "util/mutex.h"
+#include "util/random_id.h"
 
 namespace pipesort::storage {
 namespace {
@@ -55,7 +57,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
       throw InvalidInputError("offset={} and size={} must be multiples of {}", request.offset(), size, kIoAlignment);
     }
     io::Disk& disk = store_.get_disks().get_disk(request.write().disk_index());
-    auto write = [call, &disk, writer = find_or_create_writer(request.write()),
+    auto write = [call, &disk, writer = find_or_create_writer(call->get_client(), request.write()),
                   offset = request.offset()](const std::shared_ptr<Buffer>& bytes) {
       writer->write(offset, bytes, [call, &disk](const std::exception_ptr& error) {
         if (error) return call->fail(error);
@@ -82,7 +84,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
       throw InvalidInputError("checksum file size={} exceeds the limit of {}", call->get_payload_size(),
                               kMaxPayloadSize);
     }
-    const std::shared_ptr<ReplicaWriter> writer = find_or_create_writer(request.write());
+    const std::shared_ptr<ReplicaWriter> writer = find_or_create_writer(call->get_client(), request.write());
     remove_writes([&](const pb::ReplicaWrite& write) { return write.write_id() == request.write().write_id(); });
     call->receive_payload(allocate_heap_buffer(call->get_payload_size()), [call, writer](Buffer checksums) {
       writer->finish(std::make_shared<Buffer>(std::move(checksums)), [call](const std::exception_ptr& error) {
@@ -108,6 +110,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
       throw InvalidInputError("file_record_count={} of record_size={} exceeds the largest file size",
                               request.file_record_count(), request.record_size());
     }
+    check_read_signature(call->get_client(), request);
     // Validates the index.
     store_.get_directory(request.replica().disk_index());
     const std::size_t capacity = get_read_capacity(request.record_count() * request.record_size());
@@ -184,7 +187,13 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     }
   }
 
-  std::shared_ptr<ReplicaWriter> find_or_create_writer(const pb::ReplicaWrite& write) {
+  std::shared_ptr<ReplicaWriter> find_or_create_writer(const net::ClientIdentity& client,
+                                                       const pb::ReplicaWrite& write) {
+    check_write_signature(client, write);
+    if (!client.is_administrator() && store_.is_published(write.dataset_id())) {
+      throw net::PermissionError("client {} cannot write to dataset_id={}, which is published", client.name,
+                                 format_id(write.dataset_id()));
+    }
     const Clock::time_point now = Clock::now();
     const MutexLock lock(mutex_);
     if (!unfinished_files_.contains(write.write_id())) {
@@ -224,11 +233,12 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
 
 PeerService::PeerService(net::Transport& transport, FileStore& store, std::shared_ptr<MemoryArena> arena)
     : handlers_(std::make_shared<Handlers>(store, std::move(arena))) {
-  methods_.emplace_back(transport, kProbeMethodId, std::bind_front(&Handlers::handle_probe, handlers_));
-  methods_.emplace_back(transport, kWriteFileMethodId, std::bind_front(&Handlers::handle_write, handlers_));
-  methods_.emplace_back(transport, kFinishFileMethodId, std::bind_front(&Handlers::handle_finish, handlers_));
-  methods_.emplace_back(transport, kAbortFileMethodId, std::bind_front(&Handlers::handle_abort, handlers_));
-  methods_.emplace_back(transport, kReadFileMethodId, std::bind_front(&Handlers::handle_read, handlers_));
+  using enum net::ClientRole;
+  methods_.emplace_back(transport, kProbeMethodId, std::bind_front(&Handlers::handle_probe, handlers_), kReader);
+  methods_.emplace_back(transport, kWriteFileMethodId, std::bind_front(&Handlers::handle_write, handlers_), kWriter);
+  methods_.emplace_back(transport, kFinishFileMethodId, std::bind_front(&Handlers::handle_finish, handlers_), kWriter);
+  methods_.emplace_back(transport, kAbortFileMethodId, std::bind_front(&Handlers::handle_abort, handlers_), kWriter);
+  methods_.emplace_back(transport, kReadFileMethodId, std::bind_front(&Handlers::handle_read, handlers_), kReader);
 }
 
 PeerService::~PeerService() {

@@ -20,6 +20,7 @@ ReplicaSet::ReplicaSet(const StorageContext& context, const DataFileInfo& file,
     write.set_dataset_id(file.dataset_id);
     write.set_file_id(file.file_id);
     write.set_disk_index(target.disk_index);
+    write.set_signature(target.signature);
     write.set_expected_size(file.record_count * file.record_size);
     members_.push_back({.target = target,
                         .writer = context.is_local(target.worker)

@@ -13,7 +13,8 @@ std::vector<ReplicaTarget> get_replica_targets(const pb::DataFile& file, const W
   std::vector<ReplicaTarget> targets;
   for (const pb::Replica& replica : file.replicas()) {
     const auto address = addresses.find(replica.worker());
-    if (address != addresses.end()) targets.push_back({replica.worker(), address->second, replica.disk_index()});
+    if (address == addresses.end()) continue;
+    targets.push_back({replica.worker(), address->second, replica.disk_index(), replica.signature()});
   }
   return targets;
 }

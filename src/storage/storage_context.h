@@ -50,6 +50,8 @@ struct ReplicaTarget {
   std::string worker;
   std::string address;
   std::uint32_t disk_index = 0;
+  // Of a named client's allocation.
+  std::string signature = {};
 
   bool operator==(const ReplicaTarget&) const = default;
 };

@@ -7,6 +7,10 @@ namespace pipesort {
 using Clock = std::chrono::steady_clock;
 using Seconds = std::chrono::duration<double>;
 
+inline std::int64_t get_unix_ms() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+}
+
 // Measures consecutive intervals.
 class Stopwatch {
  public:

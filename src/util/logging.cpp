@@ -79,6 +79,11 @@ void configure_logging(const std::string& process_name, const std::string& level
   spdlog::set_default_logger(std::move(logger));
 }
 
+void log_at_any_level(std::string_view message) {
+  const spdlog::details::log_msg entry("pipesort", spdlog::level::info, message);
+  for (const spdlog::sink_ptr& sink : spdlog::default_logger()->sinks()) sink->log(entry);
+}
+
 std::string quote_log_value(std::string_view text) { return format_json(Json(text)); }
 
 std::string format_log_members(std::string_view message) {

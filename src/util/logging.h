@@ -14,6 +14,9 @@ namespace pipesort {
 // and error; anything else throws InvalidInputError. Call it before starting threads.
 void configure_logging(const std::string& process_name, const std::string& level = "info");
 
+// Logs `message` with level info, whatever level is configured.
+void log_at_any_level(std::string_view message);
+
 // Returns `text` as a JSON string literal, for a field value that may contain spaces or control characters.
 std::string quote_log_value(std::string_view text);
 

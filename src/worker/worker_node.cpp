@@ -129,6 +129,10 @@ void WorkerNode::reclaim_transfer_memory() {
 
 void WorkerNode::handle_message(pb::CoordinatorMessage message) {
   const std::chrono::milliseconds failure_timeout(message.failure_timeout_ms());
+  if (message.has_revocations()) {
+    const auto& times = message.revocations().revoked_unix_ms();
+    net::set_revocations(transport_, {times.begin(), times.end()});
+  }
   for (pb::TaskSpec& spec : *message.mutable_start_tasks()) {
     tasks_.start_task(std::move(spec), create_context(failure_timeout));
   }

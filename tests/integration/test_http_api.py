@@ -85,6 +85,8 @@ def test_every_json_response_matches_its_schema(cluster, api):
     call("DELETE", "/v1/datasets/{name}", "input")
     expire_request = {"prefix": "out", "older_than_seconds": 0.001}
     assert call("POST", "/v1/expire", document=expire_request) == {"removed": ["output"]}
+    call("POST", "/v1/clients/{name}/revoke", "unused", {"unix_ms": 1})
+    assert call("GET", "/v1/clients")["clients"]
     call("POST", "/v1/nodes/{name}/drain", "worker-2")
     call("POST", "/v1/nodes/{name}/undrain", "worker-2")
     call("DELETE", "/v1/nodes/{name}", "worker-2", expected_status=409)

@@ -22,6 +22,8 @@ void add_node_commands(Context& context, Command root);
 void add_plan_command(Context& context, Command root);
 // coordinator, worker, credentials and catalog.
 void add_service_commands(Context& context, Command root);
+// token create, list and revoke, below `credentials`.
+void add_token_commands(Context& context, Command credentials);
 
 // The global options, and all of the above.
 void add_all_commands(Context& context, Command root);

@@ -77,13 +77,14 @@ void add_service_commands(Context& context, Command root) {
   add_process_command(root, "worker",
                       [&context](const std::string& path) { worker::run_worker(path, context.get_stop_token()); });
 
-  const Command credentials = root.add_command("credentials", "Create or rotate a cluster's certificates and token",
+  const Command credentials = root.add_command("credentials", "Manage the credentials of a cluster and its clients",
                                                {"credentials create --directory credentials --host 10.0.0.5"});
   credentials.require_command();
   add_credentials_command(context, credentials, "create", "Create a CA, a certificate, its key and a token",
                           run_credentials_create);
   add_credentials_command(context, credentials, "rotate", "Advance a rotation by one of its three stages",
                           run_credentials_rotate);
+  add_token_commands(context, credentials);
 
   const Command catalog = root.add_command("catalog", "Back up or restore the catalog",
                                            {"catalog backup --config /etc/pipesort/coordinator.toml catalog.bak"});

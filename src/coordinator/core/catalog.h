@@ -22,6 +22,7 @@ inline constexpr std::string_view kDatasetPrefix = "dataset/";
 inline constexpr std::string_view kRetiredPrefix = "retired/";
 inline constexpr std::string_view kTombstonePrefix = "tombstone/";
 inline constexpr std::string_view kLeasePrefix = "lease/";
+inline constexpr std::string_view kClientPrefix = "client/";
 
 std::string make_catalog_key(std::string_view prefix, std::string_view name);
 std::string make_catalog_key(std::string_view prefix, std::uint64_t id);

@@ -86,6 +86,7 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
   if (make_record(worker, false).SerializeAsString() != previous_record) changed_names_.insert(name);
   ++version_;
   pb::CoordinatorMessage response;
+  *response.mutable_revocations() = revocations_;
   send(name, response);
   return worker;
 }
@@ -237,6 +238,13 @@ void Membership::send(const std::string& name, pb::CoordinatorMessage& message) 
   message.set_catalog_id(term_.catalog_id);
   message.set_failure_timeout_ms(static_cast<std::uint32_t>(term_.options.failure_timeout_seconds * 1000));
   term_.environment.send_message(sessions_.at(name).connection, message);
+}
+
+void Membership::set_revocations(pb::Revocations revocations) {
+  revocations_ = std::move(revocations);
+  pb::CoordinatorMessage message;
+  *message.mutable_revocations() = revocations_;
+  for (const auto& [name, worker] : workers_) send(name, message);
 }
 
 void Membership::set_replica_bad(const std::string& name, std::uint64_t file_id, bool is_bad) {

@@ -53,6 +53,9 @@ class Membership {
   // Sets the leader's header in `message`. Does nothing if the worker is not connected.
   void send(const std::string& name, pb::CoordinatorMessage& message);
 
+  // Sends them to the connected workers, and to each that registers.
+  void set_revocations(pb::Revocations revocations);
+
   void set_replica_bad(const std::string& name, std::uint64_t file_id, bool is_bad);
   // Records why an imported replica that is marked bad cannot be read. The worker must be known.
   void record_import_failure(const std::string& name, const pb::FileResult& result);
@@ -83,6 +86,7 @@ class Membership {
   std::unordered_map<ConnectionId, WorkerInfo*> workers_by_connection_;
   std::set<std::string> awaited_names_;
   std::set<std::string> changed_names_;
+  pb::Revocations revocations_;
   double cluster_delay_seconds_ = 0;
   std::uint64_t version_ = 1;
 };

@@ -7,6 +7,7 @@
 
 #include "catalog/catalog_store.h"
 #include "coordinator/core/environment.h"
+#include "net/security/client_identity.h"
 
 namespace pipesort::coordinator {
 
@@ -87,6 +88,12 @@ class Coordinator {
   void set_node_draining(const std::string& worker, bool is_draining);
   // Forgets a worker that is down. Throws RefusedError if it is up.
   void forget_node(const std::string& worker);
+
+  // Records the first use of a named client's token. Throws AuthenticationError if it has been revoked.
+  void admit_client(const net::ClientIdentity& client);
+  // Revokes the tokens with `name` that were created until now, or until `caller_unix_ms` if that is later.
+  pb::ClientStatus revoke_client(const std::string& name, std::int64_t caller_unix_ms);
+  pb::ClientList list_clients() const;
 
  private:
   struct State;

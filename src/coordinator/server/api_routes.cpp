@@ -3,12 +3,16 @@
 #include <charconv>
 
 #include "coordinator/leader/result_checker.h"
+#include "coordinator/server/access_policy.h"
 #include "coordinator/server/dataset_layout.h"
+#include "coordinator/server/serve_request.h"
 #include "coordinator/server/status_page.h"
 #include "proto/access.pb.h"
+#include "storage/replica_signature.h"
 #include "util/error.h"
 #include "util/hex.h"
 #include "util/json.h"
+#include "util/random_id.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -103,45 +107,66 @@ class JobWaiter {
   std::atomic<std::ptrdiff_t> waiting_client_count_ = 0;
 };
 
-std::vector<Route> create_job_routes(LeaderState& state) {
-  const auto waiter = std::make_shared<JobWaiter>(state);
-  return {
-      {"POST",
-       "/v1/jobs",
-       [&state, waiter](const HttpRequest& request) {
-         const JobQuery query = parse_job_query(request);
-         state.check_imports(ImportCheckScope::kSuspectWorkers);
-         return waiter->respond_with_status(waiter->submit_job(parse_json<pb::JobRequest>(request.body)), query);
-       },
-       {"wait_seconds", "view"}},
-      {"GET", "/v1/jobs", [&](const HttpRequest&) { return respond(state, &Coordinator::list_jobs); }},
-      {"GET",
-       "/v1/jobs/{job_id}",
-       [waiter](const HttpRequest& request) {
-         return waiter->respond_with_status(request.path_parameter, parse_job_query(request));
-       },
-       {"wait_seconds", "view"}},
-      {"POST", "/v1/jobs/{job_id}/cancel",
-       [&](const HttpRequest& request) { return respond(state, &Coordinator::cancel_job, request.path_parameter); }},
-      {"POST", "/v1/jobs/{job_id}/allocations",
-       [&](const HttpRequest& request) {
-         return respond(state, &Coordinator::allocate_put_files, request.path_parameter,
-                        parse_json<pb::PutAllocationRequest>(request.body));
-       }},
-      {"POST", "/v1/jobs/{job_id}/commit",
-       [&](const HttpRequest& request) {
-         return respond(state, &Coordinator::commit_put, request.path_parameter,
-                        parse_json<pb::PutCommitRequest>(request.body));
-       },
-       /*query_parameters=*/{}, /*requires_token=*/true, kMaxHttpBodySize},
-      {"POST", "/v1/plan", [&](const HttpRequest& request) {
-         const auto job = parse_json<pb::JobRequest>(request.body);
-         if (!job.has_sort()) throw InvalidInputError("only a sort can be planned: the request has no field sort");
-         return respond(state, &Coordinator::predict_sort, job.sort());
-       }}};
+HttpResponse submit_job(LeaderState& state, JobWaiter& waiter, const HttpRequest& request) {
+  const JobQuery query = parse_job_query(request);
+  const auto job = parse_json<pb::JobRequest>(request.body);
+  add_audit_fields(job, request.audit);
+  check_job_permission(request.client, job);
+  state.check_imports(ImportCheckScope::kSuspectWorkers);
+  const std::string job_id = waiter.submit_job(job);
+  request.audit.add_field("job_id", job_id);
+  // The job runs even if this process does not outlive the wait.
+  request.audit.log_success();
+  return waiter.respond_with_status(job_id, query);
 }
 
-HttpResponse expire_datasets(LeaderState& state, const pb::ExpireRequest& request) {
+HttpResponse cancel_job(LeaderState& state, const HttpRequest& request) {
+  check_job_permission(request.client, state.call(&Coordinator::get_job_status, request.path_parameter).request());
+  return respond(state, &Coordinator::cancel_job, request.path_parameter);
+}
+
+HttpResponse allocate_put_files(LeaderState& state, const HttpRequest& request) {
+  pb::PutAllocation allocation = state.call(&Coordinator::allocate_put_files, request.path_parameter,
+                                            parse_json<pb::PutAllocationRequest>(request.body));
+  storage::sign_writable_replicas(request.client, allocation);
+  return {format_json(allocation)};
+}
+
+HttpResponse commit_put(LeaderState& state, const HttpRequest& request) {
+  auto commit = parse_json<pb::PutCommitRequest>(request.body);
+  for (pb::DataFile& file : *commit.mutable_files()) {
+    for (pb::Replica& replica : *file.mutable_replicas()) replica.clear_signature();
+  }
+  return respond(state, &Coordinator::commit_put, request.path_parameter, commit);
+}
+
+std::vector<Route> create_job_routes(LeaderState& state) {
+  const auto waiter = std::make_shared<JobWaiter>(state);
+  return {{"POST",
+           "/v1/jobs",
+           [&state, waiter](const HttpRequest& request) { return submit_job(state, *waiter, request); },
+           {"wait_seconds", "view"}},
+          {"GET", "/v1/jobs", [&](const HttpRequest&) { return respond(state, &Coordinator::list_jobs); }},
+          {"GET",
+           "/v1/jobs/{job_id}",
+           [waiter](const HttpRequest& request) {
+             return waiter->respond_with_status(request.path_parameter, parse_job_query(request));
+           },
+           {"wait_seconds", "view"}},
+          {"POST", "/v1/jobs/{job_id}/cancel", [&](const HttpRequest& request) { return cancel_job(state, request); }},
+          {"POST", "/v1/jobs/{job_id}/allocations",
+           [&](const HttpRequest& request) { return allocate_put_files(state, request); }},
+          {"POST", "/v1/jobs/{job_id}/commit", [&](const HttpRequest& request) { return commit_put(state, request); },
+           /*query_parameters=*/{}, /*requires_token=*/true, kMaxHttpBodySize},
+          {"POST", "/v1/plan", [&](const HttpRequest& request) {
+             const auto job = parse_json<pb::JobRequest>(request.body);
+             if (!job.has_sort()) throw InvalidInputError("only a sort can be planned: the request has no field sort");
+             return respond(state, &Coordinator::predict_sort, job.sort());
+           }}};
+}
+
+HttpResponse expire_datasets(LeaderState& state, const pb::ExpireRequest& request, net::AuditRecord& audit) {
+  audit.add_field("request", format_json(request));
   if (request.older_than_seconds() < 0 || (request.older_than_seconds() == 0 && request.keep_count() == 0)) {
     throw InvalidInputError("older_than_seconds={} and keep_count={}: at least one must be positive, and none negative",
                             request.older_than_seconds(), request.keep_count());
@@ -151,6 +176,7 @@ HttpResponse expire_datasets(LeaderState& state, const pb::ExpireRequest& reques
                                              request.older_than_seconds(), request.keep_count(), request.dry_run());
   pb::ExpireResult result;
   for (const pb::DatasetStatus& dataset : removed.datasets()) result.add_removed(dataset.name());
+  if (!request.dry_run()) audit.add_field("datasets", fmt::to_string(fmt::join(result.removed(), " ")));
   return {format_json(result)};
 }
 
@@ -162,6 +188,13 @@ HttpResponse list_datasets(LeaderState& state, const HttpRequest& request) {
     if (value == "true") state.check_imports(ImportCheckScope::kAllWorkers);
   }
   return respond(state, &Coordinator::list_datasets);
+}
+
+HttpResponse acquire_lease(LeaderState& state, const HttpRequest& request) {
+  pb::ReadLease lease = state.call(&Coordinator::acquire_lease, request.path_parameter);
+  request.audit.add_field("dataset_id", format_id(lease.manifest().header().dataset_id()));
+  storage::sign_readable_replicas(request.client, *lease.mutable_manifest());
+  return {format_json(lease)};
 }
 
 std::vector<Route> create_dataset_routes(LeaderState& state) {
@@ -190,9 +223,10 @@ std::vector<Route> create_dataset_routes(LeaderState& state) {
          return respond(state, &Coordinator::find_importing_datasets, parse_json<pb::ImportedFile>(request.body));
        }},
       {"POST", "/v1/expire",
-       [&](const HttpRequest& request) { return expire_datasets(state, parse_json<pb::ExpireRequest>(request.body)); }},
-      {"POST", "/v1/datasets/{name}/leases",
-       [&](const HttpRequest& request) { return respond(state, &Coordinator::acquire_lease, request.path_parameter); }},
+       [&](const HttpRequest& request) {
+         return expire_datasets(state, parse_json<pb::ExpireRequest>(request.body), request.audit);
+       }},
+      {"POST", "/v1/datasets/{name}/leases", [&](const HttpRequest& request) { return acquire_lease(state, request); }},
       {"POST", "/v1/leases/{lease_id}/renew",
        [&](const HttpRequest& request) { return respond(state, &Coordinator::renew_lease, parse_lease_id(request)); }},
       {"DELETE", "/v1/leases/{lease_id}", [&](const HttpRequest& request) {
@@ -253,6 +287,14 @@ std::vector<Route> create_coordinator_routes(const catalog::CoordinatorRegistry&
            }}};
 }
 
+std::vector<Route> create_client_routes(LeaderState& state) {
+  return {{"GET", "/v1/clients", [&](const HttpRequest&) { return respond(state, &Coordinator::list_clients); }},
+          {"POST", "/v1/clients/{name}/revoke", [&](const HttpRequest& request) {
+             const auto revocation = parse_json<pb::RevokeRequest>(request.body.empty() ? "{}" : request.body);
+             return respond(state, &Coordinator::revoke_client, request.path_parameter, revocation.unix_ms());
+           }}};
+}
+
 }  // namespace
 
 std::vector<Route> create_api_routes(const ApiContext& context) {
@@ -260,15 +302,14 @@ std::vector<Route> create_api_routes(const ApiContext& context) {
   std::vector<Route> routes;
   for (const std::vector<Route>& group :
        {create_job_routes(state), create_dataset_routes(state), create_node_routes(state),
-        create_coordinator_routes(context.registry), create_monitoring_routes(state, context.metrics),
-        create_status_page_routes()}) {
+        create_coordinator_routes(context.registry), create_client_routes(state),
+        create_monitoring_routes(state, context.metrics), create_status_page_routes()}) {
     for (const Route& route : group) {
       routes.push_back(route);
       routes.back().handler = [context, &counter = context.metrics.add_request_counter(route.method, route.path),
                                route](const HttpRequest& request) {
         counter.Increment();
-        if (route.path.starts_with("/v1/") && !context.state.is_leader()) return context.proxy.forward_request(request);
-        return route.handler(request);
+        return serve_request(route, request, context.state, context.proxy);
       };
     }
   }

@@ -42,6 +42,7 @@ void write_response(HttpResponse source, httplib::Response& response) {
   response.status = source.status;
   response.body = std::move(source.body);
   response.set_header("Content-Type", source.content_type);
+  if (source.status == 401) response.set_header("WWW-Authenticate", "Bearer");
 }
 
 void write_error(int status, ErrorCode code, const std::string& message, httplib::Response& response) {
@@ -52,6 +53,10 @@ void write_error(int status, ErrorCode code, const std::string& message, httplib
 void write_exception(const httplib::Request& request, httplib::Response& response, const std::exception_ptr& pointer) {
   try {
     std::rethrow_exception(pointer);
+  } catch (const net::AuthenticationError& error) {
+    write_error(401, error.get_code(), error.what(), response);
+  } catch (const net::PermissionError& error) {
+    write_error(403, error.get_code(), error.what(), response);
   } catch (const Error& error) {
     write_error(get_http_status(error.get_code()), error.get_code(), error.what(), response);
   } catch (const std::exception& error) {
@@ -87,7 +92,7 @@ struct RequestBody {
   std::string text;
 };
 
-RequestBody read_body(const Route& route, const httplib::Request& request, const httplib::ContentReader& reader,
+RequestBody read_body(std::size_t max_size, const httplib::Request& request, const httplib::ContentReader& reader,
                       std::counting_semaphore<>& large_body_slots) {
   // Without these headers there is no body, but cpp-httplib would read until the connection closes.
   if (!request.has_header("Content-Length") && !request.has_header("Transfer-Encoding")) return {};
@@ -97,35 +102,45 @@ RequestBody read_body(const Route& route, const httplib::Request& request, const
   const bool is_complete = reader([&](const char* data, std::size_t length) {
     size += length;
     // The excess is read for a while, because a client that is still sending would not see the response.
-    if (size > route.max_body_size) return size <= 2 * kMaxHttpBodySize;
+    if (size > max_size) return size <= 2 * kMaxHttpBodySize;
     if (size > kSmallHttpBodySize && !body.slot) {
       large_body_slots.acquire();
       body.slot.reset(&large_body_slots);
       // Only the pages that are written take memory, whereas growth would copy them.
-      body.text.reserve(route.max_body_size);
+      body.text.reserve(max_size);
     }
     body.text.append(data, length);
     return true;
   });
-  if (size > route.max_body_size)
-    throw InvalidInputError("body size={} exceeds max_size={}", size, route.max_body_size);
+  if (size > max_size) throw InvalidInputError("body size={} exceeds max_size={}", size, max_size);
   if (!is_complete) throw InvalidInputError("the request body is incomplete: size={}", size);
   return body;
 }
 
-std::string get_bearer_token(const httplib::Request& request, const char* header_name) {
+std::optional<net::ClientIdentity> authenticate(const httplib::Request& request, const char* header_name,
+                                                const net::Credentials& credentials) {
   constexpr std::string_view kScheme = "Bearer ";
   const std::string value = request.get_header_value(header_name);
-  return value.starts_with(kScheme) ? value.substr(kScheme.size()) : "";
+  return value.starts_with(kScheme) ? credentials.authenticate(value.substr(kScheme.size())) : std::nullopt;
+}
+
+void refuse_unknown_token(const httplib::Request& request, httplib::Response& response) {
+  const net::AuthenticationError error("the Authorization header lacks a bearer token of this cluster");
+  net::AuditRecord record(nullptr, request.remote_addr, "authenticate");
+  record.add_field("path", fmt::format("{:.256}", request.path));
+  record.log_failure(error);
+  write_exception(request, response, std::make_exception_ptr(error));
 }
 
 HttpRequest convert_request(const httplib::Request& request, const net::Credentials& credentials) {
-  const bool is_forwarded = credentials.is_token_accepted(get_bearer_token(request, kProxyAuthorizationHeader));
+  const std::optional<net::ClientIdentity> proxy = authenticate(request, kProxyAuthorizationHeader, credentials);
+  const bool is_forwarded = proxy && proxy->is_administrator();
   return {.method = request.method == "HEAD" ? "GET" : request.method,
           .target = request.target,
           .path_parameter = request.matches.size() > 1 ? request.matches.str(1) : "",
           .query = {request.params.begin(), request.params.end()},
           .authorization = request.get_header_value("Authorization"),
+          .client = authenticate(request, "Authorization", credentials).value_or(net::ClientIdentity()),
           .client_host = is_forwarded ? request.get_header_value(kForwardedForHeader) : request.remote_addr,
           .is_forwarded = is_forwarded,
           .age = std::chrono::milliseconds(request.get_header_value<std::uint64_t>(kAgeHeader))};
@@ -174,8 +189,11 @@ void HttpServer::add_route(const Route& route) {
   const std::string pattern = std::regex_replace(route.path, std::regex(R"(\{\w+\})"), "([^/]{1,1024})");
   const auto handle_with_body = [this, &route](const httplib::Request& request, httplib::Response& response,
                                                const httplib::ContentReader& reader) {
-    RequestBody body = read_body(route, request, reader, large_body_slots_);
-    dispatch(route, convert_request(request, credentials_), std::move(body.text), response);
+    HttpRequest converted = convert_request(request, credentials_);
+    const bool is_writer = converted.client.role >= net::ClientRole::kWriter;
+    RequestBody body =
+        read_body(is_writer ? route.max_body_size : kSmallHttpBodySize, request, reader, large_body_slots_);
+    dispatch(route, std::move(converted), std::move(body.text), response);
   };
   if (route.method != "GET") body_route_patterns_.emplace_back(route.method + " " + pattern);
   if (route.method == "POST") {
@@ -198,10 +216,8 @@ void HttpServer::check_requests_before_routing() {
     const auto is_match = [&](const std::regex& pattern) {
       return std::regex_match(request.method + " " + request.path, pattern);
     };
-    if (!is_public && !credentials_.is_token_accepted(get_bearer_token(request, "Authorization"))) {
-      write_error(401, ErrorCode::kInvalidInput, "the Authorization header lacks this cluster's bearer token",
-                  response);
-      response.set_header("WWW-Authenticate", "Bearer");
+    if (!is_public && !authenticate(request, "Authorization", credentials_)) {
+      refuse_unknown_token(request, response);
     } else if (request.method != "GET" && request.method != "HEAD" &&
                std::ranges::none_of(body_route_patterns_, is_match)) {
       write_missing_route(request, response);

@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "net/security/audit_record.h"
 #include "net/security/credentials.h"
 #include "net/transport/address.h"
 #include "util/clock.h"
@@ -42,11 +43,15 @@ struct HttpRequest {
   std::string body;
   // The value of the Authorization header.
   std::string authorization;
+  // Whose token that is, whether it is revoked or not. Without a name for a route that requires no token.
+  net::ClientIdentity client;
   // An IP address. For a forwarded request it is that of the standby's client.
   std::string client_host;
   bool is_forwarded = false;
   // How long the request had been waiting in the socket when its headers were read.
   Seconds age{0};
+  // A handler adds what the request concerns.
+  mutable net::AuditRecord audit{nullptr, "", ""};
 };
 
 struct HttpResponse {
@@ -66,7 +71,7 @@ struct Route {
   // Any other query parameter is refused.
   std::vector<std::string> query_parameters = {};
   bool requires_token = true;
-  // After decompression. At most kMaxHttpBodySize.
+  // After decompression. At most kMaxHttpBodySize. Clients below the role writer have kSmallHttpBodySize.
   std::size_t max_body_size = kSmallHttpBodySize;
 };
 

@@ -22,9 +22,7 @@ class ProcessEnvironment final : public CoordinatorEnvironment {
 
   double get_monotonic_seconds() override { return Seconds(Clock::now().time_since_epoch()).count(); }
 
-  std::int64_t get_unix_ms() override {
-    return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
-  }
+  std::int64_t get_unix_ms() override { return pipesort::get_unix_ms(); }
 
   std::uint64_t generate_id() override { return generate_random_id(); }
 

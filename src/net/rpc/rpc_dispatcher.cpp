@@ -1,5 +1,6 @@
 #include "net/rpc/rpc_dispatcher.h"
 
+#include "net/security/audit_record.h"
 #include "proto/net.pb.h"
 #include "util/logging.h"
 #include "util/utf8.h"
@@ -8,6 +9,16 @@ namespace pipesort::net {
 namespace {
 
 using PayloadCallback = std::function<void(Buffer payload)>;
+
+// A named client's requests describe one replica. Headers are read before their role is checked.
+constexpr FrameLimits kNamedClientLimits{.max_header_size = 16 * kKiB, .max_payload_size = kMaxRpcPayloadSize};
+constexpr std::size_t kMaxWaitingCallCount = 1024;
+
+// The other end of a connection.
+struct Caller {
+  ClientIdentity client;
+  std::string address;
+};
 
 pb::Error convert_exception(const std::exception_ptr& exception) {
   pb::Error converted;
@@ -24,8 +35,11 @@ pb::Error convert_exception(const std::exception_ptr& exception) {
 // The server's end of one connection.
 class ServerSession final : public ConnectionHandler, public std::enable_shared_from_this<ServerSession> {
  public:
-  ServerSession(EventLoop& loop, const RpcDispatcher& dispatcher, Connection& connection)
-      : loop_(loop), dispatcher_(dispatcher), connection_(connection) {}
+  ServerSession(EventLoop& loop, RpcDispatcher& dispatcher, Connection& connection)
+      : loop_(loop),
+        dispatcher_(dispatcher),
+        connection_(connection),
+        caller_(std::make_shared<Caller>(Caller{connection.get_client(), connection.get_peer_name()})) {}
 
   void on_header(std::string header, std::size_t payload_size) override;
 
@@ -48,18 +62,20 @@ class ServerSession final : public ConnectionHandler, public std::enable_shared_
 
  private:
   EventLoop& loop_;
-  const RpcDispatcher& dispatcher_;
+  RpcDispatcher& dispatcher_;
   // Owns this session.
   Connection& connection_;
+  const std::shared_ptr<const Caller> caller_;
   PayloadCallback on_received_;
 };
 
 class IncomingCall final : public RpcCall, public std::enable_shared_from_this<IncomingCall> {
  public:
-  IncomingCall(EventLoop& loop, std::weak_ptr<ServerSession> session, pb::RpcRequestHeader header,
-               std::size_t payload_size)
+  IncomingCall(EventLoop& loop, std::weak_ptr<ServerSession> session, std::shared_ptr<const Caller> caller,
+               pb::RpcRequestHeader header, std::size_t payload_size)
       : loop_(loop),
         session_(std::move(session)),
+        caller_(std::move(caller)),
         header_(std::move(header)),
         payload_size_(payload_size),
         is_payload_unclaimed_(payload_size != 0) {}
@@ -69,6 +85,7 @@ class IncomingCall final : public RpcCall, public std::enable_shared_from_this<I
     fail(std::make_exception_ptr(UnavailableError("method_id={} ended without a response", header_.method_id())));
   }
 
+  const ClientIdentity& get_client() const override { return caller_->client; }
   const std::string& get_body() const override { return header_.body(); }
   std::size_t get_payload_size() const override { return payload_size_; }
 
@@ -103,12 +120,24 @@ class IncomingCall final : public RpcCall, public std::enable_shared_from_this<I
   }
 
   void fail(std::exception_ptr error) final {
+    audit_denial(error);
     pb::RpcResponseHeader header;
     *header.mutable_error() = convert_exception(error);
     send_response(std::move(header), nullptr);
   }
 
  private:
+  void audit_denial(const std::exception_ptr& exception) const {
+    try {
+      std::rethrow_exception(exception);
+    } catch (const std::exception& error) {
+      if (!is_access_denied(error)) return;
+      AuditRecord record(&caller_->client, caller_->address, "call_worker");
+      record.add_field("method_id", std::to_string(header_.method_id()));
+      record.log_failure(error);
+    }
+  }
+
   void claim_payload(Buffer buffer, PayloadCallback on_received) {
     if (!is_payload_unclaimed_.exchange(false)) return;
     loop_.post([session = session_, buffer = std::move(buffer), on_received = std::move(on_received)]() mutable {
@@ -128,6 +157,7 @@ class IncomingCall final : public RpcCall, public std::enable_shared_from_this<I
 
   EventLoop& loop_;
   const std::weak_ptr<ServerSession> session_;
+  const std::shared_ptr<const Caller> caller_;
   const pb::RpcRequestHeader header_;
   const std::size_t payload_size_;
   std::atomic<bool> is_payload_unclaimed_;
@@ -137,8 +167,8 @@ class IncomingCall final : public RpcCall, public std::enable_shared_from_this<I
 void ServerSession::on_header(std::string header, std::size_t payload_size) {
   auto request = parse_message<pb::RpcRequestHeader>(header);
   const std::uint32_t method_id = request.method_id();
-  dispatcher_.dispatch(method_id,
-                       std::make_shared<IncomingCall>(loop_, weak_from_this(), std::move(request), payload_size));
+  dispatcher_.dispatch(
+      method_id, std::make_shared<IncomingCall>(loop_, weak_from_this(), caller_, std::move(request), payload_size));
 }
 
 }  // namespace
@@ -155,19 +185,23 @@ OutgoingFrame make_rpc_frame(const google::protobuf::MessageLite& header, std::s
 }
 
 RpcDispatcher::RpcDispatcher(ConnectionContext& context) : loop_(context.loop) {
-  add_method(kDiscardMethodId, [](const std::shared_ptr<RpcCall>& call) {
-    call->receive_payload({}, [call](Buffer /*payload*/) { call->reply(pb::DiscardResponse()); });
-  });
+  add_method(
+      kDiscardMethodId,
+      [](const std::shared_ptr<RpcCall>& call) {
+        call->receive_payload({}, [call](Buffer /*payload*/) { call->reply(pb::DiscardResponse()); });
+      },
+      ClientRole::kAdministrator);
 }
 
-void RpcDispatcher::add_method(std::uint32_t method_id, RpcMethod::Handler handler) {
-  if (!handlers_.emplace(method_id, std::move(handler)).second) {
+void RpcDispatcher::add_method(std::uint32_t method_id, RpcMethod::Handler handler, ClientRole role) {
+  if (!methods_.emplace(method_id, Method{std::move(handler), role}).second) {
     throw InvalidInputError("method_id={} is already registered", method_id);
   }
 }
 
 void RpcDispatcher::accept(Connection& connection) {
-  connection.set_handler(std::make_shared<ServerSession>(loop_, *this, connection), kRpcLimits);
+  connection.set_handler(std::make_shared<ServerSession>(loop_, *this, connection),
+                         connection.get_client().is_administrator() ? kRpcLimits : kNamedClientLimits);
   std::erase_if(connections_, [](const ServedConnection& served) { return served.connection.expired(); });
   connections_.push_back({connection.weak_from_this()});
 }
@@ -186,11 +220,25 @@ void RpcDispatcher::close_stalled_connections(int max_check_count) {
   }
 }
 
-void RpcDispatcher::dispatch(std::uint32_t method_id, const std::shared_ptr<RpcCall>& call) const {
+void RpcDispatcher::set_revocations(RevocationTimes revocations) {
+  revocations_ = std::move(revocations);
+  for (const auto& [method_id, call] : std::exchange(waiting_calls_, {})) dispatch(method_id, call);
+}
+
+void RpcDispatcher::dispatch(std::uint32_t method_id, const std::shared_ptr<RpcCall>& call) {
   try {
-    const auto handler = handlers_.find(method_id);
-    if (handler == handlers_.end()) throw UnavailableError("method_id={} is not being served", method_id);
-    handler->second(call);
+    const auto method = methods_.find(method_id);
+    if (method == methods_.end()) throw UnavailableError("method_id={} is not being served", method_id);
+    if (const ClientIdentity& client = call->get_client(); !client.is_administrator()) {
+      client.require_role(method->second.role, "this call of a worker");
+      if (!revocations_) {
+        if (waiting_calls_.size() == kMaxWaitingCallCount) throw UnavailableError("the worker has not found a leader");
+        waiting_calls_.emplace_back(method_id, call);
+        return;
+      }
+      if (revocations_->contains(client.name)) client.check_not_revoked(revocations_->at(client.name));
+    }
+    method->second.handler(call);
   } catch (...) {
     call->fail(std::current_exception());
   }

@@ -27,13 +27,16 @@ class RpcDispatcher {
   explicit RpcDispatcher(ConnectionContext& context);
 
   // Throws InvalidInputError if `method_id` is already registered.
-  void add_method(std::uint32_t method_id, RpcMethod::Handler handler);
-  void remove_method(std::uint32_t method_id) { handlers_.erase(method_id); }
+  void add_method(std::uint32_t method_id, RpcMethod::Handler handler, ClientRole role);
+  void remove_method(std::uint32_t method_id) { methods_.erase(method_id); }
 
   // Answers the calls that arrive on `connection`.
   void accept(Connection& connection);
 
-  void dispatch(std::uint32_t method_id, const std::shared_ptr<RpcCall>& call) const;
+  void dispatch(std::uint32_t method_id, const std::shared_ptr<RpcCall>& call);
+
+  // Implements net::set_revocations().
+  void set_revocations(RevocationTimes revocations);
 
   // Implements close_stalled_callers().
   void close_stalled_connections(int max_check_count);
@@ -46,9 +49,17 @@ class RpcDispatcher {
     int stalled_check_count = 0;
   };
 
+  struct Method {
+    RpcMethod::Handler handler;
+    ClientRole role = ClientRole::kAdministrator;
+  };
+
   EventLoop& loop_;
   std::vector<ServedConnection> connections_;
-  std::unordered_map<std::uint32_t, RpcMethod::Handler> handlers_;
+  std::unordered_map<std::uint32_t, Method> methods_;
+  std::optional<RevocationTimes> revocations_;
+  // The method IDs and calls of named clients, until there are revocations_.
+  std::vector<std::pair<std::uint32_t, std::shared_ptr<RpcCall>>> waiting_calls_;
 };
 
 }  // namespace pipesort::net

@@ -5,13 +5,20 @@
 
 namespace pipesort::net {
 
-RpcMethod::RpcMethod(Transport& transport, std::uint32_t method_id, Handler handler)
+RpcMethod::RpcMethod(Transport& transport, std::uint32_t method_id, Handler handler, ClientRole role)
     : core_(transport.get_core()), method_id_(method_id) {
-  core_.loop.run_and_wait([&] { core_.get_service<RpcDispatcher>().add_method(method_id_, std::move(handler)); });
+  core_.loop.run_and_wait([&] { core_.get_service<RpcDispatcher>().add_method(method_id_, std::move(handler), role); });
 }
 
 RpcMethod::~RpcMethod() {
   core_.loop.run_and_wait([this] { core_.get_service<RpcDispatcher>().remove_method(method_id_); });
+}
+
+void set_revocations(Transport& transport, RevocationTimes revocations) {
+  TransportCore& core = transport.get_core();
+  core.loop.post([&core, revocations = std::move(revocations)]() mutable {
+    core.get_service<RpcDispatcher>().set_revocations(std::move(revocations));
+  });
 }
 
 void close_stalled_callers(Transport& transport, int max_check_count) {

@@ -4,6 +4,7 @@
 
 #include <exception>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -18,6 +19,8 @@ namespace pipesort::net {
 class RpcCall {
  public:
   virtual ~RpcCall() = default;
+
+  virtual const ClientIdentity& get_client() const = 0;
 
   // The serialized request: see parse_message().
   virtual const std::string& get_body() const = 0;
@@ -34,7 +37,8 @@ class RpcCall {
   // `payload` is optional; its size() bytes are sent without a copy.
   virtual void reply(const google::protobuf::MessageLite& response, Buffer payload = {}) = 0;
 
-  // The caller gets an Error with the same message and code (kFailed for other exception types).
+  // The caller gets an Error with the same message and code (kFailed for other exception types). A denial of
+  // access is audited.
   virtual void fail(std::exception_ptr error) = 0;
 };
 
@@ -45,8 +49,9 @@ class RpcMethod {
   // Runs on the event loop. An exception fails the call.
   using Handler = std::function<void(const std::shared_ptr<RpcCall>& call)>;
 
-  // Throws InvalidInputError if `method_id` is already registered.
-  RpcMethod(Transport& transport, std::uint32_t method_id, Handler handler);
+  // Throws InvalidInputError if `method_id` is already registered. The calls of clients below `role` are refused.
+  RpcMethod(Transport& transport, std::uint32_t method_id, Handler handler,
+            ClientRole role = ClientRole::kAdministrator);
   RpcMethod(const RpcMethod&) = delete;
   RpcMethod& operator=(const RpcMethod&) = delete;
   ~RpcMethod();
@@ -55,6 +60,13 @@ class RpcMethod {
   TransportCore& core_;
   const std::uint32_t method_id_;
 };
+
+// By client name: the creation time up to which its tokens are revoked.
+using RevocationTimes = std::map<std::string, std::int64_t>;
+
+// Applies to all later calls, also on open connections. Until it is first called, the calls of named clients wait. Does
+// not block. Thread-safe.
+void set_revocations(Transport& transport, RevocationTimes revocations);
 
 // Closes the connection of each caller that, for `max_check_count` calls of this function in a row, has been in the
 // middle of a payload without moving a byte. That frees the buffers of its calls. Does not block. Thread-safe.

@@ -36,11 +36,20 @@ std::string generate_token() {
   return fmt::format("{:02x}", fmt::join(bytes, ""));
 }
 
+void make_private_directory(const fs::path& directory) {
+  io::make_directories_durably(directory);
+  if (io::get_file_system().chmod(directory, S_IRWXU) != 0) io::throw_errno("set the mode of", directory);
+}
+
+void check_empty(const fs::path& directory) {
+  if (io::list_names(directory).empty()) return;
+  throw RefusedError("credentials directory {} exists and is not empty", directory.string());
+}
+
 // Writes the token last, so that a directory with a token is complete.
 void write_generation(const fs::path& directory, const std::vector<std::string>& hosts) {
   const IssuedCertificate issued = issue_certificate(hosts);
-  io::make_directories_durably(directory);
-  if (io::get_file_system().chmod(directory, S_IRWXU) != 0) io::throw_errno("set the mode of", directory);
+  make_private_directory(directory);
   io::write_file_atomically(directory / kCaFile, issued.ca, io::kPrivateFileMode);
   io::write_file_atomically(directory / kCertificateFile, issued.certificate, io::kPrivateFileMode);
   io::write_file_atomically(directory / kKeyFile, issued.key, io::kPrivateFileMode);
@@ -57,11 +66,20 @@ void check_private(const fs::path& path) {
                           status.st_mode & ALLPERMS);
 }
 
-// Returns at least one token.
-std::vector<std::string> read_tokens(const fs::path& path) {
+std::vector<std::string> read_words(const fs::path& path) {
   check_private(path);
   std::istringstream text(io::read_small_file(path));
-  std::vector<std::string> tokens{std::istream_iterator<std::string>(text), {}};
+  return {std::istream_iterator<std::string>(text), {}};
+}
+
+bool is_client_token(const std::vector<std::string>& words) { return !words.empty() && !get_claims(words[0]).empty(); }
+
+// Returns at least one token of the cluster.
+std::vector<std::string> read_tokens(const fs::path& path) {
+  std::vector<std::string> tokens = read_words(path);
+  if (is_client_token(tokens)) {
+    throw InvalidInputError("credentials file {}: expected the cluster's token, not a named client's", path.string());
+  }
   const auto is_malformed = [](const std::string& token) {
     return token.size() != 2 * kTokenByteCount || token.find_first_not_of("0123456789abcdef") != std::string::npos;
   };
@@ -120,17 +138,16 @@ void finish_rotation(const fs::path& directory) {
 
 }  // namespace
 
-bool Credentials::is_token_accepted(std::string_view candidate) const {
-  return std::ranges::any_of(accepted_tokens, [&](const std::string& accepted) {
-    return accepted.size() == candidate.size() &&
-           CRYPTO_memcmp(accepted.data(), candidate.data(), accepted.size()) == 0;
-  });
+std::optional<ClientIdentity> Credentials::authenticate(std::string_view candidate) const {
+  const std::string_view claims = get_claims(candidate);
+  for (const std::string& accepted : accepted_tokens) {
+    if (is_same_secret(derive_token(accepted, claims), candidate)) return derive_identity(accepted, claims);
+  }
+  return std::nullopt;
 }
 
 Credentials create_credentials(const fs::path& directory, const std::vector<std::string>& hosts) {
-  if (!io::list_names(directory).empty()) {
-    throw RefusedError("credentials directory {} exists and is not empty", directory.string());
-  }
+  check_empty(directory);
   std::vector<std::string> all_hosts = {"localhost", "127.0.0.1", "::1"};
   all_hosts.insert(all_hosts.end(), hosts.begin(), hosts.end());
   write_generation(directory, all_hosts);
@@ -153,6 +170,30 @@ Credentials load_credentials(const fs::path& directory) {
     std::string token = read_token(path);
     if (token != credentials.token) credentials.accepted_tokens.push_back(std::move(token));
   }
+  return credentials;
+}
+
+void create_client_credentials(const fs::path& directory, std::string_view claims, const fs::path& output_directory) {
+  const Credentials credentials = load_credentials(directory);
+  const fs::path next_token_path = directory / kNextDirectory / kTokenFile;
+  const std::string token = io::is_present(next_token_path) ? read_token(next_token_path) : credentials.token;
+  check_empty(output_directory);
+  make_private_directory(output_directory);
+  copy_private_file(credentials.ca_path, output_directory / kCaFile);
+  io::write_file_atomically(output_directory / kTokenFile, derive_token(token, claims) + "\n", io::kPrivateFileMode);
+}
+
+Credentials load_client_credentials(const fs::path& directory) {
+  const fs::path token_path = directory / kTokenFile;
+  const std::vector<std::string> words = read_words(token_path);
+  if (!is_client_token(words)) return load_credentials(directory);
+  const std::string_view claims = get_claims(words[0]);
+  if (claims.size() > kMaxClaimsSize || !derive_identity("", claims)) {
+    throw InvalidInputError("credentials file {}: expected NAME.ROLE.TIME.SECRET", token_path.string());
+  }
+  Credentials credentials{.ca_path = directory / kCaFile, .token = words[0], .accepted_tokens = {words[0]}};
+  // Throws if the CA is missing or malformed.
+  create_tls_context(credentials);
   return credentials;
 }
 

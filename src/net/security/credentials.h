@@ -6,24 +6,28 @@
 #include <string_view>
 #include <vector>
 
+#include "net/security/client_identity.h"
+
 namespace pipesort::net {
 
-// The secrets that all processes and clients of one cluster share. The paths name PEM files, for etcd and HTTP.
+// The secrets that all processes and administrators of one cluster share, or those of one named client. The paths name
+// PEM files, for etcd and HTTP.
 struct Credentials {
   // One trusted CA, or two during a rotation.
   std::filesystem::path ca_path;
-  // Valid for server and client authentication.
+  // Valid for server and client authentication. Both are empty for a named client.
   std::filesystem::path certificate_path;
   std::filesystem::path key_path;
-  // The token that this process presents: 64 hex digits.
+  // The token that this process presents. The cluster's has 64 hex digits.
   std::string token;
   // `token`, and during a rotation the other generation's token.
   std::vector<std::string> accepted_tokens;
   // Tokens that rotations have replaced. They authenticate nothing, but still decrypt older catalog backups.
   std::vector<std::string> retired_tokens;
 
-  // Compares in constant time.
-  bool is_token_accepted(std::string_view candidate) const;
+  // Returns the holder of `candidate`, if that is an accepted token or derived from one. Compares in constant time, and
+  // knows nothing of revocations.
+  std::optional<ClientIdentity> authenticate(std::string_view candidate) const;
 };
 
 // Creates `directory` (mode 0700) with a CA, a certificate, its key and a token (mode 0600). The certificate is valid
@@ -33,6 +37,14 @@ Credentials create_credentials(const std::filesystem::path& directory, const std
 
 // Throws InvalidInputError if a file is missing or malformed, or if other users may read the key or the token.
 Credentials load_credentials(const std::filesystem::path& directory);
+
+// Creates `output_directory` with the CAs of the cluster's `directory` and a token for `claims`. During a rotation the
+// token belongs to the new generation. Throws as create_credentials() and load_credentials() do.
+void create_client_credentials(const std::filesystem::path& directory, std::string_view claims,
+                               const std::filesystem::path& output_directory);
+
+// Like load_credentials(), but also accepts the directory of a named client.
+Credentials load_client_credentials(const std::filesystem::path& directory);
 
 enum class RotationStage : std::uint8_t {
   // The old generation is presented, and both are trusted.

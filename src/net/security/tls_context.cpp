@@ -26,6 +26,7 @@ TlsContext create_tls_context(const Credentials& credentials) {
   SSL_CTX_set_keylog_callback(context, TlsHandshake::store_secret);
 
   check_file_loaded(SSL_CTX_load_verify_file(context, credentials.ca_path.c_str()), credentials.ca_path);
+  if (credentials.certificate_path.empty()) return owner;
   check_file_loaded(SSL_CTX_use_certificate_chain_file(context, credentials.certificate_path.c_str()),
                     credentials.certificate_path);
   check_file_loaded(SSL_CTX_use_PrivateKey_file(context, credentials.key_path.c_str(), SSL_FILETYPE_PEM),

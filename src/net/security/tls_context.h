@@ -10,7 +10,8 @@ namespace pipesort::net {
 using TlsContext = OpensslPointer<SSL_CTX, SSL_CTX_free>;
 
 // Returns a context for both roles of mutual TLS 1.3. Any certificate from a trusted CA is accepted, whatever hosts it
-// names, because each CA signs only the cluster's one certificate. Throws InvalidInputError.
+// names, because each CA signs only the cluster's one certificate. A named client presents
+// none. Throws InvalidInputError.
 TlsContext create_tls_context(const Credentials& credentials);
 
 }  // namespace pipesort::net

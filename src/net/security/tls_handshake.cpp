@@ -13,7 +13,8 @@ std::string_view get_contents(BIO* bio) {
 
 }  // namespace
 
-TlsHandshake::TlsHandshake(SSL_CTX* context, Role role) : connection_(SSL_new(context)) {
+TlsHandshake::TlsHandshake(SSL_CTX* context, Role role, bool requires_client_certificate)
+    : connection_(SSL_new(context)) {
   SSL* const connection = connection_.get();
   check_openssl(connection != nullptr, "create a TLS connection");
   SSL_set_bio(connection, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
@@ -24,6 +25,7 @@ TlsHandshake::TlsHandshake(SSL_CTX* context, Role role) : connection_(SSL_new(co
     SSL_set_connect_state(connection);
   } else {
     SSL_set_accept_state(connection);
+    if (!requires_client_certificate) SSL_set_verify(connection, SSL_VERIFY_NONE, nullptr);
   }
 }
 

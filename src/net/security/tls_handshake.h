@@ -15,7 +15,8 @@ enum class Role : std::uint8_t { kClient, kServer };
 class TlsHandshake {
  public:
   // `context` must come from create_tls_context().
-  TlsHandshake(SSL_CTX* context, Role role);
+  // A client always verifies the server's certificate.
+  TlsHandshake(SSL_CTX* context, Role role, bool requires_client_certificate);
   TlsHandshake(const TlsHandshake&) = delete;
   TlsHandshake& operator=(const TlsHandshake&) = delete;
 

@@ -36,7 +36,9 @@ std::string_view get_text(Bytes bytes) { return {reinterpret_cast<const char*>(b
 
 }  // namespace
 
-void ByteStream::start_tls(SSL_CTX* context, Role role) { handshake_ = std::make_unique<TlsHandshake>(context, role); }
+void ByteStream::start_tls(SSL_CTX* context, Role role, bool requires_client_certificate) {
+  handshake_ = std::make_unique<TlsHandshake>(context, role, requires_client_certificate);
+}
 
 bool ByteStream::advance_tls_handshake() {
   for (Bytes input; !handshake_->advance(input, unsent_);) {

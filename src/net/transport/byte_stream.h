@@ -27,7 +27,7 @@ class ByteStream {
   ByteStream& operator=(const ByteStream&) = delete;
 
   // All later bytes are encrypted. Call advance_tls_handshake() until it returns true.
-  void start_tls(SSL_CTX* context, Role role);
+  void start_tls(SSL_CTX* context, Role role, bool requires_client_certificate = true);
   bool advance_tls_handshake();
   bool is_encrypted() const { return tls_ != nullptr; }
 

@@ -79,6 +79,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close();
 
   const ServiceRequest& get_request() const { return request_; }
+  // Of an accepted connection that is open.
+  const ClientIdentity& get_client() const {
+    return request_.named_client ? *request_.named_client : get_administrator();
+  }
+  const std::string& get_peer_name() const { return peer_name_; }
   std::uint64_t get_received_byte_count() const { return received_byte_count_; }
   std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
   // Returns whether a frame is partly read, or one with a payload is queued.

@@ -1,8 +1,8 @@
 #include "net/transport/handshake.h"
 
-#include <openssl/hmac.h>
 #include <openssl/rand.h>
 
+#include <algorithm>
 #include <type_traits>
 
 namespace pipesort::net {
@@ -19,6 +19,10 @@ Handshake::Handshake(ByteStream& stream, Role role, const Credentials& credentia
                     .service = static_cast<std::uint8_t>(request.service),
                     .client_incarnation = request.client_incarnation,
                     .server_incarnation = request.server_incarnation} {
+  if (const std::string_view claims = get_claims(credentials.token); !claims.empty()) {
+    own_greeting_.service |= kNamedClientFlag;
+    claims.copy(claims_.data(), claims_.size());
+  }
   check_openssl(RAND_bytes(own_greeting_.nonce.data(), own_greeting_.nonce.size()) == 1, "generate a nonce");
   stream_.queue(std::as_bytes(std::span(&own_greeting_, 1)));
 }
@@ -27,13 +31,16 @@ bool Handshake::advance() {
   if (stage_ == Stage::kGreeting && read_message(std::as_writable_bytes(std::span(&peer_greeting_, 1)))) {
     check_greeting();
     if (own_greeting_.requires_tls || peer_greeting_.requires_tls) {
-      stream_.start_tls(tls_context_, role_);
+      stream_.start_tls(tls_context_, role_, /*requires_client_certificate=*/!is_client_named());
       stage_ = Stage::kTls;
     } else {
       start_authentication();
     }
   }
   if (stage_ == Stage::kTls && stream_.advance_tls_handshake()) start_authentication();
+  if (stage_ == Stage::kClaims && read_message(std::as_writable_bytes(std::span(claims_)))) {
+    stage_ = Stage::kAuthentication;
+  }
   if (stage_ == Stage::kAuthentication && read_message(std::as_writable_bytes(std::span(peer_hmac_)))) {
     check_hmac();
     stage_ = Stage::kDone;
@@ -43,9 +50,14 @@ bool Handshake::advance() {
 
 ServiceRequest Handshake::get_request() const {
   const Greeting& greeting = role_ == Role::kClient ? own_greeting_ : peer_greeting_;
-  return {.service = static_cast<Service>(greeting.service),
+  return {.service = static_cast<Service>(greeting.service & ~kNamedClientFlag),
           .client_incarnation = greeting.client_incarnation,
-          .server_incarnation = greeting.server_incarnation};
+          .server_incarnation = greeting.server_incarnation,
+          .named_client = named_client_};
+}
+
+bool Handshake::is_client_named() const {
+  return ((role_ == Role::kClient ? own_greeting_ : peer_greeting_).service & kNamedClientFlag) != 0;
 }
 
 bool Handshake::read_message(MutableBytes message) {
@@ -70,37 +82,42 @@ void Handshake::check_greeting() {
 }
 
 void Handshake::start_authentication() {
-  stage_ = Stage::kAuthentication;
+  stage_ = role_ == Role::kServer && is_client_named() ? Stage::kClaims : Stage::kAuthentication;
   if (role_ != Role::kClient) return;
-  const Hmac hmac = compute_hmac(Role::kClient, credentials_.token);
+  if (is_client_named()) stream_.queue(std::as_bytes(std::span(claims_)));
+  const std::string hmac = compute_hmac(Role::kClient, credentials_.token);
   stream_.queue(std::as_bytes(std::span(hmac)));
 }
 
 // The server sends its HMAC only to an authenticated client.
 void Handshake::check_hmac() {
-  const Role peer_role = role_ == Role::kClient ? Role::kServer : Role::kClient;
-  for (const std::string& token : credentials_.accepted_tokens) {
-    if (CRYPTO_memcmp(compute_hmac(peer_role, token).data(), peer_hmac_.data(), peer_hmac_.size()) != 0) continue;
-    if (role_ == Role::kServer) {
-      const Hmac hmac = compute_hmac(Role::kServer, token);
-      stream_.queue(std::as_bytes(std::span(hmac)));
-    }
+  const std::string_view peer_hmac(peer_hmac_.data(), peer_hmac_.size());
+  if (role_ == Role::kClient) {
+    if (is_same_secret(compute_hmac(Role::kServer, credentials_.token), peer_hmac)) return;
+    throw UnavailableError("authentication failed: the peer has a different token");
+  }
+  const std::string_view claims(claims_.begin(), std::ranges::find(claims_, '\0'));
+  // Empty claims would stand for the cluster's token, whose holder must present the certificate.
+  if (claims.empty() == is_client_named()) throw UnavailableError("authentication failed: the claims are empty");
+  for (const std::string& cluster_token : credentials_.accepted_tokens) {
+    const std::string token = derive_token(cluster_token, claims);
+    if (!is_same_secret(compute_hmac(Role::kClient, token), peer_hmac)) continue;
+    std::optional<ClientIdentity> client = derive_identity(cluster_token, claims);
+    if (!client) break;
+    if (is_client_named()) named_client_ = std::make_shared<const ClientIdentity>(std::move(*client));
+    const std::string hmac = compute_hmac(Role::kServer, token);
+    stream_.queue(std::as_bytes(std::span(hmac)));
     return;
   }
   throw UnavailableError("authentication failed: the peer has a different token");
 }
 
-Handshake::Hmac Handshake::compute_hmac(Role role, const std::string& token) const {
+std::string Handshake::compute_hmac(Role role, const std::string& token) const {
   std::string transcript = role == Role::kClient ? "client" : "server";
   const bool is_client = role_ == Role::kClient;
   transcript.append(reinterpret_cast<const char*>(is_client ? &own_greeting_ : &peer_greeting_), sizeof(Greeting));
   transcript.append(reinterpret_cast<const char*>(is_client ? &peer_greeting_ : &own_greeting_), sizeof(Greeting));
-  Hmac hmac{};
-  check_openssl(HMAC(EVP_sha256(), token.data(), static_cast<int>(token.size()),
-                     reinterpret_cast<const unsigned char*>(transcript.data()), transcript.size(), hmac.data(),
-                     nullptr) != nullptr,
-                "compute an HMAC");
-  return hmac;
+  return compute_hmac_sha256(token, transcript);
 }
 
 }  // namespace pipesort::net

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 
 #include "net/security/credentials.h"
 #include "net/transport/byte_stream.h"
@@ -18,7 +19,12 @@ struct ServiceRequest {
   // For Service::kExchange: the members at the two ends.
   std::uint64_t client_incarnation = 0;
   std::uint64_t server_incarnation = 0;
+  // Set by the server's handshake. Null if the client has the cluster's token.
+  std::shared_ptr<const ClientIdentity> named_client;
 };
+
+// In Greeting::service: the client has no certificate, and sends its claims before its HMAC.
+inline constexpr std::uint8_t kNamedClientFlag = 0x80;
 
 // The first bytes that each end sends, in plain text. All protocol versions keep its size and first two fields.
 struct Greeting {
@@ -33,7 +39,7 @@ struct Greeting {
 };
 
 // Authenticates both ends of a connection: greetings, then TLS if either end requires it, then from each end an HMAC of
-// both greetings under the token. Not thread-safe.
+// both greetings under the client's token. Not thread-safe.
 class Handshake {
  public:
   // `request` is used by the client only. The references must outlive this object.
@@ -48,15 +54,15 @@ class Handshake {
   ServiceRequest get_request() const;
 
  private:
-  enum class Stage : std::uint8_t { kGreeting, kTls, kAuthentication, kDone };
-  using Hmac = std::array<unsigned char, 32>;
+  enum class Stage : std::uint8_t { kGreeting, kTls, kClaims, kAuthentication, kDone };
 
   // Continues to fill `message`, and returns true once it is complete.
   bool read_message(MutableBytes message);
   void check_greeting();
   void start_authentication();
   void check_hmac();
-  Hmac compute_hmac(Role role, const std::string& token) const;
+  bool is_client_named() const;
+  std::string compute_hmac(Role role, const std::string& token) const;
 
   ByteStream& stream_;
   const Role role_;
@@ -65,7 +71,10 @@ class Handshake {
   Stage stage_ = Stage::kGreeting;
   Greeting own_greeting_;
   Greeting peer_greeting_;
-  Hmac peer_hmac_{};
+  // A named client's, padded with zeros.
+  std::array<char, kMaxClaimsSize> claims_{};
+  std::array<char, 32> peer_hmac_{};
+  std::shared_ptr<const ClientIdentity> named_client_;
   std::size_t read_size_ = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "net/transport/listener.h"
 
+#include "net/security/audit_record.h"
 #include "util/logging.h"
 
 namespace pipesort::net {
@@ -58,6 +59,15 @@ void Listener::pause_accepting(std::chrono::milliseconds delay) {
 void Listener::on_open(Connection& connection) {
   const auto service = services_.find(connection.get_request().service);
   --handshake_count_;
+  try {
+    // The other services are those of workers. Each RPC method has a role of its own.
+    if (connection.get_request().service != Service::kRpc) {
+      connection.get_client().require_role(ClientRole::kAdministrator, "a connection as a worker");
+    }
+  } catch (const PermissionError& error) {
+    AuditRecord(&connection.get_client(), connection.get_peer_name(), "connect").log_failure(error);
+    return connection.close();
+  }
   if (service == services_.end()) return connection.close();
   service->second(connection);
 }

@@ -22,10 +22,10 @@ TEST_F(CredentialsTest, FilesArePrivate) {
 }
 
 TEST_F(CredentialsTest, AcceptsOnlyItsToken) {
-  EXPECT_TRUE(credentials.is_token_accepted(credentials.token));
-  EXPECT_FALSE(credentials.is_token_accepted(""));
-  EXPECT_FALSE(credentials.is_token_accepted(credentials.token.substr(1)));
-  EXPECT_FALSE(credentials.is_token_accepted(create_credentials(directory.get_path() / "other").token));
+  EXPECT_TRUE(credentials.authenticate(credentials.token));
+  EXPECT_FALSE(credentials.authenticate(""));
+  EXPECT_FALSE(credentials.authenticate(credentials.token.substr(1)));
+  EXPECT_FALSE(credentials.authenticate(create_credentials(directory.get_path() / "other").token));
 }
 
 TEST_F(CredentialsTest, RotationKeepsAndAddsHosts) {
@@ -37,7 +37,7 @@ TEST_F(CredentialsTest, RotationKeepsAndAddsHosts) {
   rotate_credentials(path);
   EXPECT_THAT(parse_certificate_hosts(io::read_small_file(original.certificate_path)),
               UnorderedElementsAre("localhost", "127.0.0.1", "::1", "*.example.com", "10.0.0.1", "fd00::1"));
-  EXPECT_FALSE(load_credentials(path).is_token_accepted(original.token));
+  EXPECT_FALSE(load_credentials(path).authenticate(original.token));
   EXPECT_EQ(rotate_credentials(path), RotationStage::kPrepared);
 }
 

@@ -256,12 +256,12 @@ History record_credentials() {
                                  return;
                                }
                                const net::Credentials credentials = net::load_credentials(copy_path);
-                               require_true(credentials.token == old_token || !credentials.is_token_accepted(old_token),
+                               require_true(credentials.token == old_token || !credentials.authenticate(old_token),
                                             "the old token is accepted");
                              }});
   while (net::rotate_credentials(directory) != net::RotationStage::kFinished) continue;
   file_system.set_guarantee({"has finished the rotation", path, [old_token](const fs::path& copy_path) {
-                               require_true(!net::load_credentials(copy_path).is_token_accepted(old_token),
+                               require_true(!net::load_credentials(copy_path).authenticate(old_token),
                                             "the old token is accepted");
                                require_true(net::rotate_credentials(copy_path) == net::RotationStage::kPrepared,
                                             "the rotation is unfinished");

@@ -1,0 +1,93 @@
+#include <fmt/chrono.h>
+
+#include <iostream>
+
+#include "cli/commands/commands.h"
+#include "cli/text_output.h"
+#include "net/security/credentials.h"
+#include "util/json.h"
+
+namespace pipesort::cli {
+namespace {
+
+struct CreateArguments {
+  std::string directory;
+  std::string name;
+  net::ClientRole role = net::ClientRole::kMonitor;
+  std::string output_directory;
+};
+
+net::ClientRole parse_role(const std::string& text) {
+  const std::optional<net::ClientRole> role = net::parse_client_role(text);
+  if (!role) throw InvalidInputError("{:?} is not one of monitor, reader and writer", text);
+  return *role;
+}
+
+void run_create(Context& context, const CreateArguments& arguments) {
+  net::create_client_credentials(arguments.directory, net::format_claims(arguments.name, arguments.role, get_unix_ms()),
+                                 arguments.output_directory);
+  const std::string_view role = net::get_role_name(arguments.role);
+  context.print_result(
+      format_json(Json{{"directory", arguments.output_directory}, {"name", arguments.name}, {"role", role}}),
+      fmt::format("created credentials for {} {} in {}; make that the credentials_directory of its client.toml\n", role,
+                  arguments.name, arguments.output_directory));
+}
+
+void add_create_command(Context& context, Command group) {
+  const Command command = group.add_command(
+      "create", "Create the credentials of one named client",
+      {"credentials token create --directory credentials --role monitor --name prometheus --output prometheus"});
+  context.add_output_options(command);
+  const auto arguments = std::make_shared<CreateArguments>();
+  command.add_path("--directory", "DIR", "The cluster's credentials directory", arguments->directory).require();
+  command.add_option("--role", "ROLE", "monitor, reader or writer", arguments->role, parse_role).require();
+  command.add_string("--name", "NAME", "For the audit log, and for revoking it", arguments->name).require();
+  command.add_path("--output", "CLIENT_DIR", "The directory to create", arguments->output_directory).require();
+  command.set_action([&context, arguments] { run_create(context, *arguments); });
+}
+
+std::string format_client_table(const pb::ClientList& list) {
+  const auto format_time = [](std::int64_t unix_ms) {
+    return unix_ms > 0 ? fmt::format("{:%FT%TZ}", fmt::gmtime(unix_ms / 1000)) : "-";
+  };
+  std::vector<TableRow> rows = {{"NAME", "ROLE", "STATE", "CREATED", "REVOKED"}};
+  for (const pb::ClientStatus& client : list.clients()) {
+    rows.push_back({client.name(), client.role().empty() ? "-" : client.role(),
+                    client.created_unix_ms() > client.revoked_unix_ms() ? "valid" : "revoked",
+                    format_time(client.created_unix_ms()), format_time(client.revoked_unix_ms())});
+  }
+  return format_table(rows);
+}
+
+void run_revoke(Context& context, const std::string& name) {
+  net::validate_client_name(name);
+  const pb::ClientStatus status = context.get_api().revoke_client(name, get_unix_ms(), context.get_stop_token());
+  if (status.role().empty()) {
+    std::cerr << "pipesort: warning: no token named " << name
+              << " has ever been used; compare the name with `credentials token list`\n";
+  }
+  context.print_result(status, fmt::format("revoked the tokens named {}\n", name));
+}
+
+}  // namespace
+
+void add_token_commands(Context& context, Command credentials) {
+  const Command group = credentials.add_command("token", "Create, list or revoke the credentials of named clients",
+                                                {"credentials token list"});
+  group.require_command();
+  add_create_command(context, group);
+
+  context.add_client_command(group, "list", "List the names that have been used or revoked", {"credentials token list"})
+      .set_action([&context] {
+        const pb::ClientList list = context.get_api().list_clients(context.get_stop_token());
+        context.print_result(list, format_client_table(list));
+      });
+
+  const Command revoke = context.add_client_command(group, "revoke", "Revoke all existing tokens with one name",
+                                                    {"credentials token revoke --name prometheus"});
+  const auto name = std::make_shared<std::string>();
+  revoke.add_string("--name", "NAME", "The client's name", *name).require();
+  revoke.set_action([&context, name] { run_revoke(context, *name); });
+}
+
+}  // namespace pipesort::cli

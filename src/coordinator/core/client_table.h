@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+
+#include "coordinator/core/membership.h"
+#include "net/security/client_identity.h"
+
+namespace pipesort::coordinator {
+
+// The names of the client tokens that have been used or revoked. Tokens are created without the coordinator.
+class ClientTable {
+ public:
+  ClientTable(TermState& term, Membership& membership, const std::vector<pb::ClientStatus>& records);
+
+  // Stages the first use of a token. Throws AuthenticationError if it has been revoked.
+  void stage_use(const net::ClientIdentity& client);
+  // Revokes the tokens with `name` that were created until now, by this clock or by that of `caller_unix_ms`. Workers
+  // learn of it after the commit. Throws InvalidInputError.
+  pb::ClientStatus stage_revocation(const std::string& name, std::int64_t caller_unix_ms);
+
+  pb::ClientList list_clients() const;
+
+ private:
+  pb::Revocations list_revocations() const;
+
+  TermState& term_;
+  Membership& membership_;
+  std::map<std::string, pb::ClientStatus> clients_;
+};
+
+}  // namespace pipesort::coordinator

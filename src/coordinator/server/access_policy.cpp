@@ -1,0 +1,67 @@
+#include "coordinator/server/access_policy.h"
+
+#include <set>
+
+#include "coordinator/core/names.h"
+#include "util/json.h"
+
+namespace pipesort::coordinator {
+
+using enum net::ClientRole;
+
+RoutePolicy get_route_policy(const Route& route) {
+  constexpr bool kNotAudited = false;
+  static const std::map<std::string, RoutePolicy> kPolicies = {
+      // Their responses have no keys.
+      {"GET /metrics", {kMonitor, "get_metrics", kNotAudited}},
+      {"GET /v1/coordinators", {kMonitor, "list_coordinators", kNotAudited}},
+      {"GET /v1/datasets", {kMonitor, "list_datasets", kNotAudited}},
+      {"GET /v1/jobs", {kMonitor, "list_jobs", kNotAudited}},
+      {"GET /v1/jobs/{job_id}", {kMonitor, "get_job", kNotAudited}},
+      {"GET /v1/nodes", {kMonitor, "list_nodes", kNotAudited}},
+      {"POST /v1/plan", {kMonitor, "plan_job", kNotAudited}},
+
+      {"GET /v1/datasets/{name}/layout", {kReader, "read_layout"}},
+      {"GET /v1/datasets/{name}/manifest", {kReader, "read_manifest"}},
+      {"POST /v1/datasets/{name}/leases", {kReader, "read_dataset"}},
+      {"POST /v1/leases/{lease_id}/renew", {kReader, "renew_lease", kNotAudited}},
+      {"DELETE /v1/leases/{lease_id}", {kReader, "release_lease", kNotAudited}},
+      {"POST /v1/imported-files/lookup", {kReader, "find_imported_file", kNotAudited}},
+
+      {"POST /v1/jobs", {kWriter, "submit_job"}},
+      {"POST /v1/jobs/{job_id}/cancel", {kWriter, "cancel_job"}},
+      {"POST /v1/jobs/{job_id}/allocations", {kWriter, "allocate_files", kNotAudited}},
+      {"POST /v1/jobs/{job_id}/commit", {kWriter, "commit_put"}},
+      {"DELETE /v1/datasets/{name}", {kWriter, "remove_dataset"}},
+      {"POST /v1/expire", {kWriter, "expire_datasets"}},
+
+      {"GET /v1/clients", {kAdministrator, "list_clients", kNotAudited}},
+      {"POST /v1/clients/{name}/revoke", {kAdministrator, "revoke_client"}},
+      {"POST /v1/nodes/{name}/drain", {kAdministrator, "drain_node"}},
+      {"POST /v1/nodes/{name}/undrain", {kAdministrator, "undrain_node"}},
+      {"DELETE /v1/nodes/{name}", {kAdministrator, "remove_node"}},
+  };
+  const std::string name = route.method + " " + route.path;
+  const auto entry = kPolicies.find(name);
+  return entry != kPolicies.end() ? entry->second : RoutePolicy{.action = name};
+}
+
+void check_job_permission(const net::ClientIdentity& client, const pb::JobRequest& request) {
+  static const std::set<std::string> kWriterKinds = {"sort",   "generate", "put",     "import",
+                                                     "verify", "export",   "unexport"};
+  const std::string kind = get_job_kind(request);
+  client.require_role(kWriterKinds.contains(kind) ? kWriter : kAdministrator, "a job of kind=" + kind);
+}
+
+void add_audit_fields(const pb::JobRequest& request, net::AuditRecord& record) {
+  record.add_field("kind", get_job_kind(request));
+  RequestNames names = get_request_names(request);
+  if (names.has_output) names.inputs.push_back(names.output);
+  record.add_field("datasets", fmt::to_string(fmt::join(names.inputs, " ")));
+  pb::JobRequest arguments = request;
+  // Up to 32 KiB of the client's own paths.
+  if (arguments.has_put()) arguments.mutable_put()->clear_source_paths();
+  record.add_field("request", format_json(arguments));
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "coordinator/server/http_server.h"
+#include "proto/api.pb.h"
+
+namespace pipesort::coordinator {
+
+struct RoutePolicy {
+  net::ClientRole role = net::ClientRole::kAdministrator;
+  // For the audit log and for errors.
+  std::string action;
+  // A denied request is audited in any case.
+  bool is_audited = true;
+};
+
+// A route that has not been given a policy is for administrators, and is audited.
+RoutePolicy get_route_policy(const Route& route);
+
+// Throws PermissionError unless `client` may submit and cancel jobs like `request`. A kind of job that has not been
+// given a role is for administrators.
+void check_job_permission(const net::ClientIdentity& client, const pb::JobRequest& request);
+
+// Adds the job's ID, kind, datasets and arguments.
+void add_audit_fields(const pb::JobRequest& request, net::AuditRecord& record);
+
+}  // namespace pipesort::coordinator

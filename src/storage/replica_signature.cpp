@@ -1,0 +1,64 @@
+#include "storage/replica_signature.h"
+
+#include "util/random_id.h"
+
+namespace pipesort::storage {
+namespace {
+
+// It covers all that the worker takes from the request: with a wrong size it would mark the replica as corrupt, and
+// with another path it would read a file that nobody has imported.
+std::string format_read_permission(std::uint64_t dataset_id, std::uint64_t file_id, std::uint64_t file_size,
+                                   const pb::Replica& replica) {
+  return fmt::format("read {} {} {} {} {} {}", dataset_id, file_id, file_size, replica.disk_index(),
+                     replica.has_imported(), replica.imported().SerializeAsString());
+}
+
+std::string format_write_permission(std::uint64_t dataset_id, std::uint64_t file_id, std::uint32_t disk_index) {
+  return fmt::format("write {} {} {}", dataset_id, file_id, disk_index);
+}
+
+}  // namespace
+
+void sign_readable_replicas(const net::ClientIdentity& client, pb::Manifest& manifest) {
+  if (client.is_administrator()) return;
+  const pb::DatasetHeader& header = manifest.header();
+  const auto sign_files = [&](google::protobuf::RepeatedPtrField<pb::DataFile>& files) {
+    for (pb::DataFile& file : files) {
+      for (pb::Replica& replica : *file.mutable_replicas()) {
+        replica.set_signature(client.sign_permission(format_read_permission(
+            header.dataset_id(), file.id(), file.record_count() * header.record_size(), replica)));
+      }
+    }
+  };
+  for (pb::Partition& partition : *manifest.mutable_partitions()) sign_files(*partition.mutable_files());
+  for (pb::ParityGroup& group : *manifest.mutable_parity_groups()) sign_files(*group.mutable_files());
+}
+
+void sign_writable_replicas(const net::ClientIdentity& client, pb::PutAllocation& allocation) {
+  if (client.is_administrator()) return;
+  for (pb::DataFile& file : *allocation.mutable_files()) {
+    for (pb::Replica& replica : *file.mutable_replicas()) {
+      replica.set_signature(
+          client.sign_permission(format_write_permission(allocation.dataset_id(), file.id(), replica.disk_index())));
+    }
+  }
+}
+
+void check_read_signature(const net::ClientIdentity& client, const pb::ReadFileRequest& request) {
+  if (client.is_administrator()) return;
+  const std::string permission = format_read_permission(
+      request.dataset_id(), request.file_id(), request.file_record_count() * request.record_size(), request.replica());
+  if (client.has_permission(permission, request.replica().signature())) return;
+  throw net::PermissionError("client {} has no lease for file_id={} of dataset_id={}", client.name,
+                             format_id(request.file_id()), format_id(request.dataset_id()));
+}
+
+void check_write_signature(const net::ClientIdentity& client, const pb::ReplicaWrite& write) {
+  if (client.is_administrator()) return;
+  const std::string permission = format_write_permission(write.dataset_id(), write.file_id(), write.disk_index());
+  if (client.has_permission(permission, write.signature())) return;
+  throw net::PermissionError("client {} has no allocation for file_id={} of dataset_id={}", client.name,
+                             format_id(write.file_id()), format_id(write.dataset_id()));
+}
+
+}  // namespace pipesort::storage

@@ -1,0 +1,33 @@
+"""Named clients of a cluster, and its audit log."""
+
+import json
+import tempfile
+from pathlib import Path
+
+from harness.program import Invocation, run_pipesort
+
+
+class NamedClient:
+    """New credentials, and a client.toml that has them."""
+
+    def __init__(self, cluster, role, name):
+        self.directory = Path(tempfile.mkdtemp(dir=cluster.directory, prefix="client-"))
+        arguments = ["--directory", cluster.directory / "credentials", "--role", role, "--name", name]
+        run_pipesort("credentials", "token", "create", *arguments, "--output", self.directory / "credentials")
+        self.token = (self.directory / "credentials" / "token").read_text().strip()
+        lines = [line for line in cluster.client_config.read_text().splitlines() if "credentials_directory" not in line]
+        self.client_config = self.directory / "client.toml"
+        self.client_config.write_text("\n".join([*lines, 'credentials_directory = "credentials"\n']))
+
+    def run(self, *arguments, **wait_options):
+        return run_pipesort(*arguments, client_config=self.client_config, **wait_options)
+
+    def spawn(self, *arguments, **popen_options):
+        return Invocation(arguments, self.client_config, **popen_options)
+
+
+def list_audit_events(cluster, **expected_fields):
+    """Returns the events of all processes that have `expected_fields`, in the order of each log."""
+    lines = [line for path in cluster.list_logs() for line in path.read_text().splitlines(keepends=True)]
+    events = [json.loads(line) for line in lines if '"event":"audit"' in line and line.endswith("\n")]
+    return [event for event in events if expected_fields.items() <= event.items()]

@@ -1,0 +1,125 @@
+#include "storage/replica_signature.h"
+
+#include "storage/peer_protocol.h"
+#include "storage/piece_read.h"
+#include "storage/storage_fixture.h"
+
+namespace pipesort::storage {
+namespace {
+
+using net::ClientRole;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr std::uint64_t kFileId = 1;
+constexpr std::uint64_t kRecordCount = 10;
+
+struct NamedClient {
+  NamedClient(const net::Credentials& cluster, const std::string& name, ClientRole role)
+      : token(net::derive_token(cluster.token, net::format_claims(name, role, /*created_unix_ms=*/1))),
+        identity(cluster.authenticate(token).value_or(net::ClientIdentity())),
+        transport({.credentials = {.ca_path = cluster.ca_path, .token = token}}) {}
+
+  const std::string token;
+  const net::ClientIdentity identity;
+  net::Transport transport;
+  PeerClient peers{transport};
+};
+
+class ReplicaSignatureTest : public StorageTest {
+ protected:
+  ReplicaSignatureTest() { net::set_revocations(node->transport, {}); }
+
+  // Returns the request with which `client` reads `file` under a lease.
+  static pb::ReadFileRequest make_signed_read(const NamedClient& client, const pb::DataFile& file) {
+    pb::Manifest manifest;
+    manifest.mutable_header()->set_dataset_id(kDatasetId);
+    manifest.mutable_header()->set_record_size(100);
+    *manifest.add_partitions()->add_files() = file;
+    sign_readable_replicas(client.identity, manifest);
+    return make_read_request({kDatasetId, file.id(), 100, kRecordCount}, manifest.partitions(0).files(0).replicas(0), 0,
+                             kRecordCount);
+  }
+
+  std::string read_records(NamedClient& client, const pb::ReadFileRequest& request) const {
+    return net::convert_to_string(net::RpcClient(client.transport)
+                                      .call({.address = net::get_address(node->transport),
+                                             .method_id = kReadFileMethodId,
+                                             .body = request.SerializeAsString(),
+                                             .response_buffer = arena->allocate(kMiB)})
+                                      .payload);
+  }
+
+  std::vector<ReplicaTarget> allocate_file(const NamedClient& client) const {
+    pb::PutAllocation allocation;
+    allocation.set_dataset_id(kDatasetId);
+    pb::DataFile& file = *allocation.add_files();
+    file.set_id(kFileId);
+    file.add_replicas()->set_worker("node");
+    sign_writable_replicas(client.identity, allocation);
+    return get_replica_targets(file, addresses);
+  }
+
+  pb::DataFile write_records(NamedClient& client, std::uint64_t file_id, const std::vector<ReplicaTarget>& targets) {
+    const StorageContext context{arena, &client.transport, &client.peers};
+    FileWriter file_writer(context, {kDatasetId, file_id, 100, kRecordCount}, targets);
+    file_writer.append(copy_to_buffer(records));
+    return file_writer.finish({});
+  }
+
+  const std::unique_ptr<StorageNode> node = start_node("node");
+  const std::string records = make_records(100, kRecordCount);
+  NamedClient monitor{credentials, "monitor", ClientRole::kMonitor};
+  NamedClient reader{credentials, "reader", ClientRole::kReader};
+  NamedClient writer{credentials, "writer", ClientRole::kWriter};
+};
+
+TEST_F(ReplicaSignatureTest, ReaderGetsOnlyWhatItsOwnLeaseNames) {
+  const pb::DataFile file = write_file(*node, kFileId, records, {node->get_target(0)});
+  const pb::ReadFileRequest request = make_signed_read(reader, file);
+  EXPECT_EQ(read_records(reader, request), records);
+  const auto is_denied = ThrowsMessage<Error>(HasSubstr("has no lease"));
+  EXPECT_THAT([&] { read_records(writer, request); }, is_denied);
+  for (void (*change)(pb::ReadFileRequest&) : {
+           +[](pb::ReadFileRequest& changed) { changed.mutable_replica()->clear_signature(); },
+           +[](pb::ReadFileRequest& changed) { changed.set_dataset_id(kDatasetId + 1); },
+           +[](pb::ReadFileRequest& changed) { changed.set_file_id(kFileId + 1); },
+           +[](pb::ReadFileRequest& changed) { changed.set_file_record_count(kRecordCount + 1); },
+           +[](pb::ReadFileRequest& changed) { changed.mutable_replica()->mutable_imported(); },
+       }) {
+    pb::ReadFileRequest changed = request;
+    change(changed);
+    EXPECT_THAT([&] { read_records(reader, changed); }, is_denied);
+  }
+  EXPECT_THAT([&] { read_records(monitor, make_signed_read(monitor, file)); },
+              ThrowsMessage<Error>(HasSubstr("needs role=reader")));
+}
+
+TEST_F(ReplicaSignatureTest, ReaderGetsNoOtherFileBelowAnImportRoot) {
+  for (const char* name : {"imported", "other"}) io::write_file_atomically(node->root / "import" / name, records);
+  pb::DataFile file;
+  file.set_record_count(kRecordCount);
+  *file.add_replicas() = node->store.describe_imported_file(node->root / "import" / "imported", 0);
+  pb::ReadFileRequest request = make_signed_read(reader, file);
+  EXPECT_EQ(read_records(reader, request), records);
+  *request.mutable_replica()->mutable_imported() =
+      node->store.describe_imported_file(node->root / "import" / "other", 0).imported();
+  EXPECT_THAT([&] { read_records(reader, request); }, ThrowsMessage<Error>(HasSubstr("has no lease")));
+}
+
+TEST_F(ReplicaSignatureTest, WriterWritesOnlyItsAllocationAndOnlyUntilItIsPublished) {
+  EXPECT_THAT([&] { write_records(reader, kFileId, allocate_file(reader)); },
+              ThrowsMessage<Error>(HasSubstr("needs role=writer")));
+  const std::vector<ReplicaTarget> targets = allocate_file(writer);
+  const auto is_denied = ThrowsMessage<Error>(HasSubstr("has no allocation"));
+  EXPECT_THAT([&] { write_records(writer, kFileId + 1, targets); }, is_denied);
+  EXPECT_THAT([&] { write_records(writer, kFileId, {node->get_target(0)}); }, is_denied);
+  EXPECT_THAT(node->list_file_ids(), testing::IsEmpty());
+
+  EXPECT_EQ(read_file(*node, write_records(writer, kFileId, targets)), records);
+  node->store.apply_command(make_command(pb::DatasetCommand::publish, {kFileId}), Clock::now(), {});
+  EXPECT_THAT([&] { write_records(writer, kFileId, targets); }, ThrowsMessage<Error>(HasSubstr("is published")));
+}
+
+}  // namespace
+}  // namespace pipesort::storage
