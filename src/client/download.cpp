@@ -75,6 +75,8 @@ class Downloader {
     std::size_t rank = 0;
     RecordRange records;
     std::uint64_t output_offset = 0;
+    // Set unless the partition is striped. `records` then counts from the start of this file.
+    const pb::DataFile* file = nullptr;
   };
 
   void select_ranges(const DownloadOptions& options, const std::stop_token& stop) {
@@ -156,8 +158,10 @@ class Downloader {
     const auto copy_segment = [&](std::size_t index, const std::stop_token& stream_stop) {
       const Segment& segment = segments[index];
       const RecordRange& range = segment.records;
-      const auto reader = create_reader(manifest_.partitions(range.partition_index), range.first_record,
-                                        range.record_count, reader_bytes, stream_stop);
+      // A reader copies the replicas of all files of its partition, which for each file would take quadratic time.
+      const pb::Partition partition = segment.file != nullptr ? storage::make_single_file_partition(*segment.file)
+                                                              : manifest_.partitions(range.partition_index);
+      const auto reader = create_reader(partition, range.first_record, range.record_count, reader_bytes, stream_stop);
       std::uint64_t offset = segment.output_offset;
       while (const Buffer records = reader->read_next(stream_stop)) {
         const record::Tally tally = transfer_.add_records(records.get_bytes());
@@ -188,13 +192,17 @@ class Downloader {
       std::size_t rank = 0;
       std::uint64_t file_end = 0;
       for (const pb::DataFile& file : partition.files()) {
-        const std::uint64_t begin = std::max(file_end, range.first_record);
+        const std::uint64_t file_start = file_end;
+        const std::uint64_t begin = std::max(file_start, range.first_record);
         file_end += file.record_count();
         const std::uint64_t end = std::min(file_end, range.first_record + range.record_count);
         if (begin >= end) continue;
         const std::uint64_t skipped_bytes = (begin - range.first_record) * manifest_.header().record_size();
-        segments.push_back(
-            {index, rank++, {range.partition_index, begin, end - begin}, output_offsets_[index] + skipped_bytes});
+        segments.push_back({index,
+                            rank++,
+                            {range.partition_index, begin - file_start, end - begin},
+                            output_offsets_[index] + skipped_bytes,
+                            &file});
       }
     }
     return segments;

@@ -1,5 +1,6 @@
 #include "storage/replica_signature.h"
 
+#include "storage/manifest_layout.h"
 #include "util/random_id.h"
 
 namespace pipesort::storage {
@@ -22,16 +23,13 @@ std::string format_write_permission(std::uint64_t dataset_id, std::uint64_t file
 void sign_readable_replicas(const net::ClientIdentity& client, pb::Manifest& manifest) {
   if (client.is_administrator()) return;
   const pb::DatasetHeader& header = manifest.header();
-  const auto sign_files = [&](google::protobuf::RepeatedPtrField<pb::DataFile>& files) {
-    for (pb::DataFile& file : files) {
-      for (pb::Replica& replica : *file.mutable_replicas()) {
-        replica.set_signature(client.sign_permission(format_read_permission(
-            header.dataset_id(), file.id(), file.record_count() * header.record_size(), replica)));
-      }
+  for (pb::DataFile* file : list_files(manifest)) {
+    const std::uint64_t file_size = file->record_count() * header.record_size();
+    for (pb::Replica& replica : *file->mutable_replicas()) {
+      replica.set_signature(
+          client.sign_permission(format_read_permission(header.dataset_id(), file->id(), file_size, replica)));
     }
-  };
-  for (pb::Partition& partition : *manifest.mutable_partitions()) sign_files(*partition.mutable_files());
-  for (pb::ParityGroup& group : *manifest.mutable_parity_groups()) sign_files(*group.mutable_files());
+  }
 }
 
 void sign_writable_replicas(const net::ClientIdentity& client, pb::PutAllocation& allocation) {
