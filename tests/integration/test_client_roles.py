@@ -10,6 +10,7 @@ import pytest
 import yaml
 from harness.api import Api, wait_for_leader
 from harness.clients import NamedClient, list_audit_events
+from harness.mounts import mount_cluster, read_partitions, requires_fuse
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED, EXIT_UNAVAILABLE, REPOSITORY, run_pipesort
 from harness.records import assert_same_records, make_records, sort_records
 from harness.waiting import wait_until
@@ -42,6 +43,7 @@ def test_writer_runs_the_nightly_commands_and_all_are_audited(cluster):
     writer.run("sort", "uploaded", "sorted", "--job-id", "audited-sort")
     writer.run("verify", "sorted", "--input", "imported")
     writer.run("export", "sorted", "delivery")
+    writer.run("unexport", "delivery")
     assert_same_records(writer.run("get", "imported", "-").stdout, RECORDS)
     writer.run("rm", "uploaded")
     writer.run("expire", "--prefix", "import", "--older-than", "1ms")
@@ -56,6 +58,7 @@ def test_writer_runs_the_nightly_commands_and_all_are_audited(cluster):
         ("submit_job", "sort", "uploaded sorted"),
         ("submit_job", "verify", "sorted imported"),
         ("submit_job", "export", "sorted"),
+        ("submit_job", "unexport", ""),
         ("read_dataset", None, "imported"),
         ("remove_dataset", None, "uploaded"),
         ("expire_datasets", None, "imported"),
@@ -92,6 +95,14 @@ def test_reader_changes_nothing_and_monitor_sees_no_key(cluster):
         assert key_prefix not in text and key_prefix.encode().hex() not in text
 
 
+@requires_fuse
+def test_reader_mounts_a_dataset(cluster, tmp_path):
+    cluster.put_bytes("input", RECORDS)
+    with mount_cluster(NamedClient(cluster, "reader", "mounter"), tmp_path / "mount") as directory:
+        assert_same_records(read_partitions(directory / "input"), RECORDS)
+    assert list_audit_events(cluster, client="mounter", action="read_dataset", datasets="input")
+
+
 def test_unknown_token_is_audited_without_the_token(cluster):
     assert Api(cluster).request("DELETE", "/v1/datasets/a%0A%22b", token="mistyped-secret").status == 401
     [event] = list_audit_events(cluster, client="", outcome="denied", path='/v1/datasets/a\n"b')
@@ -125,7 +136,8 @@ def test_named_clients_use_tls_and_parity_without_a_worker(start_cluster):
     NamedClient(cluster, "writer", "loader").run("put", "input", "-", "--parity", stdin_bytes=RECORDS)
     cluster.run("sort", "input", "output", "--parity")
     cluster.kill("worker", 0)
-    assert_same_records(NamedClient(cluster, "reader", "analyst").run("get", "output", "-").stdout, sort_records(RECORDS))
+    reader = NamedClient(cluster, "reader", "analyst")
+    assert_same_records(reader.run("get", "output", "-").stdout, sort_records(RECORDS))
     assert list_audit_events(cluster, outcome="denied") == []
 
 
