@@ -155,6 +155,11 @@ paths:
       operationId: acquire_lease
       x-role: reader
       summary: Pins the current generation of a dataset against deletion.
+      parameters:
+        - name: format_version
+          in: query
+          description: The highest manifest version that the reader knows. A dataset with typed keys needs 2.
+          schema: {type: integer, default: 1}
       responses:
         "200":
           description: Success

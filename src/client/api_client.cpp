@@ -1,6 +1,7 @@
 #include "client/api_client.h"
 
 #include "client/leader_connection.h"
+#include "storage/manifest_layout.h"
 #include "util/json.h"
 #include "util/random_id.h"
 #include "util/wait.h"
@@ -99,7 +100,9 @@ pb::ExpireResult ApiClient::expire_datasets(const pb::ExpireRequest& request, co
 }
 
 pb::ReadLease ApiClient::acquire_lease(const std::string& name, const std::stop_token& stop) {
-  return fetch_message<pb::ReadLease>(*connection_, {"POST", get_dataset_path(name) + "/leases"}, stop);
+  const std::string path =
+      fmt::format("{}/leases?format_version={}", get_dataset_path(name), storage::kManifestFormatVersion);
+  return fetch_message<pb::ReadLease>(*connection_, {"POST", path}, stop);
 }
 
 pb::ReadLease ApiClient::renew_lease(std::uint64_t lease_id, const std::stop_token& stop) {

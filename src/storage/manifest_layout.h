@@ -10,7 +10,7 @@
 
 namespace pipesort::storage {
 
-// Version 1 has no parity groups, and is read as it is.
+// Version 1 has no parity groups or key types, and is read as it is.
 inline constexpr std::uint32_t kManifestFormatVersion = 2;
 
 // Managed files have one checksum per block of this size.

@@ -63,7 +63,7 @@ def test_cluster_sorts_and_verifies_a_compound_key(cluster, exchange):
     assert "30:1:zoned:desc,0:5:decimal,8:4:float-le,37:3:packed" in cluster.run("ls").stdout.decode()
 
 
-def test_api_takes_types(cluster):
+def test_api_takes_types_and_refuses_readers_of_format_version_1(cluster):
     fields = [Field(2, 4, "int-le")]
     records = draw_records(Random(2), fields, RECORD_SIZE, 5000)
     put_records(cluster, records)
@@ -74,6 +74,10 @@ def test_api_takes_types(cluster):
     assert cluster.get_bytes("output") == b"".join(sort_by_values(records, fields))
     layout = api.call("GET", "/v1/datasets/output/layout")
     assert (layout["format_version"], layout["key"]) == (2, key)
+    refusal = api.request("POST", "/v1/datasets/output/leases")
+    assert refusal.status == 400 and "format_version=2" in refusal.text
+    for path in ("/v1/datasets/output/leases?format_version=2", "/v1/datasets/input/leases"):
+        api.call("DELETE", f"/v1/leases/{api.call('POST', path)['lease_id']}")
     for key_type in ("int-le", 99):
         request = {"sort": {"input": "input", "output": "other", "key": [{**key[0], "type": key_type}]}}
         assert api.request("POST", "/v1/jobs", request).status == 400

@@ -8,11 +8,13 @@
 #include "coordinator/server/serve_request.h"
 #include "coordinator/server/status_page.h"
 #include "proto/access.pb.h"
+#include "record/key_field.h"
 #include "storage/replica_signature.h"
 #include "util/error.h"
 #include "util/hex.h"
 #include "util/json.h"
 #include "util/random_id.h"
+#include "util/units.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -190,8 +192,18 @@ HttpResponse list_datasets(LeaderState& state, const HttpRequest& request) {
   return respond(state, &Coordinator::list_datasets);
 }
 
+// A reader of format version 1 ignores the version and the types, and would compare typed keys as bytes.
 HttpResponse acquire_lease(LeaderState& state, const HttpRequest& request) {
+  const std::uint64_t format_version =
+      request.query.contains("format_version") ? parse_count(request.query.at("format_version")) : 1;
   pb::ReadLease lease = state.call(&Coordinator::acquire_lease, request.path_parameter);
+  const pb::DatasetHeader& header = lease.manifest().header();
+  if (format_version < header.format_version() &&
+      !std::ranges::all_of(record::convert_key_fields(header.key()), &record::KeyField::is_plain)) {
+    state.call(&Coordinator::release_lease, lease.lease_id());
+    throw InvalidInputError("dataset {} has typed keys: upgrade the client, or pass format_version={}", header.name(),
+                            header.format_version());
+  }
   request.audit.add_field("dataset_id", format_id(lease.manifest().header().dataset_id()));
   storage::sign_readable_replicas(request.client, *lease.mutable_manifest());
   return {format_json(lease)};
@@ -226,7 +238,10 @@ std::vector<Route> create_dataset_routes(LeaderState& state) {
        [&](const HttpRequest& request) {
          return expire_datasets(state, parse_json<pb::ExpireRequest>(request.body), request.audit);
        }},
-      {"POST", "/v1/datasets/{name}/leases", [&](const HttpRequest& request) { return acquire_lease(state, request); }},
+      {"POST",
+       "/v1/datasets/{name}/leases",
+       [&](const HttpRequest& request) { return acquire_lease(state, request); },
+       {"format_version"}},
       {"POST", "/v1/leases/{lease_id}/renew",
        [&](const HttpRequest& request) { return respond(state, &Coordinator::renew_lease, parse_lease_id(request)); }},
       {"DELETE", "/v1/leases/{lease_id}", [&](const HttpRequest& request) {
