@@ -46,6 +46,7 @@ def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--largest-file", type=float, help="import random input, with this fraction in a single file")
     parser.add_argument("--record-size", type=int, default=RECORD_SIZE)
     parser.add_argument("--key", default="0:10")
+    parser.add_argument("--unique", choices=["first", "last"], help="ratios then refer to the records that are kept")
     parser.add_argument("--history", type=float, default=0, help="the part of the input that is sorted and uniform")
     parser.add_argument("--group-prefix", type=int)
     parser.add_argument("--partition-like", action="store_true", help="keep the bounds of the history")
@@ -135,7 +136,7 @@ def verify_output(client: Client, arguments: argparse.Namespace) -> None:
 
 
 def sort_input(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace) -> Document:
-    options = ["--key", arguments.key, "--json"]
+    options = ["--key", arguments.key, "--json"] + (["--unique", arguments.unique] if arguments.unique else [])
     options += ["--parity"] if arguments.parity else ["--replicas", arguments.output_replicas]
     options += ["--exchange", arguments.exchange] if arguments.exchange else []
     options += ["--group-prefix", arguments.group_prefix] if arguments.group_prefix else []
