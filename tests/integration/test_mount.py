@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.clients import NamedClient
 from harness.corruption import corrupt_file
 from harness.mounts import mount_cluster, read_partitions, requires_fuse, start_mount
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_NOT_FOUND
@@ -149,7 +150,7 @@ def test_open_file_is_rebuilt_from_parity_and_follows_a_restart(start_cluster, t
     cluster = start_cluster(nodes=5, disks=1, failure_timeout="2s")
     cluster.put_bytes("input", RECORDS, "--replicas", 1)
     cluster.run("sort", "input", "output", "--parity")
-    with mount_cluster(cluster, tmp_path / "mount") as mount:
+    with mount_cluster(NamedClient(cluster, "reader", "consumer"), tmp_path / "mount") as mount:
         files = [open(path, "rb") for path in sorted((mount / "output").iterdir())]
         cluster.kill("worker", 1)
         assert_same_records(b"".join(file.read() for file in files), sort_records(RECORDS))
@@ -162,6 +163,13 @@ def test_open_file_is_rebuilt_from_parity_and_follows_a_restart(start_cluster, t
         cluster.start()
         assert_same_records(read_partitions(mount / "input"), RECORDS)
         os.close(directory)
+
+
+def test_monitor_sees_only_names(cluster, tmp_path):
+    cluster.put_bytes("data", RECORDS[:1000])
+    with mount_cluster(NamedClient(cluster, "monitor", "dashboard"), tmp_path) as mount:
+        assert os.listdir(mount) == ["data"]
+        assert get_error_number(lambda: read_partitions(mount / "data")) == errno.EACCES
 
 
 def test_mount_is_read_only(cluster, mount):

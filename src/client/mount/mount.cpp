@@ -63,7 +63,7 @@ void serve_request(fuse_req_t request, Reply reply) {
     fuse_reply_err(request, ENOENT);
   } catch (const std::exception& error) {
     spdlog::warn("mount_request_failed error={}", quote_log_value(error.what()));
-    fuse_reply_err(request, EIO);
+    fuse_reply_err(request, dynamic_cast<const RefusedError*>(&error) != nullptr ? EACCES : EIO);
   }
 }
 
