@@ -40,6 +40,7 @@ SCENARIOS = {
     "slow-link": "ratio --link-mb 7.8",
     "standin": "standin",
     "standin-payments": "standin --distribution payments",
+    "history": f"{REPLICATED} --history 0.9",
     "failover": f"{REPLICATED} --fault failover --fault-seconds 14",
     "destroy-6": f"{REPLICATED} --fault destroy --fault-seconds 6",
     "destroy-19": f"{REPLICATED} --fault destroy --fault-seconds 19",
@@ -99,9 +100,10 @@ def poll_sort(binary: Path, directory: Path, run: Future[Document]) -> list[Docu
             # The cluster may still be starting.
             with suppress(RuntimeError):
                 for job in Client(binary, client_config).run_json("jobs")["jobs"]:
-                    if job["kind"] == "sort" and job["state"] == "succeeded":
+                    is_timed = job["kind"] == "sort" and job["request"]["sort"]["output"] == "output"
+                    if is_timed and job["state"] == "succeeded":
                         return samples
-                    if job["kind"] == "sort" and job["state"] == "running":
+                    if is_timed and job["state"] == "running":
                         samples.append(job)
     return samples
 

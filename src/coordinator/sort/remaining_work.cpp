@@ -9,7 +9,7 @@ namespace {
 
 // Of the work that a slow member could leave to its peers in the merge, the part that it does itself: offload begins
 // late and grows in steps, and each step of second reads waits for the chunks that it has started.
-constexpr double kKeptFraction = 0.3;
+constexpr double kKeptFraction = 0.2;
 // Equal disks differ by less than this factor until shortly before the end of a pass.
 constexpr double kLaggardFactor = 1.2;
 
@@ -56,11 +56,10 @@ double get_mean_scan_bytes(const RoundWork& work) {
   return work.members.empty() ? 0 : bytes / static_cast<double>(work.members.size());
 }
 
-double WorkSeconds::get_total(double time_factor) const {
+double WorkSeconds::get_total(double scan_factor, double merge_factor) const {
   // Disks that are faster than their calibration also shorten the slowest one's time.
-  const double slowest_factor = std::min(1.0, time_factor);
-  return std::max(slowest_factor * slowest.scan, time_factor * mean.scan) +
-         std::max(slowest_factor * slowest.merge, time_factor * mean.merge);
+  return std::max(std::min(1.0, scan_factor) * slowest.scan, scan_factor * mean.scan) +
+         std::max(std::min(1.0, merge_factor) * slowest.merge, merge_factor * mean.merge);
 }
 
 bool WorkSeconds::has_laggard(double time_factor) const {

@@ -58,8 +58,8 @@ struct WorkSeconds {
   // What the slowest disk or member needs for the work that no other can take over.
   PassSeconds slowest;
 
-  // The work goes `time_factor` times slower than the model says.
-  double get_total(double time_factor) const;
+  // The work of each pass goes this many times slower than the model says.
+  double get_total(double scan_factor, double merge_factor) const;
   // Returns whether the current pass waits for one disk or member, so that its pace says nothing about the others.
   bool has_laggard(double time_factor) const;
 };

@@ -24,6 +24,8 @@ constexpr double kRateDecaySeconds = 3;
 constexpr double kReportTimeoutFraction = 0.25;
 // From this part of the records on, the received ones show the sizes of the ranges.
 constexpr double kMinReceivedFraction = 0.1;
+// The time of a smaller first pass is mostly fixed costs.
+constexpr double kMinScannedFraction = 0.01;
 
 double get_phase_seconds(const pb::Prediction& prediction, std::string_view name) {
   const auto phase = std::ranges::find(prediction.phases(), name, &pb::PlanPhase::name);
@@ -48,16 +50,26 @@ DiskRate get_disk_rate(const WorkerInfo& worker, int disk_index, double live_rat
 }  // namespace
 
 void PaceEstimator::add_interval(double elapsed_seconds, double work_seconds, double decay_seconds) {
-  if (elapsed_seconds_ == 0) elapsed_seconds_ = work_seconds_ = decay_seconds / 2;
+  if (elapsed_seconds_ == 0) {
+    elapsed_seconds_ = decay_seconds / 2;
+    work_seconds_ = elapsed_seconds_ / (initial_factor_ < 1 ? initial_factor_ * kMaxFastFactor : initial_factor_);
+  }
   const double decay = std::exp(-elapsed_seconds / decay_seconds);
   elapsed_seconds_ = decay * elapsed_seconds_ + elapsed_seconds;
   work_seconds_ = decay * work_seconds_ + work_seconds;
 }
 
 double PaceEstimator::get_time_factor() const {
-  if (elapsed_seconds_ == 0) return 1;
+  if (elapsed_seconds_ == 0) return initial_factor_;
   const double factor = elapsed_seconds_ / std::max(work_seconds_, elapsed_seconds_ / kMaxTimeFactor);
   return factor >= 1 ? factor : std::clamp(factor / kMaxFastFactor, kMinTimeFactor, 1.0);
+}
+
+double PaceEstimator::get_later_time_factor() const { return std::sqrt(get_time_factor()); }
+
+void PaceEstimator::start_pass() {
+  initial_factor_ = get_later_time_factor();
+  elapsed_seconds_ = work_seconds_ = 0;
 }
 
 double RoundForecast::update_estimate(const pb::Prediction& prediction, double adoption_seconds) {
@@ -75,6 +87,7 @@ double RoundForecast::update_estimate(const pb::Prediction& prediction, double a
   // The stall until a loss is detected, the adoption that follows it, and the work that a new prediction adds or
   // removes are no part of the pace.
   if (has_lost_member) pace_ = {};
+  if (members_.get_phase() >= pb::RoundProgress::merge && !std::exchange(is_merging_, true)) pace_.start_pass();
   const bool is_adopting = !progress_.round().lost_member_indexes().empty() && seconds.mean.scan > 0;
   const bool has_new_prediction = std::exchange(predicted_seconds_, prediction.seconds()) != prediction.seconds();
   const double report_seconds = kReportTimeoutFraction * context_.get_options().failure_timeout_seconds;
@@ -90,7 +103,8 @@ double RoundForecast::update_estimate(const pb::Prediction& prediction, double a
                        std::max(kMinPaceDecaySeconds, kPaceDecayFraction * prediction.seconds()));
   }
   work_ = std::move(work);
-  return seconds.get_total(pace_.get_time_factor()) + get_phase_seconds(prediction, "commit");
+  const double merge_factor = is_merging_ ? pace_.get_time_factor() : pace_.get_later_time_factor();
+  return seconds.get_total(pace_.get_time_factor(), merge_factor) + get_phase_seconds(prediction, "commit");
 }
 
 const WorkerInfo& RoundForecast::get_worker(std::uint32_t index) const {
@@ -196,22 +210,30 @@ MemberWork RoundForecast::describe_member(std::uint32_t index, double range_byte
 }
 
 void RoundForecast::apply_prediction(const pb::Prediction& prediction, RoundWork& work) {
-  if (seconds_per_byte_ && members_.get_phase() >= pb::RoundProgress::merge) {
+  if (seconds_per_byte_ && (members_.get_phase() >= pb::RoundProgress::merge || adoption_backlog_)) {
     work.seconds_per_byte = *seconds_per_byte_;
     return;
   }
+  // Input that is sorted already is read only during the merge.
+  double scan_bytes = 0;
   double reread_bytes = 0;
+  const auto member_count = static_cast<double>(work.members.size());
   for (const MemberWork& member : work.members) {
-    reread_bytes += member.withheld_bytes + get_bytes(members_.get_progress(member.member_index).reread_record_count());
-    for (const DiskWork& disk : member.disks) reread_bytes += disk.second_read_bytes;
+    const pb::RoundProgress& progress = members_.get_progress(member.member_index);
+    scan_bytes += get_bytes(progress.scanned_record_count()) / member_count;
+    reread_bytes += (member.withheld_bytes + get_bytes(progress.reread_record_count())) / member_count;
+    for (const DiskWork& disk : member.disks) {
+      scan_bytes += disk.first_read_bytes / member_count;
+      reread_bytes += disk.second_read_bytes / member_count;
+    }
   }
-  reread_bytes /= static_cast<double>(std::max<std::size_t>(1, work.members.size()));
   const double node_count = std::max(1U, prediction.node_count());
+  scan_bytes = std::max(scan_bytes, kMinScannedFraction * parameters_.shape.get_bytes() / node_count);
   const double spill_bytes = get_spill_bytes(prediction, progress_.round());
   const double output_bytes = get_sorted_bytes() * parameters_.shape.output_replica_count / node_count;
-  seconds_per_byte_ = work.seconds_per_byte = {
-      get_phase_seconds(prediction, "exchange") / (parameters_.shape.get_bytes() / node_count + spill_bytes),
-      get_phase_seconds(prediction, "merge") / (output_bytes + reread_bytes + spill_bytes)};
+  seconds_per_byte_ =
+      work.seconds_per_byte = {get_phase_seconds(prediction, "exchange") / (scan_bytes + spill_bytes),
+                               get_phase_seconds(prediction, "merge") / (output_bytes + reread_bytes + spill_bytes)};
 }
 
 // An adopted byte costs more than others: it may be spilled, or have to be rebuilt from many.

@@ -11,11 +11,16 @@ namespace pipesort::coordinator {
 // Measures how many seconds one second of the estimated work takes. Recent measurements have more weight.
 class PaceEstimator {
  public:
-  // `decay_seconds` is positive. Until about half as much has been measured, the factor stays near 1.
+  // `decay_seconds` is positive. The initial factor has the weight of half as much.
   void add_interval(double elapsed_seconds, double work_seconds, double decay_seconds);
   double get_time_factor() const;
+  // For later passes, to which only some causes of the current pace apply.
+  double get_later_time_factor() const;
+  // Forgets the measurements, and starts from get_later_time_factor().
+  void start_pass();
 
  private:
+  double initial_factor_ = 1;
   double elapsed_seconds_ = 0;
   double work_seconds_ = 0;
 };
@@ -31,7 +36,7 @@ class RoundForecast {
   // Returns the remaining seconds. `prediction` is for the whole round. `adoption_seconds` is the model's time for
   // reading the input of the members that have left last. Takes time proportional to the number of disks.
   double update_estimate(const pb::Prediction& prediction, double adoption_seconds);
-  double get_time_factor() const { return pace_.get_time_factor(); }
+  double get_later_time_factor() const { return pace_.get_later_time_factor(); }
 
  private:
   struct DiskHistory {
@@ -65,6 +70,7 @@ class RoundForecast {
   // By member index and disk index.
   std::vector<std::vector<DiskHistory>> disks_;
   PaceEstimator pace_;
+  bool is_merging_ = false;
   // Without adoption.
   std::optional<PassSeconds> seconds_per_byte_;
   std::optional<Backlog> adoption_backlog_;

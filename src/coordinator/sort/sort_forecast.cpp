@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "coordinator/jobs/job_support.h"
 #include "coordinator/sort/sort_progress.h"
 
 namespace pipesort::coordinator {
@@ -39,6 +40,7 @@ void SortForecast::start_round(const RoundMembers& members, std::optional<pb::Pr
 
 void SortForecast::end_round() {
   round_.reset();
+  round_end_seconds_ = context_.get_seconds();
   next_round_key_.reset();
 }
 
@@ -46,14 +48,19 @@ void SortForecast::update_estimate() {
   if (context_.get_membership().is_awaiting_workers()) return;
   update_next_round();
   const double round_seconds = round_ ? estimate_round_seconds(*round_) : 0;
-  const double time_factor = round_ ? round_->forecast.get_time_factor() : 1;
-  remaining_seconds_ = std::max(kMinRemainingSeconds, round_seconds + time_factor * next_round_seconds_);
+  const double time_factor = round_ ? round_->forecast.get_later_time_factor() : 1;
+  const bool is_committing = !round_ && next_round_seconds_ == 0;
+  const double restoration_seconds =
+      std::max(0.0, restoration_seconds_ - (is_committing ? context_.get_seconds() - round_end_seconds_ : 0));
+  remaining_seconds_ =
+      std::max(kMinRemainingSeconds, round_seconds + time_factor * next_round_seconds_ + restoration_seconds);
 }
 
 void SortForecast::fill_status(pb::JobStatus& status) const {
   status.set_remaining_seconds(remaining_seconds_);
-  // There is no estimate until a new leader has heard from the workers.
-  status.set_remaining_is_lower_bound(lacks_input_ || remaining_seconds_ == 0);
+  // The estimate is zero until a new leader has heard from the workers, and the minimum once it has run out.
+  status.set_remaining_is_lower_bound(lacks_input_ || remaining_seconds_ == 0 ||
+                                      (!round_ && remaining_seconds_ == kMinRemainingSeconds));
   status.set_deadline_at_risk(lacks_input_);
 }
 
@@ -128,11 +135,30 @@ double SortForecast::count_finished_records_after_round() const {
   return finished_count;
 }
 
+// What lay on the lost workers is read and written once more.
+double SortForecast::predict_restoration_seconds() const {
+  const plan::SortShape& shape = parameters_.shape;
+  if (progress_.finished_ranges().empty() && progress_.round().lost_member_indexes().empty()) return 0;
+  const WorkerMap& workers = context_.get_workers();
+  const auto lost_count = static_cast<double>(std::ranges::count_if(workers, [&](const auto& entry) {
+    return !entry.second.is_live && progress_.worker_faults().contains(entry.first);
+  }));
+  const double copy_count = shape.has_output_parity ? 1 : shape.output_replica_count - 1;
+  pb::DatasetHeader output;
+  output.set_record_size(shape.record_size);
+  output.mutable_tally()->set_record_count(shape.record_count);
+  return predict_disk_passes(
+             workers, output,
+             2 * copy_count * lost_count / static_cast<double>(std::max<std::size_t>(1, workers.size())))
+      .seconds();
+}
+
 void SortForecast::update_next_round() {
   const std::tuple key(context_.get_membership().get_version(), progress_.round().lost_member_indexes_size());
   if (std::exchange(next_round_key_, key) == key) return;
   const double finished_count = std::round(count_finished_records_after_round());
   const bool needs_round = finished_count < static_cast<double>(parameters_.shape.record_count);
+  restoration_seconds_ = predict_restoration_seconds();
   lacks_input_ = needs_round && find_unmet_precondition(parameters_, context_.get_workers());
   next_round_seconds_ = needs_round ? predict_round(list_writable_workers(context_.get_workers()), finished_count,
                                                     parameters_.shape.exchange_route)

@@ -8,8 +8,8 @@
 
 namespace pipesort::coordinator {
 
-// The remaining time of a sort: the rest of its round, and the round that its losses have made necessary, both at the
-// pace that has been measured so far.
+// The remaining time of a sort: the rest of its round, and the round and the restoration of protection that its losses
+// have made necessary.
 class SortForecast {
  public:
   // The arguments must outlive the object.
@@ -41,6 +41,8 @@ class SortForecast {
   double estimate_round_seconds(Round& round);
   // Returns the records whose output will be usable when the current round, if any, has ended.
   double count_finished_records_after_round() const;
+  // Returns the time for restoring the replicas or parity that lost workers held.
+  double predict_restoration_seconds() const;
   void update_next_round();
 
   const ResumableJobContext& context_;
@@ -48,10 +50,12 @@ class SortForecast {
   const pb::SortProgress& progress_;
   std::optional<Round> round_;
   double compression_ratio_ = 1;
-  // What the next two members depend on: the version of the membership, and the number of lost members.
+  // What the next three members depend on: the version of the membership, and the number of lost members.
   std::optional<std::tuple<std::uint64_t, int>> next_round_key_;
   double next_round_seconds_ = 0;
+  double restoration_seconds_ = 0;
   bool lacks_input_ = false;
+  double round_end_seconds_ = 0;
   double remaining_seconds_ = 0;
 };
 

@@ -298,8 +298,6 @@ void SortJob::fill_status(pb::JobStatus& status) const {
     }
   }
   forecast_.fill_status(status);
-  // The model does not cover the restoration of lost replicas or parity.
-  if (pre_commit_ && status.phase() != "commit") status.set_remaining_is_lower_bound(true);
 }
 
 }  // namespace pipesort::coordinator

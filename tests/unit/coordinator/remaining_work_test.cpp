@@ -20,7 +20,7 @@ class RemainingWorkTest : public testing::Test {
   }
 
   double estimate_seconds(double time_factor = 1) const {
-    return estimate_work_seconds(work_, rates_).get_total(time_factor);
+    return estimate_work_seconds(work_, rates_).get_total(time_factor, time_factor);
   }
 
   RoundWork work_{.seconds_per_byte = {0.5, 0.5}};
@@ -79,6 +79,9 @@ TEST(PaceEstimatorTest, FollowsTheRecentPaceAndStaysFiniteWithoutProgress) {
   };
   EXPECT_LT(run_for(1, 0), 1.2);
   EXPECT_NEAR(run_for(100, 0.5), 2, 0.05);
+  EXPECT_NEAR(pace.get_later_time_factor(), 1.41, 0.05);
+  pace.start_pass();
+  EXPECT_NEAR(run_for(1, 0.7), 1.41, 0.05);
   EXPECT_EQ(run_for(100, 1.1), 1);
   EXPECT_NEAR(run_for(100, 4), 0.25, 0.05);
   EXPECT_DOUBLE_EQ(run_for(1000, 0), 20);
