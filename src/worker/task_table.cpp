@@ -59,7 +59,11 @@ void wait_for_stop(const std::stop_token& stop) {
 
 struct TaskTable::Entry {
   std::uint64_t task_id = 0;
-  pb::NodeUsage start_usage;
+  std::string job_id;
+  pb::NodeUsage usage;
+  // The process's counters up to which some task has reported. Concurrent tasks of a job share them, so that their
+  // usages add up to the job's.
+  std::shared_ptr<pb::NodeUsage> reported_counters;
   std::optional<HeapAllowance> heap;
   // The task has only been announced, and its heap memory is available.
   std::atomic<bool> needs_spec = false;
@@ -89,9 +93,11 @@ void TaskTable::start_task(pb::TaskSpec spec, WorkerContext context) {
   if (!slot) {
     spdlog::info("task_started task_id={} job_id={} heap_bytes={}", format_id(spec.task_id()),
                  quote_log_value(spec.job_id()), spec.heap_bytes());
+    std::shared_ptr<pb::NodeUsage> counters = find_job_counters(spec.job_id());
     slot = std::make_unique<Entry>();
     slot->task_id = spec.task_id();
-    slot->start_usage = get_usage_();
+    slot->reported_counters = std::move(counters);
+    slot->job_id = spec.job_id();
     slot->heap.emplace(context.storage.arena, context.hardware.memory_bytes());
   } else if (is_announcement || !slot->needs_spec.exchange(false)) {
     return;
@@ -112,6 +118,13 @@ void TaskTable::start_task(pb::TaskSpec spec, WorkerContext context) {
     set_outcome(entry, std::current_exception());
     entry.has_exited = true;
   }
+}
+
+std::shared_ptr<pb::NodeUsage> TaskTable::find_job_counters(const std::string& job_id) const {
+  for (const auto& [task_id, entry] : entries_) {
+    if (entry && entry->job_id == job_id) return entry->reported_counters;
+  }
+  return std::make_shared<pb::NodeUsage>(get_usage_());
 }
 
 void TaskTable::announce_task(Entry& entry, std::size_t heap_bytes) {
@@ -162,7 +175,9 @@ void TaskTable::collect_reports(ReportScope scope, Reports& reports) {
     if (!has_changed && !is_due && scope != ReportScope::kAll) continue;
     report.set_task_id(task_id);
     report.set_needs_spec(entry->needs_spec);
-    *report.mutable_usage() = subtract_usage(get_usage_(), entry->start_usage);
+    const pb::NodeUsage foreign_usage = subtract_usage(*entry->reported_counters, entry->usage);
+    *entry->reported_counters = get_usage_();
+    *report.mutable_usage() = entry->usage = subtract_usage(*entry->reported_counters, foreign_usage);
     if (entry->task) entry->task->fill_report(report, /*is_first_report=*/scope == ReportScope::kAll);
     *reports.Add() = std::move(report);
   }

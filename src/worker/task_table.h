@@ -42,6 +42,8 @@ class TaskTable {
  private:
   struct Entry;
 
+  // Returns the counters of another task of the job, or else the current ones.
+  std::shared_ptr<pb::NodeUsage> find_job_counters(const std::string& job_id) const;
   void announce_task(Entry& entry, std::size_t heap_bytes);
   void run_task(Entry& entry, const std::stop_token& release);
   void set_outcome(Entry& entry, const std::exception_ptr& error);

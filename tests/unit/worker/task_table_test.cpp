@@ -88,6 +88,17 @@ TEST_F(TaskTableTest, FinishedTaskIsReportedOncePerConnectionAndLivesUntilReleas
   EXPECT_TRUE(net::poll_until([&] { return live_count == 0; }));
 }
 
+TEST_F(TaskTableTest, ConcurrentTasksOfAJobCountEachByteOnce) {
+  start_task(1, run_until_stopped);
+  sent_bytes += 5;
+  start_task(2, run_until_stopped);
+  for (const std::uint64_t expected_bytes : {12, 19}) {
+    sent_bytes += 7;
+    const auto reports = collect_reports(Scope::kAll);
+    EXPECT_EQ(reports.at(0).usage().link_bytes_sent() + reports.at(1).usage().link_bytes_sent(), expected_bytes);
+  }
+}
+
 TEST_F(TaskTableTest, AnnouncedTaskAsksForItsSpecOnceItHasMemory) {
   WorkerContext context;
   context.hardware.set_memory_bytes(128 * kMiB);
