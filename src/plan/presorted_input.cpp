@@ -19,6 +19,8 @@ constexpr double kMaxStepFraction = 1.0 / 64;
 constexpr double kStepsInMemory = 10;
 // The stripes of a few consecutive steps often lie on only one or two disks.
 constexpr double kMaxLeadStepCount = 5;
+// During the merge a receiver reads a spilled record and writes it, but only writes a presorted one.
+constexpr double kUnsortedWeight = 2;
 
 }  // namespace
 
@@ -40,6 +42,20 @@ MergeWindow choose_merge_window(double presorted_fraction, double retained_fract
   window.lead_step_count =
       static_cast<std::uint32_t>(std::clamp(spare_step_count, 0.0, std::round(kMaxLeadStepCount * presorted_fraction)));
   return window;
+}
+
+std::vector<pb::SampleSummary> weigh_by_disk_time(std::span<const pb::SampleSummary> summaries,
+                                                  double presorted_fraction, double max_size_factor) {
+  const double unsorted_fraction = 1 - presorted_fraction;
+  const double size_factor = std::clamp(max_size_factor, 1.0, 1 + (kUnsortedWeight - 1) * unsorted_fraction);
+  const double unsorted_weight = 1 + (size_factor - 1) / std::max(unsorted_fraction, 1e-9);
+  std::vector<pb::SampleSummary> results(summaries.begin(), summaries.end());
+  for (pb::SampleSummary& summary : results) {
+    summary.set_quantile_weight(summary.quantile_weight() * unsorted_weight / size_factor);
+    for (pb::SampleSummary& part : *summary.mutable_presorted_inputs())
+      part.set_quantile_weight(part.quantile_weight() / size_factor);
+  }
+  return results;
 }
 
 std::uint32_t count_merge_steps(double step_fraction) {

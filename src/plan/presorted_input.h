@@ -2,6 +2,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
+#include <vector>
+
+#include "proto/sort_round.pb.h"
 
 // Sizes for inputs that are sorted already, whose chunks are read once, just before the merges need them. See
 // journal/merging.md.
@@ -24,6 +28,11 @@ struct MergeWindow {
 
 // Memory holds `retained_fraction` of a range.
 MergeWindow choose_merge_window(double presorted_fraction, double retained_fraction);
+
+// Returns `summaries` with weights that stand for the receivers' disk time, and have the same sum. A range of unsorted
+// records alone is then smaller than the mean, and one of presorted records at most `max_size_factor` times as large.
+std::vector<pb::SampleSummary> weigh_by_disk_time(std::span<const pb::SampleSummary> summaries,
+                                                  double presorted_fraction, double max_size_factor);
 
 // Returns the number of steps after whose last cut at most one step of a range remains.
 std::uint32_t count_merge_steps(double step_fraction);

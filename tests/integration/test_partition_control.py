@@ -107,11 +107,12 @@ def test_unsuitable_requests_are_rejected(cluster):
 def test_groups_and_bounds_hold_when_a_worker_is_lost(start_cluster):
     cluster = start_cluster(nodes=3, disks=1, memory="64MiB", failure_timeout="3s")
     data = make_groups(60_000, range(12))
-    cluster.put_bytes("input", data, "--replicas", 3)
+    cluster.write_import_file(0, 0, "input", data)
+    cluster.run("import", "input", "--glob", "input")
 
     def sort_and_lose_a_worker(name, *options):
-        # The worker cannot sync its output, so its range is lost.
-        cluster.throttle(1, 0, "300kB/s")
+        # The worker would need over a minute to write its output, so its range is lost.
+        cluster.throttle(1, 0, "20kB/s")
         cluster.run("sort", "input", name, *GROUPED, *options, "--replicas", 1, "--job-id", name, "--detach")
         cluster.wait_for_status(name, lambda status: status["phase"] in ("merge", "sync"), "the merge has started")
         cluster.kill("worker", 1)

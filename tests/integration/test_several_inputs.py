@@ -5,6 +5,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from harness.api import Api
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED, Invocation, run_pipesort
 from harness.records import assert_same_records, make_records, make_records_with_ties, sort_records
 
@@ -61,6 +62,17 @@ def test_unsuitable_inputs_are_rejected(cluster):
         (["first"], EXIT_INVALID_INPUT, "OUTPUT is required"),
     ]:
         assert message in cluster.run("sort", *names, expected_exit_code=exit_code).stderr
+
+
+def test_api_takes_one_input_or_a_list(cluster):
+    cluster.put_bytes("first", FIRST)
+    cluster.put_bytes("second", SECOND)
+    api = Api(cluster)
+    request = {"inputs": ["second", "first"], "output": "output"}
+    response = api.request("POST", "/v1/jobs", {"sort": {**request, "input": "first"}})
+    assert response.status == 400 and "mutually exclusive" in response.text
+    cluster.run("wait", api.call("POST", "/v1/jobs", {"sort": request})["job_id"])
+    assert_same_records(cluster.get_bytes("output"), sort_records(SECOND + FIRST))
 
 
 def test_import_patterns_count_in_argument_order(cluster):

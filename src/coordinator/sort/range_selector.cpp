@@ -5,6 +5,7 @@
 
 #include "coordinator/sort/unique_keys.h"
 #include "net/transport/address.h"
+#include "plan/presorted_input.h"
 #include "plan/range_sizes.h"
 #include "plan/relay_load.h"
 #include "plan/reread_plan.h"
@@ -69,6 +70,15 @@ std::vector<pb::KeyRange> RangeSelector::choose_ranges(std::span<const pb::Sampl
                                                        const pb::RoundSpec& spec, const WorkerMap& workers) const {
   if (!plan_.prescribed_ranges().empty()) return {plan_.prescribed_ranges().begin(), plan_.prescribed_ranges().end()};
   const std::vector<pb::KeyRange> unfinished_ranges(spec.unfinished_ranges().begin(), spec.unfinished_ranges().end());
+  std::vector<pb::SampleSummary> weighed_summaries;
+  if (spec.may_reread() && shape_.presorted_fraction > 0) {
+    const double mean_count =
+        static_cast<double>(shape_.record_count) / (plan_.members_size() - plan_.scan_only_member_indexes_size());
+    weighed_summaries =
+        plan::weigh_by_disk_time(summaries, shape_.presorted_fraction,
+                                 kPlannedSizeLimit * static_cast<double>(spec.max_output_record_count()) / mean_count);
+    summaries = weighed_summaries;
+  }
   return plan::select_ranges(
       summaries, unfinished_ranges,
       [&](double record_count) { return choose_sizes(summaries, spec, workers, record_count); },

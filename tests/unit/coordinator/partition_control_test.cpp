@@ -32,6 +32,60 @@ TEST(PartitionProofTest, RejectsOtherBoundsThanThePrescribedOnes) {
   }
 }
 
+// The proof fails a job whose output has a group in two partitions.
+class GroupedSortTest : public ClusterTest {
+ protected:
+  static constexpr std::size_t kFaultyIndex = 2;
+
+  void SetUp() override {
+    generate_input(/*replica_count=*/1);
+    pb::JobRequest request = make_grouped_sort_request("sort", "input", "output");
+    request.mutable_sort()->set_exchange_route(pb::ExchangeRoute::deferred);
+    request.mutable_sort()->set_replica_count(1);
+    get_leader().submit_job(request);
+  }
+
+  void run_until_step(std::uint32_t step) {
+    cluster_.run_until("all members have completed the step", [&] {
+      return std::ranges::all_of(cluster_.world.workers, [&](const auto& worker) {
+        return worker->get_round_progress().completed_step_count() > step;
+      });
+    });
+  }
+};
+
+TEST_F(GroupedSortTest, RangesThatEndAtACutAreRedone) {
+  run_until_step(4);
+  cluster_.restart_worker(kFaultyIndex);
+  const pb::JobStatus status = cluster_.wait_for_job("sort");
+  EXPECT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
+  EXPECT_GT(cluster_.world.path_counts["range_truncated"], 0);
+  EXPECT_LE(get_leader().get_manifest("output").partitions_size(), kWorkerCount);
+}
+
+TEST_F(GroupedSortTest, SlowMemberKeepsItsPartition) {
+  cluster_.get_worker(kFaultyIndex).is_merge_slow = true;
+  const pb::JobStatus status = cluster_.wait_for_job("sort");
+  EXPECT_EQ(status.state(), pb::JobStatus::succeeded);
+  EXPECT_EQ(get_counter(status, "output_offloaded"), 0);
+}
+
+TEST_F(GroupedSortTest, OverflowInASecondRoundIsRefused) {
+  cluster_.get_worker(kFaultyIndex).is_merge_slow = true;
+  for (const std::uint32_t recovery_round_count : {0, 1}) {
+    cluster_.run_until("the round has its ranges", [&] {
+      const pb::JobStatus status = get_leader().get_job_status("sort");
+      return status.recovery_round_count() == recovery_round_count && !status.phase().ends_with("sample") &&
+             cluster_.get_worker(kFaultyIndex).get_round_phase() > pb::RoundProgress::sample;
+    });
+    cluster_.get_worker(kFaultyIndex).fail_task(pb::TaskFailure::range_overflow);
+  }
+  const pb::JobStatus status = cluster_.wait_for_job("sort");
+  EXPECT_EQ(status.error().code(), static_cast<std::uint32_t>(ErrorCode::kRefused));
+  EXPECT_THAT(status.error().message(),
+              AllOf(HasSubstr("worker w2 has more than record_count="), HasSubstr("group_prefix does not allow")));
+}
+
 class PartitionSpaceTest : public ClusterTest {
  protected:
   // Makes the dataset "reference", which has a single partition.
