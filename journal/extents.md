@@ -59,5 +59,6 @@ rounds fell from 6% to 4%, because `ratio --nodes 8 --input-mb 700` still loses 
   read-ahead buffers are full. That prolongs the sample by 1.3 s for a disk that really is slow, so members with replicas do not wait.
 - **Urgent reads exposed wasted ones.** After a truncation the senders had always gone on through all steps, for records that
   nobody merges. Now those reads also held back the output: `restart` at 28 s took 99.7 s. No step opens after a truncation any more: 87.5 s.
+- **A single worker never reread**, although the model predicted it: it took no sample, and so had no cuts. The disk rig's byte counts showed that.
 - **Long sequences made stealing uneven.** A sequence covered most of a replicated file, so a slow disk left some files untouched, and each has only one
   other holder. A file now has at least four sequences.

@@ -57,3 +57,9 @@ def test_only_the_automatic_route_rereads_on_a_slow_network(start_cluster):
     for exchange, expected_route in [("auto", "deferred"), ("direct", "direct")]:
         prediction = cluster.run_json("plan", "--records", 8_000_000, "--replicas", 1, "--exchange", exchange)
         assert prediction["exchange_route"] == expected_route
+
+
+def test_single_worker_rereads(start_cluster):
+    cluster = start_cluster(nodes=1, disks=2, memory="64MiB")
+    cluster.run("generate", "input", "--records", 300_000)
+    assert sort_and_check(cluster, "--exchange", "deferred")["counters"]["bytes_reread"] > 0

@@ -45,8 +45,8 @@ class Sampler {
   // A `block_count` of zero selects the first stage's.
   pb::SampleSummary sample(std::uint64_t block_count, const std::stop_token& stop) {
     pb::SampleSummary summary;
-    const bool has_presorted_input = std::ranges::any_of(round_.spec.inputs(), &pb::InputDataset::is_presorted);
-    if (record_count_ > 0 && (member_count_ > 1 || has_presorted_input)) {
+    // A single member needs no splitters, but it needs cuts.
+    if (record_count_ > 0 && (member_count_ > 1 || round_.spec.may_reread())) {
       if (block_count == 0) {
         block_count = std::min(plan::kFirstStageBlockCount,
                                1 + record_count_ * round_.spec.record_size() / plan::kMinStratumBytes);
