@@ -236,6 +236,18 @@ std::string format_dataset_list(const pb::DatasetList& list) {
   return format_table(rows);
 }
 
+std::string format_client_list(const pb::ClientList& list) {
+  std::vector<TableRow> rows = {{"NAME", "ROLE", "STATE", "CREATED", "REVOKED"}};
+  for (const pb::ClientStatus& client : list.clients()) {
+    const bool is_used = !client.role().empty();
+    rows.push_back({client.name(), is_used ? client.role() : kAbsent,
+                    client.created_unix_ms() > client.revoked_unix_ms() ? "valid" : "revoked",
+                    is_used ? format_time(client.created_unix_ms()) : kAbsent,
+                    client.revoked_unix_ms() > 0 ? format_time(client.revoked_unix_ms()) : kAbsent});
+  }
+  return format_table(rows);
+}
+
 std::string format_node_list(const pb::NodeList& list) {
   std::vector<TableRow> rows = {
       {"NAME", "STATE", "ADDRESS", "DOMAIN", "DISKS", "AVAILABLE", "MEMORY", "USED", "VERSION"}};

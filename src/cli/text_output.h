@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "proto/access.pb.h"
 #include "proto/api.pb.h"
 
 // What commands print without --json. Each result ends with a newline unless stated otherwise.
@@ -22,6 +23,7 @@ std::string format_finished_job_notice(const pb::JobStatus& status);
 std::string format_job_details(const pb::JobStatus& status);
 std::string format_job_list(const pb::JobList& list);
 std::string format_dataset_list(const pb::DatasetList& list);
+std::string format_client_list(const pb::ClientList& list);
 std::string format_node_list(const pb::NodeList& list);
 // Measured rates, one row per disk.
 std::string format_hardware_list(const pb::NodeList& list);

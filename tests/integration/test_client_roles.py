@@ -163,8 +163,7 @@ def test_revocation_ends_a_transfer_and_survives_a_failover(start_cluster):
     cluster.send_signal("coordinator", leader_index, signal.SIGTERM)
     wait_until(lambda: standby.get_role() == "leader", "the standby leads")
     assert "revoked" in revoked.run("ls", expected_exit_code=EXIT_INVALID_INPUT).stderr
-    clients = {client["name"]: client for client in cluster.run_json("credentials", "token", "list")["clients"]}
-    assert clients["batch"]["role"] == "writer" and clients["batch"]["revoked_unix_ms"] > 0
+    assert re.search(r"batch +writer +revoked", cluster.run("credentials", "token", "list").stdout.decode())
     for client in [other, NamedClient(cluster, "reader", "batch")]:
         assert_same_records(client.run("get", "input", "-").stdout, RECORDS)
     assert list_audit_events(cluster, client="administrator", action="revoke_client", name="batch", outcome="ok")

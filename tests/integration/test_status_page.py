@@ -7,6 +7,7 @@ import signal
 import pytest
 from harness.api import Api, wait_for_leader
 from harness.browser import count_elements, get_text, open_page, start_browser, wait_for_text
+from harness.clients import NamedClient
 from harness.program import EXIT_INVALID_INPUT
 from harness.waiting import wait_until
 from selenium.webdriver import ActionChains
@@ -52,15 +53,19 @@ def test_page_shows_no_data_until_the_right_token_is_entered(browser, cluster):
     assert urls and all(url.startswith(f"http://{api.address}/") for url in urls)
 
 
-def test_sign_out_forgets_the_token_and_the_data(browser, cluster):
+def test_sign_out_or_revocation_forgets_the_token_and_the_data(browser, cluster):
     cluster.run("generate", "payments", "--records", 10)
     open_page(browser, cluster)
     wait_for_text(browser, "datasets", "payments")
     browser.find_element(By.ID, "sign-out").click()
     assert "payments" not in browser.page_source and "worker-0" not in browser.page_source
     assert browser.execute_script("return sessionStorage.length") == 0
-    enter_token(browser, Api(cluster).token)
+
+    enter_token(browser, NamedClient(cluster, "monitor", "on-call").token)
     wait_for_text(browser, "datasets", "payments")
+    cluster.run("credentials", "token", "revoke", "--name", "on-call")
+    wait_for_text(browser, "error", "revoked")
+    assert "payments" not in browser.page_source
 
 
 def test_link_to_an_unknown_job_shows_no_other_job(browser, cluster):

@@ -1,5 +1,3 @@
-#include <fmt/chrono.h>
-
 #include <iostream>
 
 #include "cli/commands/commands.h"
@@ -46,19 +44,6 @@ void add_create_command(Context& context, Command group) {
   command.set_action([&context, arguments] { run_create(context, *arguments); });
 }
 
-std::string format_client_table(const pb::ClientList& list) {
-  const auto format_time = [](std::int64_t unix_ms) {
-    return unix_ms > 0 ? fmt::format("{:%FT%TZ}", fmt::gmtime(unix_ms / 1000)) : "-";
-  };
-  std::vector<TableRow> rows = {{"NAME", "ROLE", "STATE", "CREATED", "REVOKED"}};
-  for (const pb::ClientStatus& client : list.clients()) {
-    rows.push_back({client.name(), client.role().empty() ? "-" : client.role(),
-                    client.created_unix_ms() > client.revoked_unix_ms() ? "valid" : "revoked",
-                    format_time(client.created_unix_ms()), format_time(client.revoked_unix_ms())});
-  }
-  return format_table(rows);
-}
-
 void run_revoke(Context& context, const std::string& name) {
   net::validate_client_name(name);
   const pb::ClientStatus status = context.get_api().revoke_client(name, get_unix_ms(), context.get_stop_token());
@@ -80,7 +65,7 @@ void add_token_commands(Context& context, Command credentials) {
   context.add_client_command(group, "list", "List the names that have been used or revoked", {"credentials token list"})
       .set_action([&context] {
         const pb::ClientList list = context.get_api().list_clients(context.get_stop_token());
-        context.print_result(list, format_client_table(list));
+        context.print_result(list, format_client_list(list));
       });
 
   const Command revoke = context.add_client_command(group, "revoke", "Revoke all existing tokens with one name",

@@ -32,6 +32,12 @@ TEST_F(CoordinatorConfigTest, ListenersDefaultToLoopback) {
   EXPECT_EQ(config.catalog.etcd.endpoints.size(), 2);
 }
 
+TEST_F(CoordinatorConfigTest, WildcardApiAddressIsAdvertisedUnderTheHostName) {
+  EXPECT_EQ(load(endpoints + "api_address = '10.0.0.1:9'").advertised_api_address, (net::Address{"10.0.0.1", 9}));
+  EXPECT_EQ(load(endpoints + "api_address = '[::]:9'").advertised_api_address, (net::Address{net::get_host_name(), 9}));
+  EXPECT_THROW(load(endpoints + "advertised_api_address = '0.0.0.0:9'"), InvalidInputError);
+}
+
 TEST_F(CoordinatorConfigTest, DurationsTakeUnits) {
   const CoordinatorConfig config =
       load(endpoints + "election_timeout = '2500ms'\nrepair_delay = '2m'\ncompaction_interval = '0'\n");

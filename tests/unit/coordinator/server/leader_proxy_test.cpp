@@ -1,6 +1,7 @@
 #include "coordinator/server/leader_proxy.h"
 
 #include <gtest/gtest.h>
+#include <httplib.h>
 
 #include "temporary_directory.h"
 #include "util/error.h"
@@ -33,6 +34,15 @@ class LeaderProxyTest : public testing::Test {
 
 TEST_F(LeaderProxyTest, LeaderSeesTheBodyAndTheHostOfTheClient) {
   EXPECT_EQ(proxy.forward_request(request).body, "body client true");
+}
+
+TEST_F(LeaderProxyTest, NamedClientCannotClaimAnotherHost) {
+  const std::string token = net::derive_token(credentials.token, "a.writer.1");
+  httplib::SSLClient client("127.0.0.1", leader.get_port());
+  client.set_ca_cert_path(credentials.ca_path);
+  client.set_bearer_token_auth(token);
+  const httplib::Headers headers = {{kProxyAuthorizationHeader, "Bearer " + token}, {kForwardedForHeader, "other"}};
+  EXPECT_EQ(client.Post("/echo", headers, "body", "application/json")->body, "body 127.0.0.1 false");
 }
 
 TEST_F(LeaderProxyTest, RequestKeepsTheTokenOfItsClient) {
