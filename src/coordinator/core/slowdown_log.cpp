@@ -29,7 +29,7 @@ std::vector<std::string> SlowdownLog::update_status(std::span<const SlowResource
   for (const SlowResource& resource : resources) {
     const auto previous = previous_start_seconds.find(resource.name);
     const double start_seconds = previous == previous_start_seconds.end() ? elapsed_seconds : previous->second;
-    start_seconds_[resource.name] = start_seconds;
+    if (resource.is_busy) start_seconds_[resource.name] = start_seconds;
     pb::Slowdown* slowdown = find_recent_slowdown(resource.name, elapsed_seconds, status);
     if (slowdown == nullptr && elapsed_seconds - start_seconds < kMinSlowSeconds) continue;
     if (slowdown != nullptr) slowdown->set_end_seconds(elapsed_seconds);

@@ -10,7 +10,7 @@
 namespace pipesort::coordinator {
 
 // Turns momentary measurements into the stragglers and slowdowns of one job. A resource is a straggler once it has been
-// slow for several seconds without interruption.
+// slow and busy for several seconds without interruption. It stays one while it is slow, even if others take its work.
 class SlowdownLog {
  public:
   static constexpr int kMaxSlowdownCount = 64;
@@ -22,7 +22,7 @@ class SlowdownLog {
                                          pb::JobStatus& status);
 
  private:
-  // Since when each resource has been slow.
+  // Since when each resource has been slow and busy.
   std::map<std::string, double> start_seconds_;
 };
 

@@ -172,13 +172,15 @@ void UtilizationTracker::add_slow_disks(const std::string& worker, const Node& n
   const std::vector<double>& rates = node.disk_bytes_per_second;
   const double min_rate = node.has_hard_disks ? median_rate / io::kZoneRateFactor : kStragglerRatio * median_rate;
   const auto is_slow = [&](double rate) { return rate > 0 && rate < min_rate; };
+  if (rates.size() > 1 && std::ranges::all_of(rates, is_slow)) {
+    resources.push_back(describe_slow_rate(worker + " all disks", get_median(rates), median_rate));
+    resources.back().is_busy = std::ranges::max(node.disk_utilization) >= kBusyUtilization;
+    return;
+  }
   for (std::size_t index = 0; index < rates.size(); ++index) {
-    if (!is_slow(rates[index]) || node.disk_utilization[index] < kBusyUtilization) continue;
-    if (rates.size() > 1 && std::ranges::all_of(rates, is_slow)) {
-      resources.push_back(describe_slow_rate(worker + " all disks", get_median(rates), median_rate));
-      return;
-    }
+    if (!is_slow(rates[index])) continue;
     resources.push_back(describe_slow_rate(fmt::format("{} disk {}", worker, index), rates[index], median_rate));
+    resources.back().is_busy = node.disk_utilization[index] >= kBusyUtilization;
   }
 }
 

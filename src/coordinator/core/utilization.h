@@ -10,12 +10,13 @@
 
 namespace pipesort::coordinator {
 
-// A disk, link or CPU that is busy, and much slower than its peers.
+// A disk, link or CPU that is much slower than its peers.
 struct SlowResource {
   std::string name;
   std::string description;
   // Its rate divided by the median.
   double relative_rate = 0;
+  bool is_busy = true;
 };
 
 // Derives utilization, the bottleneck and slow resources from the workers' heartbeats. Times are seconds on any

@@ -118,6 +118,13 @@ TEST_F(UtilizationTrackerTest, SlowDiskThatIsHalfIdleIsNoStraggler) {
   EXPECT_THAT(run_for(20).slowdowns(), testing::IsEmpty());
 }
 
+TEST_F(UtilizationTrackerTest, StragglerStaysOneWhenItsWorkMovesElsewhere) {
+  loads_[1].disk_bytes_per_second[1] = 7e6;
+  run_for(10);
+  loads_[1].disk_utilization[1] = 0.3;
+  EXPECT_THAT(run_for(30).stragglers(), ElementsAre(StartsWith("w1 disk 1")));
+}
+
 TEST_F(UtilizationTrackerTest, RepeatedShortDelaysAreNoSlowdown) {
   for (int count = 0; count < 10; ++count) {
     loads_[1].estimate_factor = 0.2;
