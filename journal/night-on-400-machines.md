@@ -67,7 +67,7 @@ took about 640 core-hours instead of 450, and neither target was measured. I sho
 left 100 unused machines running during the third.
 
 The lesson for the product: with parity input, every loss during the first 80% of the job costs all work so far.
-Replicated input does not have that price. The untried cure is to rebuild a lost member's input within the round.
+Replicated input does not have that price. The cure, built afterwards, is to [rebuild within the round](rebuilding-within-a-round.md).
 
 ## Capped one-core machines
 

@@ -104,3 +104,49 @@ The planner predicts 66 s without the fault. The first round and the detection c
 reads its own input and 14/15 as much for the rebuilding, which takes at least 41 s. The first guess, that one chunk at a
 time would do because the disks are busy anyway, was wrong: a chunk waits for the slowest of 14 disks, and a disk's reader
 thread scans nothing meanwhile. The cost model does not know about rebuilding, so such a job runs longer than predicted.
+
+These figures and that rule have since been replaced: see [rebuilding within a round](rebuilding-within-a-round.md).
+
+## Balancing repair
+
+The same benchmark, 16 nodes, each run on a four-core machine of its own. The target is 1.25 times the bound.
+
+| Build | Replaced | Removed |
+| --- | --- | --- |
+| Before | 31.4 s (1.31) | 63.1 s (1.35) |
+| Parity on all disks, and 32 files per node instead of 12 | 30.8 s (1.29) | 55.4 s (1.18) |
+| A rebuilder's files go to different disks, with equal read-ahead | 29.9 s (1.24) | 54.1 s (1.15) |
+| Lost parity is encoded during the rebuilding | 26.7, 27.0, 27.0 s (1.12) | 54.6, 54.8, 55.0 s (1.17) |
+
+- **Splitting a lost file was rejected on paper.** It changes the files of a published partition and of its parity columns, and each
+  repair would split them further. Writing smaller files in the first place has the same effect. Segments that share one layout
+  cost no parity, and the sort was no slower (66.5 against 66.8 s). `generate` and `put` also write up to eight files per disk: with
+  four in all, four rebuilders' links had taken 44 s for a generated dataset (not measured since).
+- A holder's two groups, which existed for slow disks, now alternate if there is one layout. Rows alternate between P and Q as
+  their source. These two and the smaller files were measured only together.
+- **A wrong guess:** that balance would also fix the replaced worker. There its four disks are the limit while the sources have
+  time, and afterwards the reverse, so only overlapping the two phases helped. That exposed that concurrent tasks of one job
+  each reported the whole worker's usage.
+- On 24 nodes with 210 MB each, repair went from 19.1 to 14.1 s, which is still 2.3 times the bound. Such a small dataset has one
+  layout, so 11 of 23 nodes hold all sources, and their disks alone need about 12 s by calculation. More layouts would cost space. 32 nodes were not measured again.
+
+## Two losses after a sort that has lost a worker
+
+Every row with a unit of the lost member's abandoned output has an erasure forever. Only encoding those rows again restores the
+second loss: all output on 16 nodes, and about 4% of it on 400.
+
+| Design, `ratio` with two input replicas and a loss at 44 s | Readable and published | Survives two losses |
+| --- | --- | --- |
+| Encode before the commit (the sum of the measured times) | 131 s | 131 s |
+| Publish, and repair after `repair_delay` and the input | 104.5 s | 30 s or more later than 131 s |
+| Publish, and repair that dataset at once (kept) | 104.5 s | 130.8 s |
+
+The same encoding runs in the first and the last design, so holding the output back gains no safety. It would have taken the late loss on
+`tenth` from 534 s to about 690 s, by scaling. The delay of a repair exists for workers that return, and none could help here, so the trigger skips it for
+datasets that lack parity although all their files are present. Any repair takes the newest dataset first. The result line, the event
+`parity_reduced` and `ls` show the state.
+
+## The test of several rings
+
+It runs the real tasks on 17 workers. It found that a read of several units gave all of them one layout, so that small files used only one
+ring. Its first version also counted rows, and failed once: a sender skips holders that answer late, so only the units are deterministic.
