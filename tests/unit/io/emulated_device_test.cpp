@@ -104,9 +104,9 @@ TEST_F(EmulatedDeviceTest, AppliesARewrittenFileAndIgnoresAnInvalidOne) {
 }
 
 TEST_F(EmulatedDeviceTest, RestOfALongOperationHasTheNewRate) {
-  emulate_disk({.bytes_per_second = kIoAlignment / 16});
+  emulate_disk({.bytes_per_second = kIoAlignment / 16.0});
   time->on_sleep = [&, change_time = time->now + 4s] {
-    if (time->now >= change_time) emulate_disk({.bytes_per_second = kIoAlignment / 4});
+    if (time->now >= change_time) emulate_disk({.bytes_per_second = kIoAlignment / 4.0});
   };
   EXPECT_EQ(measure_write_ms(0), 4000 + 3000);
   EXPECT_EQ(measure_write_ms(1), 4000);
