@@ -35,8 +35,10 @@ PassSeconds estimate_member_seconds(const MemberWork& member, std::span<const Di
     reread_bytes += disk.second_read_bytes;
   }
   if (total_rate == 0) return {};
-  const double own_seconds =
-      (run_bytes + input_factor * reread_bytes + kKeptFraction * member.output_bytes) / total_rate;
+  // While second reads pace all merges, a slow member has been measured to keep about twice as much.
+  const double paced_bytes = member.final_output_bytes > 0 ? member.output_bytes - member.final_output_bytes : 0;
+  const double kept_bytes = kKeptFraction * (member.output_bytes + input_factor * paced_bytes);
+  const double own_seconds = (run_bytes + input_factor * reread_bytes + kept_bytes) / total_rate;
   const double merge_bytes = run_bytes + reread_bytes + member.output_bytes;
   const double shared_seconds = std::lerp(merge_bytes / peer_rate, merge_bytes / total_rate, kKeptFraction);
   // No merge can write its final output while second reads are missing.
