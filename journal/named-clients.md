@@ -69,3 +69,21 @@ It is an event of the process's log, not a second file, so it is collected and r
 outcome is known: after the commit, and before any `wait_seconds`. A crash between the two loses the event, while the job remains in
 the history. Reads are recorded when the lease is taken, not for each block. A failed transport handshake is not a
 request, and stays the rate-limited warning `handshake_failed`.
+
+## Cost
+
+A local cluster on tmpfs (`--nodes 4 --disks 2 --tls`), on a 32-core machine that other work kept at a load of about 40. Ten
+runs of each, alternating between an administrator and a writer; median and range in seconds. CPU is the sum of the client, the
+coordinator and the workers.
+
+| Command | Administrator | Named | CPU, administrator | CPU, named |
+| --- | --- | --- | --- | --- |
+| `put` of 1 GB, two replicas | 1.83 (1.04 to 2.02) | 1.85 (1.06 to 2.06) | 4.67 | 4.84 |
+| `get` of it to `/dev/null` | 1.06 (0.73 to 1.41) | 0.93 (0.79 to 1.43) | 3.35 | 3.10 |
+| `get` of 20,000 imported files of 1 kB | 2.08 (1.88 to 2.37) | 2.25 (2.05 to 2.36) | 5.11 | 5.30 |
+
+Large transfers differ by less than the noise. Each replica costs about 10 microseconds for its signature.
+
+At first the last row took 69 to 75 s of the client's CPU time, and 94 to 102 s with a name. I suspected the HMACs, but the
+client computes none. It made one reader for each file, and each reader copied the replicas of all 5,000 files of its partition,
+now with their signatures. A reader now gets only its own file.
