@@ -48,3 +48,27 @@ The sample gives the size of each range, and one above the free space of a worke
 was too low, the member overflows; a second round with an overflow refuses the job. The limit is that of the worker with the least
 room. The heap for the index of the runs is planned for a mean range, so a far larger one can exceed the memory limit by 1/1500
 of its size.
+
+## Times
+
+One run each, emulated, on a machine with other load. Small is `standin --nodes 4 --input-mb 1`, and large is
+`ratio --nodes 8 --disk-mb 15 --link-mb 94`.
+
+| Options | Small | Large |
+| --- | --- | --- |
+| One input | 0.26 s | |
+| Two inputs (`--history` 0.9 and 0.01) | 0.28 s | 21.0 s |
+| The same with `--partition-like` | 0.31 s | 21.2 s |
+| `--group-prefix 1`, large with `heavy-keys` | 0.26 s | 22.3 s, with a largest range of 1.10 x the mean |
+
+`sort-file --threads 4` on tmpfs, three runs each:
+
+| Input | 1 MB | 1.5 GB |
+| --- | --- | --- |
+| One file, 0.2.0 | 0.24 to 0.25 s | 2.9 to 3.0 s |
+| One file | 0.24 to 0.26 s | 3.2 to 3.7 s |
+| Ten files | 0.25 to 0.26 s | 3.3 s |
+| A pipe | 0.24 to 0.25 s | 3.4 to 3.6 s |
+
+The gap to 0.2.0 is not from opening the file for each chunk: the commits before and after that change took 3.0 to 3.5 s and 3.1
+to 3.2 s.

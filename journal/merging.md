@@ -60,6 +60,12 @@ if the new keys are spread like the old. A factor of 3 would gain 2% more with a
 
 The model cannot know the keys before the sample, and predicts 29 s for all three.
 
+## Parity
+
+`ratio --nodes 8 --history 0.9 --parity --input-parity` took 63.2 s (0.75 x T2), with disks 83% busy. The benchmark writes the
+history without a throttle, and one disk had over 1.5 times its share. With a history written at three times the profile's rate
+it took 53.7 s (0.64), against a predicted 53.4. One run each.
+
 ## Not done
 
 - Adopted and rebuilt files are read in step 0, so a lost worker's history is spilled by its receiver.
