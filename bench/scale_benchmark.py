@@ -2,7 +2,8 @@
 """Measures what grows with the node count, on a local cluster. Prints one line of JSON for the start and each sort.
 
 The first sort has one record per node, so its time and memory are those of opening the connections of the exchange.
-Every output is verified. A recovery round or a lost worker is an error, because no fault is injected.
+Every output has the default protection, and is verified. A recovery round or a lost worker is an error, because no
+fault is injected.
 """
 
 import argparse
@@ -134,7 +135,7 @@ def measure_sort(cluster: LocalCluster, distribution: str, record_count: int, ex
                 "--replicas", 1)
     before = read_counters(cluster)
     log_sizes = [Path(worker["log"]).stat().st_size for worker in workers]
-    status = cluster.run_json("sort", "input", "output", "--exchange", exchange, "--replicas", 1)
+    status = cluster.run_json("sort", "input", "output", "--exchange", exchange)
     after = read_counters(cluster)
     cluster.run("verify", "output", "--input", "input")
     check_no_failure_detected(cluster)
@@ -153,6 +154,10 @@ def measure_sort(cluster: LocalCluster, distribution: str, record_count: int, ex
         "coordinator_cpu_seconds": after.coordinator_cpu_seconds - before.coordinator_cpu_seconds,
         "coordinator_received_messages": after.received_message_count - before.received_message_count,
         "control_kb_per_worker": (after.sent_control_bytes - before.sent_control_bytes) / len(workers) / 1e3,
+        "tolerated_loss_count": next(
+            dataset["tolerated_loss_count"] for dataset in cluster.run_json("ls")["datasets"]
+            if dataset["name"] == "output"
+        ),
         "manifest_kb": manifest_bytes / 1e3,
         "largest_partition_to_mean": max(node["output_record_count"] for node in status["nodes"])
         / (record_count / len(workers)),
