@@ -5,10 +5,11 @@ set -euo pipefail
 declare -A packages_by_group=(
   [build]="g++ cmake ninja-build pkg-config protobuf-compiler libprotobuf-dev libssl-dev libspdlog-dev libfmt-dev
     libasio-dev libisal-dev libhwy-dev liblz4-dev libcpp-httplib-dev libtomlplusplus-dev libcli11-dev
-    nlohmann-json3-dev prometheus-cpp-dev libgtest-dev libgmock-dev libbenchmark-dev libfuse3-dev etcd-server"
+    nlohmann-json3-dev prometheus-cpp-dev libgtest-dev libgmock-dev libbenchmark-dev libfuse3-dev fuse3
+    etcd-server"
   [bench]="fio xfsprogs"
   [test]="python3 python3-pytest python3-pytest-xdist python3-numpy python3-yaml python3-jsonschema
-    python3-selenium chromium chromium-driver bindfs fuse3 etcd-client prometheus"
+    python3-selenium chromium chromium-driver bindfs etcd-client prometheus"
   [lint]="git clang libclang-rt-14-dev clang-format clang-tidy flake8 mypy shellcheck"
   [package]="dpkg-dev patchelf etcd-client libstdc++-12-pic"
 )
