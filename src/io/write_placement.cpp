@@ -38,6 +38,12 @@ std::size_t choose_write_target(std::vector<DiskLoad> loads, std::uint64_t bytes
   std::ranges::stable_sort(loads, {}, get_remaining_seconds);
   const std::uint64_t write_bytes = std::max<std::uint64_t>(bytes, 1);
   const double finish_seconds = balance_writes(loads, static_cast<double>(std::max(future_write_bytes, write_bytes)));
+  // Writers have too few buffers for queues in proportion to the shares, so a slow disk would never get its turn.
+  const auto idle = std::ranges::find_if(loads, [&](const DiskLoad& load) {
+    return get_remaining_seconds(load) == 0 &&
+           static_cast<double>(write_bytes) < finish_seconds * load.bytes_per_second;
+  });
+  if (idle != loads.end()) return idle->disk_index;
   const auto get_share_per_queued_byte = [&](const DiskLoad& load) {
     const double share_bytes = (finish_seconds - get_remaining_seconds(load)) * load.bytes_per_second;
     return share_bytes / static_cast<double>(load.queued_write_bytes + write_bytes);

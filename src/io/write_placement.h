@@ -23,8 +23,9 @@ struct DiskLoad {
 };
 
 // Returns the disk_index for a write of `bytes`, the next of `future_write_bytes`. The future writes are divided so
-// that the disks finish together; a disk whose reads alone take longer gets none. The write goes to the disk whose
-// write queue is shortest relative to its share, or to the first of equal ones. `loads` must not be empty.
+// that the disks finish together; a disk whose reads alone take longer gets none. The write goes to an idle disk whose
+// share it fits, or else to the disk whose write queue is shortest relative to its share, or to the first of equal
+// ones. `loads` must not be empty.
 std::size_t choose_write_target(std::vector<DiskLoad> loads, std::uint64_t bytes, std::uint64_t future_write_bytes,
                                 DiskPolicy policy);
 

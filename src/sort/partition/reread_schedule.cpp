@@ -12,6 +12,7 @@ constexpr double kSpillCost = 1.03;
 constexpr double kMixedCostFactor = 1.04;
 constexpr double kMinMixedFraction = 0.01;
 // A link is calibrated on idle machines, and with two peers. In a sort it shares the processors and the network's core.
+// On duplex disks, allowing for that costs almost nothing.
 constexpr double kSlowLinkFactor = 2;
 constexpr double kSlowLinkWeight = 0.15;
 constexpr double kMaxForcedRetainedFraction = 0.6;
@@ -67,9 +68,11 @@ RereadSchedule choose_reread_schedule(RereadConditions conditions) {
   const auto make_schedule = [&](double merged_fraction, double resend_ratio) {
     RereadSchedule schedule{conditions.step_fraction, merged_fraction, resend_ratio};
     schedule.spilled_fraction = std::max(0.0, 1 - schedule.get_withheld_fraction() - conditions.retained_fraction);
-    schedule.cost =
-        std::lerp(compute_cost(conditions, conditions.link_cost, schedule),
-                  compute_cost(conditions, kSlowLinkFactor * conditions.link_cost, schedule), kSlowLinkWeight);
+    schedule.cost = compute_cost(conditions, conditions.link_cost, schedule);
+    if (conditions.has_duplex_disks) {
+      schedule.cost = std::lerp(
+          schedule.cost, compute_cost(conditions, kSlowLinkFactor * conditions.link_cost, schedule), kSlowLinkWeight);
+    }
     if (!conditions.is_forced && merged_fraction > 0 && schedule.spilled_fraction > kMinMixedFraction) {
       schedule.cost *= kMixedCostFactor;
     }

@@ -55,8 +55,7 @@ struct RereadSchedule {
   std::uint32_t choose_step(double tail_fraction) const;
 };
 
-// Returns the schedule that takes the least time, allowing for a link that is slower than `conditions` say. It
-// withholds nothing if that is no slower.
+// Returns the schedule that takes the least time. It withholds nothing if that is no slower.
 RereadSchedule choose_reread_schedule(RereadConditions conditions);
 
 }  // namespace pipesort::sort

@@ -89,6 +89,12 @@ TEST(WritePlacementTest, SlowDiskWithMuchToReadGetsNoWrites) {
   EXPECT_THAT(place_writes({{0, 1, 500}, {1, 3, 500}, {2, 3, 500}}, 1000, 1000), ElementsAre(0, 500, 500));
 }
 
+TEST(WritePlacementTest, IdleSlowDiskGetsAWriteThatEndsInTime) {
+  const std::vector<DiskLoad> loads = {{0, 1, 0, 0}, {1, 10, 0, 1}, {2, 10, 0, 1}};
+  EXPECT_THAT(place_writes(loads, 4, 1000), ElementsAre(1, testing::_, testing::_));
+  EXPECT_THAT(place_writes(loads, 4, 10), ElementsAre(0, 2, 2));
+}
+
 TEST(WritePlacementTest, SmallDifferenceInReadsDoesNotSendAllWritesToOneDisk) {
   EXPECT_THAT(place_writes({{0, 1, 1050}, {1, 1, 1000}}, 6, 2000), ElementsAre(3, 3));
 }
