@@ -52,6 +52,18 @@ and a slow one adds seconds.
 The last row, and longer time slices for reads (106.0 s when spilling only), starve the spill in pass 1. The charge on mixed
 rounds fell from 6% to 4%, because `ratio --nodes 8 --input-mb 700` still loses 3 s at the end of pass 1: 124.3 s, against 125.6 s for spilling.
 
+The finished build, on four-core machines, alternating with 0.2.0 (three runs; figures before in brackets):
+
+| Case | Seconds | 0.2.0 |
+| --- | --- | --- |
+| `ratio` | 60.2 to 60.3 (61.7) | 69.9 to 70.1 |
+| `payments` | 47.5 to 47.6 (48.9) | 48.6 to 48.9 |
+| One replica, slow disk from 22 s | 80.8 to 81.2 (88.5) | 77.9 to 78.0 |
+| One replica, slow disk from 12 s | 87.2 to 87.3 (90.8) | 81.9 to 86.8 |
+| One replica, restart in the middle of pass 2 | 91.8 to 91.9 (91.7) | 93.7 to 93.9 |
+| ext4 on the disk rig | 83.2 in four runs (84.2 to 88.6) | 98.3, one run |
+| `tenth` on 8 machines | 320.7 to 321.2 (323.6) | Not repeated |
+
 ## What went wrong
 
 - **One stall made the whole cluster spill.** A round has no steps if a disk without a replica is slow in its first reads. With
@@ -60,5 +72,7 @@ rounds fell from 6% to 4%, because `ratio --nodes 8 --input-mb 700` still loses 
 - **Urgent reads exposed wasted ones.** After a truncation the senders had always gone on through all steps, for records that
   nobody merges. Now those reads also held back the output: `restart` at 28 s took 99.7 s. No step opens after a truncation any more: 87.5 s.
 - **A single worker never reread**, although the model predicted it: it took no sample, and so had no cuts. The disk rig's byte counts showed that.
+- **A slow disk wrote nothing**, even after its last read: with six stripe buffers its queue was never the shortest for its share. An idle disk now gets
+  the next write that it can finish in time. With two replicas and that disk slow from the start: 64.5 to 65.0 s instead of 65.9 to 66.3 s.
 - **Long sequences made stealing uneven.** A sequence covered most of a replicated file, so a slow disk left some files untouched, and each has only one
   other holder. A file now has at least four sequences.

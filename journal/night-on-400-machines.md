@@ -82,5 +82,5 @@ Eight machines with 6 GB of data each, disks capped at 100 MiB/s for reads and a
 
 This is a regression of 24%. The network, which the one core tunnels, is the limit, and writes in pass 1 would be free. Deferred
 runs used the link for the whole job. Rereading sends 45% in pass 1, and nothing in the last part of the merge. The model
-assumes that reads and writes share a disk's time, and so never spills here. Not tried: calibrating reads and writes
-together, and a mixed schedule for such disks.
+assumes that reads and writes share a disk's time, and so never spills here. [Calibrating reads and writes
+together](rereading.md#when-the-network-is-the-limit) later narrowed the gap.

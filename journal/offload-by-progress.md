@@ -40,3 +40,4 @@ Not tried: withdrawing an offload when the lag has gone.
 With one of four disks slow and two input replicas, the offload began after about 30 of the merge's 40 s, and all merges had lost the 2.6 s of lag by then.
 Halving the minimum lag for a load 15% above the median changed nothing, probably because thieves take that disk's second reads, which
 lowers the load. It is now halved if the sum of the member's disk rates is that much lower.
+With the more even stealing of [extents](extents.md), a disk that is slow from 10, 22 or 30 s then cost 3% to 5%, instead of 5% to 7%.

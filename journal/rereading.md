@@ -131,7 +131,7 @@ grows by 64 KiB for each member, up to 1/64 of memory.
 
 The capped one-core machines remain slower. Their disks are *duplex*: reads and writes have separate limits. `calibrate` now
 times a read beside a write, and found that on all 24 machines. The schedule then knows that second reads and output overlap, and
-spreads the resending over more of the merge. Three sets of eight machines, 6 GB each:
+spreads the resending over more of the merge. Sets of eight machines, 6 GB each:
 
 | Set | Version | Seconds | Pass 1 | Pass 2 | Withheld |
 | --- | --- | --- | --- | --- | --- |
@@ -141,14 +141,24 @@ spreads the resending over more of the merge. Three sets of eight machines, 6 GB
 | B | 0.2.0 | 135.6 | 67.4 | 67.4 | 0.47, deferred |
 | C | Duplex, planned for the slowest link (kept) | 175.5 | 84.8 | 89.8 | 0.54 |
 | C | 0.2.0 | 153.2 | 80.1 | 72.3 | 0.48, deferred |
+| D | As C | 175.9 | 85.7 | 89.5 | 0.47, and 0.07 spilled |
+| D | 0.2.0 | 151.0 | 70.6 | 79.6 | 0.51, deferred |
+| E | As C | 143.2 | 61.2 | 81.2 | Not logged |
+| E | 0.2.0 | 141.7 | 70.1 | 70.9 | 0.38, deferred |
+
+The loss was 24% before, on other machines, and is now 1% to 17%.
 
 Knowing that spilling is free is dangerous if the link is overrated. Links calibrated at 21 to 145 MB/s, and the exchange ran at
-35 to 44 MB/s, so the slowest link is the right one, less the slowest tenth in large clusters. The schedule also gives a weight of 0.15 to a link of half that rate.
+35 to 44 MB/s, so the slowest link is the right one, less the slowest tenth in large clusters. On duplex disks the schedule also gives a weight of 0.15 to a link of half that rate.
 
 The rest of the gap is inherent. A second read at merge position x sends only 1 - x of its chunk, so the link cannot stay busy
 to the end: with a link that needs L scans, at least 1 / (2L) scans are lost, 12 s here. Second reads also take time from the one core that
 tunnels the network. Capping the rate of second reads, instead of ending them, would gain 0.1 scans by calculation, and was not built. The
 only full cure is to write withheld records to the sender's disk, by step. That is deferred runs again, which the design removes.
+
+`tenth` with a quarter of the link became slower: 391.2 s (0.78 x T2) instead of 381.6 s, one run each. I blamed that weight, which then applied to all
+disks. Without it, at half the size, the job moved 2.86 instead of 2.96 bytes per byte, but took 0.78 x T2 too, with disks 93% busy. Urgent second
+reads may load the link in bursts; that was not checked.
 
 ## Uneven input
 
