@@ -170,3 +170,18 @@ The limit is the credit's own 95% of 0.956. Nothing was changed for this case.
 Each BBR sender remembers the whole link's rate from a moment when it was alone. A pacing limit cures that, but would also cap the
 single sender of ordered input. So an exchange connection whose system default is BBR asks for CUBIC, which also takes
 [less CPU time](cpu-at-full-rates.md). Any other default stays, because DCTCP would be the better choice where it is deployed.
+
+With that change, three runs each on another such machine. The long link has the lowest timeout of 8 s.
+
+| Case, system default | Sustained | Whole run |
+| --- | --- | --- |
+| Incast, CUBIC | 0.951, 0.957, 0.954 | 0.925, 0.899, 0.934 |
+| Incast, BBR | 0.945, 0.938, 0.941 | 0.883, 0.906, 0.906 |
+| Long link, 1.25 MB buffer, CUBIC | 0.918, 0.921, 0.920 | 0.893, 0.890, 0.896 |
+| The same, BBR | 0.917, 0.913, 0.915 | 0.893, 0.896, 0.899 |
+| Long link, 128 KiB buffer, CUBIC | 0.907, 0.927 | 0.787, 0.838 |
+| The same, BBR | 0.899, 0.902, 0.895 | 0.838, 0.816, 0.810 |
+
+The last row lost 2.5 points against BBR itself, for 2% of drops instead of 5%. The third run of the row above it gave no result, because
+the benchmark printed a log line, which was not kept. Presumably a timeout of 8 s, doubled, outlasted the failure timeout of 10 s, which is not scaled.
+Whole runs of the incast still fall below 0.90 at times, and those are the runs with the most timeouts. Pacing the senders is the untried cure.

@@ -114,3 +114,21 @@ really has only inner tracks, it is slow, and suppressing offload cost 9 to 16 s
 **Open.** A disk whose input lies on inner tracks limits both passes of a sort that rereads. With parity on 5 nodes and
 three such disks, a run whose calibration had seen their rates spilled and took 117 s. One whose scratch files had landed on
 outer tracks reread and took 141 s. Both predate the switch to spilling while a slow disk holds up the first pass.
+
+## What fragmented space costs, with rereading
+
+`disk_rig_benchmark.py ratio --nodes 1`, two runs each, six side by side on an 8-core virtual machine. A disk moves 277 MiB. Seeks are per
+disk, by the rig's own counters.
+
+| Case | ext4: seconds | Seeks | Seconds seeking | XFS: seconds | Seeks | Seconds seeking |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 to 8 ms | 61.0, 62.1 | 212 | 1.1 | 61.0, 60.9 | 216 | 1.1 |
+| 8 to 16 ms | 62.4, 62.1 | 212 | 2.3 | 61.6, 61.6 | 217 | 2.2 |
+| The same with holes of 1 MiB | 64.8, 64.7 | 462 | 5.0 | 63.7, 63.4 | 285 | 3.7 |
+
+The loss is 3.2 s on ext4 (5.2%) and 2.6 s on XFS (4.2%), and the head seeks for 3.9 and 2.6 s longer. So all of it is seeks, and none is
+idle time or further bytes. The output has 400 fragments on ext4, one per MiB, and 231 on XFS.
+
+Even a single sequential stream needs a seek of 8 ms per hole, or 2.2 s for 277 of them. The 195 changes between streams come on top on ext4,
+because requests do not end where holes do. Cutting requests at extent boundaries could save up to 2 s there. It was not tried: stripes
+are whole records and checksum blocks, and a disk this fragmented would lose 60% of its rate at 200 MB/s whatever the program did.

@@ -28,4 +28,5 @@ the secrets, libraries provide AES-GCM and HKDF, and `tls_record.cpp` has only t
   nothing that the tag does not. The proof and the block checksums cover memory.
 - The `SSL` object is freed after the handshake, with the peer's certificate.
 
-[cpu-at-full-rates.md](cpu-at-full-rates.md) has the gain.
+By itself it saved 0.10 to 0.39 of about 3.4 core-seconds per GB of a whole sort on Zen 5, 0.18 in the median of five pairs. The prefetching that it allows
+saved another 0.11. [cpu-at-full-rates.md](cpu-at-full-rates.md) has the runs.
