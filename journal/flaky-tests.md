@@ -42,3 +42,11 @@ stay on the real file system.
   stopped loop.
 - Two HTTP tests reported races on static variables of cpp-httplib, which an earlier test of the same process used to initialize.
   `called_from_lib` did not cover the templates that the library shares with the program, so the fixture sends a first request.
+
+## Found on two cores and under AddressSanitizer
+
+- The 582 integration tests took 61 minutes on two cores, and one failed. No write had reached its faulty disk, because the
+  other disk had measured faster. That disk is now slowed.
+- A failover test never saw the phase `exchange`. To find its siblings, a temporary plugin stopped each of 108 tests at its first
+  wait for a job's status, and measured how long the condition held. Five failover tests had 0.7 to 0.8 s, since the sample had
+  read most of their 2 MB per worker. They now have six times the input at six times the rate, and 2.9 s. All others have 2 s or more.

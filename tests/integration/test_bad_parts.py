@@ -133,8 +133,10 @@ def test_bad_sector_costs_one_replica_and_not_the_disk(cluster):
 def test_disk_with_write_errors_still_serves_its_only_copy(cluster):
     cluster.put_bytes("input", RECORDS, "--replicas", 1)
     cluster.set_disk_fault(1, 0, "write_error")
+    # Output goes to the faster disk, and must try the faulty one.
+    cluster.throttle(1, 1, "5MB/s")
     assert_sorted_output(cluster)
-    assert "read-only disk:" in cluster.run("nodes").stdout.decode()
+    wait_until(lambda: b"read-only disk:" in cluster.run("nodes").stdout, "the disk is reported as read-only")
 
 
 @pytest.fixture

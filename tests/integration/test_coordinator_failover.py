@@ -8,11 +8,12 @@ from harness.api import Api, configure_coordinator, wait_for_leader
 from harness.records import assert_same_records, make_records_with_ties, sort_records
 from harness.waiting import wait_until
 
-RECORDS = make_records_with_ties(60_000)
+RECORDS = make_records_with_ties(360_000)
 JOB_ID = "nightly"
 WORKER_COUNT = 3
-# Each worker needs about 4 s to read its input, and as long to write its output.
-SLOW_BANDWIDTH = "500kB/s"
+# Each worker needs about 4 s to read its input, and as long to write its output. The input is far larger than
+# what a worker reads ahead while it samples, so the exchange lasts seconds.
+SLOW_BANDWIDTH = "3MB/s"
 
 
 def start_slow_sort(cluster, phase="exchange"):
