@@ -41,3 +41,26 @@ its own read-ahead. No size of that margin is right for every kernel; keeping th
 The first measurement with emulated disks gave 58% of their rate, on five nodes with 150 MB each. We suspected the read-ahead, but
 `get` was as slow: the parity of each node lay on two disks, so the sort had put 84% of the partition on the other two. The
 benchmark therefore prints `layout_bound`, the rate that the fullest disk allows.
+
+## Results
+
+`bench/handover_benchmark.py ARGUMENTS`, with emulated disks on tmpfs, on one 32-core machine with a load of 30 to 100. The fraction
+is that of the slowest node, and includes the listing and the lease.
+
+| Arguments | Sort, s | Mount, s | Fraction of the disks' rate | `layout_bound` |
+| --- | --- | --- | --- | --- |
+| `ratio --nodes 8 --tls` | 68.9 | 22.2, 22.2, 22.2 | 0.950, 0.952, 0.955 | 0.984 |
+| `ratio --nodes 5` | 77.3 | 22.4 | 0.935 | |
+| `fullspeed --nodes 1 --input-mb 2000 --tls` | 5.8 | 3.05, 3.06, 3.01 | 0.82, 0.82, 0.83 | |
+| `fullspeed --nodes 1 --input-mb 2500 --tls` | 7.1 | 4.38, 4.12, 4.36 | 0.71, 0.76, 0.72 | 0.965 |
+| `ratio --nodes 5 --input-mb 0.1` | 0.27 | 0.08 | | |
+
+In the last two rows `export` took 7.7 and 0.14 s, `export --replace` 8.2 and 0.13 s, and `unexport` 0.77 and 0.02 s. Opening a
+file and reading one record takes 30 to 66 ms on emulated disks, most of it the first window of 256 KiB.
+
+**The target of 90% is not shown at full rates.** The load of the machine and the start of so short a read both count against it,
+but we have not separated them. The one run on a quiet machine failed, because `make build` did not install `fusermount3` then.
+
+**Nor is it shown on large clusters.** With several layouts, the parity of one segment lies on two disks of a node. If the sort then
+gives the other two 28.6% of the stripes each, a reader in order gets at most 87.5%. `ParityHolder` alternates between its two groups
+only with a single layout; doing so always should cure that, and doubles the groups in the manifest. This has not been measured.
