@@ -1,12 +1,11 @@
 """Partitions, hung disks, corruption, a wrong sample, and the loss of a worker that helps or is helped by another."""
 
-import mmap
 import subprocess
 from contextlib import ExitStack, closing
 
 import numpy
 import pytest
-from harness.corruption import corrupt_runs
+from harness.corruption import corrupt_runs, create_mapped_file
 from harness.network import COORDINATORS, Network
 from harness.records import assert_same_records, make_records, make_records_with_ties, sort_records, split_records
 from harness.waiting import wait_until
@@ -178,15 +177,6 @@ def mount_small_disk():
             teardown.callback(subprocess.run, ["umount", directory], check=True)
 
         yield mount
-
-
-def create_mapped_file(path, data):
-    """On a tmpfs, later writes to the returned mapping change no timestamp of the file."""
-    with open(path, "w+b") as file:
-        file.truncate(len(data))
-        mapping = mmap.mmap(file.fileno(), len(data))
-    mapping[:] = data
-    return mapping
 
 
 def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_small_disk, cluster, tmp_path):

@@ -3,9 +3,10 @@
 from contextlib import closing
 
 import pytest
-from harness.corruption import corrupt_file
+from harness.corruption import corrupt_file, create_mapped_file
 from harness.network import Network
-from harness.records import assert_same_records, make_records_with_ties, sort_records
+from harness.program import EXIT_FAILED
+from harness.records import assert_same_records, make_records, make_records_with_ties, sort_records
 
 RECORDS = make_records_with_ties(640_000)
 JOB_ID = "nightly"
@@ -118,6 +119,21 @@ def test_replica_that_is_corrupted_after_its_first_read_is_not_used(cluster):
     cluster.throttle_workers(SLOW_BANDWIDTH)
     counters = finish_sort(cluster)
     assert counters["bad_replica"] == 1 and counters["files_adopted"] == 1
+
+
+def test_imported_file_that_changes_with_the_same_timestamps_after_its_first_read_fails_the_job(cluster):
+    new_records = make_records(len(RECORDS) // 100, seed=1)
+    with create_mapped_file(cluster.list_disks(FAULTY_INDEX)[0] / "import" / "part", RECORDS) as mapping:
+        cluster.run("import", "input", "--glob", "part")
+        cluster.throttle_workers("6MB/s", [FAULTY_INDEX])
+        cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--exchange", "deferred", "--detach")
+        cluster.wait_for_status(JOB_ID, lambda status: status["phase"] == "merge", "the first pass has ended")
+        cluster.pause("worker", FAULTY_INDEX)
+        mapping[:] = new_records
+        cluster.resume("worker", FAULTY_INDEX)
+    cluster.throttle_workers("1GB/s")
+    stderr = cluster.run("wait", JOB_ID, expected_exit_code=EXIT_FAILED).stderr
+    assert "differ between their first and second read" in stderr and "output" not in cluster.list_datasets()
 
 
 @pytest.mark.parametrize(

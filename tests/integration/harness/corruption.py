@@ -1,5 +1,6 @@
 """Silent corruption of the files of a running worker."""
 
+import mmap
 import os
 import struct
 from contextlib import ExitStack, suppress
@@ -47,3 +48,12 @@ def corrupt_run(descriptor_path):
 def corrupt_runs(cluster, node_index):
     """Returns whether the worker had a run on disk."""
     return any([corrupt_run(path) for path in cluster.list_scratch_files(node_index)])
+
+
+def create_mapped_file(path, data):
+    """On a tmpfs, later writes to the returned mapping change no timestamp of the file."""
+    with open(path, "w+b") as file:
+        file.truncate(len(data))
+        mapping = mmap.mmap(file.fileno(), len(data))
+    mapping[:] = data
+    return mapping
