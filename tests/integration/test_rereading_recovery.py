@@ -1,6 +1,6 @@
 """A sort that reads its input again gives the fault-free output, by each of the three ways to recover a round."""
 
-from contextlib import closing
+from contextlib import ExitStack, closing
 
 import pytest
 from harness.corruption import corrupt_file, create_mapped_file
@@ -122,15 +122,19 @@ def test_replica_that_is_corrupted_after_its_first_read_is_not_used(cluster):
 
 
 def test_imported_file_that_changes_with_the_same_timestamps_after_its_first_read_fails_the_job(cluster):
-    new_records = make_records(len(RECORDS) // 100, seed=1)
-    with create_mapped_file(cluster.list_disks(FAULTY_INDEX)[0] / "import" / "part", RECORDS) as mapping:
+    old_part, new_part = (make_records(len(RECORDS) // 100 // WORKER_COUNT, seed=seed) for seed in range(2))
+    with ExitStack() as stack:
+        mappings = [
+            stack.enter_context(create_mapped_file(disk / "import" / "part", old_part))
+            for index in range(WORKER_COUNT)
+            for disk in cluster.list_disks(index)
+        ]
         cluster.run("import", "input", "--glob", "part")
-        cluster.throttle_workers("6MB/s", [FAULTY_INDEX])
+        cluster.throttle_workers(SLOW_BANDWIDTH)
         cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--exchange", "deferred", "--detach")
         cluster.wait_for_status(JOB_ID, lambda status: status["phase"] == "merge", "the first pass has ended")
-        cluster.pause("worker", FAULTY_INDEX)
-        mapping[:] = new_records
-        cluster.resume("worker", FAULTY_INDEX)
+        for mapping in mappings:
+            mapping[:] = new_part
     cluster.throttle_workers("1GB/s")
     stderr = cluster.run("wait", JOB_ID, expected_exit_code=EXIT_FAILED).stderr
     assert "differ between their first and second read" in stderr and "output" not in cluster.list_datasets()
