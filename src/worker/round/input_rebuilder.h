@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 
@@ -13,9 +14,11 @@ namespace pipesort::worker {
 // Reads this member's shares of the input files that no member can scan. Thread-safe.
 class InputRebuilder {
  public:
-  // Waits until the arena of `context` has room for the buffers. `input` must outlive the object.
+  // Waits until the arena of `context` has room for the buffers. It borrows more while `may_borrow` is true. That
+  // flag and `input` must outlive the object.
   InputRebuilder(const storage::StorageContext& context, const InputLayout& input,
-                 const plan::RebuildSettings& settings, const std::stop_token& stop);
+                 const plan::RebuildSettings& settings, const std::atomic<bool>& may_borrow,
+                 const std::stop_token& stop);
 
   // Replaces the sources of the round's spec, for the chunks that are started from now on. Does not block.
   void set_sources(const pb::RebuildSources& sources);
@@ -32,6 +35,7 @@ class InputRebuilder {
 
   const storage::StorageContext context_;
   const InputLayout& input_;
+  const std::atomic<bool>& may_borrow_;
   const std::size_t max_piece_bytes_;
   // Separate pools, so that a piece that has its output never waits for one that has none.
   const std::shared_ptr<BufferPool> output_pool_;

@@ -23,6 +23,7 @@ std::vector<double> list_busy_seconds(io::DiskSet& disks) {
 pb::RoundResult RangeBuilder::build(const std::stop_token& stop) {
   const sort::RunStoreSettings settings = plan::make_run_store_settings(round_.settings, round_.shape);
   sort::RunStore store(round_.format, round_.context.storage.arena, *round_.context.disks, settings, stop);
+  round_.has_run_store = true;
   plan_ = round_.state.read([](const RoundState& state) { return state.machine.get_update().reread(); });
   planned_record_capacity_ = sort::estimate_record_capacity(round_.format, settings);
   update_expected_record_count(store);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "exchange/relay_topology.h"
 #include "plan/pipeline_settings.h"
 #include "record/sort_key.h"
@@ -36,6 +38,9 @@ struct Round {
   const plan::RoundShape shape;
   const plan::PipelineSettings settings;
   RoundInput input;
+  // Set once the run store has its memory. Until then the store waits for every borrowed buffer, and all senders wait
+  // for the store, so no stage may keep such a buffer for work that depends on the exchange.
+  std::atomic<bool> has_run_store = false;
   // Present if the input has parity, once the task runs.
   std::optional<InputRebuilder> rebuilder;
   SharedRoundState state;

@@ -58,7 +58,8 @@ class RoundTask final : public Task {
   void run(const std::stop_token& stop) override {
     round_.context.peer_memory->resize(round_.settings.peer_heap_bytes, stop);
     if (round_.spec.input_unit_bytes() > 0) {
-      round_.rebuilder.emplace(round_.context.storage, round_.input, round_.settings.rebuild, stop);
+      round_.rebuilder.emplace(round_.context.storage, round_.input, round_.settings.rebuild, round_.has_run_store,
+                               stop);
     }
     pipeline_.emplace(round_, stop);
     has_pipeline_ = true;

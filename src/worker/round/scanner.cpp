@@ -243,7 +243,7 @@ pb::StealResponse Scanner::serve_steal(const pb::StealRequest& request) {
 
 // A rebuild reads the other columns of its rows, so scanning those bytes on the way saves their first read.
 void Scanner::scan_served_bytes(const storage::ServedBytes& served) {
-  if (!round_.rebuilder || !round_.input.holds_file(served.file_id)) return;
+  if (!round_.rebuilder || !round_.has_run_store || !round_.input.holds_file(served.file_id)) return;
   const std::size_t file_index = round_.input.find_file_index(served.file_id);
   const std::size_t record_size = round_.spec.record_size();
   const std::uint64_t first_record = divide_rounding_up(served.offset, record_size);
