@@ -189,6 +189,7 @@ std::string format_job_details(const pb::JobStatus& status) {
                                 {"submitted", format_time(status.submitted_unix_ms())},
                                 {"elapsed", format_seconds(status.elapsed_seconds())},
                                 {"records", std::to_string(status.record_count())}};
+  if (status.dropped_record_count() > 0) rows.push_back({"dropped", std::to_string(status.dropped_record_count())});
   if (status.record_count() * status.record_size() > 0) rows.push_back({"size", format_job_size(status)});
   if (status.has_prediction()) rows.push_back({"predicted", format_seconds(status.prediction().seconds())});
   if (const double seconds = status.request().deadline_seconds(); seconds > 0) {

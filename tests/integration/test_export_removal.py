@@ -48,7 +48,7 @@ def test_export_is_replaced_and_removed(cluster):
     assert_same_records(read_export(list_export_directories(cluster)), NEW_RECORDS)
     assert cluster.run_json("unexport", "night")["export_directories"] == ["night"]
     assert list_export_directories(cluster) == []
-    cluster.run("unexport", "night", expected_exit_code=EXIT_NOT_FOUND)
+    assert "check the name" in cluster.run("unexport", "night", expected_exit_code=EXIT_NOT_FOUND).stderr
     assert_same_records(read_export(list_export_directories(cluster, "day")), NEW_RECORDS)
 
 

@@ -48,7 +48,9 @@ def test_only_empty_files_give_an_empty_dataset(cluster):
 def test_header_and_trailer_are_skipped_in_pieces_of_a_replicated_file(cluster):
     data = make_records_with_ties(200_000)
     cluster.write_import_file(1, 0, "ledger", b"HEADER\n" + data + b"END")
-    cluster.run("import", "input", "--glob", "ledger", "--header-bytes", 7, "--trailer-bytes", 3, "--replicas", 2)
+    options = ["--header-bytes", 7, "--trailer-bytes", 3, "--replicas", 2]
+    status = cluster.run_json("import", "input", "--glob", "ledger", *options)
+    assert status["record_count"] * status["record_size"] == len(data)
     cluster.run("sort", "input", "output")
     assert_same_records(cluster.get_bytes("output"), sort_records(data))
 

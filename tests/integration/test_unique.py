@@ -122,7 +122,8 @@ def test_whole_groups_in_the_partitions_of_another_dataset(cluster):
 def test_verify_detects_a_change_in_a_dropped_record(cluster):
     records = [b"key".ljust(99) + bytes([index]) for index in range(4)]
     cluster.put_bytes("input", b"".join(records[:3]), "--record-format", "binary")
-    assert "2 dropped" in cluster.run("sort", "input", "output", "--unique", "first").stdout.decode()
+    assert b"2 dropped" in cluster.run("sort", "input", "output", "--unique", "first", "--job-id", "drop").stdout
+    assert [b"dropped", b"2"] in [line.split() for line in cluster.run("status", "drop").stdout.splitlines()]
     for other in (records[:2], records[:2] + records[3:], records):
         cluster.put_bytes("other", b"".join(other), "--record-format", "binary", "--replace")
         assert "dropped" in cluster.run("verify", "output", "--input", "other", expected_exit_code=EXIT_FAILED).stderr

@@ -22,7 +22,8 @@ std::string_view get_remedy(const Error& error, const pb::JobStatus& status) {
            "recurs";
   }
   if (error.get_code() == ErrorCode::kInvalidInput) return "correct the input or the argument that the error names";
-  if (error.get_code() != ErrorCode::kFailed) return "remove the obstacle that the error names";
+  if (error.get_code() == ErrorCode::kNotFound) return "check the name that the error gives";
+  if (error.get_code() != ErrorCode::kFailed) return "correct the cause that the error names";
   if (status.phase() == "waiting_for_input") {
     return "bring back the workers, disks or import roots that the error names; if they are gone, load the input again";
   }
