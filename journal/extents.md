@@ -76,3 +76,16 @@ The finished build, on four-core machines, alternating with 0.2.0 (three runs; f
   the next write that it can finish in time. With two replicas and that disk slow from the start: 64.5 to 65.0 s instead of 65.9 to 66.3 s.
 - **Long sequences made stealing uneven.** A sequence covered most of a replicated file, so a slow disk left some files untouched, and each has only one
   other holder. A file now has at least four sequences.
+
+## Full rates
+
+`fullspeed --nodes 5 --tls --parity --cores 4 --input-mb 2500 --memory-mb 1600`, on tmpfs on an idle 32-core machine:
+
+| Rates | x T2 | Predicted | Disk bytes per input byte | Disks busy |
+| --- | --- | --- | --- | --- |
+| Full; before: 1.06 to 1.12, without rereading | 1.021, 1.024, 1.030, 1.112 | 0.998 | 3.49 to 3.55 | 90% to 96% |
+| A tenth; before: 0.895 | 0.857 | 0.863 | 3.31 | 99% |
+
+The fast job now rereads, but both gained, so the quotient is still 1.20 against a target of 1.05. The model, which is disk-bound in both, gives 1.16, and
+1.09 at the profile's full size. The cause is that a seek stays at 8 ms: it costs ten times the bytes, which the planner pays half in seeks and half in memory for
+stripes and parity units. Not tried at these rates: streaming those two through small buffers as well.
