@@ -26,13 +26,12 @@ class MemberChooser {
         membership_(membership),
         workers_(membership.get_workers()),
         faults_(faults),
+        median_failure_count_(find_median_count(&pb::WorkerFaults::failed_task_count)),
+        median_loss_count_(find_median_count(&pb::WorkerFaults::lost_count)),
         protections_(
             list_protections(parameters.inputs, workers_, [this](std::uint64_t file_id, const pb::Replica& replica) {
-              return is_replica_usable(workers_, file_id, replica) && !get_faults(replica.worker()).has_bad_replica();
-            })) {
-    median_failure_count_ = find_median_count(&pb::WorkerFaults::failed_task_count);
-    median_loss_count_ = find_median_count(&pb::WorkerFaults::lost_count);
-  }
+              return is_replica_usable(workers_, file_id, replica) && !is_unreliable_holder(replica.worker());
+            })) {}
 
   // The result includes a worker that accepts data. Its order is that in which other jobs place their input, so that
   // ordered input loads the relays evenly.
@@ -56,7 +55,7 @@ class MemberChooser {
   }
 
   // Returns the workers with a usable replica. One with a bad replica may have more, each of which would cost a round
-  // to discover, so it is listed only if there is no other, and parity cannot replace it.
+  // to discover, so it is listed only if there is no other. No unreliable holder is listed if parity can replace it.
   std::vector<const std::string*> list_holders(const SortFile& entry) const {
     const pb::DataFile& file = *entry.file;
     std::vector<const std::string*> holders;
@@ -64,9 +63,10 @@ class MemberChooser {
       if (is_replica_usable(workers_, file.id(), replica)) holders.push_back(&replica.worker());
     }
     const auto has_bad_replica = [this](const std::string* name) { return get_faults(*name).has_bad_replica(); };
-    if (!std::ranges::all_of(holders, has_bad_replica) || protections_[entry.input_index].can_rebuild(file.id())) {
-      std::erase_if(holders, has_bad_replica);
-    }
+    if (!std::ranges::all_of(holders, has_bad_replica)) std::erase_if(holders, has_bad_replica);
+    const auto is_unreliable = [this](const std::string* name) { return is_unreliable_holder(*name); };
+    if (std::ranges::all_of(holders, is_unreliable) && protections_[entry.input_index].can_rebuild(file.id()))
+      return {};
     return holders;
   }
 
@@ -92,19 +92,27 @@ class MemberChooser {
            get_faults(name).lost_count() >= median_loss_count_ + kAvoidedLossCount;
   }
 
-  bool is_avoided(const WorkerInfo& worker) const {
-    return !membership_.is_connected(worker.name) || has_excess_failures(worker.name, kAvoidedFailureCount) ||
+  bool is_likely_to_leave(const WorkerInfo& worker) const {
+    return has_excess_failures(worker.name, kAvoidedFailureCount) ||
            get_faults(worker.name).evicted_incarnation() == worker.incarnation;
+  }
+
+  bool is_avoided(const WorkerInfo& worker) const {
+    return !membership_.is_connected(worker.name) || is_likely_to_leave(worker);
+  }
+
+  bool is_unreliable_holder(const std::string& name) const {
+    return get_faults(name).has_bad_replica() || is_likely_to_leave(workers_.at(name));
   }
 
   const SortParameters& parameters_;
   const Membership& membership_;
   const WorkerMap& workers_;
   const WorkerFaultMap& faults_;
-  // Without the workers that have had a bad replica.
+  const std::uint32_t median_failure_count_;
+  const std::uint32_t median_loss_count_;
+  // Without the unreliable holders.
   const std::vector<Protection> protections_;
-  std::uint32_t median_failure_count_ = 0;
-  std::uint32_t median_loss_count_ = 0;
 };
 
 void choose_scan_only_members(const MemberChooser& chooser, const WorkerMap& workers, pb::RoundPlan& plan) {

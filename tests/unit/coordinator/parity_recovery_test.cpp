@@ -68,6 +68,41 @@ TEST_F(ParityRecoveryTest, LostHolderCostsOnlyItsOwnRows) {
   EXPECT_LT(std::stoull(message.substr(message.rfind('=') + 1)), kRecordCount * kRecordSize / 2) << message;
 }
 
+class ParityInputTest : public ParityRecoveryTest {
+ protected:
+  ParityInputTest() {
+    pb::JobRequest generate = make_generate_request("input", kRecordCount, 0);
+    generate.mutable_generate()->set_parity(true);
+    EXPECT_EQ(cluster_.run_job(generate).state(), pb::JobStatus::succeeded);
+  }
+
+  void submit_sort() {
+    pb::JobRequest request = make_sort_request("sort", "input", "output");
+    request.mutable_sort()->set_replica_count(1);
+    get_leader().submit_job(request);
+  }
+};
+
+TEST_F(ParityInputTest, EvictedMemberDoesNotRejoinForFilesThatParityCovers) {
+  cluster_.world.broken_links = {{0, 3}};
+  submit_sort();
+  EXPECT_EQ(get_counter(expect_success(), "member_evicted"), 1);
+}
+
+TEST_F(ParityInputTest, WorkerThatKeepsCrashingDoesNotRejoinForFilesThatParityCovers) {
+  submit_sort();
+  int crash_count = 0;
+  cluster_.run_until("the sort has ended", [&] {
+    if (cluster_.get_worker(3).get_round_phase() >= pb::RoundProgress::exchange) {
+      cluster_.restart_worker(3);
+      ++crash_count;
+    }
+    return get_leader().is_job_finished("sort");
+  });
+  expect_success();
+  EXPECT_EQ(crash_count, 2);
+}
+
 class DelayedRepairTest : public ParityRecoveryTest {
  protected:
   DelayedRepairTest() : ParityRecoveryTest(make_options()) {}
