@@ -20,13 +20,15 @@ struct RoundLoss {
   // reads for it, as a multiple of a disk's share of the whole input.
   double adopted_fraction = 0;
   double adopter_load = 0;
+  // The part of each remaining member's range that stays finished if the round ends now.
+  double kept_fraction = 0;
 };
 
 // The seconds until all ranges of the round are finished.
 struct RecoveryPrediction {
   // The round goes on, and a recovery round sorts the lost ranges.
   double continue_seconds = 0;
-  // The round is abandoned, and the next one sorts all of its ranges.
+  // The round ends now, and the next one sorts all of its ranges but for the kept parts.
   double restart_seconds = 0;
 
   bool should_restart() const;

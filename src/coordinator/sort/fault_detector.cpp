@@ -44,14 +44,15 @@ void FaultDetector::check_links() {
   std::vector<BrokenLink> links = link_history_.confirm_links(
       members_.list_broken_links(), context_.get_seconds(),
       [&](std::uint32_t index) { return membership.get_timeout_seconds(members_.get_name(index)) - timeout_seconds; });
-  // A member that neither a peer nor the coordinator can reach has crashed. Its failure timeout would add nothing.
+  // A member that neither a peer nor the coordinator can reach has crashed.
+  std::set<std::uint32_t> excluded_indexes = faulty_indexes_;
   for (const auto& [reporter, peer] : links) {
-    if (membership.is_connected(members_.get_name(peer))) continue;
-    add_fault(peer, "member_lost",
-              fmt::format("it has lost its connections to the coordinator and to {}", members_.get_name(reporter)));
+    if (!membership.is_connected(members_.get_name(peer)) && excluded_indexes.insert(peer).second) {
+      handle_crash(peer, reporter);
+    }
   }
-  std::erase_if(links, [this](const BrokenLink& link) {
-    return faulty_indexes_.contains(link.first) || faulty_indexes_.contains(link.second);
+  std::erase_if(links, [&](const BrokenLink& link) {
+    return excluded_indexes.contains(link.first) || excluded_indexes.contains(link.second);
   });
   if (links.empty()) {
     broken_link_seconds_.reset();
@@ -65,6 +66,17 @@ void FaultDetector::check_links() {
     get_worker_faults(index).set_evicted_incarnation(progress_.round().members(static_cast<int>(index)).incarnation());
     add_fault(index, "member_evicted", "it cannot exchange data with all other members");
   }
+}
+
+// The host of a crashed process is up, so the worker is likely to restart. That saves the rebuilding of its input,
+// which costs up to about one scan. The restart or the failure timeout ends the wait earlier, by failing the member's
+// task.
+void FaultDetector::handle_crash(std::uint32_t index, std::uint32_t reporter_index) {
+  const double seconds = context_.get_seconds();
+  const double waited_seconds = seconds - crash_seconds_.try_emplace(index, seconds).first->second;
+  if (waited_seconds < progress_.round().predicted_scan_seconds() && members_.needs_rebuilding(index)) return;
+  add_fault(index, "member_lost",
+            fmt::format("it has lost its connections to the coordinator and to {}", members_.get_name(reporter_index)));
 }
 
 void FaultDetector::add_fault(std::uint32_t index, const std::string& event_kind, const std::string& reason) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -30,6 +31,7 @@ class FaultDetector {
   std::set<std::uint32_t> take_faulty_members() { return std::exchange(faulty_indexes_, {}); }
 
  private:
+  void handle_crash(std::uint32_t index, std::uint32_t reporter_index);
   void add_fault(std::uint32_t index, const std::string& event_kind, const std::string& reason);
   pb::WorkerFaults& get_worker_faults(std::uint32_t index);
 
@@ -39,6 +41,8 @@ class FaultDetector {
   std::set<std::uint32_t> faulty_indexes_;
   bool has_range_overflow_ = false;
   BrokenLinkHistory link_history_;
+  // When each member was first found without connections.
+  std::map<std::uint32_t, double> crash_seconds_;
   // Since when some link between members without another fault has been broken.
   std::optional<double> broken_link_seconds_;
 };

@@ -62,11 +62,18 @@ std::vector<std::uint32_t> RoundMembers::list_other_holders(int file_index) cons
   return holders;
 }
 
-int RoundMembers::get_departure_cost(std::uint32_t index) const {
-  const bool is_sole_holder = std::ranges::any_of(get_file_indexes(index), [&](int file_index) {
+bool RoundMembers::is_sole_holder(std::uint32_t index) const {
+  return std::ranges::any_of(get_file_indexes(index), [&](int file_index) {
     return plan_.files(file_index).owner_index() == index && list_other_holders(file_index).empty();
   });
-  return (is_sole_holder ? 2 : 0) + (get_result(index) ? 0 : 1);
+}
+
+int RoundMembers::get_departure_cost(std::uint32_t index) const {
+  return (is_sole_holder(index) ? 2 : 0) + (get_result(index) ? 0 : 1);
+}
+
+bool RoundMembers::needs_rebuilding(std::uint32_t index) const {
+  return parameters_.shape.input_column_count > 0 && is_sole_holder(index);
 }
 
 void RoundMembers::deactivate_member(Member& member) {

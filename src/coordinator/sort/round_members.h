@@ -46,6 +46,8 @@ class RoundMembers {
   // Returns what it would cost if the member left: 0 if its range is finished, 1 if the range has to be redone, and 2
   // or 3 if also no other member could scan its files.
   int get_departure_cost(std::uint32_t index) const;
+  // Returns whether the input has parity, and the member owns a file that no other member could scan.
+  bool needs_rebuilding(std::uint32_t index) const;
 
   // Appends an active member to the plan's lost members.
   void remove_member(std::uint32_t index);
@@ -68,6 +70,7 @@ class RoundMembers {
   };
 
   void deactivate_member(Member& member);
+  bool is_sole_holder(std::uint32_t index) const;
   bool can_rebuild(const std::set<std::uint32_t>& file_indexes) const;
   std::vector<std::uint32_t> list_other_holders(int file_index) const;
 

@@ -1,6 +1,7 @@
 #include "coordinator/sort/round_recovery.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "coordinator/sort/round_estimate.h"
 #include "coordinator/sort/sort_progress.h"
@@ -28,10 +29,33 @@ plan::RoundLoss describe_loss(const SortParameters& parameters, const RoundMembe
                               .max_reads};
 }
 
-// Returns zeros if no remaining member could take a range.
+// Returns whether a lost member's worker has restarted and can take a range again.
+bool has_restarted_member(const pb::RoundPlan& plan, const WorkerMap& workers) {
+  return std::ranges::any_of(plan.lost_member_indexes(), [&](std::uint32_t index) {
+    const pb::RoundMember& member = plan.members(static_cast<int>(index));
+    const auto worker = workers.find(member.worker());
+    return worker != workers.end() && worker->second.accepts_data() &&
+           worker->second.incarnation != member.incarnation();
+  });
+}
+
+// Returns the part of each active member's range that a truncation would keep for a next round of `receiver_count`.
+double estimate_kept_fraction(const SortParameters& parameters, const RoundMembers& members,
+                              const pb::SortProgress& progress, std::size_t receiver_count) {
+  const int range_count = progress.round().members_size() - progress.round().scan_only_member_indexes_size();
+  if (parameters.partition_control.is_active() || std::cmp_less(receiver_count, range_count)) return 0;
+  double output_count = 0;
+  for (std::uint32_t index = 0; index < members.get_count(); ++index) {
+    if (members.is_active(index))
+      output_count += static_cast<double>(members.get_progress(index).output_record_count());
+  }
+  const auto sorted_count = static_cast<double>(parameters.shape.record_count - count_finished_records(progress));
+  return std::min(1.0, output_count / std::max(1.0, sorted_count));
+}
+
+// Returns zeros if none of the next round's `receivers` could take a range.
 plan::RecoveryPrediction predict_recovery(const ResumableJobContext& context, const SortParameters& parameters,
-                                          const pb::RoundPlan& plan, const plan::RoundLoss& loss) {
-  std::vector<const WorkerInfo*> receivers = list_receivers(plan, context.get_workers());
+                                          std::vector<const WorkerInfo*> receivers, const plan::RoundLoss& loss) {
   std::erase_if(receivers, [](const WorkerInfo* worker) { return !worker->accepts_data(); });
   if (receivers.empty()) return {};
   return plan::predict_recovery(loss, [&](double sorted_fraction) {
@@ -75,13 +99,25 @@ void recover_round(ResumableJobContext& context, const SortParameters& parameter
   pb::RoundPlan& plan = *progress.mutable_round();
   if (plan.is_input_lost()) return;
   const std::vector<std::uint32_t> unsealed_indexes = members.list_unsealed_members();
+  const pb::RoundPlan previous_plan = plan;
   const std::optional<Adoption> adoption = unsealed_indexes.empty() ? Adoption() : members.adopt_orphaned_files();
-  const plan::RoundLoss loss =
-      describe_loss(parameters, members, context.get_workers(), progress, adoption.value_or(Adoption()));
-  const plan::RecoveryPrediction prediction = predict_recovery(context, parameters, plan, loss);
+  const WorkerMap& workers = context.get_workers();
+  plan::RoundLoss loss = describe_loss(parameters, members, workers, progress, adoption.value_or(Adoption()));
+  std::vector<const WorkerInfo*> receivers = list_receivers(plan, workers);
+  // A restarted worker scans its own files in the next round, whereas this round has to rebuild them.
+  if (adoption && adoption->rebuilt_record_count > 0 && has_restarted_member(plan, workers)) {
+    receivers = list_receivers(plan_round(parameters, context.get_membership(), progress.worker_faults()), workers);
+    loss.kept_fraction = estimate_kept_fraction(parameters, members, progress, receivers.size());
+  }
+  const plan::RecoveryPrediction prediction = predict_recovery(context, parameters, std::move(receivers), loss);
   plan.set_predicted_recovery_seconds(std::max(0.0, prediction.continue_seconds - loss.remaining_seconds));
   if (unsealed_indexes.empty()) return;
   if (!adoption) {
+    handle_lost_input(context, unsealed_indexes, members, plan);
+  } else if (may_abandon && prediction.should_restart() && loss.kept_fraction > 0) {
+    // Reverts the adoption.
+    plan = previous_plan;
+    context.add_event("adoption_skipped", "a lost member has restarted; " + describe_prediction(prediction));
     handle_lost_input(context, unsealed_indexes, members, plan);
   } else if (may_abandon && prediction.should_restart()) {
     abandon_round(context, prediction, members);

@@ -13,6 +13,8 @@ namespace pipesort::coordinator {
 //   shares_adopted            The same, and all members rebuild from parity the files that have no other holder.
 //   round_truncated           Some file has neither. Unsealed members end their output at a cut.
 //   unsealed_members_removed  The same, but none of them has reached a cut.
+//   adoption_skipped          Precedes one of the last two if a lost member has restarted, and a new round with its
+//                             files is faster than rebuilding them.
 void recover_round(ResumableJobContext& context, const SortParameters& parameters, bool may_abandon,
                    RoundMembers& members, pb::SortProgress& progress);
 

@@ -50,10 +50,66 @@ class RoundRestartTest : public RoundRecoveryTest {
   RoundRestartTest() : RoundRecoveryTest(kSlowDiskBytesPerSecond) {}
 };
 
+// Rebuilding takes several failure timeouts.
+class ParityInputRecoveryTest : public RoundRestartTest {
+ protected:
+  void submit_parity_sort() {
+    pb::JobRequest request = make_generate_request("input", kRecordCount, /*replica_count=*/0);
+    request.mutable_generate()->set_parity(true);
+    cluster_.run_job(request);
+    request = make_sort_request("sort", "input", "output");
+    request.mutable_sort()->set_exchange_route(pb::ExchangeRoute::deferred);
+    get_leader().submit_job(request);
+  }
+
+  // The coordinator sees the control connection close.
+  void crash_worker() {
+    cluster_.get_worker(kFaultyIndex).stop_process();
+    cluster_.break_connection(kFaultyIndex, /*is_reset=*/true);
+  }
+};
+
 std::string get_test_name(const testing::TestParamInfo<bool>& info) { return info.param ? "Failover" : "OneLeader"; }
 
 INSTANTIATE_TEST_SUITE_P(RoundRecovery, RoundRecoveryTest, testing::Bool(), get_test_name);
 INSTANTIATE_TEST_SUITE_P(RoundRecovery, RoundRestartTest, testing::Bool(), get_test_name);
+INSTANTIATE_TEST_SUITE_P(RoundRecovery, ParityInputRecoveryTest, testing::Bool(), get_test_name);
+
+TEST_P(ParityInputRecoveryTest, WorkerThatRestartsWithinTheFailureTimeoutScansItsOwnFiles) {
+  submit_parity_sort();
+  run_until_second_pass();
+  crash_worker();
+  cluster_.run_for(kFailureTimeoutSeconds / 2);
+  cluster_.get_worker(kFaultyIndex).start_process();
+  run_until_event("round_truncated");
+  const pb::JobStatus status = expect_success(/*recovery_round_count=*/1);
+  EXPECT_EQ(get_counter(status, "adoption_skipped"), 1);
+  for (const char* kind : {"shares_adopted", "input_rebuilt", "member_evicted", "truncated_ranges_discarded"}) {
+    EXPECT_EQ(get_counter(status, kind), 0) << kind;
+  }
+}
+
+TEST_P(ParityInputRecoveryTest, WorkerThatRestartsWithEmptyDisksIsRebuilt) {
+  submit_parity_sort();
+  run_until_second_pass();
+  crash_worker();
+  cluster_.get_worker(kFaultyIndex).disks.assign(2, {});
+  cluster_.get_worker(kFaultyIndex).start_process();
+  run_until_event("member_lost");
+  const pb::JobStatus status = cluster_.wait_for_job("sort");
+  EXPECT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
+  EXPECT_GT(get_counter(status, "input_rebuilt"), 0);
+}
+
+TEST_P(ParityInputRecoveryTest, CrashedWorkerThatDoesNotRestartIsRebuilt) {
+  submit_parity_sort();
+  run_until_second_pass();
+  crash_worker();
+  run_until_event("member_lost");
+  const pb::JobStatus status = expect_success(/*recovery_round_count=*/1);
+  EXPECT_GT(get_counter(status, "input_rebuilt"), 0);
+  EXPECT_EQ(get_counter(status, "member_evicted") + get_counter(status, "adoption_skipped"), 0);
+}
 
 TEST_P(RoundRestartTest, LossEarlyInTheFirstPassRestartsTheRound) {
   submit_sort(/*input_replica_count=*/2);

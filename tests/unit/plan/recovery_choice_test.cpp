@@ -27,6 +27,11 @@ TEST(RecoveryChoiceTest, CountsTheBusiestAdopter) {
   EXPECT_TRUE(should_restart({.remaining_seconds = 190, .lost_fraction = 0.01, .adopter_load = 0.2}));
 }
 
+TEST(RecoveryChoiceTest, KeptOutputShortensTheNewRound) {
+  EXPECT_FALSE(should_restart({.remaining_seconds = 170, .lost_fraction = 0.01, .kept_fraction = 0.2}));
+  EXPECT_TRUE(should_restart({.remaining_seconds = 170, .lost_fraction = 0.01, .kept_fraction = 0.4}));
+}
+
 TEST(RecoveryChoiceTest, RestartsARecoveryRoundAlmostUntilItsEnd) {
   EXPECT_TRUE(should_restart({.remaining_seconds = 10, .sorted_fraction = 0.01, .lost_fraction = 0.0001}));
 }
