@@ -12,6 +12,7 @@ namespace pipesort::coordinator::simulation {
 namespace {
 
 constexpr std::uint64_t kDefaultSeedCount = 10000;
+constexpr std::uint64_t kDefaultRingSeedCount = 40;
 constexpr std::size_t kMaxThreadCount = 8;
 constexpr std::size_t kMaxViolationsPerThread = 3;
 
@@ -26,12 +27,12 @@ std::uint64_t get_setting(const char* variable, std::uint64_t default_value) {
 }
 
 Outcome run_histories(std::uint64_t first_seed, std::uint64_t end_seed, std::uint64_t seed_step,
-                      pb::ExchangeRoute route) {
+                      pb::ExchangeRoute route, ClusterSize size) {
   Outcome outcome;
   for (std::uint64_t seed = first_seed; seed < end_seed && outcome.violations.size() < kMaxViolationsPerThread;
        seed += seed_step) {
     try {
-      for (const auto& [kind, count] : run_fault_history(seed, route)) outcome.counters[kind] += count;
+      for (const auto& [kind, count] : run_fault_history(seed, route, size)) outcome.counters[kind] += count;
     } catch (const std::exception& error) {
       outcome.violations.push_back(fmt::format("seed={}: {}", seed, error.what()));
     }
@@ -39,22 +40,14 @@ Outcome run_histories(std::uint64_t first_seed, std::uint64_t end_seed, std::uin
   return outcome;
 }
 
-class FaultHistoryTest : public testing::TestWithParam<pb::ExchangeRoute> {};
-
-INSTANTIATE_TEST_SUITE_P(FaultHistory, FaultHistoryTest,
-                         testing::Values(pb::ExchangeRoute::direct, pb::ExchangeRoute::two_hop,
-                                         pb::ExchangeRoute::deferred),
-                         [](const auto& info) { return pb::ExchangeRoute_Name(info.param); });
-
-// To see one history, set PIPESORT_SIMULATION_FIRST_SEED, PIPESORT_SIMULATION_SEED_COUNT=1 and PIPESORT_SIMULATION_LOG.
-TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
+// To see one history, set PIPESORT_SIMULATION_FIRST_SEED, PIPESORT_SIMULATION_LOG, and the test's seed count to 1.
+Counters check_histories(std::uint64_t seed_count, pb::ExchangeRoute route, ClusterSize size) {
   const std::uint64_t first_seed = get_setting("PIPESORT_SIMULATION_FIRST_SEED", 0);
-  const std::uint64_t seed_count = get_setting("PIPESORT_SIMULATION_SEED_COUNT", kDefaultSeedCount);
   const std::size_t thread_count = std::clamp<std::size_t>(std::thread::hardware_concurrency(), 1, kMaxThreadCount);
   std::vector<std::future<Outcome>> outcomes;
   for (std::size_t index = 0; index < thread_count; ++index) {
     outcomes.push_back(std::async(std::launch::async, run_histories, first_seed + index, first_seed + seed_count,
-                                  thread_count, GetParam()));
+                                  thread_count, route, size));
   }
   Counters counters;
   for (std::future<Outcome>& future : outcomes) {
@@ -64,12 +57,26 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
   }
   for (const auto& [kind, count] : counters) fmt::print("{}={} ", kind, count);
   fmt::print("\n");
+  return counters;
+}
+
+class FaultHistoryTest : public testing::TestWithParam<pb::ExchangeRoute> {};
+
+INSTANTIATE_TEST_SUITE_P(FaultHistory, FaultHistoryTest,
+                         testing::Values(pb::ExchangeRoute::direct, pb::ExchangeRoute::two_hop,
+                                         pb::ExchangeRoute::deferred),
+                         [](const auto& info) { return pb::ExchangeRoute_Name(info.param); });
+
+TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
+  const std::uint64_t seed_count = get_setting("PIPESORT_SIMULATION_SEED_COUNT", kDefaultSeedCount);
+  Counters counters = check_histories(seed_count, GetParam(), ClusterSize::kSmall);
 
   // Fewer histories need not reach the rare paths.
   if (seed_count < kDefaultSeedCount) return;
   EXPECT_EQ(counters["relay_lost"] > 0, GetParam() == pb::ExchangeRoute::two_hop);
-  for (const char* kind : {"range_truncated", "record_below_limit_dropped", "round_truncated", "second_read_stolen",
-                           "truncated_ranges_discarded", "presorted_read", "presorted_read_stolen"}) {
+  for (const char* kind :
+       {"range_truncated", "record_below_limit_dropped", "round_truncated", "second_read_stolen",
+        "truncated_ranges_discarded", "presorted_read", "presorted_read_stolen", "adoption_skipped"}) {
     EXPECT_TRUE(counters[kind] > 0 || GetParam() != pb::ExchangeRoute::deferred) << kind;
   }
   for (const char* kind : {"bad_replica",           "commit_interrupted",
@@ -102,9 +109,20 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
   }
 }
 
+TEST_P(FaultHistoryTest, PromisesHoldOnSeveralRings) {
+  const std::uint64_t seed_count = get_setting("PIPESORT_SIMULATION_RING_SEED_COUNT", kDefaultRingSeedCount);
+  Counters counters = check_histories(seed_count, GetParam(), ClusterSize::kSeveralRings);
+  if (seed_count < kDefaultRingSeedCount) return;
+  for (const char* kind : {"shares_adopted", "share_adopted_outside_ring", "input_rebuilt"}) {
+    EXPECT_GT(counters[kind], 0) << kind;
+  }
+}
+
 TEST_P(FaultHistoryTest, HistoryDependsOnlyOnItsSeed) {
   for (std::uint64_t seed = 0; seed < 50; ++seed) {
-    EXPECT_EQ(run_fault_history(seed, GetParam()), run_fault_history(seed, GetParam())) << seed;
+    EXPECT_EQ(run_fault_history(seed, GetParam(), ClusterSize::kSmall),
+              run_fault_history(seed, GetParam(), ClusterSize::kSmall))
+        << seed;
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "coordinator/core/job_history.h"
 #include "coordinator/simulation/fault_injector.h"
+#include "storage/parity/topology.h"
 #include "util/error.h"
 #include "util/request_lists.h"
 
@@ -14,14 +15,19 @@ constexpr const char* kMainJobId = "main";
 constexpr double kMaxHistorySeconds = 600;
 constexpr std::size_t kMinParityWorkerCount = 3;
 
+std::size_t choose_worker_count(std::uint64_t seed, ClusterSize size) {
+  return size == ClusterSize::kSmall ? 1 + mix_bits(seed) % 6 : storage::kMaxRingDomainCount + 1 + mix_bits(seed) % 20;
+}
+
 class FaultHistory {
  public:
-  FaultHistory(std::uint64_t seed, pb::ExchangeRoute route)
-      : main_request_(make_sort_request(kMainJobId, "input", "output")),
-        cluster_(seed, 1 + mix_bits(seed) % 6, make_short_timeouts(),
+  FaultHistory(std::uint64_t seed, pb::ExchangeRoute route, ClusterSize size)
+      : has_several_rings_(size == ClusterSize::kSeveralRings),
+        main_request_(make_sort_request(kMainJobId, "input", "output")),
+        cluster_(seed, choose_worker_count(seed, size), make_short_timeouts(),
                  seed % 3 == 0 ? kSlowDiskBytesPerSecond : kFastDiskBytesPerSecond),
         world_(cluster_.world),
-        replica_count_(std::min(world_.workers.size(), 1 + world_.choose(3))),
+        replica_count_(has_several_rings_ ? 2 : std::min(world_.workers.size(), 1 + world_.choose(3))),
         has_one_faulty_worker_(replica_count_ > 1 && world_.choose_percent(40)),
         injector_(cluster_,
                   has_one_faulty_worker_ ? std::optional(world_.choose(world_.workers.size())) : std::nullopt) {
@@ -35,8 +41,8 @@ class FaultHistory {
   }
 
   Counters run() {
-    const std::uint64_t record_count = world_.choose(world_.choose_percent(10) ? 4 : 100);
-    const bool has_parity = replica_count_ > 1 && choose_parity();
+    const std::uint64_t record_count = world_.choose(has_several_rings_ ? 400 : world_.choose_percent(10) ? 4 : 100);
+    const bool has_parity = has_several_rings_ || (replica_count_ > 1 && choose_parity());
     pb::JobRequest request = make_generate_request("input", record_count, has_parity ? 0 : replica_count_);
     request.mutable_generate()->set_parity(has_parity);
     cluster_.run_job(request);
@@ -254,6 +260,7 @@ class FaultHistory {
     });
   }
 
+  const bool has_several_rings_;
   pb::JobRequest main_request_;
   SimulatedCluster cluster_;
   World& world_;
@@ -268,6 +275,8 @@ class FaultHistory {
 
 }  // namespace
 
-Counters run_fault_history(std::uint64_t seed, pb::ExchangeRoute route) { return FaultHistory(seed, route).run(); }
+Counters run_fault_history(std::uint64_t seed, pb::ExchangeRoute route, ClusterSize size) {
+  return FaultHistory(seed, route, size).run();
+}
 
 }  // namespace pipesort::coordinator::simulation

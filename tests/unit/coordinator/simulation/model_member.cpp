@@ -1,5 +1,7 @@
 #include "coordinator/simulation/model_member.h"
 
+#include <algorithm>
+
 #include "coordinator/simulation/model_worker.h"
 
 namespace pipesort::coordinator::simulation {
@@ -57,6 +59,10 @@ void ModelMember::check_rebuild(const pb::InputFile& share, std::uint64_t first_
     if (!listed_units.contains(unit_index)) throw InvariantViolation("a member has no parity for a unit of its share");
     if (!rebuildable_units.contains(unit_index)) throw make_failure(pb::TaskFailure::transient, "too many erasures");
   }
+  const bool is_adopted =
+      std::ranges::count(machine.get_update().adopted_shares(), share.file_id(), &pb::InputFile::file_id) > 0;
+  if (is_adopted && !rebuild_sources.addresses().contains(worker.name))
+    ++world.path_counts["share_adopted_outside_ring"];
 }
 
 TaggedRecords ModelMember::read_records(const pb::InputFile& file, std::uint64_t first_record,

@@ -2,10 +2,18 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "coordinator/simulation/model_worker.h"
 
 namespace pipesort::coordinator::simulation {
+namespace {
+
+std::uint32_t count_layouts(const pb::ParityPlan& plan) {
+  return std::cmp_greater(plan.members_size(), storage::kMaxRingDomainCount) ? 3 : 1;
+}
+
+}  // namespace
 
 pb::ParityPlan resolve_parity_plan(const pb::RoundSpec& spec) {
   pb::ParityPlan plan = spec.parity();
@@ -18,11 +26,18 @@ pb::ParityPlan resolve_parity_plan(const pb::RoundSpec& spec) {
 std::unique_ptr<ModelHolder> ModelHolder::create(World& world, ModelWorker& worker, const pb::ParityPlan& plan) {
   const auto member = std::ranges::find(plan.members(), worker.name, &pb::ParityMember::worker);
   if (member == plan.members().end()) return nullptr;
-  const auto role = storage::ParityTopology(plan, 0).get_role(member - plan.members().begin());
-  return std::make_unique<ModelHolder>(world, worker, plan, role.value_or(storage::HolderRole()));
+  return std::make_unique<ModelHolder>(world, worker, plan, member - plan.members().begin());
 }
 
-ModelHolder::ModelHolder(World& world, ModelWorker& worker, const pb::ParityPlan& plan, storage::HolderRole role)
+ModelHolder::ModelHolder(World& world, ModelWorker& worker, const pb::ParityPlan& plan, std::uint32_t member_index)
+    : plan_(plan) {
+  for (std::uint32_t layout_index = 0; layout_index < count_layouts(plan); ++layout_index) {
+    const auto role = storage::ParityTopology(plan, layout_index).get_role(member_index);
+    groups_.emplace_back(world, worker, plan_, role.value_or(storage::HolderRole()));
+  }
+}
+
+ModelGroup::ModelGroup(World& world, ModelWorker& worker, const pb::ParityPlan& plan, storage::HolderRole role)
     : world_(world),
       worker_(worker),
       plan_(plan),
@@ -31,7 +46,7 @@ ModelHolder::ModelHolder(World& world, ModelWorker& worker, const pb::ParityPlan
   while (std::cmp_less(group_->columns_size(), role_.column_domain_indexes.size())) group_->add_columns();
 }
 
-bool ModelHolder::add_unit(std::uint32_t domain_index, std::uint64_t file_id, std::uint32_t unit_index) {
+bool ModelGroup::add_unit(std::uint32_t domain_index, std::uint64_t file_id, std::uint32_t unit_index) {
   if (is_finished_ || !group_) return false;
   const auto position = std::ranges::find(role_.column_domain_indexes, domain_index);
   if (position == role_.column_domain_indexes.end()) throw InvariantViolation("a holder has no column for a unit");
@@ -50,7 +65,7 @@ bool ModelHolder::add_unit(std::uint32_t domain_index, std::uint64_t file_id, st
   return true;
 }
 
-const std::optional<pb::ParityGroup>& ModelHolder::finish(const pb::FinishParityTask& task) {
+const std::optional<pb::ParityGroup>& ModelGroup::finish(const pb::FinishParityTask& task) {
   if (std::exchange(is_finished_, true) || !group_) return group_;
   if (!group_->columns().empty() && !group_->columns(0).file_numbers().empty()) {
     write_file(*std::ranges::find(plan_.members(), worker_.name, &pb::ParityMember::worker), task);
@@ -60,7 +75,7 @@ const std::optional<pb::ParityGroup>& ModelHolder::finish(const pb::FinishParity
   return group_;
 }
 
-void ModelHolder::write_file(const pb::ParityMember& member, const pb::FinishParityTask& task) {
+void ModelGroup::write_file(const pb::ParityMember& member, const pb::FinishParityTask& task) {
   if (!group_) return;
   pb::DataFile& file = *group_->add_files();
   file.set_id(world_.generate_id());
@@ -81,7 +96,8 @@ void send_parity_units(World& world, const ModelWorker& sender, const pb::Parity
                        const std::vector<std::uint32_t>& unit_indexes) {
   const auto member = std::ranges::find(plan.members(), file.replicas(0).worker(), &pb::ParityMember::worker);
   if (member == plan.members().end()) throw InvariantViolation("a file lies on a worker that is not in the plan");
-  const auto holder_indexes = storage::ParityTopology(plan, 0).list_holders(member - plan.members().begin());
+  const std::uint32_t layout_index = file.id() % count_layouts(plan);
+  const auto holder_indexes = storage::ParityTopology(plan, layout_index).list_holders(member - plan.members().begin());
   std::size_t turn = world.choose(storage::kMaxRingDomainCount);
   for (const std::uint32_t unit_index : unit_indexes) {
     bool is_acknowledged = false;
@@ -89,7 +105,8 @@ void send_parity_units(World& world, const ModelWorker& sender, const pb::Parity
       const auto holder_index = static_cast<int>(holder_indexes[turn++ % holder_indexes.size()]);
       const ModelWorker& worker = world.get_worker(plan.members(holder_index).worker());
       ModelHolder* holder = world.can_communicate(sender, worker) ? worker.find_holder(plan.encoding_id()) : nullptr;
-      is_acknowledged = holder != nullptr && holder->add_unit(member->domain_index(), file.id(), unit_index) &&
+      is_acknowledged = holder != nullptr &&
+                        holder->get_groups()[layout_index].add_unit(member->domain_index(), file.id(), unit_index) &&
                         !world.choose_percent(2);
       if (!is_acknowledged) ++world.path_counts["parity_unit_resent"];
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 
@@ -13,14 +14,12 @@ namespace pipesort::coordinator::simulation {
 // Returns the parity plan of a round, with the names of its members.
 pb::ParityPlan resolve_parity_plan(const pb::RoundSpec& spec);
 
-// A parity holder with the real topology and window, which keeps the positions of units in place of their sums.
-class ModelHolder {
+// A holder's group in one layout, with the real window. It keeps the positions of units in place of their sums.
+class ModelGroup {
  public:
-  // Returns null if `worker` is not a member of `plan`, which must have one layout.
-  static std::unique_ptr<ModelHolder> create(World& world, ModelWorker& worker, const pb::ParityPlan& plan);
-  ModelHolder(World& world, ModelWorker& worker, const pb::ParityPlan& plan, storage::HolderRole role);
+  // `plan` must outlive the object.
+  ModelGroup(World& world, ModelWorker& worker, const pb::ParityPlan& plan, storage::HolderRole role);
 
-  std::uint64_t get_encoding_id() const { return plan_.encoding_id(); }
   // Returns false if the holder refuses the unit.
   bool add_unit(std::uint32_t domain_index, std::uint64_t file_id, std::uint32_t unit_index);
   // Returns the same for each call.
@@ -31,11 +30,28 @@ class ModelHolder {
 
   World& world_;
   ModelWorker& worker_;
-  const pb::ParityPlan plan_;
+  const pb::ParityPlan& plan_;
   const storage::HolderRole role_;
   storage::RowWindow window_;
   std::optional<pb::ParityGroup> group_{std::in_place};
   bool is_finished_ = false;
+};
+
+// A parity holder with the real topology. The model has too few records for a plan with several layouts, so it uses
+// three whenever there are more members than one ring can have.
+class ModelHolder {
+ public:
+  // Returns null if `worker` is not a member of `plan`.
+  static std::unique_ptr<ModelHolder> create(World& world, ModelWorker& worker, const pb::ParityPlan& plan);
+  ModelHolder(World& world, ModelWorker& worker, const pb::ParityPlan& plan, std::uint32_t member_index);
+
+  std::uint64_t get_encoding_id() const { return plan_.encoding_id(); }
+  // One for each layout.
+  std::deque<ModelGroup>& get_groups() { return groups_; }
+
+ private:
+  const pb::ParityPlan plan_;
+  std::deque<ModelGroup> groups_;
 };
 
 // Offers units of a file with one replica to the holders that `sender` can reach. Some replies are lost, so that the

@@ -209,7 +209,9 @@ void ModelWorker::run_parity_task(Task& task) {
   ModelHolder* holder = find_holder(spec.finish_parity().encoding_id());
   if (holder == nullptr)
     return set_failure(task.report, make_failure(pb::TaskFailure::transient, "there is no holder"));
-  if (const auto& group = holder->finish(spec.finish_parity())) *result.add_parity_groups() = *group;
+  for (ModelGroup& model_group : holder->get_groups()) {
+    if (const auto& group = model_group.finish(spec.finish_parity())) *result.add_parity_groups() = *group;
+  }
 }
 
 ModelHolder* ModelWorker::find_holder(std::uint64_t encoding_id) const {
