@@ -7,6 +7,23 @@
 #include "storage/parity/codec.h"
 
 namespace pipesort::plan {
+namespace {
+
+// Returns the expected maximum of `variable_count` independent binomial variables.
+double compute_expected_maximum(double variable_count, int trial_count, double probability) {
+  if (probability >= 1) return trial_count;
+  double log_mass = trial_count * std::log1p(-probability);
+  double cumulative_mass = 0;
+  double maximum = 0;
+  for (int value = 0; value < trial_count; ++value) {
+    cumulative_mass = std::min(1.0, cumulative_mass + std::exp(log_mass));
+    maximum += 1 - std::pow(cumulative_mass, variable_count);
+    log_mass += std::log(probability / (1 - probability) * (trial_count - value) / (value + 1));
+  }
+  return maximum;
+}
+
+}  // namespace
 
 RebuildLoad estimate_rebuild_load(const SortShape& shape, double rebuilt_fraction, std::size_t node_count) {
   if (shape.input_column_count == 0 || rebuilt_fraction <= 0) return {};
@@ -18,13 +35,11 @@ RebuildLoad estimate_rebuild_load(const SortShape& shape, double rebuilt_fractio
       count_parity_layouts(static_cast<std::size_t>(std::lround(remaining_count + lost_count)), ring_size,
                            static_cast<std::uint64_t>(shape.get_bytes()) / shape.input_unit_bytes);
 
-  // A remaining node is in each ring of the lost ones with the same probability. The busiest one is in about this many.
+  // A remaining node is in each ring of the lost ones with the same probability.
   const double ring_count = std::max(1.0, std::round(layout_count * lost_count));
   const double probability = std::min(1.0, (column_count + 1) / remaining_count);
   const double mean_count = ring_count * probability;
-  const double max_count =
-      std::clamp(std::round(mean_count + std::sqrt(2 * std::log(remaining_count) * mean_count * (1 - probability))),
-                 1.0, ring_count);
+  const double max_count = compute_expected_maximum(remaining_count, static_cast<int>(ring_count), probability);
   const double mean_reads = lost_count * column_count / remaining_count;
   return {.max_reads = mean_reads * std::max(1.0, max_count / mean_count),
           .mean_reads = mean_reads,
