@@ -130,6 +130,21 @@ The same benchmark, 16 nodes, each run on a four-core machine of its own. The ta
 - On 24 nodes with 210 MB each, repair went from 19.1 to 14.1 s, which is still 2.3 times the bound. Such a small dataset has one
   layout, so 11 of 23 nodes hold all sources, and their disks alone need about 12 s by calculation. More layouts would cost space. 32 nodes were not measured again.
 
+### Why 24 nodes stay at twice the bound
+
+By calculation only. With one layout, a ring of k + 2 makes each source read k / (k + 1) of a node's data, whatever k is. One ring of
+24 would meet its own bound and be no faster. Only layouts shorten the time, which is set by the node that shares most rings with the lost one:
+
+| Layouts of two rings of 12 | Busiest source over the mean, random layouts | The best possible layouts |
+| --- | --- | --- |
+| 1 to 4 | 2.0 to 2.1 | 2.09: there are at most 16 sequences of rings for 24 nodes |
+| 8 | 1.69 | 1.57 or more: a binary code of length 8 and distance 3 has at most 20 words |
+| 12 | 1.58 | 1.05, with the 24 words of a Hadamard code |
+
+So 1.25 needs ten or more designed layouts. Each ends with incomplete rows, up to two units per node: 12 layouts add up to 4.7% to the
+512 units of a node with 210 MB, where rings of 12 already take 1.20 x the data. A large dataset could afford them, but such a design fits only certain
+node counts. Not built.
+
 ## Two losses after a sort that has lost a worker
 
 Every row with a unit of the lost member's abandoned output has an erasure forever. Only encoding those rows again restores the

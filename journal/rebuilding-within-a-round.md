@@ -81,15 +81,51 @@ groups 13.3 s. `status` was at most 28 s too low from the detection on.
 
 With 64 `ratio` workers on eight two-core machines and a loss at 44 s, the old build took 182.8 s and the new one 167.5 s, both by a
 restart. Those machines were far short of CPU, so this shows only that several rings work. The old build's output was not verified.
-Adoption has not run on several rings. For 400 nodes the model gives 556 s for a loss at 60%, and 509 s at 93%.
+
+## Adoption on several rings
+
+Clusters of a few dozen nodes hardly ever choose it: some node shares both of the lost one's two rings, so the busiest
+source reads as much as on one ring. These runs therefore used a build with a huge `kMinRestartGainSeconds`. Both have
+`ratio --parity --input-parity --fault destroy`, two layouts, and one run under emulation on a loaded 32-core machine, with tests beside it. Both
+outputs were verified, and nothing had to be fixed.
+
+| Further options | Rings | Detected at | Total | Model: adoption | Model: restart |
+| --- | --- | --- | --- | --- | --- |
+| `--nodes 36 --input-mb 175 --memory-mb 68 --threads 1 --exchange deferred --fault-seconds 22` | 3 | 32.1 s | 90.7 s | 91 s | 86 s |
+| `--nodes 26 --input-mb 275 --memory-mb 200 --tls --distribution heavy-keys --fault-seconds 30` | 2 | 39.7 s | 105.2 s | 111 s | 102 s |
+
+The simulation had at most six workers, so every rebuilder was in the lost member's ring. It now also runs 17 to 36 workers with three
+layouts, and counts `share_adopted_outside_ring`. 1,000 seeds on each of the three routes found no violation.
+
+**The model was too optimistic for 400 nodes.** It took the busiest source from a normal approximation, rounded: 2 of 8 rings. With a
+mean of 0.3 that approximation fails, and the real topology gives 2.7 on average, so the 0.23 S above is 0.31 S. The model now has the
+expected maximum of binomial variables, and a test compares it with the topology for 16 to 992 nodes. The projections for `ledger`
+rose from 569 to 603 s for a loss at 60%, and from 518 to 534 s at 93%.
+
+## A worker that restarts
+
+Adoption made one case slower. A crash is detected within a second, before the worker is back, so its intact files were rebuilt:
+125.6 s for `--fault restart` at 44 s on 16 nodes. The round used to be truncated.
+
+| Option | Verdict |
+| --- | --- |
+| Adopt at once, and decide again when the worker is back | No wait, but a round that was abandoned meanwhile has lost its output, and its successor would need a second kind of restart |
+| Truncate whenever a restart wins | The next round starts 2 s later, which races with the `RestartSec=2` of the service |
+| Wait for the worker, and decide once | Kept |
+
+Closed connections mean that the host is up, so a restart is likely. The wait lasts at most the failure timeout, which a destroyed machine costs
+anyway, and at most one predicted scan, about the most that it can gain. The choice then counts the restarted worker and its files in the next round,
+and the output that a truncation keeps. The same case takes **102.9 s** (one run, on the loaded machine, without cgroups); the model
+said 101 s, and 111 s for going on. The price is up to 10 s if a crashed worker does not come back. A worker that returns with empty
+disks is rebuilt by the next round.
 
 ## What is left
 
 - **One ring pays the whole rebuild.** An adoption on 16 nodes has to read 0.93 S, and gains only 2 s over a restart at 44 s. Keeping the
   truncated output and letting a member's range [span finished ranges](recovery-with-rereading.md) would need about 110 s by calculation.
 - **Rings repeat pairs.** The layouts are random, so on 400 nodes some node shares 2 or 3 of the lost one's 8 rings, and on 64 nodes all 3.
-  Layouts in which no pair meets twice would halve the rebuild on 400 nodes. Not tried.
-- **A worker that restarts at once is rebuilt too**, because the decision does not wait for it: 125.6 s at 44 s. Input with one replica is
-  truncated instead, which takes about 92 s without output parity. On one ring, waiting for the worker would be faster.
+  Layouts in which no pair meets twice would cut the rebuild on 400 nodes from 0.31 S to 0.12 S. Not tried. Giving node (a, b) ring
+  b + layout * a achieves that over a finite field, such as for 25 rings, but modulo 16 some pairs meet four times. It also has to keep
+  the members of a rack in different rings.
 - **Narrow groups.** On 6 nodes a scan with rebuilding takes 40.1 s, where the model says about 32 s. Twice the output buffers gave 39.4 s, and
   borrowed ones 38.9 s (16 nodes: 29.5, 29.6 and 28.5 s). So the number of pieces in flight is not the cause, and neither was kept.
