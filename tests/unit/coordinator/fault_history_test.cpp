@@ -8,11 +8,14 @@
 #include <future>
 #include <thread>
 
+#include "util/numeric.h"
+
 namespace pipesort::coordinator::simulation {
 namespace {
 
 constexpr std::uint64_t kDefaultSeedCount = 10000;
-constexpr std::uint64_t kDefaultRingSeedCount = 40;
+// A history on several rings takes much longer, so there is one for this many others.
+constexpr std::uint64_t kSeedsPerRingSeed = 250;
 constexpr std::size_t kMaxThreadCount = 8;
 constexpr std::size_t kMaxViolationsPerThread = 3;
 
@@ -40,7 +43,7 @@ Outcome run_histories(std::uint64_t first_seed, std::uint64_t end_seed, std::uin
   return outcome;
 }
 
-// To see one history, set PIPESORT_SIMULATION_FIRST_SEED, PIPESORT_SIMULATION_LOG, and the test's seed count to 1.
+// To see one history, set PIPESORT_SIMULATION_FIRST_SEED, PIPESORT_SIMULATION_SEED_COUNT=1 and PIPESORT_SIMULATION_LOG.
 Counters check_histories(std::uint64_t seed_count, pb::ExchangeRoute route, ClusterSize size) {
   const std::uint64_t first_seed = get_setting("PIPESORT_SIMULATION_FIRST_SEED", 0);
   const std::size_t thread_count = std::clamp<std::size_t>(std::thread::hardware_concurrency(), 1, kMaxThreadCount);
@@ -110,9 +113,10 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
 }
 
 TEST_P(FaultHistoryTest, PromisesHoldOnSeveralRings) {
-  const std::uint64_t seed_count = get_setting("PIPESORT_SIMULATION_RING_SEED_COUNT", kDefaultRingSeedCount);
-  Counters counters = check_histories(seed_count, GetParam(), ClusterSize::kSeveralRings);
-  if (seed_count < kDefaultRingSeedCount) return;
+  const std::uint64_t seed_count = get_setting("PIPESORT_SIMULATION_SEED_COUNT", kDefaultSeedCount);
+  Counters counters =
+      check_histories(divide_rounding_up(seed_count, kSeedsPerRingSeed), GetParam(), ClusterSize::kSeveralRings);
+  if (seed_count < kDefaultSeedCount) return;
   for (const char* kind : {"shares_adopted", "share_adopted_outside_ring", "input_rebuilt"}) {
     EXPECT_GT(counters[kind], 0) << kind;
   }
