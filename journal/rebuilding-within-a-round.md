@@ -104,8 +104,8 @@ rose from 569 to 603 s for a loss at 60%, and from 518 to 534 s at 93%.
 
 ## A worker that restarts
 
-Adoption made one case slower. A crash is detected within a second, before the worker is back, so its intact files were rebuilt:
-125.6 s for `--fault restart` at 44 s on 16 nodes. The round used to be truncated.
+Adoption made one case slower. The decision ignored a worker that was back, and under systemd it comes before the restart.
+So intact files were rebuilt: 125.6 s for `--fault restart` at 44 s on 16 nodes, and 123.9 s on the loaded machine. The round used to be truncated.
 
 | Option | Verdict |
 | --- | --- |
@@ -116,7 +116,8 @@ Adoption made one case slower. A crash is detected within a second, before the w
 Closed connections mean that the host is up, so a restart is likely. The wait lasts at most the failure timeout, which a destroyed machine costs
 anyway, and at most one predicted scan, about the most that it can gain. The choice then counts the restarted worker and its files in the next round,
 and the output that a truncation keeps. The same case takes **102.9 s** (one run, on the loaded machine, without cgroups); the model
-said 101 s, and 111 s for going on. The price is up to 10 s if a crashed worker does not come back. A worker that returns with empty
+said 101 s. Its 111 s for going on are too low, because it prices the adoption with the next round's scan, which no longer rebuilds.
+The price is up to 10 s if a crashed worker does not come back. A worker that returns with empty
 disks is rebuilt by the next round.
 
 ## What is left
