@@ -299,7 +299,8 @@ pb::JobStatus JobRunner::get_status(const QueueWait& wait) const {
       extrapolate_remaining_time(status);
     }
     status.set_remaining_seconds(status.remaining_seconds() + wait.seconds);
-    if (wait.is_lower_bound) status.set_remaining_is_lower_bound(true);
+    const bool is_stalled = is_running() && get_seconds() - progress_seconds_ > term_.options.failure_timeout_seconds;
+    if (wait.is_lower_bound || is_stalled) status.set_remaining_is_lower_bound(true);
   }
   fill_deadline_status(status);
   return status;

@@ -69,6 +69,16 @@ TEST_F(JobForecastTest, JobThatWaitsForInputHasNoSlack) {
   EXPECT_FALSE(get_status("sort").remaining_is_lower_bound());
 }
 
+TEST_F(JobForecastTest, RemainingTimeOfAStalledJobIsALowerBound) {
+  get_leader().submit_job(make_sort_request("sort", "input", "output"));
+  cluster_.run_until("the job advances", [&] { return get_status("sort").progress() > 0.1; });
+  EXPECT_FALSE(get_status("sort").remaining_is_lower_bound());
+  for (std::size_t index = 0; index < kWorkerCount; ++index) cluster_.get_worker(index).is_hung = true;
+  cluster_.run_for(make_short_timeouts().failure_timeout_seconds + 2);
+  EXPECT_GT(get_status("sort").remaining_seconds(), 0);
+  EXPECT_TRUE(get_status("sort").remaining_is_lower_bound());
+}
+
 TEST_F(JobForecastTest, FailedJobKeepsItsAdviceAcrossAFailover) {
   start_waiting_sort(/*deadline_seconds=*/1e6);
   ASSERT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::failed);
