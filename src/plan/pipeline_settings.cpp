@@ -141,7 +141,9 @@ void choose_heap_bytes(const record::SortKeyFormat& format, const RoundShape& sh
   const std::size_t batch_bytes = settings.batch_page_count * settings.page_bytes;
   settings.sort_heap_bytes =
       round_up(index_bytes + settings.sort_thread_count * sort::get_sort_heap_bytes(format, batch_bytes) +
-                   sort::get_merge_heap_bytes(format, arena_bytes, batch_bytes, settings.merge_thread_count),
+                   sort::get_merge_heap_bytes(format, {.memory_bytes = arena_bytes,
+                                                       .batch_bytes = batch_bytes,
+                                                       .merge_thread_count = settings.merge_thread_count}),
                kIoAlignment);
 }
 

@@ -5,6 +5,7 @@
 #include "io/disk_set.h"
 #include "sort/file/file_scanner.h"
 #include "sort/file/file_targets.h"
+#include "sort/file/memory_plan.h"
 #include "sort/file/output_file.h"
 #include "sort/file/output_stream.h"
 #include "sort/merge/run_store.h"
@@ -17,58 +18,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Code, libraries, stacks and small allocations.
-constexpr std::size_t kProcessOverheadBytes = 20 * kMiB;
 constexpr std::size_t kMaxThreadCount = 1024;
-constexpr std::size_t kMinBatchBytes = 64 * kKiB;
-constexpr std::size_t kMaxBatchBytes = 16 * kMiB;
-// The heap holds about 150 bytes for each page of the run store.
-constexpr std::size_t kPageMetadataDivisor = 100;
-
-constexpr std::size_t kSampleDivisor = 200;
-
-// How the memory limit is divided.
-struct MemoryPlan {
-  std::size_t thread_count = 0;
-  std::size_t chunk_record_count = 0;
-  // The buffers hold input chunks, and in the second pass also output stripes.
-  std::size_t buffer_size = 0;
-  std::size_t buffer_count = 0;
-  std::size_t sample_bytes = 0;
-  RunStoreSettings store;
-};
-
-MemoryPlan plan_memory(const FileSortOptions& options, const record::SortKeyFormat& format,
-                       std::uint64_t record_count) {
-  const std::size_t usable_bytes = options.memory_bytes - std::min(options.memory_bytes, kProcessOverheadBytes);
-  const std::size_t target_batch_bytes = std::clamp(usable_bytes / 100, kMinBatchBytes, kMaxBatchBytes);
-  MemoryPlan plan{.chunk_record_count = divide_rounding_up(target_batch_bytes, format.get_tagged_size())};
-  const std::size_t batch_bytes = plan.chunk_record_count * format.get_tagged_size();
-  plan.buffer_size = round_up(batch_bytes, kIoAlignment) + 2 * kIoAlignment;
-
-  const std::size_t heap_bytes = get_sort_heap_bytes(format, batch_bytes);
-  const std::size_t thread_bytes = FileScanner::kBuffersPerThread * plan.buffer_size + heap_bytes;
-  plan.thread_count = std::clamp<std::size_t>(usable_bytes / 3 / thread_bytes, 1, options.thread_count);
-  plan.buffer_count = plan.thread_count * FileScanner::kBuffersPerThread;
-  plan.sample_bytes = usable_bytes / kSampleDivisor;
-  const std::size_t fixed_bytes = plan.thread_count * thread_bytes +
-                                  get_merge_heap_bytes(format, usable_bytes, batch_bytes, plan.thread_count) +
-                                  plan.sample_bytes + usable_bytes / kPageMetadataDivisor;
-  if (usable_bytes < fixed_bytes + get_min_run_store_bytes(format)) {
-    throw RefusedError(
-        "memory={} is too small for record_size={}: at least {} bytes are needed", options.memory_bytes,
-        options.record_size,
-        round_up(kProcessOverheadBytes + 3 * (thread_bytes + get_min_run_store_bytes(format)) / 2, kMiB));
-  }
-  const std::size_t disk_count = std::max<std::size_t>(options.temp_directories.size(), 1);
-  plan.store = {.memory_bytes = usable_bytes - fixed_bytes,
-                .batch_bytes = batch_bytes,
-                .thread_count = plan.thread_count,
-                .merge_thread_count = plan.thread_count,
-                .spill_queue_bytes = (disk_count + 3) * RunStoreSettings().spill_request_bytes,
-                .expected_bytes = record_count * format.get_tagged_size()};
-  return plan;
-}
 
 void validate_options(const FileSortOptions& options) {
   if (options.thread_count == 0 || options.thread_count > kMaxThreadCount) {
@@ -171,14 +121,22 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
     if (is_stream) return &output_stream.emplace(std::move(output_options), std::move(targets.output_stream), buffers);
     return &output_file.emplace(std::move(output_options), file_disk, buffers);
   };
-  OutputSink* output = input.get_record_count() ? create_output(record_count) : nullptr;
   const bool may_reread =
       input.get_record_count() && !has_dedicated_run_disks(run_disks, input, is_stream ? nullptr : &file_disk);
   FileScanner scanner({plan.chunk_record_count, plan.thread_count, may_reread ? plan.sample_bytes : 0,
                        std::bind_front(&ProgressReporter::add_read_records, &progress)},
                       input, format, file_disk, buffers, store);
 
-  const record::Tally input_tally = scanner.scan(stop);
+  OutputSink* output = nullptr;
+  record::Tally input_tally;
+  ThreadGroup first_pass(stop);
+  // On tmpfs, preallocating the output takes a third of the whole sort's time.
+  if (input.get_record_count()) {
+    first_pass.spawn("preallocate",
+                     [&](const std::stop_token& /*thread_stop*/) { output = create_output(record_count); });
+  }
+  first_pass.spawn("scan", [&](const std::stop_token& thread_stop) { input_tally = scanner.scan(thread_stop); });
+  first_pass.join();
   if (output == nullptr) {
     validate_free_space(file_disk, is_stream ? 0 : input_tally.record_count * options.record_size, run_disks, 0);
     output = create_output(input_tally.record_count);

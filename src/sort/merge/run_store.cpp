@@ -29,13 +29,13 @@ std::size_t get_sort_heap_bytes(const record::SortKeyFormat& format, std::size_t
          get_block_heap_bytes(format, batch_bytes);
 }
 
-std::size_t get_merge_heap_bytes(const record::SortKeyFormat& format, std::size_t memory_bytes, std::size_t batch_bytes,
-                                 std::size_t merge_thread_count) {
+std::size_t get_merge_heap_bytes(const record::SortKeyFormat& format, const RunStoreSettings& settings) {
   // A slice has up to two ranges of each run.
-  const std::size_t range_count = 2 * estimate_merge_run_count(memory_bytes, batch_bytes);
-  const std::size_t record_count = choose_max_slice_record_count(format, memory_bytes, batch_bytes, merge_thread_count);
-  return merge_thread_count * (record_count * RecordSorter::kHeapBytesPerRecord + range_count * sizeof(PackedRange)) +
-         get_block_heap_bytes(format, batch_bytes);
+  const std::size_t range_count = 2 * estimate_merge_run_count(settings.memory_bytes, settings.batch_bytes);
+  const std::size_t record_count = choose_max_slice_record_count(format, settings);
+  return settings.merge_thread_count *
+             (record_count * RecordSorter::kHeapBytesPerRecord + range_count * sizeof(PackedRange)) +
+         get_block_heap_bytes(format, settings.batch_bytes);
 }
 
 std::uint64_t estimate_record_capacity(const record::SortKeyFormat& format, const RunStoreSettings& settings) {

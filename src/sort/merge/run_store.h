@@ -32,9 +32,8 @@ struct MergeResult {
 // Returns the heap bytes, outside the arena, that one thread uses inside add_batch().
 std::size_t get_sort_heap_bytes(const record::SortKeyFormat& format, std::size_t batch_bytes);
 
-// Returns the heap bytes that all merge threads, or a spill, use in a store of at most `memory_bytes`.
-std::size_t get_merge_heap_bytes(const record::SortKeyFormat& format, std::size_t memory_bytes, std::size_t batch_bytes,
-                                 std::size_t merge_thread_count);
+// Returns the heap bytes that all merge threads, or a spill, use in a store of at most settings.memory_bytes.
+std::size_t get_merge_heap_bytes(const record::SortKeyFormat& format, const RunStoreSettings& settings);
 
 // Returns how many incompressible records with uniform keys a store holds without spilling, if they arrive in
 // batches of settings.batch_bytes. All reserves are deducted. If settings.expected_bytes exceeds that, so are the pages

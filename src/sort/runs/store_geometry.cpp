@@ -11,7 +11,6 @@ namespace {
 constexpr std::size_t kCachedSliceBytes = 3 * kMiB / 2;
 // With many runs, a larger slice amortizes the search in each run.
 constexpr std::size_t kSliceRecordsPerRun = 96;
-constexpr std::size_t kMemoryPerSliceBufferByte = 192;
 constexpr std::size_t kMinSliceRecordCount = 4;
 // Without a few free pages, the first writes of a spill would be tiny.
 constexpr std::size_t kPagesPerSpillReservePage = 1024;
@@ -29,12 +28,12 @@ std::size_t get_slice_record_size(const record::SortKeyFormat& format) {
 
 }  // namespace
 
-std::size_t choose_max_slice_record_count(const record::SortKeyFormat& format, std::size_t memory_bytes,
-                                          std::size_t batch_bytes, std::size_t merge_thread_count) {
+std::size_t choose_max_slice_record_count(const record::SortKeyFormat& format, const RunStoreSettings& settings) {
   const std::size_t record_size = get_slice_record_size(format);
-  const std::size_t best_bytes = std::max(
-      kCachedSliceBytes, kSliceRecordsPerRun * estimate_merge_run_count(memory_bytes, batch_bytes) * record_size);
-  const std::size_t max_bytes = std::min(batch_bytes, memory_bytes / kMemoryPerSliceBufferByte / merge_thread_count);
+  const std::size_t run_count = estimate_merge_run_count(settings.memory_bytes, settings.batch_bytes);
+  const std::size_t best_bytes = std::max(kCachedSliceBytes, kSliceRecordsPerRun * run_count * record_size);
+  const std::size_t max_bytes = std::min(
+      settings.batch_bytes, settings.memory_bytes / settings.slice_memory_divisor / settings.merge_thread_count);
   return std::max(std::min(best_bytes, max_bytes) / record_size, kMinSliceRecordCount);
 }
 
@@ -58,8 +57,9 @@ StoreGeometry::StoreGeometry(const record::SortKeyFormat& format, const RunStore
   const std::size_t max_thread_count =
       settings.memory_bytes / (kMinPageCount + 1) / (kMinSliceRecordCount * slice_record_size);
   if (packing.is_enabled) merge_thread_count = std::min(merge_thread_count, max_thread_count);
-  max_slice_record_count =
-      choose_max_slice_record_count(format, settings.memory_bytes, settings.batch_bytes, merge_thread_count);
+  RunStoreSettings limited_settings = settings;
+  limited_settings.merge_thread_count = merge_thread_count;
+  max_slice_record_count = choose_max_slice_record_count(format, limited_settings);
   if (packing.is_enabled) slice_buffer_size = max_slice_record_count * slice_record_size;
   page_count =
       (settings.memory_bytes - round_up(merge_thread_count * slice_buffer_size, kIoAlignment)) / layout.page_size;

@@ -22,9 +22,8 @@ inline std::size_t estimate_merge_run_count(std::size_t memory_bytes, std::size_
   return 2 * memory_bytes / std::max<std::size_t>(batch_bytes, 1);
 }
 
-// Returns the bound on the records of each merge thread's slice. The arguments are those of RunStoreSettings.
-std::size_t choose_max_slice_record_count(const record::SortKeyFormat& format, std::size_t memory_bytes,
-                                          std::size_t batch_bytes, std::size_t merge_thread_count);
+// Returns the bound on the records of each merge thread's slice.
+std::size_t choose_max_slice_record_count(const record::SortKeyFormat& format, const RunStoreSettings& settings);
 
 // How a run store divides its memory: its settings, converted to pages and records.
 struct StoreGeometry {

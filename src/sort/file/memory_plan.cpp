@@ -1,0 +1,57 @@
+#include "sort/file/memory_plan.h"
+
+#include "sort/file/file_scanner.h"
+#include "sort/merge/run_store.h"
+
+namespace pipesort::sort {
+namespace {
+
+// Code, libraries, stacks and small allocations.
+constexpr std::size_t kProcessOverheadBytes = 20 * kMiB;
+constexpr std::size_t kMinBatchBytes = 64 * kKiB;
+constexpr std::size_t kMaxBatchBytes = 16 * kMiB;
+// The heap holds about 150 bytes for each page of the run store.
+constexpr std::size_t kPageMetadataDivisor = 100;
+
+constexpr std::size_t kSampleDivisor = 200;
+// Merge threads synchronize twice per slice. These values give each of several threads a slice of about 1 MiB or more.
+constexpr std::size_t kSliceMemoryDivisor = 40;
+constexpr std::size_t kMemoryBytesPerMergeThread = 52 * kMiB;
+
+}  // namespace
+
+MemoryPlan plan_memory(const FileSortOptions& options, const record::SortKeyFormat& format,
+                       std::uint64_t record_count) {
+  const std::size_t usable_bytes = options.memory_bytes - std::min(options.memory_bytes, kProcessOverheadBytes);
+  const std::size_t target_batch_bytes = std::clamp(usable_bytes / 100, kMinBatchBytes, kMaxBatchBytes);
+  MemoryPlan plan{.chunk_record_count = divide_rounding_up(target_batch_bytes, format.get_tagged_size())};
+  const std::size_t batch_bytes = plan.chunk_record_count * format.get_tagged_size();
+  plan.buffer_size = round_up(batch_bytes, kIoAlignment) + 2 * kIoAlignment;
+
+  const std::size_t heap_bytes = get_sort_heap_bytes(format, batch_bytes);
+  const std::size_t thread_bytes = FileScanner::kBuffersPerThread * plan.buffer_size + heap_bytes;
+  plan.thread_count = std::clamp<std::size_t>(usable_bytes / 3 / thread_bytes, 1, options.thread_count);
+  plan.buffer_count = plan.thread_count * FileScanner::kBuffersPerThread;
+  plan.sample_bytes = usable_bytes / kSampleDivisor;
+  const std::size_t disk_count = std::max<std::size_t>(options.temp_directories.size(), 1);
+  plan.store = {
+      .memory_bytes = usable_bytes,
+      .batch_bytes = batch_bytes,
+      .thread_count = plan.thread_count,
+      .merge_thread_count = std::clamp<std::size_t>(usable_bytes / kMemoryBytesPerMergeThread, 1, plan.thread_count),
+      .slice_memory_divisor = kSliceMemoryDivisor,
+      .spill_queue_bytes = (disk_count + 3) * RunStoreSettings().spill_request_bytes,
+      .expected_bytes = record_count * format.get_tagged_size()};
+  const std::size_t fixed_bytes = plan.thread_count * thread_bytes + get_merge_heap_bytes(format, plan.store) +
+                                  plan.sample_bytes + usable_bytes / kPageMetadataDivisor;
+  if (usable_bytes < fixed_bytes + get_min_run_store_bytes(format)) {
+    throw RefusedError(
+        "memory={} is too small for record_size={}: at least {} bytes are needed", options.memory_bytes,
+        options.record_size,
+        round_up(kProcessOverheadBytes + 3 * (thread_bytes + get_min_run_store_bytes(format)) / 2, kMiB));
+  }
+  plan.store.memory_bytes -= fixed_bytes;
+  return plan;
+}
+
+}  // namespace pipesort::sort

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "sort/file/file_sort.h"
+#include "sort/runs/run_settings.h"
+
+namespace pipesort::sort {
+
+// How the sort of a file divides its memory limit.
+struct MemoryPlan {
+  std::size_t thread_count = 0;
+  std::size_t chunk_record_count = 0;
+  // The buffers hold input chunks, and in the second pass also output stripes.
+  std::size_t buffer_size = 0;
+  std::size_t buffer_count = 0;
+  std::size_t sample_bytes = 0;
+  RunStoreSettings store;
+};
+
+// `record_count` is 0 if it is unknown. Throws RefusedError if options.memory_bytes is too small for the record size.
+MemoryPlan plan_memory(const FileSortOptions& options, const record::SortKeyFormat& format, std::uint64_t record_count);
+
+}  // namespace pipesort::sort
