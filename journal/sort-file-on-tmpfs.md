@@ -56,9 +56,11 @@ shortens the start from 0.88 to 1.09 s to 0.03 to 0.05 s, which is the whole gai
 | 100 MB | | 0.334 | 0.275 | 0.218 | 0.208 |
 | 100 MB | `--threads 1` | 0.375 | 0.345 | 0.223 | 0.232 |
 | 100 MB | `--memory 512MiB` | 0.315 | 0.263 | 0.210 | 0.212 |
-| 100 MB | `--memory 64MiB` | 0.484 | 0.495 | 0.374 | 0.419 |
+| 100 MB | `--memory 64MiB` | 0.484; 0.398 | 0.495; 0.327 | 0.374; 0.491; 0.409 | 0.419; 0.640; 0.416 |
 | 1 MB | | 0.049; 0.041 | 0.058; 0.044 | 0.047; 0.051 | 0.066; 0.062 |
 | 1 MB | `--threads 1` | 0.048; 0.036 | 0.078; 0.044 | 0.072; 0.066 | 0.082; 0.075 |
+
+Semicolons separate series. The last series with `--memory 64MiB` on disk had 11 runs, and the code before this change took 1.373 s in it.
 
 **1 MB is still 3 to 30 ms slower** under this load. Both versions take the same CPU time, and the sort itself reports 7.5 and 8.6 ms against 10.0 and 8.3 ms.
 The rest is outside the sort, or scheduling delay; the program now loads one more library and starts more threads. It was not measured on an idle machine.
@@ -69,9 +71,10 @@ A worker's slices are large, so it cannot have this regression. `sort_benchmark.
 
 | Version | Seconds |
 | --- | --- |
-| 0.2.0 | 1.01, 1.03, 1.09; 0.84, 1.00, 2.78, 2.38 |
-| Now | 1.16, 1.35, 2.68; 1.13, 0.91, 2.67, 2.52 |
-| Now, `--exchange direct` | 0.93, 2.60, 2.70, 2.10 |
+| 0.2.0 | 1.01, 1.03, 1.09; 0.84, 1.00, 2.78, 2.38; 2.56, 2.45, 2.64, 1.29, 1.05, 1.71 |
+| Now | 1.16, 1.35, 2.68; 1.13, 0.91, 2.67, 2.52; 3.18, 2.85, 2.16, 1.29, 0.93, 2.32 |
+| Now, `--exchange direct` | Not run; 0.93, 2.60, 2.70, 2.10; 2.57, 2.18, 1.18, 1.01, 0.83, 1.52 |
 
-The load changed the times by a factor of three, so these runs do not settle it, but five of seven pairs are slower. The planner chose rereading in six of them, and predicted a gain of 19%
-that did not appear: the exchange is shorter and the merge longer. The planner was left unchanged.
+The load changed the times by a factor of three. In the median pair, the default takes 1.15 times as long as 0.2.0; 8 of 13 pairs are slower.
+The likely cause is rereading: the planner predicts a gain of 19% from it, but `--exchange direct` was faster than the default in 8 of 10 pairs, and faster
+than 0.2.0 in 7. Two default runs reported no reread bytes, and were slow too. The planner was left unchanged, for lack of a measurement on an idle machine.
