@@ -63,3 +63,59 @@ new night. `expire` removed every managed file and no imported one. A backup of 
 | `WorkerWithoutAUsableDiskIsRefused` | The behavior changed. The unit test is weaker, but `test_worker_takes_up_disks_that_mount_late` checks the wait |
 | `unmount_disk_after_sort` remounts before the export is read | Acceptable: `test_export_faults.py` reads an export without the disk |
 | `JobQueueTest`, lost replicas on a full disk, the outgrown range, `exchange_route_test`, `relay_load_test`, `range_sizes_test`, `is_run_file`, the relay overload rates, the export message, other night faults | As strict |
+
+## Second check: typed keys, merging, partitions and hand-over
+
+Builds from 2f5f2c4 to 261dcd3. The driver reused the fault injection of `tests/integration`, but had its own oracle: each key
+is drawn as a Python value, spelled in a random valid way, and ranked by that value. NumPy's stable sort of the ranks gives the
+expected records. The driver is not in the repository.
+
+Each cluster had 2 to 18 workers of 48 to 256 MiB, two coordinators, and one or three etcd members. Most lay on a tmpfs. Each sort drew
+its inputs, key, `--unique`, `--group-prefix`, `--partition-like`, route and protection at random. Meanwhile a client could
+preempt or cancel it, replace one of its inputs, read, or be killed and repeat the job. Faults began at a random progress, and
+hit one worker (every command must succeed), two workers, or any process with one-copy data (errors allowed). Beyond those of the
+chaos test, they included single flipped bits, truncated and deleted files, drains, crash loops, and a crash of all processes.
+
+| Count, on 138 clusters with 4,125 faults | |
+| --- | --- |
+| Sorts that succeeded | 2,498, with repetitions and preempting sorts |
+| With several inputs; replacing an input; merging a sorted input | 1,150; 1,160; 364 |
+| `--unique`; groups; `--partition-like`; TLS; spills | 751; 952; 368; 693; 234 |
+| Recovery round; rebuilt input; adopted shares; failover; preemption | 621; 386; 154; 291; 270 |
+| Results compared: `get`, lookup, mount, export | 5,099; 2,270; 1,159; 1,081 |
+| `sort-file` with typed keys, several inputs and pipes | 367 |
+
+No byte was wrong, no confirmed data was lost, no group spanned partitions, and no bound differed from its reference. No file
+stayed after `rm` or `unexport`. Not checked: power loss, an emptied etcd, P5, and `--prefix` under faults.
+
+### The bug
+
+A lasting partition between two workers failed a sort of parity input after 16 rounds. Every file of such an input has one
+holder, so the evicted worker joined each round as the last holder, and was evicted again. Adoption finished each range, but no
+round scanned every record exactly once, so `tally_rescan` repeated. A worker in a crash loop rejoined in the same way. The planner
+now lets parity replace these holders, as it did for one with a bad replica. Tests: `ParityInputTest`.
+
+About 1,000 earlier sorts missed it, because no fault lasted over 12 s. The chaos test's faults last at most 4 s. The driver also missed the
+deadlock of `test_reads_during_sort.py`, since it had no reader at the start of a sort until that was fixed.
+
+### Left alone
+
+- `export --replace` that is cancelled or fails after the step `retire` leaves neither export, as documented.
+- If a worker or disk is lost between a finished range and the commit, a grouped partition can end up on other workers, or on two,
+  without `partitions_moved`. Its bounds hold.
+- With one worker isolated and another corrupting frames for 75 s, a sort failed with a true error. A healthy worker had been
+  evicted, and a failed rebuild counts against the rebuilder instead of its source.
+- An export of one-copy data fails at once if a holder is down, whereas a sort waits for it.
+- `verify` of an invalid number advises restarting workers.
+- One paused worker died without a log line or a kernel message, just when the shell that had started its process group exited. With
+  workers in their own sessions it did not recur. The cause is not proven.
+
+### Changed tests
+
+| Change | Verdict |
+| --- | --- |
+| The proxies in a process of their own | As strict: the same blocking, delayed end of stream, corruption and attribution |
+| Clusters of single tests on tmpfs | As strict. `make_io_vectors` checks alignment on every file system, and the chaos test stays on the real disk |
+| The order and grouping of tests | As strict: none is dropped |
+| `test_client_that_attaches_to_a_job_with_an_outdated_input_runs_it_again` | Stricter: it asserts that the job runs |
+| 1,000 instead of 10,000 histories under the sanitizers | Less strict there, and it skips the assertion that every recovery path ran. The rarest paths that it printed ran 1 to 9 times. The optimized build keeps both |
