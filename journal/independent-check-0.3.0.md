@@ -115,7 +115,7 @@ deadlock of `test_reads_during_sort.py`, since it had no reader at the start of 
 | Change | Verdict |
 | --- | --- |
 | The proxies in a process of their own | As strict: the same blocking, delayed end of stream, corruption and attribution |
-| Clusters of single tests on tmpfs | As strict. `make_io_vectors` checks alignment on every file system, and the chaos test stays on the real disk |
+| Clusters of single tests on tmpfs | As strict. `make_io_vectors` checks alignment on every file system. The review assumed that the chaos test stays on the real disk, but it moved too |
 | The order and grouping of tests | As strict: none is dropped |
 | `test_client_that_attaches_to_a_job_with_an_outdated_input_runs_it_again` | Stricter: it asserts that the job runs |
 | 1,000 instead of 10,000 histories under the sanitizers | Less strict there, and it skips the assertion that every recovery path ran. The rarest paths that it printed ran 1 to 9 times. The optimized build keeps both |
