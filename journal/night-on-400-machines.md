@@ -69,6 +69,54 @@ left 100 unused machines running during the third.
 The lesson for the product: with parity input, every loss during the first 80% of the job costs all work so far.
 Replicated input does not have that price. The cure, built afterwards, is to [rebuild within the round](rebuilding-within-a-round.md).
 
+## A verified run on 100 machines (439bbeb)
+
+The remaining budget did not allow 400 machines. On 100, 1 TB took **352.5 s** (0.70 x T2), against the target of 365 s. This is
+one run, under emulated disks and links, without a fault. It says nothing about the target with a loss, or about 400 machines.
+
+```sh
+bench/start_host.py tenth --cgroup --threads 2 ...      # on each machine; 2 is also the worker's default there
+pipesort generate input --records 1e10 --parity --distribution heavy-keys --seed 656576265
+pipesort sort input output --key 0:10 --parity
+pipesort verify output --input input
+```
+
+| | Seconds | Sample | Pass 1 | Pass 2 | Sync and commit |
+| --- | --- | --- | --- | --- | --- |
+| Measured | 352.5 | 2.2 | 126.7 | 221.3 | 2.2 |
+| `--dry-run` | 350.2 | 0.3 | 126.8 | 222.9 | 0.2 |
+| The pilot above | 360.1 | 2.7 | 132.6 | 222.8 | 1.9 |
+
+Pass 1 accounts for 5.9 of the 7.6 s gained since the pilot. Build and machines both differ, so the cause is not known.
+
+| Statistic | Value |
+| --- | --- |
+| Disks | 98.4% busy, 2.74 bytes per input byte, 522 seeks each, 19.75 to 19.80 MB per busy second |
+| Reread | 565 GB |
+| Parity | 0.173 bytes per output byte |
+| Links | 48.5% used |
+| CPU | 8.9 core-seconds per GB in the workers. With the test network's tunnels, the median machine was 70% busy early in pass 2, and the busiest 84% |
+| Largest peak RSS | 6.37 GB, in a cgroup of 6.4 GB |
+| Largest partition | 1.005 x the mean |
+| Events | One extension of the sample. No recovery round, and no warning in any worker's or coordinator's log |
+
+`verify` read all 1 TB of output, and found the input's count and checksum (`12a05fb614a5887a4`). The machines had AMD EPYC
+processors with AVX-512. Their speeds, and those of the tunnels, vary between runs.
+
+What made the run valid:
+
+- **Space.** A machine needs 11.7 GB for the input, and admission reserves another 14.6 GB. Three disks were on its root file
+  system (25.6 GB free), and the fourth on a second one (8.3 GB).
+- **Calibration.** The disks were unthrottled only after all workers were up, with read rates of 19.9 to 20.7 MB/s. The workers
+  were not restarted between `generate` and the sort.
+- **Even input.** The manifest had 25 million records for each disk.
+
+Unthrottled, `generate` took 120 s, 115 s of it for parity behind the emulated links, and `verify` 11 s. While it encoded parity,
+`status` showed "encode, 100%" with a minute left: the progress of `generate` counts only the generated bytes.
+
+A pilot of the scripts on 5 machines with 4 GB each, with a slightly earlier build, took 138.0 s (predicted: 139.2 s), and was
+verified. Both together cost 38 core-hours.
+
 ## Capped one-core machines
 
 Eight machines with 6 GB of data each, disks capped at 100 MiB/s for reads and again for writes, 2,800 MiB of memory.
