@@ -22,16 +22,40 @@ Alternating runs, all verified. Other changes to the planner and the exchange fa
 | Case | 0.2.0 | Now | Ratio |
 | --- | --- | --- | --- |
 | Idle 32-core Zen 3, `--input-mb 2000 --memory-mb 1280 --cores 4` | 3.81, 3.54, 3.98 | 3.14, 3.64, 3.36 | 0.88 |
+| The same on another Zen 3, at 3b6c48a | 4.77, 5.06, 5.18 | 3.75, 3.95, 4.20 | 0.78 |
 | Zen 5 | 2.75, 2.87, 2.86 | 2.91, 2.68, 2.98 | 1.02 |
 | `ratio --nodes 8 --tls`, cold, one pair on each of three 4-core Zen 5 | 7.38, 7.99, 10.60 | 6.59, 8.14, 10.42 | 0.89, 1.02, 0.98 |
 
 On Zen 5, 0.2.0 already had the fast cipher, and its one network thread slept less than half as often.
 
-The Zen 3 runs took 12.9, 11.8 and 10.5 s against 9.8, 9.8 and 9.6 s, with 7% fewer disk bytes. The cause was not found. On Zen 5 the new
+The first Zen 3 runs took 12.9, 11.8 and 10.5 s against 9.8, 9.8 and 9.6 s, with 7% fewer disk bytes. That did not
+[recur](#the-slow-runs-on-zen-3). On Zen 5 the new
 version is faster (6.4, 6.4 and 7.2 s against 7.2, 7.4 and 7.5 s), also with the slower cipher of OpenSSL (6.3 to 6.4 s against 7.8 s), and
 adding threads earlier did not help there.
 
 On that Zen 3, `exchange_benchmark --members 5 --tls --cpus 4` on 20 cores moved 1,364, 1,257 and 1,323 MB/s each way.
+
+## The slow runs on Zen 3
+
+The hypothesis was that a network thread that shares 4 busy cores never reaches `max_shard_load` = 0.8, so that no second one
+starts. We alternated four binaries on an idle 32-core Zen 3:
+
+```sh
+bench/sort_benchmark.py fullspeed --nodes 4 --input-mb 2000 --memory-mb 1280 --cores 4 --tls --warm --directory /dev/shm --binary ...
+```
+
+| Binary | Seconds | Core-seconds per GB | Disks busy | Disk bytes per byte |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 9.28, 9.42, 9.27 | 4.77, 5.06, 5.18 | 94% to 96% | 3.27 |
+| 3b6c48a, `max_shard_load` = 0.8 | 7.97, 7.91, 7.90 | 3.75, 3.95, 4.20 | 95% to 96% | 2.76 |
+| 0.5 | 7.97, 7.93, 7.97 | 3.80, 4.30, 4.46 | 95% to 96% | 2.76 |
+| 0.3 | 7.86, 7.86, 7.86 | 4.01, 4.39, 4.07 | 96% to 97% | 2.76 |
+
+The hypothesis is not supported. The unchanged code is disk-bound, 15% faster than 0.2.0, and within 3% of its prediction of 7.75 s.
+A threshold of 0.3 gains under 1%, so 0.8 stays.
+
+The slow runs moved 7% fewer disk bytes than 0.2.0, and these move 16% fewer and spill no run. So the slow build probably had
+another plan, or spilled. We did not bisect, and cannot exclude the other machine as the cause.
 
 ## Each change by itself
 

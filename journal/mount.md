@@ -58,8 +58,8 @@ is that of the slowest node, and includes the listing and the lease.
 In the last two rows `export` took 7.7 and 0.14 s, `export --replace` 8.2 and 0.13 s, and `unexport` 0.77 and 0.02 s. Opening a
 file and reading one record takes 30 to 66 ms on emulated disks, most of it the first window of 256 KiB.
 
-**The target of 90% is not shown at full rates.** The load of the machine and the start of so short a read both count against it,
-but we have not separated them. The one run on a quiet machine failed, because `make build` did not install `fusermount3` then.
+**The target of 90% is missed at full rates.** We suspected the load of the machine and the start of so short a read. But an idle
+machine gives [86% to 87%](measurements-0.3.0.md#mount), and a read three times as long was slower still. The cause is not known.
 
 **Nor is it shown on large clusters.** With several layouts, the parity of one segment lies on two disks of a node. If the sort then
 gives the other two 28.6% of the stripes each, a reader in order gets at most 87.5%. `ParityHolder` alternates between its two groups

@@ -59,3 +59,28 @@ The cure is incomplete. A harder run, with the whole cluster on 16 cores (`tasks
 abandoned for 35 s before that. The likely cause is that a worker gives up on a silent leader after 5 s, and allows its
 new handshake only the same 5 s, so it never gets back in. A longer limit for that handshake would slow the failover from a
 paused leader, and was not tried.
+
+## With parity
+
+Outputs now have parity by default, which adds connections and buffers to every worker. One run at 3b6c48a, on an idle 32-core
+Zen 3 with `ulimit -n 20000`:
+
+```sh
+bench/scale_benchmark.py --nodes 1000 --tls --compare --distributions heavy-keys --directory /dev/shm
+```
+
+The cluster started in 6.0 s. Both outputs tolerate two losses, were verified, and equal NumPy's stable sort. No worker was lost.
+
+| | 1,000 records | 2 GB of `heavy-keys` | The latter on [0.2.0](measurements-0.2.0.md) |
+| --- | --- | --- | --- |
+| Seconds | 8.3 | 13.7 | 4.8 |
+| Of which sampling, exchange and sync | 1.8, 5.2, 0.9 | 3.0, 8.8, 1.4 | |
+| Largest worker's peak RSS, MiB | 43 | 66 | 58 |
+| Coordinator's peak RSS, MiB | 65 | 99 | 114 |
+| Coordinator CPU, s | 3.4 | 5.5 | |
+| Sockets of worker 0 | 89 | 89 | 87 |
+| Manifest as JSON, kB | 706 | 1,084 | |
+| Largest partition / mean | 1.000 | 1.012 | |
+
+The sort took nearly three times as long as on 0.2.0. That run had no parity and another machine, and this machine's CPUs waited
+169 s for their host during 809 s of CPU time. We have not separated these causes. 2 MB per worker does not fill its 256 MiB.

@@ -1,0 +1,44 @@
+# Headline figures on the final code of 0.3.0
+
+## Problem
+
+The figures of the manual came from builds of different ages, and merging had run at `standin` size on only two nodes.
+
+## Method
+
+Run 1 is of a17d482, and runs 2 to 4 of 439bbeb, which has the same code. Each group had its own 32-core Zen 3 with 125 GiB.
+The four sorts and the `ratio` mount ran **at the same time**, 64 workers in all, so CPU times are inflated. All used TLS, and all sorts
+were verified and had no recovery round. The two `ratio` sorts shared one virtual disk and used `--cgroup`. The rest ran on tmpfs without
+cgroups, which would be charged for the files.
+
+## Sorts
+
+`bench/sort_benchmark.py ARGUMENTS --tls`:
+
+| Arguments | Seconds | x T2 | Predicted, s | Disk bytes per byte | Core-seconds per GB |
+| --- | --- | --- | --- | --- | --- |
+| `ratio --nodes 16` | 60.2, 60.4, 61.7, 60.9 | 0.72 to 0.73 | 61.0 to 61.7 | 2.79 | 9.1, 10.3, 8.1, 8.4 |
+| The same with `--parity` | 65.1, 65.5, **69.2**, 65.0 | 0.77 to 0.82 | 65.4 to 67.1 | 2.98 | 13.6, 15.9, 12.5, 12.9 |
+| `standin --nodes 8` | 103.3, 103.4, 103.0, 103.7 | 1.03 to 1.04 | 103.7 to 103.8 | 3.89 | 9.7, 11.1, 6.3, 6.5 |
+| The same with `--history 0.9` | 57.4, 57.5, 57.3, 57.1 | 0.57 to 0.575 | 56.7 to 56.8 | 2.14 | 5.7, 6.0, 3.2, 3.3 |
+
+Disks were 97% to 99% busy, and no worker exceeded 248 MiB. Merging meets its target of 0.60.
+
+Both `ratio` sorts were slowest in run 3, with the same disk bytes as in the others, while the sorts on tmpfs were not. That points at
+the shared virtual disk.
+
+## Mount
+
+`bench/handover_benchmark.py ARGUMENTS --tls --mount-only`. The fraction is that of the slowest node; semicolons separate clusters.
+
+| Arguments | Sort with default protection, s | Fraction of the disks' rate | `layout_bound` |
+| --- | --- | --- | --- |
+| `ratio --nodes 16` | 65.0, 65.0, 65.3, 64.9 | 0.934; 0.932; 0.939; 0.937 | 0.98 to 0.99 |
+| `fullspeed --nodes 1 --input-mb 2000`, alone | 5.5 in all four | 0.865, 0.866, 0.865; 0.862, 0.866, 0.855; 0.856, 0.862, 0.866; 0.871, 0.866, 0.874 | 0.97 to 0.98 |
+| `fullspeed --nodes 1`, 6.25 GB, while the other clusters ended | 21.7, 21.7, 21.6 | 0.801, 0.808; 0.793, 0.788; 0.814, 0.809 | 0.98 |
+
+The target of 90% is met on `ratio`, and **missed at full rates**, at 630 to 700 of 800 MB/s. We expected the longer read to amortize its
+start, but it was slower, and the layout does not explain that. It was not profiled.
+
+The runs at full rates are in [cpu-at-full-rates.md](cpu-at-full-rates.md#the-slow-runs-on-zen-3), and those of 1,000 workers in
+[scaling-one-machine.md](scaling-one-machine.md#with-parity).
