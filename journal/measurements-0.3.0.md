@@ -25,7 +25,7 @@ cgroups, which would be charged for the files.
 Disks were 97% to 99% busy, and no worker exceeded 248 MiB. Merging meets its target of 0.60.
 
 Both `ratio` sorts were slowest in run 3, with the same disk bytes as in the others, while the sorts on tmpfs were not. That points at
-the shared virtual disk.
+the shared virtual disk. Three more sorts with `--parity`, at the same time on tmpfs, took 65.6, 65.1 and 65.0 s.
 
 ## Mount
 
@@ -36,9 +36,10 @@ the shared virtual disk.
 | `ratio --nodes 16` | 65.0, 65.0, 65.3, 64.9 | 0.934; 0.932; 0.939; 0.937 | 0.98 to 0.99 |
 | `fullspeed --nodes 1 --input-mb 2000`, alone | 5.5 in all four | 0.865, 0.866, 0.865; 0.862, 0.866, 0.855; 0.856, 0.862, 0.866; 0.871, 0.866, 0.874 | 0.97 to 0.98 |
 | `fullspeed --nodes 1`, 6.25 GB, while the other clusters ended | 21.7, 21.7, 21.6 | 0.801, 0.808; 0.793, 0.788; 0.814, 0.809 | 0.98 |
+| The same alone, on a third machine | 21.7 | 0.795, 0.792 | 0.98 |
 
 The target of 90% is met on `ratio`, and **missed at full rates**, at 630 to 700 of 800 MB/s. We expected the longer read to amortize its
-start, but it was slower, and the layout does not explain that. It was not profiled.
+start, but it was slower, and neither load nor layout explains that. It was not profiled.
 
 The runs at full rates are in [cpu-at-full-rates.md](cpu-at-full-rates.md#the-slow-runs-on-zen-3), and those of 1,000 workers in
 [scaling-one-machine.md](scaling-one-machine.md#with-parity).
