@@ -34,3 +34,19 @@ The libraries are not instrumented, which caused each of these.
 | --- | --- | --- |
 | A crash in JSON output of map fields under ThreadSanitizer | `__SANITIZE_THREAD__` adds a member to protobuf's `MapFieldBase`, so the layout differed from libprotobuf's | Undefine the macro, and define `_GLIBCXX_TSAN` directly |
 | Races on exceptions passed between threads, and on spdlog's registry | The reference count and the static guard are inside the libraries | `tests/thread_sanitizer.supp` |
+
+## 0.3.0: 1,019 unit tests and 749 integration tests
+
+Single runs of `.ci/run` on a clean checkout, with 32 cores and no compiler cache. [flaky-tests.md](flaky-tests.md) has the
+changes to the order and the processes of the tests.
+
+| Stage, seconds | One after the other | Sanitized programs built on idle CPUs from the start |
+| --- | --- | --- |
+| lint, test | 418 | 497 |
+| fuzz, tidy | 189 | 175 |
+| address | 301 | 136 |
+| thread | 270 | 170 |
+| All | 1,178 | 978 |
+
+A fault-injection run on eight clusters shared the machine for the first four minutes of the second column. Running the two
+sanitizers' integration tests at the same time would save another minute, but would double the load under timeouts of 2 s.

@@ -119,3 +119,8 @@ deadlock of `test_reads_during_sort.py`, since it had no reader at the start of 
 | The order and grouping of tests | As strict: none is dropped |
 | `test_client_that_attaches_to_a_job_with_an_outdated_input_runs_it_again` | Stricter: it asserts that the job runs |
 | 1,000 instead of 10,000 histories under the sanitizers | Less strict there, and it skips the assertion that every recovery path ran. The rarest paths that it printed ran 1 to 9 times. The optimized build keeps both |
+
+## After the last fix
+
+The second driver ran again on a17d482, with a new seed and while CI compiled: 196 successful sorts on 11 clusters and 172 runs of
+`sort-file` gave no finding.
