@@ -50,3 +50,9 @@ stay on the real file system.
 - A failover test never saw the phase `exchange`. To find its siblings, a temporary plugin stopped each of 108 tests at its first
   wait for a job's status, and measured how long the condition held. Five failover tests had 0.7 to 0.8 s, since the sample had
   read most of their 2 MB per worker. They now have six times the input at six times the rate, and 2.9 s. All others have 2 s or more.
+
+## Not reproduced
+
+`test_target_of_offloaded_output_is_lost` and, under ThreadSanitizer, `test_every_number_of_a_job_may_be_extreme` each failed once
+before the changes above, and their logs were not kept. On 24 clusters at once they then passed 24 and 12 times. The shared real disk is
+a likely cause of both, but that is not confirmed.

@@ -43,3 +43,17 @@ start, but it was slower, and neither load nor layout explains that. It was not 
 
 The runs at full rates are in [cpu-at-full-rates.md](cpu-at-full-rates.md#the-slow-runs-on-zen-3), and those of 1,000 workers in
 [scaling-one-machine.md](scaling-one-machine.md#with-parity).
+
+## `sorted-runs`
+
+`bench/sort_benchmark.py ratio --nodes 16 --tls --distribution D`, on tmpfs without cgroups, four clusters at once on an otherwise
+idle 32-core machine. All outputs were verified. The target is 1.10 x the uniform time.
+
+| D | Seconds | x uniform | Sample, s | Merge, s | Largest partition / mean | Most runs on a node |
+| --- | --- | --- | --- | --- | --- | --- |
+| `uniform` | 60.2 | | 0.7 | 38.1 | 1.006 | 0 |
+| `sorted-runs` | 64.4, 64.6, **66.6** | 1.07, 1.07, **1.106** | 3.3 | 38.7, 38.8, 40.7 | 1.029, 1.041, 1.043 | 7 to 8 |
+
+An earlier build took 64.2 and 66.6 s, so two of five runs miss. The extended sample costs 2.6 s, and still leaves ranges up to 4%
+too large, with some spilling. Why one merge took 2 s longer at the same imbalance was not found. Untried: scanning into memory
+during the extended sample, and sampling the ends of ascending runs.
