@@ -70,7 +70,7 @@ TEST_F(EtcdClientTest, OversizedRequestIsRefused) {
 
 TEST_F(EtcdClientTest, UnreachableEndpointIsSkipped) {
   const EtcdEntry guard = create_guard();
-  const EtcdOptions two_endpoints{{find_unused_address(), options.etcd.endpoints[0]}, options.etcd.credentials};
+  const EtcdOptions two_endpoints{{reserve_loopback_address(), options.etcd.endpoints[0]}, options.etcd.credentials};
   EXPECT_TRUE(EtcdClient(two_endpoints, kTimeout).get(guard.key));
   EXPECT_EQ(*two_endpoints.last_answering_index, 1);
 }

@@ -32,7 +32,7 @@ pid_t spawn_process(std::vector<std::string> arguments, const std::filesystem::p
 }  // namespace
 
 EtcdProcess::EtcdProcess()
-    : options_{.endpoints = {find_unused_address()},
+    : options_{.endpoints = {reserve_loopback_address()},
                .credentials = net::create_credentials(directory_.get_path() / "credentials")} {
   const std::string client_url = "https://" + net::format_address(options_.endpoints[0]);
   const std::filesystem::path log_path = directory_.get_path() / "etcd.log";
@@ -70,11 +70,14 @@ CatalogOptions EtcdProcess::make_options() const {
 
 void EtcdProcess::send_signal(int signal_number) const { ::kill(process_id_, signal_number); }
 
-net::Address find_unused_address() {
-  const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
+net::Address reserve_loopback_address() {
+  static std::vector<FileDescriptor> reservations;
+  const FileDescriptor& socket = reservations.emplace_back(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int enabled = 1;
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   socklen_t size = sizeof address;
-  if (::bind(socket.get(), reinterpret_cast<sockaddr*>(&address), size) != 0 ||
+  if (::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled) != 0 ||
+      ::bind(socket.get(), reinterpret_cast<sockaddr*>(&address), size) != 0 ||
       ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size) != 0) {
     throw IoError("cannot bind a loopback port: {}", describe_errno());
   }

@@ -28,8 +28,9 @@ class EtcdProcess {
   pid_t process_id_ = 0;
 };
 
-// Returns a loopback address on which nothing listens.
-net::Address find_unused_address();
+// Returns a loopback address on which nothing listens. It stays bound until the process exits, so the kernel assigns
+// the port to no other socket, and only a server that names it and sets SO_REUSEADDR can listen on it.
+net::Address reserve_loopback_address();
 
 // Returns false if `predicate` still does not hold after 30 s.
 bool poll_until(const std::function<bool()>& predicate);

@@ -53,8 +53,8 @@ class TestCluster {
 
   const catalog::CatalogOptions catalog_ = catalog::EtcdProcess::get_shared().make_options();
   const TemporaryDirectory directory_;
-  const net::Address listen_address_ = catalog::find_unused_address();
-  const net::Address api_address_ = catalog::find_unused_address();
+  const net::Address listen_address_ = catalog::reserve_loopback_address();
+  const net::Address api_address_ = catalog::reserve_loopback_address();
   client::ApiClient api_;
   RecordingFileSystem file_system_;
   std::mutex etcd_mutex_;
