@@ -51,6 +51,14 @@ stay on the real file system.
   wait for a job's status, and measured how long the condition held. Five failover tests had 0.7 to 0.8 s, since the sample had
   read most of their 2 MB per worker. They now have six times the input at six times the rate, and 2.9 s. All others have 2 s or more.
 
+## A port that another test took
+
+`power_loss_test` aborted after 7 s in one CI run, whose log was cut before the cause. Twelve loops of its recovery tests aborted twice
+in 300 runs, both times at the start of the second test, which is at about 7 s: `cannot listen on api_address`. The test had asked
+the kernel for a free port, closed it, and started the coordinator on it later. The probe socket now stays bound, with
+`SO_REUSEADDR`. Of 20,000 later binds to port 0, 1,724 got one of 200 released ports, and none got one of 200 that stayed bound.
+Local clusters never had this race, since each has a loopback address of its own.
+
 ## Not reproduced
 
 `test_target_of_offloaded_output_is_lost` and, under ThreadSanitizer, `test_every_number_of_a_job_may_be_extreme` each failed once

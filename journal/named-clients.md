@@ -87,3 +87,18 @@ Large transfers differ by less than the noise. Each replica costs about 10 micro
 At first the last row took 69 to 75 s of the client's CPU time, and 94 to 102 s with a name. I suspected the HMACs, but the
 client computes none. It made one reader for each file, and each reader copied the replicas of all 5,000 files of its partition,
 now with their signatures. A reader now gets only its own file.
+
+## Revocations after a restore
+
+A backup lacks the revocations that followed it, so a restore made a leaked token valid again, without any sign. The table cannot
+tell which tokens those are: one that was created and revoked after the backup has no entry at all.
+
+| Option | Why not |
+| --- | --- |
+| Workers keep the revocations and report them | They would need a stored format, and a restore onto replaced machines would still lose them |
+| Revocations in the credentials directory | Every host has a copy, so revoking would become a rotation |
+| A warning in the runbook | That was the state before |
+
+A restore now revokes every earlier token, with one entry for the name `*`. The price is one more step in the runbook, for an
+administrator who is at work anyway. An etcd snapshot is detected only when a worker reports a later leader, so a snapshot from
+the same leader's term, or one restored with all workers new, still revives tokens; the manual says so.

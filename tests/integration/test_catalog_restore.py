@@ -5,6 +5,7 @@ import stat
 
 import pytest
 from harness.api import Api, configure_coordinator, get_coordinator_config
+from harness.clients import NamedClient
 from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED, run_pipesort
 from harness.records import assert_same_records, make_records, sort_records
 
@@ -62,7 +63,7 @@ def test_catalog_is_restored_after_the_loss_of_etcd(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("mechanism", ["backup", "etcd_directory_copy"])
-def test_outdated_catalog_keeps_the_files_of_a_job_that_succeeded_later(cluster, tmp_path, mechanism):
+def test_outdated_catalog_keeps_later_files_and_refuses_revoked_tokens(cluster, tmp_path, mechanism):
     etcd_directory = cluster.directory / "etcd-0" / "data"
     cluster.set_disk_fault(0, 0, "hang")
     cluster.run("generate", "newer", "--records", 10_000, "--job-id", "unfinished", "--detach")
@@ -77,6 +78,9 @@ def test_outdated_catalog_keeps_the_files_of_a_job_that_succeeded_later(cluster,
     cluster.restart("coordinator", 0)
     cluster.run("sort", "newer", "newest")
     cluster.run("verify", "newest")
+    revoked_client = NamedClient(cluster, "reader", "revoked")
+    revoked_client.run("get", "input", "-")
+    cluster.run("credentials", "token", "revoke", "--name", "revoked")
     expected_files = list_data_files(cluster)
 
     if mechanism == "backup":
@@ -92,6 +96,8 @@ def test_outdated_catalog_keeps_the_files_of_a_job_that_succeeded_later(cluster,
     assert "newest" not in cluster.list_datasets()
     assert expected_files <= list_data_files(cluster)
     assert cluster.get_bytes("input") == RECORDS
+    assert "revoked by a restore" in revoked_client.run("ls", expected_exit_code=EXIT_INVALID_INPUT).stderr
+    assert NamedClient(cluster, "reader", "revoked").run("get", "input", "-").stdout == RECORDS
 
 
 def test_restore_refuses_a_used_catalog_and_a_damaged_file(cluster, tmp_path):

@@ -1,12 +1,18 @@
 #include "coordinator/core/catalog_restore.h"
 
 #include "coordinator/core/job_history.h"
+#include "net/security/client_identity.h"
 
 namespace pipesort::coordinator {
 
-catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries, std::uint64_t new_catalog_id) {
+catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries, std::uint64_t new_catalog_id,
+                                                 std::int64_t unix_ms) {
   if (!entries.empty()) read_catalog_id(entries);
   entries[kCatalogHeaderKey] = make_catalog_header(new_catalog_id).SerializeAsString();
+  pb::ClientStatus revocation;
+  revocation.set_name(net::kAllClientNames);
+  revocation.set_revoked_unix_ms(unix_ms);
+  entries[make_catalog_key(kClientPrefix, revocation.name())] = revocation.SerializeAsString();
   entries.erase(kExportLedgerKey);
   take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix);
   take_catalog_entries<pb::SortProgress>(entries, kSortPrefix);

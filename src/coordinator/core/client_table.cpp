@@ -6,17 +6,23 @@ namespace {
 // A revocation also covers the tokens that are created until its time has come.
 constexpr std::int64_t kMaxClockSkewMs = std::int64_t{24} * 3600 * 1000;
 
+pb::Revocations encode_revocations(const net::RevocationTimes& times) {
+  pb::Revocations revocations;
+  revocations.mutable_revoked_unix_ms()->insert(times.begin(), times.end());
+  return revocations;
+}
+
 }  // namespace
 
 ClientTable::ClientTable(TermState& term, Membership& membership, const std::vector<pb::ClientStatus>& records)
     : term_(term), membership_(membership) {
   for (const pb::ClientStatus& record : records) clients_[record.name()] = record;
-  membership_.set_revocations(list_revocations());
+  membership_.set_revocations(encode_revocations(list_revocations()));
 }
 
 void ClientTable::stage_use(const net::ClientIdentity& client) {
+  client.check_not_revoked(list_revocations());
   pb::ClientStatus& status = clients_[client.name];
-  client.check_not_revoked(status.revoked_unix_ms());
   if (client.created_unix_ms <= status.created_unix_ms()) return;
   status.set_name(client.name);
   status.set_role(std::string(net::get_role_name(client.role)));
@@ -30,24 +36,38 @@ pb::ClientStatus ClientTable::stage_revocation(const std::string& name, std::int
   if (caller_unix_ms > unix_ms + kMaxClockSkewMs) {
     throw InvalidInputError("unix_ms={} is more than a day ahead of the leader's unix_ms={}", caller_unix_ms, unix_ms);
   }
+  return stage_revocation_until(name, std::max(unix_ms, caller_unix_ms));
+}
+
+void ClientTable::stage_revocation_of_all() {
+  stage_revocation_until(net::kAllClientNames, term_.environment.get_unix_ms());
+}
+
+pb::ClientStatus ClientTable::stage_revocation_until(const std::string& name, std::int64_t unix_ms) {
   pb::ClientStatus& status = clients_[name];
   status.set_name(name);
-  status.set_revoked_unix_ms(std::max({unix_ms, caller_unix_ms, status.created_unix_ms(), status.revoked_unix_ms()}));
+  status.set_revoked_unix_ms(std::max({unix_ms, status.created_unix_ms(), status.revoked_unix_ms()}));
   term_.catalog.put(make_catalog_key(kClientPrefix, name), status);
-  term_.catalog.run_after_commit([this] { membership_.set_revocations(list_revocations()); });
+  term_.catalog.run_after_commit([this] { membership_.set_revocations(encode_revocations(list_revocations())); });
   return status;
 }
 
 pb::ClientList ClientTable::list_clients() const {
   pb::ClientList list;
-  for (const auto& [name, status] : clients_) *list.add_clients() = status;
+  const auto all = clients_.find(net::kAllClientNames);
+  for (auto [name, status] : clients_) {
+    if (name == net::kAllClientNames) continue;
+    if (all != clients_.end())
+      status.set_revoked_unix_ms(std::max(status.revoked_unix_ms(), all->second.revoked_unix_ms()));
+    *list.add_clients() = status;
+  }
   return list;
 }
 
-pb::Revocations ClientTable::list_revocations() const {
-  pb::Revocations revocations;
+net::RevocationTimes ClientTable::list_revocations() const {
+  net::RevocationTimes revocations;
   for (const auto& [name, status] : clients_) {
-    if (status.revoked_unix_ms() > 0) (*revocations.mutable_revoked_unix_ms())[name] = status.revoked_unix_ms();
+    if (status.revoked_unix_ms() > 0) revocations[name] = status.revoked_unix_ms();
   }
   return revocations;
 }

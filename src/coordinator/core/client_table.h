@@ -17,11 +17,14 @@ class ClientTable {
   // Revokes the tokens with `name` that were created until now, by this clock or by that of `caller_unix_ms`. Workers
   // learn of it after the commit. Throws InvalidInputError.
   pb::ClientStatus stage_revocation(const std::string& name, std::int64_t caller_unix_ms);
+  // For a catalog that has gone back in time, and so may lack revocations.
+  void stage_revocation_of_all();
 
   pb::ClientList list_clients() const;
 
  private:
-  pb::Revocations list_revocations() const;
+  pb::ClientStatus stage_revocation_until(const std::string& name, std::int64_t unix_ms);
+  net::RevocationTimes list_revocations() const;
 
   TermState& term_;
   Membership& membership_;

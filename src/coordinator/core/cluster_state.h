@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/core/client_table.h"
 #include "coordinator/core/dataset_registry.h"
 #include "coordinator/core/export_ledger.h"
 #include "coordinator/core/job_history.h"
@@ -15,6 +16,7 @@ struct ClusterState {
   ClusterState(TermState& leader_term, catalog::CatalogEntries& entries)
       : term(leader_term),
         membership(term, take_catalog_entries<pb::WorkerRecord>(entries, kWorkerPrefix)),
+        clients(term, membership, take_catalog_entries<pb::ClientStatus>(entries, kClientPrefix)),
         tasks(membership),
         collector(term, membership, take_catalog_entries<pb::Tombstone>(entries, kTombstonePrefix)),
         datasets(term, membership, collector, entries),
@@ -24,6 +26,7 @@ struct ClusterState {
 
   TermState& term;
   Membership membership;
+  ClientTable clients;
   TaskDispatcher tasks;
   GarbageCollector collector;
   DatasetRegistry datasets;

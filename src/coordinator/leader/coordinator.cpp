@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "coordinator/core/client_table.h"
 #include "coordinator/core/imported_file_set.h"
 #include "coordinator/core/lease_table.h"
 #include "coordinator/leader/import_monitor.h"
@@ -52,7 +51,6 @@ struct Coordinator::State {
         cluster(term, entries),
         leases(term, cluster.membership, cluster.datasets,
                take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix)),
-        clients(term, cluster.membership, take_catalog_entries<pb::ClientStatus>(entries, kClientPrefix)),
         queue(cluster, entries),
         repair_trigger(cluster, queue) {}
 
@@ -83,7 +81,6 @@ struct Coordinator::State {
   TermState term;
   ClusterState cluster;
   LeaseTable leases;
-  ClientTable clients;
   JobQueue queue;
   RepairTrigger repair_trigger;
   ImportMonitor import_monitor{cluster};
@@ -311,16 +308,16 @@ void Coordinator::forget_node(const std::string& worker) {
 }
 
 void Coordinator::admit_client(const net::ClientIdentity& client) {
-  state_->clients.stage_use(client);
+  state_->cluster.clients.stage_use(client);
   state_->term.catalog.commit();
 }
 
 pb::ClientStatus Coordinator::revoke_client(const std::string& name, std::int64_t caller_unix_ms) {
-  pb::ClientStatus status = state_->clients.stage_revocation(name, caller_unix_ms);
+  pb::ClientStatus status = state_->cluster.clients.stage_revocation(name, caller_unix_ms);
   state_->term.catalog.commit();
   return status;
 }
 
-pb::ClientList Coordinator::list_clients() const { return state_->clients.list_clients(); }
+pb::ClientList Coordinator::list_clients() const { return state_->cluster.clients.list_clients(); }
 
 }  // namespace pipesort::coordinator

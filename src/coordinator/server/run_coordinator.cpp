@@ -101,8 +101,9 @@ std::size_t back_up_catalog(const std::filesystem::path& config_path, const std:
 
 std::size_t restore_catalog(const std::filesystem::path& config_path, const std::filesystem::path& backup_path) {
   const catalog::CatalogOptions catalog = load_coordinator_config(config_path).catalog;
-  const catalog::CatalogEntries entries = prepare_restored_catalog(
-      catalog::read_backup_file(backup_path, catalog::CatalogCipher(catalog.etcd.credentials)), generate_random_id());
+  const catalog::CatalogEntries entries =
+      prepare_restored_catalog(catalog::read_backup_file(backup_path, catalog::CatalogCipher(catalog.etcd.credentials)),
+                               generate_random_id(), get_unix_ms());
   catalog::fill_empty_catalog(catalog, entries);
   return entries.size();
 }

@@ -236,7 +236,7 @@ void RpcDispatcher::dispatch(std::uint32_t method_id, const std::shared_ptr<RpcC
         waiting_calls_.emplace_back(method_id, call);
         return;
       }
-      if (revocations_->contains(client.name)) client.check_not_revoked(revocations_->at(client.name));
+      client.check_not_revoked(*revocations_);
     }
     method->second.handler(call);
   } catch (...) {

@@ -4,7 +4,6 @@
 
 #include <exception>
 #include <functional>
-#include <map>
 #include <memory>
 #include <string>
 
@@ -60,9 +59,6 @@ class RpcMethod {
   TransportCore& core_;
   const std::uint32_t method_id_;
 };
-
-// By client name: the creation time up to which its tokens are revoked.
-using RevocationTimes = std::map<std::string, std::int64_t>;
 
 // Applies to all later calls, also on open connections. Until it is first called, the calls of named clients wait. Does
 // not block. Thread-safe.

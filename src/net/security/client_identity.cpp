@@ -40,8 +40,14 @@ void ClientIdentity::require_role(ClientRole required_role, std::string_view act
                         get_role_name(required_role));
 }
 
-void ClientIdentity::check_not_revoked(std::int64_t revoked_unix_ms) const {
-  if (created_unix_ms <= revoked_unix_ms) throw AuthenticationError("the token of client {} has been revoked", name);
+void ClientIdentity::check_not_revoked(const RevocationTimes& revocations) const {
+  const auto is_revoked_by = [&](const std::string& key) {
+    return revocations.contains(key) && created_unix_ms <= revocations.at(key);
+  };
+  if (is_revoked_by(name)) throw AuthenticationError("the token of client {} has been revoked", name);
+  if (is_revoked_by(kAllClientNames)) {
+    throw AuthenticationError("the token of client {} was revoked by a restore of the catalog; create a new one", name);
+  }
 }
 
 std::string ClientIdentity::sign_permission(std::string_view permission) const {

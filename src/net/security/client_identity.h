@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -22,6 +23,10 @@ using AuthenticationError = CodedError<ErrorCode::kInvalidInput, struct Authenti
 // The token is valid, but does not permit the request.
 using PermissionError = CodedError<ErrorCode::kRefused, struct PermissionErrorTag>;
 
+// By client name, or kAllClientNames: the creation time up to which tokens are revoked.
+using RevocationTimes = std::map<std::string, std::int64_t>;
+inline constexpr const char* kAllClientNames = "*";
+
 // An authenticated client. The default has no name and the lowest role.
 struct ClientIdentity {
   std::string name;
@@ -36,7 +41,7 @@ struct ClientIdentity {
   void require_role(ClientRole required_role, std::string_view action) const;
 
   // Throws AuthenticationError unless the token is newer than the latest revocation of its name.
-  void check_not_revoked(std::int64_t revoked_unix_ms) const;
+  void check_not_revoked(const RevocationTimes& revocations) const;
 
   // Returns a signature of `permission`, by which a coordinator tells a worker what this client may do.
   std::string sign_permission(std::string_view permission) const;

@@ -61,7 +61,7 @@ TEST_F(DatasetLifecycleTest, RestoredCatalogKeepsWhatWasPublishedAfterTheBackup)
   const catalog::CatalogEntries backup = cluster_.store.entries;
   ASSERT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::succeeded);
   const std::size_t file_count = count_files();
-  replace_catalog(prepare_restored_catalog(backup, /*new_catalog_id=*/7));
+  replace_catalog(prepare_restored_catalog(backup, /*new_catalog_id=*/7, /*unix_ms=*/1));
   EXPECT_EQ(read_catalog_id(cluster_.store.entries), 7);
   EXPECT_EQ(get_leader().get_job_status("sort").state(), pb::JobStatus::failed);
   EXPECT_EQ(get_health(), pb::DatasetStatus::healthy);
@@ -177,7 +177,7 @@ TEST_F(DatasetLifecycleTest, OldCatalogKeepsUnlistedReplicasWhileTheListedOnesAr
   cluster_.run_until("the drained workers are empty",
                      [&] { return cluster_.get_worker(0).count_files() + cluster_.get_worker(1).count_files() == 0; });
   cluster_.stop_leader(0);
-  cluster_.store.entries = prepare_restored_catalog(backup, /*new_catalog_id=*/7);
+  cluster_.store.entries = prepare_restored_catalog(backup, /*new_catalog_id=*/7, /*unix_ms=*/1);
   cluster_.run_for(kFailureTimeoutSeconds);
   EXPECT_EQ(get_health(), pb::DatasetStatus::unavailable);
   EXPECT_EQ(count_files(), file_count);

@@ -110,11 +110,14 @@ TEST_P(NamedConnectionTest, CallsWaitForTheRevocationsWhichApplyToOpenConnection
   const auto call_reader_method = [&] { client.call({.address = get_address(*server), .method_id = kReaderMethodId}); };
   std::future<void> first_call = std::async(std::launch::async, call_reader_method);
   EXPECT_EQ(first_call.wait_for(std::chrono::milliseconds(100)), std::future_status::timeout);
-  set_revocations(*server, {{"a", kCreatedUnixMs - 1}, {"b", kCreatedUnixMs}});
+  set_revocations(*server, {{"a", kCreatedUnixMs - 1}, {"b", kCreatedUnixMs}, {kAllClientNames, kCreatedUnixMs - 1}});
   first_call.get();
   set_revocations(*server, {{"a", kCreatedUnixMs}});
   server->wait_for_event_loop();
-  EXPECT_THAT(call_reader_method, ThrowsMessage<Error>(HasSubstr("revoked")));
+  EXPECT_THAT(call_reader_method, ThrowsMessage<Error>(HasSubstr("has been revoked")));
+  set_revocations(*server, {{kAllClientNames, kCreatedUnixMs}});
+  server->wait_for_event_loop();
+  EXPECT_THAT(call_reader_method, ThrowsMessage<Error>(HasSubstr("revoked by a restore")));
 }
 
 TEST_P(NamedConnectionTest, ChangedRoleDoesNotAuthenticate) {
