@@ -2,8 +2,7 @@
 """Measures what grows with the node count, on a local cluster. Prints one line of JSON for the start and each sort.
 
 The first sort has one record per node, so its time and memory are those of opening the connections of the exchange.
-Every output has the default protection, and is verified. A recovery round or a lost worker is an error, because no
-fault is injected.
+Every output is verified. A recovery round or a lost worker is an error, because no fault is injected.
 """
 
 import argparse
@@ -45,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--input-mb", type=float, default=2, help="input per node")
     parser.add_argument("--distributions", nargs="*", default=["uniform", "heavy-keys"])
     parser.add_argument("--exchange", choices=["auto", "direct", "two-hop"], default="auto")
+    parser.add_argument("--replicas", type=int, help="of each output; default: the default protection")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--compare", action="store_true", help="compare each output with NumPy's stable sort")
     parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build" / "pipesort")
@@ -128,14 +128,14 @@ def summarize_exchange(workers: list[Document], log_sizes: list[int]) -> Documen
     }
 
 
-def measure_sort(cluster: LocalCluster, distribution: str, record_count: int, exchange: str) -> Document:
+def measure_sort(cluster: LocalCluster, distribution: str, record_count: int, options: list[str]) -> Document:
     workers = cluster.list_processes("worker")
     seed = secrets.randbelow(1 << 31)
     cluster.run("generate", "input", "--records", record_count, "--distribution", distribution, "--seed", seed,
                 "--replicas", 1)
     before = read_counters(cluster)
     log_sizes = [Path(worker["log"]).stat().st_size for worker in workers]
-    status = cluster.run_json("sort", "input", "output", "--exchange", exchange)
+    status = cluster.run_json("sort", "input", "output", *options)
     after = read_counters(cluster)
     cluster.run("verify", "output", "--input", "input")
     check_no_failure_detected(cluster)
@@ -154,10 +154,7 @@ def measure_sort(cluster: LocalCluster, distribution: str, record_count: int, ex
         "coordinator_cpu_seconds": after.coordinator_cpu_seconds - before.coordinator_cpu_seconds,
         "coordinator_received_messages": after.received_message_count - before.received_message_count,
         "control_kb_per_worker": (after.sent_control_bytes - before.sent_control_bytes) / len(workers) / 1e3,
-        "tolerated_loss_count": next(
-            dataset["tolerated_loss_count"] for dataset in cluster.run_json("ls")["datasets"]
-            if dataset["name"] == "output"
-        ),
+        "parity_bytes_per_byte": status["counters"].get("parity_bytes", 0) / (record_count * RECORD_SIZE),
         "manifest_kb": manifest_bytes / 1e3,
         "largest_partition_to_mean": max(node["output_record_count"] for node in status["nodes"])
         / (record_count / len(workers)),
@@ -182,8 +179,10 @@ def measure_cluster(arguments: argparse.Namespace, node_count: int) -> None:
         print_result({"start_seconds": round(time.monotonic() - start_time, 1)})
         record_count = int(arguments.input_mb * 1e6 * node_count) // RECORD_SIZE
         inputs = [("uniform", node_count)] + [(distribution, record_count) for distribution in arguments.distributions]
+        options = ["--exchange", arguments.exchange]
+        options += ["--replicas", str(arguments.replicas)] if arguments.replicas else []
         for distribution, input_record_count in inputs:
-            print_result(measure_sort(cluster, distribution, input_record_count, arguments.exchange))
+            print_result(measure_sort(cluster, distribution, input_record_count, options))
             if arguments.compare:
                 compare_with_stable_sort(cluster)
             for name in ("input", "output"):
