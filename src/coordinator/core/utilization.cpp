@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "io/disk_limits.h"
+#include "util/median.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -25,12 +26,9 @@ constexpr double kMinHardDiskBusySeconds = 10;
 double get_fraction(double used, double capacity) { return capacity > 0 ? std::clamp(used / capacity, 0.0, 1.0) : 0; }
 
 // Returns the upper median of the positive values, or zero.
-double get_median(std::vector<double> values) {
+double find_positive_median(std::vector<double> values) {
   std::erase(values, 0.0);
-  if (values.empty()) return 0;
-  const auto middle = values.begin() + static_cast<std::ptrdiff_t>(values.size() / 2);
-  std::ranges::nth_element(values, middle);
-  return *middle;
+  return find_median(std::move(values), std::greater());
 }
 
 SlowResource describe_slow_rate(std::string name, double rate, double median_rate) {
@@ -173,7 +171,7 @@ void UtilizationTracker::add_slow_disks(const std::string& worker, const Node& n
   const double min_rate = node.has_hard_disks ? median_rate / io::kZoneRateFactor : kStragglerRatio * median_rate;
   const auto is_slow = [&](double rate) { return rate > 0 && rate < min_rate; };
   if (rates.size() > 1 && std::ranges::all_of(rates, is_slow)) {
-    resources.push_back(describe_slow_rate(worker + " all disks", get_median(rates), median_rate));
+    resources.push_back(describe_slow_rate(worker + " all disks", find_positive_median(rates), median_rate));
     resources.back().is_busy = std::ranges::max(node.disk_utilization) >= kBusyUtilization;
     return;
   }
@@ -193,9 +191,9 @@ std::vector<SlowResource> UtilizationTracker::list_slow_resources() const {
     link_rates.push_back(node.link_bytes_per_second);
     cpu_utilizations.push_back(node.utilization.cpu);
   }
-  const double median_disk_rate = get_median(disk_rates);
-  const double median_link_rate = get_median(link_rates);
-  const double median_cpu = get_median(cpu_utilizations);
+  const double median_disk_rate = find_positive_median(disk_rates);
+  const double median_link_rate = find_positive_median(link_rates);
+  const double median_cpu = find_positive_median(cpu_utilizations);
 
   std::vector<SlowResource> resources;
   for (const auto& [worker, node] : nodes_) {

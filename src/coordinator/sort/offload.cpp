@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "util/median.h"
+
 namespace pipesort::coordinator {
 namespace {
 
@@ -27,12 +29,10 @@ double get_pass_seconds(const MergeProgress& member) {
 }
 
 template <typename Projection>
-double find_median(std::span<const MergeProgress> members, Projection get_value) {
+double find_member_median(std::span<const MergeProgress> members, Projection get_value) {
   std::vector<double> values(members.size());
   std::ranges::transform(members, values.begin(), get_value);
-  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
-  std::ranges::nth_element(values, median);
-  return *median;
+  return find_median(std::move(values));
 }
 
 double sum_disk_rates(const WorkerInfo& worker) {
@@ -74,9 +74,9 @@ std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, cons
 
 std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> members) {
   if (members.empty()) return {};
-  const double pass_seconds = find_median(members, get_pass_seconds);
+  const double pass_seconds = find_member_median(members, get_pass_seconds);
   // Elapsed time would include the waits for a lagging member.
-  const double merge_seconds = find_median(members, [](const MergeProgress& member) {
+  const double merge_seconds = find_member_median(members, [](const MergeProgress& member) {
     return member.merged_fraction > 0 ? member.disk_seconds / member.merged_fraction : HUGE_VAL;
   });
   if (std::isinf(merge_seconds)) return {};
@@ -84,9 +84,9 @@ std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> m
   const auto project_disk_seconds = [&](const MergeProgress& member) {
     return member.disk_seconds + (1 - member.merged_fraction) * pass_seconds;
   };
-  const double median_seconds = find_median(members, project_disk_seconds);
-  const double median_rate = find_median(members, &MergeProgress::disk_bytes_per_second);
-  const double min_load = kMinLoadFactor * find_median(members, &MergeProgress::load);
+  const double median_seconds = find_member_median(members, project_disk_seconds);
+  const double median_rate = find_member_median(members, &MergeProgress::disk_bytes_per_second);
+  const double min_load = kMinLoadFactor * find_member_median(members, &MergeProgress::load);
 
   std::vector<LaggingMember> lagging_members;
   for (const MergeProgress& member : members) {

@@ -8,6 +8,7 @@
 #include "coordinator/sort/rebuilt_input.h"
 #include "net/transport/address.h"
 #include "plan/exchange_route.h"
+#include "util/median.h"
 #include "util/natural_order.h"
 
 namespace pipesort::coordinator {
@@ -78,8 +79,7 @@ class MemberChooser {
     for (const auto& [name, worker] : workers_) {
       if (worker.accepts_data()) counts.push_back((get_faults(name).*get_count)());
     }
-    std::ranges::sort(counts);
-    return counts[(counts.size() - 1) / 2];
+    return find_median(std::move(counts));
   }
 
   const pb::WorkerFaults& get_faults(const std::string& name) const {

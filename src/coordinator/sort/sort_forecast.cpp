@@ -6,6 +6,7 @@
 
 #include "coordinator/jobs/job_support.h"
 #include "coordinator/sort/sort_progress.h"
+#include "util/median.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -22,10 +23,7 @@ double get_compression_ratio(const RoundMembers& members) {
     const double factor = members.get_progress(index).capacity_factor();
     if (factor > 0) ratios.push_back(factor);
   }
-  if (ratios.empty()) return 1;
-  const auto median = ratios.begin() + std::ssize(ratios) / 2;
-  std::ranges::nth_element(ratios, median);
-  return std::max(1.0, *median);
+  return std::max(1.0, find_median(std::move(ratios), std::greater()));
 }
 
 }  // namespace
