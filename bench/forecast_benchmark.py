@@ -99,12 +99,13 @@ def poll_sort(binary: Path, directory: Path, run: Future[Document]) -> list[Docu
         for client_config in directory.glob("*/client.toml"):
             # The cluster may still be starting.
             with suppress(RuntimeError):
-                for job in Client(binary, client_config).run_json("jobs")["jobs"]:
+                client = Client(binary, client_config)
+                for job in client.run_json("jobs")["jobs"]:
                     is_timed = job["kind"] == "sort" and job["request"]["sort"]["output"] == "output"
                     if is_timed and job["state"] == "succeeded":
                         return samples
-                    if is_timed and job["state"] == "running":
-                        samples.append(job)
+                    if is_timed and (status := client.run_json("status", job["job_id"]))["state"] == "running":
+                        samples.append(status)
     return samples
 
 
