@@ -373,7 +373,7 @@ components:
         submitted_unix_ms: {type: integer, format: int64}
         elapsed_seconds: {type: number, description: "From submission, queueing included."}
         phase: {type: string}
-        progress: {type: number, description: "In [0, 1]."}
+        progress: {type: number, description: "In [0, 1]. That of a sort grows evenly until its predicted end."}
         remaining_seconds: {type: number}
         deadline_at_risk: {type: boolean}
         record_count: {type: integer, format: int64, minimum: 0}
@@ -679,6 +679,7 @@ components:
       additionalProperties: false
       properties:
         name: {type: string}
+        scanned_record_count: {type: integer, format: int64, minimum: 0, description: In the running round of a sort.}
         output_record_count: {type: integer, format: int64, minimum: 0}
         run_count: {type: integer, minimum: 0}
         peak_rss_bytes: {type: integer, format: int64, minimum: 0}

@@ -247,4 +247,13 @@ pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortS
   return predict_route(nodes, shape, scenario, choose_exchange_route(nodes, shape, scenario));
 }
 
+double get_phase_seconds(const pb::Prediction& prediction, std::string_view name) {
+  const auto phase = std::ranges::find(prediction.phases(), name, &pb::PlanPhase::name);
+  return phase == prediction.phases().end() ? 0 : phase->seconds();
+}
+
+double get_scan_seconds(const pb::Prediction& prediction) {
+  return get_phase_seconds(prediction, "sample") + get_phase_seconds(prediction, "exchange");
+}
+
 }  // namespace pipesort::plan

@@ -1,5 +1,7 @@
 #include "plan/recovery_choice.h"
 
+#include "plan/cost_model.h"
+
 namespace pipesort::plan {
 namespace {
 
@@ -7,14 +9,6 @@ namespace {
 constexpr double kMinRestartGainSeconds = 1;
 
 }  // namespace
-
-double get_scan_seconds(const pb::Prediction& prediction) {
-  double seconds = 0;
-  for (const pb::PlanPhase& phase : prediction.phases()) {
-    if (phase.name() == "sample" || phase.name() == "exchange") seconds += phase.seconds();
-  }
-  return seconds;
-}
 
 bool RecoveryPrediction::should_restart() const { return restart_seconds + kMinRestartGainSeconds < continue_seconds; }
 

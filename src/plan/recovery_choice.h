@@ -6,9 +6,6 @@
 
 namespace pipesort::plan {
 
-// Returns the seconds of the phases sample and exchange.
-double get_scan_seconds(const pb::Prediction& prediction);
-
 // A round at the moment when it learns that members have left.
 struct RoundLoss {
   // What the rest of the round would have taken without the loss.

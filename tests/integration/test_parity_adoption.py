@@ -2,6 +2,7 @@
 
 import pytest
 from harness.records import assert_same_records, make_records_with_ties, sort_records
+from harness.sort_passes import SECOND_PASS, wait_for_passes
 from harness.waiting import wait_until
 
 RECORDS = make_records_with_ties(600_000)
@@ -12,7 +13,6 @@ WORKER_COUNT = 6
 SLOW_BANDWIDTH = "1MB/s"
 FAST_BANDWIDTH = "1GB/s"
 FAST_DISKS = {"disk_bandwidth": FAST_BANDWIDTH, "seek_time": "0s"}
-SECOND_PASS_PROGRESS = 0.51
 WAIT_TIMEOUT_SECONDS = 90
 
 
@@ -23,11 +23,10 @@ def cluster(start_cluster):
     return cluster
 
 
-def start_sort(cluster, progress):
-    """Returns once the job has passed `progress`."""
+def start_sort(cluster, pass_count):
     cluster.throttle_workers(SLOW_BANDWIDTH)
     cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--exchange", "deferred", "--detach")
-    cluster.wait_for_status(JOB_ID, lambda status: status["progress"] > progress, f"progress > {progress}")
+    wait_for_passes(cluster, JOB_ID, pass_count)
 
 
 def wait_for_adoptions(cluster, count):
@@ -48,7 +47,7 @@ def finish_sort(cluster):
 
 @pytest.mark.sanitizer
 def test_loss_in_the_second_pass_keeps_the_round_and_repair_restores_the_parity(cluster):
-    start_sort(cluster, SECOND_PASS_PROGRESS)
+    start_sort(cluster, SECOND_PASS)
     cluster.kill("worker", 1)
     wait_for_adoptions(cluster, 1)
     counters = finish_sort(cluster)
@@ -61,7 +60,7 @@ def test_loss_in_the_second_pass_keeps_the_round_and_repair_restores_the_parity(
 
 
 def test_shares_of_a_second_lost_member_are_divided_again_under_a_new_leader(cluster):
-    start_sort(cluster, progress=0)
+    start_sort(cluster, pass_count=0)
     cluster.kill("worker", 1)
     wait_for_adoptions(cluster, 1)
     cluster.throttle_workers("100kB/s")

@@ -8,6 +8,7 @@ import pytest
 from harness.corruption import corrupt_runs, create_mapped_file
 from harness.network import COORDINATORS, Network
 from harness.records import assert_same_records, make_records, make_records_with_ties, sort_records, split_records
+from harness.sort_passes import count_passes, wait_for_passes
 from harness.waiting import wait_until
 
 # Large enough to spill.
@@ -143,8 +144,8 @@ def test_worker_is_lost_while_chunks_are_stolen(cluster, lost_index):
     load_input(cluster)
     cluster.throttle_workers("200kB/s", [FAULTY_INDEX])
     submit_sort(cluster)
-    # The scan is half of the progress, and the three fast workers own three quarters of the input.
-    cluster.wait_for_status(JOB_ID, lambda status: status["progress"] > 0.5 * 0.78, "chunks are stolen")
+    # The three fast workers own three quarters of the input.
+    wait_for_passes(cluster, JOB_ID, 0.78)
     cluster.kill("worker", lost_index)
     cluster.throttle_workers(DISK_BANDWIDTH)
     counters = finish_sort(cluster)
@@ -158,8 +159,7 @@ def test_target_of_offloaded_output_is_lost(cluster, output_replica_count):
     wait_for_phase(cluster, "merge")
     cluster.throttle_workers("500kB/s", [FAULTY_INDEX])
     cluster.wait_for_status(JOB_ID, lambda status: "output_offloaded" in status["counters"], "output is offloaded")
-    offload_progress = cluster.run_json("status", JOB_ID)["progress"]
-    cluster.wait_for_status(JOB_ID, lambda status: status["progress"] > offload_progress + 0.1, "more is merged")
+    wait_for_passes(cluster, JOB_ID, count_passes(cluster.run_json("status", JOB_ID)) + 0.2)
     cluster.kill("worker", PEER_INDEX)
     cluster.throttle_workers(DISK_BANDWIDTH)
     assert finish_sort(cluster)["member_lost"] == 1

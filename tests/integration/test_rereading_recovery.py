@@ -7,6 +7,7 @@ from harness.corruption import corrupt_file, create_mapped_file
 from harness.network import Network
 from harness.program import EXIT_FAILED
 from harness.records import assert_same_records, make_records, make_records_with_ties, sort_records
+from harness.sort_passes import SECOND_PASS, wait_for_passes
 
 RECORDS = make_records_with_ties(640_000)
 JOB_ID = "nightly"
@@ -14,8 +15,6 @@ WORKER_COUNT = 4
 FAULTY_INDEX = 1
 # Each worker needs 4 s to read its input, and about as long for its second reads and the first 40% of its output.
 SLOW_BANDWIDTH = "2MB/s"
-# The first pass is half of the progress, and the output the other half.
-SECOND_PASS_PROGRESS = 0.51
 WAIT_TIMEOUT_SECONDS = 90
 
 
@@ -28,13 +27,12 @@ def cluster(start_cluster):
     return start_small_cluster(start_cluster)
 
 
-def start_sort(cluster, progress, input_replica_count=2, protection="--replicas=1"):
-    """Returns once the job has passed `progress`."""
+def start_sort(cluster, pass_count, input_replica_count=2, protection="--replicas=1"):
     cluster.throttle_workers("1GB/s")
     cluster.put_bytes("input", RECORDS, "--replicas", input_replica_count)
     cluster.throttle_workers(SLOW_BANDWIDTH)
     cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--exchange", "deferred", protection, "--detach")
-    cluster.wait_for_status(JOB_ID, lambda status: status["progress"] > progress, f"progress > {progress}")
+    wait_for_passes(cluster, JOB_ID, pass_count)
 
 
 def wait_for_event(cluster, kind):
@@ -69,7 +67,7 @@ def count_partitions(cluster):
 def test_loss_early_in_the_first_pass_restarts_the_round(start_cluster):
     # The choice follows the calibrated rates.
     cluster = start_small_cluster(start_cluster, disk_bandwidth=SLOW_BANDWIDTH)
-    start_sort(cluster, progress=0)
+    start_sort(cluster, pass_count=0)
     cluster.kill("worker", FAULTY_INDEX)
     wait_for_event(cluster, "round_abandoned")
     assert "files_adopted" not in finish_sort(cluster)
@@ -85,7 +83,7 @@ def test_loss_early_in_the_first_pass_restarts_the_round(start_cluster):
     ],
 )
 def test_loss_in_the_second_pass_costs_only_the_lost_range(cluster, fault, protection):
-    start_sort(cluster, SECOND_PASS_PROGRESS, protection=protection)
+    start_sort(cluster, SECOND_PASS, protection=protection)
     getattr(cluster, fault)("worker", FAULTY_INDEX)
     wait_for_event(cluster, "files_adopted")
     counters = finish_sort(cluster)
@@ -100,7 +98,7 @@ def test_partition_in_the_second_pass_evicts_one_worker(cluster):
         for index in range(WORKER_COUNT):
             cluster.kill("worker", index)
         cluster.start()
-        start_sort(cluster, SECOND_PASS_PROGRESS)
+        start_sort(cluster, SECOND_PASS)
         with network.block((FAULTY_INDEX, 2), (2, FAULTY_INDEX)):
             counters = finish_sort(cluster)
     assert counters["member_evicted"] == 1
@@ -109,7 +107,7 @@ def test_partition_in_the_second_pass_evicts_one_worker(cluster):
 
 
 def test_replica_that_is_corrupted_after_its_first_read_is_not_used(cluster):
-    start_sort(cluster, SECOND_PASS_PROGRESS)
+    start_sort(cluster, SECOND_PASS)
     # Keeps the second reads from ending before the files are corrupt.
     cluster.throttle_workers("200kB/s")
     files = [file for partition in cluster.run_json("manifest", "input")["partitions"] for file in partition["files"]]
@@ -144,7 +142,7 @@ def test_imported_file_that_changes_with_the_same_timestamps_after_its_first_rea
     "protection", [pytest.param("--replicas=1", marks=pytest.mark.sanitizer), "--replicas=2", "--parity"]
 )
 def test_restart_of_the_only_holder_keeps_what_is_merged(cluster, protection):
-    start_sort(cluster, SECOND_PASS_PROGRESS, input_replica_count=1, protection=protection)
+    start_sort(cluster, SECOND_PASS, input_replica_count=1, protection=protection)
     cluster.restart("worker", FAULTY_INDEX)
     counters = finish_sort(cluster)
     assert counters["round_truncated"] == 1 and "truncated_ranges_discarded" not in counters
@@ -153,7 +151,7 @@ def test_restart_of_the_only_holder_keeps_what_is_merged(cluster, protection):
 
 
 def test_truncated_ranges_outlast_the_wait_for_the_holder_and_a_failover(cluster):
-    start_sort(cluster, SECOND_PASS_PROGRESS, input_replica_count=1)
+    start_sort(cluster, SECOND_PASS, input_replica_count=1)
     cluster.kill("worker", FAULTY_INDEX)
     wait_for_event(cluster, "input_wait")
     restart_leader(cluster)
@@ -163,7 +161,7 @@ def test_truncated_ranges_outlast_the_wait_for_the_holder_and_a_failover(cluster
 
 
 def test_failover_in_the_second_pass_redoes_nothing_and_keeps_offload(cluster):
-    start_sort(cluster, SECOND_PASS_PROGRESS, input_replica_count=1)
+    start_sort(cluster, SECOND_PASS, input_replica_count=1)
     cluster.throttle_workers("300kB/s", [FAULTY_INDEX])
     restart_leader(cluster)
     wait_for_event(cluster, "output_offloaded")

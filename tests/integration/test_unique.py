@@ -14,13 +14,12 @@ from harness.records import (
     sort_records,
     split_records,
 )
+from harness.sort_passes import SECOND_PASS, wait_for_passes
 from harness.typed_keys import Field, draw_records, sort_by_values
 
 MODES = ["first", "last"]
 JOB_ID = "nightly"
 SLOW_BANDWIDTH = "2MB/s"
-# The first pass is half of the progress, and the merge the other half.
-SECOND_PASS_PROGRESS = 0.51
 
 
 def make_records_with_duplicates(record_count, key_size=10):
@@ -140,7 +139,7 @@ def start_sort_until_merge(start_cluster, mode, input_replica_count, protection)
     cluster.throttle_workers(SLOW_BANDWIDTH)
     options = ["--unique", mode, "--exchange", "deferred", protection, "--job-id", JOB_ID, "--detach"]
     cluster.run("sort", "input", "output", *options)
-    cluster.wait_for_status(JOB_ID, lambda status: status["progress"] > SECOND_PASS_PROGRESS, "the merge has started")
+    wait_for_passes(cluster, JOB_ID, SECOND_PASS)
     return cluster
 
 

@@ -14,6 +14,9 @@ class ResumableJobContext : public JobContext {
   virtual void add_task(TaskDefinition definition) = 0;
   virtual void send_update(TaskId task_id) = 0;
 
+  // Adds `fraction` of what JobStatus.progress lacks to it, unless no task advances.
+  virtual void advance_progress(double fraction) = 0;
+
   // Commits `progress` together with the job's events. After a failover, a job with committed progress is started at
   // once, before any worker has registered.
   virtual void commit_progress(const pb::SortProgress& progress) = 0;

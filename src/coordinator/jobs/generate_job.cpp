@@ -6,8 +6,10 @@
 #include "coordinator/jobs/pre_commit.h"
 #include "coordinator/jobs/retry_budget.h"
 #include "coordinator/jobs/worker_selection.h"
+#include "plan/parity_settings.h"
 #include "record/generator.h"
 #include "record/tally.h"
+#include "storage/parity/codec.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -34,6 +36,7 @@ class GenerateJob final : public Job {
     header.set_record_size(request_.record_size());
     resolve_protection(request_.replica_count(), request_.parity(), context_.get_workers(), header);
     header.mutable_tally()->set_record_count(request_.record_count());
+    encoding_pass_count_ = count_encoding_passes();
     generate_files([this](const ReplicaPlacement& placement) {
       manifest_.clear_partitions();
       Targets targets;
@@ -50,18 +53,27 @@ class GenerateJob final : public Job {
     header.set_record_size(request_.record_size());
     header.mutable_tally()->set_record_count(request_.record_count());
     resolve_protection(request_.replica_count(), request_.parity(), context_.get_workers(), header);
-    // Parity is computed from the stored files.
-    return predict_disk_passes(context_.get_workers(), header, header.replica_count() + (request_.parity() ? 1 : 0));
+    return predict_disk_passes(context_.get_workers(), header, header.replica_count() + count_encoding_passes());
   }
 
   void fill_status(pb::JobStatus& status) const override {
-    status.set_progress(get_progress(tasks_.get_processed_bytes(), total_bytes_));
+    // A dataset with parity has one replica.
+    status.set_progress(
+        (get_progress(tasks_.get_processed_bytes(), total_bytes_) + encoding_pass_count_ * pre_commit_.get_progress()) /
+        (1 + encoding_pass_count_));
     fill_dataset_status(header_, status);
   }
 
  private:
   // The replicas to create, by file ID.
   using Targets = std::unordered_map<std::uint64_t, std::vector<pb::Replica>>;
+
+  // The encoding reads the stored files, and writes the parity.
+  double count_encoding_passes() const {
+    if (!request_.parity()) return 0;
+    return 1 + plan::estimate_parity_fraction(std::max<std::size_t>(
+                   count_writable_failure_domains(context_.get_workers()), storage::kMaxParityCount + 1));
+  }
 
   void add_partition(const ReplicaPlacement& placement, std::uint32_t node_index, std::uint64_t record_count,
                      Targets& targets) {
@@ -205,6 +217,7 @@ class GenerateJob final : public Job {
   // Workers on which a write or a task has failed. They get further files only if no other worker can.
   std::set<std::string> failed_workers_;
   std::uint64_t total_bytes_ = 0;
+  double encoding_pass_count_ = 0;
 };
 
 }  // namespace

@@ -38,7 +38,7 @@ class ImportJob final : public Job {
   }
 
   void fill_status(pb::JobStatus& status) const override {
-    status.set_progress(pre_commit_.get_copy_progress());
+    status.set_progress(pre_commit_.get_progress());
     status.set_record_size(request_.record_size());
     status.set_record_count(record_count_);
     *status.mutable_skipped() = skipped_;

@@ -140,7 +140,7 @@ void ParityEncoding::start(pb::Manifest manifest, int required_tolerance, DrainP
 }
 
 double ParityEncoding::get_progress() const {
-  return coordinator::get_progress(is_sending_ ? tasks_.get_processed_bytes() : byte_count_, byte_count_);
+  return coordinator::get_progress(is_sending_ ? tasks_.get_processed_bytes() : sent_byte_count_, byte_count_);
 }
 
 void ParityEncoding::start_attempt() {
@@ -174,6 +174,7 @@ void ParityEncoding::start_attempt() {
   pb::ParityPlan plan = make_encoding_plan(nodes, header, pending.byte_count);
   plan.set_encoding_id(context_.generate_id());
   byte_count_ = pending.byte_count;
+  sent_byte_count_ = 0;
   context_.set_phase("encode");
   run_attempt(plan, std::move(pending.specs));
 }
@@ -202,6 +203,7 @@ void ParityEncoding::run_attempt(const pb::ParityPlan& plan, TaskSpecs send_spec
   };
   const auto handle_sends = [=, this, encoding_id = plan.encoding_id()](const TaskOutcomes& outcomes) {
     is_sending_ = false;
+    sent_byte_count_ = byte_count_;
     record_failures(outcomes, /*are_holders=*/false);
     tasks_.run(plan_parity_finish(encoding_id, holders, context_.get_workers()), handle_finish);
   };

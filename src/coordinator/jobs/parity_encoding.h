@@ -59,6 +59,7 @@ class ParityEncoding {
   std::set<std::string> avoided_workers_;
   std::string last_failure_;
   std::uint64_t byte_count_ = 0;
+  std::uint64_t sent_byte_count_ = 0;
   bool is_sending_ = false;
 };
 

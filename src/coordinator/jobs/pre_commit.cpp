@@ -31,8 +31,9 @@ void PreCommit::start(pb::Manifest manifest, Callback on_done) {
   start_attempt();
 }
 
-double PreCommit::get_copy_progress() const {
-  return get_progress(is_copying_ ? tasks_.get_processed_bytes() : copy_byte_count_, copy_byte_count_);
+double PreCommit::get_progress() const {
+  if (copy_byte_count_ == 0) return encoding_.get_progress();
+  return coordinator::get_progress(is_copying_ ? tasks_.get_processed_bytes() : copy_byte_count_, copy_byte_count_);
 }
 
 void PreCommit::start_attempt() {

@@ -37,8 +37,8 @@ class PreCommit {
   // start() again, and is called from inside start() if no task is needed. Repeated failures are thrown as an Error.
   void start(pb::Manifest manifest, Callback on_done);
 
-  // Returns the finished fraction of the current copies, or 0 if there have been none.
-  double get_copy_progress() const;
+  // Returns the finished fraction of the current copies or encoding, or 0 if there have been none.
+  double get_progress() const;
 
  private:
   void start_attempt();

@@ -1,6 +1,7 @@
 #include "coordinator/leader/job_runner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "coordinator/jobs/create_job.h"
@@ -20,6 +21,8 @@ constexpr double kSlowdownCheckSeconds = 1;
 // A failover loses at most this much of a running job's chart and events.
 constexpr double kMinRecordIntervalSeconds = 5;
 constexpr double kRecordIntervalFraction = 0.02;
+// Progress reaches 1 only with the commit.
+constexpr double kMaxProgress = 0.99;
 
 }  // namespace
 
@@ -161,6 +164,7 @@ void JobRunner::preempt(const std::string& preempting_job_id) {
   stage_attempt_end();
   if (!get_request().has_put()) {
     record_.mutable_status()->set_state(pb::JobStatus::queued);
+    record_.mutable_status()->clear_progress();
     set_phase("queued");
     if (record_.output_dataset_id() != 0) stage_new_output_dataset();
   }
@@ -299,11 +303,19 @@ pb::JobStatus JobRunner::get_status(const QueueWait& wait) const {
       extrapolate_remaining_time(status);
     }
     status.set_remaining_seconds(status.remaining_seconds() + wait.seconds);
-    const bool is_stalled = is_running() && get_seconds() - progress_seconds_ > term_.options.failure_timeout_seconds;
-    if (wait.is_lower_bound || is_stalled) status.set_remaining_is_lower_bound(true);
+    if (wait.is_lower_bound || is_stalled()) status.set_remaining_is_lower_bound(true);
   }
   fill_deadline_status(status);
   return status;
+}
+
+bool JobRunner::is_stalled() const {
+  return is_running() && get_seconds() - progress_seconds_ > term_.options.failure_timeout_seconds;
+}
+
+void JobRunner::advance_progress(double fraction) {
+  if (is_stalled()) return;
+  record_.mutable_status()->set_progress(std::min(kMaxProgress, std::lerp(record_.status().progress(), 1, fraction)));
 }
 
 void JobRunner::commit_progress(const pb::SortProgress& progress) {

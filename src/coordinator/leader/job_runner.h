@@ -80,6 +80,7 @@ class JobRunner final : public ResumableJobContext {
   void set_phase(const std::string& phase) override;
   void add_event(const std::string& kind, const std::string& message) override;
   void record_progress() override { progress_seconds_ = get_seconds(); }
+  void advance_progress(double fraction) override;
   void commit_progress(const pb::SortProgress& progress) override;
   void update_placement(pb::Manifest manifest,
                         const std::vector<std::pair<std::string, std::uint64_t>>& rewritten_replicas) override;
@@ -97,6 +98,7 @@ class JobRunner final : public ResumableJobContext {
   void record_prediction(const Job& job);
   void record_slowdowns();
   void extrapolate_remaining_time(pb::JobStatus& status) const;
+  bool is_stalled() const;
   double get_elapsed_seconds() const;
   void add_phase_time(pb::JobStatus& status) const;
   // Releases the tasks after the commit, before any DatasetCommand staged later, and deletes a sort's progress.

@@ -58,6 +58,17 @@ double get_mean_scan_bytes(const RoundWork& work) {
   return work.members.empty() ? 0 : bytes / static_cast<double>(work.members.size());
 }
 
+PassSeconds predict_mean_seconds(const RoundWork& work) {
+  if (work.members.empty()) return {};
+  double merge_bytes = 0;
+  for (const MemberWork& member : work.members) {
+    merge_bytes += member.withheld_bytes + member.spill_bytes + member.output_bytes;
+    for (const DiskWork& disk : member.disks) merge_bytes += disk.second_read_bytes + disk.run_bytes;
+  }
+  return {get_mean_scan_bytes(work) * work.seconds_per_byte.scan,
+          merge_bytes / static_cast<double>(work.members.size()) * work.seconds_per_byte.merge};
+}
+
 double WorkSeconds::get_total(double scan_factor, double merge_factor) const {
   // Disks that are faster than their calibration also shorten the slowest one's time.
   return std::max(std::min(1.0, scan_factor) * slowest.scan, scan_factor * mean.scan) +
@@ -71,11 +82,8 @@ bool WorkSeconds::has_laggard(double time_factor) const {
 
 WorkSeconds estimate_work_seconds(const RoundWork& work, const RoundRates& rates) {
   DiskRate total_rate;
-  double merge_bytes = 0;
   for (const MemberWork& member : work.members) {
-    merge_bytes += member.withheld_bytes + member.spill_bytes + member.output_bytes;
     for (std::size_t index = 0; index < member.disks.size(); ++index) {
-      merge_bytes += member.disks[index].second_read_bytes + member.disks[index].run_bytes;
       total_rate.calibrated += rates[member.member_index][index].calibrated;
       total_rate.current += rates[member.member_index][index].current;
     }
@@ -83,8 +91,8 @@ WorkSeconds estimate_work_seconds(const RoundWork& work, const RoundRates& rates
   if (total_rate.current == 0) return {};
   const auto member_count = static_cast<double>(work.members.size());
   const double rate_factor = total_rate.calibrated / total_rate.current;
-  WorkSeconds seconds{.mean = {rate_factor * get_mean_scan_bytes(work) * work.seconds_per_byte.scan,
-                               rate_factor * merge_bytes / member_count * work.seconds_per_byte.merge}};
+  const PassSeconds mean_seconds = predict_mean_seconds(work);
+  WorkSeconds seconds{.mean = {rate_factor * mean_seconds.scan, rate_factor * mean_seconds.merge}};
   for (const MemberWork& member : work.members) {
     const PassSeconds own =
         estimate_member_seconds(member, rates[member.member_index], total_rate.current / member_count, work.can_steal);

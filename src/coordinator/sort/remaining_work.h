@@ -43,6 +43,9 @@ struct RoundWork {
 // Returns the first reads and spills of a mean member.
 double get_mean_scan_bytes(const RoundWork& work);
 
+// Returns the model's time for the work of a mean member, at the calibrated rates.
+PassSeconds predict_mean_seconds(const RoundWork& work);
+
 // In bytes per second. Both are positive, or zero for a disk that is not usable.
 struct DiskRate {
   double calibrated = 0;

@@ -6,16 +6,18 @@
 #include "coordinator/sort/offload.h"
 #include "coordinator/sort/round_recovery.h"
 #include "coordinator/sort/round_spec.h"
-#include "plan/recovery_choice.h"
+#include "plan/cost_model.h"
 
 namespace pipesort::coordinator {
 
 RoundController::RoundController(ResumableJobContext& context, const SortParameters& parameters,
-                                 pb::SortProgress& progress, const std::function<void()>& on_change)
+                                 pb::SortProgress& progress, SortForecast& forecast,
+                                 const std::function<void()>& on_change)
     : context_(context),
       parameters_(parameters),
       progress_(progress),
       plan_(*progress.mutable_round()),
+      forecast_(forecast),
       members_(parameters, context.get_workers(), plan_),
       tasks_(context, parameters, plan_, members_,
              [this, on_change](std::uint32_t index, const pb::TaskReport& report) {
@@ -29,7 +31,6 @@ RoundController::RoundController(ResumableJobContext& context, const SortParamet
 void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission) {
   plan_.set_round_id(context_.generate_id());
   plan_.set_predicted_scan_seconds(plan::get_scan_seconds(admission.prediction));
-  plan_.set_predicted_merge_seconds(admission.prediction.seconds() - plan_.predicted_scan_seconds());
   pb::RoundSpec spec = make_round_spec(context_, parameters_, progress_, admission);
   plan_.set_max_output_record_count(spec.max_output_record_count());
   spec.mutable_unfinished_ranges()->Add(unfinished_ranges.begin(), unfinished_ranges.end());
@@ -128,7 +129,8 @@ void RoundController::offload_output() {
 
 void RoundController::remove_faulty_members() {
   for (const std::uint32_t index : fault_detector_.take_faulty_members()) members_.remove_member(index);
-  recover_round(context_, parameters_, /*may_abandon=*/!fault_detector_.has_range_overflow(), members_, progress_);
+  recover_round(context_, parameters_, forecast_, /*may_abandon=*/!fault_detector_.has_range_overflow(), members_,
+                progress_);
   context_.commit_progress(progress_);
   context_.record_progress();
   tasks_.release_tasks_of_lost_members();

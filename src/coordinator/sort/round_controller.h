@@ -7,6 +7,7 @@
 #include "coordinator/sort/range_selector.h"
 #include "coordinator/sort/round_parity.h"
 #include "coordinator/sort/round_tasks.h"
+#include "coordinator/sort/sort_forecast.h"
 
 namespace pipesort::coordinator {
 
@@ -17,7 +18,7 @@ class RoundController {
  public:
   // `on_change` is called after a report, and may destroy the object. The references must outlive it.
   RoundController(ResumableJobContext& context, const SortParameters& parameters, pb::SortProgress& progress,
-                  const std::function<void()>& on_change);
+                  SortForecast& forecast, const std::function<void()>& on_change);
 
   // Starts a plan that has no ranges yet.
   void start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission);
@@ -46,6 +47,7 @@ class RoundController {
   const SortParameters& parameters_;
   pb::SortProgress& progress_;
   pb::RoundPlan& plan_;
+  SortForecast& forecast_;
   RoundMembers members_;
   RoundTasks tasks_;
   RangeSelector range_selector_;

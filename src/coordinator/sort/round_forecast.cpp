@@ -7,6 +7,7 @@
 #include "coordinator/sort/sort_progress.h"
 #include "io/rate_estimator.h"
 #include "plan/calibration_noise.h"
+#include "plan/cost_model.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -26,11 +27,6 @@ constexpr double kReportTimeoutFraction = 0.25;
 constexpr double kMinReceivedFraction = 0.1;
 // The time of a smaller first pass is mostly fixed costs.
 constexpr double kMinScannedFraction = 0.01;
-
-double get_phase_seconds(const pb::Prediction& prediction, std::string_view name) {
-  const auto phase = std::ranges::find(prediction.phases(), name, &pb::PlanPhase::name);
-  return phase == prediction.phases().end() ? 0 : phase->seconds();
-}
 
 // Where the two cost about the same, the model may spill what the members read again.
 double get_spill_bytes(const pb::Prediction& prediction, const pb::RoundPlan& plan) {
@@ -77,9 +73,10 @@ double RoundForecast::update_estimate(const pb::Prediction& prediction, double a
   const double elapsed_seconds = work_ ? now - update_seconds_ : 0;
   update_seconds_ = now;
   const RoundRates rates = update_disks(elapsed_seconds);
-  RoundWork work = describe_work(prediction);
-  const bool has_lost_member = work_ && work_->members.size() != work.members.size();
+  const int lost_count = progress_.round().lost_member_indexes_size();
+  const bool has_lost_member = work_ && work_->members.size() + lost_count != members_.get_count();
   if (has_lost_member) adoption_backlog_ = {.initial_bytes = get_mean_scan_bytes(*work_)};
+  RoundWork work = describe_work(prediction);
   apply_prediction(prediction, work);
   apply_adoption(adoption_seconds, work);
   const WorkSeconds seconds = estimate_work_seconds(work, rates);
@@ -104,7 +101,15 @@ double RoundForecast::update_estimate(const pb::Prediction& prediction, double a
   }
   work_ = std::move(work);
   const double merge_factor = is_merging_ ? pace_.get_time_factor() : pace_.get_later_time_factor();
-  return seconds.get_total(pace_.get_time_factor(), merge_factor) + get_phase_seconds(prediction, "commit");
+  return seconds.get_total(pace_.get_time_factor(), merge_factor) + plan::get_phase_seconds(prediction, "commit");
+}
+
+double RoundForecast::predict_remaining_seconds(const pb::Prediction& prediction) {
+  update_disks(/*elapsed_seconds=*/0);
+  RoundWork work = describe_work(prediction);
+  apply_prediction(prediction, work);
+  const PassSeconds seconds = predict_mean_seconds(work);
+  return seconds.scan + seconds.merge + plan::get_phase_seconds(prediction, "commit");
 }
 
 const WorkerInfo& RoundForecast::get_worker(std::uint32_t index) const {
@@ -195,8 +200,7 @@ MemberWork RoundForecast::describe_member(std::uint32_t index, double range_byte
     member.disks.push_back({.run_bytes = unmerged_fraction * spilled_bytes * (disk.spilled_bytes + 1) / total_weight});
   }
   // Adopted files withhold nothing.
-  const double reread_fraction =
-      progress_.round().lost_member_indexes().empty() ? progress.scheduled_reread_fraction() : 0;
+  const double reread_fraction = adoption_backlog_ ? 0 : progress.scheduled_reread_fraction();
   for (int disk_index = 0; disk_index < std::min<int>(progress.backlogs_size(), std::ssize(disks)); ++disk_index) {
     DiskWork& disk = member.disks[disk_index];
     disk.first_read_bytes = static_cast<double>(progress.backlogs(disk_index).first_read_bytes());
@@ -231,9 +235,9 @@ void RoundForecast::apply_prediction(const pb::Prediction& prediction, RoundWork
   scan_bytes = std::max(scan_bytes, kMinScannedFraction * parameters_.shape.get_bytes() / node_count);
   const double spill_bytes = get_spill_bytes(prediction, progress_.round());
   const double output_bytes = get_sorted_bytes() * parameters_.shape.output_replica_count / node_count;
-  seconds_per_byte_ =
-      work.seconds_per_byte = {get_phase_seconds(prediction, "exchange") / (scan_bytes + spill_bytes),
-                               get_phase_seconds(prediction, "merge") / (output_bytes + reread_bytes + spill_bytes)};
+  seconds_per_byte_ = work.seconds_per_byte = {
+      plan::get_phase_seconds(prediction, "exchange") / (scan_bytes + spill_bytes),
+      plan::get_phase_seconds(prediction, "merge") / (output_bytes + reread_bytes + spill_bytes)};
 }
 
 // An adopted byte costs more than others: it may be spilled, or have to be rebuilt from many.

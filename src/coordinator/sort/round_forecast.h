@@ -36,6 +36,8 @@ class RoundForecast {
   // Returns the remaining seconds. `prediction` is for the whole round. `adoption_seconds` is the model's time for
   // reading the input of the members that have left last. Takes time proportional to the number of disks.
   double update_estimate(const pb::Prediction& prediction, double adoption_seconds);
+  // Returns the model's share of that, at the calibrated rates and without the measured pace.
+  double predict_remaining_seconds(const pb::Prediction& prediction);
   double get_later_time_factor() const { return pace_.get_later_time_factor(); }
 
  private:

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/sort/round_estimate.h"
 #include "coordinator/sort/sort_progress.h"
 #include "plan/rebuild_load.h"
 #include "plan/recovery_choice.h"
@@ -12,14 +11,14 @@ namespace pipesort::coordinator {
 namespace {
 
 plan::RoundLoss describe_loss(const SortParameters& parameters, const RoundMembers& members, const WorkerMap& workers,
-                              const pb::SortProgress& progress, const Adoption& adoption) {
+                              const pb::SortProgress& progress, const Adoption& adoption, double remaining_seconds) {
   double disk_count = 0;
   const std::vector<const WorkerInfo*> receivers = list_receivers(progress.round(), workers);
   for (const WorkerInfo* worker : receivers) disk_count += static_cast<double>(worker->disks.size());
   const auto record_count = static_cast<double>(parameters.shape.record_count);
   const double sorted_fraction = 1 - static_cast<double>(count_finished_records(progress)) / record_count;
   const double rebuilt_fraction = static_cast<double>(adoption.rebuilt_record_count) / record_count;
-  return {.remaining_seconds = predict_remaining_seconds(progress, members, parameters.shape.record_count),
+  return {.remaining_seconds = remaining_seconds,
           .sorted_fraction = sorted_fraction,
           .lost_fraction = sorted_fraction * progress.round().lost_member_indexes_size() / members.get_count(),
           .adopted_fraction = static_cast<double>(adoption.record_count) / record_count + rebuilt_fraction,
@@ -54,15 +53,13 @@ double estimate_kept_fraction(const SortParameters& parameters, const RoundMembe
 }
 
 // Returns zeros if none of the next round's `receivers` could take a range.
-plan::RecoveryPrediction predict_recovery(const ResumableJobContext& context, const SortParameters& parameters,
+plan::RecoveryPrediction predict_recovery(const SortForecast& forecast, const SortParameters& parameters,
                                           std::vector<const WorkerInfo*> receivers, const plan::RoundLoss& loss) {
   std::erase_if(receivers, [](const WorkerInfo* worker) { return !worker->accepts_data(); });
   if (receivers.empty()) return {};
   return plan::predict_recovery(loss, [&](double sorted_fraction) {
-    const auto finished_count =
-        static_cast<std::uint64_t>((1 - sorted_fraction) * static_cast<double>(parameters.shape.record_count));
-    return plan_admission(parameters, receivers, context.get_space_ledger(), context.get_job_id(), finished_count)
-        .prediction;
+    const double finished_count = (1 - sorted_fraction) * static_cast<double>(parameters.shape.record_count);
+    return forecast.predict_round(receivers, finished_count, parameters.shape.exchange_route);
   });
 }
 
@@ -94,22 +91,24 @@ void handle_lost_input(JobContext& context, std::span<const std::uint32_t> unsea
 
 }  // namespace
 
-void recover_round(ResumableJobContext& context, const SortParameters& parameters, bool may_abandon,
-                   RoundMembers& members, pb::SortProgress& progress) {
+void recover_round(ResumableJobContext& context, const SortParameters& parameters, SortForecast& forecast,
+                   bool may_abandon, RoundMembers& members, pb::SortProgress& progress) {
   pb::RoundPlan& plan = *progress.mutable_round();
   if (plan.is_input_lost()) return;
   const std::vector<std::uint32_t> unsealed_indexes = members.list_unsealed_members();
   const pb::RoundPlan previous_plan = plan;
+  const double remaining_seconds = forecast.predict_rest_of_round();
   const std::optional<Adoption> adoption = unsealed_indexes.empty() ? Adoption() : members.adopt_orphaned_files();
   const WorkerMap& workers = context.get_workers();
-  plan::RoundLoss loss = describe_loss(parameters, members, workers, progress, adoption.value_or(Adoption()));
+  plan::RoundLoss loss =
+      describe_loss(parameters, members, workers, progress, adoption.value_or(Adoption()), remaining_seconds);
   std::vector<const WorkerInfo*> receivers = list_receivers(plan, workers);
   // A restarted worker scans its own files in the next round, whereas this round has to rebuild them.
   if (adoption && adoption->rebuilt_record_count > 0 && has_restarted_member(plan, workers)) {
     receivers = list_receivers(plan_round(parameters, context.get_membership(), progress.worker_faults()), workers);
     loss.kept_fraction = estimate_kept_fraction(parameters, members, progress, receivers.size());
   }
-  const plan::RecoveryPrediction prediction = predict_recovery(context, parameters, std::move(receivers), loss);
+  const plan::RecoveryPrediction prediction = predict_recovery(forecast, parameters, std::move(receivers), loss);
   plan.set_predicted_recovery_seconds(std::max(0.0, prediction.continue_seconds - loss.remaining_seconds));
   if (unsealed_indexes.empty()) return;
   if (!adoption) {

@@ -2,6 +2,7 @@
 
 #include "coordinator/core/resumable_job_context.h"
 #include "coordinator/sort/round_members.h"
+#include "coordinator/sort/sort_forecast.h"
 
 namespace pipesort::coordinator {
 
@@ -15,7 +16,7 @@ namespace pipesort::coordinator {
 //   unsealed_members_removed  The same, but none of them has reached a cut.
 //   adoption_skipped          Precedes one of the last two if a lost member has restarted, and a new round with its
 //                             files is faster than rebuilding them.
-void recover_round(ResumableJobContext& context, const SortParameters& parameters, bool may_abandon,
-                   RoundMembers& members, pb::SortProgress& progress);
+void recover_round(ResumableJobContext& context, const SortParameters& parameters, SortForecast& forecast,
+                   bool may_abandon, RoundMembers& members, pb::SortProgress& progress);
 
 }  // namespace pipesort::coordinator

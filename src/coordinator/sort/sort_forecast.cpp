@@ -6,6 +6,7 @@
 
 #include "coordinator/jobs/job_support.h"
 #include "coordinator/sort/sort_progress.h"
+#include "plan/cost_model.h"
 #include "util/median.h"
 
 namespace pipesort::coordinator {
@@ -50,27 +51,38 @@ void SortForecast::update_estimate() {
   const bool is_committing = !round_ && next_round_seconds_ == 0;
   const double restoration_seconds =
       std::max(0.0, restoration_seconds_ - (is_committing ? context_.get_seconds() - round_end_seconds_ : 0));
+  const double elapsed_seconds = is_lower_bound() ? 0 : context_.get_seconds() - update_seconds_;
+  update_seconds_ = context_.get_seconds();
   remaining_seconds_ =
       std::max(kMinRemainingSeconds, round_seconds + time_factor * next_round_seconds_ + restoration_seconds);
+  context_.advance_progress(elapsed_seconds / (elapsed_seconds + remaining_seconds_));
+}
+
+// The estimate is zero until a new leader has heard from the workers, and the minimum once it has run out.
+bool SortForecast::is_lower_bound() const {
+  return lacks_input_ || remaining_seconds_ == 0 || (!round_ && remaining_seconds_ == kMinRemainingSeconds);
 }
 
 void SortForecast::fill_status(pb::JobStatus& status) const {
   status.set_remaining_seconds(remaining_seconds_);
-  // The estimate is zero until a new leader has heard from the workers, and the minimum once it has run out.
-  status.set_remaining_is_lower_bound(lacks_input_ || remaining_seconds_ == 0 ||
-                                      (!round_ && remaining_seconds_ == kMinRemainingSeconds));
+  status.set_remaining_is_lower_bound(is_lower_bound());
   status.set_deadline_at_risk(lacks_input_);
 }
 
 pb::Prediction SortForecast::predict_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const {
-  if (receivers.empty()) return {};
   SortParameters parameters = parameters_;
   parameters.compression_ratio = compression_ratio_;
   parameters.shape.exchange_route = route;
+  return plan_admission(parameters, receivers, context_.get_space_ledger(), context_.get_job_id(),
+                        static_cast<std::uint64_t>(finished_count))
+      .prediction;
+}
+
+pb::Prediction SortForecast::try_predict_round(WorkerList receivers, double finished_count,
+                                               pb::ExchangeRoute route) const {
+  if (receivers.empty()) return {};
   try {
-    return plan_admission(parameters, receivers, context_.get_space_ledger(), context_.get_job_id(),
-                          static_cast<std::uint64_t>(finished_count))
-        .prediction;
+    return predict_round(receivers, finished_count, route);
   } catch (const Error&) {
     // The round itself fails the job with this error, unless the workers change until then.
     return {};
@@ -91,10 +103,19 @@ void SortForecast::update_round_prediction(Round& round) {
   std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
   std::erase_if(receivers, [](const WorkerInfo* worker) { return worker->list_writable_disks({}).empty(); });
   const auto finished_count = static_cast<double>(count_finished_records(progress_));
-  if (!round.prediction) round.prediction = predict_round(receivers, finished_count, parameters_.shape.exchange_route);
+  if (!round.prediction)
+    round.prediction = try_predict_round(receivers, finished_count, parameters_.shape.exchange_route);
   if (is_direct && round.prediction->exchange_route() == pb::ExchangeRoute::deferred) {
-    round.prediction = predict_round(receivers, finished_count, pb::ExchangeRoute::direct);
+    round.prediction = try_predict_round(receivers, finished_count, pb::ExchangeRoute::direct);
   }
+}
+
+double SortForecast::predict_rest_of_round() {
+  Round& round = round_.value();
+  update_round_prediction(round);
+  const pb::Prediction& prediction = round.prediction.value();
+  return round.members.get_phase() > pb::RoundProgress::sample ? round.forecast.predict_remaining_seconds(prediction)
+                                                               : prediction.seconds();
 }
 
 double SortForecast::estimate_round_seconds(Round& round) {
@@ -106,7 +127,7 @@ double SortForecast::estimate_round_seconds(Round& round) {
     const double adoption_seconds = progress_.round().predicted_recovery_seconds() - next_round_seconds_;
     return round.forecast.update_estimate(prediction, std::max(0.0, adoption_seconds));
   }
-  const double sample_seconds = prediction.phases().empty() ? 0 : prediction.phases(0).seconds();
+  const double sample_seconds = plan::get_phase_seconds(prediction, "sample");
   return prediction.seconds() - std::min(sample_seconds, context_.get_seconds() - round.start_seconds);
 }
 
@@ -158,8 +179,8 @@ void SortForecast::update_next_round() {
   const bool needs_round = finished_count < static_cast<double>(parameters_.shape.record_count);
   restoration_seconds_ = predict_restoration_seconds();
   lacks_input_ = needs_round && find_unmet_precondition(parameters_, context_.get_workers());
-  next_round_seconds_ = needs_round ? predict_round(list_writable_workers(context_.get_workers()), finished_count,
-                                                    parameters_.shape.exchange_route)
+  next_round_seconds_ = needs_round ? try_predict_round(list_writable_workers(context_.get_workers()), finished_count,
+                                                        parameters_.shape.exchange_route)
                                           .seconds()
                                     : 0;
 }

@@ -13,14 +13,20 @@ namespace pipesort::coordinator {
 class SortForecast {
  public:
   // The arguments must outlive the object.
-  SortForecast(const ResumableJobContext& context, const SortParameters& parameters, const pb::SortProgress& progress)
+  SortForecast(ResumableJobContext& context, const SortParameters& parameters, const pb::SortProgress& progress)
       : context_(context), parameters_(parameters), progress_(progress) {}
 
   // `members` must live until end_round(). A round that an earlier leader has started has no `prediction`.
   void start_round(const RoundMembers& members, std::optional<pb::Prediction> prediction);
   void end_round();
 
-  // Evaluates the cost model only if the workers, the losses or the compression ratio have changed.
+  // Returns the model's prediction at the measured compression ratio. Throws as plan_admission() does.
+  pb::Prediction predict_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const;
+  // Returns the model's seconds for the work that the active members have reported, at their calibrated rates.
+  double predict_rest_of_round();
+
+  // Also advances the job's progress. Evaluates the cost model only if the workers, the losses or the compression ratio
+  // have changed.
   void update_estimate();
 
   // Sets remaining_seconds. If the sort needs input that it cannot read, that is a lower bound, and the deadline at
@@ -36,7 +42,7 @@ class SortForecast {
   };
 
   // Returns an empty prediction if `receivers` cannot run the round.
-  pb::Prediction predict_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const;
+  pb::Prediction try_predict_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const;
   void update_round_prediction(Round& round);
   double estimate_round_seconds(Round& round);
   // Returns the records whose output will be usable when the current round, if any, has ended.
@@ -44,8 +50,9 @@ class SortForecast {
   // Returns the time for restoring the replicas or parity that lost workers held.
   double predict_restoration_seconds() const;
   void update_next_round();
+  bool is_lower_bound() const;
 
-  const ResumableJobContext& context_;
+  ResumableJobContext& context_;
   const SortParameters& parameters_;
   const pb::SortProgress& progress_;
   std::optional<Round> round_;
@@ -57,6 +64,7 @@ class SortForecast {
   bool lacks_input_ = false;
   double round_end_seconds_ = 0;
   double remaining_seconds_ = 0;
+  double update_seconds_ = 0;
 };
 
 }  // namespace pipesort::coordinator

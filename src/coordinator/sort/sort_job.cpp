@@ -50,7 +50,8 @@ pb::Prediction SortJob::predict_time() const {
 }
 
 void SortJob::create_round() {
-  round_ = std::make_unique<RoundController>(context_, parameters_, progress_, [this] { handle_round_change(); });
+  round_ =
+      std::make_unique<RoundController>(context_, parameters_, progress_, forecast_, [this] { handle_round_change(); });
 }
 
 void SortJob::handle_tick() {
@@ -290,7 +291,7 @@ void SortJob::fill_status(pb::JobStatus& status) const {
   }
   const std::uint32_t started_count = progress_.round_count() + (round_ && !round_->has_ranges() ? 1 : 0);
   status.set_recovery_round_count(count_recovery_rounds(started_count));
-  fill_sort_progress(progress_, round_ ? &round_->get_members() : nullptr, parameters_.shape.record_count, status);
+  fill_sort_progress(progress_, round_ ? &round_->get_members() : nullptr, status);
   for (const pb::ParityGroup& group : progress_.parity_groups()) {
     for (const pb::DataFile& file : group.files()) {
       (*status.mutable_counters())["parity_bytes"] +=

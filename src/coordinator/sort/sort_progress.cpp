@@ -7,11 +7,6 @@
 namespace pipesort::coordinator {
 namespace {
 
-// The part of a round's progress that the scan stands for. The rest is the merge.
-constexpr double kScanWeight = 0.5;
-// Progress reaches 1 only with the commit.
-constexpr double kMaxProgress = 0.99;
-
 void add_statistics(const pb::RoundResult& result, pb::JobNodeStatus& node) {
   node.set_run_count(node.run_count() + result.run_count());
   node.set_spilled_bytes(node.spilled_bytes() + result.spilled_bytes());
@@ -120,27 +115,17 @@ std::vector<pb::KeyRange> list_unfinished_ranges(const pb::SortProgress& progres
   return find_missing_ranges(ranges);
 }
 
-void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* members, std::uint64_t record_count,
-                        pb::JobStatus& status) {
+void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* members, pb::JobStatus& status) {
   std::map<std::string, std::uint64_t> output_counts;
   for (const pb::FinishedRange& finished : progress.finished_ranges()) {
     output_counts[finished.worker()] += finished.partition().tally().record_count();
   }
-  std::uint64_t scanned_count = 0;
-  std::uint64_t merged_count = 0;
+  std::map<std::string, std::uint64_t> scanned_counts;
   for (std::uint32_t index = 0; members != nullptr && index < members->get_count(); ++index) {
     if (!members->is_active(index)) continue;
-    scanned_count += members->get_progress(index).scanned_record_count();
-    merged_count += members->get_progress(index).output_record_count();
+    scanned_counts[members->get_name(index)] = members->get_progress(index).scanned_record_count();
     output_counts[members->get_name(index)] += members->get_progress(index).output_record_count();
   }
-  const auto get_fraction = [&](std::uint64_t count) {
-    return std::min(1.0, static_cast<double>(count) / static_cast<double>(std::max<std::uint64_t>(1, record_count)));
-  };
-  const double finished_fraction = get_fraction(count_finished_records(progress));
-  status.set_progress(std::min(kMaxProgress, finished_fraction +
-                                                 kScanWeight * get_fraction(scanned_count) * (1 - finished_fraction) +
-                                                 (1 - kScanWeight) * get_fraction(merged_count)));
 
   for (const auto& [kind, count] :
        {std::pair("chunks_stolen", progress.stolen_chunk_count()),
@@ -155,6 +140,7 @@ void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* me
   status.clear_nodes();
   for (auto& [name, node] : nodes) {
     node.set_name(name);
+    node.set_scanned_record_count(scanned_counts[name]);
     node.set_output_record_count(output_counts[name]);
     *status.add_nodes() = std::move(node);
   }

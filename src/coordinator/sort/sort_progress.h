@@ -26,9 +26,8 @@ std::vector<pb::KeyRange> list_unfinished_ranges(const pb::SortProgress& progres
 // Includes the dropped records.
 std::uint64_t count_finished_records(const pb::SortProgress& progress);
 
-// Sets progress, the counters of stolen chunks and duplicates, and the output counts and statistics of `status.nodes`.
+// Sets the counters of stolen chunks and duplicates, and the record counts and statistics of `status.nodes`.
 // `members` is null between rounds.
-void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* members, std::uint64_t record_count,
-                        pb::JobStatus& status);
+void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* members, pb::JobStatus& status);
 
 }  // namespace pipesort::coordinator

@@ -8,10 +8,8 @@ from typing import Callable
 
 from chaos.history import Fault, get_time
 from harness.records import make_key_arguments
+from harness.sort_passes import SECOND_PASS, count_passes
 from harness.waiting import wait_until
-
-# The first pass is half of the progress.
-SECOND_PASS_PROGRESS = 0.51
 
 
 @dataclass(frozen=True)
@@ -21,8 +19,8 @@ class DirectedFault:
     # Takes the FaultInjector and the worker's index, and returns a context manager.
     inject: Callable
     events: frozenset
-    # The fault begins once the job has passed this progress, or by default before its submission.
-    progress: float | None = None
+    # The fault begins once the job has exceeded this count_passes(), or by default before its submission.
+    pass_count: float | None = None
     # Delays the job until the fault has begun.
     disk_bandwidth: str | None = None
 
@@ -55,16 +53,16 @@ def make_fault(input_name, exchange_route, inject, *events, **options):
     return DirectedFault(input_name, exchange_route, inject, frozenset(events), **options)
 
 
-SECOND_PASS = {"progress": SECOND_PASS_PROGRESS, "disk_bandwidth": "2MB/s"}
+IN_SECOND_PASS = {"pass_count": SECOND_PASS, "disk_bandwidth": "2MB/s"}
 DIRECTED_FAULTS = {
     "lost_sampler": make_fault("put-small", "direct", pause_worker, "round_restarted"),
     "lost_relay": make_fault("put-small", "two-hop", cut_all_peer_links, "member_evicted", "relay_lost"),
     "early_lost_input": make_fault("put-single", "direct", cut_all_peer_links, "unsealed_members_removed"),
-    "full_receiver": make_fault("put-large", "direct", fill_disks, "task_failed", progress=0, disk_bandwidth="4MB/s"),
+    "full_receiver": make_fault("put-large", "direct", fill_disks, "task_failed", pass_count=0, disk_bandwidth="4MB/s"),
     # These need requests that are much smaller than the input.
-    "late_lost_sender": make_fault("put-large", "deferred", crash_worker, "files_adopted", **SECOND_PASS),
-    "late_lost_parity": make_fault("put-parity", "deferred", crash_worker, "shares_adopted", **SECOND_PASS),
-    "late_lost_input": make_fault("import-single", "deferred", crash_worker, "round_truncated", **SECOND_PASS),
+    "late_lost_sender": make_fault("put-large", "deferred", crash_worker, "files_adopted", **IN_SECOND_PASS),
+    "late_lost_parity": make_fault("put-parity", "deferred", crash_worker, "shares_adopted", **IN_SECOND_PASS),
+    "late_lost_input": make_fault("import-single", "deferred", crash_worker, "round_truncated", **IN_SECOND_PASS),
 }
 
 
@@ -77,17 +75,18 @@ def sort_with_directed_fault(workload, injector, kind, source, name):
 
     def wait_for_job(predicate, description):
         def is_reached():
-            return any(job["job_id"] == fields["job_id"] and predicate(job) for job in cluster.run_json("jobs")["jobs"])
+            is_submitted = any(job["job_id"] == fields["job_id"] for job in cluster.run_json("jobs")["jobs"])
+            return is_submitted and predicate(cluster.run_json("status", fields["job_id"]))
 
         wait_until(is_reached, f"{kind}: {description}")
 
     wait_until(lambda: all(node["state"] == "up" for node in cluster.list_nodes().values()), "all workers are up")
     with ThreadPoolExecutor(1) as executor:
         sort = None
-        if fault.progress is not None:
+        if fault.pass_count is not None:
             cluster.throttle_workers(fault.disk_bandwidth)
             sort = executor.submit(workload.run_command, "sort", *arguments, **fields)
-            wait_for_job(lambda job: job["progress"] > fault.progress, f"progress > {fault.progress}")
+            wait_for_job(lambda job: count_passes(job) > fault.pass_count, f"pass_count > {fault.pass_count}")
         start = get_time()
         with fault.inject(injector, injector.faulty_index):
             sort = sort or executor.submit(workload.run_command, "sort", *arguments, **fields)

@@ -79,6 +79,40 @@ TEST_F(JobForecastTest, RemainingTimeOfAStalledJobIsALowerBound) {
   EXPECT_TRUE(get_status("sort").remaining_is_lower_bound());
 }
 
+TEST_F(JobForecastTest, ProgressOfASortDoesNotFallAfterALossOrGrowDuringAWait) {
+  get_leader().submit_job(make_sort_request("sort", "input", "output"));
+  double progress = 0;
+  const auto run_until_phase = [&](const std::string& phase) {
+    cluster_.run_until("the phase is reached", [&] {
+      const pb::JobStatus status = get_status("sort");
+      EXPECT_GE(status.progress(), std::exchange(progress, status.progress()));
+      return status.phase() == phase;
+    });
+  };
+  cluster_.run_until("the job advances", [&] { return get_status("sort").progress() > 0; });
+  cluster_.stop_worker(1);
+  run_until_phase("waiting_for_input");
+  cluster_.run_for(3);
+  EXPECT_EQ(get_status("sort").progress(), progress);
+  cluster_.restart_worker(1);
+  run_until_phase("commit");
+  EXPECT_LT(progress, 1);
+}
+
+TEST(GenerateProgressTest, EncodingOfParityIsMostOfTheProgress) {
+  SimulatedCluster cluster(/*seed=*/1, /*worker_count=*/6);
+  pb::JobRequest request = make_generate_request("input", 96, 0);
+  request.mutable_generate()->set_parity(true);
+  const std::string job_id = cluster.get_leader().submit_job(request).job_id();
+  const auto get_progress_in_phase = [&](const std::string& phase) {
+    cluster.run_until("the phase is reached",
+                      [&] { return cluster.get_leader().get_job_status(job_id).phase() == phase; });
+    return cluster.get_leader().get_job_status(job_id).progress();
+  };
+  EXPECT_LE(get_progress_in_phase("encode"), 0.4);
+  EXPECT_GE(get_progress_in_phase("commit"), 0.6);
+}
+
 TEST_F(JobForecastTest, FailedJobKeepsItsAdviceAcrossAFailover) {
   start_waiting_sort(/*deadline_seconds=*/1e6);
   ASSERT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::failed);

@@ -1,0 +1,16 @@
+"""The position of a sort in its first round, for faults that must hit one pass. It does not depend on rates."""
+
+# The scan is complete, and the output has begun.
+SECOND_PASS = 1.02
+
+
+def count_passes(status):
+    """Returns the scanned plus the merged fraction of the records, in [0, 2]."""
+    if status["state"] == "succeeded":
+        return 2
+    record_count = sum(node["scanned_record_count"] + node["output_record_count"] for node in status["nodes"])
+    return record_count / max(1, status["record_count"])
+
+
+def wait_for_passes(cluster, job_id, pass_count):
+    cluster.wait_for_status(job_id, lambda status: count_passes(status) > pass_count, f"pass_count > {pass_count}")
