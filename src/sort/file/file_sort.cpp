@@ -106,8 +106,8 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
       list_disks({is_stream ? targets.temp_directories.front() : targets.output_path.parent_path()}));
   io::Disk& file_disk = file_disks.get_disk(0);
   io::DiskSet run_disks(list_disks(targets.temp_directories));
-  validate_free_space(file_disk, is_stream ? 0 : record_count * options.record_size, run_disks,
-                      estimate_run_bytes(format, plan.store));
+  const std::uint64_t run_bytes = estimate_run_bytes(format, plan.store);
+  validate_free_space(file_disk, is_stream ? 0 : record_count * options.record_size, run_disks, run_bytes);
 
   const auto arena = std::make_shared<MemoryArena>(plan.store.memory_bytes + plan.buffer_count * plan.buffer_size);
   const auto buffers = std::make_shared<BufferPool>(arena, plan.buffer_size, plan.buffer_count);
@@ -121,8 +121,7 @@ FileSortResult sort_file(const FileSortOptions& options, const std::stop_token& 
     if (is_stream) return &output_stream.emplace(std::move(output_options), std::move(targets.output_stream), buffers);
     return &output_file.emplace(std::move(output_options), file_disk, buffers);
   };
-  const bool may_reread =
-      input.get_record_count() && !has_dedicated_run_disks(run_disks, input, is_stream ? nullptr : &file_disk);
+  const bool may_reread = run_bytes > 0 && !has_dedicated_run_disks(run_disks, input, is_stream ? nullptr : &file_disk);
   FileScanner scanner({plan.chunk_record_count, plan.thread_count, may_reread ? plan.sample_bytes : 0,
                        std::bind_front(&ProgressReporter::add_read_records, &progress)},
                       input, format, file_disk, buffers, store);

@@ -31,6 +31,10 @@ MemoryPlan plan_memory(const FileSortOptions& options, const record::SortKeyForm
   const std::size_t heap_bytes = get_sort_heap_bytes(format, batch_bytes);
   const std::size_t thread_bytes = FileScanner::kBuffersPerThread * plan.buffer_size + heap_bytes;
   plan.thread_count = std::clamp<std::size_t>(usable_bytes / 3 / thread_bytes, 1, options.thread_count);
+  if (record_count > 0) {
+    plan.thread_count =
+        std::min<std::size_t>(plan.thread_count, divide_rounding_up(record_count, plan.chunk_record_count));
+  }
   plan.buffer_count = plan.thread_count * FileScanner::kBuffersPerThread;
   plan.sample_bytes = usable_bytes / kSampleDivisor;
   const std::size_t disk_count = std::max<std::size_t>(options.temp_directories.size(), 1);

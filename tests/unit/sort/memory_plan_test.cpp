@@ -28,6 +28,17 @@ TEST(MemoryPlanTest, ParallelMergeHasLargeSlices) {
   }
 }
 
+TEST(MemoryPlanTest, SmallInputGetsAtMostOneThreadPerChunk) {
+  FileSortOptions options;
+  options.thread_count = 4;
+  const record::SortKeyFormat format(options.record_size, options.key);
+  const std::size_t chunk_record_count = plan_memory(options, format, /*record_count=*/0).chunk_record_count;
+  EXPECT_EQ(plan_memory(options, format, chunk_record_count).thread_count, 1);
+  EXPECT_EQ(plan_memory(options, format, chunk_record_count).store.merge_thread_count, 1);
+  EXPECT_EQ(plan_memory(options, format, 2 * chunk_record_count + 1).thread_count, 3);
+  EXPECT_EQ(plan_memory(options, format, 100 * chunk_record_count).thread_count, 4);
+}
+
 TEST(MemoryPlanTest, SliceBuffersLeaveTheMinimumPageCount) {
   for (const std::size_t record_size : {10, 100, 512}) {
     std::size_t accepted_count = 0;
