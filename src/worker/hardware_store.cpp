@@ -15,6 +15,8 @@ namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::chrono::milliseconds kLinkMeasurementDuration{100};
+// The best result counts, because one stall spoils a short measurement, and rereading is planned for the slowest links.
+constexpr int kLinkAttemptCount = 2;
 
 std::filesystem::path get_calibration_path(const io::Disk& disk) { return disk.get_directory() / "calibration.json"; }
 
@@ -46,7 +48,10 @@ HardwareStore::HardwareStore(const WorkerConfig& config, io::DiskSet& disks, Mem
   // A connection to itself passes through an emulated link, but says nothing about a real one.
   if (hardware_.link_bytes_per_second() == 0 && config.link_bytes_per_second > 0) {
     const std::string address = net::format_address(transport.get_listen_address());
-    hardware_.set_link_bytes_per_second(net::measure_link_rate(transport, address, kLinkMeasurementDuration, stop));
+    double rate = 0;
+    for (int attempt = 0; attempt < kLinkAttemptCount; ++attempt)
+      rate = std::max(rate, net::measure_link_rate(transport, address, kLinkMeasurementDuration, stop));
+    hardware_.set_link_bytes_per_second(rate);
   }
 }
 
