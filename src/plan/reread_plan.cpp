@@ -23,6 +23,7 @@ constexpr double kCoarseningFactor = 1.25;
 constexpr double kMaxCoarseStepFraction = 1.0 / 6;
 // The part of memory that is left for the sampling errors of the size of a range and of its cuts.
 constexpr double kMemoryMargin = 0.01;
+constexpr double kMaxClusteringMargin = 0.05;
 constexpr double kMinRetainedFraction = 1e-3;
 
 // Returns the shortest prefix of `key` that is above `previous_key`, plus two bytes for precision.
@@ -77,6 +78,14 @@ std::vector<double> estimate_presorted_counts(std::span<const pb::SampleSummary>
   for (const pb::SampleSummary& summary : summaries)
     std::ranges::copy(summary.presorted_inputs(), std::back_inserter(parts));
   return estimate_record_counts(parts, ranges);
+}
+
+// Returns the further part of memory that clustered input needs: the relative standard error of the size of a range.
+double estimate_clustering_margin(std::span<const pb::SampleSummary> summaries, double total_count) {
+  double variance = 0;
+  for (const pb::SampleSummary& summary : summaries) variance += summary.variance();
+  return std::min(kMaxClusteringMargin,
+                  std::sqrt(variance) * static_cast<double>(summaries.size()) / (total_count + 1));
 }
 
 // Returns whether the other members could spill while they wait for the slowest disk's first pass.
@@ -154,7 +163,8 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
   plan.set_is_forced(conditions.front().is_forced);
   plan.set_output_link_factor(conditions.front().output_link_factor);
   plan.set_retained_fraction(
-      std::ranges::min(conditions, {}, &sort::RereadConditions::retained_fraction).retained_fraction);
+      std::ranges::min(conditions, {}, &sort::RereadConditions::retained_fraction).retained_fraction *
+      (1 - estimate_clustering_margin(summaries, total_count)));
   if (!plan.is_forced() && !plan.has_presorted_input() && has_time_to_spill(summaries, plan.retained_fraction()))
     return {};
   std::ranges::sort(conditions, std::greater(), &sort::RereadConditions::link_cost);

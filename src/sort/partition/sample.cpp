@@ -9,6 +9,21 @@ constexpr std::size_t kMaxBinCount = 16;
 
 }  // namespace
 
+std::vector<std::uint64_t> choose_block_starts(std::uint64_t record_count, std::uint64_t block_count,
+                                               std::uint64_t records_per_block, std::uint64_t group_size,
+                                               std::mt19937_64& random) {
+  std::vector<std::uint64_t> starts(block_count);
+  std::uint64_t phase = 0;
+  for (std::uint64_t block = 0; block < block_count; ++block) {
+    if (block % group_size == 0) phase = random();
+    const std::uint64_t stratum_start = record_count * block / block_count;
+    const std::uint64_t stratum_size = record_count * (block + 1) / block_count - stratum_start;
+    starts[block] =
+        stratum_start + static_cast<std::uint64_t>(Uint128{phase} * (stratum_size - records_per_block + 1) >> 64);
+  }
+  return starts;
+}
+
 Sample::Sample(const record::SortKeyFormat& format, std::size_t key_size, std::size_t block_count,
                std::size_t records_per_block, Buffer storage)
     : format_(format),

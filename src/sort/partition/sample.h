@@ -10,6 +10,13 @@
 
 namespace pipesort::sort {
 
+// Divides `record_count` records into `block_count` strata, and returns the first record index of a block of
+// `records_per_block` in each. Each group of `group_size` consecutive strata shares one random offset. Larger groups
+// sample ascending runs more evenly, but can alias with periodic input. The blocks must fit in their strata.
+std::vector<std::uint64_t> choose_block_starts(std::uint64_t record_count, std::uint64_t block_count,
+                                               std::uint64_t records_per_block, std::uint64_t group_size,
+                                               std::mt19937_64& random);
+
 // Sort keys from blocks of consecutive records, one block from each of several equally large strata of a member's
 // input. Keys are truncated to `key_size` bytes.
 class Sample {

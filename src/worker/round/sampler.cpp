@@ -20,6 +20,10 @@ namespace {
 constexpr std::size_t kMinKeyCount = 48'000;
 constexpr std::size_t kMaxKeyCount = 200'000;
 constexpr std::size_t kMaxBlockBytes = 256 * kKiB;
+// In an extended sample, this many strata share an offset, and each member takes up to 1 / kBlockCountJitterDivisor
+// fewer blocks than requested, so that no period of the input aliases with the strides of all members.
+constexpr std::uint64_t kExtendedGroupSize = 16;
+constexpr std::uint64_t kBlockCountJitterDivisor = 5;
 // Longer keys are sampled in full only if this many bytes do not tell them apart.
 constexpr std::size_t kShortKeySize = 64;
 // Limits for the whole cluster, which bound the coordinator's memory and its messages.
@@ -50,6 +54,10 @@ class Sampler {
       if (block_count == 0) {
         block_count = std::min(plan::kFirstStageBlockCount,
                                1 + record_count_ * round_.spec.record_size() / plan::kMinStratumBytes);
+      } else {
+        const std::uint64_t jitter = block_count / kBlockCountJitterDivisor;
+        block_count = std::uniform_int_distribution(block_count - jitter, block_count)(random_);
+        group_size_ = kExtendedGroupSize;
       }
       summary = summarize_blocks(std::min(block_count, record_count_), stop);
     }
@@ -153,11 +161,10 @@ class Sampler {
   // Places one block at a random position in each stratum. The result is shuffled, so that all disks work at once.
   std::vector<Piece> choose_pieces(std::uint64_t block_count, std::uint64_t records_per_block) {
     std::vector<Piece> pieces;
+    const std::vector<std::uint64_t> starts =
+        sort::choose_block_starts(record_count_, block_count, records_per_block, group_size_, random_);
     for (std::uint64_t block = 0; block < block_count; ++block) {
-      const std::uint64_t stratum_size =
-          record_count_ * (block + 1) / block_count - record_count_ * block / block_count;
-      const std::uint64_t start =
-          record_count_ * block / block_count + random_() % (stratum_size - records_per_block + 1);
+      const std::uint64_t start = starts[block];
       for (std::uint64_t offset = 0; offset < records_per_block; offset += pieces.back().chunk.record_count) {
         const auto file = std::prev(file_indexes_by_first_record_.upper_bound(start + offset));
         pieces.push_back(
@@ -210,6 +217,8 @@ class Sampler {
   std::uint64_t record_count_ = 0;
   // Of all owned files.
   std::uint64_t scan_record_count_ = 0;
+  // The first stage needs independent offsets: its variance decides on the second, and aliasing would hide it.
+  std::uint64_t group_size_ = 1;
   std::optional<PresortedIndex> presorted_index_;
   std::mt19937_64 random_{generate_random_id()};
 };

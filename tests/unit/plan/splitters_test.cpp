@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "plan/reread_plan.h"
 #include "sort/partition/sample.h"
 #include "util/memory_arena.h"
 
@@ -73,6 +74,20 @@ TEST(SplittersTest, BalancesUniformKeysWithOneSampleStage) {
 TEST(SplittersTest, AsksForMoreBlocksIfInputIsClustered) {
   const auto get_key = [](std::uint64_t ordinal) { return mix_bits(ordinal / 10'000); };
   EXPECT_GT(choose_sample_block_count(sample_members(8, get_key, {{}}), kRecordSize), 4 * kBlockCount);
+}
+
+TEST(SplittersTest, RereadingLeavesMoreMemoryFreeIfInputIsClustered) {
+  const auto plan_retained_fraction = [](const KeyFunction& get_key) {
+    constexpr std::size_t kMemberCount = 8;
+    const std::vector<pb::KeyRange> all_keys(1);
+    std::vector<pb::SampleSummary> summaries = sample_members(kMemberCount, get_key, all_keys);
+    for (pb::SampleSummary& summary : summaries)
+      summary.mutable_capacity()->set_retained_bytes(kRecordsPerMember * kRecordSize * 6 / 10);
+    const SortShape shape{.record_count = kMemberCount * kRecordsPerMember, .record_size = kRecordSize};
+    return plan_rereading(summaries, select_ranges(summaries, all_keys), shape).retained_fraction();
+  };
+  EXPECT_NEAR(plan_retained_fraction(mix_bits), 0.592, 0.003);
+  EXPECT_NEAR(plan_retained_fraction([](std::uint64_t ordinal) { return mix_bits(ordinal / 10'000); }), 0.564, 0.003);
 }
 
 TEST(SplittersTest, DividesMembersAmongUnfinishedRangesByWeight) {
