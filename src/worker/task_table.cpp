@@ -38,6 +38,7 @@ pb::TaskFailure describe_failure(const std::exception_ptr& exception) {
       failure.set_cause(get_cause(*coded_error));
       code = coded_error->get_code();
     }
+    failure.set_is_proof_failure(dynamic_cast<const ProofError*>(&error) != nullptr);
     if (const auto* replica_error = dynamic_cast<const storage::BadReplicaError*>(&error)) {
       failure.set_file_id(replica_error->get_file_id());
     }

@@ -59,7 +59,7 @@ def test_cluster_sorts_and_verifies_a_compound_key(cluster, exchange):
     cluster.run("verify", "output", "--input", "input")
     cluster.run("verify", "output", *make_key_arguments(COMPOUND_KEY[:2]))
     invocation = cluster.run("verify", "output", "--key", "30:1:desc", expected_exit_code=EXIT_FAILED)
-    assert "out of order" in invocation.stderr
+    assert "out of order" in invocation.stderr and "next step: check the names and the key" in invocation.stderr
     assert "30:1:zoned:desc,0:5:decimal,8:4:float-le,37:3:packed" in cluster.run("ls").stdout.decode()
 
 
@@ -117,6 +117,7 @@ def test_invalid_field_fails_the_job_and_names_the_file_and_record(cluster):
     assert "output" not in cluster.list_datasets()
     invocation = cluster.run("verify", "uploaded", *key, expected_exit_code=EXIT_FAILED)
     assert_names_invalid_record(invocation, "record_index=")
+    assert "next step: check the names and the key with its types" in invocation.stderr
     assert not any("47x11" in path.read_text() for path in cluster.list_logs())
 
 

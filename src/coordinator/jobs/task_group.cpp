@@ -35,6 +35,7 @@ std::string describe_failure(const std::string& worker, const pb::TaskReport& re
 }  // namespace
 
 void throw_task_failure(const std::string& worker, const pb::TaskReport& report) {
+  if (report.failure().is_proof_failure()) throw ProofError("{}", describe_failure(worker, report));
   const auto code = static_cast<ErrorCode>(report.failure().error().code());
   const bool is_request_error = code == ErrorCode::kInvalidInput || code == ErrorCode::kRefused;
   throw Error(is_request_error ? code : ErrorCode::kFailed, "{}", describe_failure(worker, report));

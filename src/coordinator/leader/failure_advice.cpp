@@ -15,7 +15,7 @@ std::string_view get_remedy(const Error& error, const pb::JobStatus& status) {
     return "free disk space: 'pipesort nodes' shows the full disks, and 'pipesort ls' the datasets to remove";
   }
   if (has_type<ProofError>(error) && status.request().has_verify()) {
-    return "do not use the dataset; check the names and the key, or create the dataset again";
+    return "check the names and the key with its types; if they are right, create the dataset again";
   }
   if (has_type<ProofError>(error)) {
     return "nothing was published; check the memory and the kernel logs of the workers, and report the error if it "
