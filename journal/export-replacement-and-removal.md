@@ -11,9 +11,26 @@ cancelled, or finds a full disk, leaves nothing, and the old dataset may have ex
 stay while the new files are staged. A further step, `retire`, removes them once the new records match the dataset's checksum. The
 price is room for both exports.
 
-The cleanup of a failed job must know on which side of that step it failed: before, it has to leave the old export; after, it has
-to remove it everywhere, or some hosts would keep a marker. So the ledger commits that change before the step. A claim now removes
-earlier staging directories before it may refuse, or a cancelled replacement would have left its staged records behind.
+At first `retire` deleted the old export, and the ledger committed beforehand that a failure must now remove it everywhere. A job that
+was cancelled after that step, or lost a worker and then failed in its next attempt, left neither export. A check under faults found it.
+
+| Option | Why not |
+| --- | --- |
+| Never fail after `retire`: the ledger finishes the renames, also on a worker that returns | A worker that is lost then takes its files along, and no new attempt may start, since that could fail. The job would succeed without a whole export |
+| New names beside the old ones | Consumers read `part-*` |
+| Rename the old files into a hidden directory | A fenced move takes two renames, through the staging directory, and the next attempt deletes what lies there |
+| **A backup of hard links, which one rename publishes** | Chosen. A failed job restores it, and a successful one removes it after its commit |
+
+The backup is removed by the ledger, a moment after the job's end. As a last step of the job it would precede the commit, and a
+cancellation in between would again leave nothing. The backup is named by the attempt that made it, so that a late removal needs
+no claim and spares that of the next job.
+
+Workers that share a directory revoke at the same time, and one could take the files that another has just restored for those of the
+failed job. So a worker that restores first removes the claims of the others, which repeat their step. A unit test runs a second worker
+before each rename of the first. The power loss test found two faults: `_INCOMPLETE` could be durable without the backup, and a repeated
+restoration failed on its own staged link.
+
+A claim removes earlier staging directories before it may refuse, or a cancelled replacement would leave its staged records behind.
 
 ## Removal
 

@@ -12,6 +12,7 @@ from harness.exports import (
     get_shared_export_root,
     list_export_directories,
     read_export,
+    read_markers,
     snapshot_files,
 )
 from harness.program import EXIT_CANCELLED, EXIT_INVALID_INPUT, EXIT_NOT_FOUND, EXIT_REFUSED
@@ -35,6 +36,11 @@ def edit_markers(cluster, name, edit_marker):
         (directory / "_SUCCESS").write_text(json.dumps(marker))
 
 
+def read_replaced_export(directories):
+    wait_until(lambda: not any(list(path.glob(".replaced-*")) for path in directories), "the backups are gone")
+    return read_export(directories)
+
+
 @pytest.mark.sanitizer
 def test_export_is_replaced_and_removed(cluster):
     export_old_records(cluster)
@@ -42,7 +48,7 @@ def test_export_is_replaced_and_removed(cluster):
     assert "--replace" in cluster.run("export", "new", "night", expected_exit_code=EXIT_REFUSED).stderr
     for name in ("night", "day"):
         cluster.run("export", "new", name, "--replace")
-        assert_same_records(read_export(list_export_directories(cluster, name)), NEW_RECORDS)
+        assert_same_records(read_replaced_export(list_export_directories(cluster, name)), NEW_RECORDS)
 
     assert b"would remove  night\n" in cluster.run("unexport", "night", "--dry-run").stdout
     assert_same_records(read_export(list_export_directories(cluster)), NEW_RECORDS)
@@ -114,17 +120,20 @@ def start_blocked_replacement(cluster):
     return paths[0].parent
 
 
-def test_replacement_that_fails_while_it_removes_the_old_export_leaves_none_of_it(faulty_cluster):
+def test_replacement_that_fails_while_it_removes_the_old_export_restores_it(faulty_cluster):
     cluster = faulty_cluster
     export_old_records(cluster)
     directories = list_export_directories(cluster)
+    expected_markers = read_markers(directories)
     # Worker 0 cannot remove its old files without this directory, and the foreign file fails the next attempt.
     shutil.rmtree(start_blocked_replacement(cluster))
     (directories[1] / "notes.txt").touch()
     cluster.throttle_workers("1GB/s", [2])
     cluster.run("wait", "job", expected_exit_code=EXIT_REFUSED)
-    expected_names = [["_INCOMPLETE"], ["_INCOMPLETE", "notes.txt"], ["_INCOMPLETE"]]
-    wait_until(lambda: [sorted(os.listdir(path)) for path in directories] == expected_names, "no export is left")
+    wait_until(lambda: not any(list(path.glob(".*")) for path in directories), "the job has been revoked")
+    (directories[1] / "notes.txt").unlink()
+    assert read_markers(directories) == expected_markers
+    assert_same_records(read_export(directories), OLD_RECORDS)
 
 
 def test_unfinished_replacement_keeps_the_old_export(faulty_cluster):
@@ -151,7 +160,7 @@ def test_worker_that_was_down_removes_the_old_export(faulty_cluster, command):
     cluster.restart("coordinator", 0)
     wait_until(lambda: not list_export_directories(cluster, node_pattern="2"), "the worker has removed its files")
     if command[0] == "export":
-        assert_same_records(read_export(list_export_directories(cluster)), OLD_RECORDS)
+        assert_same_records(read_replaced_export(list_export_directories(cluster)), OLD_RECORDS)
     else:
         assert list_export_directories(cluster) == []
 
@@ -166,7 +175,7 @@ def test_shared_directory_and_imported_files(faulty_cluster):
     export_old_records(cluster, directory)
     cluster.put_bytes("new", NEW_RECORDS)
     cluster.run("export", "new", directory, "--replace")
-    assert_same_records(read_export([directory]), NEW_RECORDS)
+    assert_same_records(read_replaced_export([directory]), NEW_RECORDS)
     cluster.run("unexport", directory)
     wait_until(lambda: not directory.exists(), "the directory is gone")
 

@@ -50,7 +50,7 @@ void add_export_command(Context& context, Command root) {
       .add_string("DIRECTORY", "", "A relative path is resolved below each worker's export roots",
                   *request.mutable_directory())
       .require();
-  command.add_flag("--replace", "Replace an earlier export, once the new files have been written",
+  command.add_flag("--replace", "Replace an earlier export, which stays if the job fails",
                    [&request] { request.set_replace(true); });
 }
 

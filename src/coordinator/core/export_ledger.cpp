@@ -47,12 +47,7 @@ std::uint64_t ExportLedger::get_next_attempt() const {
 
 std::uint64_t ExportLedger::begin_attempt(const pb::ExportTask& task) {
   const std::string& job_id = task.marker().job_id();
-  // Until begin_retirement(), a revocation must leave the export that the job was to replace.
-  pb::ExportTask::Mode mode = task.mode() == pb::ExportTask::replace ? pb::ExportTask::create : task.mode();
-  if (const auto earlier = find_running_job(job_id); earlier != cleanups_.end()) {
-    mode = earlier->second.record.task().mode();
-    cleanups_.erase(earlier);
-  }
+  if (const auto earlier = find_running_job(job_id); earlier != cleanups_.end()) cleanups_.erase(earlier);
   if (cleanups_.size() >= kMaxCleanupCount) {
     const auto oldest = cleanups_.extract(cleanups_.begin());
     for (const auto& [worker, progress] : oldest.mapped().workers) tasks_.release_task(progress.task_id.value_or(0));
@@ -63,8 +58,7 @@ std::uint64_t ExportLedger::begin_attempt(const pb::ExportTask& task) {
 
   Cleanup& cleanup = cleanups_[attempt];
   pb::ExportTask& revocation = *cleanup.record.mutable_task() = task;
-  revocation.set_mode(mode);
-  revocation.set_step(mode == pb::ExportTask::unexport ? pb::ExportTask::remove : pb::ExportTask::revoke);
+  revocation.set_step(task.mode() == pb::ExportTask::unexport ? pb::ExportTask::remove : pb::ExportTask::revoke);
   revocation.add_unsuccessful_job_ids(job_id);
   revocation.mutable_marker()->set_attempt(attempt + 1);
   for (const auto& entry : membership_.get_workers()) cleanup.workers[entry.first];
@@ -73,15 +67,16 @@ std::uint64_t ExportLedger::begin_attempt(const pb::ExportTask& task) {
   return attempt;
 }
 
-void ExportLedger::begin_retirement(const std::string& job_id) {
-  find_running_job(job_id)->second.record.mutable_task()->set_mode(pb::ExportTask::replace);
-  stage_record();
-  term_.catalog.commit();
-}
-
 void ExportLedger::stage_success(const std::string& job_id, const std::set<std::string>& completed_workers) {
   Cleanup& cleanup = find_running_job(job_id)->second;
   pb::ExportTask& task = *cleanup.record.mutable_task();
+  if (task.mode() == pb::ExportTask::replace) {
+    // It takes the number of the revocation.
+    Cleanup& discard = cleanups_[task.marker().attempt()] = {cleanup.record, {}};
+    discard.record.mutable_task()->set_step(pb::ExportTask::discard);
+    discard.record.set_has_job_ended(true);
+    for (const std::string& worker : completed_workers) discard.workers[worker];
+  }
   task.set_step(pb::ExportTask::remove);
   task.mutable_marker()->set_attempt(task.marker().attempt() - 1);
   for (const std::string& worker : completed_workers) cleanup.workers.erase(worker);

@@ -11,7 +11,8 @@ namespace pipesort::coordinator {
 
 // Numbers the attempts of exports, and cleans up after them. A worker may hold files or a marker that must not stay:
 // because the job has not succeeded, or because it has succeeded while the worker or one of its roots was unreachable.
-// The ledger keeps a task for each such worker until it has run, across restarts of both.
+// After a replacement, it also holds a backup of the old export. The ledger keeps a task for each such worker until it
+// has run, across restarts of both.
 class ExportLedger {
  public:
   ExportLedger(TermState& term, const Membership& membership, TaskDispatcher& tasks,
@@ -26,8 +27,6 @@ class ExportLedger {
 
   // Commits an attempt of the job in `task.marker`, and returns a number above those of all earlier attempts.
   std::uint64_t begin_attempt(const pb::ExportTask& task);
-  // Commits that the job, in mode replace, is about to remove the completed export. A failure then finishes that.
-  void begin_retirement(const std::string& job_id);
   // The job must succeed in the same commit. `completed_workers` have a marker below each of their roots.
   void stage_success(const std::string& job_id, const std::set<std::string>& completed_workers);
   // Starts the cleanup after the commit. Ignores a job without an attempt.

@@ -135,7 +135,6 @@ class ExportJob final : public Job {
     marker.set_checksum(tally.format_checksum());
     marker.set_file_count(file_count);
     if (task_.mode() != pb::ExportTask::replace) return publish_files(outcomes);
-    ledger_.begin_retirement(context_.get_job_id());
     run_step(pb::ExportTask::retire, &ExportJob::publish_files);
   }
 

@@ -22,13 +22,21 @@ using storage::is_export_file_name;
 constexpr const char* kIncompleteMarkerName = "_INCOMPLETE";
 constexpr const char* kCompleteMarkerName = "_SUCCESS";
 constexpr std::string_view kStagingPrefix = ".attempt-";
+constexpr std::string_view kBackupPrefix = ".replaced-";
 constexpr std::size_t kAttemptDigitCount = 16;
 constexpr int kMaxSearchDepth = 32;
 
-// Returns nothing unless `name` is that of a staging directory.
-std::optional<std::uint64_t> parse_staging_name(std::string_view name) {
-  if (!name.starts_with(kStagingPrefix)) return std::nullopt;
-  return parse_hex_number(name.substr(kStagingPrefix.size(), kAttemptDigitCount));
+// Returns nothing unless `name` begins with `prefix` and an attempt.
+std::optional<std::uint64_t> parse_attempt(std::string_view prefix, std::string_view name) {
+  if (!name.starts_with(prefix)) return std::nullopt;
+  return parse_hex_number(name.substr(prefix.size(), kAttemptDigitCount));
+}
+
+std::optional<std::uint64_t> parse_staging_name(std::string_view name) { return parse_attempt(kStagingPrefix, name); }
+std::optional<std::uint64_t> parse_backup_name(std::string_view name) { return parse_attempt(kBackupPrefix, name); }
+
+void link_file(const fs::path& source_directory, const fs::path& target_directory, const std::string& name) {
+  io::File::open_for_reading(source_directory / name)->link(target_directory / name);
 }
 
 // A missing directory has no names.
@@ -88,7 +96,7 @@ bool is_selected_export(const fs::path& directory, const pb::ExportTask& task) {
 void add_exports(const fs::path& directory, const pb::ExportTask& task, int max_depth, PathList& directories) {
   if (io::get_entry_type(directory) != S_IFDIR) return;
   for (const std::string& name : max_depth > 0 ? list_names(directory) : std::vector<std::string>()) {
-    if (!parse_staging_name(name) && !is_export_file_name(name)) {
+    if (!parse_staging_name(name) && !parse_backup_name(name) && !is_export_file_name(name)) {
       add_exports(directory / name, task, max_depth - 1, directories);
     }
   }
@@ -137,10 +145,16 @@ bool ExportDirectory::holds_export() const {
   return std::ranges::any_of(kMarkerSearchOrder, [this](const char* name) { return io::is_present(path_ / name); });
 }
 
+bool ExportDirectory::holds_confirmed_export() const {
+  const std::optional<pb::ExportMarker> marker = read_marker(path_ / kCompleteMarkerName);
+  return marker && std::ranges::count(task_->unsuccessful_job_ids(), marker->job_id()) == 0;
+}
+
 bool ExportDirectory::may_replace(const pb::ExportMarker& marker) const {
-  return (task_->mode() != pb::ExportTask::create && marker.format_version() > 0) ||
-         std::ranges::count(task_->unsuccessful_job_ids(), marker.job_id()) > 0 ||
-         parse_attempt_number(marker.job_id(), task_->base_job_id());
+  if (std::ranges::count(task_->unsuccessful_job_ids(), marker.job_id()) > 0) return true;
+  if (task_->mode() != pb::ExportTask::create)
+    return task_->step() != pb::ExportTask::revoke && marker.format_version() > 0;
+  return parse_attempt_number(marker.job_id(), task_->base_job_id()).has_value();
 }
 
 pb::DatasetTaskResult ExportDirectory::inspect() const {
@@ -149,6 +163,10 @@ pb::DatasetTaskResult ExportDirectory::inspect() const {
   if (marker && !may_replace(*marker)) {
     throw RefusedError("export directory {} already holds a completed export{}", path_.string(),
                        marker->format_version() > 0 ? "; --replace replaces it" : " of another program");
+  }
+  if (task_->mode() == pb::ExportTask::create && !list_backup_names().empty()) {
+    throw RefusedError("export directory {} holds the backup of a completed export; --replace replaces it",
+                       path_.string());
   }
   const bool is_export = holds_export();
   pb::DatasetTaskResult result;
@@ -189,9 +207,16 @@ void ExportDirectory::check_attempt() const {
   }
 }
 
+void ExportDirectory::claim() const {
+  claim_and_run([this] {
+    inspect();
+    if (!keeps_completed_export()) mark_incomplete();
+  });
+}
+
 // Each attempt creates its staging directory before it looks for others. So of two attempts, either the earlier one
 // sees the later and gives up, or the later one sees the earlier and removes its claim.
-void ExportDirectory::claim() const {
+void ExportDirectory::claim_and_run(const std::function<void()>& action) const {
   check_attempt();
   io::make_directories_durably(path_);
   io::make_directory(staging_path_);
@@ -201,8 +226,7 @@ void ExportDirectory::claim() const {
     for (const std::string& name : list_names(path_)) {
       if (parse_staging_name(name).value_or(UINT64_MAX) < task_->marker().attempt()) remove_entry(name);
     }
-    inspect();
-    if (!keeps_completed_export()) mark_incomplete();
+    action();
   } catch (const std::exception&) {
     release();
     throw;
@@ -213,6 +237,82 @@ void ExportDirectory::mark_incomplete() const {
   write_marker(kIncompleteMarkerName, task_->marker());
   remove_entry(kCompleteMarkerName);
   io::sync_directory(path_);
+}
+
+// Workers that share a directory may all find its marker gone, so each removes the files.
+void ExportDirectory::retire() const {
+  if (holds_confirmed_export()) create_backup();
+  mark_incomplete();
+  remove_files();
+}
+
+std::vector<std::string> ExportDirectory::list_backup_names() const {
+  std::vector<std::string> names = list_names(path_);
+  std::erase_if(names, [](const std::string& name) { return !parse_backup_name(name); });
+  return names;
+}
+
+void ExportDirectory::create_backup() const {
+  const std::string backup_name = fmt::format("{}{}", kBackupPrefix, format_id(task_->marker().attempt()));
+  const fs::path staged_path = staging_path_ / backup_name;
+  try {
+    io::make_directory(staged_path);
+    for (const std::string& name : list_names(path_)) {
+      if (name == kCompleteMarkerName || is_export_file_name(name)) link_file(path_, staged_path, name);
+    }
+    io::sync_directory(staged_path);
+    publish_file(backup_name);
+  } catch (const IoError&) {
+    // Another worker that shares the directory may have created the backup, and be removing the files.
+    if (!io::is_present(path_ / backup_name)) throw;
+  }
+  io::sync_directory(path_);
+}
+
+void ExportDirectory::restore_latest_backup() const {
+  // A worker that shares the directory would take the restored files for those of the job. One that has lost its claim
+  // fails, and repeats the step.
+  for (const std::string& name : list_names(path_)) {
+    if (parse_staging_name(name) == task_->marker().attempt() && name != staging_path_.filename()) remove_entry(name);
+  }
+  const std::vector<std::string> backup_names = list_backup_names();
+  if (!backup_names.empty() && !holds_confirmed_export()) {
+    const fs::path backup_path = path_ / backup_names.back();
+    const auto restore_file = [&](const std::string& name) {
+      // An interrupted revocation has had the same staging directory.
+      io::remove_file(staging_path_ / name);
+      link_file(backup_path, staging_path_, name);
+      publish_file(name);
+    };
+    mark_incomplete();
+    remove_files();
+    for (const std::string& name : list_names(backup_path)) {
+      if (is_export_file_name(name)) restore_file(name);
+    }
+    io::sync_directory(path_);
+    restore_file(kCompleteMarkerName);
+  }
+  remove_incomplete_marker();
+  io::sync_directory(path_);
+  for (const std::string& name : backup_names) remove_entry(name);
+}
+
+void ExportDirectory::revoke() const {
+  claim_and_run([this] {
+    if (!list_backup_names().empty()) return restore_latest_backup();
+    inspect();
+    mark_incomplete();
+    remove_files();
+  });
+  release();
+}
+
+void ExportDirectory::remove_backups() const {
+  for (const std::string& name : list_backup_names()) {
+    if (parse_backup_name(name) > task_->marker().attempt()) return;
+    io::remove_tree(path_ / name);
+    io::sync_directory(path_);
+  }
 }
 
 void ExportDirectory::remove_files() const {
@@ -237,9 +337,13 @@ void ExportDirectory::complete() const {
 }
 
 void ExportDirectory::abandon() const {
+  remove_incomplete_marker();
+  release();
+}
+
+void ExportDirectory::remove_incomplete_marker() const {
   io::sync_directory(path_);
   remove_entry(kIncompleteMarkerName);
-  release();
 }
 
 void ExportDirectory::release() const { io::remove_tree(staging_path_); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,8 @@ PathList find_exports(const std::filesystem::path& directory, const pb::ExportTa
 // included, by a rename into or out of that staging directory, and a later attempt first removes it. So a stale task
 // changes nothing, between whichever two system calls it was paused.
 //
+// A replacement keeps the old export as a *backup*, a hidden directory of hard links, until its job has ended.
+//
 // Methods throw IoError if a system call fails, which includes a lost claim.
 class ExportDirectory {
  public:
@@ -48,10 +51,10 @@ class ExportDirectory {
   // Creates and claims the directory, and replaces _SUCCESS with _INCOMPLETE, unless the task is to keep that export
   // for now. Throws SupersededError and RefusedError.
   void claim() const;
-  // Whether the directory holds a completed export that stays until mark_incomplete().
+  // Whether the directory holds a completed export that stays until retire().
   bool keeps_completed_export() const;
-  // Replaces _SUCCESS with _INCOMPLETE.
-  void mark_incomplete() const;
+  // Turns the completed export, if there is one, into a backup, and leaves _INCOMPLETE.
+  void retire() const;
   // Removes the files of earlier attempts.
   void remove_files() const;
   // Moves a file out of the staging directory. The caller syncs the directory.
@@ -60,9 +63,26 @@ class ExportDirectory {
   void complete() const;
   // Removes _INCOMPLETE, and releases the claim.
   void abandon() const;
-  void release() const;
+  // Cleans up after a job that has not succeeded, under a claim of its own. Restores the latest backup, or else leaves
+  // only _INCOMPLETE. Throws like claim().
+  void revoke() const;
+  // Removes the backups of this and earlier attempts. Needs no claim, because the caller's job has made them obsolete.
+  void remove_backups() const;
 
  private:
+  // Claims the directory and calls `action`. An exception releases the claim.
+  void claim_and_run(const std::function<void()>& action) const;
+  void release() const;
+  // Replaces _SUCCESS with _INCOMPLETE.
+  void mark_incomplete() const;
+  // Makes all earlier changes durable first.
+  void remove_incomplete_marker() const;
+  // In ascending order of their attempts.
+  std::vector<std::string> list_backup_names() const;
+  void create_backup() const;
+  void restore_latest_backup() const;
+  // Whether it has _SUCCESS of a job that is not among the task's unsuccessful ones.
+  bool holds_confirmed_export() const;
   // Whether it has either marker.
   bool holds_export() const;
   bool may_replace(const pb::ExportMarker& marker) const;

@@ -73,9 +73,11 @@ class ExportStep {
       case pb::ExportTask::complete:
         return write_markers();
       case pb::ExportTask::revoke:
-        return clear_directories(std::mem_fn(&ExportDirectory::release));
+        return clear_directories(std::mem_fn(&ExportDirectory::revoke));
       case pb::ExportTask::remove:
         return clear_directories([this](const ExportDirectory& directory) { remove_directory(directory); });
+      case pb::ExportTask::discard:
+        return visit_directories(std::mem_fn(&ExportDirectory::remove_backups));
       default:
         throw InvalidInputError("export has unknown step={}", static_cast<int>(task_.step()));
     }
@@ -155,13 +157,9 @@ class ExportStep {
     write_export_files(run_, directories_, stop);
   }
 
-  // Workers that share a directory may all find its marker gone, so each removes the files.
   void retire_completed_exports() {
     visit_directories(require_claim, std::mem_fn(&ExportDirectory::has_complete_marker));
-    for (const ExportDirectory& directory : directories_) {
-      directory.mark_incomplete();
-      directory.remove_files();
-    }
+    for (const ExportDirectory& directory : directories_) directory.retire();
   }
 
   void publish_files() {
@@ -180,23 +178,23 @@ class ExportStep {
 
   // Leaves later exports, those of other jobs, and foreign files. A directory has no marker yet if its worker was lost
   // in the step prepare.
-  void clear_directories(const std::function<void(const ExportDirectory&)>& finish) {
+  void clear_directories(const std::function<void(const ExportDirectory&)>& clear) {
     visit_directories([&](const ExportDirectory& directory) {
       try {
-        if (!io::is_present(directory.get_path())) return;
-        directory.claim();
+        if (io::is_present(directory.get_path())) clear(directory);
       } catch (const SupersededError&) {
         return;
       } catch (const RefusedError&) {
         return;
       }
-      directory.remove_files();
-      finish(directory);
     });
   }
 
   // Keeps a directory that is not empty, or is a root.
   void remove_directory(const ExportDirectory& directory) const {
+    if (task_.mode() != pb::ExportTask::create) directory.remove_backups();
+    directory.claim();
+    directory.remove_files();
     directory.abandon();
     if (std::ranges::count(run_.get_context().export_roots, directory.get_path()) > 0) return;
     io::get_file_system().rmdir(directory.get_path());

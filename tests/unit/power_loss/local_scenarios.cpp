@@ -165,14 +165,16 @@ pb::ExportTask make_export_task(std::uint64_t attempt) {
   pb::ExportTask task;
   task.set_base_job_id("job");
   task.mutable_marker()->set_job_id("job");
+  task.mutable_marker()->set_format_version(1);
   task.mutable_marker()->set_attempt(attempt);
   return task;
 }
 
 // One attempt of one job, with the calls of the worker's export steps.
 struct ExportAttempt {
-  ExportAttempt(const fs::path& path, std::uint64_t attempt)
-      : task(make_export_task(attempt)), directory(path, task, "worker") {}
+  ExportAttempt(const fs::path& path, pb::ExportTask task)
+      : task(std::move(task)), directory(path, this->task, "worker") {}
+  ExportAttempt(const fs::path& path, std::uint64_t attempt) : ExportAttempt(path, make_export_task(attempt)) {}
 
   void claim() const {
     directory.claim();
@@ -216,6 +218,56 @@ History record_export_retry() {
   cleanup.claim();
   cleanup.directory.abandon();
   file_system.add_crash_point("after the cleanup");
+  return file_system.get_history();
+}
+
+pb::ExportTask make_replacement_task(std::uint64_t attempt, pb::ExportTask::Step step) {
+  pb::ExportTask task = make_export_task(attempt);
+  task.set_mode(pb::ExportTask::replace);
+  task.set_step(step);
+  task.mutable_marker()->set_job_id("replacement");
+  task.add_unsuccessful_job_ids("replacement");
+  return task;
+}
+
+// A replacement fails after it has written its marker, and is revoked. The next one succeeds.
+History record_export_replacement() {
+  RecordingFileSystem file_system;
+  const fs::path path = file_system.get_root() / "export";
+  const Files old_files = make_export_files(2);
+  const Files new_files = make_export_files(3);
+  const ExportAttempt first(path, 1);
+  first.claim();
+  first.complete(old_files);
+  const auto replace_export = [&](std::uint64_t attempt) {
+    const ExportAttempt preparation(path, make_replacement_task(attempt, pb::ExportTask::prepare));
+    preparation.directory.claim();
+    preparation.directory.retire();
+    preparation.complete(new_files);
+  };
+  const Guarantee is_restored = make_exported_files_guarantee("export", old_files, /*is_complete=*/true);
+  const Guarantee is_consistent =
+      make_export_guarantee("export", std::make_shared<std::set<Files>>(std::set{old_files, new_files}));
+  file_system.set_guarantee(
+      {"can be restored", "export", [=](const fs::path& copy_path) {
+         is_consistent.check(copy_path);
+         try {
+           ExportAttempt(copy_path, make_replacement_task(3, pb::ExportTask::revoke)).directory.revoke();
+         } catch (const RefusedError&) {
+           // The old export is in place, and has no backup.
+         }
+         is_restored.check(copy_path);
+       }});
+  replace_export(2);
+  ExportAttempt(path, make_replacement_task(3, pb::ExportTask::revoke)).directory.revoke();
+  file_system.set_guarantee(is_restored);
+  file_system.set_guarantee(is_consistent);
+  replace_export(4);
+  ExportAttempt(path, make_replacement_task(5, pb::ExportTask::discard)).directory.remove_backups();
+  file_system.set_guarantee({"has no backup", "export", [](const fs::path& copy_path) {
+                               for (const std::string& name : io::list_names(copy_path))
+                                 require_true(!name.starts_with('.'), name + " exists");
+                             }});
   return file_system.get_history();
 }
 
@@ -278,6 +330,7 @@ std::vector<Scenario> list_local_scenarios() {
           {"DiskMarkerLeaderAndCalibration", record_worker_metadata},
           {"SortFile", record_sort_file},
           {"ExportRetry", record_export_retry},
+          {"ExportReplacement", record_export_replacement},
           {"ExportAfterProcessCrash", record_export_after_crash},
           {"LocalClusterFiles", record_local_cluster_files},
           {"CredentialRotation", record_credentials}};

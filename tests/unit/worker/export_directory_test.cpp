@@ -31,6 +31,7 @@ class ExportDirectoryTest : public testing::Test {
     task.set_base_job_id(base_job_id);
     task.mutable_marker()->set_job_id(job_id);
     task.mutable_marker()->set_attempt(attempt);
+    task.mutable_marker()->set_format_version(1);
     return {directory_, task, "worker"};
   }
 
@@ -164,6 +165,134 @@ TEST_F(ExportDirectoryTest, MarkerCreatedAfterAFailedOpenDoesNotFailTheLaterAtte
     EXPECT_TRUE(is_marker_created);
     expect_export(2, "new");
   }
+}
+
+// Calls a function once, before the rename with the given index.
+class RenameHook : public io::FileSystem {
+ public:
+  RenameHook(std::size_t rename_index, std::function<void()> action)
+      : remaining_count_(rename_index), action_(std::move(action)) {}
+
+  int rename(const Path& old_path, const Path& new_path) override {
+    if (action_ && remaining_count_-- == 0) std::exchange(action_, nullptr)();
+    return FileSystem::rename(old_path, new_path);
+  }
+
+  bool has_run() const { return !action_; }
+
+ private:
+  std::size_t remaining_count_;
+  std::function<void()> action_;
+  const io::ScopedFileSystem scope_{*this};
+};
+
+// The directory starts with the export "old" of attempt 1.
+class ExportReplacementTest : public ExportDirectoryTest {
+ protected:
+  ExportReplacementTest() { reset_directory(); }
+
+  void reset_directory() {
+    fs::remove_all(directory_);
+    run_steps(list_steps(make_attempt(1), "old"));
+  }
+
+  ExportDirectory make_replacement(std::uint64_t attempt, pb::ExportTask::Step step,
+                                   const std::string& worker = "worker", const std::string& job_id = "replacement") {
+    pb::ExportTask& task = tasks_.emplace_back();
+    task.set_mode(pb::ExportTask::replace);
+    task.set_step(step);
+    task.add_unsuccessful_job_ids(job_id);
+    task.mutable_marker()->set_job_id(job_id);
+    task.mutable_marker()->set_attempt(attempt);
+    task.mutable_marker()->set_format_version(1);
+    return {directory_, task, worker};
+  }
+
+  std::vector<Step> list_replacement_steps(std::uint64_t attempt, const std::string& contents = "new",
+                                           const std::string& job_id = "replacement") {
+    const ExportDirectory directory = make_replacement(attempt, pb::ExportTask::prepare, "worker", job_id);
+    std::vector<Step> steps = list_steps(directory, contents);
+    steps[1] = std::exchange(steps[2], [=] { directory.retire(); });
+    return steps;
+  }
+
+  // Returns false if the ledger has to repeat the step.
+  bool try_revoke(std::uint64_t attempt, const std::string& worker = "worker",
+                  const std::string& job_id = "replacement") {
+    try {
+      make_replacement(attempt, pb::ExportTask::revoke, worker, job_id).revoke();
+    } catch (const RefusedError&) {
+      return true;
+    } catch (const IoError&) {
+      return false;
+    }
+    return true;
+  }
+};
+
+TEST_F(ExportReplacementTest, RevocationRestoresTheOldExportAfterAnyStepOfTwoAttempts) {
+  constexpr std::size_t kStepCount = 5;
+  for (std::size_t first_count = 0; first_count <= kStepCount; ++first_count) {
+    for (std::size_t second_count = 0; second_count <= kStepCount; ++second_count) {
+      SCOPED_TRACE(fmt::format("first_count={} second_count={}", first_count, second_count));
+      reset_directory();
+      const std::vector<Step> first_steps = list_replacement_steps(2);
+      const std::vector<Step> second_steps = list_replacement_steps(4);
+      run_steps(std::span(first_steps).first(first_count));
+      run_steps(std::span(second_steps).first(second_count));
+      ASSERT_TRUE(try_revoke(5));
+      if (second_count > 0) run_stale_steps(std::span(second_steps).subspan(second_count));
+      expect_export(1, "old");
+    }
+  }
+}
+
+TEST_F(ExportReplacementTest, WorkersThatShareTheDirectoryRestoreItInAnyInterleaving) {
+  for (std::size_t rename_index = 0;; ++rename_index) {
+    SCOPED_TRACE(rename_index);
+    reset_directory();
+    run_steps(list_replacement_steps(2));
+    const RenameHook hook(rename_index, [this] { EXPECT_TRUE(try_revoke(3, "other")); });
+    ASSERT_TRUE(try_revoke(3) || try_revoke(3));
+    expect_export(1, "old");
+    if (!hook.has_run()) break;
+  }
+}
+
+TEST_F(ExportReplacementTest, WorkersThatShareTheDirectoryRetireItInAnyInterleaving) {
+  for (std::size_t rename_index = 0;; ++rename_index) {
+    SCOPED_TRACE(rename_index);
+    reset_directory();
+    const ExportDirectory first = make_replacement(2, pb::ExportTask::prepare);
+    const ExportDirectory second = make_replacement(2, pb::ExportTask::prepare, "other");
+    first.claim();
+    second.claim();
+    const RenameHook hook(rename_index, [&] { second.retire(); });
+    first.retire();
+    if (!hook.has_run()) break;
+    EXPECT_FALSE(fs::exists(directory_ / file_name_));
+    ASSERT_TRUE(try_revoke(3));
+    expect_export(1, "old");
+  }
+}
+
+TEST_F(ExportReplacementTest, LateRemovalOfABackupLeavesThatOfTheNextJob) {
+  run_steps(list_replacement_steps(2));
+  run_steps(list_replacement_steps(4, "newer", "next"));
+  make_replacement(3, pb::ExportTask::discard).remove_backups();
+  ASSERT_TRUE(try_revoke(5, "worker", "next"));
+  expect_export(2, "new");
+}
+
+TEST_F(ExportReplacementTest, BackupIsNeitherOverwrittenNorFoundAsAnExport) {
+  const std::vector<Step> steps = list_replacement_steps(2);
+  run_steps(std::span(steps).first(3));
+  EXPECT_THROW(make_attempt(4).claim(), RefusedError);
+  pb::ExportTask unexport;
+  unexport.set_max_unix_ms(1);
+  EXPECT_EQ(find_exports(root_, unexport), PathList{});
+  ASSERT_TRUE(try_revoke(3));
+  EXPECT_EQ(find_exports(root_, unexport), PathList{directory_});
 }
 
 TEST_F(ExportDirectoryTest, CompletedAttemptCannotBeClaimedAgain) {
