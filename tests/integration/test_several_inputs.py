@@ -133,7 +133,7 @@ def test_sort_file_rejects_unsuitable_inputs(tmp_path):
     first.write_bytes(FIRST)
     second.write_bytes(SECOND)
     for paths, message in [
-        ([first, second, second], "is the input file"),
+        ([first, second, second, "--replace"], "is the input file"),
         ([first, first, output], "are the same file"),
         ([first, tmp_path, output], "is a directory"),
         ([first, "-", output], "input - (stdin)"),
@@ -143,3 +143,18 @@ def test_sort_file_rejects_unsuitable_inputs(tmp_path):
     with open(second, "rb") as stdin:
         Invocation(["sort-file", "-", second], stdin=stdin, stdout=subprocess.DEVNULL).wait(EXIT_INVALID_INPUT)
     assert not output.exists() and second.read_bytes() == SECOND
+
+
+def test_sort_file_of_several_inputs_replaces_a_file_only_on_request(tmp_path):
+    first, second, third, link = (tmp_path / name for name in ("first", "second", "third", "link"))
+    for path, content in [(first, FIRST), (second, SECOND), (third, THIRD)]:
+        path.write_bytes(content)
+    link.symlink_to(third)
+    for output in (third, link):
+        invocation = run_pipesort("sort-file", first, second, output, expected_exit_code=EXIT_REFUSED)
+        assert f"{output}, is OUTPUT and exists" in invocation.stderr and third.read_bytes() == THIRD
+    run_pipesort("sort-file", first, second, "/dev/null")
+    run_pipesort("sort-file", first, second, third, "--replace")
+    assert_same_records(third.read_bytes(), sort_records(FIRST + SECOND))
+    run_pipesort("sort-file", second, third)
+    assert_same_records(third.read_bytes(), sort_records(SECOND))

@@ -3,6 +3,7 @@
 #include "cli/job_runner.h"
 #include "cli/progress_line.h"
 #include "cli/text_output.h"
+#include "io/paths.h"
 #include "sort/file/file_sort.h"
 #include "sort/file/file_targets.h"
 #include "util/cpu_count.h"
@@ -76,7 +77,15 @@ void add_sort_command(Context& context, Command root) {
 struct SortFileArguments {
   sort::FileSortOptions options;
   record::KeyFieldMessages key;
+  bool replace = false;
 };
+
+// If OUTPUT has been left out, as in `sort-file *.dat`, the last argument is an input.
+void refuse_existing_output(const sort::FileSortOptions& options) {
+  if (options.input_paths.size() < 2 || io::probe_file_type(options.output_path) != S_IFREG) return;
+  throw RefusedError("the last argument, {}, is OUTPUT and exists; add the missing OUTPUT, or pass --replace",
+                     options.output_path.string());
+}
 
 sort::FileSortResult sort_file_with_progress(Context& context, sort::FileSortOptions options) {
   ProgressLine progress_line(context.is_quiet());
@@ -98,6 +107,7 @@ void run_sort_file(Context& context, const SortFileArguments& arguments) {
   if (uses_stdout && context.is_json()) {
     throw InvalidInputError("--json and OUTPUT={} both need stdout", options.output_path.string());
   }
+  if (!uses_stdout && !arguments.replace) refuse_existing_output(options);
   const sort::FileSortResult result = sort_file_with_progress(context, options);
   if (uses_stdout) return;
   context.print_result(
@@ -133,6 +143,8 @@ void add_sort_file_command(Context& context, Command root) {
                   })
       .allow_repeats()
       .require();
+  command.add_flag("--replace", "Replace an existing OUTPUT, which is the default only with one INPUT",
+                   arguments->replace);
   command.add_option("--record-size", "SIZE", "Bytes per record, up to 1MiB (default: 100)", options.record_size,
                      parse_record_size);
   add_layout_options(command, options);
