@@ -6,6 +6,7 @@
 
 #include "record/order_checker.h"
 #include "sort/partition/key_range.h"
+#include "storage/manifest_layout.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -32,6 +33,8 @@ std::vector<std::string> rank_holders(const pb::Partition& partition) {
     }
   }
   std::ranges::stable_sort(workers, std::greater(), [&](const std::string& name) { return record_counts.at(name); });
+  const std::string home_worker = storage::find_home_worker(partition);
+  std::ranges::stable_partition(workers, [&](const std::string& name) { return name == home_worker; });
   return workers;
 }
 
@@ -158,6 +161,17 @@ PartitionAssignment assign_partitions(const PartitionControl& control, const pb:
     --assignment.postponed_count;
   }
   return assignment;
+}
+
+std::size_t count_displaced_partitions(const pb::SortProgress& progress, const pb::Manifest& manifest) {
+  std::map<std::string_view, std::string_view> workers_by_first_key;
+  for (const pb::FinishedRange& finished : progress.finished_ranges())
+    workers_by_first_key[finished.partition().first_key()] = finished.worker();
+  return std::ranges::count_if(manifest.partitions(), [&](const pb::Partition& partition) {
+    return std::ranges::any_of(partition.files(), [&](const pb::DataFile& file) {
+      return file.replicas(0).worker() != workers_by_first_key.at(partition.first_key());
+    });
+  });
 }
 
 void prove_partitions(const PartitionControl& control, pb::Manifest& manifest) {

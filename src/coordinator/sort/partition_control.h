@@ -16,7 +16,7 @@ struct PrescribedPartition {
   std::string lower_key;
   // May be empty.
   pb::KeyRange range;
-  // Its holders, the one with the most records first.
+  // Its holders: the worker to which it is local, and then those with the most records.
   std::vector<std::string> workers;
 };
 
@@ -49,6 +49,9 @@ struct PartitionAssignment {
 // Gives each unfinished partition to the first of its holders that is among `receivers`, or else to an idle receiver.
 PartitionAssignment assign_partitions(const PartitionControl& control, const pb::SortProgress& progress,
                                       const std::vector<const WorkerInfo*>& receivers);
+
+// Returns how many partitions of `manifest` have a file whose first replica is not on the worker that has merged them.
+std::size_t count_displaced_partitions(const pb::SortProgress& progress, const pb::Manifest& manifest);
 
 // Records the constraints in `manifest`, and inserts the prescribed partitions that have no record. Throws ProofError
 // if its partitions violate them. The check shares no key encoding with the choice of the ranges.

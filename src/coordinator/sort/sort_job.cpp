@@ -266,6 +266,14 @@ void SortJob::start_commit() {
 void SortJob::handle_pre_commit(PreCommitResult result) {
   *progress_.mutable_parity_groups() = result.manifest.parity_groups();
   if (result.lost_file_ids.empty()) {
+    const std::size_t moved_count =
+        parameters_.partition_control.is_active() ? count_displaced_partitions(progress_, result.manifest) : 0;
+    if (moved_count > 0) {
+      context_.add_event("partitions_moved",
+                         fmt::format("partition_count={} have lost files on the worker that merged them, and lie "
+                                     "partly or wholly on others",
+                                     moved_count));
+    }
     context_.publish(std::move(result.manifest));
     return;
   }

@@ -86,6 +86,50 @@ TEST_F(GroupedSortTest, OverflowInASecondRoundIsRefused) {
               AllOf(HasSubstr("worker w2 has more than record_count="), HasSubstr("group_prefix does not allow")));
 }
 
+class PartitionPlacementTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    generate_input(/*replica_count=*/2);
+    const pb::JobStatus status = cluster_.run_job(make_grouped_sort_request("", "input", "reference"));
+    ASSERT_EQ(status.state(), pb::JobStatus::succeeded);
+    ASSERT_EQ(get_counter(status, "partitions_moved"), 0);
+  }
+};
+
+TEST_F(PartitionPlacementTest, LossJustBeforeTheCommitIsReportedAsAMove) {
+  for (const std::string partition_like : {"", "reference"}) {
+    const std::string name = "output" + partition_like;
+    pb::JobRequest request = make_grouped_sort_request(name, "input", name);
+    request.mutable_sort()->set_partition_like(partition_like);
+    get_leader().submit_job(request);
+    cluster_.run_until("the commit has begun", [&] { return get_leader().get_job_status(name).phase() == "commit"; });
+    cluster_.stop_worker(1);
+    const pb::JobStatus status = cluster_.wait_for_job(name);
+    ASSERT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
+    EXPECT_EQ(status.recovery_round_count(), 0);
+    EXPECT_EQ(get_counter(status, "partitions_moved"), 1);
+    cluster_.restart_worker(1);
+    cluster_.run_for(5);
+  }
+}
+
+TEST(PrescribedPartitionTest, GoesToTheWorkerToWhichItsReferenceIsLocal) {
+  const auto reference = std::make_shared<pb::Manifest>(make_manifest({{"a", "z"}}));
+  reference->mutable_header()->add_key()->set_length(1);
+  // A disk of "home" has failed, so "peer" has replicas of more records.
+  for (const char* first_worker : {"home", "home", "other"}) {
+    pb::DataFile& file = *reference->mutable_partitions(0)->add_files();
+    file.set_record_count(1);
+    for (const char* worker : {first_worker, "peer"}) file.add_replicas()->set_worker(worker);
+  }
+  pb::SortRequest request;
+  request.set_partition_like("reference");
+  const record::SortKeyFormat format(/*record_size=*/1, reference->header().key());
+  const PartitionControl control =
+      resolve_partition_control(request, format, [&](const std::string&) -> ManifestPointer { return reference; });
+  EXPECT_THAT(control.partitions.at(0).workers, testing::ElementsAre("home", "peer", "other"));
+}
+
 class PartitionSpaceTest : public ClusterTest {
  protected:
   // Makes the dataset "reference", which has a single partition.
