@@ -26,7 +26,7 @@ void log_failure(const std::string& worker, const std::exception_ptr& error) {
 }  // namespace
 
 ParitySender::ParitySender(const StorageContext& context, const pb::ParityPlan& plan)
-    : plan_(plan), failure_timeout_(context.failure_timeout), peers_(*context.transport) {}
+    : plan_(plan), failure_timeout_(context.failure_timeout), peers_(*context.parity_peers) {}
 
 ParitySender::~ParitySender() {
   for (auto& [key, holder] : holders_) holder.failure.request_stop();

@@ -71,6 +71,7 @@ class ParitySender {
 
   const pb::ParityPlan plan_;
   const Seconds failure_timeout_;
+  PeerClient& peers_;
   Mutex mutex_;
   std::condition_variable_any sent_;
   // By layout index and member index.
@@ -78,9 +79,6 @@ class ParitySender {
   std::map<std::pair<std::uint32_t, std::string>, Rotation> rotations_ GUARDED_BY(mutex_);
   std::vector<std::string> dropped_workers_ GUARDED_BY(mutex_);
   std::size_t pending_unit_count_ GUARDED_BY(mutex_) = 0;
-  // A unit that waits for a row blocks its connection. On the worker's shared connections it would block the parity
-  // writes that free rows, and holders could wait for each other in a cycle.
-  PeerClient peers_;
 };
 
 }  // namespace pipesort::storage

@@ -149,7 +149,7 @@ WorkerContext WorkerNode::create_context(Seconds failure_timeout) {
   WorkerContext context;
   context.name = config_.name;
   context.incarnation = incarnation_;
-  context.storage = {arena_, &transport_, &peer_client_, &store_, failure_timeout};
+  context.storage = {arena_, &transport_, &peer_client_, &store_, &parity_client_, failure_timeout};
   context.disks = &disks_;
   context.peer_memory = &peer_memory_;
   context.round_service = &round_service_;

@@ -49,6 +49,7 @@ class WorkerNode final : private ControlHandler {
   storage::FileStore store_;
   storage::PeerService peer_service_;
   storage::PeerClient peer_client_;
+  storage::PeerClient parity_client_{transport_};
   storage::ParityService parity_service_{transport_};
   RoundService round_service_;
   HardwareStore hardware_;

@@ -61,7 +61,8 @@ struct StorageNode {
   FileStore store;
   std::optional<PeerService> service{std::in_place, transport, store, arena};
   PeerClient peers{transport};
-  StorageContext context{arena, &transport, &peers, &store};
+  PeerClient parity_peers{transport};
+  StorageContext context{arena, &transport, &peers, &store, &parity_peers};
 };
 
 inline std::string make_records(std::size_t record_size, std::uint64_t record_count, std::uint64_t seed = 1) {
