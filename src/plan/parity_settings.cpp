@@ -24,13 +24,17 @@ constexpr double kMinUnitsPerArena = 128;
 constexpr std::size_t kMinBytesPerPaddingByte = 64;
 // The last row of each group is incomplete, which costs each node up to two units.
 constexpr double kMinUnitsPerNode = 192;
-// Each layout ends with incomplete rows. Segments that share a layout cost only their files.
-constexpr std::uint64_t kMinUnitsPerLayout = 256;
-constexpr std::uint64_t kMinUnitsPerSegment = 96;
+// Each layout ends with incomplete rows, and each segment syncs one file per disk. A segment has kMinSegmentBytes, or
+// the nearest unit count between these two.
+constexpr std::uint64_t kMinSegmentBytes = 16'000'000;
+constexpr std::uint64_t kMinUnitsPerSegment = 32;
+constexpr std::uint64_t kSufficientUnitsPerSegment = 256;
 // A unit takes about three bytes of the manifest.
 constexpr double kMaxUnitsPerDataset = 2e6;
-// The rings of 8 segments spread the rebuilding of a node over about a hundred others.
-constexpr std::uint64_t kMaxSegmentCount = 8;
+// Two members then share about six rings, and the busiest source of a rebuild reads about a tenth more than the mean.
+constexpr std::uint64_t kLayoutsPerRing = 6;
+// Bounds the files of a manifest: members times layouts, unless that leaves fewer than kPreferredSegmentCount layouts.
+constexpr std::uint64_t kMaxSegmentsPerDataset = 6400;
 // Four open rows let the merges drift apart by about 40 units without a loss of space.
 constexpr std::size_t kHolderRowCount = 6;
 constexpr std::size_t kMaxHolderRowCount = 256;
@@ -40,6 +44,12 @@ double estimate_column_count(std::size_t node_count) {
   const double ring_size =
       static_cast<double>(node_count) / static_cast<double>(storage::count_rings(node_count, node_count));
   return ring_size - storage::kMaxParityCount;
+}
+
+std::uint64_t count_affordable_segments(std::uint64_t member_bytes, std::uint64_t unit_bytes) {
+  const std::uint64_t segment_bytes =
+      std::clamp(kMinSegmentBytes, kMinUnitsPerSegment * unit_bytes, kSufficientUnitsPerSegment * unit_bytes);
+  return std::max<std::uint64_t>(1, member_bytes / segment_bytes);
 }
 
 }  // namespace
@@ -70,22 +80,38 @@ std::uint64_t choose_parity_unit_record_count(std::span<const pb::NodeHardware> 
   return is_padding_small ? aligned_count : std::max<std::uint64_t>(1, cell_bytes / record_size);
 }
 
-std::uint32_t count_parity_layouts(std::size_t member_count, std::size_t domain_count, std::uint64_t unit_count) {
+std::uint32_t count_useful_layouts(std::size_t member_count, std::size_t domain_count) {
+  const std::uint64_t ring_count = storage::count_rings(member_count, domain_count);
   // A single ring is the same in all layouts.
-  if (storage::count_rings(member_count, domain_count) == 1) return 1;
-  return std::clamp<std::uint64_t>(unit_count / member_count / kMinUnitsPerLayout, 1, kMaxSegmentCount);
+  if (ring_count <= 1) return 1;
+  return std::clamp<std::uint64_t>(std::min(kLayoutsPerRing * ring_count, kMaxSegmentsPerDataset / member_count),
+                                   kPreferredSegmentCount, storage::kMaxLayoutCount);
 }
 
-void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan) {
+std::uint32_t count_parity_layouts(std::size_t member_count, std::size_t domain_count, std::uint64_t byte_count,
+                                   std::uint64_t unit_bytes) {
+  return std::min<std::uint64_t>(count_useful_layouts(member_count, domain_count),
+                                 count_affordable_segments(byte_count / member_count, unit_bytes));
+}
+
+void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan, std::uint32_t max_layout_count) {
   std::set<std::uint32_t> domain_indexes;
   for (const pb::ParityMember& member : plan.members()) domain_indexes.insert(member.domain_index());
-  const std::uint64_t unit_count = record_count / plan.unit_record_count();
-  plan.set_layout_count(count_parity_layouts(plan.members_size(), domain_indexes.size(), unit_count));
-  // Repair writes each file to one disk, so smaller files balance it better. All layouts get equally many segments.
-  const std::uint64_t member_unit_count = unit_count / plan.members_size();
-  plan.set_segment_count(round_down(
-      std::clamp<std::uint64_t>(member_unit_count / kMinUnitsPerSegment, 1, kMaxSegmentCount), plan.layout_count()));
-  plan.set_segment_record_count(member_unit_count / plan.segment_count() * plan.unit_record_count());
+  const std::uint64_t member_count = plan.members_size();
+  const std::uint64_t byte_count = record_count * plan.record_size();
+  const std::uint64_t unit_bytes = plan.unit_record_count() * plan.record_size();
+  storage::assign_rings(
+      std::min(max_layout_count, count_parity_layouts(member_count, domain_indexes.size(), byte_count, unit_bytes)),
+      plan);
+  std::uint64_t segment_count = plan.layout_count();
+  if (segment_count == 1) {
+    segment_count = std::min<std::uint64_t>(kPreferredSegmentCount,
+                                            count_affordable_segments(byte_count / member_count, unit_bytes));
+    // The other members then get equally many of a lost member's files.
+    if (member_count > 1 && segment_count >= member_count) segment_count = round_down(segment_count, member_count - 1);
+  }
+  plan.set_segment_count(segment_count);
+  plan.set_segment_record_count(record_count / member_count / segment_count);
 }
 
 std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes) {
@@ -94,8 +120,11 @@ std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_by
   return std::min(storage::count_holder_rows(unit_bytes, std::max(needed_bytes, spare_bytes)), kMaxHolderRowCount);
 }
 
-std::size_t count_parity_connections(std::size_t member_count) {
-  return 2 * std::min<std::size_t>(member_count, kMaxSegmentCount * storage::kMaxRingDomainCount);
+std::size_t count_parity_connections(std::size_t member_count, std::uint64_t member_bytes, std::uint64_t unit_bytes) {
+  if (unit_bytes == 0) return 0;
+  const std::size_t layout_count =
+      count_parity_layouts(member_count, storage::kMinRingDomainCount, member_count * member_bytes, unit_bytes);
+  return 2 * std::min<std::size_t>(member_count, layout_count * storage::kMaxRingDomainCount);
 }
 
 bool is_parity_default(std::uint32_t input_replica_count, std::size_t failure_domain_count) {

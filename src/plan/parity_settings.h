@@ -6,24 +6,33 @@
 #include "plan/sort_shape.h"
 #include "proto/common.pb.h"
 #include "proto/parity.pb.h"
+#include "storage/parity/ring_assignment.h"
 
 namespace pipesort::plan {
+
+// Repair writes each file to one disk, so smaller files balance it better. Only layouts need more segments.
+inline constexpr std::uint32_t kPreferredSegmentCount = 8;
 
 // Returns the size of a dataset's parity units in records. `nodes` write the dataset, and must not be empty.
 std::uint64_t choose_parity_unit_record_count(std::span<const pb::NodeHardware> nodes, std::uint64_t record_count,
                                               std::size_t record_size);
 
-// Returns the number of ring layouts for `unit_count` units on all members together.
-std::uint32_t count_parity_layouts(std::size_t member_count, std::size_t domain_count, std::uint64_t unit_count);
+// Returns the number of ring layouts that spread the rebuilding of a member, if the data is large enough.
+std::uint32_t count_useful_layouts(std::size_t member_count, std::size_t domain_count);
 
-// Sets the segments and layouts of a `plan` that has its members and units, for `record_count` records.
-void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan);
+// Returns the number of ring layouts for `byte_count` bytes on all members together.
+std::uint32_t count_parity_layouts(std::size_t member_count, std::size_t domain_count, std::uint64_t byte_count,
+                                   std::uint64_t unit_bytes);
+
+// Sets the segments, layouts and rings of a `plan` that has its members and sizes, for `record_count` records.
+void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan,
+                            std::uint32_t max_layout_count = storage::kMaxLayoutCount);
 
 // Returns the rows of a holder in a round. `spare_bytes` is memory that the round has no other use for.
 std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes);
 
-// Returns a bound on the connections of one member, as a sender and as a holder.
-std::size_t count_parity_connections(std::size_t member_count);
+// Returns a bound on the connections of one member, as a sender and as a holder. `unit_bytes` is 0 without parity.
+std::size_t count_parity_connections(std::size_t member_count, std::uint64_t member_bytes, std::uint64_t unit_bytes);
 
 // Returns whether a sort's output gets parity unless the request says otherwise: where that takes less space than a
 // second replica, and the output is as safe as the input.

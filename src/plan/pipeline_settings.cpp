@@ -133,8 +133,9 @@ std::size_t choose_thread_count(double disk_rate, double thread_rate, std::size_
 
 void choose_heap_bytes(const record::SortKeyFormat& format, const RoundShape& shape, std::size_t arena_bytes,
                        PipelineSettings& settings) {
-  const std::size_t connection_count = (shape.relay ? shape.relay->peer_count : shape.member_count) +
-                                       (shape.parity_unit_bytes > 0 ? count_parity_connections(shape.member_count) : 0);
+  const std::size_t connection_count =
+      (shape.relay ? shape.relay->peer_count : shape.member_count) +
+      count_parity_connections(shape.member_count, shape.bytes_per_member, shape.parity_unit_bytes);
   settings.peer_heap_bytes =
       round_up(shape.member_count * kMemberOverheadBytes + connection_count * kPeerOverheadBytes, kIoAlignment);
   const std::size_t index_bytes = std::min(shape.bytes_per_member / kDataBytesPerIndexByte, arena_bytes / 3);

@@ -9,19 +9,8 @@
 namespace pipesort::plan {
 namespace {
 
-// Returns the expected maximum of `variable_count` independent binomial variables.
-double compute_expected_maximum(double variable_count, int trial_count, double probability) {
-  if (probability >= 1) return trial_count;
-  double log_mass = trial_count * std::log1p(-probability);
-  double cumulative_mass = 0;
-  double maximum = 0;
-  for (int value = 0; value < trial_count; ++value) {
-    cumulative_mass = std::min(1.0, cumulative_mass + std::exp(log_mass));
-    maximum += 1 - std::pow(cumulative_mass, variable_count);
-    log_mass += std::log(probability / (1 - probability) * (trial_count - value) / (value + 1));
-  }
-  return maximum;
-}
+// The busiest source of a rebuild reads the mean, and this much of one layout's data.
+constexpr double kExcessLayoutCount = 0.75;
 
 }  // namespace
 
@@ -33,17 +22,16 @@ RebuildLoad estimate_rebuild_load(const SortShape& shape, double rebuilt_fractio
   const std::size_t ring_size = shape.input_column_count + storage::kMaxParityCount;
   const double layout_count =
       count_parity_layouts(static_cast<std::size_t>(std::lround(remaining_count + lost_count)), ring_size,
-                           static_cast<std::uint64_t>(shape.get_bytes()) / shape.input_unit_bytes);
+                           static_cast<std::uint64_t>(shape.get_bytes()), shape.input_unit_bytes);
 
-  // A remaining node is in each ring of the lost ones with the same probability.
-  const double ring_count = std::max(1.0, std::round(layout_count * lost_count));
-  const double probability = std::min(1.0, (column_count + 1) / remaining_count);
-  const double mean_count = ring_count * probability;
-  const double max_count = compute_expected_maximum(remaining_count, static_cast<int>(ring_count), probability);
-  const double mean_reads = lost_count * column_count / remaining_count;
-  return {.max_reads = mean_reads * std::max(1.0, max_count / mean_count),
-          .mean_reads = mean_reads,
-          .shared_fraction = probability < 1 ? 0 : std::min(1.0, lost_count) * (column_count - 1) / (column_count + 1)};
+  // For one lost node. The busiest source is in at least one of its rings, and at most in all.
+  const double mean_reads = column_count / remaining_count;
+  const double max_reads = std::min(std::max(mean_reads + kExcessLayoutCount / layout_count, 1 / layout_count),
+                                    column_count / (column_count + 1));
+  const bool is_one_ring = remaining_count <= column_count + 1;
+  return {.max_reads = lost_count * std::max(mean_reads, max_reads),
+          .mean_reads = lost_count * mean_reads,
+          .shared_fraction = is_one_ring ? std::min(1.0, lost_count) * (column_count - 1) / (column_count + 1) : 0};
 }
 
 }  // namespace pipesort::plan

@@ -11,8 +11,11 @@ namespace pipesort::storage {
 static_assert(kCellSize == kChecksumBlockSize, "the checksums of a file's blocks serve as those of its cells");
 
 ParitySources::ParitySources(StorageContext context, std::shared_ptr<const pb::Manifest> manifest,
-                             WorkerAddresses addresses)
-    : context_(std::move(context)), index_(std::move(manifest)), addresses_(std::move(addresses)) {}
+                             WorkerAddresses addresses, SkippedWorkers skipped_workers)
+    : context_(std::move(context)),
+      index_(std::move(manifest)),
+      addresses_(std::move(addresses)),
+      skipped_workers_(std::move(skipped_workers)) {}
 
 FileRange ParitySources::locate(const pb::ParityGroup& group, int column_index, int row_index, std::uint64_t offset,
                                 std::size_t size) const {
@@ -43,6 +46,11 @@ std::vector<const pb::Replica*> ParitySources::list_replicas(const pb::DataFile*
   std::stable_partition(replicas.begin(), replicas.end(),
                         [&](const pb::Replica* replica) { return !is_suspect(*replica); });
   return replicas;
+}
+
+bool ParitySources::is_skipped(std::uint64_t lost_file_id, const pb::Replica& replica) const {
+  const auto entry = skipped_workers_.find(lost_file_id);
+  return entry != skipped_workers_.end() && entry->second == replica.worker();
 }
 
 bool ParitySources::is_suspect(const pb::Replica& replica) const {
@@ -85,9 +93,10 @@ void ParitySources::share_read(const FileRange& range, const pb::Replica& replic
 }
 
 std::shared_ptr<ParitySources> create_parity_sources(const StorageContext& context, const pb::Manifest& manifest,
-                                                     const WorkerAddresses& addresses) {
+                                                     const WorkerAddresses& addresses,
+                                                     const SkippedWorkers& skipped_workers) {
   if (manifest.parity_groups().empty()) return nullptr;
-  return std::make_shared<ParitySources>(context, std::make_shared<pb::Manifest>(manifest), addresses);
+  return std::make_shared<ParitySources>(context, std::make_shared<pb::Manifest>(manifest), addresses, skipped_workers);
 }
 
 }  // namespace pipesort::storage

@@ -11,7 +11,9 @@
 namespace pipesort::storage {
 namespace {
 
-constexpr int kErasureCost = kMaxColumnCount + 1;
+constexpr int kSkippedCost = 1;
+constexpr int kSuspectCost = 2;
+constexpr int kErasureCost = kSuspectCost * (kMaxColumnCount + 1);
 
 }  // namespace
 
@@ -38,7 +40,8 @@ PieceRebuild::Source PieceRebuild::make_source(const UnitPosition& position, int
   for (const pb::Replica* replica : sources_.list_replicas(source.range.file)) {
     if (failed_replicas_.contains(replica)) continue;
     source.replica = replica;
-    source.cost = sources_.is_suspect(*replica) ? 1 : 0;
+    source.cost = sources_.is_skipped(piece_.file->id(), *replica) ? kSkippedCost : 0;
+    if (sources_.is_suspect(*replica)) source.cost = kSuspectCost;
     break;
   }
   return source;

@@ -53,7 +53,7 @@ class PieceRebuild {
     FileRange range;
     // Null if the column is an erasure or all zeros.
     const pb::Replica* replica = nullptr;
-    // 0 for a sound replica, 1 for a suspect one, more for an erasure.
+    // Ascending: a sound replica (0), a skipped one, a suspect one, an erasure.
     int cost = 0;
     std::uint8_t coefficient = 0;
   };

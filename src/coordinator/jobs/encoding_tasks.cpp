@@ -11,13 +11,13 @@ namespace pipesort::coordinator {
 
 pb::ParityPlan make_parity_plan(std::span<const ParityNode> nodes) {
   pb::ParityPlan plan;
-  plan.set_layout_count(1);
   std::map<std::string_view, std::uint32_t> domain_indexes;
   for (const ParityNode& node : nodes) {
     pb::ParityMember& member = *plan.add_members();
     member.set_domain_index(domain_indexes.emplace(node.worker->failure_domain, domain_indexes.size()).first->second);
     member.mutable_disk_indexes()->Add(node.disk_indexes.begin(), node.disk_indexes.end());
   }
+  storage::assign_rings(/*layout_count=*/1, plan);
   return plan;
 }
 

@@ -23,6 +23,7 @@ constexpr int kMaxEncodingAttemptCount = 4;
 struct PendingUnits {
   TaskSpecs specs;
   std::map<std::string, double> bytes_by_worker;
+  std::map<DiskId, std::uint32_t> file_counts;
   std::uint64_t byte_count = 0;
 };
 
@@ -41,6 +42,7 @@ PendingUnits list_pending_units(const pb::Manifest& manifest, const ParityCovera
       *entry.mutable_file() = file;
       entry.mutable_file()->mutable_replicas()->Assign(replicas.begin(), replicas.begin() + 1);
       entry.mutable_unit_indexes()->Add(unit_indexes.begin(), unit_indexes.end());
+      ++pending.file_counts[{worker, replicas.front().disk_index()}];
       // A short unit takes as much parity as a whole one.
       pending.bytes_by_worker[worker] +=
           static_cast<double>(unit_indexes.size() * unit_record_count * header.record_size());
@@ -75,14 +77,17 @@ std::vector<ParityNode> choose_nodes(const PendingUnits& pending, const ReplicaP
   return list;
 }
 
-// Several layouts spread the rebuilding of a node over several rings.
+// Several layouts spread the rebuilding of a node over several rings. A file that spans many would leave no failure
+// domain outside its groups, so only many files get many layouts.
 pb::ParityPlan make_encoding_plan(const std::vector<ParityNode>& nodes, const pb::DatasetHeader& header,
-                                  std::uint64_t byte_count) {
+                                  const PendingUnits& pending) {
+  std::uint32_t max_layout_count = plan::kPreferredSegmentCount;
+  for (const auto& [disk, file_count] : pending.file_counts) max_layout_count = std::max(max_layout_count, file_count);
   pb::ParityPlan plan = make_parity_plan(nodes);
   plan.set_dataset_id(header.dataset_id());
   plan.set_record_size(header.record_size());
   plan.set_unit_record_count(header.parity_unit_record_count());
-  plan::choose_parity_segments(byte_count / header.record_size(), plan);
+  plan::choose_parity_segments(pending.byte_count / header.record_size(), plan, max_layout_count);
   for (int index = 0; index < plan.members_size(); ++index) {
     plan.mutable_members(index)->set_worker(nodes[index].worker->name);
     plan.mutable_members(index)->set_address(nodes[index].worker->address);
@@ -97,7 +102,7 @@ SpaceRequirement plan_space(const std::vector<ParityNode>& nodes, const pb::Data
   std::set<std::string_view> domains;
   for (const ParityNode& node : nodes) domains.insert(node.worker->failure_domain);
   const std::uint32_t layout_count = plan::count_parity_layouts(
-      nodes.size(), domains.size(), byte_count / header.record_size() / header.parity_unit_record_count());
+      nodes.size(), domains.size(), byte_count, header.record_size() * header.parity_unit_record_count());
   const std::size_t file_count = storage::kMaxParityCount * std::max(layout_count, storage::kGroupsPerLayout);
   for (std::uint32_t index = 0; index < nodes.size(); ++index) {
     const ParityNode& node = nodes[index];
@@ -171,7 +176,7 @@ void ParityEncoding::start_attempt() {
     return finish(error.what());
   }
 
-  pb::ParityPlan plan = make_encoding_plan(nodes, header, pending.byte_count);
+  pb::ParityPlan plan = make_encoding_plan(nodes, header, pending);
   plan.set_encoding_id(context_.generate_id());
   byte_count_ = pending.byte_count;
   sent_byte_count_ = 0;

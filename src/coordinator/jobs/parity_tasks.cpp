@@ -6,6 +6,7 @@
 
 #include "coordinator/core/protection.h"
 #include "coordinator/jobs/file_replicas.h"
+#include "coordinator/jobs/rebuild_reads.h"
 #include "coordinator/jobs/worker_selection.h"
 
 namespace pipesort::coordinator {
@@ -38,9 +39,7 @@ class RebuildPlanner {
       if (holders_.contains(file->id())) continue;
       if (!replicas.empty() || protection.can_rebuild(file->id())) files.push_back(file);
     }
-    for (const pb::DataFile* file : files) {
-      if (list_usable_replicas(workers_, *file).empty()) add_source_reads(*file);
-    }
+    const storage::SkippedWorkers skipped_workers = balance_source_reads(files);
     count_data_bytes();
     std::ranges::stable_sort(files, std::greater(), &pb::DataFile::record_count);
     std::vector<std::pair<const pb::DataFile*, pb::Replica>> targets;
@@ -52,6 +51,10 @@ class RebuildPlanner {
       pb::DatasetTaskSpec& spec = plan_.specs.at(worker);
       add_source_addresses(*spec.mutable_worker_addresses(), workers_,
                            *spec.mutable_copy()->mutable_parity_sources() = index_.extract_sources(file_ids));
+      for (const std::uint64_t file_id : file_ids) {
+        if (!skipped_workers.contains(file_id)) continue;
+        (*spec.mutable_copy()->mutable_skipped_workers())[file_id] = skipped_workers.at(file_id);
+      }
     }
     return std::move(plan_);
   }
@@ -99,16 +102,15 @@ class RebuildPlanner {
     }
   }
 
-  // Assumes that the file's units are spread evenly over its groups.
-  void add_source_reads(const pb::DataFile& file) {
-    const std::span<const int> group_indexes = index_.get_group_indexes(file.id());
-    for (const int group_index : group_indexes) {
-      for (const std::vector<std::uint64_t>& column : list_columns(index_.get_manifest().parity_groups(group_index))) {
-        const auto holder = column.empty() ? holders_.end() : holders_.find(column.front());
-        if (holder == holders_.end()) continue;
-        disk_bytes_[holder->second->name] += file.record_count() * header_.record_size() / group_indexes.size();
-      }
+  storage::SkippedWorkers balance_source_reads(const std::vector<const pb::DataFile*>& files) {
+    RebuildReads reads(workers_);
+    for (const pb::DataFile* file : files) {
+      if (list_usable_replicas(workers_, *file).empty()) reads.add_lost_file(index_, file->id());
     }
+    reads.add_lost_parity(index_);
+    storage::SkippedWorkers skipped_workers = reads.choose_skipped_workers();
+    disk_bytes_ = reads.get_worker_bytes();
+    return skipped_workers;
   }
 
   // Keeping a column on one worker leaves the other free domains to other columns.
@@ -132,6 +134,7 @@ class RebuildPlanner {
       return std::nullopt;
     }
     const DiskId& disk = best->second;
+    plan_.has_target_in_own_group |= neighbors.column_counts[workers_.at(disk.first).failure_domain] > 0;
     space_.add_file(disk, byte_count);
     received_bytes_[disk.first] += byte_count;
     disk_bytes_[disk.first] += byte_count;

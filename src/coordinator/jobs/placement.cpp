@@ -4,11 +4,12 @@
 #include <numeric>
 #include <tuple>
 
+#include "plan/parity_settings.h"
+
 namespace pipesort::coordinator {
 namespace {
 
 // One worker rebuilds each lost file, onto one disk. The last unit of each file wastes some parity.
-constexpr std::size_t kMaxParityFilesPerDisk = 8;
 constexpr std::uint64_t kMinParityFileBytes = 12'000'000;
 constexpr std::size_t kReplicatedFileCount = 64;
 // Each file costs about four seeks, so beyond one file per peer disk, files are not made smaller than this.
@@ -48,8 +49,11 @@ std::size_t ReplicaPlacement::choose_file_count(std::uint32_t node_index, std::u
                                                 std::uint32_t replica_count, bool has_parity) const {
   const std::size_t disk_count = std::max<std::size_t>(nodes_[node_index].disk_indexes.size(), 1);
   std::size_t file_count = disk_count;
-  if (has_parity)
-    file_count *= std::clamp<std::size_t>(byte_count / disk_count / kMinParityFileBytes, 1, kMaxParityFilesPerDisk);
+  if (has_parity) {
+    const std::size_t max_count =
+        std::max(plan::kPreferredSegmentCount, plan::count_useful_layouts(nodes_.size(), domain_count_));
+    file_count *= std::clamp<std::size_t>(byte_count / disk_count / kMinParityFileBytes, 1, max_count);
+  }
   if (replica_count > 1 && domain_count_ > 1 && !nodes_[node_index].disk_indexes.empty()) {
     // place_file() visits each pair of peer and disk once per cycle.
     const std::size_t cycle_length = disk_count * find_peers(node_index).size();

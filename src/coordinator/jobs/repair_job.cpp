@@ -86,7 +86,8 @@ class RepairJob final : public Job {
       failure_ = error.what();
       return restore_parity();
     }
-    if (has_parity() && attempt_count_ == 0) encode_during_copies(plan.space);
+    // Where the groups of the rebuilt files are encoded again too, one encoding of all units fills the rows better.
+    if (has_parity() && attempt_count_ == 0 && !plan.has_target_in_own_group) encode_during_copies(plan.space);
     context_.set_phase("replicate");
     copy_byte_count_ = plan.byte_count;
     tasks_.run(std::move(plan.specs), [this](const TaskOutcomes& outcomes) {

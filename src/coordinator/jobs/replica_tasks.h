@@ -57,6 +57,8 @@ struct CopyPlan {
   std::uint64_t byte_count = 0;
   // Not empty if some copy is left out because no disk has room for it.
   std::string space_shortage;
+  // Some file goes to a failure domain that has another column of its parity groups, which then need encoding again.
+  bool has_target_in_own_group = false;
 };
 
 // Plans copies of each file that has a usable replica, but in fewer than replica_count failure domains, as far as other

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "coordinator/jobs/parity_tasks.h"
+#include "coordinator/jobs/rebuild_reads.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -98,8 +99,22 @@ pb::InputFile make_share_file(const SortParameters& parameters, const pb::Rebuil
   return file;
 }
 
+storage::SkippedWorkers choose_skipped_workers(const SortParameters& parameters, const pb::RoundPlan& plan,
+                                               const WorkerMap& workers) {
+  std::set<std::uint32_t> file_indexes;
+  for (const pb::RebuiltShare& share : plan.rebuilt_shares()) file_indexes.insert(share.file_index());
+  RebuildReads reads(workers);
+  for (const std::uint32_t file_index : file_indexes) {
+    const SortFile& file = parameters.files[file_index];
+    reads.add_lost_file(*parameters.inputs[file.input_index].parity_index, file.file->id());
+  }
+  return reads.choose_skipped_workers();
+}
+
 pb::RebuildSources make_rebuild_sources(const SortParameters& parameters, const pb::RoundPlan& plan,
-                                        const WorkerMap& workers, std::span<const pb::RebuiltShare> shares) {
+                                        const WorkerMap& workers, std::span<const pb::RebuiltShare> shares,
+                                        const storage::SkippedWorkers& skipped_workers) {
+  pb::RebuildSources sources;
   std::map<std::uint32_t, std::vector<storage::UnitRange>> ranges_by_input;
   for (const pb::RebuiltShare& share : shares) {
     const SortFile& file = parameters.files[share.file_index()];
@@ -107,8 +122,9 @@ pb::RebuildSources make_rebuild_sources(const SortParameters& parameters, const 
     ranges_by_input[file.input_index].push_back(
         {file.file->id(), share.first_record() / unit_record_count,
          divide_rounding_up(share.first_record() + share.record_count(), unit_record_count)});
+    const auto skipped_worker = skipped_workers.find(file.file->id());
+    if (skipped_worker != skipped_workers.end()) sources.mutable_skipped_workers()->insert(*skipped_worker);
   }
-  pb::RebuildSources sources;
   for (const auto& [input_index, ranges] : ranges_by_input) {
     pb::Manifest& manifest = (*sources.mutable_manifests())[input_index];
     manifest = parameters.inputs[input_index].parity_index->extract_unit_sources(ranges);

@@ -52,7 +52,7 @@ pb::TaskSpec& RoundTasks::build_spec(std::uint32_t index) {
   for (const pb::RebuiltShare& share : shares) {
     if (!share.is_adopted()) *spec.add_input_files() = make_share_file(parameters_, share);
   }
-  *spec.mutable_rebuild_sources() = make_rebuild_sources(parameters_, plan_, context_.get_workers(), shares);
+  *spec.mutable_rebuild_sources() = build_rebuild_sources(shares);
   spec.mutable_output_candidates()->Assign(output_candidates_[index].begin(), output_candidates_[index].end());
   // A member without a range writes nothing, but its writer needs a candidate.
   if (spec.output_candidates().empty()) spec.add_output_candidates()->add_targets()->set_member_index(index);
@@ -80,11 +80,19 @@ pb::RoundUpdate& RoundTasks::build_update(std::uint32_t index) {
     if (share.is_adopted()) *update_.add_adopted_shares() = make_share_file(parameters_, share);
   }
   if (!update_.adopted_shares().empty()) {
-    *update_.mutable_rebuild_sources() = make_rebuild_sources(parameters_, plan_, context_.get_workers(), shares);
+    *update_.mutable_rebuild_sources() = build_rebuild_sources(shares);
   }
   const auto offload = plan_.offloads().find(index);
   *update_.mutable_offload() = offload != plan_.offloads().end() ? offload->second : pb::Offload();
   return update_;
+}
+
+pb::RebuildSources RoundTasks::build_rebuild_sources(std::span<const pb::RebuiltShare> shares) {
+  if (balanced_loss_count_ != plan_.lost_member_indexes_size()) {
+    balanced_loss_count_ = plan_.lost_member_indexes_size();
+    skipped_workers_ = choose_skipped_workers(parameters_, plan_, context_.get_workers());
+  }
+  return make_rebuild_sources(parameters_, plan_, context_.get_workers(), shares, skipped_workers_);
 }
 
 void RoundTasks::request_sample(std::uint32_t stage, std::uint32_t block_count) {

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <vector>
 
 #include "coordinator/core/resumable_job_context.h"
 #include "coordinator/sort/round_members.h"
+#include "storage/parity_sources.h"
 
 namespace pipesort::coordinator {
 
@@ -38,6 +40,7 @@ class RoundTasks {
   // These set the member's own fields in spec_ and update_.
   pb::TaskSpec& build_spec(std::uint32_t index);
   pb::RoundUpdate& build_update(std::uint32_t index);
+  pb::RebuildSources build_rebuild_sources(std::span<const pb::RebuiltShare> shares);
 
   ResumableJobContext& context_;
   const SortParameters& parameters_;
@@ -49,6 +52,9 @@ class RoundTasks {
   // Reused for all members, because copying the lists of members and ranges for each takes quadratic time.
   pb::TaskSpec spec_;
   pb::RoundUpdate update_;
+  // Chosen when the plan had this many lost members.
+  storage::SkippedWorkers skipped_workers_;
+  int balanced_loss_count_ = -1;
 };
 
 }  // namespace pipesort::coordinator

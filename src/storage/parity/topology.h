@@ -1,23 +1,18 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "proto/parity.pb.h"
+#include "storage/parity/ring_assignment.h"
 
 namespace pipesort::storage {
 
-// The failure domains of a ring: 14 for the columns of a row, and 2 for its parity.
-inline constexpr std::uint32_t kMaxRingDomainCount = 16;
-// With fewer failure domains parity takes as much space as a second replica, or more.
-inline constexpr std::uint32_t kMinRingDomainCount = 5;
 // A holder's groups for layout i have the ranks i and i + 1, and so lie on different disks.
 inline constexpr std::uint32_t kGroupsPerLayout = 2;
-
-// Returns the number of rings for `member_count` members in `domain_count` failure domains of similar sizes.
-std::size_t count_rings(std::size_t member_count, std::size_t domain_count);
 
 // Returns the one of a member's `disk_indexes` that stores parity file `parity_index` of its group `rank`.
 std::uint32_t choose_parity_disk(std::span<const std::uint32_t> disk_indexes, std::uint32_t member_index,
@@ -31,10 +26,11 @@ struct HolderRole {
   std::vector<std::uint32_t> column_domain_indexes;
 };
 
-// Divides the members of a plan into the rings of one layout. A member sends its units to the holders of its own ring
-// in rotation. The result depends only on the arguments. Thread-safe.
+// The roles of a plan's members in the rings of one layout. A member sends its units to the holders of its own ring in
+// rotation. The result depends only on the arguments. Thread-safe.
 class ParityTopology {
  public:
+  // Throws InvalidInputError unless assign_rings() has given `plan` that layout.
   ParityTopology(const pb::ParityPlan& plan, std::uint32_t layout_index);
 
   // Returns nothing for a member that holds no parity.
@@ -57,13 +53,12 @@ class ParityTopology {
 
   using Ring = std::vector<std::uint32_t>;
 
-  std::vector<Ring> divide_members(const std::vector<std::uint32_t>& member_indexes) const;
-  std::size_t count_domains(std::span<const std::uint32_t> member_indexes, bool only_holders) const;
+  std::size_t count_holder_domains(const Ring& ring) const;
   // Returns the members of its ring that follow a member and are holders in another domain.
   std::vector<std::uint32_t> list_successors(std::uint32_t member_index) const;
 
   std::vector<Member> members_;
-  std::vector<Ring> rings_;
+  std::map<std::size_t, Ring> rings_;
 };
 
 }  // namespace pipesort::storage

@@ -45,11 +45,12 @@ void copy_files(TaskRun& run, const storage::PartitionReader::Options& options, 
 }  // namespace
 
 void run_copy_task(TaskRun& run, const std::stop_token& stop) {
+  const pb::CopyTask& task = run.get_spec().copy();
   DiskQueues<const pb::CopyTask::File*> queues;
-  for (const pb::CopyTask::File& file : run.get_spec().copy().files()) queues[file.disk_index()].push_back(&file);
+  for (const pb::CopyTask::File& file : task.files()) queues[file.disk_index()].push_back(&file);
   process_disk_queues(queues, stop, [&](const FileList& files, const std::stop_token& queue_stop) {
     // A file's last buffers are still being written when the next file's reader starts.
-    auto options = run.get_reader_options(2 * queues.size(), run.get_spec().copy().parity_sources());
+    auto options = run.get_reader_options(2 * queues.size(), task.parity_sources(), task.skipped_workers());
     if (options.parity) {
       // With the same number of requests in flight, the files of all workers finish together.
       const std::size_t row_bytes = storage::get_useful_rebuild_bytes(options.parity->get_index().get_unit_size());

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "storage/parity_sources.h"
 #include "storage/partition_reader.h"
 #include "util/mutex.h"
 #include "util/thread_group.h"
@@ -29,7 +30,8 @@ class TaskRun {
   // Returns options for one of `stream_count` concurrent readers of the task's dataset. They can rebuild the files that
   // have a group in `parity_sources`.
   storage::PartitionReader::Options get_reader_options(std::size_t stream_count,
-                                                       const pb::Manifest& parity_sources = {}) const;
+                                                       const pb::Manifest& parity_sources = {},
+                                                       const storage::SkippedWorkers& skipped_workers = {}) const;
 
   void add_processed_bytes(std::uint64_t byte_count) { processed_bytes_ += byte_count; }
   std::uint64_t get_processed_bytes() const { return processed_bytes_; }

@@ -149,8 +149,7 @@ TEST(CostModelTest, LossWithInputParityCostsRebuildingButNoRestart) {
   EXPECT_LT(cluster.predict().seconds(), 1.005 * replicated.predict().seconds());
   for (const double progress : {0.7, 0.95}) {
     const SortScenario scenario{.node_loss_progress = progress};
-    EXPECT_THAT(cluster.predict(scenario).seconds() / replicated.predict(scenario).seconds(),
-                AllOf(Ge(1.03), Le(1.25)));
+    EXPECT_THAT(cluster.predict(scenario).seconds() / replicated.predict(scenario).seconds(), AllOf(Ge(1.01), Le(1.1)));
   }
 }
 
@@ -164,8 +163,8 @@ TEST(CostModelTest, OneRingSharesItsReadsAndManyRingsSpreadThem) {
   Cluster rings("tenth", 400);
   assume_input_parity(rings.nodes, rings.shape);
   const RebuildLoad rings_load = estimate_rebuild_load(rings.shape, 1.0 / 400, 399);
-  // The busiest node shares two or, more often, three of the lost one's eight rings.
-  EXPECT_NEAR(rings_load.max_reads, 2.7 / 8 * 14 / 15, 0.005);
+  // The busiest node shares two of the lost one's 16 rings, and is skipped by half of their files or more.
+  EXPECT_THAT(rings_load.max_reads, AllOf(Ge(1.0 / 16), Le(1.5 / 16)));
   EXPECT_EQ(rings_load.shared_fraction, 0);
 }
 

@@ -75,19 +75,30 @@ TEST(ParitySettingsTest, WorkerWithoutRoomForAHolderStillSorts) {
   EXPECT_EQ(outcomes, std::set({false, true}));
 }
 
-TEST(ParitySettingsTest, OnlySeveralRingsGetSeveralLayouts) {
-  for (const int member_count : {16, 400}) {
-    pb::ParityPlan plan;
-    plan.set_unit_record_count(10);
-    for (int index = 0; index < member_count; ++index) plan.add_members()->set_domain_index(index);
-    choose_parity_segments(member_count * 50'000ULL, plan);
-    EXPECT_EQ(plan.segment_count(), 8);
-    EXPECT_EQ(plan.layout_count(), member_count == 16 ? 1 : 8);
-    // 800 units for each member.
-    choose_parity_segments(member_count * 8'000ULL, plan);
-    EXPECT_EQ(plan.segment_count(), member_count == 16 ? 8 : 6);
-    EXPECT_EQ(plan.layout_count(), member_count == 16 ? 1 : 3);
-  }
+// Returns the segment count and the layout count.
+std::pair<std::uint32_t, std::uint32_t> count_segments(int member_count, std::uint64_t member_megabytes) {
+  pb::ParityPlan plan;
+  plan.set_record_size(100);
+  plan.set_unit_record_count(4096);
+  for (int index = 0; index < member_count; ++index) plan.add_members()->set_domain_index(index);
+  choose_parity_segments(member_count * member_megabytes * 10'000, plan);
+  return {plan.segment_count(), plan.layout_count()};
+}
+
+TEST(ParitySettingsTest, OneRingHasOneLayoutAndSegmentsThatTheSurvivorsShareEvenly) {
+  EXPECT_EQ(count_segments(16, 1000), std::pair(8U, 1U));
+  EXPECT_EQ(count_segments(16, 50), std::pair(3U, 1U));
+  EXPECT_EQ(count_segments(8, 1000), std::pair(7U, 1U));
+  EXPECT_EQ(count_segments(5, 100), std::pair(4U, 1U));
+}
+
+TEST(ParitySettingsTest, LayoutsAreLimitedByTheDataAndByTheFilesOfTheManifest) {
+  EXPECT_EQ(count_segments(24, 1000), std::pair(12U, 12U));
+  EXPECT_EQ(count_segments(24, 50), std::pair(3U, 3U));
+  EXPECT_EQ(count_segments(24, 10), std::pair(1U, 1U));
+  EXPECT_EQ(count_segments(100, 1000), std::pair(32U, 32U));
+  EXPECT_EQ(count_segments(400, 1000), std::pair(16U, 16U));
+  EXPECT_EQ(count_segments(1000, 1000), std::pair(8U, 8U));
 }
 
 }  // namespace

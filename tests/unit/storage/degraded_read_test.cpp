@@ -71,6 +71,14 @@ class DegradedReadTest : public StorageTest {
     store_file(get_holder(file), file.id(), content);
   }
 
+  SkippedWorkers choose_skipped_workers(const pb::Partition& partition) {
+    SkippedWorkers workers;
+    for (const pb::DataFile& file : partition.files()) {
+      if (random_() % 2 == 0) workers[file.id()] = fmt::format("w{}", random_() % nodes_.size());
+    }
+    return workers;
+  }
+
   // Reads a random range with a random amount of memory, on a worker or in a client. Throws if the reader does.
   void expect_exact_read(int partition_index, bool is_whole = true) {
     const pb::Partition& partition = manifest_.partitions(partition_index);
@@ -83,7 +91,7 @@ class DegradedReadTest : public StorageTest {
     PartitionReader reader(
         context,
         {kDatasetId, record_size, first_record, record_count, (random_() % 3) * (random_() % 2000) * kKiB + 200 * kKiB,
-         create_parity_sources(context, manifest_, addresses)},
+         create_parity_sources(context, manifest_, addresses, choose_skipped_workers(partition))},
         partition, addresses, {});
     std::string expected;
     for (const pb::DataFile& file : partition.files()) expected += contents_.at(file.id());
@@ -192,6 +200,32 @@ TEST_F(DegradedReadTest, WithoutFailoverToParityOnlyAFileWithoutReplicasIsRebuil
   EXPECT_THROW(read_file(), BadReplicaError);
   file.clear_replicas();
   EXPECT_TRUE(read_file() == contents_.at(file.id()));
+}
+
+TEST_F(DegradedReadTest, SkippedWorkerIsReadOnlyIfAnotherSourceFails) {
+  write_dataset({.node_count = 5, .record_size = 100, .unit_record_count = 1000, .seed = 1});
+  const pb::DataFile& file = manifest_.partitions(0).files(0);
+  const StorageNode& reader = get_holder(manifest_.partitions(4).files(0));
+  addresses.erase("w0");
+  // Returns whether the rebuild has read a corrupt file.
+  const auto rebuild_file = [&](std::size_t skipped_index) {
+    SkippedWorkers skipped_workers;
+    skipped_workers[file.id()] = fmt::format("w{}", skipped_index);
+    const auto sources = create_parity_sources(reader.context, manifest_, addresses, skipped_workers);
+    EXPECT_TRUE(read_partition(reader, make_single_file_partition(file), {.record_size = 100, .parity = sources}) ==
+                contents_.at(file.id()));
+    return std::ranges::any_of(list_files(sources->get_index().get_manifest()), [&](const pb::DataFile* source) {
+      return source->replicas(0).worker() != "w0" && sources->is_suspect(source->replicas(0));
+    });
+  };
+  int failover_count = 0;
+  for (std::size_t corrupt_index = 1; corrupt_index <= 4; ++corrupt_index) {
+    corrupt_node(corrupt_index);
+    EXPECT_FALSE(rebuild_file(corrupt_index));
+    failover_count += rebuild_file(corrupt_index % 4 + 1) ? 1 : 0;
+    corrupt_node(corrupt_index);
+  }
+  EXPECT_GT(failover_count, 0);
 }
 
 TEST_P(SeededLayoutTest, TwoFaultsLeaveEveryReadExactAndThreeGiveNoWrongByte) {

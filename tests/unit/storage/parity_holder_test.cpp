@@ -32,7 +32,6 @@ class ParityHolderTest : public StorageTest {
     plan.set_record_size(record_size);
     plan.set_unit_record_count(unit_record_count);
     plan.set_segment_count(3);
-    plan.set_layout_count(layout_count);
     plan.set_segment_record_count(20 * unit_record_count);
     for (std::uint32_t index = 0; index < kNodeCount; ++index) {
       Member& member = members.emplace_back(Member{start_node(fmt::format("w{}", index))});
@@ -44,6 +43,7 @@ class ParityHolderTest : public StorageTest {
       entry.add_disk_indexes(0);
       entry.add_disk_indexes(1);
     }
+    assign_rings(layout_count, plan);
     for (Member& member : members) {
       member.holder =
           std::make_unique<ParityHolder>(member.node->context, *member.service, plan, row_count, std::stop_token());

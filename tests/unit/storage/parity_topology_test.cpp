@@ -7,11 +7,12 @@
 
 #include "storage/parity/row_window.h"
 #include "storage/parity/topology.h"
+#include "util/error.h"
 
 namespace pipesort::storage {
 namespace {
 
-pb::ParityPlan make_plan(const std::vector<std::size_t>& domain_sizes) {
+pb::ParityPlan make_plan(const std::vector<std::size_t>& domain_sizes, std::uint32_t layout_count = 1) {
   pb::ParityPlan plan;
   for (std::uint32_t domain_index = 0; domain_index < domain_sizes.size(); ++domain_index) {
     for (std::size_t count = 0; count < domain_sizes[domain_index]; ++count) {
@@ -20,12 +21,13 @@ pb::ParityPlan make_plan(const std::vector<std::size_t>& domain_sizes) {
       member.add_disk_indexes(0);
     }
   }
+  assign_rings(layout_count, plan);
   return plan;
 }
 
 double get_parity_fraction(const pb::ParityPlan& plan) {
   const std::vector<double> bytes =
-      ParityTopology(plan, 0).estimate_parity_bytes(std::vector(plan.members_size(), 1.0));
+      ParityTopology(plan, plan.layout_count() - 1).estimate_parity_bytes(std::vector(plan.members_size(), 1.0));
   return std::accumulate(bytes.begin(), bytes.end(), 0.0) / plan.members_size();
 }
 
@@ -35,8 +37,8 @@ TEST(ParityTopologyTest, EachMemberHasHoldersWhoseFilesLieInTwoOtherDomains) {
     std::mt19937 random(seed);
     std::vector<std::size_t> domain_sizes(3 + random() % 38);
     for (std::size_t& size : domain_sizes) size = random() % 8 == 0 ? 1 + random() % 40 : 1 + random() % (1 + seed % 3);
-    const pb::ParityPlan plan = make_plan(domain_sizes);
-    const ParityTopology topology(plan, seed % 8);
+    const pb::ParityPlan plan = make_plan(domain_sizes, /*layout_count=*/1 + seed % 3);
+    const ParityTopology topology(plan, plan.layout_count() - 1);
     const auto get_domain = [&](std::uint32_t index) { return plan.members(static_cast<int>(index)).domain_index(); };
     for (int index = 0; index < plan.members_size(); ++index) {
       const std::vector<std::uint32_t> holder_indexes = topology.list_holders(index);
@@ -55,9 +57,9 @@ TEST(ParityTopologyTest, EachMemberHasHoldersWhoseFilesLieInTwoOtherDomains) {
 
 TEST(ParityTopologyTest, ParityTakesASeventhOfTheDataFromSixteenDomainsOn) {
   EXPECT_NEAR(get_parity_fraction(make_plan(std::vector<std::size_t>(16, 1))), 2.0 / 14, 1e-9);
-  EXPECT_NEAR(get_parity_fraction(make_plan(std::vector<std::size_t>(400, 1))), 2.0 / 14, 1e-9);
-  EXPECT_NEAR(get_parity_fraction(make_plan(std::vector<std::size_t>(20, 20))), 2.0 / 14, 1e-9);
-  EXPECT_NEAR(get_parity_fraction(make_plan(std::vector<std::size_t>(5, 8))), 2.0 / 3, 1e-9);
+  EXPECT_NEAR(get_parity_fraction(make_plan(std::vector<std::size_t>(400, 1), 4)), 2.0 / 14, 1e-9);
+  EXPECT_NEAR(get_parity_fraction(make_plan(std::vector<std::size_t>(20, 20), 4)), 2.0 / 14, 1e-9);
+  EXPECT_NEAR(get_parity_fraction(make_plan(std::vector<std::size_t>(5, 8), 4)), 2.0 / 3, 1e-9);
 }
 
 TEST(ParityTopologyTest, TwoDomainsMirrorEachOther) {
@@ -66,13 +68,35 @@ TEST(ParityTopologyTest, TwoDomainsMirrorEachOther) {
   EXPECT_EQ(topology.get_role(1).value_or(HolderRole{0}).partner_index, std::nullopt);
 }
 
-TEST(ParityTopologyTest, LayoutsSpreadAMemberOverAboutAHundredOthers) {
-  const pb::ParityPlan plan = make_plan(std::vector<std::size_t>(400, 1));
-  std::set<std::uint32_t> holder_indexes;
-  for (std::uint32_t layout_index = 0; layout_index < 8; ++layout_index) {
-    for (const std::uint32_t index : ParityTopology(plan, layout_index).list_holders(0)) holder_indexes.insert(index);
+TEST(ParityTopologyTest, PairsOfALargeClusterShareFewOfSixteenRings) {
+  for (const std::size_t rack_size : {1, 20}) {
+    const pb::ParityPlan plan = make_plan(std::vector<std::size_t>(400 / rack_size, rack_size), /*layout_count=*/16);
+    int max_count = 0;
+    for (int first = 0; first < plan.members_size(); ++first) {
+      const auto& ring_indexes = plan.members(first).ring_indexes();
+      for (int second = 0; second < first; ++second) {
+        max_count = std::max(max_count, std::inner_product(ring_indexes.begin(), ring_indexes.end(),
+                                                           plan.members(second).ring_indexes().begin(), 0, std::plus(),
+                                                           std::equal_to()));
+      }
+    }
+    // Random rings give 6 or 7.
+    EXPECT_LE(max_count, rack_size == 1 ? 2 : 3) << rack_size;
   }
-  EXPECT_GT(holder_indexes.size(), 85);
+}
+
+TEST(ParityTopologyTest, MembersWithoutDisksLeaveEachRingOfEachLayoutEnoughHolders) {
+  pb::ParityPlan plan = make_plan(std::vector<std::size_t>(24, 1));
+  for (int index = 0; index < 10; ++index) plan.mutable_members(index)->clear_disk_indexes();
+  assign_rings(/*layout_count=*/12, plan);
+  for (std::uint32_t layout_index = 0; layout_index < plan.layout_count(); ++layout_index) {
+    const ParityTopology topology(plan, layout_index);
+    for (std::uint32_t index = 0; index < 24; ++index) EXPECT_FALSE(topology.list_holders(index).empty());
+  }
+}
+
+TEST(ParityTopologyTest, LayoutWithoutRingsIsRefused) {
+  EXPECT_THROW(ParityTopology(make_plan({1, 1, 1}), /*layout_index=*/1), InvalidInputError);
 }
 
 TEST(ParityTopologyTest, MembersInLockstepSendToDifferentHolders) {

@@ -9,8 +9,10 @@
 namespace pipesort::coordinator::simulation {
 namespace {
 
-std::uint32_t count_layouts(const pb::ParityPlan& plan) {
-  return std::cmp_greater(plan.members_size(), storage::kMaxRingDomainCount) ? 3 : 1;
+// The simulated datasets are too small for the coordinator to give them several layouts.
+pb::ParityPlan add_layouts(pb::ParityPlan plan) {
+  storage::assign_rings(std::cmp_greater(plan.members_size(), storage::kMaxRingDomainCount) ? 3 : 1, plan);
+  return plan;
 }
 
 }  // namespace
@@ -30,9 +32,9 @@ std::unique_ptr<ModelHolder> ModelHolder::create(World& world, ModelWorker& work
 }
 
 ModelHolder::ModelHolder(World& world, ModelWorker& worker, const pb::ParityPlan& plan, std::uint32_t member_index)
-    : plan_(plan) {
-  for (std::uint32_t layout_index = 0; layout_index < count_layouts(plan); ++layout_index) {
-    const auto role = storage::ParityTopology(plan, layout_index).get_role(member_index);
+    : plan_(add_layouts(plan)) {
+  for (std::uint32_t layout_index = 0; layout_index < plan_.layout_count(); ++layout_index) {
+    const auto role = storage::ParityTopology(plan_, layout_index).get_role(member_index);
     groups_.emplace_back(world, worker, plan_, role.value_or(storage::HolderRole()));
   }
 }
@@ -96,8 +98,10 @@ void send_parity_units(World& world, const ModelWorker& sender, const pb::Parity
                        const std::vector<std::uint32_t>& unit_indexes) {
   const auto member = std::ranges::find(plan.members(), file.replicas(0).worker(), &pb::ParityMember::worker);
   if (member == plan.members().end()) throw InvariantViolation("a file lies on a worker that is not in the plan");
-  const std::uint32_t layout_index = file.id() % count_layouts(plan);
-  const auto holder_indexes = storage::ParityTopology(plan, layout_index).list_holders(member - plan.members().begin());
+  const pb::ParityPlan layouts = add_layouts(plan);
+  const std::uint32_t layout_index = file.id() % layouts.layout_count();
+  const auto holder_indexes =
+      storage::ParityTopology(layouts, layout_index).list_holders(member - plan.members().begin());
   std::size_t turn = world.choose(storage::kMaxRingDomainCount);
   for (const std::uint32_t unit_index : unit_indexes) {
     bool is_acknowledged = false;
