@@ -1,7 +1,5 @@
 #include "net/transport/connection.h"
 
-#include <asio/connect.hpp>
-
 #include "net/transport/failure_timer.h"
 #include "net/transport/socket_options.h"
 #include "util/numeric.h"
@@ -77,7 +75,7 @@ void Connection::connect_when_resolved(const HostLookup& lookup, std::uint16_t p
     for (const std::string& address : lookup.wait_for_addresses()) {
       endpoints.emplace_back(asio::ip::make_address(address), port);
     }
-    connect_to(endpoints);
+    connect_to(std::move(endpoints));
   } catch (const UnavailableError& error) {
     context_.loop.post([this, self = shared_from_this(), reason = std::string(error.what())] { fail(reason); });
   }
@@ -138,12 +136,21 @@ void Connection::start_setup() {
   });
 }
 
-void Connection::connect_to(const std::vector<tcp::endpoint>& endpoints) {
-  auto on_connect = [this, self = shared_from_this()](std::error_code error, const tcp::endpoint& peer) {
-    if (error) return fail("connect: " + error.message());
-    start_handshake(Role::kClient, peer);
+// Unlike asio::async_connect(), this can set an option between opening the socket and connecting it.
+void Connection::connect_to(std::vector<tcp::endpoint> endpoints) {
+  const tcp::endpoint peer = endpoints.front();
+  endpoints.erase(endpoints.begin());
+  // After an error, async_connect() opens the socket again and reports that.
+  std::error_code ignored_error;
+  socket_.close(ignored_error);
+  socket_.open(peer.protocol(), ignored_error);
+  avoid_bbr(socket_.native_handle());
+  auto on_connect = [this, self = shared_from_this(), peer, endpoints](std::error_code error) {
+    if (!error) return start_handshake(Role::kClient, peer);
+    if (endpoints.empty() || !handler_) return fail("connect: " + error.message());
+    connect_to(endpoints);
   };
-  asio::async_connect(socket_, endpoints, context_.loop.make_handler(std::move(on_connect)));
+  socket_.async_connect(peer, context_.loop.make_handler(std::move(on_connect)));
 }
 
 void Connection::start_handshake(Role role, const tcp::endpoint& peer) {
@@ -170,7 +177,6 @@ bool Connection::advance_handshake() {
     return false;
   }
   request_ = setup_->handshake->get_request();
-  if (request_.service == Service::kExchange) avoid_bbr(socket_.native_handle());
   setup_.reset();
   reader_.emplace(get_payload_check(*stream_));
   if (!writer_.is_empty()) start_writing();

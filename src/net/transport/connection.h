@@ -97,7 +97,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void start_setup();
   void connect_when_resolved(const HostLookup& lookup, std::uint16_t port, std::chrono::milliseconds poll_interval);
-  void connect_to(const std::vector<asio::ip::tcp::endpoint>& endpoints);
+  // Tries the `endpoints`, of which there is at least one, in order.
+  void connect_to(std::vector<asio::ip::tcp::endpoint> endpoints);
   void start_handshake(Role role, const asio::ip::tcp::endpoint& peer);
   bool advance_handshake();
 

@@ -1,6 +1,7 @@
 #include "net/transport/listener.h"
 
 #include "net/security/audit_record.h"
+#include "net/transport/socket_options.h"
 #include "util/logging.h"
 
 namespace pipesort::net {
@@ -29,6 +30,7 @@ std::uint16_t Listener::listen(const Address& address) {
   } catch (const std::system_error& error) {
     throw UnavailableError("cannot listen on {}: {}", format_address(address), error.what());
   }
+  avoid_bbr(acceptor_.native_handle());
   accept_connection();
   return acceptor_.local_endpoint().port();
 }

@@ -44,6 +44,23 @@ TEST_F(HostResolverTest, ConnectionsToManyHostsWaitForTheirLookupsConcurrently) 
   for (int index = 0; index < kHostCount; ++index) EXPECT_EQ(events.pop({}), "accepted");
 }
 
+TEST_F(HostResolverTest, ConnectionTriesTheNextAddressAfterAFailure) {
+  // The server listens only on the second address.
+  HostResolver resolver([](const std::string&) { return HostAddresses{"127.0.0.2", "127.0.0.1"}; }, Seconds(3600));
+  const auto server = create_transport();
+  const auto client = create_transport({.resolver = &resolver});
+  BlockingQueue<std::string> events;
+  const ChannelListener listener(*server, [&](std::unique_ptr<Channel> accepted) {
+    events.push("accepted");
+    return ChannelCallbacks{.on_message = [channel = std::shared_ptr(std::move(accepted))](const std::string&) {},
+                            .on_close = [](const std::string&) {}};
+  });
+  const auto channel = connect_channel(
+      *client, fmt::format("worker.test:{}", server->get_listen_address().port),
+      {.on_message = [](const std::string&) {}, .on_close = [&](const std::string& reason) { events.push(reason); }});
+  EXPECT_EQ(events.pop({}), "accepted");
+}
+
 TEST_F(HostResolverTest, SilentAndFailedLookupsYieldThePreviousAddresses) {
   std::counting_semaphore<> answers(1);
   std::atomic<int> lookup_count = 0;
