@@ -30,8 +30,11 @@ class AesGcm {
 // Returns the cipher of OpenSSL.
 std::unique_ptr<AesGcm> create_openssl_aes_gcm(const AesGcm::Key& key, CipherDirection direction);
 
-// Returns the cipher of Intel's Multi-Buffer Crypto library if the processor has VAES and AVX-512, with which it is
-// almost five times as fast as that of OpenSSL 3.0. Otherwise, and on a system configured for FIPS, returns OpenSSL's.
+// Returns the cipher of libgcrypt.
+std::unique_ptr<AesGcm> create_gcrypt_aes_gcm(const AesGcm::Key& key, CipherDirection direction);
+
+// Returns the fastest cipher for this processor, or OpenSSL's on a system configured for FIPS. OpenSSL 3.0 does not use
+// VAES. Intel's Multi-Buffer Crypto library does with AVX-512, and libgcrypt with AVX2; see journal/cpu-limits.md.
 std::unique_ptr<AesGcm> create_aes_gcm(const AesGcm::Key& key, CipherDirection direction);
 
 }  // namespace pipesort::net

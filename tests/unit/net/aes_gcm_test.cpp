@@ -19,7 +19,7 @@ struct GcmMessage {
 
 using CreateCipher = std::unique_ptr<AesGcm> (*)(const AesGcm::Key&, CipherDirection);
 
-// The two implementations are the same on a processor without AVX-512.
+// Without AVX-512, the fastest implementation is one of the others.
 class AesGcmTest : public testing::TestWithParam<CreateCipher> {
  protected:
   void fill_randomly(auto& bytes) {
@@ -51,7 +51,8 @@ class AesGcmTest : public testing::TestWithParam<CreateCipher> {
   const std::unique_ptr<AesGcm> decryptor = GetParam()(key, CipherDirection::kDecrypt);
 };
 
-INSTANTIATE_TEST_SUITE_P(FastestAndOpenssl, AesGcmTest, testing::Values(create_aes_gcm, create_openssl_aes_gcm));
+INSTANTIATE_TEST_SUITE_P(AllLibraries, AesGcmTest,
+                         testing::Values(create_aes_gcm, create_openssl_aes_gcm, create_gcrypt_aes_gcm));
 
 TEST_P(AesGcmTest, MatchesOpensslAtAllBlockBoundaries) {
   const std::unique_ptr<AesGcm> reference = create_openssl_aes_gcm(key, CipherDirection::kEncrypt);
