@@ -18,8 +18,9 @@ namespace {
 constexpr std::size_t kVectorSize = 64;
 constexpr std::size_t kLaneCount = 4;
 constexpr std::size_t kMaxVectorizedRecordSize = 1024;
-// The CPU's own prefetcher stops at each 4 KiB page.
-constexpr std::size_t kReadLookaheadBytes = 4 * kKiB;
+// Callers alternate between this computation and passes that wait for memory, in parts of at most this size. Loading
+// the next part meanwhile shortens those passes.
+constexpr std::size_t kReadLookaheadBytes = 64 * kKiB;
 
 // CRC-32 is affine: its initial and final inversions add the CRC of a record of zeros.
 __m128i compute_zero_crcs(std::size_t record_size) {
@@ -29,7 +30,7 @@ __m128i compute_zero_crcs(std::size_t record_size) {
 
 [[gnu::always_inline]] inline void prefetch_following_records(const std::byte* record, std::size_t record_size) {
   for (std::size_t offset = 0; offset < kLaneCount * record_size; offset += kCacheLineSize) {
-    __builtin_prefetch(record + offset + kReadLookaheadBytes);
+    __builtin_prefetch(record + offset + kReadLookaheadBytes, /*rw=*/0, /*locality=*/2);
   }
 }
 
