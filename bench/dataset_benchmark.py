@@ -1,15 +1,15 @@
 #!/usr/bin/env python3
 """Times put, get, generate, verify, export, import with two replicas and repair against their disk and link bounds.
 
-Each run uses a new cluster and a new seed, and prints one line of JSON per job. A stream's bound is at least the time
-of `cat | cat`. On `unthrottled`, the disk bound comes from the write rate that dd reaches in the cluster's directory.
+Each run uses a new cluster of at least 3 nodes and a new seed, and prints one line of JSON per job. A stream's bound is
+at least the time of `cat | cat`. On `unthrottled`, the disk bound comes from the write rate that dd reaches in the
+cluster's directory.
 """
 
 import argparse
 import json
 import math
 import resource
-import secrets
 import shlex
 import shutil
 import subprocess
@@ -19,7 +19,8 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from benchmark_cluster import LocalCluster
-from profiles import MIB, PROFILES, RECORD_SIZE, Profile
+from dataset_cluster import create_generate_options, create_parser, run_cluster
+from profiles import MIB, RECORD_SIZE, Profile
 from real_disk import measure_transfer_seconds
 
 CLIENT_MEMORY_BYTES = 512 * MIB
@@ -28,10 +29,7 @@ MIN_MEASURED_BYTES = 256 * MIB
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("profile", choices=PROFILES)
-    parser.add_argument("--nodes", type=int, default=4, help="at least 3")
-    parser.add_argument("--input-mb", type=float, help="data per node; default: the profile's")
+    parser = create_parser(__doc__, default_node_count=4)
     parser.add_argument("--record-size", type=int, default=RECORD_SIZE)
     parser.add_argument("--repair-only", action="store_true", help="time only the repair of a generated dataset")
     parser.add_argument(
@@ -39,8 +37,6 @@ def parse_arguments() -> argparse.Namespace:
         choices=["replaced", "removed"],
         help="time only the repair of sorted data with parity, after one node is replaced by an empty one or removed",
     )
-    parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build" / "pipesort")
-    parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
     parser.add_argument(
         "--client-directory", type=Path, default=Path("/dev/shm"), help="holds one copy of the data for put and get"
     )
@@ -53,6 +49,9 @@ class Benchmark:
     profile: Profile
     node_count: int
     record_size: int
+
+    def create_generate_options(self) -> list[object]:
+        return create_generate_options(self.profile, self.node_count, self.record_size)
 
     def compute_bound_seconds(self, disk_passes: float, link_passes: float) -> float:
         """The passes are the bytes that each node must move, as multiples of its data."""
@@ -135,13 +134,8 @@ def run_transfers(benchmark: Benchmark, path: Path) -> None:
         cluster.run("rm", "copy")
 
 
-def create_generate_options(benchmark: Benchmark) -> list[object]:
-    record_count = int(benchmark.profile.input_bytes * benchmark.node_count) // benchmark.record_size
-    return ["--record-size", benchmark.record_size, "--records", record_count, "--seed", secrets.randbits(32)]
-
-
 def run_jobs(benchmark: Benchmark, arguments: argparse.Namespace) -> None:
-    cluster, options = benchmark.cluster, create_generate_options(benchmark)
+    cluster, options = benchmark.cluster, benchmark.create_generate_options()
     benchmark.time_job("generate, 2 replicas", 2, 0, "generate", "replicated", *options, "--replicas", 2)
     benchmark.time_job("verify, 2 replicas", 1, 0, "verify", "replicated")
     cluster.run("rm", "replicated")
@@ -172,7 +166,7 @@ def kill_first_worker(cluster: LocalCluster) -> None:
 def time_parity_repair(benchmark: Benchmark, is_replaced: bool) -> None:
     cluster, node_count = benchmark.cluster, benchmark.node_count
     cluster.set_all_disk_rates(0)
-    cluster.run("generate", "input", *create_generate_options(benchmark), "--replicas", 1)
+    cluster.run("generate", "input", *benchmark.create_generate_options(), "--replicas", 1)
     cluster.set_all_disk_rates(benchmark.profile.disk_rate)
     cluster.run("sort", "input", "sorted", "--parity")
     cluster.run("rm", "input")
@@ -211,24 +205,17 @@ def time_repair(benchmark: Benchmark, dataset_name: str) -> None:
 
 def main() -> None:
     arguments = parse_arguments()
-    profile = PROFILES[arguments.profile]
-    if arguments.input_mb:
-        profile = replace(profile, input_bytes=arguments.input_mb * 1e6)
-    cluster = LocalCluster(arguments.binary, Path(tempfile.mkdtemp(prefix="pipesort-", dir=arguments.directory)))
-    try:
-        cluster.start_with_profile(profile, "--nodes", arguments.nodes, "--failure-timeout", "3s")
+    with run_cluster(arguments, "--failure-timeout", "3s") as (cluster, profile):
         if not profile.disk_rate:
             profile = measure_shared_disk(profile, arguments.nodes, cluster.directory)
         benchmark = Benchmark(cluster, profile, arguments.nodes, arguments.record_size)
         if arguments.parity_repair:
             time_parity_repair(benchmark, arguments.parity_repair == "replaced")
         elif arguments.repair_only:
-            cluster.run("generate", "replicated", *create_generate_options(benchmark), "--replicas", 2)
+            cluster.run("generate", "replicated", *benchmark.create_generate_options(), "--replicas", 2)
             time_repair(benchmark, "replicated")
         else:
             run_jobs(benchmark, arguments)
-    finally:
-        cluster.destroy()
 
 
 if __name__ == "__main__":

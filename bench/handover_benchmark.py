@@ -15,31 +15,25 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from dataclasses import replace
 from pathlib import Path
 
-from benchmark_cluster import LocalCluster
-from dataset_benchmark import Benchmark, create_generate_options
-from profiles import PROFILES, RECORD_SIZE
+from benchmark_cluster import Client
+from dataset_cluster import create_generate_options, create_parser, run_cluster
+from profiles import RECORD_SIZE, Profile
 
 LOOKUP_COUNT = 50
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("profile", choices=PROFILES)
-    parser.add_argument("--nodes", type=int, default=5)
-    parser.add_argument("--input-mb", type=float, help="data per node; default: the profile's")
+    parser = create_parser(__doc__, default_node_count=5)
     parser.add_argument("--repeats", type=int, default=3, help="of the reads")
     parser.add_argument("--mount-only", action="store_true")
     parser.add_argument("--output-replicas", type=int, help="default: that of sort")
-    parser.add_argument("--tls", action="store_true")
-    parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build" / "pipesort")
-    parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
+    parser.add_argument("--mount-binary", type=Path, action="append", help="repeat it to alternate between versions")
     return parser.parse_args()
 
 
-def mount_local_directory(cluster: LocalCluster, worker: str, teardown: ExitStack) -> Path:
+def mount_local_directory(cluster: Client, worker: str, teardown: ExitStack) -> Path:
     directory = Path(teardown.enter_context(tempfile.TemporaryDirectory(prefix="pipesort-mount-")))
     process = cluster.spawn("mount", directory, "--worker", worker)
     teardown.callback(cluster.wait_for_output, process)
@@ -68,21 +62,20 @@ def time_lookup(path: Path) -> float:
     return seconds
 
 
-def compute_layout_bound(benchmark: Benchmark) -> float:
+def compute_layout_bound(cluster: Client, profile: Profile) -> float:
     """Returns the fraction of its disks' rate that the fullest disk leaves to the most uneven partition."""
     bounds = []
-    for partition in benchmark.cluster.run_json("manifest", "sorted")["partitions"]:
+    for partition in cluster.run_json("manifest", "sorted")["partitions"]:
         record_counts: Counter[Path] = Counter()
         for file in partition["files"]:
             record_counts[Path(file["locations"][0]["path"]).parent] += file["record_count"]
-        bounds.append(record_counts.total() / benchmark.profile.disk_count / max(record_counts.values()))
+        bounds.append(record_counts.total() / profile.disk_count / max(record_counts.values()))
     return min(bounds)
 
 
-def time_mounts(benchmark: Benchmark) -> None:
-    cluster, profile = benchmark.cluster, benchmark.profile
-    with ExitStack() as teardown, ThreadPoolExecutor(benchmark.node_count) as executor:
-        workers = [node["name"] for node in cluster.run_json("nodes")["nodes"]]
+def time_mounts(cluster: Client, profile: Profile) -> None:
+    workers = [node["name"] for node in cluster.run_json("nodes")["nodes"]]
+    with ExitStack() as teardown, ThreadPoolExecutor(len(workers)) as executor:
         directories = [mount_local_directory(cluster, worker, teardown) for worker in workers]
         paths = sorted((path for directory in directories for path in directory.iterdir()), key=lambda path: path.name)
         lookup_ms = 1e3 * statistics.median(time_lookup(paths[0]) for _ in range(LOOKUP_COUNT))
@@ -97,7 +90,7 @@ def time_mounts(benchmark: Benchmark) -> None:
             "seconds": round(max(seconds for _, seconds in results), 3),
             "min_and_max_mb_per_second": [round(rates[0] / 1e6, 1), round(rates[-1] / 1e6, 1)],
             "min_fraction_of_disk_rate": round(rates[0] / disk_rate, 3) if disk_rate else None,
-            "layout_bound": round(compute_layout_bound(benchmark), 3),
+            "layout_bound": round(compute_layout_bound(cluster, profile), 3),
             "lookup_ms": round(lookup_ms, 1),
         }
         print(json.dumps(result), flush=True)
@@ -105,14 +98,8 @@ def time_mounts(benchmark: Benchmark) -> None:
 
 def main() -> None:
     arguments = parse_arguments()
-    profile = PROFILES[arguments.profile]
-    if arguments.input_mb:
-        profile = replace(profile, input_bytes=arguments.input_mb * 1e6)
-    cluster = LocalCluster(arguments.binary, Path(tempfile.mkdtemp(prefix="pipesort-", dir=arguments.directory)))
-    try:
-        cluster.start_with_profile(profile, "--nodes", arguments.nodes, *(["--tls"] if arguments.tls else []))
-        benchmark = Benchmark(cluster, profile, arguments.nodes, RECORD_SIZE)
-        cluster.run("generate", "input", *create_generate_options(benchmark), "--replicas", 1)
+    with run_cluster(arguments) as (cluster, profile):
+        cluster.run("generate", "input", *create_generate_options(profile, arguments.nodes), "--replicas", 1)
         protection = ["--replicas", str(arguments.output_replicas)] if arguments.output_replicas else []
         jobs = {"sort": ["sort", "input", "sorted", *protection]}
         if not arguments.mount_only:
@@ -124,9 +111,8 @@ def main() -> None:
             if label == "sort":
                 cluster.run("rm", "input")
         for _ in range(arguments.repeats):
-            time_mounts(benchmark)
-    finally:
-        cluster.destroy()
+            for binary in arguments.mount_binary or [arguments.binary]:
+                time_mounts(Client(binary, cluster.client_config), profile)
 
 
 if __name__ == "__main__":
