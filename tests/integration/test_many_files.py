@@ -2,15 +2,22 @@
 
 import os
 import re
+import subprocess
+import sys
 from pathlib import Path
 
-from harness.program import EXIT_REFUSED
+from harness.program import BINARY, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
 
 FILE_COUNT = 20_000
 FILE_SIZE = 200
 # The other files are sparse, which makes them much faster to read and to delete.
 CONTENTS = [make_records(2, seed=index) if index % 100 == 99 else bytes(FILE_SIZE) for index in range(FILE_COUNT)]
+PRINT_PEAK_RSS_KIB = """
+import resource, subprocess, sys
+subprocess.run(sys.argv[1:], check=True, stdout=subprocess.DEVNULL)
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)
+"""
 
 
 def write_files(cluster):
@@ -36,6 +43,18 @@ def test_list_of_files_is_paid_for_by_the_buffers(start_cluster):
     cluster.run("sort", "large", "large", "--replace")
     assert get_peak_rss_bytes(cluster) <= 80 << 20
     assert_same_records(cluster.get_bytes("output"), sort_records(b"".join(CONTENTS)))
+
+
+def test_get_does_not_copy_the_list_of_files_for_each_file(start_cluster, tmp_path):
+    """That takes quadratic time. It shows in the memory too, because 64 files are read at once."""
+    cluster = start_cluster(nodes=1, disks=1, memory="80MiB")
+    write_files(cluster)
+    cluster.run("import", "input", "--glob", "night")
+    command = [BINARY, "get", "input", tmp_path / "output", "--cluster", cluster.client_config]
+    # A direct child would inherit the peak of this process.
+    result = subprocess.run([sys.executable, "-c", PRINT_PEAK_RSS_KIB, *command], check=True, capture_output=True)
+    assert int(result.stdout) < 150 << 10
+    assert_same_records((tmp_path / "output").read_bytes(), b"".join(CONTENTS))
 
 
 def test_worker_with_too_little_memory_refuses_the_import_and_the_sort(start_cluster):
