@@ -14,8 +14,8 @@ namespace pipesort::client {
 
 class ApiClient;
 
-// Four of the largest stripes, which keep four disks busy.
-inline constexpr std::size_t kMaxReaderMemoryBytes = 128 * kMiB;
+// Three of the largest stripes for each of four disks, since stripes do not follow the disks in turn.
+inline constexpr std::size_t kMaxReaderMemoryBytes = 384 * kMiB;
 
 // Pins one generation of a dataset while it exists and is renewed. Thread-safe.
 class Lease {

@@ -19,6 +19,8 @@ namespace {
 constexpr std::size_t kTargetBufferCount = 8;
 // Each pending read of a small file holds a descriptor on its worker.
 constexpr std::size_t kMaxBufferCount = 64;
+// The pieces of stripes share a few files, and parity units make them small.
+constexpr std::size_t kMaxStripedBufferCount = 256;
 constexpr const char* kParityAddress = "parity";
 
 // Cuts the part of `extents` that `options` selects at multiples of `block_record_count` in each file, so that
@@ -198,9 +200,9 @@ PartitionReader::PartitionReader(const StorageContext& context, const Options& o
       std::ranges::max(state_->pieces, {}, &Extent::record_count).record_count * options.record_size;
   const std::size_t buffer_size = options.parity ? get_rebuild_capacity(piece_size) : get_read_capacity(piece_size);
   const std::size_t useful_count = state_->pieces.size() * (options.parity ? kMaxColumnCount : 1);
-  const std::size_t buffer_count =
-      std::clamp<std::size_t>(std::min(options.memory_bytes / buffer_size, useful_count),
-                              options.parity ? kMinRebuildBufferCount : 2, kMaxBufferCount);
+  const std::size_t buffer_count = std::clamp<std::size_t>(
+      std::min(options.memory_bytes / buffer_size, useful_count), options.parity ? kMinRebuildBufferCount : 2,
+      partition.stripe_file_indexes().empty() ? kMaxBufferCount : kMaxStripedBufferCount);
   state_->pool = std::make_shared<BufferPool>(context.arena, buffer_size, buffer_count, stop);
   state_->read_ahead();
 }

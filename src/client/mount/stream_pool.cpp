@@ -12,10 +12,12 @@ namespace {
 constexpr std::size_t kFirstWindowBytes = 256 * kKiB;
 // Bounds the bytes that are read in vain when a consumer seeks, relative to those that it has consumed.
 constexpr std::size_t kWindowGrowthFactor = 8;
+// A consumer that has read a window of this size from the partition's start is expected to read all of it.
+constexpr std::size_t kScanWindowBytes = 2 * kMiB;
 // The kernel does not request pages that it has cached.
 constexpr std::size_t kMaxGapBytes = 256 * kKiB;
 // A new window gets half of what is left of this, and at least kMinReaderBytes.
-constexpr std::size_t kReadAheadBudgetBytes = 512 * kMiB;
+constexpr std::size_t kReadAheadBudgetBytes = 2 * kMaxReaderMemoryBytes;
 constexpr std::size_t kMinReaderBytes = 2 * kMiB;
 constexpr std::size_t kMaxStreamCount = 256;
 // A partition's other streams are mostly abandoned ones, each left by a seek.
@@ -83,7 +85,9 @@ class StreamPool::Stream {
   std::unique_ptr<storage::PartitionReader> open_next_window(const PinnedDataset& dataset, const std::stop_token& stop)
       REQUIRES(mutex_) {
     pool_.used_bytes_ -= std::exchange(memory_bytes_, 0);
-    window_bytes_ = std::clamp(window_bytes_ * kWindowGrowthFactor, kFirstWindowBytes, kMaxReaderMemoryBytes);
+    const bool is_scan = tally_.record_count > 0 && window_bytes_ >= kScanWindowBytes;
+    window_bytes_ = is_scan ? kMaxReaderMemoryBytes
+                            : std::clamp(window_bytes_ * kWindowGrowthFactor, kFirstWindowBytes, kMaxReaderMemoryBytes);
     const std::size_t free_bytes = subtract_saturating(kReadAheadBudgetBytes, pool_.used_bytes_);
     memory_bytes_ = std::max(kMinReaderBytes, std::min(window_bytes_, free_bytes / 2));
     pool_.used_bytes_ += memory_bytes_;

@@ -11,7 +11,7 @@
 
 namespace pipesort::client {
 
-// The capacity that the arena of a StreamPool's datasets needs. Only a quarter is touched unless hundreds of files are
+// The capacity that the arena of a StreamPool's datasets needs. Less than half is touched unless hundreds of files are
 // read at once.
 inline constexpr std::size_t kStreamArenaBytes = 2 * kGiB;
 
