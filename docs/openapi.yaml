@@ -712,6 +712,7 @@ components:
         name: {type: string}
         seconds: {type: number}
         bottleneck: {type: string, description: "disk, link, cpu, or the disk that holds most of an uneven input."}
+        disk_bytes_per_node: {type: integer, format: int64, minimum: 0, description: "Of input, runs, output and its parity."}
     DataFile:
       description: "The unit of replication: whole raw records, identical in all replicas."
       type: object

@@ -127,6 +127,8 @@ RoundPrediction predict_round(std::span<const pb::NodeHardware> hardware, const 
                            schedule, streamed_fraction);
     round.exchange.raise_to(exchange);
     round.merge.raise_to(merge);
+    round.exchange.disk_bytes += exchange.disk_bytes / static_cast<double>(nodes.size());
+    round.merge.disk_bytes += merge.disk_bytes / static_cast<double>(nodes.size());
     round.commit.raise_to(node.predict_commit());
     if (range_bytes > round.largest_range_bytes) {
       round.largest_range_bytes = range_bytes;
@@ -142,6 +144,7 @@ void add_phase(pb::Prediction& prediction, const std::string& name, const Resour
   pb::PlanPhase& phase = *prediction.add_phases();
   phase.set_name(name);
   phase.set_seconds(seconds + fixed_seconds);
+  phase.set_disk_bytes_per_node(static_cast<std::uint64_t>(resources.disk_bytes));
   phase.set_bottleneck(seconds == resources.disk ? "disk" : seconds == resources.link ? "link" : "cpu");
   prediction.set_seconds(prediction.seconds() + phase.seconds());
 }
@@ -247,13 +250,13 @@ pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortS
   return predict_route(nodes, shape, scenario, choose_exchange_route(nodes, shape, scenario));
 }
 
-double get_phase_seconds(const pb::Prediction& prediction, std::string_view name) {
+const pb::PlanPhase& get_phase(const pb::Prediction& prediction, std::string_view name) {
   const auto phase = std::ranges::find(prediction.phases(), name, &pb::PlanPhase::name);
-  return phase == prediction.phases().end() ? 0 : phase->seconds();
+  return phase == prediction.phases().end() ? pb::PlanPhase::default_instance() : *phase;
 }
 
 double get_scan_seconds(const pb::Prediction& prediction) {
-  return get_phase_seconds(prediction, "sample") + get_phase_seconds(prediction, "exchange");
+  return get_phase(prediction, "sample").seconds() + get_phase(prediction, "exchange").seconds();
 }
 
 }  // namespace pipesort::plan

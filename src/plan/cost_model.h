@@ -41,8 +41,8 @@ pb::ExchangeRoute choose_exchange_route(std::span<const pb::NodeHardware> nodes,
 pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
                             const SortScenario& scenario = {});
 
-// Returns zero if `prediction` has no phase of that name.
-double get_phase_seconds(const pb::Prediction& prediction, std::string_view name);
+// Returns an empty phase if `prediction` has none of that name.
+const pb::PlanPhase& get_phase(const pb::Prediction& prediction, std::string_view name);
 
 // Returns the seconds of the phases sample and exchange.
 double get_scan_seconds(const pb::Prediction& prediction);

@@ -39,8 +39,6 @@ constexpr double kSampleBlockBytes = 76 * kKiB;
 constexpr double kMinMergeBytesPerRun = 64 * kKiB;
 // Each disk syncs an output file, its checksums and their directory.
 constexpr double kSyncsPerDisk = 3;
-// The requests of rebuilders reach the disks at random.
-constexpr double kRebuildDiskUtilization = 0.9;
 
 double get_effective_rate(double bytes_per_second, double seek_seconds, double request_bytes) {
   return request_bytes / (request_bytes / bytes_per_second + seek_seconds);
@@ -237,7 +235,8 @@ ResourceSeconds NodeModel::predict_exchange(const NodeInput& input, double sent_
                                                 spilled_bytes / get_write_rate(settings_.request_bytes))),
           .link = link_bytes / link_rate_,
           .cpu = std::max({cpu_seconds / get_parallel_speedup(),
-                           network_seconds / get_network_parallelism(thread_count_), spill_seconds})};
+                           network_seconds / get_network_parallelism(thread_count_), spill_seconds}),
+          .disk_bytes = scan_bytes + spilled_bytes};
 }
 
 // The members rebuild first, and then scan what they have not served meanwhile.
@@ -245,7 +244,11 @@ void NodeModel::add_rebuilding(double scan_bytes, ResourceSeconds& exchange) con
   const RebuildLoad load = estimate_rebuild_load(shape_, shape_.rebuilt_fraction, round_shape_.member_count);
   if (load.max_reads == 0) return;
   const double stored_bytes = scan_bytes * (1 - shape_.rebuilt_fraction);
-  const double read_rate = kRebuildDiskUtilization * get_read_rate(static_cast<double>(settings_.rebuild.piece_bytes));
+  // There is one share for each disk, and its next piece waits for the slowest column, so half of the columns are in
+  // flight. In a closed queueing network, disks with q requests each are busy for q / (q + 1) of the time.
+  const double request_count = (shape_.input_column_count + 1) / 2.0 * load.max_reads / load.mean_reads;
+  const double read_rate =
+      request_count / (request_count + 1) * get_read_rate(static_cast<double>(settings_.rebuild.piece_bytes));
   const double saved_bytes = scan_bytes - stored_bytes * (1 - load.shared_fraction);
   exchange.disk += load.max_reads * stored_bytes / std::min(read_rate, link_rate_) - saved_bytes / get_scan_rate();
   exchange.link += load.max_reads * stored_bytes / link_rate_;
@@ -290,7 +293,8 @@ ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_byte
           .cpu = std::max({(io_cpu_seconds + merge_seconds + proof_seconds + network_seconds + resend_seconds) /
                                get_parallel_speedup(),
                            (merge_seconds + proof_seconds) / static_cast<double>(settings_.merge_thread_count),
-                           network_seconds / get_network_parallelism(thread_count_)})};
+                           network_seconds / get_network_parallelism(thread_count_)}),
+          .disk_bytes = reread_bytes + spill.spilled_bytes + range_bytes + replica_bytes + parity_bytes};
 }
 
 ResourceSeconds NodeModel::predict_commit() const {

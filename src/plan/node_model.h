@@ -15,10 +15,12 @@ struct ResourceSeconds {
   double disk = 0;
   double link = 0;
   double cpu = 0;
+  // Of input, runs, output and its parity. Rebuilding and intermediate merges do not count.
+  double disk_bytes = 0;
 
   double get_seconds() const { return std::max({disk, link, cpu}); }
   void raise_to(const ResourceSeconds& other) {
-    *this = {std::max(disk, other.disk), std::max(link, other.link), std::max(cpu, other.cpu)};
+    *this = {std::max(disk, other.disk), std::max(link, other.link), std::max(cpu, other.cpu), disk_bytes};
   }
 };
 

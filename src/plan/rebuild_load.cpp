@@ -26,12 +26,16 @@ RebuildLoad estimate_rebuild_load(const SortShape& shape, double rebuilt_fractio
 
   // For one lost node. The busiest source is in at least one of its rings, and at most in all.
   const double mean_reads = column_count / remaining_count;
-  const double max_reads = std::min(std::max(mean_reads + kExcessLayoutCount / layout_count, 1 / layout_count),
-                                    column_count / (column_count + 1));
+  // The lost node is a column in column_count groups. Its neighbors in the ring are columns in all but one of these,
+  // and the other nodes in all but two. In the rest each holds P or Q, which serve half of the rows.
+  const double neighbor_reads = (column_count - 0.5) / column_count;
+  const double max_reads =
+      std::min(std::max(mean_reads + kExcessLayoutCount / layout_count, 1 / layout_count), neighbor_reads);
   const bool is_one_ring = remaining_count <= column_count + 1;
+  const double shared_fraction = is_one_ring ? std::max(0.0, 1 - 2 / column_count) : 0;
   return {.max_reads = lost_count * std::max(mean_reads, max_reads),
           .mean_reads = lost_count * mean_reads,
-          .shared_fraction = is_one_ring ? std::min(1.0, lost_count) * (column_count - 1) / (column_count + 1) : 0};
+          .shared_fraction = std::min(1.0, lost_count) * shared_fraction};
 }
 
 }  // namespace pipesort::plan

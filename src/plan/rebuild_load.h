@@ -9,7 +9,7 @@ struct RebuildLoad {
   // Of the node that shares the most rings with the lost ones.
   double max_reads = 0;
   double mean_reads = 0;
-  // The part of every node's own input that is among these reads, and that its scan therefore does not read again.
+  // The least part of a node's own input that is among these reads, and that its scan therefore does not read again.
   double shared_fraction = 0;
 };
 

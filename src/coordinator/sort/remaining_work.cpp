@@ -39,12 +39,9 @@ PassSeconds estimate_member_seconds(const MemberWork& member, std::span<const Di
   const double paced_bytes = member.final_output_bytes > 0 ? member.output_bytes - member.final_output_bytes : 0;
   const double kept_bytes = kKeptFraction * (member.output_bytes + input_factor * paced_bytes);
   const double own_seconds = (run_bytes + input_factor * reread_bytes + kept_bytes) / total_rate;
-  const double merge_bytes = run_bytes + reread_bytes + member.output_bytes;
-  const double shared_seconds = std::lerp(merge_bytes / peer_rate, merge_bytes / total_rate, kKeptFraction);
   // No merge can write its final output while second reads are missing.
   const double final_seconds = input_factor * member.final_output_bytes / peer_rate;
-  return {std::max(seconds.scan, scan_bytes / total_rate),
-          std::max({seconds.merge + final_seconds, own_seconds, can_steal ? shared_seconds : 0})};
+  return {std::max(seconds.scan, scan_bytes / total_rate), std::max(seconds.merge + final_seconds, own_seconds)};
 }
 
 }  // namespace
@@ -65,8 +62,8 @@ PassSeconds predict_mean_seconds(const RoundWork& work) {
     merge_bytes += member.withheld_bytes + member.spill_bytes + member.output_bytes;
     for (const DiskWork& disk : member.disks) merge_bytes += disk.second_read_bytes + disk.run_bytes;
   }
-  return {get_mean_scan_bytes(work) * work.seconds_per_byte.scan,
-          merge_bytes / static_cast<double>(work.members.size()) * work.seconds_per_byte.merge};
+  return {get_mean_scan_bytes(work) * work.scan_cost.seconds_per_byte,
+          merge_bytes / static_cast<double>(work.members.size()) * work.merge_cost.seconds_per_byte};
 }
 
 double WorkSeconds::get_total(double scan_factor, double merge_factor) const {
@@ -92,7 +89,8 @@ WorkSeconds estimate_work_seconds(const RoundWork& work, const RoundRates& rates
   const auto member_count = static_cast<double>(work.members.size());
   const double rate_factor = total_rate.calibrated / total_rate.current;
   const PassSeconds mean_seconds = predict_mean_seconds(work);
-  WorkSeconds seconds{.mean = {rate_factor * mean_seconds.scan, rate_factor * mean_seconds.merge}};
+  WorkSeconds seconds{.mean = {(work.scan_cost.is_disk_bound ? rate_factor : 1) * mean_seconds.scan,
+                               (work.merge_cost.is_disk_bound ? rate_factor : 1) * mean_seconds.merge}};
   for (const MemberWork& member : work.members) {
     const PassSeconds own =
         estimate_member_seconds(member, rates[member.member_index], total_rate.current / member_count, work.can_steal);

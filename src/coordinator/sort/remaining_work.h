@@ -25,10 +25,19 @@ struct MemberWork {
   double withheld_bytes = 0;
   // Runs that are not written yet.
   double spill_bytes = 0;
-  // With replicas.
+  // With replicas and parity.
   double output_bytes = 0;
   // The part of `output_bytes` that follows the last second read.
   double final_output_bytes = 0;
+};
+
+// From the cost model.
+struct PassCost {
+  // The time of the pass, divided by the bytes that the disks of a mean member transfer in it.
+  double seconds_per_byte = 0;
+  bool is_disk_bound = true;
+
+  bool operator==(const PassCost&) const = default;
 };
 
 struct RoundWork {
@@ -36,8 +45,8 @@ struct RoundWork {
   std::vector<MemberWork> members;
   // Other members can take over reads of the input.
   bool can_steal = false;
-  // From the cost model: the time of each pass, divided by the bytes that the disks of a mean member transfer in it.
-  PassSeconds seconds_per_byte;
+  PassCost scan_cost;
+  PassCost merge_cost;
 };
 
 // Returns the first reads and spills of a mean member.
@@ -56,7 +65,7 @@ struct DiskRate {
 using RoundRates = std::vector<std::vector<DiskRate>>;
 
 struct WorkSeconds {
-  // The remaining share of the model's time.
+  // The remaining share of the model's time. That of a pass which the disks limit follows their current rates.
   PassSeconds mean;
   // What the slowest disk or member needs for the work that no other can take over.
   PassSeconds slowest;

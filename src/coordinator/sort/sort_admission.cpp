@@ -45,18 +45,6 @@ bool resolve_parity(const pb::SortRequest& request, std::uint32_t input_replica_
                               plan::is_parity_default(input_replica_count, count_known_failure_domains(workers)));
 }
 
-// Returns the shape with the replicas and the parity that `receivers` can have.
-plan::SortShape fit_protection(plan::SortShape shape, WorkerList receivers) {
-  const auto node_count = static_cast<std::uint32_t>(receivers.size());
-  shape.input_replica_count = std::min(shape.input_replica_count, node_count);
-  shape.output_replica_count = std::min(shape.output_replica_count, node_count);
-  if (!shape.has_output_parity) return shape;
-  std::vector<ParityNode> nodes;
-  for (const WorkerInfo* worker : receivers) nodes.push_back({worker, worker->list_writable_disks({}), 1});
-  shape.output_parity_fraction = std::ranges::max(estimate_parity_bytes(nodes));
-  return shape;
-}
-
 plan::SpaceReservation compute_reservation(const plan::SortShape& shape, WorkerList receivers) {
   const auto node_count = static_cast<std::uint32_t>(receivers.size());
   return plan::compute_space_reservation(fit_protection(shape, receivers), node_count, 1.0 / node_count);
@@ -201,6 +189,17 @@ std::vector<std::vector<double>> list_disk_input_bytes(const SortParameters& par
 }
 
 }  // namespace
+
+plan::SortShape fit_protection(plan::SortShape shape, WorkerList receivers) {
+  const auto node_count = static_cast<std::uint32_t>(receivers.size());
+  shape.input_replica_count = std::min(shape.input_replica_count, node_count);
+  shape.output_replica_count = std::min(shape.output_replica_count, node_count);
+  if (!shape.has_output_parity) return shape;
+  std::vector<ParityNode> nodes;
+  for (const WorkerInfo* worker : receivers) nodes.push_back({worker, worker->list_writable_disks({}), 1});
+  shape.output_parity_fraction = std::ranges::max(estimate_parity_bytes(nodes));
+  return shape;
+}
 
 pb::NodeHardware get_usable_hardware(const WorkerInfo& worker) {
   pb::NodeHardware hardware = worker.hardware;

@@ -49,6 +49,9 @@ using WorkerList = std::span<const WorkerInfo* const>;
 SortAdmission plan_admission(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
                              const std::string& job_id, std::uint64_t finished_record_count = 0);
 
+// Returns the shape with the replicas and the parity that `receivers`, at least one, can have.
+plan::SortShape fit_protection(plan::SortShape shape, WorkerList receivers);
+
 // Returns the calibration of `worker` without its unusable disks.
 pb::NodeHardware get_usable_hardware(const WorkerInfo& worker);
 

@@ -32,8 +32,8 @@ double get_compression_ratio(const RoundMembers& members) {
 void SortForecast::start_round(const RoundMembers& members, std::optional<pb::Prediction> prediction) {
   // The admission assumes incompressible records.
   if (compression_ratio_ > 1) prediction.reset();
-  round_.emplace(Round{members, RoundForecast(context_, parameters_, progress_, members), context_.get_seconds(),
-                       std::move(prediction)});
+  round_.emplace(Round{members, RoundForecast(context_, parameters_, progress_, members, time_factor_),
+                       context_.get_seconds(), std::move(prediction)});
   next_round_key_.reset();
 }
 
@@ -47,14 +47,14 @@ void SortForecast::update_estimate() {
   if (context_.get_membership().is_awaiting_workers()) return;
   update_next_round();
   const double round_seconds = round_ ? estimate_round_seconds(*round_) : 0;
-  const double time_factor = round_ ? round_->forecast.get_later_time_factor() : 1;
+  if (round_) time_factor_ = round_->forecast.get_later_time_factor();
   const bool is_committing = !round_ && next_round_seconds_ == 0;
   const double restoration_seconds =
       std::max(0.0, restoration_seconds_ - (is_committing ? context_.get_seconds() - round_end_seconds_ : 0));
   const double elapsed_seconds = is_lower_bound() ? 0 : context_.get_seconds() - update_seconds_;
   update_seconds_ = context_.get_seconds();
   remaining_seconds_ =
-      std::max(kMinRemainingSeconds, round_seconds + time_factor * next_round_seconds_ + restoration_seconds);
+      std::max(kMinRemainingSeconds, round_seconds + time_factor_ * next_round_seconds_ + restoration_seconds);
   context_.advance_progress(elapsed_seconds / (elapsed_seconds + remaining_seconds_));
 }
 
@@ -89,7 +89,7 @@ pb::Prediction SortForecast::try_predict_round(WorkerList receivers, double fini
   }
 }
 
-void SortForecast::update_round_prediction(Round& round) {
+RoundPrediction SortForecast::update_round_prediction(Round& round) {
   const pb::RoundPlan& plan = progress_.round();
   const double ratio = get_compression_ratio(round.members);
   if (ratio > (1 + kCompressionTolerance) * compression_ratio_) {
@@ -99,36 +99,40 @@ void SortForecast::update_round_prediction(Round& round) {
   }
   // The planner also knows the samples, and may have decided against the rereading that the admission expected.
   const bool is_direct = !plan.ranges().empty() && plan.reread().step_count() == 0;
-  if (round.prediction && !(is_direct && round.prediction->exchange_route() == pb::ExchangeRoute::deferred)) return;
-  std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
-  std::erase_if(receivers, [](const WorkerInfo* worker) { return worker->list_writable_disks({}).empty(); });
-  const auto finished_count = static_cast<double>(count_finished_records(progress_));
-  if (!round.prediction)
-    round.prediction = try_predict_round(receivers, finished_count, parameters_.shape.exchange_route);
-  if (is_direct && round.prediction->exchange_route() == pb::ExchangeRoute::deferred) {
-    round.prediction = try_predict_round(receivers, finished_count, pb::ExchangeRoute::direct);
+  const auto has_wrong_route = [&] {
+    return is_direct && round.prediction.value().exchange_route() == pb::ExchangeRoute::deferred;
+  };
+  if (!round.prediction || !round.output_factor || has_wrong_route()) {
+    std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
+    std::erase_if(receivers, [](const WorkerInfo* worker) { return worker->list_writable_disks({}).empty(); });
+    const auto finished_count = static_cast<double>(count_finished_records(progress_));
+    if (!round.prediction)
+      round.prediction = try_predict_round(receivers, finished_count, parameters_.shape.exchange_route);
+    if (has_wrong_route()) round.prediction = try_predict_round(receivers, finished_count, pb::ExchangeRoute::direct);
+    const plan::SortShape shape = receivers.empty() ? parameters_.shape : fit_protection(parameters_.shape, receivers);
+    round.output_factor = shape.output_replica_count + shape.output_parity_fraction;
   }
+  return {round.prediction.value(), round.output_factor.value()};
 }
 
 double SortForecast::predict_rest_of_round() {
   Round& round = round_.value();
-  update_round_prediction(round);
-  const pb::Prediction& prediction = round.prediction.value();
+  const RoundPrediction prediction = update_round_prediction(round);
   return round.members.get_phase() > pb::RoundProgress::sample ? round.forecast.predict_remaining_seconds(prediction)
-                                                               : prediction.seconds();
+                                                               : prediction.model.seconds();
 }
 
 double SortForecast::estimate_round_seconds(Round& round) {
   // The members of a truncated round have only their current step left.
   if (progress_.round().is_input_lost()) return 0;
-  update_round_prediction(round);
-  const pb::Prediction& prediction = round.prediction.value();
+  const RoundPrediction prediction = update_round_prediction(round);
   if (!progress_.round().ranges().empty() && round.members.get_phase() > pb::RoundProgress::sample) {
     const double adoption_seconds = progress_.round().predicted_recovery_seconds() - next_round_seconds_;
     return round.forecast.update_estimate(prediction, std::max(0.0, adoption_seconds));
   }
-  const double sample_seconds = plan::get_phase_seconds(prediction, "sample");
-  return prediction.seconds() - std::min(sample_seconds, context_.get_seconds() - round.start_seconds);
+  const double sample_seconds = plan::get_phase(prediction.model, "sample").seconds();
+  return time_factor_ *
+         (prediction.model.seconds() - std::min(sample_seconds, context_.get_seconds() - round.start_seconds));
 }
 
 double SortForecast::count_finished_records_after_round() const {

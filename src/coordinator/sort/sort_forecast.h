@@ -39,11 +39,12 @@ class SortForecast {
     RoundForecast forecast;
     double start_seconds = 0;
     std::optional<pb::Prediction> prediction;
+    std::optional<double> output_factor;
   };
 
   // Returns an empty prediction if `receivers` cannot run the round.
   pb::Prediction try_predict_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const;
-  void update_round_prediction(Round& round);
+  RoundPrediction update_round_prediction(Round& round);
   double estimate_round_seconds(Round& round);
   // Returns the records whose output will be usable when the current round, if any, has ended.
   double count_finished_records_after_round() const;
@@ -57,6 +58,8 @@ class SortForecast {
   const pb::SortProgress& progress_;
   std::optional<Round> round_;
   double compression_ratio_ = 1;
+  // Of the latest round, for later ones.
+  double time_factor_ = 1;
   // What the next three members depend on: the version of the membership, and the number of lost members.
   std::optional<std::tuple<std::uint64_t, int>> next_round_key_;
   double next_round_seconds_ = 0;

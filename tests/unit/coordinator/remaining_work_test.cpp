@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "coordinator/sort/round_forecast.h"
-
 namespace pipesort::coordinator {
 namespace {
 
@@ -23,7 +21,7 @@ class RemainingWorkTest : public testing::Test {
     return estimate_work_seconds(work_, rates_).get_total(time_factor, time_factor);
   }
 
-  RoundWork work_{.seconds_per_byte = {0.5, 0.5}};
+  RoundWork work_{.scan_cost = {0.5}, .merge_cost = {0.5}};
   RoundRates rates_{4, std::vector<DiskRate>(2, {1, 1})};
 };
 
@@ -31,7 +29,7 @@ TEST_F(RemainingWorkTest, EachPassTakesTheTimeOfTheModel) {
   EXPECT_DOUBLE_EQ(estimate_seconds(), 200);
   EXPECT_DOUBLE_EQ(estimate_seconds(/*time_factor=*/0.5), 100);
   EXPECT_FALSE(estimate_work_seconds(work_, rates_).has_laggard(1));
-  work_.seconds_per_byte.merge = 2;
+  work_.merge_cost.seconds_per_byte = 2;
   EXPECT_DOUBLE_EQ(estimate_seconds(), 500);
   for (MemberWork& member : work_.members) member.disks.assign(2, {.second_read_bytes = 50});
   EXPECT_DOUBLE_EQ(estimate_seconds(), 400);
@@ -44,11 +42,10 @@ TEST_F(RemainingWorkTest, SlowDiskPacesBothPassesOfUnreplicatedInput) {
   EXPECT_TRUE(estimate_work_seconds(work_, rates_).has_laggard(1.5));
 }
 
-TEST_F(RemainingWorkTest, SlowDiskOfReplicatedInputCostsLittleMoreThanItsShareOfTheBandwidth) {
+TEST_F(RemainingWorkTest, SlowDiskOfReplicatedInputCostsItsShareOfTheBandwidth) {
   rates_[2][1].current = 0.25;
   work_.can_steal = true;
-  EXPECT_GT(estimate_seconds(), 200 * 8 / 7.25);
-  EXPECT_LT(estimate_seconds(), 1.1 * 200 * 8 / 7.25);
+  EXPECT_DOUBLE_EQ(estimate_seconds(), 200 * 8 / 7.25);
 }
 
 TEST_F(RemainingWorkTest, NoPeerReadsTheRunsOfASlowDisk) {
@@ -70,21 +67,10 @@ TEST_F(RemainingWorkTest, RoundWithoutUsableDisksHasNoEstimate) {
   EXPECT_EQ(estimate_seconds(), 0);
 }
 
-TEST(PaceEstimatorTest, FollowsTheRecentPaceAndStaysFiniteWithoutProgress) {
-  PaceEstimator pace;
-  EXPECT_EQ(pace.get_time_factor(), 1);
-  const auto run_for = [&](int seconds, double work_seconds) {
-    for (int count = 0; count < seconds; ++count) pace.add_interval(1, work_seconds, /*decay_seconds=*/20);
-    return pace.get_time_factor();
-  };
-  EXPECT_LT(run_for(1, 0), 1.2);
-  EXPECT_NEAR(run_for(100, 0.5), 2, 0.05);
-  EXPECT_NEAR(pace.get_later_time_factor(), 1.41, 0.05);
-  pace.start_pass();
-  EXPECT_NEAR(run_for(1, 0.7), 1.41, 0.05);
-  EXPECT_EQ(run_for(100, 1.1), 1);
-  EXPECT_NEAR(run_for(100, 4), 0.25, 0.05);
-  EXPECT_DOUBLE_EQ(run_for(1000, 0), 20);
+TEST_F(RemainingWorkTest, DiskRatesScaleOnlyAPassThatTheDisksLimit) {
+  rates_.assign(4, std::vector<DiskRate>(2, {100, 50}));
+  work_.merge_cost.is_disk_bound = false;
+  EXPECT_DOUBLE_EQ(estimate_seconds(), 2 * 100 + 100);
 }
 
 }  // namespace

@@ -157,8 +157,8 @@ TEST(CostModelTest, OneRingSharesItsReadsAndManyRingsSpreadThem) {
   Cluster ring("tenth", 16);
   assume_input_parity(ring.nodes, ring.shape);
   const RebuildLoad ring_load = estimate_rebuild_load(ring.shape, 1.0 / 16, 15);
-  EXPECT_DOUBLE_EQ(ring_load.max_reads, 14.0 / 15);
-  EXPECT_DOUBLE_EQ(ring_load.shared_fraction, 13.0 / 15);
+  EXPECT_DOUBLE_EQ(ring_load.max_reads, 13.5 / 14);
+  EXPECT_DOUBLE_EQ(ring_load.shared_fraction, 12.0 / 14);
 
   Cluster rings("tenth", 400);
   assume_input_parity(rings.nodes, rings.shape);
@@ -166,6 +166,28 @@ TEST(CostModelTest, OneRingSharesItsReadsAndManyRingsSpreadThem) {
   // The busiest node shares two of the lost one's 16 rings, and is skipped by half of their files or more.
   EXPECT_THAT(rings_load.max_reads, AllOf(Ge(1.0 / 16), Le(1.5 / 16)));
   EXPECT_EQ(rings_load.shared_fraction, 0);
+}
+
+TEST(CostModelTest, RebuildingNarrowRowsLeavesTheDisksIdleMoreOften) {
+  // Returns the time of a scan that rebuilds one node, for each byte that the busiest disks would read.
+  const auto predict_seconds_per_read = [](std::size_t node_count) {
+    Cluster cluster("ratio", node_count);
+    assume_input_parity(cluster.nodes, cluster.shape);
+    cluster.nodes.pop_back();
+    cluster.shape.sorted_fraction = cluster.shape.rebuilt_fraction = 1 / static_cast<double>(node_count);
+    const RebuildLoad load = estimate_rebuild_load(cluster.shape, cluster.shape.rebuilt_fraction, node_count - 1);
+    return get_phase(cluster.predict(), "exchange").seconds() / (load.max_reads + 1 - load.shared_fraction);
+  };
+  EXPECT_THAT(predict_seconds_per_read(6) / predict_seconds_per_read(16), AllOf(Ge(1.05), Le(1.25)));
+}
+
+TEST(CostModelTest, PhasesOfASortInMemoryTransferTheInputAndTheReplicas) {
+  Cluster cluster("ratio", 8);
+  cluster.shape = {.record_count = 8'000'000, .output_replica_count = 2};
+  const pb::Prediction prediction = cluster.predict();
+  EXPECT_NEAR(get_phase(prediction, "exchange").disk_bytes_per_node(), 100e6, 1e6);
+  EXPECT_NEAR(get_phase(prediction, "merge").disk_bytes_per_node(), 200e6, 2e6);
+  EXPECT_EQ(get_phase(prediction, "recovery").seconds(), 0);
 }
 
 TEST(CostModelTest, RereadsOnlyWhereThatIsFaster) {
