@@ -34,7 +34,7 @@ std::vector<std::string> rank_holders(const pb::Partition& partition) {
   }
   std::ranges::stable_sort(workers, std::greater(), [&](const std::string& name) { return record_counts.at(name); });
   const std::string home_worker = storage::find_home_worker(partition);
-  std::ranges::stable_partition(workers, [&](const std::string& name) { return name == home_worker; });
+  std::stable_partition(workers.begin(), workers.end(), [&](const std::string& name) { return name == home_worker; });
   return workers;
 }
 
