@@ -26,8 +26,9 @@ constexpr std::uint64_t kMinPreallocatedRequestCount = 8;
 constexpr std::uint64_t kMaxPreallocatedBytes = 256 * kMiB;
 constexpr std::uint64_t kFreeBytesPerPreallocatedByte = 64;
 
-// Seeks between slices then take about 3% of the time.
-Seconds choose_time_slice(double seek_seconds) { return Seconds(std::clamp(32 * seek_seconds, 0.005, 0.5)); }
+Seconds choose_time_slice(double seek_seconds) {
+  return Seconds(std::clamp(kSeeksPerTimeSlice * seek_seconds, 0.005, 0.5));
+}
 
 // Releases the operation's file and memory first, so that a caller who sees the result can reuse them.
 void complete_operation(DiskOperation operation, const DiskResult& result) {

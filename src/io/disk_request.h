@@ -24,7 +24,7 @@ struct DiskRequest {
   // as long as the kernel may touch the memory, even if the caller has been cancelled or the request has timed out.
   // Otherwise it drops the reference before it reports completion.
   std::shared_ptr<const void> memory_owner;
-  // Goes before all other queued requests. Meant for small reads that a whole job waits for, such as samples.
+  // Goes before other queued requests; see RequestQueue. Meant for small reads that a whole job waits for.
   bool is_urgent = false;
   // If a stop is requested before the transfer starts, the request fails with CancelledError and costs no disk time.
   std::stop_token stop;

@@ -17,13 +17,13 @@ RequestQueue::Selection RequestQueue::pop(Clock::time_point now) {
 RequestQueue::Iterator RequestQueue::select(Clock::time_point now) {
   const auto urgent =
       std::ranges::find_if(operations_, [](const DiskOperation& entry) { return entry.request.is_urgent; });
-  if (urgent != operations_.end()) return urgent;
   if (now - slice_start_time_ < time_slice_) {
     const auto next =
         std::ranges::find_if(operations_, [&](const DiskOperation& entry) { return entry.continues(head_position_); });
-    if (next != operations_.end()) return next;
+    const bool has_urgent = urgent != operations_.end();
+    if (next != operations_.end() && (!has_urgent || next->request.direction == IoDirection::kWrite)) return next;
   }
-  return find_stream_start(operations_.begin());
+  return urgent != operations_.end() ? urgent : find_stream_start(operations_.begin());
 }
 
 // Adjacent requests from several threads can arrive out of order. Starting at the lowest offset saves their seeks.

@@ -6,8 +6,12 @@
 
 namespace pipesort::io {
 
-// Orders the pending operations of one disk. Urgent ones go first. Otherwise the operation that continues the previous
-// one goes next, until the time slice is over; then the stream of the oldest operation gets a slice. Not thread-safe.
+// A time slice lasts as long as this many seeks, so that the seeks between slices take about 3% of the time.
+inline constexpr std::size_t kSeeksPerTimeSlice = 32;
+
+// Orders the pending operations of one disk. The operation that continues the previous one goes next, until the time
+// slice is over; then the stream of the oldest operation gets a slice. Urgent operations wait only for the slice of a
+// stream of writes. Not thread-safe.
 class RequestQueue {
  public:
   struct Selection {

@@ -54,6 +54,21 @@ TEST_F(RequestQueueTest, UrgentRequestsGoFirst) {
   EXPECT_THAT(drain_queue(), ElementsAre(90, 70, 10, 11));
 }
 
+TEST_F(RequestQueueTest, UrgentRequestWaitsOnlyForTheTimeSliceOfWrites) {
+  for (const IoDirection direction : {IoDirection::kRead, IoDirection::kWrite}) {
+    for (const std::uint64_t offset : {10, 11, 12, 13, 14}) {
+      queue.push({.request = {.direction = direction, .file = file, .offset = offset}, .size = 1});
+    }
+    queue.pop({});
+    push_blocks({90}, /*is_urgent=*/true);
+    if (direction == IoDirection::kRead) {
+      EXPECT_THAT(drain_queue(), ElementsAre(90, 11, 12, 13, 14));
+    } else {
+      EXPECT_THAT(drain_queue(), ElementsAre(11, 12, 13, 90, 14));
+    }
+  }
+}
+
 TEST(RateEstimatorTest, ExcludesSeeksAndNoticesASlowdownWithinFourRequests) {
   pb::DiskRates rates;
   rates.set_read_bytes_per_second(20e6);
