@@ -105,10 +105,9 @@ void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan, st
       plan);
   std::uint64_t segment_count = plan.layout_count();
   if (segment_count == 1) {
-    segment_count = std::min<std::uint64_t>(kPreferredSegmentCount,
-                                            count_affordable_segments(byte_count / member_count, unit_bytes));
-    // The other members then get equally many of a lost member's files.
-    if (member_count > 1 && segment_count >= member_count) segment_count = round_down(segment_count, member_count - 1);
+    // With member_count - 1 segments, each disk of the others gets one of a lost member's files.
+    segment_count = std::min<std::uint64_t>({kPreferredSegmentCount, std::max<std::uint64_t>(1, member_count - 1),
+                                             count_affordable_segments(byte_count / member_count, unit_bytes)});
   }
   plan.set_segment_count(segment_count);
   plan.set_segment_record_count(record_count / member_count / segment_count);
