@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "io/request_queue.h"
 #include "plan/parity_settings.h"
 #include "sort/merge/run_store.h"
 #include "sort/runs/block.h"
@@ -92,6 +93,27 @@ void choose_chunks(std::size_t disk_count, std::size_t arena_bytes, const RoundS
   settings.readers_per_disk = disk_count == 1 || settings.chunks_per_extent > 1 ? 2 : 1;
   settings.chunk_buffers_per_disk =
       shape.record_size > arena_bytes / 64 ? 1 : settings.readers_per_disk + (disk_count == 1 ? 2 : 1);
+}
+
+// Stripes with parity are whole units. Where a disk's time slice covers a request, they pass through smaller buffers,
+// two for each disk, and the disk joins them; see journal/seeks-at-full-rates.md.
+void choose_stripes(std::size_t arena_bytes, const RoundShape& shape, PipelineSettings& settings) {
+  const std::size_t request_bytes = settings.request_bytes;
+  const std::size_t queued_count = settings.queued_write_count;
+  if (shape.parity_unit_bytes == 0) {
+    settings.stripe_buffer_bytes = request_bytes;
+    // A replicated stripe is held until it has also crossed the link and passed the queue of a peer's disk.
+    settings.stripe_buffer_count = std::max(
+        queued_count, std::min(queued_count * (2 * shape.output_replica_count - 1), arena_bytes / 4 / request_bytes));
+    return;
+  }
+  const bool is_streamed = io::kSeeksPerTimeSlice * settings.seek_bytes >= request_bytes;
+  const std::size_t min_bytes = storage::get_min_stripe_buffer_bytes(shape.parity_unit_bytes);
+  const std::size_t bytes = is_streamed ? std::max(request_bytes / kChunksPerRequest, kMiB) : request_bytes;
+  settings.stripe_buffer_bytes = round_down(std::clamp(bytes, min_bytes, request_bytes), min_bytes);
+  settings.stripe_buffer_count =
+      is_streamed ? std::min(2 * queued_count - 2, queued_count * request_bytes / settings.stripe_buffer_bytes)
+                  : queued_count;
 }
 
 // A partitioner keeps one open page per member, so pages shrink as the cluster grows. Small pages cost more CPU time.
@@ -230,10 +252,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
 
   settings.seek_bytes = static_cast<std::size_t>(disks.seek_bytes);
   settings.queued_write_count = std::max<std::size_t>(disks.count, 2) + 2;
-  // A replicated stripe is held until it has also crossed the link and passed the queue of a peer's disk.
-  settings.stripe_buffer_count =
-      std::max(settings.queued_write_count, std::min(settings.queued_write_count * (2 * shape.output_replica_count - 1),
-                                                     arena_bytes / 4 / settings.request_bytes));
+  choose_stripes(arena_bytes, shape, settings);
 
   const std::size_t chunk_buffer_bytes = storage::get_read_capacity(settings.chunk_bytes);
   const std::size_t chunk_pool_bytes = settings.chunk_buffers_per_disk * chunk_buffer_bytes;
@@ -241,7 +260,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
       disks.count * chunk_pool_bytes + (settings.send_page_count + settings.receive_page_count) * settings.page_bytes;
   const std::size_t replica_bytes = (shape.output_replica_count - 1) * disks.count * settings.request_bytes;
   const std::size_t output_bytes =
-      settings.stripe_buffer_count * settings.request_bytes + std::min(replica_bytes, arena_bytes / 8);
+      settings.stripe_buffer_count * settings.stripe_buffer_bytes + std::min(replica_bytes, arena_bytes / 8);
   const std::size_t merge_bytes =
       output_bytes +
       (shape.may_reread ? exchange_bytes : chunk_pool_bytes + settings.min_send_page_count * settings.page_bytes);

@@ -53,7 +53,7 @@ struct RebuildSettings {
 
 // How one member divides its memory and threads among the stages of a round.
 struct PipelineSettings {
-  // Size of run writes and output stripes: the balance between seeks and memory that could retain runs.
+  // Bytes per seek of run writes and output: the balance between seeks and memory that could retain runs.
   std::size_t request_bytes = 0;
   // Input is read in extents of consecutive chunks, so that its buffers are smaller than what a disk reads per seek.
   std::size_t chunk_bytes = 0;
@@ -90,6 +90,8 @@ struct PipelineSettings {
   // Writes that keep all disks busy.
   std::size_t queued_write_count = 0;
   std::size_t stripe_buffer_count = 0;
+  // At most request_bytes.
+  std::size_t stripe_buffer_bytes = 0;
   // Of the parity holder. Zero also if it does not fit: the member's output is then encoded from its files.
   std::size_t parity_row_count = 0;
   RebuildSettings rebuild;

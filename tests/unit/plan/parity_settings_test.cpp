@@ -52,12 +52,25 @@ TEST(ParitySettingsTest, EveryStripeHasWholeUnitsWithLittlePadding) {
       const RoundShape shape = make_shape(nodes, node_bytes, record_size);
       const std::uint64_t unit_record_count = shape.parity_unit_bytes / record_size;
       const std::uint64_t stripe_record_count = storage::choose_stripe_record_count(
-          record_size, choose_pipeline_settings(nodes[0], shape).request_bytes, unit_record_count);
+          record_size, choose_pipeline_settings(nodes[0], shape).stripe_buffer_bytes, unit_record_count);
       EXPECT_GE(stripe_record_count, unit_record_count);
       EXPECT_EQ(stripe_record_count % unit_record_count, 0);
       EXPECT_LT(storage::get_parity_size(shape.parity_unit_bytes), shape.parity_unit_bytes * 104 / 100);
     }
   }
+}
+
+TEST(ParitySettingsTest, OnlyDisksWhoseTimeSliceCoversARequestGetSmallStripeBuffers) {
+  const auto choose_settings = [](double disk_rate) {
+    const std::vector nodes(5, make_node(4'000'000'000, disk_rate));
+    return choose_pipeline_settings(nodes[0], make_shape(nodes, 6'250'000'000, /*record_size=*/100));
+  };
+  const PipelineSettings fast = choose_settings(200e6);
+  EXPECT_LT(fast.stripe_buffer_bytes, fast.request_bytes / 3);
+  EXPECT_EQ(fast.stripe_buffer_count, 10);
+  const PipelineSettings slow = choose_settings(20e6);
+  EXPECT_GT(slow.stripe_buffer_bytes, slow.request_bytes * 2 / 3);
+  EXPECT_EQ(slow.stripe_buffer_count, 6);
 }
 
 TEST(ParitySettingsTest, WorkerWithoutRoomForAHolderStillSorts) {
@@ -89,7 +102,7 @@ TEST(ParitySettingsTest, OneRingHasOneLayoutAndSegmentsThatTheSurvivorsShareEven
   EXPECT_EQ(count_segments(16, 1000), std::pair(8U, 1U));
   EXPECT_EQ(count_segments(16, 50), std::pair(3U, 1U));
   EXPECT_EQ(count_segments(8, 1000), std::pair(7U, 1U));
-  EXPECT_EQ(count_segments(5, 100), std::pair(4U, 1U));
+  EXPECT_EQ(count_segments(5, 1000), std::pair(4U, 1U));
 }
 
 TEST(ParitySettingsTest, LayoutsAreLimitedByTheDataAndByTheFilesOfTheManifest) {
