@@ -18,9 +18,6 @@ constexpr double kMinStealGain = 1.5;
 constexpr double kBehindFactor = 2;
 constexpr double kBehindFraction = 0.08;
 
-// The part of the input from which receivers learn how well the records compress.
-constexpr double kProbeFraction = 0.1;
-
 // A disk reads a few extents per seek, but in enough sequences to spread ordered input over the receivers.
 constexpr std::size_t kMaxExtentsPerSequence = 4;
 constexpr std::size_t kMinSequenceCount = 16;
@@ -93,7 +90,7 @@ void ChunkQueue::interleave_steps(double leading_fraction) {
     std::vector<std::pair<ChunkRead*, std::size_t>> reads;
     std::vector<double> fractions;
     for (ChunkRead& read : queues_[disk_index].at(0).reads) {
-      if (read.tail_fraction > 1 - std::max(leading_fraction, kProbeFraction)) continue;
+      if (read.tail_fraction > 1 - leading_fraction) continue;
       if (fractions.empty() || fractions.back() != read.tail_fraction) fractions.push_back(read.tail_fraction);
       reads.emplace_back(&read, fractions.size() - 1);
     }

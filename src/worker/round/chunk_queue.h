@@ -54,7 +54,7 @@ class ChunkQueue {
   // Returns whether the disk's first reads will end long after those of the member's other disks.
   bool is_disk_behind(std::size_t disk_index) const;
 
-  // Permutes the tail fractions of the first reads, except for at least the `leading_fraction` of the input that comes
+  // Permutes the tail fractions of the first reads, except for the `leading_fraction` of the input that comes
   // first. Chunks that withhold much then alternate with those that withhold nothing, and the link has the same load
   // during the whole pass.
   void interleave_steps(double leading_fraction);

@@ -6,6 +6,13 @@
 #include "plan/reread_plan.h"
 
 namespace pipesort::worker {
+namespace {
+
+// The part of the input that withholds nothing and is read first, so that receivers learn how well the records
+// compress. A link that is slower than the disks would make them wait meanwhile, so it gets none.
+constexpr double kProbeFraction = 0.1;
+
+}  // namespace
 
 SendMachine::SendMachine(const InputLayout& input, std::size_t disk_count, const ChunkSizes& sizes)
     : input_(input), queue_(input, disk_count, sizes), disks_(disk_count) {
@@ -24,7 +31,8 @@ void SendMachine::apply_update(const pb::RoundUpdate& update, bool may_steal) {
     lead_step_count_ = update.reread().lead_step_count();
     schedule_ = plan::choose_reread_schedule(update.reread(), /*capacity_factor=*/1);
     // What is spilled has to come from chunks without a step, and receivers spill the oldest.
-    if (last_step_ > 0) queue_.interleave_steps(schedule_.spilled_fraction);
+    const double probe_fraction = update.reread().link_cost() > 1 ? 0 : kProbeFraction;
+    if (last_step_ > 0) queue_.interleave_steps(std::max(schedule_.spilled_fraction, probe_fraction));
     if (presorted_index_) queue_.add_presorted_files(*presorted_index_, update);
     presorted_index_.reset();
   }
