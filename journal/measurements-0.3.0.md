@@ -55,5 +55,4 @@ idle 32-core machine. All outputs were verified. The target is 1.10 x the unifor
 | `sorted-runs` | 64.4, 64.6, **66.6** | 1.07, 1.07, **1.106** | 3.3 | 38.7, 38.8, 40.7 | 1.029, 1.041, 1.043 | 7 to 8 |
 
 An earlier build took 64.2 and 66.6 s, so two of five runs miss. The extended sample costs 2.6 s, and still leaves ranges up to 4%
-too large, with some spilling. Why one merge took 2 s longer at the same imbalance was not found. Untried: scanning into memory
-during the extended sample, and sampling the ends of ascending runs.
+too large, with some spilling. The cures are in [sampling-ordered-runs.md](sampling-ordered-runs.md).

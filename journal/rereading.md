@@ -158,7 +158,24 @@ only full cure is to write withheld records to the sender's disk, by step. That 
 
 `tenth` with a quarter of the link became slower: 391.2 s (0.78 x T2) instead of 381.6 s, one run each. I blamed that weight, which then applied to all
 disks. Without it, at half the size, the job moved 2.86 instead of 2.96 bytes per byte, but took 0.78 x T2 too, with disks 93% busy. Urgent second
-reads may load the link in bursts; that was not checked.
+reads may load the link in bursts, I thought. The loss was in pass 1 instead.
+
+A copy of that job at an eighth of the size has the same shape, with seeks of 1 ms: `tenth --nodes 3 --input-mb 1250 --memory-mb 830 --link-mb 23.8`, on tmpfs of a loaded machine, four at once.
+
+| Change | Seconds | Pass 1 | Kept |
+| --- | --- | --- | --- |
+| None | 47.9, 47.9, 48.5 | 17.8 | |
+| Extents a quarter as large | 48.1 | 17.7 | No |
+| The steps of a node's disks staggered evenly | 48.0 | 17.8 | No |
+| A send queue of 8 MiB instead of 1 | 47.7 | 17.5 | No |
+| 3% of the input sent whole at the start, instead of 10% | 46.6 | 16.6 | |
+| None of it | 46.5, 46.7 | 16.9, 16.2 | Yes |
+| That, staggered | 46.4, 46.5 | 16.1, 15.9 | No |
+| That, with the larger queue, staggered or not | 46.1, 46.2, 46.2 | 16.3 to 16.7 | No: under 1%, and the buffer sizes would need the link's rate |
+
+The schedule withholds just enough that link and disks need the same time for pass 1. The first tenth, which teaches receivers the compression, needs 2.4 times its disk time on the link, and the
+disks never catch up. A link slower than the disks now gets no such tenth. That gains 3%, or 11 s at full size. It is not what separated the two old runs, which both had it. The candidates for
+that are the smaller buffers of extents (0.7%), and the 100 ms measurement of the link: it gave 23.5 to 25.7 MB/s here, and equal builds moved 2.87 to 2.91 bytes per byte and differed by 1.3%.
 
 ## Uneven input
 
