@@ -78,10 +78,16 @@ void split_range_at_groups(const pb::KeyRange& range, double range_weight, std::
 
 std::vector<double> estimate_record_counts(std::span<const pb::SampleSummary> summaries,
                                            std::span<const pb::KeyRange> ranges) {
-  std::vector<double> record_counts;
-  QuantileMerger merger(summaries);
-  for (const pb::KeyRange& range : ranges)
-    record_counts.push_back(sort::is_empty_range(range) ? 0 : merger.consume(range, HUGE_VAL));
+  std::vector<double> record_counts(ranges.size());
+  for (const Quantiles& quantiles : list_quantiles(summaries)) {
+    std::size_t first_index = 0;
+    for (std::size_t range_index = 0; range_index < ranges.size(); ++range_index) {
+      if (sort::is_empty_range(ranges[range_index])) continue;
+      const std::size_t end_index = std::max(first_index, quantiles.count_below_upper_bound(ranges[range_index]));
+      record_counts[range_index] += static_cast<double>(end_index - first_index) * quantiles.weight;
+      first_index = end_index;
+    }
+  }
   return record_counts;
 }
 

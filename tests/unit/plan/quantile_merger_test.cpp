@@ -4,10 +4,12 @@
 
 #include <random>
 
+#include "plan/splitters.h"
+
 namespace pipesort::plan {
 namespace {
 
-TEST(QuantileMergerTest, YieldsKeysOfAnySizeInAscendingOrder) {
+TEST(QuantileMergerTest, YieldsKeysOfAnySizeInAscendingOrderAndAgreesWithTheRecordCounts) {
   std::mt19937_64 random(1);
   std::vector<pb::SampleSummary> summaries(40);
   std::vector<std::string> expected_keys;
@@ -32,6 +34,13 @@ TEST(QuantileMergerTest, YieldsKeysOfAnySizeInAscendingOrder) {
     EXPECT_EQ(merger.consume_next(), keys.back().size());
   }
   EXPECT_EQ(keys, expected_keys);
+
+  const std::vector ranges = {sort::make_key_range("", keys[100]), sort::make_key_range("\xff", "\xff"),
+                              sort::make_key_range(keys[100], keys[700]), sort::make_key_range(keys[700], "")};
+  QuantileMerger merger(summaries);
+  const std::vector<double> expected_counts = {
+      merger.consume(ranges[0], HUGE_VAL), 0, merger.consume(ranges[2], HUGE_VAL), merger.consume(ranges[3], HUGE_VAL)};
+  EXPECT_EQ(estimate_record_counts(summaries, ranges), expected_counts);
 }
 
 TEST(QuantileMergerTest, HasNoKeyWithoutSummaries) {
