@@ -281,20 +281,24 @@ ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_byte
   const double write_seconds = write_bytes / get_write_rate(settings_.request_bytes) +
                                (parity_bytes > 0 ? parity_bytes / get_write_rate(round_shape_.parity_unit_bytes) : 0);
   const double output_seconds = combine_disk_seconds(read_seconds, write_seconds);
+  // With full memory, second reads wait for the merge to free pages, and the merge waits for their step.
+  const double step_wait_seconds =
+      streamed_fraction > 0 ? 0 : resend_seconds / static_cast<double>(settings_.partition_thread_count);
   // The link has to deliver the second reads before the last part of the merge.
   const double last_part_seconds =
       withheld_bytes > 0
           ? (1 - open_fraction) * std::max(output_seconds - (link_bytes - resent_bytes) / link_rate_, 0.0)
           : 0;
-  return {.disk = (1 - open_fraction) * output_seconds +
-                  combine_disk_seconds(open_fraction * read_seconds + reread_bytes / get_scan_rate(),
-                                       open_fraction * write_seconds),
-          .link = link_bytes / link_rate_ + last_part_seconds,
-          .cpu = std::max({(io_cpu_seconds + merge_seconds + proof_seconds + network_seconds + resend_seconds) /
-                               get_parallel_speedup(),
-                           (merge_seconds + proof_seconds) / static_cast<double>(settings_.merge_thread_count),
-                           network_seconds / get_network_parallelism(thread_count_)}),
-          .disk_bytes = reread_bytes + spill.spilled_bytes + range_bytes + replica_bytes + parity_bytes};
+  return {
+      .disk = (1 - open_fraction) * output_seconds +
+              combine_disk_seconds(open_fraction * read_seconds + reread_bytes / get_scan_rate(),
+                                   open_fraction * write_seconds),
+      .link = link_bytes / link_rate_ + last_part_seconds,
+      .cpu = std::max(
+          {(io_cpu_seconds + merge_seconds + proof_seconds + network_seconds + resend_seconds) / get_parallel_speedup(),
+           (merge_seconds + proof_seconds) / static_cast<double>(settings_.merge_thread_count) + step_wait_seconds,
+           network_seconds / get_network_parallelism(thread_count_)}),
+      .disk_bytes = reread_bytes + spill.spilled_bytes + range_bytes + replica_bytes + parity_bytes};
 }
 
 ResourceSeconds NodeModel::predict_commit() const {

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "plan/calibration_noise.h"
 #include "plan/parity_settings.h"
 #include "plan/profiles.h"
 #include "plan/rebuild_load.h"
@@ -210,6 +211,24 @@ TEST(CostModelTest, RereadingLetsASlowLinkWorkDuringTheMerge) {
   const pb::Prediction direct = cluster.predict(slow_link);
   EXPECT_EQ(deferred.exchange_route(), pb::ExchangeRoute::deferred);
   EXPECT_THAT(deferred.seconds(), AllOf(Ge(direct.phases(1).seconds()), Le(0.95 * direct.seconds())));
+}
+
+TEST(CostModelTest, SortThatIsLimitedByItsOneMergeThreadDoesNotReread) {
+  Cluster cluster("ratio", 2);
+  for (pb::NodeHardware& node : cluster.nodes) {
+    scale_disk_rates(node, 260);
+    for (pb::DiskRates& disk : *node.mutable_disks()) disk.set_seek_seconds(2e-5);
+    node.set_link_bytes_per_second(0);
+    node.set_thread_count(16);
+  }
+  cluster.shape.record_count = 12'000'000;
+  const pb::Prediction prediction = cluster.predict();
+  EXPECT_EQ(prediction.bottleneck(), "cpu");
+  EXPECT_EQ(prediction.exchange_route(), pb::ExchangeRoute::direct);
+  // More memory brings more merge threads.
+  for (pb::NodeHardware& node : cluster.nodes) node.set_memory_bytes(2048 * kMiB);
+  cluster.shape.record_count = 60'000'000;
+  EXPECT_EQ(cluster.predict().exchange_route(), pb::ExchangeRoute::deferred);
 }
 
 TEST(CostModelTest, DuplexDisksRereadOnlyForTheSlowestLink) {
