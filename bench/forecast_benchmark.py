@@ -61,7 +61,9 @@ SCENARIOS = {
     "standin-slow-disk": "standin --fault slow-disk --fault-seconds 20",
     "standin-slow-node": "standin --fault slow-node --fault-seconds 50",
     "standin-destroy": "standin --input-replicas 2 --fault destroy --fault-seconds 40",
-    "unthrottled": "unthrottled",
+    "unthrottled": "unthrottled --input-mb 4000",
+    "one-core": "unthrottled --input-mb 12000 --cores 1 --tls",
+    "one-core-short-records": "unthrottled --input-mb 6000 --cores 1 --record-size 16",
     "tenth": "tenth --input-parity --parity --distribution heavy-keys",
 }
 
@@ -139,13 +141,13 @@ def run_scenario(name: str, arguments: argparse.Namespace) -> bool:
     seconds = status["elapsed_seconds"]
     errors = list_errors(samples, seconds, sort_arguments.fault_seconds if sort_arguments.fault else None)
     counts = "".join(f"{status['counters'].get(kind, 0):11}" for kind in ("straggler_detected", "output_offloaded"))
-    print(f"{name:22}{seconds:8.1f}{min(errors):+8.1%}{max(errors):+8.1%}{counts}", flush=True)
+    print(f"{name:24}{seconds:8.1f}{min(errors):+8.1%}{max(errors):+8.1%}{counts}", flush=True)
     return all(abs(error) <= MAX_ERROR for error in errors)
 
 
 def main() -> None:
     arguments = parse_arguments()
-    print(f"{'SCENARIO':22}{'SECONDS':>8}{'MIN':>8}{'MAX':>8}{'STRAGGLERS':>11}{'OFFLOADS':>11}", flush=True)
+    print(f"{'SCENARIO':24}{'SECONDS':>8}{'MIN':>8}{'MAX':>8}{'STRAGGLERS':>11}{'OFFLOADS':>11}", flush=True)
     with ThreadPoolExecutor(arguments.parallel) as executor:
         results = list(executor.map(lambda name: run_scenario(name, arguments), arguments.scenarios or SCENARIOS))
     sys.exit(0 if all(results) else 1)

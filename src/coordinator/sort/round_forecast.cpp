@@ -65,7 +65,10 @@ double RoundForecast::update_estimate(const RoundPrediction& prediction, double 
     snapshot_.reset();
   }
   measure_pace(work, rates, seconds);
-  later_time_factor_ = pace_->get_later_time_factor(work.merge_cost.is_disk_bound);
+  // A scan's bytes have one price, but the disks rebuild the first ones far more slowly than they read the rest.
+  const bool is_rebuilding =
+      !is_merging_ && work.scan_cost.is_disk_bound && !progress_.round().rebuilt_shares().empty();
+  if (!is_rebuilding) later_time_factor_ = pace_->get_later_time_factor(work.merge_cost.is_disk_bound);
   const double time_factor = pace_->get_time_factor();
   return seconds.get_total(time_factor, is_merging_ ? time_factor : later_time_factor_) +
          plan::get_phase(prediction.model, "commit").seconds();
