@@ -14,8 +14,9 @@ class ResumableJobContext : public JobContext {
   virtual void add_task(TaskDefinition definition) = 0;
   virtual void send_update(TaskId task_id) = 0;
 
-  // Adds `fraction` of what JobStatus.progress lacks to it, unless no task advances.
-  virtual void advance_progress(double fraction) = 0;
+  // Raises JobStatus.progress to the share of the job's time that has passed. `elapsed_seconds`, since the last call,
+  // do not count while no task advances. `remaining_seconds` is positive.
+  virtual void advance_progress(double elapsed_seconds, double remaining_seconds) = 0;
 
   // Commits `progress` together with the job's events. After a failover, a job with committed progress is started at
   // once, before any worker has registered.

@@ -1,7 +1,6 @@
 #include "coordinator/leader/job_runner.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "coordinator/jobs/create_job.h"
@@ -313,9 +312,13 @@ bool JobRunner::is_stalled() const {
   return is_running() && get_seconds() - progress_seconds_ > term_.options.failure_timeout_seconds;
 }
 
-void JobRunner::advance_progress(double fraction) {
+void JobRunner::advance_progress(double elapsed_seconds, double remaining_seconds) {
   if (is_stalled()) return;
-  record_.mutable_status()->set_progress(std::min(kMaxProgress, std::lerp(record_.status().progress(), 1, fraction)));
+  const double progress = record_.status().progress();
+  // A new leader continues from the stored progress.
+  const double seconds = active_seconds_.value_or(remaining_seconds * progress / (1 - progress)) + elapsed_seconds;
+  active_seconds_ = seconds;
+  record_.mutable_status()->set_progress(std::clamp(seconds / (seconds + remaining_seconds), progress, kMaxProgress));
 }
 
 void JobRunner::commit_progress(const pb::SortProgress& progress) {

@@ -80,7 +80,7 @@ class JobRunner final : public ResumableJobContext {
   void set_phase(const std::string& phase) override;
   void add_event(const std::string& kind, const std::string& message) override;
   void record_progress() override { progress_seconds_ = get_seconds(); }
-  void advance_progress(double fraction) override;
+  void advance_progress(double elapsed_seconds, double remaining_seconds) override;
   void commit_progress(const pb::SortProgress& progress) override;
   void update_placement(pb::Manifest manifest,
                         const std::vector<std::pair<std::string, std::uint64_t>>& rewritten_replicas) override;
@@ -122,6 +122,8 @@ class JobRunner final : public ResumableJobContext {
   double staged_seconds_ = 0;
   double slowdown_check_seconds_ = 0;
   double progress_seconds_ = 0;
+  // The time that advance_progress() has counted.
+  std::optional<double> active_seconds_;
   // Last, because its destructor may call this context.
   std::unique_ptr<Job> job_;
 };

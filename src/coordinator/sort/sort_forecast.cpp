@@ -55,7 +55,7 @@ void SortForecast::update_estimate() {
   update_seconds_ = context_.get_seconds();
   remaining_seconds_ =
       std::max(kMinRemainingSeconds, round_seconds + time_factor_ * next_round_seconds_ + restoration_seconds);
-  context_.advance_progress(elapsed_seconds / (elapsed_seconds + remaining_seconds_));
+  if (!is_lower_bound()) context_.advance_progress(elapsed_seconds, remaining_seconds_);
 }
 
 // The estimate is zero until a new leader has heard from the workers, and the minimum once it has run out.

@@ -99,6 +99,17 @@ TEST_F(JobForecastTest, ProgressOfASortDoesNotFallAfterALossOrGrowDuringAWait) {
   EXPECT_LT(progress, 1);
 }
 
+TEST_F(JobForecastTest, ProgressOfASortSurvivesAFailoverButNotAPreemption) {
+  get_leader().submit_job(make_sort_request("sort", "input", "output"));
+  cluster_.run_until("progress is stored", [&] { return cluster_.store.find_job("sort")->status().progress() > 0; });
+  const double stored_progress = cluster_.store.find_job("sort")->status().progress();
+  fail_over();
+  EXPECT_GE(get_status("sort").progress(), stored_progress);
+  cluster_.run_until("progress grows", [&] { return get_status("sort").progress() > stored_progress; });
+  get_leader().submit_job(make_urgent_sort(1, 1000));
+  EXPECT_EQ(get_status("sort").progress(), 0);
+}
+
 TEST(GenerateProgressTest, EncodingOfParityIsMostOfTheProgress) {
   SimulatedCluster cluster(/*seed=*/1, /*worker_count=*/6);
   pb::JobRequest request = make_generate_request("input", 96, 0);
