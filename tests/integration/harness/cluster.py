@@ -51,7 +51,7 @@ def read_process_fields(pid):
 
 def is_stopped(pid):
     try:
-        return all("State:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
+        return {"State:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status")} == {True}
     except (FileNotFoundError, ProcessLookupError):
         # A thread has exited meanwhile.
         return False
@@ -166,8 +166,9 @@ class Cluster(ClusterDirectory):
         entry = self.get_process(role, index)
         command = ["etcd", "--config-file"] if role == "etcd" else [BINARY, role, "--config"]
         with open(entry["log"], "ab") as log:
-            directory = Path(entry["config"]).parent
-            pid = subprocess.Popen([*command, entry["config"]], cwd=directory, stdout=log, stderr=log).pid
+            # As by `cluster start`. The kernel sends SIGHUP to an orphaned process group that has a paused member.
+            options = {"cwd": Path(entry["config"]).parent, "stdout": log, "stderr": log, "start_new_session": True}
+            pid = subprocess.Popen([*command, entry["config"]], **options).pid
         with self.process_table_lock:
             path = self.directory / "cluster.json"
             table = json.loads(path.read_text())
