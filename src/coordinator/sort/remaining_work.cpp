@@ -77,6 +77,14 @@ bool WorkSeconds::has_laggard(double time_factor) const {
   return mean.scan > 0 ? slowest.scan > factor * mean.scan : slowest.merge > factor * mean.merge;
 }
 
+RoundWork correct_spills(RoundWork start, const RoundWork& end) {
+  for (std::size_t index = 0; index < start.members.size(); ++index) {
+    const MemberWork& member = end.members.at(index);
+    start.members[index].spill_bytes = member.spill_bytes + member.spilled_bytes - start.members[index].spilled_bytes;
+  }
+  return start;
+}
+
 WorkSeconds estimate_work_seconds(const RoundWork& work, const RoundRates& rates) {
   DiskRate total_rate;
   for (const MemberWork& member : work.members) {

@@ -23,8 +23,9 @@ struct MemberWork {
   std::vector<DiskWork> disks;
   // The second reads that the remaining first reads will add. A disk that falls behind the member's others gets none.
   double withheld_bytes = 0;
-  // Runs that are not written yet.
+  // Runs that are not written yet, and those that are.
   double spill_bytes = 0;
+  double spilled_bytes = 0;
   // With replicas and parity.
   double output_bytes = 0;
   // The part of `output_bytes` that follows the last second read.
@@ -75,6 +76,10 @@ struct WorkSeconds {
   // Returns whether the current pass waits for one disk or member, so that its pace says nothing about the others.
   bool has_laggard(double time_factor) const;
 };
+
+// Returns `start` with the spills that `end`, a later state of the same members, proves it to have had ahead. The
+// difference of the two is then work that was done, without the corrections of the expected spills.
+RoundWork correct_spills(RoundWork start, const RoundWork& end);
 
 // `rates` has an element for each disk in `work`.
 WorkSeconds estimate_work_seconds(const RoundWork& work, const RoundRates& rates);

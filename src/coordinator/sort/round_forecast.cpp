@@ -108,7 +108,8 @@ void RoundForecast::measure_pace(const RoundWork& work, const RoundRates& rates,
   if (is_adopting || has_paused_member || seconds.has_laggard(pace_->get_time_factor())) return;
   // Both estimates use the same rates, so that only progress makes a difference.
   const auto pass = is_merging_ ? &PassSeconds::merge : &PassSeconds::scan;
-  const double start_seconds = estimate_work_seconds(start->work, rates).mean.*pass;
+  const double start_seconds =
+      estimate_work_seconds(is_merging_ ? start->work : correct_spills(start->work, work), rates).mean.*pass;
   if (start_seconds == 0) return;
   pace_->add_interval({.elapsed_seconds = end.mean_report_seconds - start->mean_report_seconds,
                        .work_seconds = start_seconds - seconds.mean.*pass,
@@ -197,6 +198,7 @@ MemberWork RoundForecast::describe_member(std::uint32_t index, double range_byte
 
   const double spilled_bytes =
       std::max(0.0, static_cast<double>(progress.work_bytes()) - get_bytes(progress.reread_record_count()));
+  member.spilled_bytes = spilled_bytes;
   if (progress.phase() < pb::RoundProgress::merge) {
     member.spill_bytes =
         std::max(0.0, std::min(spill_bytes - spilled_bytes, range_bytes - get_bytes(progress.received_record_count())));

@@ -62,6 +62,14 @@ TEST_F(RemainingWorkTest, SlowMemberWritesAndReadsItsOwnRuns) {
   EXPECT_GT(estimate_seconds(), 2 * 200 / 0.5);
 }
 
+TEST_F(RemainingWorkTest, SmallerExpectedSpillIsNoProgress) {
+  RoundWork end = work_;
+  work_.members[0].spill_bytes = 400;
+  end.members[0].spill_bytes = 100;
+  end.members[0].spilled_bytes = 40;
+  EXPECT_DOUBLE_EQ(get_mean_scan_bytes(correct_spills(work_, end)) - get_mean_scan_bytes(end), 40.0 / 4);
+}
+
 TEST_F(RemainingWorkTest, RoundWithoutUsableDisksHasNoEstimate) {
   rates_.assign(4, std::vector<DiskRate>(2));
   EXPECT_EQ(estimate_seconds(), 0);
