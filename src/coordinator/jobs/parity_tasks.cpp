@@ -41,7 +41,7 @@ class RebuildPlanner {
     }
     const storage::SkippedWorkers skipped_workers = balance_source_reads(files);
     count_data_bytes();
-    std::ranges::stable_sort(files, std::greater(), &pb::DataFile::record_count);
+    // In the manifest's order the files of a column are adjacent, so its target has them all before the next choice.
     std::vector<std::pair<const pb::DataFile*, pb::Replica>> targets;
     for (const pb::DataFile* file : files) {
       if (const std::optional<pb::Replica> target = choose_target(*file)) targets.emplace_back(file, *target);
@@ -121,11 +121,13 @@ class RebuildPlanner {
     for (const WorkerInfo* worker : list_writable_workers(workers_)) {
       const int column_count = neighbors.column_counts[worker->failure_domain];
       const bool is_apart = column_count > 0 || !neighbors.column_holders.contains(worker);
+      // Groups with two columns in one domain are encoded again, which reads all data of all their disks.
+      const std::uint64_t load_bytes = column_count > 0 ? 0 : disk_bytes_[worker->name];
       for (const std::uint32_t disk_index : worker->list_writable_disks({})) {
         const DiskId disk{worker->name, disk_index};
         if (!space_.has_room(disk, byte_count)) continue;
-        const std::tuple cost{column_count, avoided_workers_.contains(worker->name), is_apart,
-                              disk_bytes_[worker->name], data_bytes_[disk]};
+        const std::tuple cost{column_count, avoided_workers_.contains(worker->name), is_apart, load_bytes,
+                              data_bytes_[disk]};
         if (!best || cost < best->first) best.emplace(cost, disk);
       }
     }
