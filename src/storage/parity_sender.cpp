@@ -59,9 +59,12 @@ ParitySender::Rotation& ParitySender::find_or_add_rotation(const Source& source)
   if (!is_new || member == plan_.members().end()) return rotation;
   rotation.domain_index = member->domain_index();
   const ParityTopology topology(plan_, source.layout_index);
-  for (const std::uint32_t index : topology.list_holders(member - plan_.members().begin())) {
+  const auto member_index = static_cast<std::uint32_t>(member - plan_.members().begin());
+  const std::map<std::uint32_t, std::uint64_t> quotas = topology.divide_units(member_index, source.expected_unit_count);
+  for (const std::uint32_t index : topology.list_holders(member_index)) {
     Holder& holder = holders_[{source.layout_index, index}];
     rotation.holders.push_back(&holder);
+    rotation.quotas[&holder] = static_cast<std::int64_t>(quotas.at(index));
     if (!holder.workers.empty()) continue;
     holder.address = plan_.members(static_cast<int>(index)).address();
     holder.workers.push_back(plan_.members(static_cast<int>(index)).worker());
@@ -79,9 +82,14 @@ ParitySender::Holder* ParitySender::choose_holder(Rotation& rotation) {
   std::erase_if(rotation.holders, [](const Holder* holder) { return holder->failure.stop_requested(); });
   if (rotation.holders.empty()) return nullptr;
   const std::size_t min_count = std::ranges::min(rotation.holders, {}, &Holder::pending_count)->pending_count;
-  while (true) {
+  // The first cycle looks for a holder with a quota left.
+  for (std::size_t count = 0;; ++count) {
     Holder* holder = rotation.holders[rotation.next_index++ % rotation.holders.size()];
-    if (holder->pending_count < min_count + kMaxExcessUnitCount) return holder;
+    std::int64_t& quota = rotation.quotas.at(holder);
+    if (holder->pending_count >= min_count + kMaxExcessUnitCount || (quota <= 0 && count < rotation.holders.size()))
+      continue;
+    --quota;
+    return holder;
   }
 }
 

@@ -25,6 +25,8 @@ class ParitySender {
     // The member that stores the file.
     std::string worker;
     std::uint32_t layout_index = 0;
+    // All units of that member in that layout, or 0 if unknown. A wrong count costs only space.
+    std::uint64_t expected_unit_count = 0;
   };
 
   // The members of `plan` need names and addresses. Does not block.
@@ -60,6 +62,8 @@ class ParitySender {
   struct Rotation {
     std::uint32_t domain_index = 0;
     std::vector<Holder*> holders;
+    // For each holder: its part of the expected units, less those that it has been sent.
+    std::map<const Holder*, std::int64_t> quotas;
     std::size_t next_index = 0;
   };
 

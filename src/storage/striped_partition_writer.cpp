@@ -93,6 +93,17 @@ void StripedPartitionWriter::start_segment_if_due() {
   }
 }
 
+// Returns the units of the current layout, or 0 if it lasts until the end of the partition.
+std::uint64_t StripedPartitionWriter::count_layout_units() const {
+  const pb::ParityPlan& plan = parity_sender_->get_plan();
+  if (plan.layout_count() < plan.segment_count() || segment_index_ + 1 >= plan.segment_count()) return 0;
+  const auto count_units_before = [&](std::uint64_t segment_index) {
+    return round_up(segment_index * plan.segment_record_count(), options_.stripe_record_count) /
+           plan.unit_record_count();
+  };
+  return count_units_before(segment_index_ + 1) - count_units_before(segment_index_);
+}
+
 // Returns the stripe for the file. Its buffer is released when both the file and the holders have the bytes.
 Buffer StripedPartitionWriter::send_parity_units(const Candidate& candidate, Buffer stripe) {
   const std::size_t size = stripe.size();
@@ -106,7 +117,7 @@ Buffer StripedPartitionWriter::send_parity_units(const Candidate& candidate, Buf
     std::ranges::copy(owner->get_bytes(), units.begin());
   }
   parity_sender_->send_units(
-      {candidate.file_id, candidate.targets.front().worker, segment_index_ % plan.layout_count()},
+      {candidate.file_id, candidate.targets.front().worker, segment_index_ % plan.layout_count(), count_layout_units()},
       candidate.stripe_count * options_.stripe_record_count / unit_record_count, owner, units);
   Buffer file_bytes = slice_buffer(owner, {owner->data(), capacity});
   file_bytes.resize(size);

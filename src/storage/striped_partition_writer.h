@@ -73,6 +73,7 @@ class StripedPartitionWriter {
   std::unique_ptr<Candidate> create_candidate(const StripeCandidate& targets) const REQUIRES(mutex_);
   Candidate& choose_candidate(std::size_t stripe_size);
   void start_segment_if_due();
+  std::uint64_t count_layout_units() const;
   Buffer send_parity_units(const Candidate& candidate, Buffer stripe);
 
   const StorageContext context_;

@@ -79,6 +79,19 @@ std::vector<std::uint32_t> ParityTopology::list_holders(std::uint32_t member_ind
   return holder_indexes;
 }
 
+std::map<std::uint32_t, std::uint64_t> ParityTopology::divide_units(std::uint32_t member_index,
+                                                                    std::uint64_t unit_count) const {
+  const std::vector<std::uint32_t> holder_indexes = list_holders(member_index);
+  std::map<std::uint32_t, std::uint64_t> counts;
+  for (const std::uint32_t index : rings_.at(members_[member_index].ring_index)) {
+    if (std::ranges::count(holder_indexes, index) == 0) continue;
+    const std::uint64_t count = divide_rounding_up(unit_count, holder_indexes.size() - counts.size());
+    counts[index] = count;
+    unit_count -= count;
+  }
+  return counts;
+}
+
 // A parity file is as long as the longest column of its group.
 std::vector<double> ParityTopology::estimate_parity_bytes(std::span<const double> data_bytes) const {
   std::vector<std::map<std::uint32_t, double>> column_bytes(members_.size());

@@ -40,6 +40,10 @@ class ParityTopology {
   // at the same rate therefore send to different holders at all times.
   std::vector<std::uint32_t> list_holders(std::uint32_t member_index) const;
 
+  // Returns how many of a member's `unit_count` units each of its holders should get, by the holder's index. All
+  // members of a ring give their remainders to the same holders, so that few rows are incomplete.
+  std::map<std::uint32_t, std::uint64_t> divide_units(std::uint32_t member_index, std::uint64_t unit_count) const;
+
   // Returns the parity bytes that each member stores, as holder and as partner, for `data_bytes` of each member.
   std::vector<double> estimate_parity_bytes(std::span<const double> data_bytes) const;
 

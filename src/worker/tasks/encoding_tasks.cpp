@@ -22,13 +22,27 @@ constexpr std::size_t kMaxPendingReadCount = 2;
 
 using FileList = std::vector<const pb::SendParityTask::File*>;
 
+std::uint64_t count_units(const FileList& files) {
+  std::uint64_t count = 0;
+  for (const pb::SendParityTask::File* file : files) count += file->unit_indexes().size();
+  return count;
+}
+
+// Returns the layout of unit `position` of a disk's `unit_count` units.
+std::uint32_t choose_layout(const pb::ParityPlan& plan, std::uint64_t position, std::uint64_t unit_count) {
+  return position * plan.layout_count() / unit_count;
+}
+
 // Reads the units of the files of one disk in order, and gives each layout an equal part of them. All disks thus use a
 // layout at about the same time, which fills its rows.
 class UnitReader {
  public:
-  UnitReader(TaskRun& run, storage::ParitySender& sender, std::size_t memory_bytes, const std::stop_token& stop)
+  // `layout_unit_counts` covers all disks, and must outlive the object.
+  UnitReader(TaskRun& run, storage::ParitySender& sender, std::span<const std::uint64_t> layout_unit_counts,
+             std::size_t memory_bytes, const std::stop_token& stop)
       : run_(run),
         sender_(sender),
+        layout_unit_counts_(layout_unit_counts),
         stop_(stop),
         unit_record_count_(sender.get_plan().unit_record_count()),
         unit_bytes_(unit_record_count_ * run.get_spec().record_size()),
@@ -39,7 +53,7 @@ class UnitReader {
             std::clamp<std::size_t>(memory_bytes / unit_bytes_, 1, kBuffersPerDisk), stop)) {}
 
   void send_files(const FileList& files) {
-    for (const pb::SendParityTask::File* file : files) total_unit_count_ += file->unit_indexes().size();
+    total_unit_count_ = count_units(files);
     for (const pb::SendParityTask::File* file : files) {
       try {
         send_file(*file);
@@ -78,9 +92,11 @@ class UnitReader {
   void send_units(std::uint64_t file_id, std::uint32_t first_unit_index, storage::RecordBlock block) {
     const auto buffer = std::make_shared<const Buffer>(std::move(block.buffer));
     for (std::size_t offset = 0; offset < block.records.size(); offset += unit_bytes_) {
-      const auto layout_index =
-          static_cast<std::uint32_t>(sent_unit_count_++ * sender_.get_plan().layout_count() / total_unit_count_);
-      sender_.send_units({.file_id = file_id, .worker = run_.get_context().name, .layout_index = layout_index},
+      const std::uint32_t layout_index = choose_layout(sender_.get_plan(), sent_unit_count_++, total_unit_count_);
+      sender_.send_units({.file_id = file_id,
+                          .worker = run_.get_context().name,
+                          .layout_index = layout_index,
+                          .expected_unit_count = layout_unit_counts_[layout_index]},
                          first_unit_index + offset / unit_bytes_, buffer,
                          block.records.subspan(offset, std::min(unit_bytes_, block.records.size() - offset)));
     }
@@ -89,6 +105,7 @@ class UnitReader {
 
   TaskRun& run_;
   storage::ParitySender& sender_;
+  const std::span<const std::uint64_t> layout_unit_counts_;
   const std::stop_token stop_;
   const std::uint64_t unit_record_count_;
   const std::size_t unit_bytes_;
@@ -121,10 +138,17 @@ void run_send_parity_task(TaskRun& run, const std::stop_token& stop) {
   for (const pb::SendParityTask::File& file : task.files()) {
     queues[file.file().replicas().at(0).disk_index()].push_back(&file);
   }
+  std::vector<std::uint64_t> layout_unit_counts(task.plan().layout_count());
+  for (const auto& [disk_index, files] : queues) {
+    const std::uint64_t unit_count = count_units(files);
+    for (std::uint64_t position = 0; position < unit_count; ++position) {
+      ++layout_unit_counts.at(choose_layout(task.plan(), position, unit_count));
+    }
+  }
   storage::ParitySender sender(storage, task.plan());
   process_disk_queues(queues, stop, [&](const FileList& files, const std::stop_token& queue_stop) {
     const std::size_t memory_bytes = storage.arena->get_capacity() / kArenaShareDivisor / queues.size();
-    UnitReader(run, sender, memory_bytes, queue_stop).send_files(files);
+    UnitReader(run, sender, layout_unit_counts, memory_bytes, queue_stop).send_files(files);
   });
   sender.wait_until_sent(stop);
 }

@@ -99,6 +99,24 @@ TEST(ParityTopologyTest, LayoutWithoutRingsIsRefused) {
   EXPECT_THROW(ParityTopology(make_plan({1, 1, 1}), /*layout_index=*/1), InvalidInputError);
 }
 
+TEST(ParityTopologyTest, RemaindersOfAllMembersLeaveFewRowsIncomplete) {
+  const ParityTopology topology(make_plan(std::vector<std::size_t>(16, 1)), 0);
+  for (std::uint64_t unit_count = 28; unit_count < 42; ++unit_count) {
+    std::map<std::uint32_t, std::uint64_t> row_counts;
+    for (std::uint32_t member_index = 0; member_index < 16; ++member_index) {
+      std::uint64_t sent_count = 0;
+      for (const auto& [holder_index, count] : topology.divide_units(member_index, unit_count)) {
+        row_counts[holder_index] = std::max(row_counts[holder_index], count);
+        sent_count += count;
+      }
+      EXPECT_EQ(sent_count, unit_count);
+    }
+    std::uint64_t row_count = 0;
+    for (const auto& [holder_index, count] : row_counts) row_count += count;
+    EXPECT_LE(row_count, 16 * unit_count / 14 + 2) << unit_count;
+  }
+}
+
 TEST(ParityTopologyTest, MembersInLockstepSendToDifferentHolders) {
   const ParityTopology topology(make_plan(std::vector<std::size_t>(16, 1)), 0);
   for (std::size_t turn = 0; turn < 14; ++turn) {
