@@ -11,11 +11,11 @@ namespace pipesort::storage {
 static_assert(kCellSize == kChecksumBlockSize, "the checksums of a file's blocks serve as those of its cells");
 
 ParitySources::ParitySources(StorageContext context, std::shared_ptr<const pb::Manifest> manifest,
-                             WorkerAddresses addresses, SkippedWorkers skipped_workers)
+                             WorkerAddresses addresses, SkippedColumns skipped_columns)
     : context_(std::move(context)),
       index_(std::move(manifest)),
       addresses_(std::move(addresses)),
-      skipped_workers_(std::move(skipped_workers)) {}
+      skipped_columns_(std::move(skipped_columns)) {}
 
 FileRange ParitySources::locate(const pb::ParityGroup& group, int column_index, int row_index, std::uint64_t offset,
                                 std::size_t size) const {
@@ -48,9 +48,10 @@ std::vector<const pb::Replica*> ParitySources::list_replicas(const pb::DataFile*
   return replicas;
 }
 
-bool ParitySources::is_skipped(std::uint64_t lost_file_id, const pb::Replica& replica) const {
-  const auto entry = skipped_workers_.find(lost_file_id);
-  return entry != skipped_workers_.end() && entry->second == replica.worker();
+bool ParitySources::is_skipped(std::uint64_t file_id, std::uint64_t unit_index, int column_index) const {
+  const auto entry = skipped_columns_.find(file_id);
+  return entry != skipped_columns_.end() && unit_index < entry->second.size() &&
+         entry->second[unit_index] == column_index + 1;
 }
 
 bool ParitySources::is_suspect(const pb::Replica& replica) const {
@@ -94,9 +95,9 @@ void ParitySources::share_read(const FileRange& range, const pb::Replica& replic
 
 std::shared_ptr<ParitySources> create_parity_sources(const StorageContext& context, const pb::Manifest& manifest,
                                                      const WorkerAddresses& addresses,
-                                                     const SkippedWorkers& skipped_workers) {
+                                                     const SkippedColumns& skipped_columns) {
   if (manifest.parity_groups().empty()) return nullptr;
-  return std::make_shared<ParitySources>(context, std::make_shared<pb::Manifest>(manifest), addresses, skipped_workers);
+  return std::make_shared<ParitySources>(context, std::make_shared<pb::Manifest>(manifest), addresses, skipped_columns);
 }
 
 }  // namespace pipesort::storage

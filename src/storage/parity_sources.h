@@ -18,15 +18,15 @@ struct FileRange {
   std::size_t size = 0;
 };
 
-// By the ID of a lost file: a worker whose columns its rebuild reads only if it has too few others.
-using SkippedWorkers = google::protobuf::Map<std::uint64_t, std::string>;
+// The columns that rebuilds read only if another one fails, as in CopyTask.skipped_columns.
+using SkippedColumns = google::protobuf::Map<std::uint64_t, std::string>;
 
 // Reads the files of a dataset's parity groups, wherever they are. Thread-safe.
 class ParitySources {
  public:
   // Replicas on workers that are neither local nor in `addresses` are skipped. Throws like ParityIndex.
   ParitySources(StorageContext context, std::shared_ptr<const pb::Manifest> manifest, WorkerAddresses addresses,
-                SkippedWorkers skipped_workers = {});
+                SkippedColumns skipped_columns = {});
 
   const ParityIndex& get_index() const { return index_; }
 
@@ -39,7 +39,7 @@ class ParitySources {
   // Returns the replicas on live workers, suspect ones last. `file` may be null.
   std::vector<const pb::Replica*> list_replicas(const pb::DataFile* file) const;
 
-  bool is_skipped(std::uint64_t lost_file_id, const pb::Replica& replica) const;
+  bool is_skipped(std::uint64_t file_id, std::uint64_t unit_index, int column_index) const;
 
   // Returns whether the latest read of the replica failed, or the latest call of its worker.
   bool is_suspect(const pb::Replica& replica) const;
@@ -54,7 +54,7 @@ class ParitySources {
   const StorageContext context_;
   const ParityIndex index_;
   const WorkerAddresses addresses_;
-  const SkippedWorkers skipped_workers_;
+  const SkippedColumns skipped_columns_;
   mutable Mutex mutex_;
   std::set<const pb::Replica*> suspect_replicas_ GUARDED_BY(mutex_);
   std::map<const pb::Replica*, ReplicaReader> local_readers_ GUARDED_BY(mutex_);
@@ -63,6 +63,6 @@ class ParitySources {
 // Returns null if `manifest` has no parity group.
 std::shared_ptr<ParitySources> create_parity_sources(const StorageContext& context, const pb::Manifest& manifest,
                                                      const WorkerAddresses& addresses,
-                                                     const SkippedWorkers& skipped_workers = {});
+                                                     const SkippedColumns& skipped_columns = {});
 
 }  // namespace pipesort::storage

@@ -40,7 +40,8 @@ PieceRebuild::Source PieceRebuild::make_source(const UnitPosition& position, int
   for (const pb::Replica* replica : sources_.list_replicas(source.range.file)) {
     if (failed_replicas_.contains(replica)) continue;
     source.replica = replica;
-    source.cost = sources_.is_skipped(piece_.file->id(), *replica) ? kSkippedCost : 0;
+    const std::uint64_t unit_index = piece_.offset / sources_.get_index().get_unit_size();
+    source.cost = sources_.is_skipped(piece_.file->id(), unit_index, column_index) ? kSkippedCost : 0;
     if (sources_.is_suspect(*replica)) source.cost = kSuspectCost;
     break;
   }

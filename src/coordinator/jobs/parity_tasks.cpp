@@ -12,6 +12,9 @@
 namespace pipesort::coordinator {
 namespace {
 
+// Writes start only after the first rows, and end with syncs, so a worker that only writes must get fewer bytes.
+constexpr std::uint64_t kWriteSurchargeDivisor = 5;
+
 // The file IDs of each data column and each parity file.
 std::vector<std::vector<std::uint64_t>> list_columns(const pb::ParityGroup& group) {
   std::vector<std::vector<std::uint64_t>> columns;
@@ -39,7 +42,7 @@ class RebuildPlanner {
       if (holders_.contains(file->id())) continue;
       if (!replicas.empty() || protection.can_rebuild(file->id())) files.push_back(file);
     }
-    const storage::SkippedWorkers skipped_workers = balance_source_reads(files);
+    add_source_reads(files);
     count_data_bytes();
     // In the manifest's order the files of a column are adjacent, so its target has them all before the next choice.
     std::vector<std::pair<const pb::DataFile*, pb::Replica>> targets;
@@ -47,13 +50,14 @@ class RebuildPlanner {
       if (const std::optional<pb::Replica> target = choose_target(*file)) targets.emplace_back(file, *target);
     }
     for (const auto& [file, target] : targets) add_copy(*file, target);
+    const storage::SkippedColumns skipped_columns = reads_.choose_skipped_columns();
     for (const auto& [worker, file_ids] : rebuilt_file_ids_) {
       pb::DatasetTaskSpec& spec = plan_.specs.at(worker);
       add_source_addresses(*spec.mutable_worker_addresses(), workers_,
                            *spec.mutable_copy()->mutable_parity_sources() = index_.extract_sources(file_ids));
       for (const std::uint64_t file_id : file_ids) {
-        if (!skipped_workers.contains(file_id)) continue;
-        (*spec.mutable_copy()->mutable_skipped_workers())[file_id] = skipped_workers.at(file_id);
+        if (!skipped_columns.contains(file_id)) continue;
+        (*spec.mutable_copy()->mutable_skipped_columns())[file_id] = skipped_columns.at(file_id);
       }
     }
     return std::move(plan_);
@@ -102,22 +106,21 @@ class RebuildPlanner {
     }
   }
 
-  storage::SkippedWorkers balance_source_reads(const std::vector<const pb::DataFile*>& files) {
-    RebuildReads reads(workers_);
+  void add_source_reads(const std::vector<const pb::DataFile*>& files) {
     for (const pb::DataFile* file : files) {
-      if (list_usable_replicas(workers_, *file).empty()) reads.add_lost_file(index_, file->id());
+      if (list_usable_replicas(workers_, *file).empty()) reads_.add_lost_file(index_, file->id());
     }
-    reads.add_lost_parity(index_);
-    storage::SkippedWorkers skipped_workers = reads.choose_skipped_workers();
-    disk_bytes_ = reads.get_worker_bytes();
-    return skipped_workers;
+    reads_.add_lost_parity(index_);
+    // A first choice, which shows the workers that have time for writes.
+    reads_.choose_skipped_columns();
+    disk_bytes_ = reads_.get_worker_bytes();
   }
 
   // Keeping a column on one worker leaves the other free domains to other columns.
   std::optional<pb::Replica> choose_target(const pb::DataFile& file) {
     const std::uint64_t byte_count = file.record_count() * header_.record_size();
     Neighbors neighbors = find_neighbors(file.id());
-    std::optional<std::pair<std::tuple<int, bool, bool, std::uint64_t, std::uint64_t>, DiskId>> best;
+    std::optional<std::pair<std::tuple<int, bool, bool, std::uint64_t, std::uint64_t, std::uint64_t>, DiskId>> best;
     for (const WorkerInfo* worker : list_writable_workers(workers_)) {
       const int column_count = neighbors.column_counts[worker->failure_domain];
       const bool is_apart = column_count > 0 || !neighbors.column_holders.contains(worker);
@@ -126,8 +129,9 @@ class RebuildPlanner {
       for (const std::uint32_t disk_index : worker->list_writable_disks({})) {
         const DiskId disk{worker->name, disk_index};
         if (!space_.has_room(disk, byte_count)) continue;
-        const std::tuple cost{column_count, avoided_workers_.contains(worker->name), is_apart, load_bytes,
-                              data_bytes_[disk]};
+        const std::tuple cost{column_count,      avoided_workers_.contains(worker->name),
+                              is_apart,          load_bytes,
+                              data_bytes_[disk], received_bytes_[worker->name]};
         if (!best || cost < best->first) best.emplace(cost, disk);
       }
     }
@@ -139,7 +143,8 @@ class RebuildPlanner {
     plan_.has_target_in_own_group |= neighbors.column_counts[workers_.at(disk.first).failure_domain] > 0;
     space_.add_file(disk, byte_count);
     received_bytes_[disk.first] += byte_count;
-    disk_bytes_[disk.first] += byte_count;
+    disk_bytes_[disk.first] += byte_count + byte_count / kWriteSurchargeDivisor;
+    reads_.add_bytes(disk, byte_count);
     data_bytes_[disk] += byte_count;
     holders_[file.id()] = &workers_.at(disk.first);
     pb::Replica target;
@@ -185,6 +190,7 @@ class RebuildPlanner {
   const WorkerMap& workers_;
   const std::set<std::string>& avoided_workers_;
   PlannedSpace space_{workers_};
+  RebuildReads reads_{workers_};
   // By file ID: a worker that has a usable replica and is not draining, or the planned target.
   std::unordered_map<std::uint64_t, const WorkerInfo*> holders_;
   // What each worker receives over its link, and what it reads and writes.

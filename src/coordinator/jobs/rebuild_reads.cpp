@@ -1,18 +1,14 @@
 #include "coordinator/jobs/rebuild_reads.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "coordinator/jobs/file_replicas.h"
-#include "storage/parity/ring_assignment.h"
 
 namespace pipesort::coordinator {
 namespace {
 
-// The choices minimize the sum of this power of each disk's bytes, which the busiest disks dominate.
-constexpr double kLoadExponent = 8;
-// Each pass revises the choice of each file, given those of all others.
-constexpr int kPassCount = 3;
+// Each pass revises the choice of each row, given those of all others.
+constexpr int kPassCount = 4;
 
 // Returns 0 for a row without a unit of `column`.
 std::uint64_t get_file_id(const pb::ParityColumn& column, int row_index) {
@@ -23,94 +19,92 @@ std::uint64_t get_file_id(const pb::ParityColumn& column, int row_index) {
 }  // namespace
 
 void RebuildReads::add_lost_file(const storage::ParityIndex& index, std::uint64_t file_id) {
-  // By file ID.
-  std::map<std::uint64_t, double> unit_counts;
-  std::map<std::uint64_t, double> spare_unit_counts;
   for (const int group_index : index.get_group_indexes(file_id)) {
     const pb::ParityGroup& group = index.get_manifest().parity_groups(group_index);
-    const auto own_column = std::ranges::find_if(
-        group.columns(), [&](const auto& column) { return std::ranges::count(column.file_ids(), file_id) > 0; });
-    for (int row_index = 0; row_index < own_column->file_numbers_size(); ++row_index) {
-      if (get_file_id(*own_column, row_index) != file_id) continue;
-      for (const pb::ParityColumn& column : group.columns()) ++unit_counts[get_file_id(column, row_index)];
-      for (const pb::DataFile& file : group.files()) {
-        ++unit_counts[file.id()];
-        spare_unit_counts[file.id()] += 1 - 1.0 / group.files_size();
-      }
+    const auto column = std::ranges::find_if(
+        group.columns(), [&](const auto& candidate) { return std::ranges::count(candidate.file_ids(), file_id) > 0; });
+    for (int row_index = 0; row_index < column->file_numbers_size(); ++row_index) {
+      if (get_file_id(*column, row_index) != file_id) continue;
+      add_row(index, group, row_index,
+              {.file_id = file_id, .unit_index = column->unit_indexes(row_index), .unit_bytes = index.get_unit_size()});
     }
   }
-  unit_counts.erase(file_id);
-  LostFile& file = files_.emplace_back(LostFile{.id = file_id});
-  const DiskBytes reads = locate_units(index, unit_counts);
-  for (const auto& [disk, bytes] : reads) file.savings[disk.first][disk] = bytes;
-  add_bytes(reads, +1);
-  add_bytes(file.savings[file.skipped_worker] = locate_units(index, spare_unit_counts), -1);
+}
+
+void RebuildReads::add_row(const storage::ParityIndex& index, const pb::ParityGroup& group, int row_index, Row row) {
+  int erasure_count = 0;
+  for (int column_index = 0; column_index < group.columns_size() + group.files_size(); ++column_index) {
+    const std::uint64_t file_id = column_index < group.columns_size()
+                                      ? get_file_id(group.columns(column_index), row_index)
+                                      : group.files(column_index - group.columns_size()).id();
+    if (file_id == 0) continue;
+    const std::optional<std::uint32_t> disk_number =
+        file_id == row.file_id ? std::nullopt : find_disk_number(index, file_id);
+    erasure_count += disk_number ? 0 : 1;
+    if (!disk_number) continue;
+    row.sources.push_back({*disk_number, static_cast<std::uint32_t>(column_index)});
+    disk_bytes_[*disk_number] += row.unit_bytes;
+  }
+  if (erasure_count < group.files_size()) rows_.push_back(std::move(row));
 }
 
 void RebuildReads::add_lost_parity(const storage::ParityIndex& index) {
-  const auto is_lost = [&](const pb::DataFile& file) { return list_usable_replicas(workers_, file).empty(); };
-  std::map<std::uint64_t, double> unit_counts;
+  const auto is_lost = [&](const pb::DataFile& file) { return !find_disk_number(index, file.id()); };
   for (const pb::ParityGroup& group : index.get_manifest().parity_groups()) {
     if (std::ranges::none_of(group.files(), is_lost)) continue;
     for (const pb::ParityColumn& column : group.columns()) {
       for (int row_index = 0; row_index < column.file_numbers_size(); ++row_index) {
-        ++unit_counts[get_file_id(column, row_index)];
+        const std::optional<std::uint32_t> disk_number = find_disk_number(index, get_file_id(column, row_index));
+        if (disk_number) disk_bytes_[*disk_number] += index.get_unit_size();
       }
     }
   }
-  add_bytes(locate_units(index, unit_counts), +1);
 }
 
-storage::SkippedWorkers RebuildReads::choose_skipped_workers() {
-  if (get_worker_bytes().size() < storage::kMaxRingDomainCount) return {};
-  for (int pass = 0; pass < kPassCount; ++pass) {
-    for (LostFile& file : files_) {
-      add_bytes(file.savings.at(file.skipped_worker), +1);
-      const auto best =
-          std::ranges::max_element(file.savings, {}, [&](const auto& entry) { return estimate_gain(entry.second); });
-      file.skipped_worker = best->first;
-      add_bytes(best->second, -1);
+void RebuildReads::add_bytes(const DiskId& disk, std::uint64_t byte_count) {
+  const std::uint32_t disk_number = find_or_add_disk(disk);
+  disk_bytes_[disk_number] += byte_count;
+}
+
+storage::SkippedColumns RebuildReads::choose_skipped_columns() {
+  storage::SkippedColumns skipped_columns;
+  for (int pass = 1; pass <= kPassCount; ++pass) {
+    for (Row& row : rows_) {
+      if (row.skipped_source) disk_bytes_[row.skipped_source->disk_number] += row.unit_bytes;
+      const Source busiest =
+          std::ranges::max(row.sources, {}, [&](const Source& source) { return disk_bytes_[source.disk_number]; });
+      disk_bytes_[busiest.disk_number] -= row.unit_bytes;
+      row.skipped_source = busiest;
+      if (pass < kPassCount) continue;
+      std::string& column_numbers = skipped_columns[row.file_id];
+      column_numbers.resize(std::max<std::size_t>(column_numbers.size(), row.unit_index + 1));
+      column_numbers[row.unit_index] = static_cast<char>(busiest.column_index + 1);
     }
   }
-  storage::SkippedWorkers skipped_workers;
-  for (const LostFile& file : files_) {
-    if (!file.skipped_worker.empty()) skipped_workers[file.id] = file.skipped_worker;
-  }
-  return skipped_workers;
+  return skipped_columns;
 }
 
 std::map<std::string, std::uint64_t> RebuildReads::get_worker_bytes() const {
   std::map<std::string, std::uint64_t> worker_bytes;
-  for (const auto& [disk, bytes] : disk_bytes_) worker_bytes[disk.first] += std::llround(bytes);
+  for (const auto& [disk, disk_number] : disk_numbers_) {
+    if (disk_bytes_[disk_number] > 0) worker_bytes[disk.first] += disk_bytes_[disk_number];
+  }
   return worker_bytes;
 }
 
-// Leaves out the files that have no usable replica.
-RebuildReads::DiskBytes RebuildReads::locate_units(const storage::ParityIndex& index,
-                                                   const std::map<std::uint64_t, double>& unit_counts) const {
-  DiskBytes bytes;
-  for (const auto& [file_id, unit_count] : unit_counts) {
-    const pb::DataFile* file = index.find_file(file_id);
-    if (file == nullptr) continue;
-    const std::vector<pb::Replica> replicas = list_usable_replicas(workers_, *file);
-    if (replicas.empty()) continue;
-    bytes[{replicas.front().worker(), replicas.front().disk_index()}] +=
-        unit_count * static_cast<double>(index.get_unit_size());
-  }
-  return bytes;
+std::uint32_t RebuildReads::find_or_add_disk(const DiskId& disk) {
+  const auto [entry, is_new] = disk_numbers_.try_emplace(disk, disk_bytes_.size());
+  if (is_new) disk_bytes_.push_back(0);
+  return entry->second;
 }
 
-void RebuildReads::add_bytes(const DiskBytes& bytes, double sign) {
-  for (const auto& [disk, byte_count] : bytes) disk_bytes_[disk] += sign * byte_count;
-}
-
-double RebuildReads::estimate_gain(const DiskBytes& savings) const {
-  double gain = 0;
-  for (const auto& [disk, saved_bytes] : savings) {
-    const double bytes = disk_bytes_.at(disk);
-    gain += std::pow(bytes, kLoadExponent) - std::pow(bytes - saved_bytes, kLoadExponent);
-  }
-  return gain;
+std::optional<std::uint32_t> RebuildReads::find_disk_number(const storage::ParityIndex& index, std::uint64_t file_id) {
+  const auto [entry, is_new] = disk_numbers_by_file_.try_emplace(file_id);
+  const pb::DataFile* file = is_new ? index.find_file(file_id) : nullptr;
+  if (file == nullptr) return entry->second;
+  const std::vector<pb::Replica> replicas = list_usable_replicas(workers_, *file);
+  if (!replicas.empty()) entry->second = find_or_add_disk({replicas.front().worker(), replicas.front().disk_index()});
+  return entry->second;
 }
 
 }  // namespace pipesort::coordinator

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "coordinator/core/cluster_view.h"
@@ -8,8 +10,8 @@
 
 namespace pipesort::coordinator {
 
-// Balances the disk reads that rebuild lost files. A row with one erasure has one more column than a rebuild needs, so
-// each file can skip one of its sources. Not thread-safe.
+// Balances the disk reads that rebuild lost files. A row with one erasure has one more column than its rebuild needs,
+// so it can skip the busiest disk. Not thread-safe.
 class RebuildReads {
  public:
   // `workers` must outlive the object.
@@ -19,30 +21,41 @@ class RebuildReads {
   void add_lost_file(const storage::ParityIndex& index, std::uint64_t file_id);
   // Adds the units of the groups that have lost a parity file, which are read to be encoded again.
   void add_lost_parity(const storage::ParityIndex& index);
+  // Adds other work of a disk.
+  void add_bytes(const DiskId& disk, std::uint64_t byte_count);
 
-  // Call once, after all additions. Returns nothing if the sources fit in one ring, where their reads are equal.
-  storage::SkippedWorkers choose_skipped_workers();
+  // Revises the choice of each row, for everything that has been added.
+  storage::SkippedColumns choose_skipped_columns();
 
-  // Returns the bytes that each worker reads, without those that choose_skipped_workers() has removed.
+  // Returns the bytes of each worker that has any, without the columns that have been skipped.
   std::map<std::string, std::uint64_t> get_worker_bytes() const;
 
  private:
-  using DiskBytes = std::map<DiskId, double>;
-
-  struct LostFile {
-    std::uint64_t id = 0;
-    // The reads that skipping each worker saves. The empty name skips none: the rows then alternate between P and Q.
-    std::map<std::string, DiskBytes> savings;
-    std::string skipped_worker;
+  struct Source {
+    std::uint32_t disk_number = 0;
+    std::uint32_t column_index = 0;
   };
 
-  DiskBytes locate_units(const storage::ParityIndex& index, const std::map<std::uint64_t, double>& unit_counts) const;
-  void add_bytes(const DiskBytes& bytes, double sign);
-  double estimate_gain(const DiskBytes& savings) const;
+  // Of a lost unit.
+  struct Row {
+    std::uint64_t file_id = 0;
+    std::uint32_t unit_index = 0;
+    std::uint64_t unit_bytes = 0;
+    std::vector<Source> sources;
+    std::optional<Source> skipped_source;
+  };
+
+  std::uint32_t find_or_add_disk(const DiskId& disk);
+  // Returns nothing for a file without a usable replica.
+  std::optional<std::uint32_t> find_disk_number(const storage::ParityIndex& index, std::uint64_t file_id);
+  void add_row(const storage::ParityIndex& index, const pb::ParityGroup& group, int row_index, Row row);
 
   const WorkerMap& workers_;
-  std::vector<LostFile> files_;
-  DiskBytes disk_bytes_;
+  std::vector<Row> rows_;
+  std::map<DiskId, std::uint32_t> disk_numbers_;
+  std::unordered_map<std::uint64_t, std::optional<std::uint32_t>> disk_numbers_by_file_;
+  // By disk number.
+  std::vector<std::uint64_t> disk_bytes_;
 };
 
 }  // namespace pipesort::coordinator

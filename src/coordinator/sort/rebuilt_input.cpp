@@ -5,6 +5,7 @@
 
 #include "coordinator/jobs/parity_tasks.h"
 #include "coordinator/jobs/rebuild_reads.h"
+#include "storage/parity/ring_assignment.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -99,7 +100,7 @@ pb::InputFile make_share_file(const SortParameters& parameters, const pb::Rebuil
   return file;
 }
 
-storage::SkippedWorkers choose_skipped_workers(const SortParameters& parameters, const pb::RoundPlan& plan,
+storage::SkippedColumns choose_skipped_columns(const SortParameters& parameters, const pb::RoundPlan& plan,
                                                const WorkerMap& workers) {
   std::set<std::uint32_t> file_indexes;
   for (const pb::RebuiltShare& share : plan.rebuilt_shares()) file_indexes.insert(share.file_index());
@@ -108,12 +109,14 @@ storage::SkippedWorkers choose_skipped_workers(const SortParameters& parameters,
     const SortFile& file = parameters.files[file_index];
     reads.add_lost_file(*parameters.inputs[file.input_index].parity_index, file.file->id());
   }
-  return reads.choose_skipped_workers();
+  // One ring is balanced already, and reads less with data columns, which their owners scan as they serve them.
+  if (reads.get_worker_bytes().size() < storage::kMaxRingDomainCount) return {};
+  return reads.choose_skipped_columns();
 }
 
 pb::RebuildSources make_rebuild_sources(const SortParameters& parameters, const pb::RoundPlan& plan,
                                         const WorkerMap& workers, std::span<const pb::RebuiltShare> shares,
-                                        const storage::SkippedWorkers& skipped_workers) {
+                                        const storage::SkippedColumns& skipped_columns) {
   pb::RebuildSources sources;
   std::map<std::uint32_t, std::vector<storage::UnitRange>> ranges_by_input;
   for (const pb::RebuiltShare& share : shares) {
@@ -122,8 +125,8 @@ pb::RebuildSources make_rebuild_sources(const SortParameters& parameters, const 
     ranges_by_input[file.input_index].push_back(
         {file.file->id(), share.first_record() / unit_record_count,
          divide_rounding_up(share.first_record() + share.record_count(), unit_record_count)});
-    const auto skipped_worker = skipped_workers.find(file.file->id());
-    if (skipped_worker != skipped_workers.end()) sources.mutable_skipped_workers()->insert(*skipped_worker);
+    const auto entry = skipped_columns.find(file.file->id());
+    if (entry != skipped_columns.end()) sources.mutable_skipped_columns()->insert(*entry);
   }
   for (const auto& [input_index, ranges] : ranges_by_input) {
     pb::Manifest& manifest = (*sources.mutable_manifests())[input_index];

@@ -23,12 +23,12 @@ std::vector<pb::RebuiltShare> list_member_shares(const pb::RoundPlan& plan, std:
 pb::InputFile make_share_file(const SortParameters& parameters, const pb::RebuiltShare& share);
 
 // Balances the reads for all shares of `plan`.
-storage::SkippedWorkers choose_skipped_workers(const SortParameters& parameters, const pb::RoundPlan& plan,
+storage::SkippedColumns choose_skipped_columns(const SortParameters& parameters, const pb::RoundPlan& plan,
                                                const WorkerMap& workers);
 
 // Returns the parity groups with rows of `shares`, and the addresses of their live holders but for the lost members.
 pb::RebuildSources make_rebuild_sources(const SortParameters& parameters, const pb::RoundPlan& plan,
                                         const WorkerMap& workers, std::span<const pb::RebuiltShare> shares,
-                                        const storage::SkippedWorkers& skipped_workers);
+                                        const storage::SkippedColumns& skipped_columns);
 
 }  // namespace pipesort::coordinator

@@ -90,9 +90,9 @@ pb::RoundUpdate& RoundTasks::build_update(std::uint32_t index) {
 pb::RebuildSources RoundTasks::build_rebuild_sources(std::span<const pb::RebuiltShare> shares) {
   if (balanced_loss_count_ != plan_.lost_member_indexes_size()) {
     balanced_loss_count_ = plan_.lost_member_indexes_size();
-    skipped_workers_ = choose_skipped_workers(parameters_, plan_, context_.get_workers());
+    skipped_columns_ = choose_skipped_columns(parameters_, plan_, context_.get_workers());
   }
-  return make_rebuild_sources(parameters_, plan_, context_.get_workers(), shares, skipped_workers_);
+  return make_rebuild_sources(parameters_, plan_, context_.get_workers(), shares, skipped_columns_);
 }
 
 void RoundTasks::request_sample(std::uint32_t stage, std::uint32_t block_count) {

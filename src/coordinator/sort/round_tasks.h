@@ -53,7 +53,7 @@ class RoundTasks {
   pb::TaskSpec spec_;
   pb::RoundUpdate update_;
   // Chosen when the plan had this many lost members.
-  storage::SkippedWorkers skipped_workers_;
+  storage::SkippedColumns skipped_columns_;
   int balanced_loss_count_ = -1;
 };
 

@@ -33,7 +33,7 @@ InputRebuilder::InputRebuilder(const storage::StorageContext& context, const Inp
 
 void InputRebuilder::set_sources(const pb::RebuildSources& sources) {
   for (const auto& [input_index, manifest] : sources.manifests()) {
-    auto parity = storage::create_parity_sources(context_, manifest, sources.addresses(), sources.skipped_workers());
+    auto parity = storage::create_parity_sources(context_, manifest, sources.addresses(), sources.skipped_columns());
     const MutexLock lock(mutex_);
     sources_[input_index] = std::move(parity);
   }

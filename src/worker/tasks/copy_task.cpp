@@ -50,7 +50,7 @@ void run_copy_task(TaskRun& run, const std::stop_token& stop) {
   for (const pb::CopyTask::File& file : task.files()) queues[file.disk_index()].push_back(&file);
   process_disk_queues(queues, stop, [&](const FileList& files, const std::stop_token& queue_stop) {
     // A file's last buffers are still being written when the next file's reader starts.
-    auto options = run.get_reader_options(2 * queues.size(), task.parity_sources(), task.skipped_workers());
+    auto options = run.get_reader_options(2 * queues.size(), task.parity_sources(), task.skipped_columns());
     if (options.parity) {
       // With the same number of requests in flight, the files of all workers finish together.
       const std::size_t row_bytes = storage::get_useful_rebuild_bytes(options.parity->get_index().get_unit_size());

@@ -16,11 +16,11 @@ std::size_t TaskRun::get_stream_memory_bytes(std::size_t stream_count, std::size
 
 storage::PartitionReader::Options TaskRun::get_reader_options(std::size_t stream_count,
                                                               const pb::Manifest& parity_sources,
-                                                              const storage::SkippedWorkers& skipped_workers) const {
+                                                              const storage::SkippedColumns& skipped_columns) const {
   // The largest requests for the columns of two rows.
   constexpr std::size_t kMaxRebuildMemoryBytes = 128 * kMiB;
   const auto parity =
-      storage::create_parity_sources(context_.storage, parity_sources, spec_.worker_addresses(), skipped_workers);
+      storage::create_parity_sources(context_.storage, parity_sources, spec_.worker_addresses(), skipped_columns);
   return {.dataset_id = spec_.dataset_id(),
           .record_size = spec_.record_size(),
           .memory_bytes = parity ? get_stream_memory_bytes(stream_count, kMaxRebuildMemoryBytes)

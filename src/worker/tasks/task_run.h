@@ -31,7 +31,7 @@ class TaskRun {
   // have a group in `parity_sources`.
   storage::PartitionReader::Options get_reader_options(std::size_t stream_count,
                                                        const pb::Manifest& parity_sources = {},
-                                                       const storage::SkippedWorkers& skipped_workers = {}) const;
+                                                       const storage::SkippedColumns& skipped_columns = {}) const;
 
   void add_processed_bytes(std::uint64_t byte_count) { processed_bytes_ += byte_count; }
   std::uint64_t get_processed_bytes() const { return processed_bytes_; }

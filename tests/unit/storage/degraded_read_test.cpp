@@ -71,12 +71,30 @@ class DegradedReadTest : public StorageTest {
     store_file(get_holder(file), file.id(), content);
   }
 
-  SkippedWorkers choose_skipped_workers(const pb::Partition& partition) {
-    SkippedWorkers workers;
+  SkippedColumns choose_skipped_columns(const pb::Partition& partition) {
+    SkippedColumns columns;
     for (const pb::DataFile& file : partition.files()) {
-      if (random_() % 2 == 0) workers[file.id()] = fmt::format("w{}", random_() % nodes_.size());
+      columns[file.id()].resize(random_() % 4);
+      for (char& number : columns[file.id()]) number = static_cast<char>(random_() % (nodes_.size() + 1));
     }
-    return workers;
+    return columns;
+  }
+
+  // Skips the column that `worker` has in the row of each unit of `file`.
+  SkippedColumns skip_worker(const pb::DataFile& file, const std::string& worker) const {
+    const ParityIndex index(std::make_shared<pb::Manifest>(manifest_));
+    SkippedColumns columns;
+    for (std::uint64_t unit = 0; unit * manifest_.header().parity_unit_record_count() < file.record_count(); ++unit) {
+      const pb::ParityGroup& group = *index.find_unit(file.id(), unit).at(0).group;
+      std::vector<std::uint64_t> file_ids;
+      for (const pb::ParityColumn& column : group.columns())
+        file_ids.push_back(column.file_ids().empty() ? 0 : column.file_ids(0));
+      for (const pb::DataFile& parity : group.files()) file_ids.push_back(parity.id());
+      const auto position = std::ranges::find_if(
+          file_ids, [&](std::uint64_t id) { return id != 0 && index.find_file(id)->replicas(0).worker() == worker; });
+      columns[file.id()].push_back(static_cast<char>(position - file_ids.begin() + 1));
+    }
+    return columns;
   }
 
   // Reads a random range with a random amount of memory, on a worker or in a client. Throws if the reader does.
@@ -91,7 +109,7 @@ class DegradedReadTest : public StorageTest {
     PartitionReader reader(
         context,
         {kDatasetId, record_size, first_record, record_count, (random_() % 3) * (random_() % 2000) * kKiB + 200 * kKiB,
-         create_parity_sources(context, manifest_, addresses, choose_skipped_workers(partition))},
+         create_parity_sources(context, manifest_, addresses, choose_skipped_columns(partition))},
         partition, addresses, {});
     std::string expected;
     for (const pb::DataFile& file : partition.files()) expected += contents_.at(file.id());
@@ -202,16 +220,15 @@ TEST_F(DegradedReadTest, WithoutFailoverToParityOnlyAFileWithoutReplicasIsRebuil
   EXPECT_TRUE(read_file() == contents_.at(file.id()));
 }
 
-TEST_F(DegradedReadTest, SkippedWorkerIsReadOnlyIfAnotherSourceFails) {
+TEST_F(DegradedReadTest, SkippedColumnIsReadOnlyIfAnotherSourceFails) {
   write_dataset({.node_count = 5, .record_size = 100, .unit_record_count = 1000, .seed = 1});
   const pb::DataFile& file = manifest_.partitions(0).files(0);
   const StorageNode& reader = get_holder(manifest_.partitions(4).files(0));
   addresses.erase("w0");
   // Returns whether the rebuild has read a corrupt file.
   const auto rebuild_file = [&](std::size_t skipped_index) {
-    SkippedWorkers skipped_workers;
-    skipped_workers[file.id()] = fmt::format("w{}", skipped_index);
-    const auto sources = create_parity_sources(reader.context, manifest_, addresses, skipped_workers);
+    const SkippedColumns skipped_columns = skip_worker(file, fmt::format("w{}", skipped_index));
+    const auto sources = create_parity_sources(reader.context, manifest_, addresses, skipped_columns);
     EXPECT_TRUE(read_partition(reader, make_single_file_partition(file), {.record_size = 100, .parity = sources}) ==
                 contents_.at(file.id()));
     return std::ranges::any_of(list_files(sources->get_index().get_manifest()), [&](const pb::DataFile* source) {

@@ -37,8 +37,10 @@ class LostWorkerDataset {
     header.set_parity_count(2);
     header.set_parity_unit_record_count(kUnitRecordCount);
     for (std::uint32_t index = 0; index < plan_.layout_count(); ++index) add_layout(index);
-    workers_.at("w0").is_live = false;
+    lose_worker("w0");
   }
+
+  void lose_worker(const std::string& name) { workers_.at(name).is_live = false; }
 
   CopyPlan plan_repair() const { return plan_rebuilds(make_index(), workers_, {}); }
 
@@ -47,19 +49,18 @@ class LostWorkerDataset {
     const storage::ParityIndex index = make_index();
     std::map<std::string, double> reads;
     for (const auto& [rebuilder, spec] : plan.specs) {
-      for (const pb::CopyTask::File& copy : spec.copy().files()) {
-        storage::SkippedWorkers skipped_workers = spec.copy().skipped_workers();
-        const std::string skipped_worker = skipped_workers[copy.source().id()];
-        const std::span<const int> group_indexes = index.get_group_indexes(copy.source().id());
-        const double share = get_file_share() / static_cast<double>(group_indexes.size());
-        for (const int group_index : group_indexes) {
-          const pb::ParityGroup& group = manifest_.parity_groups(group_index);
-          for (const pb::ParityColumn& column : group.columns()) {
-            reads[get_worker(*index.find_file(column.file_ids(0)))] += share;
-          }
-          for (const pb::DataFile& file : group.files())
-            reads[get_worker(file)] += skipped_worker.empty() ? share / 2 : share;
-          if (!skipped_worker.empty()) reads.at(skipped_worker) -= share;
+      for (const auto& [file_id, column_numbers] : spec.copy().skipped_columns()) {
+        const double share = get_file_share() / static_cast<double>(column_numbers.size());
+        for (std::size_t unit_index = 0; unit_index < column_numbers.size(); ++unit_index) {
+          const pb::ParityGroup& group = *index.find_unit(file_id, unit_index).at(0).group;
+          std::vector<std::string> workers;
+          for (const pb::ParityColumn& column : group.columns())
+            workers.push_back(get_worker(*index.find_file(column.file_ids(0))));
+          for (const pb::DataFile& file : group.files()) workers.push_back(get_worker(file));
+          for (const std::string& worker : workers) reads[worker] += share;
+          const std::string& skipped_worker = workers.at(column_numbers[unit_index] - 1);
+          EXPECT_NE(skipped_worker, "w0");
+          reads[skipped_worker] -= share;
         }
       }
     }
@@ -144,7 +145,7 @@ TEST(RebuildReadsTest, BusiestWorkerOfARepairIsNearTheMean) {
   };
   // On 400 workers the rings of all layouts contain at most 240 of the other 399.
   const std::vector<Case> cases = {{17, 1, 1.15}, {24, 1, 1.15},  {32, 1, 1.15}, {40, 1, 1.15},
-                                   {40, 8, 1.15}, {100, 1, 1.15}, {400, 1, 3},   {400, 20, 3}};
+                                   {40, 8, 1.15}, {100, 1, 1.15}, {400, 1, 2.5}, {400, 20, 3}};
   for (const Case& entry : cases) {
     SCOPED_TRACE(fmt::format("worker_count={} rack_size={}", entry.worker_count, entry.rack_size));
     const LostWorkerDataset dataset(entry.worker_count, entry.rack_size);
@@ -156,11 +157,13 @@ TEST(RebuildReadsTest, BusiestWorkerOfARepairIsNearTheMean) {
   }
 }
 
-TEST(RebuildReadsTest, OneRingSkipsNoWorker) {
-  const CopyPlan plan = LostWorkerDataset(16, 1).plan_repair();
+TEST(RebuildReadsTest, SecondLossLeavesNoColumnToSkip) {
+  LostWorkerDataset dataset(16, 1);
+  dataset.lose_worker("w1");
+  const CopyPlan plan = dataset.plan_repair();
   EXPECT_TRUE(plan.has_target_in_own_group);
-  EXPECT_EQ(plan.specs.size(), kDiskCount);
-  for (const auto& [worker, spec] : plan.specs) EXPECT_TRUE(spec.copy().skipped_workers().empty());
+  EXPECT_EQ(plan.specs.size(), 2 * kDiskCount);
+  for (const auto& [worker, spec] : plan.specs) EXPECT_TRUE(spec.copy().skipped_columns().empty());
 }
 
 TEST(RebuildReadsTest, CostModelPredictsTheBusiestSource) {
