@@ -166,6 +166,13 @@ TEST_F(ParityHolderTest, ParityMatchesUnequalPartitionsInTheSmallestWindow) {
   expect_all_units_protected();
 }
 
+TEST_F(ParityHolderTest, SegmentsWithTheirOwnLayoutsProtectPartitionsOfAnyLength) {
+  start_members(/*record_size=*/128, /*unit_record_count=*/64, /*row_count=*/64, /*layout_count=*/3);
+  write_concurrently({4000, 3840, 2000, 100, 9000});
+  finish_holders();
+  expect_all_units_protected();
+}
+
 TEST_F(ParityHolderTest, UnitsNeedNotBeAligned) {
   start_members(/*record_size=*/1001, /*unit_record_count=*/19, /*row_count=*/6);
   write_concurrently({900, 901, 902, 903, 904});
