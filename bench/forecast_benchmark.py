@@ -49,6 +49,7 @@ SCENARIOS = {
     "destroy-59": f"{REPLICATED} --fault destroy --fault-seconds 59",
     "parity-destroy-6": f"{PARITY} --fault destroy --fault-seconds 6",
     "parity-destroy-31": f"{PARITY} --fault destroy --fault-seconds 31",
+    "parity-destroy-44": f"{PARITY} --fault destroy --fault-seconds 44",
     "parity-destroy-62": f"{PARITY} --fault destroy --fault-seconds 62",
     "restart-40": "ratio --fault restart --fault-seconds 40",
     "slow-disk-0": "ratio --fault slow-disk",
