@@ -168,7 +168,9 @@ def time_parity_repair(benchmark: Benchmark, is_replaced: bool) -> None:
     cluster.set_all_disk_rates(0)
     cluster.run("generate", "input", *benchmark.create_generate_options(), "--replicas", 1)
     cluster.set_all_disk_rates(benchmark.profile.disk_rate)
-    cluster.run("sort", "input", "sorted", "--parity")
+    status = cluster.run_json("sort", "input", "sorted", "--parity")
+    space = 1 + status["counters"]["parity_bytes"] / (benchmark.profile.input_bytes * node_count)
+    print(json.dumps({"job": "sort", "seconds": round(status["elapsed_seconds"], 2), "space": round(space, 3)}))
     cluster.run("rm", "input")
     kill_first_worker(cluster)
     if is_replaced:

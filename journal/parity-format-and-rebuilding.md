@@ -143,7 +143,7 @@ By calculation only. With one layout, a ring of k + 2 makes each source read k /
 
 So 1.25 needs ten or more designed layouts. Each ends with incomplete rows, up to two units per node: 12 layouts add up to 4.7% to the
 512 units of a node with 210 MB, where rings of 12 already take 1.20 x the data. A large dataset could afford them, but such a design fits only certain
-node counts. Not built.
+node counts. [Searched rings and skipped columns](parity-ring-design.md) have since solved it in another way.
 
 ## Two losses after a sort that has lost a worker
 

@@ -127,6 +127,6 @@ disks is rebuilt by the next round.
 - **Rings repeat pairs.** The layouts are random, so on 400 nodes some node shares 2 or 3 of the lost one's 8 rings, and on 64 nodes all 3.
   Layouts in which no pair meets twice would cut the rebuild on 400 nodes from 0.31 S to 0.12 S. Not tried. Giving node (a, b) ring
   b + layout * a achieves that over a finite field, such as for 25 rings, but modulo 16 some pairs meet four times. It also has to keep
-  the members of a rack in different rings.
+  the members of a rack in different rings. Since built in another way: see [the design of the rings](parity-ring-design.md).
 - **Narrow groups.** On 6 nodes a scan with rebuilding takes 40.1 s, where the model says about 32 s. Twice the output buffers gave 39.4 s, and
   borrowed ones 38.9 s (16 nodes: 29.5, 29.6 and 28.5 s). So the number of pieces in flight is not the cause, and neither was kept.

@@ -1,0 +1,69 @@
+# Spreading a rebuild over all survivors
+
+## The problem
+
+Repair took 2.3 times its bound on 24 nodes, and 3.6 times on 40. Its sources are the lost node's ring mates, and the rings of
+the few layouts were random, so some node was in all of them. The same node set the cost of lost parity input: 0.31 scans on 400 nodes.
+
+The bound is unchanged: all bytes of a repair, divided evenly among all surviving disks, without seeks. A unit of `ratio` has 410 KB,
+so seeks alone add 9%. That leaves about 10% for imbalance, and 5% for the start and the end.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Each holder has other columns, as translates of a difference set | Balanced with one layout. But a file's units are in 14 groups, whose union is the whole cluster, so no domain is left for the rebuilt file. On paper |
+| The same with one group per file | Four open files load 4 of 14 holders at a time, beyond their links. On paper |
+| Other rings for each unit, and a few nodes that never meet as targets | Needs two constructions, for few and for many rings, and neither fits racks. On paper |
+| Algebraic layouts: Hadamard codes, affine planes | Exact, but only for ring counts that are prime powers, without racks, and 100 nodes need 49 layouts. On paper |
+| Layouts by local search | Alone not enough (below). Kept |
+| Each row skips one source | Alone not enough. Kept |
+
+**A wrong guess: that a search would come near the designs.** Swapping members until no swap helps leaves the worst pair about two
+rings above the mean, whatever the effort: 100 passes with restarts were no better than one, except that they sometimes find the Hadamard code for 24.
+What closes the gap is that a row with one erasure has 15 columns left and needs 14. The spare one used to be P or Q in turn. Now it is the
+column on the busiest disk. That removes a fifteenth of the reads exactly at the peaks, and the rebuilt files fill the valleys.
+
+The busiest disk over the bound, by calculation, as the mean over the lost node:
+
+| Nodes | Layouts | Random | Search | Skipping | Both | Both, with half the layouts |
+| --- | --- | --- | --- | --- | --- | --- |
+| 24 | 12 | 1.49 | 1.21 | 1.13 | 1.06 | 1.21 |
+| 40 | 16 | 1.69 | 1.28 | 1.22 | 1.09 | 1.24 |
+| 100 | 32 | 2.13 | 1.30 | 1.37 | 1.11 | 1.30 |
+| 400 | 16 | 5.78 | 3.11 | 3.45 | 2.47 | 3.31 |
+
+So a dataset gets six layouts per ring, at most 32, and at most 6,400 segments in all, which keeps the manifest below that of 1,000 nodes
+with 8. A segment needs 16 MB and 32 units. The coordinator searches, one layout after another, and sends one byte per member and layout.
+A swap needs two members of one domain, or two whose domains are not in the other ring, so racks need no other code.
+
+With the real planner on synthetic manifests (`RebuildReadsTest`), the busiest worker over the mean is 1.05 on 17 nodes, 1.03 on 24, 1.09 on 32, 1.06 on 40,
+1.08 on 5 racks of 8, 1.09 on 100, 2.3 on 400 and 2.6 on 20 racks of 20. On 400 nodes the busiest source reads 0.085 scans instead of 0.31. The model
+now gives `ledger` 510 s instead of 603 for a loss at 60%, and 488 s instead of 534 at 93%. Two input replicas give 500 and 474 s.
+
+## Each step
+
+`bench/dataset_benchmark.py ratio --nodes N --input-mb 210 --parity-repair removed`, under emulation, one run each on a machine of its own with four
+or eight cores. The bounds are 6.03 and 3.91 s.
+
+| Build | 24: repair | Busiest disk | Space | 40: repair | Busiest disk | Space |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before: 2 layouts | 14.4 s | 13.7 s | 1.204 | 14.0 s | 11.5 s | 1.182 |
+| 12 and 13 searched layouts; each file skips one worker | 13.2 s | not reported | 1.236 | 6.7 s | 5.2 s | 1.204 |
+| Remainders go to the same holders | 12.6 s | not reported | 1.209 | 6.2 s | 5.2 s | 1.183 |
+| One target per column at a time | 8.1 s | 7.4 s | 1.209 | 6.3 s | 5.4 s | 1.186 |
+| Each row skips one disk | 8.7 s | 7.1 s | 1.209 | 6.1 s | 5.1 s | 1.191 |
+
+- **Remainders.** A layout of 42 units ends after 4.2 turns of the rotation, so every holder had a fifth row with two units. A sender now knows its
+  unit count, and all senders give their remainders to the first holders of the ring.
+- **A perfect design exposed the target choice.** On 24 nodes one node never meets the lost one. Files were sorted by size, so that node got the first file
+  of every segment, and the others followed their column. It had no task, and so reported no disk time: all visible disks looked balanced.
+- That node only writes, and its first bytes arrive after about a second, which probably explains the 8.7 s. Writes now count a fifth more.
+
+## One ring
+
+Without a free domain everything is encoded again. That took 1.31 times the bound on 5 nodes and 1.24 on 8, with 210 MB each.
+
+- Encoding the lost parity during the rebuilding divided the units into two sets with unequal columns. There it now waits. The segments are also a multiple
+  of the survivors, so that each disk gets equally many files. Together: 1.24 and 1.28.
+- Targets were chosen by the reads of the rebuilding, but the encoding reads all data, so the least data is what counts: 1.15 and 1.19.
