@@ -15,6 +15,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from itertools import product
 from pathlib import Path
 
 from benchmark_cluster import Client
@@ -27,6 +28,9 @@ LOOKUP_COUNT = 50
 def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__, default_node_count=5)
     parser.add_argument("--repeats", type=int, default=3, help="of the reads")
+    parser.add_argument(
+        "--consumers", type=int, nargs="+", help="nodes that read at once; fewer spare this machine's CPU; default: all"
+    )
     parser.add_argument("--mount-only", action="store_true")
     parser.add_argument("--output-replicas", type=int, help="default: that of sort")
     parser.add_argument("--mount-binary", type=Path, action="append", help="repeat it to alternate between versions")
@@ -73,9 +77,9 @@ def compute_layout_bound(cluster: Client, profile: Profile) -> float:
     return min(bounds)
 
 
-def time_mounts(cluster: Client, profile: Profile) -> None:
+def time_mounts(cluster: Client, profile: Profile, consumer_count: int) -> None:
     workers = [node["name"] for node in cluster.run_json("nodes")["nodes"]]
-    with ExitStack() as teardown, ThreadPoolExecutor(len(workers)) as executor:
+    with ExitStack() as teardown, ThreadPoolExecutor(consumer_count) as executor:
         directories = [mount_local_directory(cluster, worker, teardown) for worker in workers]
         paths = sorted((path for directory in directories for path in directory.iterdir()), key=lambda path: path.name)
         lookup_ms = 1e3 * statistics.median(time_lookup(paths[0]) for _ in range(LOOKUP_COUNT))
@@ -87,6 +91,7 @@ def time_mounts(cluster: Client, profile: Profile) -> None:
         disk_rate = profile.disk_count * profile.disk_rate
         result = {
             "job": "mount",
+            "consumer_count": consumer_count,
             "seconds": round(max(seconds for _, seconds in results), 3),
             "min_and_max_mb_per_second": [round(rates[0] / 1e6, 1), round(rates[-1] / 1e6, 1)],
             "min_fraction_of_disk_rate": round(rates[0] / disk_rate, 3) if disk_rate else None,
@@ -110,9 +115,9 @@ def main() -> None:
             print(json.dumps({"job": label, "seconds": round(seconds, 3)}), flush=True)
             if label == "sort":
                 cluster.run("rm", "input")
-        for _ in range(arguments.repeats):
-            for binary in arguments.mount_binary or [arguments.binary]:
-                time_mounts(Client(binary, cluster.client_config), profile)
+        variants = product(arguments.mount_binary or [arguments.binary], arguments.consumers or [arguments.nodes])
+        for binary, consumer_count in arguments.repeats * list(variants):
+            time_mounts(Client(binary, cluster.client_config), profile, consumer_count)
 
 
 if __name__ == "__main__":
