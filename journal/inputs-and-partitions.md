@@ -18,6 +18,10 @@ of the JSON responses into a list.
 reads, but costs more than they save. Each chunk of a file opens it and compares its status, which replaced two checks of the
 whole file, and needs no descriptor for each input.
 
+`sort-file a b c` at first replaced an existing `c`, so `sort-file *.dat` destroyed the last input. An option such as `--output` would be
+safest, but OUTPUT is positional by contract. With several inputs an existing regular file now needs `--replace`. One input still replaces
+its OUTPUT, as scripts for 0.2.0 expect, so a pattern that matches exactly two files remains a hazard.
+
 ## Groups
 
 A splitter that is no longer than the group's key fields cannot divide a group. Truncating the usual splitters would do, but
@@ -41,6 +45,9 @@ ranges for each member would have touched cuts, markers, parity and results. Fur
 they do not count as recovery or toward the round limit. The prediction does not include them.
 
 Ranges have to ascend with the member index, so such a round lists its members in the order of their partitions.
+
+A worker or disk that is lost between a finished range and the commit leaves that partition with its second replicas, possibly on several
+workers. Merging it again would cost a scan, and a loss just after the commit has the same effect. So the commit only reports it.
 
 ## Space
 

@@ -24,7 +24,7 @@ libfuse's own loops end only after a signal, and the threaded one uses `pthread_
 ## Read-ahead
 
 The kernel asks for 128 KiB to 1 MiB at a time, but four disks need tens of MiB in flight. A *stream* of consecutive reads gets
-windows of 256 KiB, 2 MiB, 16 MiB and then the rest of the file, so a seek wastes at most eight times what was consumed.
+windows of 256 KiB, 2 MiB, 16 MiB and then the rest of the file, so short reads waste at most eight times what they consume.
 
 One consumer, one worker, 1 GB on tmpfs, no throttle, on a machine with a load of 20 to 100, so only large differences count:
 
@@ -58,9 +58,29 @@ is that of the slowest node, and includes the listing and the lease.
 In the last two rows `export` took 7.7 and 0.14 s, `export --replace` 8.2 and 0.13 s, and `unexport` 0.77 and 0.02 s. Opening a
 file and reading one record takes 30 to 66 ms on emulated disks, most of it the first window of 256 KiB.
 
-**The target of 90% is missed at full rates.** We suspected the load of the machine and the start of so short a read. But an idle
-machine gives [86% to 87%](measurements-0.3.0.md#mount), and a read three times as long was slower still. The cause is not known.
+## Full rates
 
-**Nor is it shown on large clusters.** With several layouts, the parity of one segment lies on two disks of a node. If the sort then
-gives the other two 28.6% of the stripes each, a reader in order gets at most 87.5%. `ParityHolder` alternates between its two groups
-only with a single layout; doing so always should cure that, and doubles the groups in the manifest. This has not been measured.
+At full rates the mount read at 79% to 87%, and a longer read was slower. We had suspected the load of the machine and the start of so
+short a read, and then the CPU. A reader that printed its rate every 200 MB showed two other causes:
+
+- The rate fell to 600 MB/s exactly where the manifest's stripes did not follow the disks in turn. Placement gives each stripe to the disk
+  that will finish first, so a disk can wait nine stripes for its next one. 128 MiB were 5.8 stripes of a 3 GB partition, and four of a
+  6.25 GB one, whose stripes are larger. A queue model of that manifest gave 0.86, 0.94 and 0.96 for 4, 5.8 and 8 stripes. Orders with
+  parity are less regular, and need twelve.
+- The first 200 MB took over twice their time. The window of 16 MiB lies within one stripe, so three disks idled.
+
+So the last window has 384 MiB, in up to 256 buffers instead of 64, and a stream that began with the first record skips the window of
+16 MiB. `bench/handover_benchmark.py fullspeed ARGUMENTS --tls --mount-only`, with the versions alternating on one dataset, on an idle
+32-core machine:
+
+| Version | `--nodes 1` | `--nodes 1 --input-mb 2000` | `--nodes 6 --input-mb 4000`, with parity |
+| --- | --- | --- | --- |
+| 128 MiB | 0.859, 0.866 | 0.889, 0.874, 0.884 | 0.718, 0.764 |
+| 256 MiB | 0.939, 0.934 | 0.867, 0.880, 0.877 | 0.746, 0.808 |
+| 256 MiB, without the third window | 0.948, 0.956 | 0.925, 0.929, 0.929 | 0.843, 0.840 |
+| 384 MiB, without the third window | 0.958, 0.955 | 0.929, 0.925, 0.925 | 0.798, 0.859 |
+| `layout_bound` | 0.973 | 0.969 | 0.937 |
+
+A read takes about 3 core-seconds per GB in all. `perf` gives the consumer a third, for filling and copying the page cache. In the mount,
+the kernel's copy is 11%, ours 9%, decryption 7% and the CRCs 5%, so no single cure would matter. The six nodes of the last column share
+one kernel and 16 physical cores.

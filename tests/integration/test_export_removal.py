@@ -9,9 +9,11 @@ import pytest
 
 from harness.exports import (
     add_shared_export_root,
+    find_export_error,
     get_shared_export_root,
     list_export_directories,
     read_export,
+    read_latest_export,
     read_markers,
     snapshot_files,
 )
@@ -130,10 +132,10 @@ def test_replacement_that_fails_while_it_removes_the_old_export_restores_it(faul
     (directories[1] / "notes.txt").touch()
     cluster.throttle_workers("1GB/s", [2])
     cluster.run("wait", "job", expected_exit_code=EXIT_REFUSED)
-    wait_until(lambda: not any(list(path.glob(".*")) for path in directories), "the job has been revoked")
+    wait_until(lambda: read_markers(directories) == expected_markers, "the old markers are back")
+    assert_same_records(read_latest_export(directories), OLD_RECORDS)
     (directories[1] / "notes.txt").unlink()
-    assert read_markers(directories) == expected_markers
-    assert_same_records(read_export(directories), OLD_RECORDS)
+    wait_until(lambda: find_export_error(directories) is None, "nothing else is left")
 
 
 def test_unfinished_replacement_keeps_the_old_export(faulty_cluster):
