@@ -48,7 +48,7 @@ measured factor, the pace.
 Scaling a profile down by 6 with only 20 MiB of fixed memory changed the plan from rereading to spilling; the pools need 45 MiB.
 At 70 MB per node the model itself is 7% low.
 
-## Results
+## First results
 
 `--nodes 6 --parallel 11` on an idle 32-core machine, at the full size of `ratio`, and `standin` with `--input-mb 500`. The
 first run preceded the last three changes of the table above.
@@ -94,8 +94,7 @@ whose second round has unequal ranges, had offloads. In `unthrottled`, 24 direct
 model underestimates on six nodes: 45 s for about 32. With `--input-mb 90` it took 63 s, and the errors were -20% to -23%; with 200 they were -13%. The cure
 belongs in the model. The miss of `history` was not investigated; at 90 MB it had -3.4% to +0.8%. `tenth` has not run.
 
-`progress` still counts the scan and the merge as halves of the records' way. It is a position, at which tests inject faults, and
-no longer enters the time of a sort.
+[forecast-pace.md](forecast-pace.md) has the causes of these misses, their cures, and the current figures.
 
 ## Queue, waits and preemption
 

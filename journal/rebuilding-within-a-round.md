@@ -130,3 +130,4 @@ disks is rebuilt by the next round.
   the members of a rack in different rings. Since built in another way: see [the design of the rings](parity-ring-design.md).
 - **Narrow groups.** On 6 nodes a scan with rebuilding takes 40.1 s, where the model says about 32 s. Twice the output buffers gave 39.4 s, and
   borrowed ones 38.9 s (16 nodes: 29.5, 29.6 and 28.5 s). So the number of pieces in flight is not the cause, and neither was kept.
+  [forecast-pace.md](forecast-pace.md) has the cause, which the model now prices.
