@@ -37,6 +37,7 @@ reads one position of k files, so the load falls on the disks like balls into bi
 | --- | --- | --- |
 | With exact intervals, any fall of the estimate is progress | The first tenth of a scan withholds nothing, which lowered the merge's estimate, and gave a factor of 0.85: -9% for `clustered`, -17% for `parity-destroy-6` | A pass's pace counts only its own work |
 | So is any fall of the scan's estimate | The model expects 489 MB of runs where 456 are written. Its correction gave 0.86 after 6 s | Only written runs count |
+| Then no dead band is needed for fast paces | With two replicas, the first 3 s of the merge's work only fill buffers: -14.3% | A factor below 1 counts as far as the bytes on the disks confirm it |
 | Parity can be spread over all bytes of the merge | 0.93 while second reads last, 1.07 afterwards | It counts with the output |
 | A rebuilding scan's pace says something about the merge | Its last third runs at full speed: -8.3% | It is not inherited |
 | Progress can spread what is left over the new remaining time | It never pauses, but showed 87% at 70% of a job with a loss | The maximum of elapsed / (elapsed + remaining) so far |

@@ -8,6 +8,8 @@ struct PaceInterval {
   double work_seconds = 0;
   // Of a mean disk.
   double busy_seconds = 0;
+  // The model's time for the bytes that the disks have transferred.
+  double transfer_seconds = 0;
 };
 
 // Measures how many seconds one second of the model's work takes in a pass.
@@ -23,7 +25,7 @@ class PaceEstimator {
   double get_later_time_factor(bool is_disk_bound) const;
 
  private:
-  double estimate_factor(double measured_seconds) const;
+  double estimate_factor(double measured_seconds, double model_seconds) const;
 
   double initial_factor_;
   // The weight of `initial_factor_`, as seconds of measurement. It shrinks to zero.

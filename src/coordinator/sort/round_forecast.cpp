@@ -90,6 +90,7 @@ RoundForecast::Snapshot RoundForecast::create_snapshot(RoundWork work) const {
     snapshot.mean_report_seconds += worker.usage_seconds / member_count;
     for (const pb::DiskUsage& disk : worker.usage.disks()) {
       snapshot.busy_seconds += disk.busy_seconds() / worker.usage.disks_size() / member_count;
+      snapshot.transferred_bytes += static_cast<double>(disk.bytes_read() + disk.bytes_written()) / member_count;
     }
   }
   return snapshot;
@@ -113,7 +114,9 @@ void RoundForecast::measure_pace(const RoundWork& work, const RoundRates& rates,
   if (start_seconds == 0) return;
   pace_->add_interval({.elapsed_seconds = end.mean_report_seconds - start->mean_report_seconds,
                        .work_seconds = start_seconds - seconds.mean.*pass,
-                       .busy_seconds = std::max(0.0, end.busy_seconds - start->busy_seconds)});
+                       .busy_seconds = std::max(0.0, end.busy_seconds - start->busy_seconds),
+                       .transfer_seconds = (end.transferred_bytes - start->transferred_bytes) *
+                                           (is_merging_ ? work.merge_cost : work.scan_cost).seconds_per_byte});
 }
 
 const WorkerInfo& RoundForecast::get_worker(std::uint32_t index) const {

@@ -60,8 +60,9 @@ class RoundForecast {
     // Of the members' latest reports.
     double earliest_report_seconds = 0;
     double mean_report_seconds = 0;
-    // The mean of DiskUsage.busy_seconds.
+    // Since the workers started: the busy time of a mean disk, and the reads and writes of a mean member.
     double busy_seconds = 0;
+    double transferred_bytes = 0;
   };
 
   const WorkerInfo& get_worker(std::uint32_t index) const;

@@ -7,7 +7,7 @@ namespace {
 
 // Adds intervals of one second, and returns the time factor.
 double run_for(PaceEstimator& pace, int seconds, double work_seconds, double busy_seconds = 1) {
-  for (int count = 0; count < seconds; ++count) pace.add_interval({1, work_seconds, busy_seconds});
+  for (int count = 0; count < seconds; ++count) pace.add_interval({1, work_seconds, busy_seconds, work_seconds});
   return pace.get_time_factor();
 }
 
@@ -29,6 +29,12 @@ TEST(PaceEstimatorTest, MeasurementsReplaceTheModelAfterTwentySecondsOfAnyJob) {
 TEST(PaceEstimatorTest, MeasurementsReplaceAnUncalibratedModelAtOnce) {
   PaceEstimator pace(/*initial_factor=*/1, /*is_calibrated=*/false, /*predicted_seconds=*/60);
   EXPECT_DOUBLE_EQ(run_for(pace, 2, 0.5), 2);
+}
+
+TEST(PaceEstimatorTest, WorkThatOnlyFillsBuffersDoesNotShortenTheRest) {
+  PaceEstimator pace(/*initial_factor=*/1, /*is_calibrated=*/true, /*predicted_seconds=*/60);
+  pace.add_interval({.elapsed_seconds = 1, .work_seconds = 4, .busy_seconds = 1, .transfer_seconds = 1});
+  EXPECT_DOUBLE_EQ(run_for(pace, 5, 1), 1);
 }
 
 TEST(PaceEstimatorTest, DiskBoundPassInheritsOnlyTheSlownessOfTheDisks) {
