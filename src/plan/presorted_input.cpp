@@ -20,7 +20,13 @@ constexpr double kStepsInMemory = 10;
 // The stripes of a few consecutive steps often lie on only one or two disks.
 constexpr double kMaxLeadStepCount = 5;
 // During the merge a receiver reads a spilled record and writes it, but only writes a presorted one.
-constexpr double kUnsortedWeight = 2;
+constexpr double kMinUnsortedWeight = 2;
+
+// With weight w, a range of presorted records has the relative size r = presorted + w * unsorted, and one of unsorted
+// records r / w. No merge starts before the latter is spilled, so the time grows with both. This minimizes their sum.
+double choose_unsorted_weight(double presorted_fraction, double unsorted_fraction) {
+  return std::max(kMinUnsortedWeight, std::sqrt(presorted_fraction / unsorted_fraction));
+}
 
 }  // namespace
 
@@ -46,9 +52,10 @@ MergeWindow choose_merge_window(double presorted_fraction, double retained_fract
 
 std::vector<pb::SampleSummary> weigh_by_disk_time(std::span<const pb::SampleSummary> summaries,
                                                   double presorted_fraction, double max_size_factor) {
-  const double unsorted_fraction = 1 - presorted_fraction;
-  const double size_factor = std::clamp(max_size_factor, 1.0, 1 + (kUnsortedWeight - 1) * unsorted_fraction);
-  const double unsorted_weight = 1 + (size_factor - 1) / std::max(unsorted_fraction, 1e-9);
+  const double unsorted_fraction = std::max(1 - presorted_fraction, 1e-9);
+  const double best_weight = choose_unsorted_weight(presorted_fraction, unsorted_fraction);
+  const double size_factor = std::clamp(max_size_factor, 1.0, 1 + (best_weight - 1) * unsorted_fraction);
+  const double unsorted_weight = 1 + (size_factor - 1) / unsorted_fraction;
   std::vector<pb::SampleSummary> results(summaries.begin(), summaries.end());
   for (pb::SampleSummary& summary : results) {
     summary.set_quantile_weight(summary.quantile_weight() * unsorted_weight / size_factor);

@@ -36,5 +36,15 @@ TEST(DiskTimeWeightTest, UnsortedKeysAboveTheHistoryGetSmallerRangesAsFarAsSpace
   EXPECT_THAT(count_records(0.9), testing::Each(20));
 }
 
+TEST(DiskTimeWeightTest, FewUnsortedKeysAreSpreadOverMoreRanges) {
+  std::vector<pb::SampleSummary> summaries(1);
+  summaries[0].set_quantile_weight(1);
+  summaries[0].add_presorted_inputs()->set_quantile_weight(1);
+  for (const auto& [presorted_fraction, expected_weight] : {std::pair(0.5, 2), {0.9, 3}, {0.99, 10}}) {
+    const pb::SampleSummary summary = weigh_by_disk_time(summaries, presorted_fraction, /*max_size_factor=*/2).front();
+    EXPECT_NEAR(summary.quantile_weight() / summary.presorted_inputs(0).quantile_weight(), expected_weight, 0.1);
+  }
+}
+
 }  // namespace
 }  // namespace pipesort::plan
