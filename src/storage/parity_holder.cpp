@@ -23,8 +23,15 @@ constexpr Seconds kMaxRowWait{0.5};
 constexpr Seconds kRetryInterval = kMaxRowWait / 10;
 // A group gets no rows while the disks of the layout's other group are this many times faster.
 constexpr double kSlowDiskFactor = 2;
-// The groups of a single layout alternate after this many rows, which loads four disks instead of two.
+// Groups that alternate do so after this many rows.
 constexpr std::size_t kRowsPerTurn = 4;
+// A reader's read-ahead hides that a shorter segment has its data mostly on two disks.
+constexpr std::uint64_t kMinAlternatingSegmentBytes = kGiB;
+
+// Alternation between the groups of a layout loads four disks instead of two, and doubles the parity files.
+bool needs_alternation(const pb::ParityPlan& plan) {
+  return plan.layout_count() == 1 || plan.segment_record_count() * plan.record_size() >= kMinAlternatingSegmentBytes;
+}
 
 std::size_t get_buffer_bytes(std::size_t unit_bytes) { return round_up(get_parity_size(unit_bytes), kIoAlignment); }
 std::size_t count_receive_buffers(std::size_t row_count) { return std::min<std::size_t>(4, row_count); }
@@ -182,6 +189,7 @@ class ParityHolder::Encoder {
   Encoder(const StorageContext& context, const pb::ParityPlan& plan, std::uint32_t member_index, std::size_t row_count,
           const std::stop_token& stop)
       : unit_bytes_(plan.unit_record_count() * plan.record_size()),
+        alternates_groups_(needs_alternation(plan)),
         layouts_(create_layouts(context, plan, member_index)),
         window_(list_column_counts(layouts_), count_open_rows(row_count), kMaxRowWait),
         row_pool_(create_pool(context, kMaxParityCount * row_count, stop)),
@@ -304,7 +312,7 @@ class ParityHolder::Encoder {
     Layout& layout = layouts_[row.layout_index];
     ParityGroupWriter* preferred = &layout.writers.front();
     ParityGroupWriter* other = &layout.writers.back();
-    if (layouts_.size() == 1 && layout.written_row_count++ / kRowsPerTurn % 2 == 1) std::swap(preferred, other);
+    if (alternates_groups_ && layout.written_row_count++ / kRowsPerTurn % 2 == 1) std::swap(preferred, other);
     const bool is_slow = other->get_bytes_per_second() > kSlowDiskFactor * preferred->get_bytes_per_second();
     (is_slow ? other : preferred)->append_row(row.units, std::move(row.parity));
   }
@@ -330,6 +338,7 @@ class ParityHolder::Encoder {
 
   const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   const std::size_t unit_bytes_;
+  const bool alternates_groups_;
   std::vector<Layout> layouts_;
   RowWindow window_;
   const std::shared_ptr<BufferPool> row_pool_;

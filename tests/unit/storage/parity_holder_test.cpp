@@ -26,13 +26,13 @@ struct Member {
 class ParityHolderTest : public StorageTest {
  protected:
   void start_members(std::size_t record_size, std::uint64_t unit_record_count, std::size_t row_count,
-                     std::uint32_t layout_count = 2) {
+                     std::uint32_t layout_count = 2, std::uint64_t segment_unit_count = 20) {
     plan.set_encoding_id(kEncodingId);
     plan.set_dataset_id(kDatasetId);
     plan.set_record_size(record_size);
     plan.set_unit_record_count(unit_record_count);
     plan.set_segment_count(3);
-    plan.set_segment_record_count(20 * unit_record_count);
+    plan.set_segment_record_count(segment_unit_count * unit_record_count);
     for (std::uint32_t index = 0; index < kNodeCount; ++index) {
       Member& member = members.emplace_back(Member{start_node(fmt::format("w{}", index))});
       member.service = std::make_unique<ParityService>(member.node->transport);
@@ -220,8 +220,15 @@ TEST_F(ParityHolderTest, RowsAvoidASlowDisk) {
   expect_all_units_protected();
 }
 
-TEST_F(ParityHolderTest, RowsOfASingleLayoutAlternateBetweenTwoDisks) {
-  start_members(/*record_size=*/128, /*unit_record_count=*/64, /*row_count=*/64, /*layout_count=*/1);
+// The parameters are the layout count and the units of a segment.
+class ParityAlternationTest : public ParityHolderTest,
+                              public testing::WithParamInterface<std::pair<std::uint32_t, std::uint64_t>> {};
+
+INSTANTIATE_TEST_SUITE_P(SingleLayoutOrLongSegments, ParityAlternationTest,
+                         testing::Values(std::pair(1, 20), std::pair(2, 1'000'000)));
+
+TEST_P(ParityAlternationTest, RowsAlternateBetweenTwoDisks) {
+  start_members(/*record_size=*/128, /*unit_record_count=*/64, /*row_count=*/64, GetParam().first, GetParam().second);
   // These disks are slower than any partner's, so that their rates decide.
   for (const std::size_t disk_index : {0, 1}) set_disk_rate(4, disk_index, 1e3);
   write_concurrently({3'072, 3'072, 3'072, 3'072});
