@@ -84,6 +84,7 @@ class LostWorkerDataset {
       }
     }
     std::vector<double> values;
+    values.reserve(loads.size());
     for (const auto& [worker, load] : loads) values.push_back(load);
     return values;
   }
