@@ -1,3 +1,4 @@
+#include "storage/manifest_layout.h"
 #include "storage/peer_client.h"
 #include "storage/piece_rebuild.h"
 #include "worker/tasks/replica_write_queue.h"
@@ -5,7 +6,8 @@
 namespace pipesort::worker {
 namespace {
 
-constexpr std::size_t kRowsInFlight = 2;
+// For a file of the mean size.
+constexpr double kRowsInFlight = 2;
 constexpr std::size_t kMinRebuildBytes = 8 * kMiB;
 
 using FileList = std::vector<const pb::CopyTask::File*>;
@@ -42,6 +44,18 @@ void copy_files(TaskRun& run, const storage::PartitionReader::Options& options, 
   writes.finish();
 }
 
+// A rebuild gets a share of the disks in proportion to its requests in flight. Those are therefore proportional to the
+// size of `files`, so that the files of all workers finish together.
+std::size_t choose_rebuild_bytes(const storage::ParityIndex& index, const FileList& files) {
+  double record_count = 0;
+  for (const pb::CopyTask::File* file : files) record_count += static_cast<double>(file->source().record_count());
+  const pb::Partition& sources = index.get_manifest().partitions(0);
+  const double mean_count = static_cast<double>(storage::count_records(sources)) / std::max(1, sources.files_size());
+  const double row_count = std::max(1.0, kRowsInFlight * record_count / std::max(1.0, mean_count));
+  const auto row_bytes = static_cast<double>(storage::get_useful_rebuild_bytes(index.get_unit_size()));
+  return std::max(static_cast<std::size_t>(row_count * row_bytes), kMinRebuildBytes);
+}
+
 }  // namespace
 
 void run_copy_task(TaskRun& run, const std::stop_token& stop) {
@@ -52,9 +66,7 @@ void run_copy_task(TaskRun& run, const std::stop_token& stop) {
     // A file's last buffers are still being written when the next file's reader starts.
     auto options = run.get_reader_options(2 * queues.size(), task.parity_sources(), task.skipped_columns());
     if (options.parity) {
-      // With the same number of requests in flight, the files of all workers finish together.
-      const std::size_t row_bytes = storage::get_useful_rebuild_bytes(options.parity->get_index().get_unit_size());
-      options.memory_bytes = std::min(options.memory_bytes, std::max(kRowsInFlight * row_bytes, kMinRebuildBytes));
+      options.memory_bytes = std::min(options.memory_bytes, choose_rebuild_bytes(options.parity->get_index(), files));
     }
     copy_files(run, options, files, queue_stop);
   });
