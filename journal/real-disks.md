@@ -130,5 +130,25 @@ The loss is 3.2 s on ext4 (5.2%) and 2.6 s on XFS (4.2%), and the head seeks for
 idle time or further bytes. The output has 400 fragments on ext4, one per MiB, and 231 on XFS.
 
 Even a single sequential stream needs a seek of 8 ms per hole, or 2.2 s for 277 of them. The 195 changes between streams come on top on ext4,
-because requests do not end where holes do. Cutting requests at extent boundaries could save up to 2 s there. It was not tried: stripes
-are whole records and checksum blocks, and a disk this fragmented would lose 60% of its rate at 200 MB/s whatever the program did.
+because requests do not end where holes do.
+
+### Whether any of it is avoidable
+
+The same command on ext4 with 8 to 16 ms, records of 128 bytes so that a request can be a whole number of holes, and the request size
+set in a prototype. One run each, three side by side:
+
+| Request | Seconds: clean, with holes | Seeks per disk: clean, with holes | Further seeks |
+| --- | --- | --- | --- |
+| 1 MiB | 62.9, 65.9 | 238, 479 | 241 |
+| 1.25 MiB, the planner's | 63.5, 65.7 | 202, 443 | 241 |
+| 2 MiB | 64.0, 65.9 | 143, 390 | 246 |
+
+The holes alone cost 3.6%, and the same seeks at any request size, so the planner has nothing to adapt. We had expected requests of
+1 MiB to end where holes do. They saved no seek; presumably files do not start at the start of a hole. A change of stream could share its seek with a hole
+only if the program asked the file system for its extents:
+
+- **Writes** are 80 of the changes, or 0.9 s. A stripe would be split at its last extent boundary, and its tail would wait for the disk's next
+  turn. That holds one more buffer per disk, which displaces records for 0.5 s. The rest is 0.6%, by this estimate; it was not built.
+- **Reads** cannot stop at a boundary, because the record and the checksum block that cross it need the next fragment.
+
+So the cost stays. It is one seek per fragment, and only defragmenting the disk removes it.
