@@ -261,6 +261,8 @@ int main(int argc, char** argv) {
   app.add_option("--receive-pages", settings.exchange.receive_page_count);
   app.add_option("--max-granted-bytes", settings.exchange.max_granted_bytes);
   app.add_option("--max-grantees", settings.exchange.max_grantee_count);
+  app.add_option_function<int>(
+      "--failure-timeout-ms", [&](int count) { settings.exchange.failure_timeout = std::chrono::milliseconds(count); });
   app.add_option("--calibrated-bytes-per-second", settings.exchange.link_bytes_per_second);
   app.add_option("--link-bytes-per-second", settings.transport.link_bytes_per_second);
   app.add_option("--cpus", settings.transport.cpu_count);

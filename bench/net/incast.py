@@ -17,6 +17,8 @@ RECEIVER_HOST = "192.0.2.2"
 SENDER_HOST = "198.51.100.2"
 # TCP payload per 1,514-byte Ethernet frame.
 PAYLOAD_FRACTION = 1448 / 1514
+# The ratio of the defaults, 10 s to 200 ms.
+FAILURE_TIMEOUT_FACTOR = 50
 
 
 @dataclass(frozen=True)
@@ -53,8 +55,9 @@ def measure_incast(arguments: argparse.Namespace, grant_options: str) -> dict[st
     bytes_per_second = arguments.megabits_per_second * 1e6 / 8
     route_options = f"congctl {arguments.congestion_control} rto_min {arguments.min_timeout_ms}ms"
     with create_namespaces(route_options) as namespaces:
+        # A switch that waits for a core bunches packets, and then drops them.
         switch_command = (
-            f"{arguments.build}/packet_switch --namespaces {namespaces.senders} {namespaces.receiver} "
+            f"chrt --fifo 1 {arguments.build}/packet_switch --namespaces {namespaces.senders} {namespaces.receiver} "
             f"--bytes-per-second {bytes_per_second} --buffer-bytes {arguments.buffer_bytes} "
             f"--round-trip-seconds {arguments.round_trip_ms / 1000}"
         )
@@ -65,6 +68,7 @@ def measure_incast(arguments: argparse.Namespace, grant_options: str) -> dict[st
                 f"{arguments.build}/exchange_benchmark --incast --members {arguments.senders + 1} --cpus 1 "
                 f"--page-size {arguments.page_size} --bytes-per-sender {arguments.bytes_per_sender} "
                 f"--send-pages {arguments.send_pages} {grant_options} "
+                f"--failure-timeout-ms {FAILURE_TIMEOUT_FACTOR * arguments.min_timeout_ms} "
                 f"--namespaces {namespaces.receiver} {namespaces.senders} --hosts {RECEIVER_HOST} {SENDER_HOST}"
             )
             result: dict[str, float] = json.loads(output) | json.loads(switch.communicate()[0])
@@ -95,7 +99,7 @@ def main() -> None:
     queued_page_count = arguments.senders * arguments.send_pages
     calibrated_rate = arguments.megabits_per_second * 1e6 / 8 * PAYLOAD_FRACTION * arguments.calibration_factor
     modes = {
-        "grants": f"--receive-pages {2**25 // arguments.page_size} --calibrated-bytes-per-second {calibrated_rate} "
+        "grants": f"--receive-pages {2**26 // arguments.page_size} --calibrated-bytes-per-second {calibrated_rate} "
         f"{arguments.grant_options}",
         "unlimited": f"--receive-pages {4 * queued_page_count} --max-grantees {arguments.senders} "
         f"--max-granted-bytes {2 * queued_page_count * arguments.page_size}",
