@@ -59,7 +59,7 @@ struct ExchangeOptions {
   // Further senders are admitted only while less than 256 KiB is granted.
   std::size_t max_grantee_count = 4;
   // The calibrated rate of this member's link, or zero. While the grants do not keep up with it, they may exceed
-  // max_grantee_count, and max_granted_bytes up to four times.
+  // max_grantee_count, and max_granted_bytes up to eight times.
   double link_bytes_per_second = 0;
   // Optional. Runs on the event loop when the status changes.
   std::function<void(const ExchangeStatus&)> on_change;

@@ -11,11 +11,11 @@ namespace {
 constexpr std::size_t kWindowShareCount = 4;
 // This much in flight causes almost no drops at a switch port, however many senders it comes from.
 constexpr std::size_t kMinInFlightBytes = 256 * kKiB;
-// Slow start needs about 7 round trips for a grant, and the window is 3.3 times the bandwidth-delay product of 10 Gb/s
-// and 1 ms.
-constexpr std::size_t kCreditWindowFactor = 4;
+// Behind a small switch buffer, a connection keeps a window of about 10 packets. 10 Gb/s and 1 ms then need grants for
+// more than 60 senders at once.
+constexpr std::size_t kCreditWindowFactor = 8;
 // A saturated link must earn less credit than its grants use.
-constexpr double kCreditLinkFraction = 0.95;
+constexpr double kCreditLinkFraction = 0.98;
 
 std::size_t count_window_pages(const ExchangeOptions& options, std::size_t window_bytes) {
   return std::max<std::size_t>(1, std::min(window_bytes / options.page_size, options.receive_page_count / 2));

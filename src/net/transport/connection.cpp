@@ -95,6 +95,8 @@ void Connection::set_handler(std::shared_ptr<ConnectionHandler> handler, FrameLi
 
 void Connection::send(OutgoingFrame frame) {
   if (!handler_) return;
+  if (reader_ && request_.service == Service::kExchange && !is_paced_)
+    is_paced_ = try_start_pacing(socket_.native_handle());
   writer_.add(std::move(frame));
   if (reader_) start_writing();
 }

@@ -149,6 +149,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   FrameWriter writer_;
   std::uint64_t sent_byte_count_ = 0;
   bool is_writing_ = false;
+  bool is_paced_ = false;
   std::size_t shard_index_ = 0;
   // For the ShardSelector. Present from the first large transfer on.
   std::optional<std::size_t> number_;

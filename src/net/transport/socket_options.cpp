@@ -19,6 +19,10 @@ constexpr int kMaxUnsentSize = 256 * kKiB;
 constexpr int kKeepaliveIdleSeconds = 600;
 // Ends a channel whose server's kernel acknowledges nothing. An overloaded server process does not cause that.
 constexpr int kChannelAcknowledgementTimeoutMs = 5000;
+// A few retransmissions are usually the loss probes of an overloaded machine.
+constexpr std::uint32_t kMinPacedRetransmissionCount = 8;
+// Any finite limit turns pacing on. TCP then derives the rate from its window and round-trip time.
+constexpr std::uint64_t kMaxPacedBytesPerSecond = 1'000'000'000'000;
 
 void set_socket_option(int descriptor, int level, int name, int value) {
   if (setsockopt(descriptor, level, name, &value, sizeof(value)) != 0) {
@@ -46,6 +50,15 @@ void avoid_bbr(int descriptor) {
   if (!std::string_view(name.data(), size).starts_with("bbr")) return;
   constexpr std::string_view kCubic = "cubic";
   setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCubic.data(), kCubic.size());
+}
+
+bool try_start_pacing(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  if (info.tcpi_total_retrans < kMinPacedRetransmissionCount) return false;
+  setsockopt(descriptor, SOL_SOCKET, SO_MAX_PACING_RATE, &kMaxPacedBytesPerSecond, sizeof(kMaxPacedBytesPerSecond));
+  return true;
 }
 
 }  // namespace pipesort::net

@@ -1,6 +1,7 @@
 #include "net/transport/socket_options.h"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
@@ -24,6 +25,46 @@ TEST(SocketOptionsTest, OnlyBbrIsReplacedByCubic) {
     ASSERT_EQ(getsockopt(descriptor.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size), 0);
     EXPECT_EQ(name.data(), expected_name);
   }
+}
+
+template <typename Value>
+void set_option(const FileDescriptor& descriptor, int level, int name, const Value& value) {
+  ASSERT_EQ(setsockopt(descriptor.get(), level, name, &value, sizeof(value)), 0);
+}
+
+std::uint64_t get_max_pacing_rate(const FileDescriptor& descriptor) {
+  std::uint64_t rate = 0;
+  socklen_t size = sizeof(rate);
+  getsockopt(descriptor.get(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, &size);
+  return rate;
+}
+
+TEST(SocketOptionsTest, PacingStartsOnlyAfterLosses) {
+  constexpr int kSegmentSize = 200;
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
+  socklen_t size = sizeof(address);
+  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0));
+  ASSERT_EQ(bind(listener.get(), generic_address, size), 0);
+  ASSERT_EQ(listen(listener.get(), 1), 0);
+  ASSERT_EQ(getsockname(listener.get(), generic_address, &size), 0);
+  const FileDescriptor sender(socket(AF_INET, SOCK_STREAM, 0));
+  set_option(sender, IPPROTO_TCP, TCP_MAXSEG, kSegmentSize);
+  ASSERT_EQ(connect(sender.get(), generic_address, size), 0);
+  const FileDescriptor receiver(accept(listener.get(), nullptr, nullptr));
+  EXPECT_FALSE(try_start_pacing(sender.get()));
+  EXPECT_EQ(get_max_pacing_rate(sender), UINT64_MAX);
+
+  // Each transfer loses its initial window.
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  std::string bytes(10 * kSegmentSize, 'x');
+  for (int attempt = 0; attempt < 20 && !try_start_pacing(sender.get()); ++attempt) {
+    set_option(receiver, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{1, &drop_all});
+    ASSERT_EQ(send(sender.get(), bytes.data(), bytes.size(), 0), bytes.size());
+    set_option(receiver, SOL_SOCKET, SO_DETACH_FILTER, 0);
+    ASSERT_EQ(recv(receiver.get(), bytes.data(), bytes.size(), MSG_WAITALL), bytes.size());
+  }
+  EXPECT_LT(get_max_pacing_rate(sender), UINT64_MAX);
 }
 
 }  // namespace
