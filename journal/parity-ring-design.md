@@ -67,3 +67,37 @@ Without a free domain everything is encoded again. That took 1.31 times the boun
 - Encoding the lost parity during the rebuilding divided the units into two sets with unequal columns. There it now waits. The segments are also a multiple
   of the survivors, so that each disk gets equally many files. Together: 1.24 and 1.28.
 - Targets were chosen by the reads of the rebuilding, but the encoding reads all data, so the least data is what counts: 1.15 and 1.19.
+
+## The end of a repair
+
+With 420 MB on 24 nodes the busiest disk had 13.7 s, but the repair took 15.2 to 15.9 s. My guess was the links of the workers that rebuild three files
+instead of two. The finishing times showed something else: a file has 15 to 27 units, because stripes have three, and with equal read-ahead the largest
+files ended 4 s after the smallest. One stored dataset was repaired five times, on a loaded machine:
+
+| Read-ahead of a file | Seconds |
+| --- | --- |
+| Two rows | 15.2 |
+| Two rows, times its size over the mean (kept) | 14.6 |
+| The same, also times the rebuilder's load | 14.9 |
+| Three rows, times its size and the root of that load | 14.5 |
+| 1.3 rows, times both | 15.8 |
+
+## Adoption with these layouts
+
+Both series ran without a forced decision or layout, and every output was verified against its input. Nothing had to be fixed.
+
+`bench/sort_benchmark.py ratio --nodes 48 --input-mb 130 --memory-mb 85 --disk-mb 2 --link-mb 12.5 --threads 1 --parity --input-parity --distribution heavy-keys
+--fault destroy --fault-seconds T` has three rings and 8 layouts. One run each, on eight cores; the prediction without a fault is 66 s.
+
+| Loss at | Decision | Total |
+| --- | --- | --- |
+| 10 s | Restart | 101.5 s |
+| 18 s | Adoption, which adds about 5 s to the 10 s of detection | 115.6 s |
+| 35 s, 50 s | All sealed | 103.0 s, 102.7 s |
+
+A script on the integration harness ran 40 workers with 66 MB each and 4 layouts. It killed one worker after 0.1, 0.8, 1.05 and 1.5 passes, two at once,
+and two in turn with a failover between them: all were adopted. A rack of 4 of 10 made the round restart. Each time a repair then restored input and output,
+two more domains were killed, and the output was verified again. It takes 8 minutes, so it is not in the suite.
+
+The recovery's scan on those 48 nodes takes 29 s, where its bytes need about 21. Shares come first and block their disk's thread, and each of their small pieces
+waits for the slowest of 14 disks, some of which already have a scan's deep queue. Disks are 63% busy for 16 s. A thread of its own for the shares was not tried.
