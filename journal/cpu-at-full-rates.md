@@ -106,7 +106,7 @@ A profile with most of the changes, 3 nodes, 2.8 in all:
 The bottleneck is the memory system. The same gather takes 0.12 alone and 0.22 in a sort, and the sum of the prototypes, 2.8 to 3.4
 with the cipher of OpenSSL, has been reached. Rereading adds 0.1 to 0.25 to partitioning, and removes a spill of 0.23, so it is no gain in CPU time.
 
-Untried cures:
+Cures that were left, and are tried in [the next entry](cpu-limits.md):
 
 - **One sort instead of two.** Receivers would scatter into small key ranges, each sorted once in the cache on its way out. That
   removes the batch sort and the cutting, perhaps 0.35, but needs an open page for each of thousands of ranges, and replaces the run store.

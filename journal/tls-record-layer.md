@@ -30,3 +30,21 @@ the secrets, libraries provide AES-GCM and HKDF, and `tls_record.cpp` has only t
 
 By itself it saved 0.10 to 0.39 of about 3.4 core-seconds per GB of a whole sort on Zen 5, 0.18 in the median of five pairs. The prefetching that it allows
 saved another 0.11. [cpu-at-full-rates.md](cpu-at-full-rates.md) has the runs.
+
+## Could a library take the records back?
+
+Only if it came within 2% of a sort's CPU time, and none does. Two threads moved 1 GB over loopback in frames of 256 KiB, through cold buffers, on a busy
+Zen 5. OpenSSL's record layer had buffering BIOs of 288 KiB in both directions, and kept its own buffers. Core-seconds per GB, both ends, alternating:
+
+| Records | Cipher | Runs |
+| --- | --- | --- |
+| `tls_record.cpp` | libipsec-mb | 1.05, 1.05, 0.97, 1.02, 0.94 |
+| `tls_record.cpp` | OpenSSL | 1.48, 1.69, 1.70, 1.60, 1.68 |
+| `SSL_write` and `SSL_read` | OpenSSL | 1.65, 1.68, 1.97, 1.82, 1.52 |
+
+With the same cipher the two record layers are within the noise of this test; the whole sorts above resolve 5%. But OpenSSL's records bring OpenSSL's cipher. That adds
+0.66 per GB sent here, or 18% of a sort on 4 nodes, and [5% on Zen 3](cpu-limits.md). To avoid it, 0.2.0 had a provider, which was as much code as the framing.
+The rate of 1,100 MB/s was therefore not tested.
+
+Kernel TLS could not be measured: the test kernels (7.3) are built without `CONFIG_TLS`. It is worth another look where it exists, as is OpenSSL's
+record layer once the supported version has VAES.

@@ -19,15 +19,16 @@
 namespace pipesort::plan {
 namespace {
 
-// CPU costs in nanoseconds on one core; docs/planning.md says how they were obtained.
+// CPU costs in nanoseconds on one core; journal/cpu-limits.md compares them with measurements.
 constexpr double kScanPerRecord = 15;
 constexpr double kScanPerByte = 0.35;
-constexpr double kSortPerRecord = 30;
-constexpr double kSortPerByte = 0.35;
-constexpr double kMergePerRecord = 18;
-constexpr double kMergePerByte = 0.42;
+constexpr double kSortPerRecord = 36;
+constexpr double kSortPerByte = 0.29;
+constexpr double kMergePerRecord = 22;
+constexpr double kMergePerByte = 0.38;
 constexpr double kDiskPerByte = 0.1;
 constexpr double kNetworkPerByte = 0.8;
+// Both ends, without AVX-512, which halves it.
 constexpr double kTlsPerByte = 0.6;
 constexpr double kCompressPerByte = 0.5;
 constexpr double kDecompressPerByte = 0.25;
