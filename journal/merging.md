@@ -47,8 +47,7 @@ have failed every round. Steps are now at least 1/250 of a range, and lead steps
 
 With timestamps as keys, all new records go to the last tenth of the workers. These spill a whole range while the others
 wait, and later also have to supply their own history. Counting unsorted records twice halves those ranges, and changes nothing
-if the new keys are spread like the old. A factor of 3 would gain 2% more with a tenth of new records, and lose 13% with half
-(by arithmetic, not measured). The weight is lowered where the larger ranges would not fit the disks.
+if the new keys are spread like the old. The weight is lowered where the larger ranges would not fit the disks.
 
 `standin --nodes 10 --input-mb 400 --memory-mb 90 --disk-mb 8 --link-mb 50 --history 0.9`, T2 = 50 s, one run each:
 
@@ -59,6 +58,16 @@ if the new keys are spread like the old. A factor of 3 would gain 2% more with a
 | Above, weighted | 37.7 | 0.75 |
 
 The model cannot know the keys before the sample, and predicts 29 s for all three.
+
+On `standin --nodes 8 --tls`, a weight of 2 took 77.9 s (0.78 x T2): 16.2 s for the first pass and 59.6 s for the merge. With a weight w, a
+range of history has r = 0.9 + 0.1 w times the mean size, and one of new records r / w. The weight is now the square root of history over
+new records, and at least 2, which minimizes the sum of both sizes. That is 3 here, and took 74.3 s: 11.9 and 60.5.
+
+We had predicted 54 s for that merge, since each node reads 0.9 and writes r. But all merges advance in the same steps, and a range of history
+comes from one sender at a time. So six of the eight nodes read at the rate of r while they write r, which takes 2 r, or 60 s. Two things
+thus separate this case from the uniform one: no merge starts until the new records are spilled (9 s), and the larger ranges (6 s). No weight
+changes their sum by much. The remedy is two ranges for each worker, one of history and one of new records, which would need no spill.
+A member merges one range in a round, and a second round reads the whole history for its tally, so that has not been built.
 
 ## Parity
 

@@ -69,7 +69,7 @@ short a read, and then the CPU. A reader that printed its rate every 200 MB show
   parity are less regular, and need twelve.
 - The first 200 MB took over twice their time. The window of 16 MiB lies within one stripe, so three disks idled.
 
-So the last window has 384 MiB, in up to 256 buffers instead of 64, and a stream that began with the first record skips the window of
+So the last window has 384 MiB, in up to 128 buffers instead of 64 (256 in these runs; the pool has about 93), and a stream that began with the first record skips the window of
 16 MiB. `bench/handover_benchmark.py fullspeed ARGUMENTS --tls --mount-only`, with the versions alternating on one dataset, on an idle
 32-core machine:
 
@@ -84,3 +84,19 @@ So the last window has 384 MiB, in up to 256 buffers instead of 64, and a stream
 A read takes about 3 core-seconds per GB in all. `perf` gives the consumer a third, for filling and copying the page cache. In the mount,
 the kernel's copy is 11%, ours 9%, decryption 7% and the CRCs 5%, so no single cure would matter. The six nodes of the last column share
 one kernel and 16 physical cores.
+
+`ratio --nodes 32`, with several parity layouts, reads at 0.948 and 0.953, and at 0.953 with 64 buffers; its `layout_bound` is 0.977.
+
+## Long parity segments
+
+With several layouts, the parity of one segment lay on two disks of a node, so the sort gave the other two more stripes. The next segment
+uses the other pair, and read-ahead hides that for segments of up to a few GB. No emulated profile has longer ones, but the firm's have 6 GB.
+We therefore forced two layouts on 32 nodes with 281 MB each, and gave their stripe orders to the queue model with a window of twelve stripes:
+
+| Parity groups of a layout | Sort, s | Mean fraction | Worst node | Mean with an unlimited window |
+| --- | --- | --- | --- | --- |
+| One | 34.5 | 0.843 | 0.800 | 0.909 |
+| Two, alternating | 34.6 | 0.891 | 0.831 | 0.909 |
+
+Groups now also alternate in segments of 1 GiB or more, where the second pair of files costs no time that matters. The last column is the
+imbalance of whole partitions in that small setup, which spills; we did not find its cause.

@@ -20,7 +20,7 @@ constexpr std::size_t kTargetBufferCount = 8;
 // Each pending read of a small file holds a descriptor on its worker.
 constexpr std::size_t kMaxBufferCount = 64;
 // The pieces of stripes share a few files, and parity units make them small.
-constexpr std::size_t kMaxStripedBufferCount = 256;
+constexpr std::size_t kMaxStripedBufferCount = 128;
 constexpr const char* kParityAddress = "parity";
 
 // Cuts the part of `extents` that `options` selects at multiples of `block_record_count` in each file, so that
