@@ -61,8 +61,6 @@ void check_gcrypt(gcry_error_t error, const char* operation) {
 class GcryptAesGcm final : public AesGcm {
  public:
   GcryptAesGcm(const Key& key, CipherDirection direction) : is_encrypting_(direction == CipherDirection::kEncrypt) {
-    // This initializes the library.
-    [[maybe_unused]] static const char* const kVersion = gcry_check_version(nullptr);
     gcry_cipher_hd_t handle = nullptr;
     check_gcrypt(gcry_cipher_open(&handle, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_GCM, /*flags=*/0), "open AES-GCM");
     handle_.reset(handle);
@@ -147,6 +145,9 @@ std::unique_ptr<AesGcm> create_openssl_aes_gcm(const AesGcm::Key& key, CipherDir
 }
 
 std::unique_ptr<AesGcm> create_gcrypt_aes_gcm(const AesGcm::Key& key, CipherDirection direction) {
+  // The first call initializes the library.
+  static const bool kIsUsable = gcry_check_version(nullptr) != nullptr && !gcry_fips_mode_active();
+  if (!kIsUsable) return create_openssl_aes_gcm(key, direction);
   return std::make_unique<GcryptAesGcm>(key, direction);
 }
 

@@ -30,7 +30,7 @@ class AesGcm {
 // Returns the cipher of OpenSSL.
 std::unique_ptr<AesGcm> create_openssl_aes_gcm(const AesGcm::Key& key, CipherDirection direction);
 
-// Returns the cipher of libgcrypt.
+// Returns the cipher of libgcrypt, or OpenSSL's if libgcrypt is in FIPS mode, in which it refuses the caller's nonces.
 std::unique_ptr<AesGcm> create_gcrypt_aes_gcm(const AesGcm::Key& key, CipherDirection direction);
 
 // Returns the fastest cipher for this processor, or OpenSSL's on a system configured for FIPS. OpenSSL 3.0 does not use
