@@ -78,3 +78,28 @@ A worker's slices are large, so it cannot have this regression. `sort_benchmark.
 The load changed the times by a factor of three. In the median pair, the default takes 1.15 times as long as 0.2.0; 8 of 13 pairs are slower.
 The likely cause is rereading: the planner predicts a gain of 19% from it, but `--exchange direct` was faster than the default in 8 of 10 pairs, and faster
 than 0.2.0 in 7. Two default runs reported no reread bytes, and were slow too. The planner was left unchanged, for lack of a measurement on an idle machine.
+
+## Both regressions on an idle machine
+
+**1 MB.** The sort started seven sort threads and four merge threads for one chunk, and sampled keys for cuts that it could not need. It now starts at most one thread for each chunk, and
+samples only if it may run out of memory. Under load, medians of 60 alternating runs, on tmpfs and on disk: 0.2.0 39.9 and 44.1 ms, before 43.5 and 53.8, now 39.3 and 45.5.
+On an idle 32-core machine, three such series: 19.8 to 20.4 ms against 21.0 to 22.2 on tmpfs, and 20.9 to 22.0 against 22.9 to 23.9 on disk.
+
+The remaining 1 to 2 ms are in the start of the process: `--version` shows the same gap, and `perf` puts it in the dynamic loader and its mappings, for more libraries, and in the larger command tree and schema. Two experiments, under load:
+
+| Change | Median, ms | Kept |
+| --- | --- | --- |
+| Buffers no larger than the input, to touch fewer huge pages | 44.5 against 45.5 (0.2.0: 41.5) | No: within noise |
+| protobuf linked statically | 49.3 against 55.9 (0.2.0: 51.1) | No: the package would miss Debian's security updates of a parser of network input |
+
+**The cluster.** Two workers on tmpfs of that idle machine, three series of five alternating sorts, or of three with pinned cores. Median seconds:
+
+| Input and memory of a worker | Cores | 0.2.0 | Rereading | `--exchange direct` |
+| --- | --- | --- | --- | --- |
+| 600 MB, 256 MiB | All | 0.76 | 0.82 | 0.75 |
+| The same | 2 | 1.06 | 1.07 | 1.04 |
+| The same | 1 | 1.85 | Not chosen | 1.81 |
+| 3 GB, 2 GiB | All | 3.19 | 2.62 | 2.91 |
+
+So "never reread when the processor is the limit" would be wrong: it would lose 10% in the last row. In the first, a worker has one merge thread, and pass 2 grew from 0.32 to 0.49 s, although the model expected
+no change. Memory is full, so second reads wait for pages, and the merge then waits for their step. The model now adds their CPU time to that of the merge thread, and chooses the faster plan in both rows.
