@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "plan/calibration_noise.h"
 #include "util/median.h"
 
 namespace pipesort::coordinator {
@@ -71,21 +70,9 @@ std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, cons
   return merges;
 }
 
-// Returns the rate of the links if second reads saturate them, and otherwise infinity. Offloaded output would delay
-// those reads.
-double find_saturated_link_rate(const WorkerMap& workers, const pb::RoundPlan& plan) {
-  if (plan.reread().link_cost() <= 1) return HUGE_VAL;
-  std::vector<pb::NodeHardware> nodes;
-  for (const pb::RoundMember& member : plan.members()) {
-    if (const auto worker = workers.find(member.worker()); worker != workers.end())
-      nodes.push_back(worker->second.hardware);
-  }
-  return plan::find_limiting_link_rate(nodes);
-}
-
 }  // namespace
 
-std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> members, double link_bytes_per_second) {
+std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> members) {
   if (members.empty()) return {};
   const double pass_seconds = find_member_median(members, get_pass_seconds);
   // Elapsed time would include the waits for a lagging member.
@@ -108,7 +95,6 @@ std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> m
     const double lag_seconds = project_disk_seconds(member) - median_seconds;
     const double remaining_seconds = (1 - member.merged_fraction) * get_pass_seconds(member);
     if (std::min(lag_seconds, remaining_seconds) > min_seconds && member.load >= min_load &&
-        member.disk_bytes_per_second < link_bytes_per_second &&
         member.disk_seconds > kMinBusyFraction * member.elapsed_seconds) {
       const double step_count = 1 + std::floor(kOffloadStepsPerMinLag * (lag_seconds / min_seconds - 1));
       lagging_members.push_back({member.member_index, lag_seconds, std::min(1.0, step_count / kOffloadStepCount)});
@@ -120,8 +106,7 @@ std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> m
 std::vector<LaggingMember> raise_offloads(const RoundMembers& members, const WorkerMap& workers,
                                           std::uint32_t replica_count, pb::RoundPlan& plan) {
   if (members.get_phase() != pb::RoundProgress::merge || plan.is_input_lost()) return {};
-  std::vector<LaggingMember> lagging_members =
-      find_lagging_members(list_merge_progress(members, workers, plan), find_saturated_link_rate(workers, plan));
+  std::vector<LaggingMember> lagging_members = find_lagging_members(list_merge_progress(members, workers, plan));
   std::erase_if(lagging_members, [&](const LaggingMember& member) {
     const auto offload = plan.offloads().find(member.member_index);
     return offload != plan.offloads().end() && offload->second.fraction() >= member.offload_fraction;

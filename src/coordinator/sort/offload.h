@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cmath>
 #include <span>
 #include <vector>
 
@@ -36,9 +35,8 @@ struct LaggingMember {
 };
 
 // Returns the members that their disks limit, and whose lag and remaining work are both significant, and
-// whose load explains the lag. Their disks must be slower than `link_bytes_per_second`.
-std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> members,
-                                                double link_bytes_per_second = HUGE_VAL);
+// whose load explains the lag.
+std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> members);
 
 // Adds or raises the offload in `plan` of each lagging member that needs more, and returns those members.
 std::vector<LaggingMember> raise_offloads(const RoundMembers& members, const WorkerMap& workers,

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cmath>
 #include <cstdint>
 
 namespace pipesort::sort {
@@ -40,8 +39,6 @@ struct RereadSchedule {
   // The second reads end when the merges have output this much. Until then they send `resend_ratio` bytes for each.
   double merged_fraction = 0;
   double resend_ratio = 0;
-  // They read at most this many bytes for each. Later reads withhold less, so this limit tapers the resending.
-  double max_read_ratio = HUGE_VAL;
   // What a receiver spills nevertheless.
   double spilled_fraction = 0;
   // At least kLookaheadStepCount, and more if memory has room for further steps.
@@ -49,9 +46,7 @@ struct RereadSchedule {
   // Of both passes, as a multiple of the time to read the input.
   double cost = 0;
 
-  // Returns the merge position from which max_read_ratio applies, or merged_fraction if it never does.
-  double get_taper_start() const;
-  double get_withheld_fraction() const;
+  double get_withheld_fraction() const { return merged_fraction * resend_ratio; }
   // Returns the part of the input that is read twice.
   double get_reread_fraction() const;
   std::uint32_t get_step_count() const;

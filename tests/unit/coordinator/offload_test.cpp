@@ -52,13 +52,6 @@ TEST(OffloadTest, SlowDisksHalveTheMinimumLag) {
   EXPECT_EQ(find_lagging_members(members).size(), 1);
 }
 
-TEST(OffloadTest, MemberWhoseDisksAreFasterThanSaturatedLinksDoesNotLag) {
-  const std::vector<MergeProgress> members = {
-      {0, 0.2, 10, 10, 0, 2, 50e6}, {1, 0.2, 10, 5, 0, 1, 100e6}, {2, 0.2, 10, 5, 0, 1, 100e6}};
-  EXPECT_THAT(find_lagging_members(members, /*link_bytes_per_second=*/40e6), IsEmpty());
-  EXPECT_EQ(find_lagging_members(members, /*link_bytes_per_second=*/60e6).size(), 1);
-}
-
 TEST(OffloadTest, OffloadGrowsWithTheLag) {
   const auto get_fraction = [](double median_disk_seconds) {
     const std::vector<MergeProgress> members = {{0, 0.2, 10, 10}, {1, 0.2, 10, median_disk_seconds}};

@@ -33,12 +33,10 @@ double find_peak_memory(const RereadSchedule& schedule) {
 TEST(RereadScheduleTest, SecondReadsFitInTheMemoryThatTheMergeHasFreed) {
   for (const double link_cost : {0.0, 0.6, 2.5, 8.0}) {
     for (const double retained_fraction : {0.05, 0.2, 0.37, 0.47, 0.6, 0.95, 3.0}) {
-      for (const bool has_duplex_disks : {false, true}) {
-        const RereadSchedule schedule = choose_reread_schedule(
-            {.retained_fraction = retained_fraction, .link_cost = link_cost, .has_duplex_disks = has_duplex_disks});
-        EXPECT_LE(find_peak_memory(schedule), retained_fraction + 0.002) << retained_fraction << " " << link_cost;
-        EXPECT_LE(schedule.get_reread_fraction() + schedule.spilled_fraction, 1.001);
-      }
+      const RereadSchedule schedule =
+          choose_reread_schedule({.retained_fraction = retained_fraction, .link_cost = link_cost});
+      EXPECT_LE(find_peak_memory(schedule), retained_fraction + 0.002) << retained_fraction << " " << link_cost;
+      EXPECT_LE(schedule.get_reread_fraction() + schedule.spilled_fraction, 1.001);
     }
   }
 }
@@ -68,20 +66,6 @@ TEST(RereadScheduleTest, DuplexDisksLetASlowLinkWorkLonger) {
       choose_reread_schedule({.retained_fraction = 0.45, .link_cost = 2, .has_duplex_disks = true});
   EXPECT_GT(duplex.merged_fraction, shared.merged_fraction + 0.1);
   EXPECT_LE(find_peak_memory(duplex), 0.452);
-}
-
-TEST(RereadScheduleTest, TaperKeepsSecondReadsWithinTheTimeOfDuplexWrites) {
-  const RereadSchedule schedule =
-      choose_reread_schedule({.retained_fraction = 0.6, .link_cost = 2.5, .has_duplex_disks = true});
-  EXPECT_LT(schedule.get_taper_start(), schedule.merged_fraction);
-  // The link alone needs 2.5, and at least 1 / (2 x 2.5) of the merge cannot keep it busy.
-  EXPECT_NEAR(schedule.cost, 2.73, 0.03);
-  constexpr int kChunkCount = 20'000;
-  std::vector<double> read_fractions(schedule.get_step_count() + 1);
-  for (int index = 0; index < kChunkCount; ++index)
-    read_fractions.at(schedule.choose_step((index + 0.5) / kChunkCount)) += 1.0 / kChunkCount;
-  for (std::uint32_t step = 1; step < read_fractions.size(); ++step)
-    EXPECT_LE(read_fractions[step], 1.01 * schedule.step_fraction) << step;
 }
 
 TEST(RereadScheduleTest, DuplexDisksOnlySpillIfTheLinkIsFast) {
