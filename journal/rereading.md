@@ -153,8 +153,33 @@ Knowing that spilling is free is dangerous if the link is overrated. Links calib
 
 The rest of the gap is inherent. A second read at merge position x sends only 1 - x of its chunk, so the link cannot stay busy
 to the end: with a link that needs L scans, at least 1 / (2L) scans are lost, 12 s here. Second reads also take time from the one core that
-tunnels the network. Capping the rate of second reads, instead of ending them, would gain 0.1 scans by calculation, and was not built. The
+tunnels the network. Capping the rate of second reads, instead of ending them, would gain 0.1 scans by calculation; see below. The
 only full cure is to write withheld records to the sender's disk, by step. That is deferred runs again, which the design removes.
+
+### Two more cures for the capped machines, both removed
+
+- **A taper** (e590943). On duplex disks second reads go on to 90% of the merge, at the rate that its writes hide. By calculation that saves up to 0.2 scans.
+- **No offload over saturated links** (1e2bbcc). Two to six members offloaded output in every sort, which adds to the traffic that limits them.
+
+Both were removed in a5821fe. Eight capped one-core machines with 1.5 GB of data and 760 MB of memory each, TLS, a ninth for the coordinators, alternating. All sorts of a set gave the same checksum, and the last of G was verified.
+
+| Set | Version | Seconds | Pass 1 | Pass 2 |
+| --- | --- | --- | --- | --- |
+| F | Unchanged | 39.6, 40.4, 40.8, 41.6 | 17.6 to 19.0 | 21.3 to 22.7 |
+| F | Taper | 38.6, 39.7, 40.9, 41.1, 43.5 | 19.5 to 22.0 | 18.7 to 21.2 |
+| F | 0.2.0, which did not defer | 49.4 | 33.5 | 15.5 |
+| G | Unchanged | 39.3 (cold), 35.1, 36.5 | 15.9 to 19.0 | 19.0 to 20.1 |
+| G | No offload | 35.6, 35.6, 35.7 | 16.1 to 16.2 | 19.2 to 19.3 |
+| G | That and the taper, without the charge on mixed rounds | 34.6, 35.0, 35.3 | 15.7 to 15.9 | 18.5 to 19.1 |
+| G | 0.2.0: not deferring and cold; deferring | 49.7; 35.1 | 27.1; 17.8 | 22.3; 17.0 |
+| F, 3.6 GB and 1.75 GB | Unchanged | 112.0 | 49.9 | 61.3 |
+| F, 3.6 GB and 1.75 GB | 0.2.0, deferring | 98.5 | 50.1 | 47.8 |
+
+The taper only moves time between the passes, or gains 2%. The calculation took the link for a resource of its own, but here it is the core: in the last pair, the slowest machine was 96% to 100% busy in nearly every
+6 s interval of both passes, and the others mostly 45% to 85%. On that core a second read displaces the tunnel, and the taper reads more. In that pair 0.2.0 also had unequal ranges, up to 1.16 x the mean, which probably relieved that machine,
+while this version's calibration left them equal. In set G both had unequal ranges, and the same time. Sizing ranges by a smaller difference between measured links was not tried; links of equal machines calibrate within a factor of 2 only.
+
+### A quarter of the link
 
 `tenth` with a quarter of the link became slower: 391.2 s (0.78 x T2) instead of 381.6 s, one run each. I blamed that weight, which then applied to all
 disks. Without it, at half the size, the job moved 2.86 instead of 2.96 bytes per byte, but took 0.78 x T2 too, with disks 93% busy. Urgent second

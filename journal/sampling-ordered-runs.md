@@ -74,4 +74,4 @@ The final build also took 59.9 and 60.2 s for `clustered`, 57.5 for `reversed`, 
   fewer blocks, at random. The first stage keeps independent offsets, because aliasing would hide the variance that asks for the second.
 - **68.7 s** was no sampling error: all input was read twice, and two links were reported at 3.5 and 6.1 MB/s instead of 31. That points at a stall in their 75 ms
   measurement at start, on a machine with 5% steal time. An emulated link is now measured twice, as disks are.
-- On the same machine one `sorted` run took **67.3 s**, because the round spilled and had no steps. A disk that was underrated at start would explain it; the logs were gone.
+- On the same machine one `sorted` run took **67.3 s**, because the round spilled and had no steps. A disk that was underrated at start would explain it; the logs were gone. Two more runs elsewhere took 55.7 s.

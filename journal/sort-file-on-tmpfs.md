@@ -103,3 +103,4 @@ The remaining 1 to 2 ms are in the start of the process: `--version` shows the s
 
 So "never reread when the processor is the limit" would be wrong: it would lose 10% in the last row. In the first, a worker has one merge thread, and pass 2 grew from 0.32 to 0.49 s, although the model expected
 no change. Memory is full, so second reads wait for pages, and the merge then waits for their step. The model now adds their CPU time to that of the merge thread, and chooses the faster plan in both rows.
+After that change, on a loaded machine, nine alternating sorts of the first row had medians of 0.99 s, without second reads, and 1.01 s for 0.2.0.
