@@ -168,7 +168,7 @@ TEST(RebuildReadsTest, SecondLossLeavesNoColumnToSkip) {
 }
 
 TEST(RebuildReadsTest, CostModelPredictsTheBusiestSource) {
-  for (const std::uint32_t worker_count : {16, 32, 64, 400, 992}) {
+  for (const std::uint32_t worker_count : {32, 64, 128, 400, 992}) {
     const LostWorkerDataset dataset(worker_count, 1);
     double expected_reads = 0;
     for (const auto& [worker, reads] : dataset.compute_rebuild_reads(dataset.plan_repair())) {
@@ -180,7 +180,7 @@ TEST(RebuildReadsTest, CostModelPredictsTheBusiestSource) {
     shape.input_column_count = storage::kMaxRingDomainCount - 2;
     shape.input_unit_bytes = kUnitRecordCount * kRecordSize;
     EXPECT_NEAR(plan::estimate_rebuild_load(shape, 1.0 / worker_count, worker_count - 1).max_reads, expected_reads,
-                0.15 * expected_reads)
+                0.05 * expected_reads)
         << worker_count;
   }
 }
