@@ -10,7 +10,7 @@ namespace pipesort::plan {
 namespace {
 
 // The busiest source of a rebuild reads the mean, and this much of one layout's data.
-constexpr double kExcessLayoutCount = 0.75;
+constexpr double kExcessLayoutCount = 0.73;
 
 }  // namespace
 
