@@ -101,3 +101,18 @@ two more domains were killed, and the output was verified again. It takes 8 minu
 
 The recovery's scan on those 48 nodes takes 29 s, where its bytes need about 21. Shares come first and block their disk's thread, and each of their small pieces
 waits for the slowest of 14 disks, some of which already have a scan's deep queue. Disks are 63% busy for 16 s. A thread of its own for the shares was not tried.
+
+## What stays above the bound
+
+- **Small datasets.** With 210 MB per node a repair lasts 6 to 8 s, of which the checks and the first and last rows take 0.7 s: 1.31 times the bound on 24 nodes, 1.37 on 32, and
+  1.56 on 40 before the last change.
+- **More than about 150 nodes**, by calculation. At the firm the bound is 5.4 s. Sixteen rings reach at most 240 of the 399 survivors, so the busiest disks need 12 s, and each of the
+  64 files passes 22 GB through the link of one rebuilder in 17.5 s (before: 39 s and 35 s). Thirty-two layouts would give 9 s. But each segment costs 5 seeks per file, about 1 s for 16 more
+  in every night, and the manifest would grow by half. The bound itself needs 25 algebraic layouts, and several rebuilders for one file. Neither was built.
+
+## The price
+
+- A sort of 210 MB per node took 26.4 instead of 25.8 s on 24 nodes, and 27.2 instead of 25.9 s on 40, probably for the syncs of the further files. One ring keeps its single layout:
+  `ratio` on 16 nodes took 64.6 and 65.0 s, in 1.145 times the space.
+- Three random losses on 400 nodes share a ring with a probability of 2.1% instead of 1.1%.
+- The search takes the coordinator at most 75 ms, for 200 to 2,000 members, with and without racks.
