@@ -30,6 +30,10 @@ failed job. So a worker that restores first removes the claims of the others, wh
 before each rename of the first. The power loss test found two faults: `_INCOMPLETE` could be durable without the backup, and a repeated
 restoration failed on its own staged link.
 
+An independent check then lost the old export with two failed replacements in a row. A cleanup that met a later attempt had counted as
+done, which was true while every later attempt destroyed the contents. Now the first job left the ledger, and the second took its marker
+for a confirmed one and dropped the backup. Such a cleanup is repeated until the later attempt has left neither a claim nor a backup.
+
 A claim removes earlier staging directories before it may refuse, or a cancelled replacement would leave its staged records behind.
 
 ## Removal

@@ -61,7 +61,7 @@ The model cannot know the keys before the sample, and predicts 29 s for all thre
 
 On `standin --nodes 8 --tls`, a weight of 2 took 77.9 s (0.78 x T2): 16.2 s for the first pass and 59.6 s for the merge. With a weight w, a
 range of history has r = 0.9 + 0.1 w times the mean size, and one of new records r / w. The weight is now the square root of history over
-new records, and at least 2, which minimizes the sum of both sizes. That is 3 here, and took 74.3 s: 11.9 and 60.5.
+new records, and at least 2, which minimizes the sum of both sizes. That is 3 here, and took 74.3 s (11.9 and 60.5) and 73.1 s. Uniform keys still take 57.3 s.
 
 We had predicted 54 s for that merge, since each node reads 0.9 and writes r. But all merges advance in the same steps, and a range of history
 comes from one sender at a time. So six of the eight nodes read at the rate of r while they write r, which takes 2 r, or 60 s. Two things

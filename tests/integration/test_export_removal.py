@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 
@@ -165,6 +166,22 @@ def test_worker_that_was_down_removes_the_old_export(faulty_cluster, command):
         assert_same_records(read_replaced_export(list_export_directories(cluster)), OLD_RECORDS)
     else:
         assert list_export_directories(cluster) == []
+
+
+def test_removal_is_repeated_if_a_later_attempt_has_claimed_the_directory_and_failed(faulty_cluster):
+    cluster = faulty_cluster
+    export_old_records(cluster)
+    [directory] = list_export_directories(cluster, node_pattern="2")
+    kill_worker(cluster, 2)
+    job_id = cluster.run_json("export", "old", "night", "--replace")["job_id"]
+    later_claim = directory / ".attempt-7fffffffffffffff-0000000000000000"
+    later_claim.mkdir()
+    log_path = Path(cluster.get_process("worker", 2)["log"])
+    cluster.start()
+    wait_until(lambda: log_path.read_text().count(f'"job_id":"{job_id}"') >= 2, "the removal has been repeated")
+    assert (directory / "_SUCCESS").exists()
+    later_claim.rmdir()
+    wait_until(lambda: not directory.exists(), "the replaced export is gone")
 
 
 def test_shared_directory_and_imported_files(faulty_cluster):

@@ -194,17 +194,29 @@ pb::DatasetTaskResult ExportDirectory::list_completed_files() const {
   return result;
 }
 
-// A later attempt has a staging directory until it has written its marker, so the names are read first.
-void ExportDirectory::check_attempt() const {
+bool ExportDirectory::has_later_claim() const {
+  return std::ranges::any_of(list_names(path_), [this](const std::string& name) {
+    return parse_staging_name(name) > task_->marker().attempt();
+  });
+}
+
+bool ExportDirectory::has_later_marker() const {
   const std::uint64_t attempt = task_->marker().attempt();
-  const auto is_later = [&](const std::string& name) { return parse_staging_name(name) > attempt; };
   const auto read_attempt = [&](const char* name) {
     return read_marker(path_ / name).value_or(pb::ExportMarker()).attempt();
   };
-  if (std::ranges::any_of(list_names(path_), is_later) || read_attempt(kIncompleteMarkerName) > attempt ||
-      read_attempt(kCompleteMarkerName) >= attempt) {
-    throw SupersededError("export directory {} has been used since attempt={}", path_.string(), attempt);
-  }
+  return read_attempt(kIncompleteMarkerName) > attempt || read_attempt(kCompleteMarkerName) >= attempt;
+}
+
+// A later attempt has a staging directory until it has written its marker, so the names are read first.
+void ExportDirectory::check_attempt() const {
+  if (!has_later_claim() && !has_later_marker()) return;
+  throw SupersededError("export directory {} has been used since attempt={}", path_.string(),
+                        task_->marker().attempt());
+}
+
+bool ExportDirectory::is_permanently_superseded() const {
+  return !has_later_claim() && list_backup_names().empty() && has_later_marker();
 }
 
 void ExportDirectory::claim() const {

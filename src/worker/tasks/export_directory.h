@@ -41,6 +41,8 @@ class ExportDirectory {
   const std::filesystem::path& get_staging_path() const { return staging_path_; }
   bool is_claimed() const;
   bool has_complete_marker() const;
+  // Whether a later attempt has replaced the contents, and no failure of its job can bring them back.
+  bool is_permanently_superseded() const;
 
   // Lists the files that the attempt would replace. Throws RefusedError if the directory holds foreign files, or a
   // completed export that the task may not replace. Changes nothing.
@@ -86,6 +88,8 @@ class ExportDirectory {
   // Whether it has either marker.
   bool holds_export() const;
   bool may_replace(const pb::ExportMarker& marker) const;
+  bool has_later_claim() const;
+  bool has_later_marker() const;
   void check_attempt() const;
   void write_marker(const std::string& name, const pb::ExportMarker& marker) const;
   // Ignores a missing entry.

@@ -182,8 +182,9 @@ class ExportStep {
     visit_directories([&](const ExportDirectory& directory) {
       try {
         if (io::is_present(directory.get_path())) clear(directory);
-      } catch (const SupersededError&) {
-        return;
+      } catch (const SupersededError& error) {
+        // The later job may fail, and leave what this step is to remove. The ledger then repeats it.
+        if (!directory.is_permanently_superseded()) record_skip(error.what());
       } catch (const RefusedError&) {
         return;
       }

@@ -284,6 +284,20 @@ TEST_F(ExportReplacementTest, LateRemovalOfABackupLeavesThatOfTheNextJob) {
   expect_export(2, "new");
 }
 
+TEST_F(ExportReplacementTest, CleanupIsObsoleteOnlyAfterALaterJobHasSucceeded) {
+  const ExportDirectory cleanup = make_replacement(3, pb::ExportTask::revoke, "worker", "earlier");
+  for (const Step& step : list_replacement_steps(4)) {
+    step();
+    EXPECT_THROW(cleanup.revoke(), SupersededError);
+    EXPECT_FALSE(cleanup.is_permanently_superseded());
+  }
+  ASSERT_TRUE(try_revoke(5));
+  EXPECT_FALSE(cleanup.is_permanently_superseded());
+  run_steps(list_replacement_steps(6));
+  make_replacement(7, pb::ExportTask::discard).remove_backups();
+  EXPECT_TRUE(cleanup.is_permanently_superseded());
+}
+
 TEST_F(ExportReplacementTest, BackupIsNeitherOverwrittenNorFoundAsAnExport) {
   const std::vector<Step> steps = list_replacement_steps(2);
   run_steps(std::span(steps).first(3));
