@@ -199,7 +199,8 @@ A copy of that job at an eighth of the size has the same shape, with seeks of 1 
 | That, with the larger queue, staggered or not | 46.1, 46.2, 46.2 | 16.3 to 16.7 | No: under 1%, and the buffer sizes would need the link's rate |
 
 The schedule withholds just enough that link and disks need the same time for pass 1. The first tenth, which teaches receivers the compression, needs 2.4 times its disk time on the link, and the
-disks never catch up. A link slower than the disks now gets no such tenth. That gains 3%, or 11 s at full size. It is not what separated the two old runs, which both had it. The candidates for
+disks never catch up. A link slower than the disks now gets no such tenth. That gains 3%, which would be 11 s at full size; the full size was not run again. `ratio --nodes 16` with a quarter
+of the link did not gain: 70.7 s on a loaded machine (`payments`: 70.4), against 70.4 s earlier on an idle one, and 64.5 s predicted. The first tenth is not what separated the two old runs, which both had it. The candidates for
 that are the smaller buffers of extents (0.7%), and the 100 ms measurement of the link: it gave 23.5 to 25.7 MB/s here, and equal builds moved 2.87 to 2.91 bytes per byte and differed by 1.3%.
 
 ## Uneven input
