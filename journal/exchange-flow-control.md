@@ -184,4 +184,68 @@ With that change, three runs each on another such machine. The long link has the
 
 The last row lost 2.5 points against BBR itself, for 2% of drops instead of 5%. The third run of the row above it gave no result, because
 the benchmark printed a log line, which was not kept. Presumably a timeout of 8 s, doubled, outlasted the failure timeout of 10 s, which is not scaled.
-Whole runs of the incast still fall below 0.90 at times, and those are the runs with the most timeouts. Pacing the senders is the untried cure.
+Whole runs of the incast still fall below 0.90 at times, and those are the runs with the most timeouts.
+
+## Pacing, and a window for 200 senders
+
+**60 senders had hidden a slow start of the whole round.** Behind a buffer of a tenth of the bandwidth-delay product, 1% to 4% of the packets are lost, and
+by TCP's square-root law a connection then has a window of about 10 packets. The link needs 830 in flight. The 16 MiB admitted only 32 senders at a time, and each
+began its grant with a burst. With 200 senders, short runs sustained 0.55 to 0.73.
+
+At 250 Mb/s, one configuration gave 0.64 to 0.87 on idle virtual machines, probably because the buffer lasts only 4 ms. So these runs are slower by
+2.5, and the switch has a real-time priority. One run each, 15 side by side on a loaded 32-core machine, with the settings in a prototype:
+
+```sh
+bench/net/incast.py --mode grants --senders 200 --page-size 262144 --send-pages 2 --bytes-per-sender 4200000 \
+  --megabits-per-second 100 --round-trip-ms 100 --min-timeout-ms 20000 --buffer-bytes 131072
+```
+
+| Change | Sustained | Whole run | Drops | Timeouts |
+| --- | --- | --- | --- | --- |
+| None | 0.730 | 0.616 | 4.4% | 31 |
+| Pacing | 0.832 | 0.664 | 2.5% | 6 |
+| Up to 64 MiB with credit | 0.818 | 0.720 | 6.0% | 135 |
+| Pacing, and 32 MiB (kept) | 0.868 | 0.824 | 3.0% | 13 |
+| Pacing, and 64 MiB | 0.875 | 0.808 | 2.8% | 5 |
+| The same with credit at 98% of the link (kept) | 0.895 | 0.768 | 3.3% | 11 |
+| The same at 95%, paced at an eighth of the link | 0.861 | 0.696 | 2.7% | 0 |
+| The same, with the least served sender first instead | 0.858 | 0.712 | 3.1% | 9 |
+| One page per grant; with pacing | 0.725; 0.809 | 0.600; 0.656 | 4.4%; 1.7% | 52; 7 |
+| A buffer of 1.25 MB: none | 0.904 | 0.872 | 1.3% | 12 |
+| Credit at 98% | 0.935 | 0.888 | 1.3% | 8 |
+| And pacing, with 64 MiB | 0.936 | 0.896 | 1.2% | 0 |
+
+These runs last 0.7 s of the firm's time, so one timeout near the end takes a fifth of a whole run.
+
+- **The limit of `SO_MAX_PACING_RATE` does not matter.** Any finite value turns on TCP's own pacing, at a rate from its window and round trip. So it needs no
+  calibration, and cannot cap the single sender of ordered input. Its timers cost about [0.09 core-seconds per GB](cpu-at-full-rates.md), so a connection starts
+  it only after 8 retransmissions.
+- **The window is the credit's**, which follows the measured duration of the grants. Only its ceiling was too low. Ceilings of 6 and 8 MiB, nearer to the
+  bandwidth-delay product, sustained 0.80 with 60 senders, against 0.88.
+- **A wrong guess:** that serving the least served sender first would shorten the tail. It did in the first three runs with 60 senders (0.85 to 0.87
+  against 0.72 to 0.77), and not in the slower ones (0.78 to 0.83 against 0.82 to 0.84), so that was the machine.
+- **Credit at 98%** leaves less room for a calibration that is too high. With one 20% too high, incast had 11% of drops, and still sustained 0.95.
+
+### The finished code
+
+The same command with 12 MB per sender, which is 2 s of the firm's time, eight runs side by side on the loaded machine:
+
+| Buffer | Sustained: before | Now | Whole run: before | Now |
+| --- | --- | --- | --- | --- |
+| 1.25 MB | 0.910 | 0.941, 0.943, 0.943 | 0.904 | 0.936, 0.936, 0.936 |
+| 128 KiB | 0.912 | 0.943, 0.942, 0.939 | 0.872 | 0.920, 0.888, 0.856 |
+
+I had taken the short runs for a lasting collapse, but the old code also recovers within a tenth of this run. The lasting gain is the 3 points of the credit. What a
+whole run still loses behind the small buffer is 4 to 18 s, or less than one retransmission timeout of 20 s; at the firm that is 0.2 s of a pass.
+
+`incast.py --mode grants`, 400 senders, three runs on each of three idle four-core virtual machines:
+
+| Machine | Whole run | Sustained | Timeouts |
+| --- | --- | --- | --- |
+| 1 | 0.899, 0.947, 0.944 | 0.947, 0.949, 0.948 | 5, 16, 18 |
+| 2 | 0.912, 0.934, 0.877 | 0.944, 0.938, 0.888 | 156, 17, 1,196 |
+| 3 | 0.928, 0.931, 0.912 | 0.945, 0.940, 0.948 | 27, 12, 78 |
+
+**Two of nine miss 0.90.** One lost its time outside the middle, in the first run of a fresh machine. The other had 9% of drops throughout, as ten runs on a loaded
+machine had, with either credit and with pacing (0.83 to 0.88). Probably stalled senders leave credit, which admits more of them; that was not checked.
+Untried: no credit where the measured round trip needs none.

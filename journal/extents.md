@@ -88,4 +88,4 @@ The finished build, on four-core machines, alternating with 0.2.0 (three runs; f
 
 The fast job now rereads, but both gained, so the quotient is still 1.20 against a target of 1.05. The model, which is disk-bound in both, gives 1.16, and
 1.09 at the profile's full size. The cause is that a seek stays at 8 ms: it costs ten times the bytes, which the planner pays half in seeks and half in memory for
-stripes and parity units. Not tried at these rates: streaming those two through small buffers as well.
+stripes and parity units. [Streaming those two](seeks-at-full-rates.md) was tried later.

@@ -83,4 +83,36 @@ The cluster started in 6.0 s. Both outputs tolerate two losses, were verified, a
 | Largest partition / mean | 1.000 | 1.012 | |
 
 The sort took nearly three times as long as on 0.2.0. That run had no parity and another machine, and this machine's CPUs waited
-169 s for their host during 809 s of CPU time. We have not separated these causes. 2 MB per worker does not fill its 256 MiB.
+169 s for their host during 809 s of CPU time. 2 MB per worker does not fill its 256 MiB.
+
+### The causes, separated
+
+A profile of 400 workers with TLS, on a loaded machine, showed that a repeated sort used 9 core-seconds with one copy and 54 with parity. Of the difference, 37
+were the network threads in TLS handshakes, of about 3 ms each in OpenSSL 3.0. Each sort opened its own connections to 13 holders, and to as many again for
+probes once a call waited for a second. That cost is the same on each worker at any cluster size, so separate machines pay it in parallel: about 0.1 s of one core.
+
+| Change | By itself |
+| --- | --- |
+| Parity connections belong to the worker, and last 30 s beyond a job, like its other calls | Not measured alone. It helps only a job that follows another |
+| The coordinator merges the sample's quantiles with the loser tree instead of a heap of strings | One merge: 0.26 to 0.12 s for 400 members, 0.73 to 0.43 s for 1,000 |
+| It counts the records of ranges by binary search | Two merges instead of four in a round that rereads; 0.01 s for the counts of 400 members |
+
+The last two are on the path of every sort, while all disks wait. By these figures they save 0.8 s on 400 members.
+
+The command above, alternating on one idle 32-core machine, with `--replicas 1` for one copy. All were verified, and the last was compared with NumPy:
+
+| | 0.2.0, one copy | Now, one copy | Now, parity |
+| --- | --- | --- | --- |
+| 1,000 records, which opens the connections, s | 4.5, 6.5, 4.0 | 4.4 | 8.6, 5.0 |
+| 2 GB of `heavy-keys`, s | 3.6, 4.7, 3.3 | 2.3 | 6.0, 6.1 |
+| Of which sampling | 1.7, 2.1, 1.6 | 0.5 | 0.5, 0.5 |
+| CPU per worker, s | 0.06 to 0.08 | 0.05 | 0.15, 0.16 |
+| Coordinator CPU, s | 3.1 to 3.8 | 2.0 | 3.9, 3.4 |
+| Largest worker and coordinator, MiB | 62, 128 | 57, 103 | 66, 124 |
+
+So one copy has not become slower. Parity takes 0.1 core-seconds per worker, mostly for first handshakes by the profile above, and 1,000 workers on 32 cores turn that into 3.7 s.
+The first sort has too few units to reach the holders, so the second opens those connections. Cheaper handshakes would need pre-shared keys in place of
+certificates, and were not tried.
+
+With 400 workers that exchange directly and reread, the only other cost that grew with the member count was the exchange's scan of all peers
+for its status: 12 ms per worker. It stays.

@@ -59,3 +59,28 @@ where up to half of each had been unused.
 Other profiles, one run each, before and after the rule for urgent reads: `ratio --nodes 16` took 60.3 and 60.4 s, and
 `standin --nodes 4 --exchange deferred` 102.5 and 102.7 s. `ratio --nodes 16 --parity` took 65.0 s, and 64.5 s with that
 rule, ten small stripes and long turns. Samples do not wait for reads ahead, because the rule covers only writes.
+
+## Result
+
+`fullspeed --nodes 5 --tls --parity --cores 4 --directory /dev/shm`, now at the profile's full size, alternating on an idle 32-core machine without AVX-512:
+
+| | x T2 | Disk bytes per byte | Seeks per disk | Disks busy |
+| --- | --- | --- | --- | --- |
+| Before (a9e471d) | 0.932, 0.925, 0.913 | 3.36 to 3.37 | 228 to 236 | 96% to 98% |
+| After (b105905) | 0.930, 0.894, 0.899 | 3.33 | 220, 182, 181 | 95% to 98% |
+| A tenth of the rates, one run | 0.833 | 3.27 | 481 | 99.5% |
+
+In the first pair the machine's CPUs waited 72 and 181 s for their host. The last row ran on another machine, with a quarter of each size and rate
+and 25 MB more memory for a worker's fixed part, which keeps the times.
+
+**The quotient is 1.07, 1.08 and 1.12, so 1.05 is still missed.** The 1.20 came from a job of 40% of the size, where seeks weigh more; at the full size
+the old code has 1.10 to 1.12. The 0.064 x T2 between the two good runs and the last row are:
+
+| Part | x T2 |
+| --- | --- |
+| Seeks: 1.45 s of 28 s, against 3.8 s of 260 s | 0.034 |
+| Bytes that larger buffers make the job read again | 0.016 |
+| Idle disks: 0.6 s against 1.3 s | 0.016 |
+
+Neither CPU nor network is the limit. Each setting above trades the first part for the second, or the third, at no gain. What is left is a different schedule: disks that
+only read or only write for seconds, which needs the steps of rereading to be assigned by disk. It was not tried.
