@@ -63,8 +63,8 @@ SCENARIOS = {
     "standin-slow-node": "standin --fault slow-node --fault-seconds 50",
     "standin-destroy": "standin --input-replicas 2 --fault destroy --fault-seconds 40",
     "unthrottled": "unthrottled --input-mb 4000",
-    "one-core": "unthrottled --input-mb 12000 --cores 1 --tls",
-    "one-core-short-records": "unthrottled --input-mb 6000 --cores 1 --record-size 16",
+    "one-core": "unthrottled --input-mb 12000 --cores 1 --tls --warm",
+    "one-core-short-records": "unthrottled --input-mb 6000 --cores 1 --record-size 16 --warm",
     "tenth": "tenth --input-parity --parity --distribution heavy-keys",
 }
 

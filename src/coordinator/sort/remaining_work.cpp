@@ -67,14 +67,14 @@ PassSeconds predict_mean_seconds(const RoundWork& work) {
 }
 
 double WorkSeconds::get_total(double scan_factor, double merge_factor) const {
-  // Disks that are faster than their calibration also shorten the slowest one's time.
-  return std::max(std::min(1.0, scan_factor) * slowest.scan, scan_factor * mean.scan) +
-         std::max(std::min(1.0, merge_factor) * slowest.merge, merge_factor * mean.merge);
+  // Disks that are faster than their calibration also shorten the times at the current rates.
+  return std::max(std::min(1.0, scan_factor) * std::max(slowest.scan, mean.scan), scan_factor * model.scan) +
+         std::max(std::min(1.0, merge_factor) * std::max(slowest.merge, mean.merge), merge_factor * model.merge);
 }
 
 bool WorkSeconds::has_laggard(double time_factor) const {
-  const double factor = kLaggardFactor * std::max(1.0, time_factor);
-  return mean.scan > 0 ? slowest.scan > factor * mean.scan : slowest.merge > factor * mean.merge;
+  const auto pass = mean.scan > 0 ? &PassSeconds::scan : &PassSeconds::merge;
+  return slowest.*pass > kLaggardFactor * std::max(mean.*pass, time_factor * model.*pass);
 }
 
 RoundWork correct_spills(RoundWork start, const RoundWork& end) {
@@ -97,7 +97,8 @@ WorkSeconds estimate_work_seconds(const RoundWork& work, const RoundRates& rates
   const auto member_count = static_cast<double>(work.members.size());
   const double rate_factor = total_rate.calibrated / total_rate.current;
   const PassSeconds mean_seconds = predict_mean_seconds(work);
-  WorkSeconds seconds{.mean = {(work.scan_cost.is_disk_bound ? rate_factor : 1) * mean_seconds.scan,
+  WorkSeconds seconds{.model = mean_seconds,
+                      .mean = {(work.scan_cost.is_disk_bound ? rate_factor : 1) * mean_seconds.scan,
                                (work.merge_cost.is_disk_bound ? rate_factor : 1) * mean_seconds.merge}};
   for (const MemberWork& member : work.members) {
     const PassSeconds own =

@@ -66,12 +66,15 @@ struct DiskRate {
 using RoundRates = std::vector<std::vector<DiskRate>>;
 
 struct WorkSeconds {
-  // The remaining share of the model's time. That of a pass which the disks limit follows their current rates.
+  // The remaining share of the model's time.
+  PassSeconds model;
+  // The same at the disks' current rates, if they limit the pass.
   PassSeconds mean;
   // What the slowest disk or member needs for the work that no other can take over.
   PassSeconds slowest;
 
-  // The work of each pass goes this many times slower than the model says.
+  // The work of each pass has gone this many times slower than the model says. Low current rates show the same delay,
+  // so the larger of the two counts.
   double get_total(double scan_factor, double merge_factor) const;
   // Returns whether the current pass waits for one disk or member, so that its pace says nothing about the others.
   bool has_laggard(double time_factor) const;

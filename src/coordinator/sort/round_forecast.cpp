@@ -64,7 +64,7 @@ double RoundForecast::update_estimate(const RoundPrediction& prediction, double 
                   prediction.model.seconds());
     snapshot_.reset();
   }
-  measure_pace(work, rates, seconds);
+  measure_pace(work, seconds);
   // A scan's bytes have one price, but the disks rebuild the first ones far more slowly than they read the rest.
   const bool is_rebuilding =
       !is_merging_ && work.scan_cost.is_disk_bound && !progress_.round().rebuilt_shares().empty();
@@ -97,7 +97,7 @@ RoundForecast::Snapshot RoundForecast::create_snapshot(RoundWork work) const {
 }
 
 // An interval ends when every member has reported again, so the stall before the detection of a loss is in none.
-void RoundForecast::measure_pace(const RoundWork& work, const RoundRates& rates, const WorkSeconds& seconds) {
+void RoundForecast::measure_pace(const RoundWork& work, const WorkSeconds& seconds) {
   Snapshot end = create_snapshot(work);
   if (snapshot_ && end.earliest_report_seconds <= snapshot_->creation_seconds) return;
   const std::optional<Snapshot> start = std::exchange(snapshot_, end);
@@ -106,14 +106,13 @@ void RoundForecast::measure_pace(const RoundWork& work, const RoundRates& rates,
   const bool is_adopting = adoption_backlog_ && seconds.mean.scan > 0;
   const double max_seconds = kReportTimeoutFraction * context_.get_options().failure_timeout_seconds;
   const bool has_paused_member = end.creation_seconds - start->creation_seconds > max_seconds;
-  if (is_adopting || has_paused_member || seconds.has_laggard(pace_->get_time_factor())) return;
-  // Both estimates use the same rates, so that only progress makes a difference.
+  if (is_adopting || has_paused_member || seconds.has_laggard(later_time_factor_)) return;
   const auto pass = is_merging_ ? &PassSeconds::merge : &PassSeconds::scan;
   const double start_seconds =
-      estimate_work_seconds(is_merging_ ? start->work : correct_spills(start->work, work), rates).mean.*pass;
+      predict_mean_seconds(is_merging_ ? start->work : correct_spills(start->work, work)).*pass;
   if (start_seconds == 0) return;
   pace_->add_interval({.elapsed_seconds = end.mean_report_seconds - start->mean_report_seconds,
-                       .work_seconds = start_seconds - seconds.mean.*pass,
+                       .work_seconds = start_seconds - seconds.model.*pass,
                        .busy_seconds = std::max(0.0, end.busy_seconds - start->busy_seconds),
                        .transfer_seconds = (end.transferred_bytes - start->transferred_bytes) *
                                            (is_merging_ ? work.merge_cost : work.scan_cost).seconds_per_byte});

@@ -73,8 +73,8 @@ class RoundForecast {
   MemberWork describe_member(std::uint32_t index, double range_bytes, double spill_bytes, double output_factor) const;
   void apply_adoption(double adoption_seconds, RoundWork& work);
   Snapshot create_snapshot(RoundWork work) const;
-  // `seconds` is the estimate for `work` at `rates`.
-  void measure_pace(const RoundWork& work, const RoundRates& rates, const WorkSeconds& seconds);
+  // `seconds` is the estimate for `work`.
+  void measure_pace(const RoundWork& work, const WorkSeconds& seconds);
 
   const JobContext& context_;
   const SortParameters& parameters_;

@@ -62,6 +62,12 @@ TEST_F(RemainingWorkTest, SlowMemberWritesAndReadsItsOwnRuns) {
   EXPECT_GT(estimate_seconds(), 2 * 200 / 0.5);
 }
 
+TEST_F(RemainingWorkTest, LowRatesAndThePaceThatTheyCauseCountOnce) {
+  rates_.assign(4, std::vector<DiskRate>(2, {1, 0.25}));
+  EXPECT_DOUBLE_EQ(estimate_seconds(/*time_factor=*/2), 4 * 200);
+  EXPECT_DOUBLE_EQ(estimate_seconds(/*time_factor=*/5), 5 * 200);
+}
+
 TEST_F(RemainingWorkTest, SmallerExpectedSpillIsNoProgress) {
   RoundWork end = work_;
   work_.members[0].spill_bytes = 400;
