@@ -59,6 +59,7 @@ SCENARIOS = {
     "slow-node-10": "ratio --fault slow-node --fault-seconds 10",
     "slow-node-replicated": f"{REPLICATED} --fault slow-node --fault-seconds 30",
     "slow-quarter": f"{REPLICATED} --fault slow-quarter",
+    "slow-cluster": "ratio --fault slow-cluster --fault-seconds 10",
     "standin-slow-disk": "standin --fault slow-disk --fault-seconds 20",
     "standin-slow-node": "standin --fault slow-node --fault-seconds 50",
     "standin-destroy": "standin --input-replicas 2 --fault destroy --fault-seconds 40",

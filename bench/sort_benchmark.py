@@ -31,6 +31,7 @@ FAULTS = {
     "slow-disk": f"one disk becomes {SLOW_FACTOR} x slower",
     "slow-node": f"all disks of one worker become {SLOW_FACTOR} x slower",
     "slow-quarter": "all disks of a quarter of the workers become 2 x slower",
+    "slow-cluster": f"all disks become {SLOW_FACTOR} x slower",
 }
 
 
@@ -82,6 +83,8 @@ def inject_fault(cluster: LocalCluster, profile: Profile, arguments: argparse.Na
         cluster.start()
     elif fault == "failover":
         cluster.kill("coordinator", cluster.find_leader_index())
+    elif fault == "slow-cluster":
+        cluster.set_all_disk_rates(profile.disk_rate / SLOW_FACTOR)
     elif fault == "slow-quarter":
         for disk in sum(disks[: arguments.nodes // 4], []):
             write_disk_emulation(disk, profile.disk_rate / 2)
