@@ -64,3 +64,13 @@ Local clusters never had this race, since each has a loopback address of its own
 `test_target_of_offloaded_output_is_lost` and, under ThreadSanitizer, `test_every_number_of_a_job_may_be_extreme` each failed once
 before the changes above, and their logs were not kept. On 24 clusters at once they then passed 24 and 12 times. The shared real disk is
 a likely cause of both, but that is not confirmed.
+
+## The whole suite on two cores
+
+All 1,019 unit tests passed on two cores that other work shared, in 376 s, and 748 of 749 integration tests in 73 minutes. The one
+failure expected the planner to choose two hops for 64 workers. They had measured their links of 1.8 MB/s together at start, most of them
+at 0.24 to 0.66 MB/s. The test now stores a calibration, and passes on one core too.
+
+Three runs of the integration tests, eight of the unit tests and three of both under each sanitizer, at load averages of 30 to 250, had
+no failure. In a further run, whose program was being relinked, two chaos profiles found a paused process gone. The cause is not known. `pause`
+had accepted a process that had already exited, and restarted processes had shared pytest's process group; both are corrected.

@@ -1,5 +1,6 @@
 """A sort through relays gives the output of a direct one, under back-pressure and when a relay fails."""
 
+import json
 from contextlib import closing
 
 import pytest
@@ -136,8 +137,16 @@ def test_planner_restarts_with_a_direct_exchange_if_ordered_input_overloads_a_re
     group_size = 8
     node_count = group_size**2
     # Two hops take half of the disks' time, and the overloaded relay would take two and a half times as long.
-    rates = {"disk_bandwidth": "500kB/s", "link_bandwidth": "1800kB/s"}
+    disk_rate, link_rate = 500_000, 1_800_000
+    rates = {"disk_bandwidth": f"{disk_rate}B/s", "link_bandwidth": f"{link_rate}B/s"}
     cluster = start_cluster(nodes=node_count, disks=1, memory="48MiB", **rates)
+    # Workers that start together on few CPUs measure a fraction of their links' rate.
+    cluster.stop()
+    disk = {"read_bytes_per_second": disk_rate, "write_bytes_per_second": disk_rate}
+    calibration = json.dumps({"format_version": 1, "disk": disk, "link_bytes_per_second": link_rate})
+    for node_index in range(node_count):
+        (cluster.list_disks(node_index)[0] / "calibration.json").write_text(calibration)
+    cluster.start()
     expected_records = sort_records(make_records(node_count * 20_000))
     range_size = len(expected_records) // node_count
     # The workers that share their relays hold the ranges of one group.
