@@ -104,6 +104,12 @@ waits for the slowest of 14 disks, some of which already have a scan's deep queu
 
 ## What stays above the bound
 
+The final figures are in docs/performance.md. Those for 24 and 40 nodes ran side by side on one idle 32-core machine, and the others once each on four cores. The
+runs `5 removed`, `5 replaced` and `8 replaced` were stopped before their closing `verify` had ended.
+
+- **40 nodes: 1.28.** Of the 10.0 s, 7.8 are the bound, 0.7 seeks, 0.55 the imbalance and the rest of the busiest disk, 0.6 the first and last rows, and 0.35 the two checks with their planning. The target is
+  9.77 s. Untried: omitting the second check when no copy has failed, copying the manifest less often, and reading adjacent units of a source with one request.
+- **One of three runs on 24 nodes took 1.35**, with the same busiest disk as the others. It was the first on a fresh machine, whose CPU time was half as large again; the cause is not confirmed.
 - **Small datasets.** With 210 MB per node a repair lasts 6 to 8 s, of which the checks and the first and last rows take 0.7 s: 1.31 times the bound on 24 nodes, 1.37 on 32, and
   1.56 on 40 before the last change.
 - **More than about 150 nodes**, by calculation. At the firm the bound is 5.4 s. Sixteen rings reach at most 240 of the 399 survivors, so the busiest disks need 12 s, and each of the
