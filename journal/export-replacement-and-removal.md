@@ -34,6 +34,9 @@ An independent check then lost the old export with two failed replacements in a 
 done, which was true while every later attempt destroyed the contents. Now the first job left the ledger, and the second took its marker
 for a confirmed one and dropped the backup. Such a cleanup is repeated until the later attempt has left neither a claim nor a backup.
 
+After that, 879 replacements under faults all left the expected export. Once, a cancelled job's late `prepare` left an empty staging
+directory, which the next export or `unexport` removes.
+
 A claim removes earlier staging directories before it may refuse, or a cancelled replacement would leave its staged records behind.
 
 ## Removal

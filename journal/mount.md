@@ -86,6 +86,13 @@ the kernel's copy is 11%, ours 9%, decryption 7% and the CRCs 5%, so no single c
 one kernel and 16 physical cores.
 
 `ratio --nodes 32`, with several parity layouts, reads at 0.948 and 0.953, and at 0.953 with 64 buffers; its `layout_bound` is 0.977.
+`standin --nodes 6 --input-mb 1300`, which spills, reads at 0.950 (one run).
+
+**With parity at full rates, 90% is not shown.** Six nodes on one machine miss it, and we could not separate their contention from
+the product's limits. `fullspeed --nodes 5 --input-mb 1200 --consumers 1` on 8 cores and 32 GB gave 167 to 180 MB/s for the slowest
+node and 636 to 639 for the fastest, in three reads, with a `layout_bound` of 0.79. That sort took 17 s, and the data and workers nearly filled
+the memory, but the cause was not found. Untried: one machine for each node, and reading the checksums of a segment's files without a
+seek back.
 
 ## Long parity segments
 
