@@ -88,11 +88,24 @@ one kernel and 16 physical cores.
 `ratio --nodes 32`, with several parity layouts, reads at 0.948 and 0.953, and at 0.953 with 64 buffers; its `layout_bound` is 0.977.
 `standin --nodes 6 --input-mb 1300`, which spills, reads at 0.950 (one run).
 
-**With parity at full rates, 90% is not shown.** Six nodes on one machine miss it, and we could not separate their contention from
-the product's limits. `fullspeed --nodes 5 --input-mb 1200 --consumers 1` on 8 cores and 32 GB gave 167 to 180 MB/s for the slowest
-node and 636 to 639 for the fastest, in three reads, with a `layout_bound` of 0.79. That sort took 17 s, and the data and workers nearly filled
-the memory, but the cause was not found. Untried: one machine for each node, and reading the checksums of a segment's files without a
-seek back.
+Six nodes with parity on one machine miss 90%, and `fullspeed --nodes 5 --input-mb 1200 --consumers 1` on a virtual machine gave only 167 to 639 MB/s.
+So `fullspeed` ran at full size on five eight-core machines, with TLS, parity, and disks emulated over tmpfs. Fractions of 800 MB/s, in the order of the nodes:
+
+| Consumer | Fractions |
+| --- | --- |
+| `cat`, a new mount for each of three reads | 0.22 to 0.43 on all nodes |
+| `dd iflag=direct`, a new mount, one node | 0.83 |
+| `get --partition` of the local partition, twice | 0.85, 0.93 |
+| `cat` in a cgroup of 128 MiB, the first read of the mount | 0.88, 0.66, 0.83, 0.82, 0.87 |
+| The same, the next three reads, worst | 0.933, **0.861**, 0.941, 0.936, 0.942 |
+| `layout_bound` | 0.948, **0.883**, 0.966, 0.961, 0.965 |
+
+The first row is the machines' doing. They return free pages to their host, so `dd` into tmpfs wrote only 233 and 265 MB/s, and `cat` spent 30 of its
+32 s in the kernel. The cgroup makes the page cache reuse its pages. The mount's own buffers have the same cost once, in its first read.
+
+Each node then reads at 97% to 98% of what its placement allows, and **one node misses 90% because of that placement**. A stripe goes to the disk with the
+shortest queue, whatever data that disk has already. Untried: evening out the data whenever the disks are not the sort's limit, as they were not here (71.5 s, through
+the machines' tunnels), and reading the checksums of a segment's files without a seek back.
 
 ## Long parity segments
 
