@@ -312,7 +312,8 @@ void ExportDirectory::restore_latest_backup() const {
 void ExportDirectory::revoke() const {
   claim_and_run([this] {
     if (!list_backup_names().empty()) return restore_latest_backup();
-    inspect();
+    // The _SUCCESS of a failed job would hide earlier exports from readers, so foreign files must not keep it.
+    if (!has_complete_marker() || holds_confirmed_export()) inspect();
     mark_incomplete();
     remove_files();
   });

@@ -276,6 +276,14 @@ TEST_F(ExportReplacementTest, WorkersThatShareTheDirectoryRetireItInAnyInterleav
   }
 }
 
+TEST_F(ExportReplacementTest, ForeignFileDoesNotKeepTheMarkerOfAFailedJob) {
+  fs::remove_all(directory_);
+  run_steps(list_replacement_steps(2));
+  io::write_file_atomically(directory_ / "notes.txt", "foreign");
+  ASSERT_TRUE(try_revoke(3));
+  EXPECT_THAT(read_directory(), ElementsAre(Key("_INCOMPLETE"), Pair("notes.txt", "foreign")));
+}
+
 TEST_F(ExportReplacementTest, LateRemovalOfABackupLeavesThatOfTheNextJob) {
   run_steps(list_replacement_steps(2));
   run_steps(list_replacement_steps(4, "newer", "next"));
