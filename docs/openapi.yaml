@@ -373,7 +373,7 @@ components:
         submitted_unix_ms: {type: integer, format: int64}
         elapsed_seconds: {type: number, description: "From submission, queueing included."}
         phase: {type: string}
-        progress: {type: number, description: "In [0, 1]. For a sort, the share of its predicted time that has passed. A fault does not lower it."}
+        progress: {type: number, description: "In [0, 1]. For a sort, the share of its predicted time that has passed. Only a failover lowers it."}
         remaining_seconds: {type: number}
         deadline_at_risk: {type: boolean}
         record_count: {type: integer, format: int64, minimum: 0}

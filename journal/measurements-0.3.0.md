@@ -56,3 +56,27 @@ idle 32-core machine. All outputs were verified. The target is 1.10 x the unifor
 
 An earlier build took 64.2 and 66.6 s, so two of five runs miss. The extended sample costs 2.6 s, and still leaves ranges up to 4%
 too large, with some spilling. The cures are in [sampling-ordered-runs.md](sampling-ordered-runs.md).
+
+## After the last changes to the data path (c5fb828)
+
+Small stripe buffers, designed rings, pacing and the evenly spaced sample all touch the nightly job, so it ran again. One worker on each
+two-core machine, TLS, memory cgroups, emulated disks and links, new seeds, verified outputs, one run each.
+
+| Job | Seconds | Sample | Pass 1 | Pass 2 | Sync | Before |
+| --- | --- | --- | --- | --- | --- | --- |
+| `tenth`, 16 machines, `heavy-keys`, parity in and out | 346.3 | 1.9 | 125.1 | 217.7 | 1.7 | 344.5 |
+| `tenth`, 16 machines, one copy | 321.2 | 1.0 | 125.0 | 193.8 | 1.4 | 320.7 to 321.2 on 8 |
+| `tenth`, 8 machines, a quarter of the link | 379.0 | 1.0 | 138.9 | 238.0 | 1.1 | 391.2 |
+| `standin`, 8 machines | 105.0 | 0.5 | 50.5 | 53.4 | 0.6 | 103.0 to 103.7 on one machine |
+
+The first job's parity took 0.146 bytes per byte. From second 48 on, its predicted end was 337 to 343 s, so at most 2.7% early.
+
+`ratio --nodes 16 --tls` on tmpfs without cgroups, four or five clusters at once on an idle 32-core machine, alternating with 0.2.0 (70.1, 69.8, 70.0 s):
+
+| Options | Seconds |
+| --- | --- |
+| None | 60.1, 59.9, 60.1 |
+| `sorted`; `sorted-runs`; `payments` | 55.6, 55.8, 55.7; 63.3, 63.0, 63.4; 47.1, 47.2, 47.4 |
+| `--parity` | 64.9, 64.8, 64.8 |
+| Two input replicas: `destroy` at 6 s; at 30 s; `slow-disk` | 82.2, 82.3, 82.4; 99.8, 99.9, 99.5; 64.2, 64.1, 64.3 |
+| One input replica: `restart` at 42 s | 91.6, 91.2, 91.1 |
