@@ -124,3 +124,34 @@ deadlock of `test_reads_during_sort.py`, since it had no reader at the start of 
 
 The second driver ran again on a17d482, with a new seed and while CI compiled: 196 successful sorts on 11 clusters and 172 runs of
 `sort-file` gave no finding.
+
+## Third check: replaced exports and several rings
+
+The second driver got two more workloads. One runs chains of `export --replace` on separate, shared and missing roots. It stops a worker or
+the leader in a chosen step, and then cancels the job, fails it with a foreign file, or lets it go on. The documented reader must end with
+the last export that succeeded. The other sorts about 1 GB with parity on 6 to 40 workers, in two or three layouts above 16. It cancels and
+preempts sorts, destroys two workers or racks, reads, repairs, destroys two more, and scrubs.
+
+| Count | c5fb828 | 82b6e3f |
+| --- | --- | --- |
+| Clusters; faults | 76; 2,035 | 29; 711 |
+| Sorts that succeeded | 513 | 64 |
+| Replacements in chains; those that failed or were cancelled | 1,028; 577 | 529; 293 |
+| Destroyed workers; degraded reads | 90; 66 | 18; 14 |
+| `sort-file` | 145 | 97 |
+
+No byte was wrong. On 5e4342f, named tokens stayed revoked across two restores, and 40 workers passed with AES-GCM from libgcrypt.
+
+| Bug | State |
+| --- | --- |
+| A cleanup that met a later attempt counted as done. A replaced export stayed, or two failed replacements lost the old one. Reading the code found the second case, and about 360 random replacements had not | Fixed in 7346be0 |
+| In a directory without a backup, a foreign file kept the `_SUCCESS` of a failed job, which hid the restored export | Fixed in 82b6e3f |
+| The step `prepare` of a cancelled job can run after its revocation, and leave an empty `.attempt-*` directory (6 of 1,557). `unexport` leaves it too if no marker lies beside it | Open |
+
+Other findings were errors of the driver, or documented. Two commands failed on two workers, whose output had been published with one copy (`dataset_degraded`). And a
+stall of the checker's cores timed out all workers of two clusters. A leader that is killed just after a new cluster's first registrations
+knows no workers until they reconnect, and refuses a `put` meanwhile.
+
+No fault test was weakened: reserved ports, the stored calibration and positions by `count_passes` are as strict, and the check of paused processes and
+the restore test are stricter. The tolerance of the busiest source's model went from 5% to 15% and back, now without the case of 16 workers.
+The modeled cost of a loss with parity has new bounds, 1.01 to 1.1 instead of 1.03 to 1.25.
