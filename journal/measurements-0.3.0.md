@@ -69,7 +69,8 @@ two-core machine, TLS, memory cgroups, emulated disks and links, new seeds, veri
 | `tenth`, 8 machines, a quarter of the link | 379.0 | 1.0 | 138.9 | 238.0 | 1.1 | 391.2 |
 | `standin`, 8 machines | 105.0 | 0.5 | 50.5 | 53.4 | 0.6 | 103.0 to 103.7 on one machine |
 
-The first job's parity took 0.146 bytes per byte. From second 48 on, its predicted end was 337 to 343 s, so at most 2.7% early.
+The last row looked like a regression, but alternating on one idle machine the earlier build (e2ad416) took 103.4, 103.2 and 102.9 s, and this one
+103.3, 103.0 and 102.6 s. The first job's parity took 0.146 bytes per byte. From second 48 on, its predicted end was 337 to 343 s, so at most 2.7% early.
 
 `ratio --nodes 16 --tls` on tmpfs without cgroups, four or five clusters at once on an idle 32-core machine, alternating with 0.2.0 (70.1, 69.8, 70.0 s):
 
