@@ -40,6 +40,7 @@ class Profile:
 
 PROFILES = {
     "tenth": Profile(10e9, 6_400_000_000, 20e6, 125e6),
+    "fortieth": Profile(2.5e9, 1_600_000_000, 5e6, 31.25e6),
     "standin": Profile(2e9, 256 * MIB, 20e6, 125e6),
     "ratio": Profile(420e6, 256 * MIB, 5e6, 31.25e6),
     "fullspeed": Profile(6.25e9, 4_000_000_000, 200e6, 1250e6),

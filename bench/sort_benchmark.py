@@ -10,29 +10,21 @@ import json
 import os
 import random
 import secrets
-import signal
 import statistics
 import tempfile
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
-from benchmark_cluster import Client, Document, LocalCluster, write_disk_emulation
+from benchmark_cluster import Client, Document, LocalCluster
+from faults import FaultInjector, describe_faults, draw_night, parse_fault, resolve_faults
 from profiles import MIB, PROFILES, RECORD_SIZE, Profile
 
-SLOW_FACTOR = 3
 EMULATION_RELOAD_SECONDS = 1
 REPAIR_TIMEOUT_SECONDS = 900
 COMPRESSION_RATIOS = {"payments": 2.0}
-FAULTS = {
-    "destroy": "one worker stops responding permanently",
-    "restart": "one worker is killed and started again",
-    "failover": "the leading coordinator is killed",
-    "slow-disk": f"one disk becomes {SLOW_FACTOR} x slower",
-    "slow-node": f"all disks of one worker become {SLOW_FACTOR} x slower",
-    "slow-quarter": "all disks of a quarter of the workers become 2 x slower",
-    "slow-cluster": f"all disks become {SLOW_FACTOR} x slower",
-}
 
 
 def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
@@ -56,8 +48,9 @@ def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--parity", action="store_true", help="protect the output by parity instead of replicas")
     parser.add_argument("--input-parity", action="store_true", help="the same for the input")
     parser.add_argument("--exchange", choices=["direct", "two-hop", "deferred"], help="default: the planner's choice")
-    parser.add_argument("--fault", choices=FAULTS, help="; ".join(f"{name}: {text}" for name, text in FAULTS.items()))
-    parser.add_argument("--fault-seconds", type=float, default=0, help="time after submission; default: before")
+    parser.add_argument("--fault", type=parse_fault, action="append", default=[], help=describe_faults())
+    parser.add_argument("--fault-seconds", type=float, default=0, help="for faults without a time; default: before")
+    parser.add_argument("--night", action="store_true", help="add the faults of an imperfect night, drawn by the seed")
     parser.add_argument("--calibrate", action="store_true", help="tell the planner about a fault before submission")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--threads", type=int, help="threads per worker; default: --cores")
@@ -70,27 +63,6 @@ def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--cluster", type=Path, help="use the running cluster of start_host.py in this directory")
     parser.add_argument("--status-file", type=Path, help="receives the whole status of the last sort")
     return parser.parse_args(words)
-
-
-def inject_fault(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace) -> None:
-    fault = arguments.fault
-    disks = cluster.list_disks()
-    if fault == "destroy":
-        # Unlike SIGKILL, this closes no connection, so detection takes the whole failure timeout.
-        cluster.send_signal("worker", 1, signal.SIGSTOP)
-    elif fault == "restart":
-        cluster.kill("worker", 1)
-        cluster.start()
-    elif fault == "failover":
-        cluster.kill("coordinator", cluster.find_leader_index())
-    elif fault == "slow-cluster":
-        cluster.set_all_disk_rates(profile.disk_rate / SLOW_FACTOR)
-    elif fault == "slow-quarter":
-        for disk in sum(disks[: arguments.nodes // 4], []):
-            write_disk_emulation(disk, profile.disk_rate / 2)
-    else:
-        for disk in disks[1][:1] if fault == "slow-disk" else disks[1]:
-            write_disk_emulation(disk, profile.disk_rate / SLOW_FACTOR)
 
 
 def generate_input(client: Client, profile: Profile, arguments: argparse.Namespace, seed: int) -> None:
@@ -138,34 +110,41 @@ def verify_output(client: Client, arguments: argparse.Namespace) -> None:
     client.run("verify", "output", *(f"--input={name}" for name in list_inputs(arguments)))
 
 
-def sort_input(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace) -> Document:
+def sort_input(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace, seed: int) -> Document:
     options = ["--key", arguments.key, "--json"] + (["--unique", arguments.unique] if arguments.unique else [])
     options += ["--parity"] if arguments.parity else ["--replicas", arguments.output_replicas]
     options += ["--exchange", arguments.exchange] if arguments.exchange else []
     options += ["--group-prefix", arguments.group_prefix] if arguments.group_prefix else []
     options += ["--partition-like", "history"] if arguments.partition_like else []
     command = ["sort", *list_inputs(arguments), "output", *options]
-    if arguments.fault and not arguments.fault_seconds:
-        inject_fault(cluster, profile, arguments)
+    faults = resolve_faults(arguments.fault, arguments.nodes, arguments.fault_seconds)
+    faults += draw_night(seed, profile, arguments.nodes) if arguments.night else []
+    injector = FaultInjector(cluster, profile, arguments.nodes, seed)
+    has_ended = threading.Event()
+    if early_faults := [fault for fault in faults if not fault.seconds]:
+        injector.inject_on_schedule(early_faults, has_ended)
         time.sleep(EMULATION_RELOAD_SECONDS)
     if arguments.calibrate:
         cluster.run("calibrate")
     prediction = json.loads(cluster.run(*command, "--dry-run"))
     sort = cluster.spawn(*command)
-    if arguments.fault and arguments.fault_seconds:
-        time.sleep(arguments.fault_seconds)
-        inject_fault(cluster, profile, arguments)
-    status: Document = json.loads(cluster.wait_for_output(sort))
+    with ThreadPoolExecutor() as executor:
+        injection = executor.submit(injector.inject_on_schedule, filter(lambda fault: fault.seconds, faults), has_ended)
+        try:
+            status: Document = json.loads(cluster.wait_for_output(sort))
+        finally:
+            has_ended.set()
+        injection.result()
     if "parity_reduced" in status["counters"]:
         status["repair_seconds"] = time_output_repair(cluster)
-    return {**status, "predicted_seconds": prediction["seconds"]}
+    return {**status, "predicted_seconds": prediction["seconds"], "faults": [str(fault) for fault in faults]}
 
 
 def run_on_existing_cluster(binary: Path, profile: Profile, arguments: argparse.Namespace, seed: int) -> Document:
     cluster = LocalCluster(binary, arguments.cluster)
     cluster.wait_for_workers(arguments.nodes)
     generate_input(cluster, profile, arguments, seed)
-    status = sort_input(cluster, profile, arguments)
+    status = sort_input(cluster, profile, arguments, seed)
     cluster.set_all_disk_rates(profile.disk_rate)
     verify_output(cluster, arguments)
     for name in (*list_inputs(arguments), "output"):
@@ -175,7 +154,8 @@ def run_on_existing_cluster(binary: Path, profile: Profile, arguments: argparse.
 
 def run_on_new_cluster(binary: Path, profile: Profile, arguments: argparse.Namespace, seed: int) -> Document:
     cluster = LocalCluster(binary, Path(tempfile.mkdtemp(prefix="pipesort-", dir=arguments.directory)))
-    options = ["--nodes", arguments.nodes, "--coordinators", 2 if arguments.fault == "failover" else 1]
+    coordinator_count = 1 + sum(fault.name == "failover" for fault in arguments.fault)
+    options = ["--nodes", arguments.nodes, "--coordinators", coordinator_count]
     thread_count = arguments.threads or arguments.cores
     options += ["--tls"] * arguments.tls + (["--threads", thread_count] if thread_count else [])
     cluster.start_with_profile(profile, *options)
@@ -189,7 +169,7 @@ def run_on_new_cluster(binary: Path, profile: Profile, arguments: argparse.Names
         if arguments.warm:
             cluster.run("sort", "input", "warm-up", "--key", arguments.key, "--replicas", 1)
             cluster.run("rm", "warm-up")
-        status = sort_input(cluster, profile, arguments)
+        status = sort_input(cluster, profile, arguments, seed)
         cluster.set_all_disk_rates(0)
         verify_output(cluster, arguments)
         return status
@@ -229,7 +209,7 @@ def summarize(status: Document, profile: Profile, arguments: argparse.Namespace)
     }
     phases = {name: round(value, 2) for name, value in status["phases"].items() if value >= 0.005}
     rounded = {name: round(value, 3) for name, value in summary.items()}
-    return {**rounded, "phases": phases, "counters": status["counters"]}
+    return {**rounded, "phases": phases, "counters": status["counters"], "faults": status["faults"]}
 
 
 def apply_overrides(profile: Profile, arguments: argparse.Namespace) -> Profile:
