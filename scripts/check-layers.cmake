@@ -5,7 +5,7 @@ cmake_minimum_required(VERSION 3.25)
 set(directories
   util io record
   sort/partition sort/runs sort/merge sort/file
-  net/security net/transport net/rpc exchange storage/parity storage plan catalog
+  net/security net/transport net/rpc exchange storage storage/parity storage/partition plan catalog
   worker worker/round worker/tasks worker/daemon
   coordinator/core coordinator/jobs coordinator/sort coordinator/leader coordinator/server
   client client/mount cli cli/local_cluster cli/commands)

@@ -13,8 +13,8 @@
 #include "client/transfer.h"
 #include "io/file.h"
 #include "storage/manifest_layout.h"
-#include "storage/parity_sources.h"
-#include "storage/partition_reader.h"
+#include "storage/parity/sources.h"
+#include "storage/partition/partition_reader.h"
 #include "storage/piece_read.h"
 #include "util/mutex.h"
 

@@ -7,8 +7,8 @@
 #include "plan/pipeline_settings.h"
 #include "storage/manifest_layout.h"
 #include "storage/parity/codec.h"
+#include "storage/parity/holder.h"
 #include "storage/parity/topology.h"
-#include "storage/parity_holder.h"
 
 namespace pipesort::plan {
 namespace {

@@ -10,10 +10,10 @@
 #include "sort/merge/run_store.h"
 #include "sort/runs/block.h"
 #include "storage/manifest_layout.h"
-#include "storage/parity_holder.h"
-#include "storage/piece_rebuild.h"
+#include "storage/parity/holder.h"
+#include "storage/parity/piece_rebuild.h"
+#include "storage/partition/striped_partition_writer.h"
 #include "storage/replica_reader.h"
-#include "storage/striped_partition_writer.h"
 #include "util/error.h"
 
 namespace pipesort::plan {

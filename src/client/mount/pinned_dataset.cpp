@@ -1,6 +1,6 @@
 #include "client/mount/pinned_dataset.h"
 
-#include "storage/parity_sources.h"
+#include "storage/parity/sources.h"
 #include "util/random_id.h"
 
 namespace pipesort::client {

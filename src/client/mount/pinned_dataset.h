@@ -4,7 +4,7 @@
 #include <stop_token>
 
 #include "client/dataset_reading.h"
-#include "storage/partition_reader.h"
+#include "storage/partition/partition_reader.h"
 #include "util/mutex.h"
 
 namespace pipesort::client {

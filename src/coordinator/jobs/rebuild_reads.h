@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "coordinator/core/cluster_view.h"
-#include "storage/parity_sources.h"
+#include "storage/parity/sources.h"
 
 namespace pipesort::coordinator {
 

@@ -7,7 +7,7 @@
 #include "coordinator/jobs/parity_tasks.h"
 #include "coordinator/jobs/retry_budget.h"
 #include "coordinator/jobs/worker_selection.h"
-#include "storage/partition_reader.h"
+#include "storage/partition/partition_reader.h"
 
 namespace pipesort::coordinator {
 namespace {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "coordinator/sort/sort_admission.h"
-#include "storage/parity_sources.h"
+#include "storage/parity/sources.h"
 
 // Input files that no member can scan are divided into shares, which all members rebuild from parity.
 namespace pipesort::coordinator {

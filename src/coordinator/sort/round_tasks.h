@@ -6,7 +6,7 @@
 
 #include "coordinator/core/resumable_job_context.h"
 #include "coordinator/sort/round_members.h"
-#include "storage/parity_sources.h"
+#include "storage/parity/sources.h"
 
 namespace pipesort::coordinator {
 

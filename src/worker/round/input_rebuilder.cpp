@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/piece_rebuild.h"
+#include "storage/parity/piece_rebuild.h"
 #include "util/random_id.h"
 
 namespace pipesort::worker {

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "plan/pipeline_settings.h"
-#include "storage/parity_sources.h"
+#include "storage/parity/sources.h"
 #include "util/buffer_pool.h"
 #include "worker/round/input_layout.h"
 

@@ -4,7 +4,7 @@
 
 #include "io/declared_bytes.h"
 #include "sort/merge/output_sink.h"
-#include "storage/striped_partition_writer.h"
+#include "storage/partition/striped_partition_writer.h"
 #include "util/thread_group.h"
 #include "worker/round/round.h"
 

@@ -1,6 +1,6 @@
 #include "worker/round/round_task.h"
 
-#include "storage/parity_holder.h"
+#include "storage/parity/holder.h"
 #include "util/thread_group.h"
 #include "worker/peer_memory.h"
 #include "worker/round/range_builder.h"

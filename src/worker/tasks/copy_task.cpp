@@ -1,6 +1,6 @@
 #include "storage/manifest_layout.h"
+#include "storage/parity/piece_rebuild.h"
 #include "storage/peer_client.h"
-#include "storage/piece_rebuild.h"
 #include "worker/tasks/replica_write_queue.h"
 
 namespace pipesort::worker {

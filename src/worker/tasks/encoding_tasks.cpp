@@ -1,8 +1,8 @@
 #include <deque>
 
 #include "plan/parity_settings.h"
-#include "storage/parity_holder.h"
-#include "storage/parity_sender.h"
+#include "storage/parity/holder.h"
+#include "storage/parity/sender.h"
 #include "storage/parity_service.h"
 #include "storage/replica_reader.h"
 #include "util/buffer_pool.h"

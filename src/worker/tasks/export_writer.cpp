@@ -7,7 +7,7 @@
 #include "storage/export_file_name.h"
 #include "storage/file_store.h"
 #include "storage/manifest_layout.h"
-#include "storage/parity_sources.h"
+#include "storage/parity/sources.h"
 #include "util/logging.h"
 #include "worker/tasks/plain_file_writer.h"
 

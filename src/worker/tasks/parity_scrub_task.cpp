@@ -1,4 +1,4 @@
-#include "storage/parity_scrub.h"
+#include "storage/parity/scrub.h"
 #include "util/random_id.h"
 #include "worker/tasks/task_run.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "plan/pipeline_settings.h"
-#include "storage/parity_sources.h"
+#include "storage/parity/sources.h"
 #include "util/utf8.h"
 
 namespace pipesort::worker {

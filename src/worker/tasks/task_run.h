@@ -4,8 +4,8 @@
 #include <map>
 #include <vector>
 
-#include "storage/parity_sources.h"
-#include "storage/partition_reader.h"
+#include "storage/parity/sources.h"
+#include "storage/partition/partition_reader.h"
 #include "util/mutex.h"
 #include "util/thread_group.h"
 #include "worker/task.h"

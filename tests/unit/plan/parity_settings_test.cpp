@@ -4,7 +4,7 @@
 
 #include "plan/pipeline_settings.h"
 #include "storage/parity/codec.h"
-#include "storage/striped_partition_writer.h"
+#include "storage/partition/striped_partition_writer.h"
 
 namespace pipesort::plan {
 namespace {

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "storage/parity/codec.h"
-#include "storage/parity_scrub.h"
+#include "storage/parity/scrub.h"
 #include "storage/storage_fixture.h"
 
 namespace pipesort::storage {

@@ -1,4 +1,4 @@
-#include "storage/parity_holder.h"
+#include "storage/parity/holder.h"
 
 #include <gmock/gmock.h>
 
@@ -6,8 +6,8 @@
 
 #include "storage/parity/codec.h"
 #include "storage/parity_service.h"
+#include "storage/partition/striped_partition_writer.h"
 #include "storage/storage_fixture.h"
-#include "storage/striped_partition_writer.h"
 
 namespace pipesort::storage {
 namespace {

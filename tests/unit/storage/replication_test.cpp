@@ -1,6 +1,6 @@
+#include "storage/partition/striped_partition_writer.h"
 #include "storage/peer_protocol.h"
 #include "storage/storage_fixture.h"
-#include "storage/striped_partition_writer.h"
 
 namespace pipesort::storage {
 namespace {

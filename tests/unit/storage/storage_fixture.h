@@ -7,7 +7,7 @@
 #include "net/network_fixture.h"
 #include "record/generator.h"
 #include "storage/file_writer.h"
-#include "storage/partition_reader.h"
+#include "storage/partition/partition_reader.h"
 #include "storage/peer_client.h"
 #include "storage/peer_service.h"
 #include "storage/replica_reader.h"

@@ -1,10 +1,10 @@
-#include "storage/parity_scrub.h"
+#include "storage/parity/scrub.h"
 
 #include <algorithm>
 #include <cstring>
 #include <deque>
 
-#include "storage/piece_rebuild.h"
+#include "storage/parity/piece_rebuild.h"
 
 namespace pipesort::storage {
 namespace {

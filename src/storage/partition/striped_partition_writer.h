@@ -8,7 +8,7 @@
 
 #include "proto/sort_round.pb.h"
 #include "storage/file_writer.h"
-#include "storage/parity_sender.h"
+#include "storage/parity/sender.h"
 #include "util/buffer_pool.h"
 #include "util/mutex.h"
 

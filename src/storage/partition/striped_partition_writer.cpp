@@ -1,4 +1,4 @@
-#include "storage/striped_partition_writer.h"
+#include "storage/partition/striped_partition_writer.h"
 
 #include <algorithm>
 #include <cmath>

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "storage/parity/codec.h"
-#include "storage/parity_sources.h"
+#include "storage/parity/sources.h"
 #include "storage/peer_protocol.h"
 #include "util/buffer_pool.h"
 

@@ -1,4 +1,4 @@
-#include "storage/parity_sources.h"
+#include "storage/parity/sources.h"
 
 #include <algorithm>
 

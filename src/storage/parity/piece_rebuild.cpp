@@ -1,4 +1,4 @@
-#include "storage/piece_rebuild.h"
+#include "storage/parity/piece_rebuild.h"
 
 #include <algorithm>
 #include <array>

@@ -1,13 +1,13 @@
-#include "storage/partition_reader.h"
+#include "storage/partition/partition_reader.h"
 
 #include <algorithm>
 #include <deque>
 #include <optional>
 #include <set>
 
+#include "storage/parity/piece_rebuild.h"
 #include "storage/peer_client.h"
 #include "storage/peer_protocol.h"
-#include "storage/piece_rebuild.h"
 #include "util/buffer_pool.h"
 #include "util/logging.h"
 #include "util/random_id.h"

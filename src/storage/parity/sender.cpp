@@ -1,4 +1,4 @@
-#include "storage/parity_sender.h"
+#include "storage/parity/sender.h"
 
 #include <algorithm>
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "storage/parity_sources.h"
+#include "storage/parity/sources.h"
 
 namespace pipesort::storage {
 

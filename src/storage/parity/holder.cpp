@@ -1,13 +1,13 @@
-#include "storage/parity_holder.h"
+#include "storage/parity/holder.h"
 
 #include <algorithm>
 #include <condition_variable>
 #include <list>
 
 #include "storage/parity/codec.h"
+#include "storage/parity/group_writer.h"
 #include "storage/parity/row_window.h"
 #include "storage/parity/topology.h"
-#include "storage/parity_group_writer.h"
 #include "storage/parity_service.h"
 #include "util/buffer_pool.h"
 #include "util/mutex.h"

@@ -1,4 +1,4 @@
-#include "storage/parity_group_writer.h"
+#include "storage/parity/group_writer.h"
 
 #include <algorithm>
 #include <limits>
