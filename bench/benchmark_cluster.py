@@ -20,6 +20,12 @@ def write_disk_emulation(disk_directory: Path, rate: float) -> None:
     temporary_path.rename(disk_directory / "emulation.toml")
 
 
+def write_link_emulation(worker_directory: Path, rate: float) -> None:
+    temporary_path = worker_directory / "link.new"
+    temporary_path.write_text(f'link_bandwidth = "{rate:.0f}B/s"\n')
+    temporary_path.rename(worker_directory / "link.toml")
+
+
 def create_memory_cgroup(name: str, memory_limit_bytes: int) -> Path:
     is_version_1 = (CGROUP_ROOT / "memory").is_dir()
     cgroup = (CGROUP_ROOT / "memory" if is_version_1 else CGROUP_ROOT) / f"pipesort-{os.getpid()}-{name}"

@@ -12,7 +12,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from benchmark_cluster import Document, create_memory_cgroup, join_cgroup, write_disk_emulation
+from benchmark_cluster import Document, create_memory_cgroup, join_cgroup, write_disk_emulation, write_link_emulation
 from profiles import PROFILES
 
 ETCD_PORT = 2379
@@ -32,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--disks", type=int, help="disks per worker; default: the profile's")
     parser.add_argument("--threads", type=int, default=1, help="threads per worker")
     parser.add_argument("--domain-per-worker", action="store_true", help="let replicas share a host")
+    parser.add_argument("--rack", help="the rack of this host's workers")
     parser.add_argument("--cgroup", action="store_true", help="limit each worker's memory by a cgroup; needs root")
     parser.add_argument("--directory", type=Path, required=True)
     parser.add_argument("--credentials", type=Path, required=True)
@@ -103,6 +104,10 @@ class Host:
             "disks": disks,
             "import_roots": [disk / "import" for disk in disks],
         }
+        if arguments.rack:
+            config["rack"] = arguments.rack
+        write_link_emulation(self.directory / name, profile.link_rate if profile.disk_rate else 0)
+        config["emulation.link_file"] = self.directory / name / "link.toml"
         if profile.disk_rate:
             config["emulation.disk_files"] = [disk / "emulation.toml" for disk in disks]
             config["emulation.link_bandwidth"] = f"{profile.link_rate:.0f}B/s"

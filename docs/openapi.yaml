@@ -749,6 +749,9 @@ components:
         created_unix_ms: {type: integer, format: int64}
         dataset_id: {$ref: "#/components/schemas/Id"}
         parity_count: {type: integer, minimum: 0, description: "Zero if the dataset has only replicas."}
+        survives_rack_loss:
+          type: boolean
+          description: Whether any one rack can be lost without losing a record. Absent with fewer than two racks.
         tolerated_loss_count:
           type: integer
           minimum: 0
@@ -833,6 +836,7 @@ components:
         address: {type: string}
         host: {type: string}
         failure_domain: {type: string}
+        rack: {type: string, description: Empty if the worker's configuration has none.}
         hardware: {$ref: "#/components/schemas/NodeHardware"}
         disks: {type: array, items: {$ref: "#/components/schemas/DiskStatus"}}
         usage: {$ref: "#/components/schemas/NodeUsage"}

@@ -117,7 +117,8 @@ TableRow make_node_row(const pb::NodeStatus& node) {
           format_size(available_bytes),
           format_size(node.hardware().memory_bytes()),
           fmt::format("{}", fmt::join(disk_usages, ",")),
-          node.version().empty() ? kAbsent : node.version()};
+          node.version().empty() ? kAbsent : node.version(),
+          node.rack().empty() ? kAbsent : node.rack()};
 }
 
 }  // namespace
@@ -251,7 +252,7 @@ std::string format_client_list(const pb::ClientList& list) {
 
 std::string format_node_list(const pb::NodeList& list) {
   std::vector<TableRow> rows = {
-      {"NAME", "STATE", "ADDRESS", "DOMAIN", "DISKS", "AVAILABLE", "MEMORY", "USED", "VERSION"}};
+      {"NAME", "STATE", "ADDRESS", "DOMAIN", "DISKS", "AVAILABLE", "MEMORY", "USED", "VERSION", "RACK"}};
   std::vector<TableRow> failure_rows;
   for (const pb::NodeStatus& node : list.nodes()) {
     rows.push_back(make_node_row(node));

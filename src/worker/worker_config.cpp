@@ -26,13 +26,13 @@ std::string get_worker_name(const ConfigTable& table, const std::string& host_na
   return name;
 }
 
-std::string get_failure_domain(const ConfigTable& table, const std::string& host_name) {
-  std::string domain = table.get_string("failure_domain", host_name);
+std::string get_label(const ConfigTable& table, std::string_view key, const std::string& default_value = "") {
+  std::string label = table.get_string(key, default_value);
   const auto is_control = [](unsigned char character) { return std::iscntrl(character) != 0; };
-  if (domain.empty() || domain.size() > kMaxNameSize || std::ranges::any_of(domain, is_control)) {
-    table.reject_value("failure_domain", fmt::format("must have 1 to {} bytes and no control character", kMaxNameSize));
+  if (label.empty() || label.size() > kMaxNameSize || std::ranges::any_of(label, is_control)) {
+    table.reject_value(key, fmt::format("must have 1 to {} bytes and no control character", kMaxNameSize));
   }
-  return domain;
+  return label;
 }
 
 std::vector<std::filesystem::path> get_resolved_paths(const ConfigTable& table, std::string_view key) {
@@ -88,7 +88,8 @@ WorkerConfig load_worker_config(const std::filesystem::path& path) {
   WorkerConfig config;
   config.host_name = net::get_host_name();
   config.name = get_worker_name(table, config.host_name);
-  config.failure_domain = get_failure_domain(table, config.host_name);
+  config.failure_domain = get_label(table, "failure_domain", config.host_name);
+  if (table.contains("rack")) config.rack = get_label(table, "rack");
   load_addresses(table, config);
   config.credentials_directory = table.get_path("credentials_directory");
   config.force_tls = table.get_bool("tls", false);
@@ -101,6 +102,7 @@ WorkerConfig load_worker_config(const std::filesystem::path& path) {
   }
   config.thread_count = table.get_integer("threads", 1, kMaxThreadCount, get_cpu_count());
   config.link_bytes_per_second = emulation.get_rate("link_bandwidth", 0);
+  if (emulation.contains("link_file")) config.link_file = emulation.get_path("link_file");
   config.log_level = table.get_string("log_level", "info");
   table.reject_unknown_keys();
   return config;

@@ -14,6 +14,8 @@ struct WorkerConfig {
   std::string name;
   std::string host_name;
   std::string failure_domain;
+  // Empty if the configuration has none.
+  std::string rack;
   net::Address listen_address;
   // Port 0 stands for the port that the listener was given.
   net::Address advertised_address;
@@ -28,6 +30,8 @@ struct WorkerConfig {
   std::uint32_t thread_count = 0;
   // Zero unless the link is emulated.
   double link_bytes_per_second = 0;
+  // Unless it is empty, the file that has the emulated link's current rate instead.
+  std::filesystem::path link_file;
   std::string log_level;
 };
 

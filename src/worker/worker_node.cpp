@@ -61,6 +61,7 @@ pb::Registration WorkerNode::create_registration() {
   registration.set_version(get_version());
   registration.set_address(net::format_address(address));
   registration.set_failure_domain(config_.failure_domain);
+  registration.set_rack(config_.rack);
   registration.set_host(config_.host_name);
   *registration.mutable_hardware() = hardware_.get_hardware();
   fill_inventory(registration);

@@ -9,6 +9,7 @@
 #include "worker/control_link.h"
 #include "worker/disk_identity.h"
 #include "worker/hardware_store.h"
+#include "worker/link_emulator.h"
 #include "worker/peer_memory.h"
 #include "worker/round_service.h"
 #include "worker/task_table.h"
@@ -44,6 +45,7 @@ class WorkerNode final : private ControlHandler {
   const std::shared_ptr<MemoryArena> arena_;
   PeerMemory peer_memory_{arena_};
   net::Transport transport_;
+  LinkEmulator link_emulator_{config_.link_file, transport_};
   io::DiskSet disks_;
   DiskIdentities identities_;
   storage::FileStore store_;

@@ -119,23 +119,48 @@ void add_stop_command(Context& context, Command group) {
       });
 }
 
+struct ThrottleArguments {
+  std::string directory;
+  std::uint32_t node_index = 0;
+  std::optional<std::uint32_t> disk_index;
+  std::optional<double> disk_rate;
+  std::optional<Seconds> seek_time;
+  std::optional<double> link_rate;
+};
+
+void run_throttle(const ThrottleArguments& arguments) {
+  if (arguments.disk_index && arguments.disk_rate) {
+    throttle_local_disk(arguments.directory,
+                        {arguments.node_index, *arguments.disk_index, *arguments.disk_rate, arguments.seek_time});
+  } else if (arguments.disk_index || arguments.disk_rate || arguments.seek_time) {
+    throw InvalidInputError("{} is required to change a disk", arguments.disk_index ? "--disk-bandwidth" : "--disk");
+  } else if (!arguments.link_rate) {
+    throw InvalidInputError("either --disk with --disk-bandwidth, or --link-bandwidth is required");
+  }
+  if (arguments.link_rate) throttle_local_link(arguments.directory, arguments.node_index, *arguments.link_rate);
+}
+
 void add_throttle_command(Context& context, Command group) {
-  const auto directory = std::make_shared<std::string>();
-  const auto throttle = std::make_shared<DiskThrottle>();
+  const auto arguments = std::make_shared<ThrottleArguments>();
   const Command command =
-      add_directory_command(context, group, "throttle", "Change one emulated disk without telling the planner",
-                            {"cluster throttle --directory demo --node 0 --disk 1 --disk-bandwidth 7MB/s"}, *directory);
+      add_directory_command(context, group, "throttle", "Change one emulated disk or link without telling the planner",
+                            {"cluster throttle --directory demo --node 0 --disk 1 --disk-bandwidth 7MB/s",
+                             "cluster throttle --directory demo --node 0 --link-bandwidth 25Mb/s"},
+                            arguments->directory);
   command
-      .add_option("--node", "I", "Worker index, from 0", throttle->node_index, make_range_parser(0, kMaxLocalNodeCount))
+      .add_option("--node", "I", "Worker index, from 0", arguments->node_index,
+                  make_range_parser(0, kMaxLocalNodeCount))
       .require();
-  command
-      .add_option("--disk", "J", "Disk index, from 0", throttle->disk_index, make_range_parser(0, kMaxLocalDiskCount))
-      .require();
-  command.add_option("--disk-bandwidth", "RATE", "0B/s removes the limit", throttle->bytes_per_second, parse_rate)
-      .require();
-  command.add_option("--seek-time", "DURATION", "Default: unchanged", throttle->seek_time, parse_duration);
-  command.set_action([&context, directory, throttle] {
-    throttle_local_disk(*directory, *throttle);
+  command.add_option("--disk", "J", "Disk index, from 0", arguments->disk_index,
+                     make_range_parser(0, kMaxLocalDiskCount));
+  command.add_option("--disk-bandwidth", "RATE", "Of that disk; 0B/s removes the limit", arguments->disk_rate,
+                     parse_rate);
+  command.add_option("--seek-time", "DURATION", "Of that disk (default: unchanged)", arguments->seek_time,
+                     parse_duration);
+  command.add_option("--link-bandwidth", "RATE", "Of the worker's link; 0B/s removes the limit", arguments->link_rate,
+                     parse_rate);
+  command.set_action([&context, arguments] {
+    run_throttle(*arguments);
     context.print_result("{}", "");
   });
 }

@@ -8,6 +8,7 @@
 #include "net/security/credentials.h"
 #include "util/config.h"
 #include "util/cpu_count.h"
+#include "worker/link_emulator.h"
 
 namespace pipesort::cli {
 namespace {
@@ -111,13 +112,15 @@ export_roots = {8}
 [emulation]
 disk_files = {9}
 link_bandwidth = "{10}B/s"
+link_file = "{11}"
 )";
   return fmt::format(kTemplate, slot.get_name(), net::format_address(layout.get_service_address(slot)),
                      format_addresses(layout, ProcessRole::kCoordinator, settings.coordinator_count,
                                       &ClusterLayout::get_internal_address),
                      settings.tls, settings.memory_bytes, thread_count, format_disk_paths(layout, slot, ""),
                      format_disk_paths(layout, slot, kImportRootName), format_disk_paths(layout, slot, kExportRootName),
-                     format_disk_paths(layout, slot, kEmulationFileName), settings.link_bytes_per_second);
+                     format_disk_paths(layout, slot, kEmulationFileName), settings.link_bytes_per_second,
+                     kLinkFileName);
 }
 
 std::string format_process_config(const ClusterLayout& layout, ProcessSlot slot) {
@@ -141,6 +144,10 @@ void write_process_files(const ClusterLayout& layout, ProcessSlot slot, bool ove
   io::make_directories_durably(layout.get_process_directory(slot));
   if (overwrite || !io::is_present(layout.get_config_path(slot))) {
     io::write_file_atomically(layout.get_config_path(slot), format_process_config(layout, slot));
+  }
+  const std::filesystem::path link_file = layout.get_process_directory(slot) / kLinkFileName;
+  if (slot.role == ProcessRole::kWorker && (overwrite || !io::is_present(link_file))) {
+    worker::write_link_file(link_file, layout.settings.link_bytes_per_second);
   }
   for (const std::filesystem::path& disk : layout.list_disks(slot)) {
     io::make_directories_durably(disk);

@@ -13,6 +13,8 @@ namespace pipesort::cli {
 inline constexpr const char* kImportRootName = "import";
 inline constexpr const char* kExportRootName = "export";
 inline constexpr const char* kEmulationFileName = "emulation.toml";
+// In each worker's directory.
+inline constexpr const char* kLinkFileName = "link.toml";
 
 // In start order.
 enum class ProcessRole : std::uint8_t { kEtcd, kCoordinator, kWorker };

@@ -12,6 +12,7 @@
 #include "util/error.h"
 #include "util/file_descriptor.h"
 #include "util/thread_group.h"
+#include "worker/link_emulator.h"
 
 namespace pipesort::cli {
 namespace {
@@ -125,6 +126,15 @@ void throttle_local_disk(const std::filesystem::path& directory, const DiskThrot
   emulation.bytes_per_second = throttle.bytes_per_second;
   if (throttle.seek_time) emulation.seek_seconds = throttle.seek_time->count();
   io::write_disk_emulation(path, emulation);
+}
+
+void throttle_local_link(const std::filesystem::path& directory, std::uint32_t node_index, double bytes_per_second) {
+  const std::filesystem::path path =
+      ClusterLayout{.directory = directory}.get_process_directory({ProcessRole::kWorker, node_index}) / kLinkFileName;
+  if (!io::is_present(path)) {
+    throw InvalidInputError("--node={} is no worker of this cluster: {} is missing", node_index, path.string());
+  }
+  worker::write_link_file(path, bytes_per_second);
 }
 
 }  // namespace pipesort::cli

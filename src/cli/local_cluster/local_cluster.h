@@ -35,4 +35,8 @@ struct DiskThrottle {
 // Changes one emulated disk, which a running worker notices by itself. Throws InvalidInputError for a bad index.
 void throttle_local_disk(const std::filesystem::path& directory, const DiskThrottle& throttle);
 
+// Changes one worker's emulated link, which the worker notices by itself. Zero removes the limit. `directory` needs to
+// hold only that worker's directory. Throws InvalidInputError if the worker has no link file there.
+void throttle_local_link(const std::filesystem::path& directory, std::uint32_t node_index, double bytes_per_second);
+
 }  // namespace pipesort::cli

@@ -32,6 +32,8 @@ struct WorkerInfo {
   std::string address;
   std::string host;
   std::string failure_domain;
+  // Workers of one rack share an uplink. Empty if the worker's configuration has no rack.
+  std::string rack;
   pb::NodeHardware hardware;
   std::vector<pb::DiskStatus> disks;
   // Cumulative since process start, as of the job clock's `usage_seconds`.

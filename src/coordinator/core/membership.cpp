@@ -21,6 +21,7 @@ pb::WorkerRecord make_record(const WorkerInfo& worker, bool is_awaited) {
   record.set_host(worker.host);
   record.set_version(worker.version);
   record.set_failure_domain(worker.failure_domain);
+  record.set_rack(worker.rack);
   for (const pb::DiskStatus& disk : worker.disks) record.add_disk_directories(disk.directory());
   record.set_is_live(worker.is_live || is_awaited);
   record.set_is_draining(worker.is_draining);
@@ -37,6 +38,7 @@ Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& rec
     worker.host = record.host();
     worker.version = record.version();
     worker.failure_domain = record.failure_domain();
+    worker.rack = record.rack();
     worker.is_draining = record.is_draining();
     for (const std::string& directory : record.disk_directories()) worker.disks.emplace_back().set_directory(directory);
     sessions_[record.name()] = {};
@@ -78,6 +80,7 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
   worker.host = registration.host();
   worker.version = registration.version();
   worker.failure_domain = registration.failure_domain();
+  worker.rack = registration.rack();
   worker.process_id = registration.process_id();
   worker.hardware = registration.hardware();
   worker.is_live = true;

@@ -36,6 +36,7 @@ pb::NodeStatus make_node_status(const WorkerInfo& worker, bool holds_needed_repl
   status.set_version(worker.version);
   status.set_process_id(worker.process_id);
   status.set_failure_domain(worker.failure_domain);
+  status.set_rack(worker.rack);
   *status.mutable_hardware() = worker.hardware;
   status.mutable_disks()->Add(worker.disks.begin(), worker.disks.end());
   *status.mutable_usage() = worker.usage;

@@ -22,6 +22,13 @@ std::size_t choose_turn_size(double bytes_per_second) {
 Link::Link(EventLoop& loop, double bytes_per_second)
     : bytes_per_second_(bytes_per_second), turn_size_(choose_turn_size(bytes_per_second)), timer_(loop) {}
 
+void Link::set_rate(double bytes_per_second) {
+  bytes_per_second_ = bytes_per_second;
+  turn_size_ = choose_turn_size(bytes_per_second);
+  busy_until_ = std::min(busy_until_, Clock::now() + kQueueTime);
+  if (is_timer_running_) start_timer();
+}
+
 std::size_t Link::get_allowance(bool has_priority) const {
   if (bytes_per_second_ == 0) return turn_size_;
   return (has_priority || waiters_.empty()) && has_room() ? turn_size_ : 0;

@@ -20,6 +20,8 @@ class Link {
   // A rate of zero disables the emulation.
   Link(EventLoop& loop, double bytes_per_second);
 
+  void set_rate(double bytes_per_second);
+
   // Returns how many bytes one transfer may move now. If it is zero, call wait_for_turn(). Only a caller with priority
   // may overtake the waiting ones.
   std::size_t get_allowance(bool has_priority) const;
@@ -41,8 +43,8 @@ class Link {
   Clock::duration get_transfer_time(std::size_t size) const;
   void start_timer();
 
-  const double bytes_per_second_;
-  const std::size_t turn_size_;
+  double bytes_per_second_;
+  std::size_t turn_size_;
   std::atomic<std::uint64_t> byte_count_ = 0;
   Clock::time_point busy_until_;
   std::deque<std::function<void()>> waiters_;

@@ -50,6 +50,13 @@ void Transport::wait_for_event_loop() const {
   core_->loop.run_and_wait([] {});
 }
 
+void Transport::set_link_rate(double bytes_per_second) {
+  core_->loop.run_and_wait([&] {
+    core_->context.send_link.set_rate(bytes_per_second);
+    core_->context.receive_link.set_rate(bytes_per_second);
+  });
+}
+
 LinkUsage Transport::get_link_usage() const {
   return {.bytes_sent = core_->context.send_link.get_byte_count(),
           .bytes_received = core_->context.receive_link.get_byte_count()};

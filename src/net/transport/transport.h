@@ -56,6 +56,9 @@ class Transport {
 
   LinkUsage get_link_usage() const;
 
+  // Replaces TransportOptions::link_bytes_per_second, also for the open connections.
+  void set_link_rate(double bytes_per_second);
+
   // Extends the timeouts of handshakes and calls under overload.
   DelayMonitor& get_delay_monitor() const;
 

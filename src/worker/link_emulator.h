@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+
+#include "net/transport/transport.h"
+#include "util/thread_group.h"
+
+namespace pipesort::worker {
+
+// Gives a transport's emulated link the rate in a link file, and follows changes of that file:
+//
+//   link_bandwidth = "250Mb/s"  # "0B/s": unlimited
+class LinkEmulator {
+ public:
+  // Does nothing if `link_file` is empty. Throws InvalidInputError if the file is missing or malformed.
+  LinkEmulator(const std::filesystem::path& link_file, net::Transport& transport);
+
+ private:
+  ThreadGroup threads_;
+};
+
+// Replaces the link file atomically.
+void write_link_file(const std::filesystem::path& path, double bytes_per_second);
+
+}  // namespace pipesort::worker
