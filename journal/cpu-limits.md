@@ -70,7 +70,8 @@ The Zen 3 machine's disk was slow in these runs, so most of them spilled. A thir
 - **256-bit VAES.** The last entry said that Debian 12 has no such AES-GCM. That was wrong: libgcrypt 1.10 has it for the counter mode, though
   not for GHASH. In the cache, on Zen 3, it takes 5.1 to 5.2 GB/s, OpenSSL 3.0 3.9 to 4.1, and libipsec-mb's AVX2 code 3.9 to 4.2. It is a third
   library for 5% of the job. Without VAES it was not measured, and OpenSSL stays. It also stays in libgcrypt's FIPS mode, which refuses to encrypt with
-  the caller's nonce; the first version missed that.
+  the caller's nonce; the first version missed that. **Removed in 0.4.0:** 5% on one processor family did not justify a third
+  cryptographic library with its own FIPS rules. Commit de27841 has the code.
 
 ## Tried without a gain
 

@@ -1,6 +1,5 @@
 #include "net/security/aes_gcm.h"
 
-#include <gcrypt.h>
 #include <openssl/evp.h>
 
 #if defined(__x86_64__)
@@ -52,40 +51,6 @@ class OpensslAesGcm final : public AesGcm {
 
   const bool is_encrypting_;
   const OpensslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_{EVP_CIPHER_CTX_new()};
-};
-
-void check_gcrypt(gcry_error_t error, const char* operation) {
-  if (error != 0) throw UnavailableError("libgcrypt cannot {}: {}", operation, gcry_strerror(error));
-}
-
-class GcryptAesGcm final : public AesGcm {
- public:
-  GcryptAesGcm(const Key& key, CipherDirection direction) : is_encrypting_(direction == CipherDirection::kEncrypt) {
-    gcry_cipher_hd_t handle = nullptr;
-    check_gcrypt(gcry_cipher_open(&handle, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_GCM, /*flags=*/0), "open AES-GCM");
-    handle_.reset(handle);
-    check_gcrypt(gcry_cipher_setkey(handle, key.data(), key.size()), "set an AES-GCM key");
-  }
-
-  void start(const Nonce& nonce, Bytes associated_data) override {
-    check_gcrypt(gcry_cipher_setiv(handle_.get(), nonce.data(), nonce.size()), "set an AES-GCM nonce");
-    check_gcrypt(gcry_cipher_authenticate(handle_.get(), associated_data.data(), associated_data.size()),
-                 "authenticate associated data");
-  }
-
-  void update(Bytes input, std::byte* output) override {
-    const auto transform = is_encrypting_ ? gcry_cipher_encrypt : gcry_cipher_decrypt;
-    check_gcrypt(transform(handle_.get(), output, input.size(), input.data(), input.size()), "run AES-GCM");
-  }
-
-  bool finish(Tag tag) override {
-    return (is_encrypting_ ? gcry_cipher_gettag(handle_.get(), tag.data(), tag.size())
-                           : gcry_cipher_checktag(handle_.get(), tag.data(), tag.size())) == 0;
-  }
-
- private:
-  const bool is_encrypting_;
-  std::unique_ptr<gcry_cipher_handle, void (*)(gcry_cipher_hd_t)> handle_{nullptr, gcry_cipher_close};
 };
 
 #if defined(__x86_64__)
@@ -144,19 +109,11 @@ std::unique_ptr<AesGcm> create_openssl_aes_gcm(const AesGcm::Key& key, CipherDir
   return std::make_unique<OpensslAesGcm>(key, direction);
 }
 
-std::unique_ptr<AesGcm> create_gcrypt_aes_gcm(const AesGcm::Key& key, CipherDirection direction) {
-  // The first call initializes the library.
-  static const bool kIsUsable = gcry_check_version(nullptr) != nullptr && !gcry_fips_mode_active();
-  if (!kIsUsable) return create_openssl_aes_gcm(key, direction);
-  return std::make_unique<GcryptAesGcm>(key, direction);
-}
-
 std::unique_ptr<AesGcm> create_aes_gcm(const AesGcm::Key& key, CipherDirection direction) {
 #if defined(__x86_64__)
-  const auto has_features = [](std::uint64_t features) { return (get_manager()->features & features) == features; };
-  if (EVP_default_properties_is_fips_enabled(nullptr) != 1) {
-    if (has_features(IMB_CPUFLAGS_AVX512_T2)) return std::make_unique<VectorAesGcm>(key, direction);
-    if (has_features(IMB_FEATURE_AVX2 | IMB_FEATURE_VAES)) return create_gcrypt_aes_gcm(key, direction);
+  if (EVP_default_properties_is_fips_enabled(nullptr) != 1 &&
+      (get_manager()->features & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2) {
+    return std::make_unique<VectorAesGcm>(key, direction);
   }
 #endif
   return create_openssl_aes_gcm(key, direction);

@@ -30,11 +30,8 @@ class AesGcm {
 // Returns the cipher of OpenSSL.
 std::unique_ptr<AesGcm> create_openssl_aes_gcm(const AesGcm::Key& key, CipherDirection direction);
 
-// Returns the cipher of libgcrypt, or OpenSSL's if libgcrypt is in FIPS mode, in which it refuses the caller's nonces.
-std::unique_ptr<AesGcm> create_gcrypt_aes_gcm(const AesGcm::Key& key, CipherDirection direction);
-
 // Returns the fastest cipher for this processor, or OpenSSL's on a system configured for FIPS. OpenSSL 3.0 does not use
-// VAES. Intel's Multi-Buffer Crypto library does with AVX-512, and libgcrypt with AVX2; see journal/cpu-limits.md.
+// VAES. Intel's Multi-Buffer Crypto library does with AVX-512; see journal/cpu-limits.md.
 std::unique_ptr<AesGcm> create_aes_gcm(const AesGcm::Key& key, CipherDirection direction);
 
 }  // namespace pipesort::net

@@ -19,7 +19,7 @@ struct GcmMessage {
 
 using CreateCipher = std::unique_ptr<AesGcm> (*)(const AesGcm::Key&, CipherDirection);
 
-// Without AVX-512, the fastest implementation is one of the others.
+// Without AVX-512, the fastest implementation is OpenSSL's.
 class AesGcmTest : public testing::TestWithParam<CreateCipher> {
  protected:
   void fill_randomly(auto& bytes) {
@@ -51,8 +51,7 @@ class AesGcmTest : public testing::TestWithParam<CreateCipher> {
   const std::unique_ptr<AesGcm> decryptor = GetParam()(key, CipherDirection::kDecrypt);
 };
 
-INSTANTIATE_TEST_SUITE_P(AllLibraries, AesGcmTest,
-                         testing::Values(create_aes_gcm, create_openssl_aes_gcm, create_gcrypt_aes_gcm));
+INSTANTIATE_TEST_SUITE_P(AllLibraries, AesGcmTest, testing::Values(create_aes_gcm, create_openssl_aes_gcm));
 
 TEST_P(AesGcmTest, MatchesOpensslAtAllBlockBoundaries) {
   const std::unique_ptr<AesGcm> reference = create_openssl_aes_gcm(key, CipherDirection::kEncrypt);
@@ -76,20 +75,6 @@ TEST_P(AesGcmTest, RejectsEveryChangedByte) {
     }
   }
   EXPECT_NE(transform(*decryptor, message), std::nullopt);
-}
-
-// The mode is chosen once in a process, so this needs a new one.
-TEST(AesGcmDeathTest, EncryptsWhenLibgcryptIsInFipsMode) {
-  GTEST_FLAG_SET(death_test_style, "threadsafe");
-  const auto encrypt_and_exit = [] {
-    setenv("LIBGCRYPT_FORCE_FIPS_MODE", "1", /*overwrite=*/1);  // NOLINT(concurrency-mt-unsafe)
-    const std::unique_ptr<AesGcm> cipher = create_gcrypt_aes_gcm({}, CipherDirection::kEncrypt);
-    GcmMessage message{.associated_data = std::vector<std::byte>(5), .text = std::vector<std::byte>(100)};
-    cipher->start(message.nonce, message.associated_data);
-    cipher->update(message.text, message.text.data());
-    std::_Exit(cipher->finish(message.tag) ? 0 : 1);
-  };
-  EXPECT_EXIT(encrypt_and_exit(), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
