@@ -131,7 +131,7 @@ std::shared_ptr<io::File> ManagedDirectory::open_data(std::uint64_t dataset_id, 
   const fs::path path = get_data_path(dataset_id, file_id);
   {
     const MutexLock lock(mutex_);
-    if (!datasets_.contains(dataset_id) || !datasets_.at(dataset_id).commit_times.contains(file_id)) {
+    if (!has_file(dataset_id, file_id)) {
       throw IoError("{} is missing or incomplete", path.string());
     }
   }
@@ -178,16 +178,27 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
   refuse_deleted_dataset(dataset_id);
   data_link.rename_to(get_data_path(dataset_id, file_id));
   checksum_link.rename_to(get_checksum_path(dataset_id, file_id));
-  if (datasets_.contains(dataset_id) && datasets_.at(dataset_id).commit_times.contains(file_id)) {
+  if (has_file(dataset_id, file_id)) {
     // A decision about the replaced copy must not delete this one while the directory is synced.
     const MutexLock lock(mutex_);
     datasets_.at(dataset_id).commit_times[file_id] = Clock::now();
   }
-  const std::shared_ptr<io::File> directory_file = io::File::open_directory(directory);
+  const auto syncing_entry = syncing_file_ids_.insert(file_id);
   directory_lock.unlock();
-  disk_.sync(directory_file, stop);
+  std::exception_ptr sync_error;
+  try {
+    disk_.sync(io::File::open_directory(directory), stop);
+  } catch (const Error&) {
+    sync_error = std::current_exception();
+  }
 
   directory_lock.lock();
+  syncing_file_ids_.erase(syncing_entry);
+  if (sync_error) {
+    // No inventory lists the file, so no command would delete it. Another commit of it has the same names.
+    if (!has_file(dataset_id, file_id) && !syncing_file_ids_.contains(file_id)) remove_entries(dataset_id, file_id);
+    std::rethrow_exception(sync_error);
+  }
   refuse_deleted_dataset(dataset_id);
   const MutexLock lock(mutex_);
   datasets_[dataset_id].commit_times[file_id] = Clock::now();
@@ -229,9 +240,17 @@ void ManagedDirectory::delete_files(std::uint64_t dataset_id, Clock::time_point 
       const MutexLock lock(mutex_);
       dataset.commit_times.erase(file_id);
     }
-    io::remove_file(get_checksum_path(dataset_id, file_id));
-    io::remove_file(get_data_path(dataset_id, file_id));
+    remove_entries(dataset_id, file_id);
   }
+}
+
+bool ManagedDirectory::has_file(std::uint64_t dataset_id, std::uint64_t file_id) const {
+  return datasets_.contains(dataset_id) && datasets_.at(dataset_id).commit_times.contains(file_id);
+}
+
+void ManagedDirectory::remove_entries(std::uint64_t dataset_id, std::uint64_t file_id) const {
+  io::remove_file(get_checksum_path(dataset_id, file_id));
+  io::remove_file(get_data_path(dataset_id, file_id));
 }
 
 void ManagedDirectory::delete_dataset(std::uint64_t dataset_id, const std::stop_token& stop) {

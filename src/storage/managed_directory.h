@@ -72,6 +72,8 @@ class ManagedDirectory {
   // Requires a known dataset.
   pb::StoredDataset describe_dataset(std::uint64_t dataset_id) const REQUIRES(mutex_);
   Dataset scan_dataset(std::uint64_t dataset_id) const;
+  bool has_file(std::uint64_t dataset_id, std::uint64_t file_id) const;
+  void remove_entries(std::uint64_t dataset_id, std::uint64_t file_id) const REQUIRES(directory_mutex_);
   // Deletes the selected files that were complete at `decision_time`. Requires a known dataset.
   void delete_files(std::uint64_t dataset_id, Clock::time_point decision_time,
                     const std::function<bool(std::uint64_t)>& is_selected) REQUIRES(directory_mutex_);
@@ -87,6 +89,8 @@ class ManagedDirectory {
   mutable Mutex mutex_;
   // Their directory entries are synced. Changed under both mutexes, so either one suffices for reading.
   std::map<std::uint64_t, Dataset> datasets_;
+  // One entry for each commit that is between its renames and the end of the directory's sync.
+  std::multiset<std::uint64_t> syncing_file_ids_ GUARDED_BY(directory_mutex_);
   std::set<std::uint64_t> deleted_dataset_ids_ GUARDED_BY(mutex_);
   std::set<std::uint64_t> changed_dataset_ids_ GUARDED_BY(mutex_);
   std::set<std::uint64_t> corrupt_file_ids_ GUARDED_BY(mutex_);
