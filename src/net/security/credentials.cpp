@@ -105,6 +105,18 @@ bool contains_file(const fs::path& path, const fs::path& part_path) {
   return io::read_small_file(path).find(io::read_small_file(part_path)) != std::string::npos;
 }
 
+// A copy of a later stage over this directory removes no files, so `next` may be left over from a finished rotation.
+// The stage therefore follows from the files that every copy overwrites.
+RotationStage find_rotation_stage(const fs::path& directory) {
+  const fs::path next = directory / kNextDirectory;
+  const bool trusts_both_generations = io::is_present(next / kTokenFile) && io::is_present(next / kCaFile) &&
+                                       contains_file(directory / kCaFile, next / kCaFile) &&
+                                       !contains_file(next / kCaFile, directory / kCaFile);
+  if (!trusts_both_generations) return RotationStage::kFinished;
+  return read_token(directory / kTokenFile) == read_token(next / kTokenFile) ? RotationStage::kActivated
+                                                                             : RotationStage::kPrepared;
+}
+
 // In each stage the last change marks it as complete, so a stage that was interrupted is repeated.
 void prepare_rotation(const fs::path& directory, const std::vector<std::string>& added_hosts) {
   std::vector<std::string> hosts = parse_certificate_hosts(io::read_small_file(directory / kCertificateFile));
@@ -129,9 +141,6 @@ void activate_rotation(const fs::path& directory) {
 
 void finish_rotation(const fs::path& directory) {
   copy_private_file(directory / kNextDirectory / kCaFile, directory / kCaFile);
-  io::remove_file(directory / kNextDirectory / kPreviousTokenFile);
-  // If it outlasted the other files, the next rotation would accept the old token again.
-  io::sync_directory(directory / kNextDirectory);
   io::remove_tree(directory / kNextDirectory);
   io::sync_directory(directory);
 }
@@ -164,11 +173,9 @@ Credentials load_credentials(const fs::path& directory) {
   // Throws if a PEM file is missing or malformed, or if the key does not match the certificate.
   create_tls_context(credentials);
   credentials.accepted_tokens = {credentials.token};
-  for (const char* const name : {kTokenFile, kPreviousTokenFile}) {
-    const fs::path path = directory / kNextDirectory / name;
-    if (!io::is_present(path)) continue;
-    std::string token = read_token(path);
-    if (token != credentials.token) credentials.accepted_tokens.push_back(std::move(token));
+  if (const RotationStage stage = find_rotation_stage(directory); stage != RotationStage::kFinished) {
+    const char* const name = stage == RotationStage::kPrepared ? kTokenFile : kPreviousTokenFile;
+    credentials.accepted_tokens.push_back(read_token(directory / kNextDirectory / name));
   }
   return credentials;
 }
@@ -198,10 +205,10 @@ Credentials load_client_credentials(const fs::path& directory) {
 }
 
 RotationStage rotate_credentials(const fs::path& directory, const std::vector<std::string>& added_hosts) {
-  const std::string token = read_token(directory / kTokenFile);
-  const fs::path next = directory / kNextDirectory;
-  if (!io::is_present(next / kTokenFile) || !io::is_present(next / kCaFile) ||
-      !contains_file(directory / kCaFile, next / kCaFile)) {
+  // Throws unless these are a cluster's credentials.
+  read_token(directory / kTokenFile);
+  const RotationStage stage = find_rotation_stage(directory);
+  if (stage == RotationStage::kFinished) {
     prepare_rotation(directory, added_hosts);
     return RotationStage::kPrepared;
   }
@@ -209,7 +216,7 @@ RotationStage rotate_credentials(const fs::path& directory, const std::vector<st
     throw InvalidInputError("credentials directory {}: hosts cannot be added until the rotation has finished",
                             directory.string());
   }
-  if (token != read_token(next / kTokenFile)) {
+  if (stage == RotationStage::kPrepared) {
     activate_rotation(directory);
     return RotationStage::kActivated;
   }
