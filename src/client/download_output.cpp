@@ -2,6 +2,7 @@
 
 #include "io/paths.h"
 #include "io/pipe.h"
+#include "io/small_file.h"
 #include "util/error.h"
 #include "util/random_id.h"
 
@@ -17,7 +18,7 @@ DownloadOutput::DownloadOutput(const std::string& path) : path_(path) {
   } else {
     // A symbolic link keeps its target, and a replaced file keeps its permissions.
     if (exists) path_ = io::resolve_path(path_);
-    const mode_t mode = exists ? status.st_mode & ACCESSPERMS : DEFFILEMODE;
+    const mode_t mode = exists ? status.st_mode & ACCESSPERMS : io::kPrivateFileMode;
     temporary_path_ = path_.parent_path() / fmt::format(".pipesort-{}.tmp", format_id(generate_random_id()));
     descriptor_ = io::get_file_system().open(temporary_path_, O_WRONLY | O_CREAT | O_EXCL, mode);
   }
