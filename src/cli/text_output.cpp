@@ -45,6 +45,14 @@ std::string format_job_subject(const pb::JobRequest& request) {
   return kAbsent;
 }
 
+std::string format_submitter(const pb::JobStatus& status) {
+  return status.submitted_by().empty() ? kAbsent : status.submitted_by();
+}
+
+std::string format_prefixes(const google::protobuf::RepeatedPtrField<std::string>& prefixes) {
+  return prefixes.empty() ? kAbsent : fmt::to_string(fmt::join(prefixes, " "));
+}
+
 std::string format_job_size(const pb::JobStatus& status) {
   const std::uint64_t bytes = status.record_count() * status.record_size();
   return bytes > 0 ? format_size(bytes) : kAbsent;
@@ -188,6 +196,7 @@ std::string format_job_details(const pb::JobStatus& status) {
                                 {status.kind(), format_job_subject(status.request())},
                                 {"state", pb::JobStatus::State_Name(status.state())},
                                 {"submitted", format_time(status.submitted_unix_ms())},
+                                {"client", format_submitter(status)},
                                 {"elapsed", format_seconds(status.elapsed_seconds())},
                                 {"records", std::to_string(status.record_count())}};
   if (status.dropped_record_count() > 0) rows.push_back({"dropped", std::to_string(status.dropped_record_count())});
@@ -215,12 +224,12 @@ std::string format_job_details(const pb::JobStatus& status) {
 
 std::string format_job_list(const pb::JobList& list) {
   std::vector<TableRow> rows = {
-      {"ID", "KIND", "STATE", "PRIORITY", "SUBMITTED", "ELAPSED", "DATASETS", "SIZE", "DEADLINE"}};
+      {"ID", "KIND", "STATE", "PRIORITY", "SUBMITTED", "ELAPSED", "DATASETS", "SIZE", "DEADLINE", "CLIENT"}};
   for (const pb::JobStatus& job : list.jobs()) {
     rows.push_back({job.job_id(), job.kind(), pb::JobStatus::State_Name(job.state()),
                     std::to_string(job.request().priority()), format_time(job.submitted_unix_ms()),
                     format_seconds(job.elapsed_seconds()), format_job_subject(job.request()), format_job_size(job),
-                    format_deadline_outcome(job)});
+                    format_deadline_outcome(job), format_submitter(job)});
   }
   return format_table(rows);
 }
@@ -239,13 +248,15 @@ std::string format_dataset_list(const pb::DatasetList& list) {
 }
 
 std::string format_client_list(const pb::ClientList& list) {
-  std::vector<TableRow> rows = {{"NAME", "ROLE", "STATE", "CREATED", "REVOKED"}};
+  std::vector<TableRow> rows = {{"NAME", "ROLE", "STATE", "CREATED", "REVOKED", "READ", "WRITE", "MAX_PRIORITY"}};
   for (const pb::ClientStatus& client : list.clients()) {
     const bool is_used = !client.role().empty();
     rows.push_back({client.name(), is_used ? client.role() : kAbsent,
                     client.created_unix_ms() > client.revoked_unix_ms() ? "valid" : "revoked",
                     is_used ? format_time(client.created_unix_ms()) : kAbsent,
-                    client.revoked_unix_ms() > 0 ? format_time(client.revoked_unix_ms()) : kAbsent});
+                    client.revoked_unix_ms() > 0 ? format_time(client.revoked_unix_ms()) : kAbsent,
+                    format_prefixes(client.read_prefixes()), format_prefixes(client.write_prefixes()),
+                    client.has_max_priority() ? std::to_string(client.max_priority()) : kAbsent});
   }
   return format_table(rows);
 }

@@ -90,8 +90,10 @@ void add_rm_command(Context& context, Command root) {
   command.set_action([&context, name] {
     const pb::DatasetList list = context.get_api().list_datasets();
     const auto dataset = std::ranges::find(list.datasets(), *name, &pb::DatasetStatus::name);
-    if (dataset == list.datasets().end()) throw NotFoundError("dataset {:?} does not exist", *name);
-    context.get_api().remove_dataset(*name, dataset->dataset_id());
+    const bool is_listed = dataset != list.datasets().end();
+    // No dataset has the ID 0. That request only tells a missing dataset from one that the token's limits hide.
+    context.get_api().remove_dataset(*name, is_listed ? dataset->dataset_id() : 0);
+    if (!is_listed) throw NotFoundError("dataset {:?} does not exist", *name);
     context.print_result(format_json(Json{{"removed", Json::array({*name})}}), "");
   });
 }

@@ -1,5 +1,6 @@
 #include <iostream>
 
+#include "cli/argument_parsers.h"
 #include "cli/commands/commands.h"
 #include "cli/text_output.h"
 #include "net/security/credentials.h"
@@ -13,6 +14,7 @@ struct CreateArguments {
   std::string name;
   net::ClientRole role = net::ClientRole::kMonitor;
   std::string output_directory;
+  net::TokenLimits limits;
 };
 
 net::ClientRole parse_role(const std::string& text) {
@@ -21,26 +23,51 @@ net::ClientRole parse_role(const std::string& text) {
   return *role;
 }
 
+std::string describe_names(const net::TokenLimits& limits, net::Access access) {
+  const std::vector<std::string> prefixes = limits.list_prefixes(access);
+  return prefixes.empty() ? "all names" : fmt::format("names that begin with {}", fmt::join(prefixes, " or "));
+}
+
 void run_create(Context& context, const CreateArguments& arguments) {
-  net::create_client_credentials(arguments.directory, net::format_claims(arguments.name, arguments.role, get_unix_ms()),
-                                 arguments.output_directory);
+  const net::TokenLimits& limits = arguments.limits;
   const std::string_view role = net::get_role_name(arguments.role);
-  context.print_result(
-      format_json(Json{{"directory", arguments.output_directory}, {"name", arguments.name}, {"role", role}}),
+  if (arguments.role != net::ClientRole::kWriter && (!limits.write_prefixes.empty() || limits.max_priority)) {
+    throw InvalidInputError("--write-prefix and --max-priority need role=writer, but role={}", role);
+  }
+  net::create_client_credentials(arguments.directory,
+                                 net::format_claims(arguments.name, arguments.role, get_unix_ms(), limits),
+                                 arguments.output_directory);
+  std::string text =
       fmt::format("created credentials for {} {} in {}; make that the credentials_directory of its client.toml\n", role,
-                  arguments.name, arguments.output_directory));
+                  arguments.name, arguments.output_directory);
+  if (arguments.role >= net::ClientRole::kReader)
+    text += fmt::format("it may read {}\n", describe_names(limits, net::Access::kRead));
+  if (arguments.role >= net::ClientRole::kWriter)
+    text += fmt::format("it may write {}\n", describe_names(limits, net::Access::kWrite));
+  context.print_result(
+      format_json(Json{{"directory", arguments.output_directory}, {"name", arguments.name}, {"role", role}}), text);
 }
 
 void add_create_command(Context& context, Command group) {
   const Command command = group.add_command(
       "create", "Create the credentials of one named client",
-      {"credentials token create --directory credentials --role monitor --name prometheus --output prometheus"});
+      {"credentials token create --directory credentials --role monitor --name prometheus --output prometheus",
+       "credentials token create --directory credentials --role writer --name fraud --output fraud "
+       "--read-prefix sorted- --write-prefix fraud- --max-priority 0"});
   context.add_output_options(command);
   const auto arguments = std::make_shared<CreateArguments>();
   command.add_path("--directory", "DIR", "The cluster's credentials directory", arguments->directory).require();
   command.add_option("--role", "ROLE", "monitor, reader or writer", arguments->role, parse_role).require();
   command.add_string("--name", "NAME", "For the audit log, and for revoking it", arguments->name).require();
   command.add_path("--output", "CLIENT_DIR", "The directory to create", arguments->output_directory).require();
+  command.add_strings("--read-prefix", "PREFIX",
+                      "Read only these names and those that it may write; repeatable (default: all)",
+                      arguments->limits.read_prefixes);
+  command.add_strings("--write-prefix", "PREFIX",
+                      "Write only these datasets and exports; repeatable (default: those that it may read)",
+                      arguments->limits.write_prefixes);
+  command.add_option("--max-priority", "N", "The highest --priority of its jobs (default: any)",
+                     arguments->limits.max_priority, parse_signed_integer);
   command.set_action([&context, arguments] { run_create(context, *arguments); });
 }
 

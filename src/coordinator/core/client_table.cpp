@@ -27,6 +27,10 @@ void ClientTable::stage_use(const net::ClientIdentity& client) {
   status.set_name(client.name);
   status.set_role(std::string(net::get_role_name(client.role)));
   status.set_created_unix_ms(client.created_unix_ms);
+  const net::TokenLimits& limits = client.limits;
+  status.mutable_read_prefixes()->Assign(limits.read_prefixes.begin(), limits.read_prefixes.end());
+  status.mutable_write_prefixes()->Assign(limits.write_prefixes.begin(), limits.write_prefixes.end());
+  limits.max_priority ? status.set_max_priority(*limits.max_priority) : status.clear_max_priority();
   term_.catalog.put(make_catalog_key(kClientPrefix, client.name), status);
 }
 

@@ -131,11 +131,11 @@ void Coordinator::handle_tick() {
   state_->end_input();
 }
 
-pb::JobStatus Coordinator::submit_job(const pb::JobRequest& request) {
+pb::JobStatus Coordinator::submit_job(const pb::JobRequest& request, const std::string& client_name) {
   state_->begin_input();
   // Workers that have registered since the last tick are committed with the job, so that a new leader awaits them.
   state_->cluster.membership.stage_changed_records();
-  const std::string job_id = state_->queue.submit_job(request);
+  const std::string job_id = state_->queue.submit_job(request, client_name);
   state_->end_input();
   return get_job_status(job_id);
 }

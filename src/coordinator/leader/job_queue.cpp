@@ -124,7 +124,7 @@ const pb::JobRecord* JobQueue::choose_attempt(const std::map<std::uint32_t, cons
   return nullptr;
 }
 
-std::string JobQueue::submit_job(pb::JobRequest request) {
+std::string JobQueue::submit_job(pb::JobRequest request, const std::string& client_name) {
   const std::string kind = get_job_kind(request);
   if (request.job_id().empty()) request.set_job_id(kind + "-" + format_id(cluster_.term.environment.generate_id()));
   validate_name("job_id", request.job_id());
@@ -140,11 +140,11 @@ std::string JobQueue::submit_job(pb::JobRequest request) {
   if (last_number == UINT32_MAX) throw RefusedError("job_id={} has no attempt number left", request.job_id());
   std::string job_id = make_attempt_id(request.job_id(), last_number + 1);
   validate_name("job_id", job_id);
-  add_job(std::move(request), job_id);
+  add_job(std::move(request), job_id, client_name);
   return job_id;
 }
 
-void JobQueue::add_job(pb::JobRequest request, const std::string& job_id) {
+void JobQueue::add_job(pb::JobRequest request, const std::string& job_id, const std::string& client_name) {
   TermState& term = cluster_.term;
   const std::string kind = get_job_kind(request);
   check_names(request);
@@ -165,6 +165,7 @@ void JobQueue::add_job(pb::JobRequest request, const std::string& job_id) {
   pb::JobStatus& status = *record.mutable_status();
   status.set_job_id(job_id);
   status.set_kind(kind);
+  status.set_submitted_by(client_name);
   status.set_phase("queued");
   status.set_submitted_unix_ms(term.environment.get_unix_ms());
   *status.mutable_request() = std::move(request);

@@ -21,7 +21,7 @@ class JobQueue {
 
   // Commits a new job, unless an earlier one with its ID answers the request. Returns the ID of either. Throws
   // CheckPendingError while is_check_pending().
-  std::string submit_job(pb::JobRequest request);
+  std::string submit_job(pb::JobRequest request, const std::string& client_name = "");
   bool is_check_pending(const pb::JobRequest& request) const { return result_checker_.is_pending(request); }
   // Throws what submit_job() would throw for the names in `request`.
   void check_names(const pb::JobRequest& request) const;
@@ -47,7 +47,7 @@ class JobQueue {
   // Returns null if `request` must run as a new attempt.
   const pb::JobRecord* choose_attempt(const std::map<std::uint32_t, const pb::JobRecord*>& attempts,
                                       const pb::JobRequest& request);
-  void add_job(pb::JobRequest request, const std::string& job_id);
+  void add_job(pb::JobRequest request, const std::string& job_id, const std::string& client_name);
   // Returns the jobs that run one at a time, in the order in which they do.
   std::vector<JobRunner*> list_data_jobs() const;
   bool preempt_data_job();

@@ -1,11 +1,21 @@
 #include "coordinator/server/access_policy.h"
 
+#include <filesystem>
 #include <set>
 
 #include "coordinator/core/names.h"
 #include "util/json.h"
+#include "util/request_lists.h"
 
 namespace pipesort::coordinator {
+namespace {
+
+void check_path_permission(const net::ClientIdentity& client, net::Access access, std::string_view subject,
+                           const std::filesystem::path& path) {
+  client.require_access(access, subject, path.lexically_normal().string());
+}
+
+}  // namespace
 
 using enum net::ClientRole;
 
@@ -51,6 +61,31 @@ void check_job_permission(const net::ClientIdentity& client, const pb::JobReques
                                                      "verify", "export",   "unexport"};
   const std::string kind = get_job_kind(request);
   client.require_role(kWriterKinds.contains(kind) ? kWriter : kAdministrator, "a job of kind=" + kind);
+  if (const std::optional<std::int32_t> limit = client.limits.max_priority; limit && request.priority() > *limit) {
+    throw net::PermissionError("the job has priority={}, but the token of client {} has max_priority={}",
+                               request.priority(), client.name, *limit);
+  }
+  check_input_permission(client, request);
+  using enum net::Access;
+  if (const RequestNames names = get_request_names(request); names.has_output) {
+    client.require_access(kWrite, "dataset", names.output);
+  }
+  if (request.has_export_()) check_path_permission(client, kWrite, "export", request.export_().directory());
+  if (request.has_unexport()) check_path_permission(client, kWrite, "export", request.unexport().directory());
+  if (!request.has_import()) return;
+  // Otherwise the client could import the files of a dataset that it may not read.
+  for (const std::string& glob : list_globs(request.import())) check_path_permission(client, kRead, "the files", glob);
+}
+
+void check_input_permission(const net::ClientIdentity& client, const pb::JobRequest& request) {
+  const RequestNames names = get_request_names(request);
+  for (const std::string& input : names.inputs) client.require_access(net::Access::kRead, "dataset", input);
+}
+
+void check_job_owner(const net::ClientIdentity& client, const pb::JobStatus& job) {
+  if (client.is_administrator() || client.name == job.submitted_by()) return;
+  throw net::PermissionError("client {} may change only its own jobs, but job {} has submitted_by={:?}", client.name,
+                             job.job_id(), job.submitted_by());
 }
 
 void add_audit_fields(const pb::JobRequest& request, net::AuditRecord& record) {

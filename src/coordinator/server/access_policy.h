@@ -16,9 +16,15 @@ struct RoutePolicy {
 // A route that has not been given a policy is for administrators, and is audited.
 RoutePolicy get_route_policy(const Route& route);
 
-// Throws PermissionError unless `client` may submit and cancel jobs like `request`. A kind of job that has not been
+// Throws PermissionError unless the role and the limits of `client` permit `request`. A kind of job that has not been
 // given a role is for administrators.
 void check_job_permission(const net::ClientIdentity& client, const pb::JobRequest& request);
+
+// Throws PermissionError unless `client` may read the datasets that `request` reads.
+void check_input_permission(const net::ClientIdentity& client, const pb::JobRequest& request);
+
+// Throws PermissionError unless `client` has submitted `job`, or is an administrator.
+void check_job_owner(const net::ClientIdentity& client, const pb::JobStatus& job);
 
 // Adds the job's ID, kind, datasets and arguments.
 void add_audit_fields(const pb::JobRequest& request, net::AuditRecord& record);

@@ -73,14 +73,14 @@ class JobWaiter {
   explicit JobWaiter(LeaderState& state) : state_(state) {}
 
   // Returns the job's ID. If the workers take longer to check an earlier result, the client has to repeat its request.
-  std::string submit_job(const pb::JobRequest& request) {
+  std::string submit_job(const pb::JobRequest& request, const std::string& client_name) {
     constexpr Seconds kCheckTimeout{6};
     try {
-      return state_.call(&Coordinator::submit_job, request).job_id();
+      return state_.call(&Coordinator::submit_job, request, client_name).job_id();
     } catch (const CheckPendingError&) {
       wait_until([&](const Coordinator& coordinator) { return !coordinator.is_check_pending(request); }, kCheckTimeout);
     }
-    return state_.call(&Coordinator::submit_job, request).job_id();
+    return state_.call(&Coordinator::submit_job, request, client_name).job_id();
   }
 
   HttpResponse respond_with_status(const std::string& job_id, const JobQuery& query) {
@@ -115,27 +115,33 @@ HttpResponse submit_job(LeaderState& state, JobWaiter& waiter, const HttpRequest
   add_audit_fields(job, request.audit);
   check_job_permission(request.client, job);
   state.check_imports(ImportCheckScope::kSuspectWorkers);
-  const std::string job_id = waiter.submit_job(job);
+  const std::string job_id = waiter.submit_job(job, request.client.name);
   request.audit.add_field("job_id", job_id);
   // The job runs even if this process does not outlive the wait.
   request.audit.log_success();
   return waiter.respond_with_status(job_id, query);
 }
 
+void require_own_job(LeaderState& state, const HttpRequest& request) {
+  check_job_owner(request.client, state.call(&Coordinator::get_job_status, request.path_parameter));
+}
+
 HttpResponse cancel_job(LeaderState& state, const HttpRequest& request) {
-  check_job_permission(request.client, state.call(&Coordinator::get_job_status, request.path_parameter).request());
+  require_own_job(state, request);
   return respond(state, &Coordinator::cancel_job, request.path_parameter);
 }
 
 HttpResponse allocate_put_files(LeaderState& state, const HttpRequest& request) {
-  pb::PutAllocation allocation = state.call(&Coordinator::allocate_put_files, request.path_parameter,
-                                            parse_json<pb::PutAllocationRequest>(request.body));
+  const auto files = parse_json<pb::PutAllocationRequest>(request.body);
+  require_own_job(state, request);
+  pb::PutAllocation allocation = state.call(&Coordinator::allocate_put_files, request.path_parameter, files);
   storage::sign_writable_replicas(request.client, allocation);
   return {format_json(allocation)};
 }
 
 HttpResponse commit_put(LeaderState& state, const HttpRequest& request) {
   auto commit = parse_json<pb::PutCommitRequest>(request.body);
+  require_own_job(state, request);
   for (pb::DataFile& file : *commit.mutable_files()) {
     for (pb::Replica& replica : *file.mutable_replicas()) replica.clear_signature();
   }
@@ -163,17 +169,20 @@ std::vector<Route> create_job_routes(LeaderState& state) {
           {"POST", "/v1/plan", [&](const HttpRequest& request) {
              const auto job = parse_json<pb::JobRequest>(request.body);
              if (!job.has_sort()) throw InvalidInputError("only a sort can be planned: the request has no field sort");
+             check_input_permission(request.client, job);
              return respond(state, &Coordinator::predict_sort, job.sort());
            }}};
 }
 
-HttpResponse expire_datasets(LeaderState& state, const pb::ExpireRequest& request, net::AuditRecord& audit) {
+HttpResponse expire_datasets(LeaderState& state, const net::ClientIdentity& client, const pb::ExpireRequest& request,
+                             net::AuditRecord& audit) {
   audit.add_field("request", format_json(request));
   if (request.older_than_seconds() < 0 || (request.older_than_seconds() == 0 && request.keep_count() == 0)) {
     throw InvalidInputError("older_than_seconds={} and keep_count={}: at least one must be positive, and none negative",
                             request.older_than_seconds(), request.keep_count());
   }
   if (request.prefix().empty()) throw InvalidInputError("prefix is empty, and would match every dataset");
+  client.require_access(net::Access::kWrite, "all datasets with the prefix", request.prefix());
   const pb::DatasetList removed = state.call(&Coordinator::expire_datasets, request.prefix(),
                                              request.older_than_seconds(), request.keep_count(), request.dry_run());
   pb::ExpireResult result;
@@ -189,7 +198,12 @@ HttpResponse list_datasets(LeaderState& state, const HttpRequest& request) {
       throw InvalidInputError("check_imports={} is neither true nor false", value);
     if (value == "true") state.check_imports(ImportCheckScope::kAllWorkers);
   }
-  return respond(state, &Coordinator::list_datasets);
+  pb::DatasetList all = state.call(&Coordinator::list_datasets);
+  pb::DatasetList readable;
+  for (pb::DatasetStatus& dataset : *all.mutable_datasets()) {
+    if (request.client.limits.permits_name(net::Access::kRead, dataset.name())) readable.add_datasets()->Swap(&dataset);
+  }
+  return {format_json(readable)};
 }
 
 // A reader of format version 1 ignores the version and the types, and would compare typed keys as bytes.
@@ -236,7 +250,7 @@ std::vector<Route> create_dataset_routes(LeaderState& state) {
        }},
       {"POST", "/v1/expire",
        [&](const HttpRequest& request) {
-         return expire_datasets(state, parse_json<pb::ExpireRequest>(request.body), request.audit);
+         return expire_datasets(state, request.client, parse_json<pb::ExpireRequest>(request.body), request.audit);
        }},
       {"POST",
        "/v1/datasets/{name}/leases",

@@ -6,6 +6,7 @@ namespace pipesort::coordinator {
 namespace {
 
 bool is_leader_route(const Route& route) { return route.path.starts_with("/v1/"); }
+bool is_dataset_route(const Route& route) { return route.path.starts_with("/v1/datasets/{name}"); }
 
 // Throws AuthenticationError for a revoked token, and UnavailableError if no leader answers.
 void check_revocation(const HttpRequest& request, LeaderState& state, const LeaderProxy& proxy) {
@@ -28,11 +29,14 @@ void authorize_request(const Route& route, const RoutePolicy& policy, const Http
     if (route.path != "/metrics" || state.is_leader()) throw;
   }
   request.client.require_role(policy.role, policy.action);
+  if (!is_dataset_route(route)) return;
+  const net::Access access = policy.role >= net::ClientRole::kWriter ? net::Access::kWrite : net::Access::kRead;
+  request.client.require_access(access, "dataset", request.path_parameter);
 }
 
 // Returns the audit field for the parameter in the path of `route`.
 std::string_view get_parameter_field(const Route& route) {
-  if (route.path.starts_with("/v1/datasets/")) return "datasets";
+  if (is_dataset_route(route)) return "datasets";
   return route.path.starts_with("/v1/jobs/") ? "job_id" : "name";
 }
 

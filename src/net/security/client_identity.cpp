@@ -40,6 +40,13 @@ void ClientIdentity::require_role(ClientRole required_role, std::string_view act
                         get_role_name(required_role));
 }
 
+void ClientIdentity::require_access(Access access, std::string_view subject, std::string_view subject_name) const {
+  if (limits.permits_name(access, subject_name)) return;
+  throw PermissionError("client {} may not {} {} {:?}: its token is limited to the prefixes [{}]", name,
+                        access == Access::kRead ? "read" : "write", subject, subject_name,
+                        fmt::join(limits.list_prefixes(access), ", "));
+}
+
 void ClientIdentity::check_not_revoked(const RevocationTimes& revocations) const {
   const auto is_revoked_by = [&](const std::string& key) {
     return revocations.contains(key) && created_unix_ms <= revocations.at(key);
@@ -80,9 +87,13 @@ void validate_client_name(std::string_view name) {
       name, kMaxClientNameSize);
 }
 
-std::string format_claims(std::string_view name, ClientRole role, std::int64_t created_unix_ms) {
+std::string format_claims(std::string_view name, ClientRole role, std::int64_t created_unix_ms,
+                          const TokenLimits& limits) {
   validate_client_name(name);
-  return fmt::format("{}.{}.{}", name, get_role_name(role), created_unix_ms);
+  std::string claims = fmt::format("{}.{}.{}{}", name, get_role_name(role), created_unix_ms, format_limits(limits));
+  if (claims.size() <= kMaxClaimsSize) return claims;
+  throw InvalidInputError("the token's claims have size={}, expected at most {}; use fewer or shorter prefixes",
+                          claims.size(), kMaxClaimsSize);
 }
 
 std::string_view get_claims(std::string_view token) {
@@ -98,13 +109,14 @@ std::string derive_token(const std::string& cluster_token, std::string_view clai
 std::optional<ClientIdentity> derive_identity(const std::string& cluster_token, std::string_view claims) {
   if (claims.empty()) return get_administrator();
   std::string_view name = claims;
-  const std::string_view time = take_last_field(name);
+  const std::string_view time_and_limits = take_last_field(name);
   const std::optional<ClientRole> role = parse_client_role(take_last_field(name));
   std::int64_t created_unix_ms = 0;
-  const char* const end = std::from_chars(time.begin(), time.end(), created_unix_ms).ptr;
-  if (!role || !is_valid_name(name) || end != time.end() || created_unix_ms <= 0) return std::nullopt;
+  const char* const time_end = std::from_chars(time_and_limits.begin(), time_and_limits.end(), created_unix_ms).ptr;
+  const std::optional<TokenLimits> limits = parse_limits({time_end, time_and_limits.end()});
+  if (!role || !is_valid_name(name) || !limits || created_unix_ms <= 0) return std::nullopt;
   return ClientIdentity{std::string(name), *role, created_unix_ms,
-                        compute_hmac_sha256(cluster_token, fmt::format("signing key {}", claims))};
+                        compute_hmac_sha256(cluster_token, fmt::format("signing key {}", claims)), *limits};
 }
 
 std::string compute_hmac_sha256(std::string_view key, std::string_view message) {

@@ -6,20 +6,21 @@
 #include <string>
 #include <string_view>
 
+#include "net/security/token_limits.h"
 #include "util/error.h"
 
-// A named client's token is CLAIMS.SECRET. The claims are NAME.ROLE.CREATED_UNIX_MS, and the secret is their HMAC under
-// the cluster's token, so every coordinator and worker can check it. All functions are thread-safe.
+// A named client's token is CLAIMS.SECRET. The claims are NAME.ROLE.CREATED_UNIX_MS with any limits, and the secret is
+// their HMAC under the cluster's token, so every coordinator and worker can check it. All functions are thread-safe.
 namespace pipesort::net {
 
 // Each role may do all that the earlier ones may.
 enum class ClientRole : std::uint8_t { kMonitor, kReader, kWriter, kAdministrator };
 
 inline constexpr std::size_t kMaxClientNameSize = 64;
-inline constexpr std::size_t kMaxClaimsSize = 96;
+inline constexpr std::size_t kMaxClaimsSize = 1024;
 
 // The token is unknown or revoked.
-using AuthenticationError = CodedError<ErrorCode::kInvalidInput, struct AuthenticationErrorTag>;
+using AuthenticationError = CodedError<ErrorCode::kRefused, struct AuthenticationErrorTag>;
 // The token is valid, but does not permit the request.
 using PermissionError = CodedError<ErrorCode::kRefused, struct PermissionErrorTag>;
 
@@ -34,11 +35,14 @@ struct ClientIdentity {
   std::int64_t created_unix_ms = 0;
   // Specific to the token. Coordinators and workers derive it, and the client cannot.
   std::string signing_key;
+  TokenLimits limits;
 
   bool is_administrator() const { return role == ClientRole::kAdministrator; }
 
   // Throws PermissionError, naming `action`.
   void require_role(ClientRole required_role, std::string_view action) const;
+  // Throws PermissionError unless the limits permit `access` to `subject_name`. `subject` says what that is a name of.
+  void require_access(Access access, std::string_view subject, std::string_view subject_name) const;
 
   // Throws AuthenticationError unless the token is newer than the latest revocation of its name.
   void check_not_revoked(const RevocationTimes& revocations) const;
@@ -59,8 +63,9 @@ std::optional<ClientRole> parse_client_role(std::string_view name);
 // Throws InvalidInputError.
 void validate_client_name(std::string_view name);
 
-// Throws InvalidInputError for a bad name.
-std::string format_claims(std::string_view name, ClientRole role, std::int64_t created_unix_ms);
+// Throws InvalidInputError for a bad name or prefix, and above kMaxClaimsSize.
+std::string format_claims(std::string_view name, ClientRole role, std::int64_t created_unix_ms,
+                          const TokenLimits& limits = {});
 
 // Returns the claims of a client's token, and an empty string for the cluster's token.
 std::string_view get_claims(std::string_view token);
