@@ -139,7 +139,7 @@ class Member {
     ThreadGroup threads;
     threads.spawn("receive", [&](const std::stop_token& stop) { received_tag_sum = receive_pages(exchange, stop); });
     const std::uint64_t sent_tag_sum = send_pages(exchange, page_count);
-    exchange.wait_until_delivered(0, {});
+    exchange.wait_until_delivered({});
     threads.join();
     result_.tag_balance = sent_tag_sum - received_tag_sum;
     wait_for_members();
@@ -160,7 +160,7 @@ class Member {
       tag_sum += tag;
       exchange.send(settings_.is_incast ? 0 : tag % settings_.member_count, std::move(page));
     }
-    exchange.send_marker({0, kAllSteps});
+    exchange.send_marker(kAllSteps);
     return tag_sum;
   }
 

@@ -51,7 +51,9 @@ Exchange::Exchange(net::Transport& transport, const std::shared_ptr<MemoryArena>
     : loop_(transport.get_core().loop),
       page_size_(options.page_size),
       routes_(options.members.size()),
-      update_trigger_(std::make_shared<net::LoopTrigger>(loop_, [this] { hops_->update(); })) {
+      update_trigger_(std::make_shared<net::LoopTrigger>(loop_, [this] {
+        if (hops_) hops_->update();
+      })) {
   validate_options(options);
   const std::vector<std::uint32_t> next_member_indexes = list_next_members(options);
   for (std::uint32_t queue_index = 0; queue_index < next_member_indexes.size(); ++queue_index) {
@@ -90,6 +92,7 @@ Exchange::~Exchange() {
 template <typename Function>
 void Exchange::post_update(Function function) {
   loop_.post([this, function = std::move(function)]() mutable {
+    if (!hops_) return;
     function();
     hops_->update();
   });
@@ -121,11 +124,8 @@ void Exchange::announce_capacity(double factor) {
   post_update([this, factor] { hops_->get_last_session().announce_capacity(factor); });
 }
 
-void Exchange::remove_members(std::span<const std::uint32_t> lost_member_indexes) {
-  for (const std::uint32_t member_index : lost_member_indexes) check_member_index(member_index, routes_.size());
-  post_update([this, indexes = std::vector(lost_member_indexes.begin(), lost_member_indexes.end())] {
-    hops_->remove_members(indexes);
-  });
+void Exchange::close() {
+  loop_.post([this] { hops_.reset(); });
 }
 
 }  // namespace pipesort::exchange

@@ -68,15 +68,12 @@ struct ExchangeOptions {
 // One member's end of the all-to-all page transfer of a round. Every member must construct its Exchange before any
 // member sends, and keep it until all have finished. Thread-safe.
 //
-// The epoch is the number of members that have left the round. The receiver completes a step when the latest marker of
-// every remaining member has exactly its epoch, one that covers the step has arrived, and so have all pages that it
-// counts. With the last step it seals. After that it
-// acknowledges further markers at once, and their pages are dropped. The receive pages return to the arena as soon as
-// the exchange is sealed or destroyed and the last page is released.
+// The receiver completes a step when a marker of every member covers it, and all pages that those count have arrived.
+// With the last step it seals. The receive pages return to the arena as soon as the exchange is sealed, closed or
+// destroyed and the last page is released. The members never change: without one of them, no further step completes.
 //
 // With options.relay, each page passes through a member of its receiver's group, and so do the end markers. A member is
-// then connected only to its group and to about one member of each other group. A relay keeps its pages until the
-// exchange is destroyed.
+// then connected only to its group and to about one member of each other group.
 class Exchange {
  public:
   // Waits until `arena` has room for the receive pages, and starts to connect to the other members.
@@ -87,7 +84,7 @@ class Exchange {
 
   // Queues the first size() bytes of `page`, and releases it once they are written to the socket. Does not block.
   // A page for this member is copied into a receive page in turn with the other senders, so the receiver never holds
-  // the caller's pages. A page for a lost member is dropped. Throws InvalidInputError unless 0 < size() <= page_size.
+  // the caller's pages. Throws InvalidInputError unless 0 < size() <= page_size.
   void send(std::uint32_t member_index, Buffer page);
 
   // Queues the pages that send() holds back.
@@ -106,16 +103,14 @@ class Exchange {
     return mailbox_.receive(max_page_count, stop);
   }
 
-  // Stops all traffic with these members, and sets the epoch to the length of the list, which is cumulative. Pages that
-  // have already arrived from them are still returned by receive().
-  void remove_members(std::span<const std::uint32_t> lost_member_indexes);
+  // Stops all traffic, and drops the queued and future pages. Pages that have already arrived are still returned by
+  // receive(). Does not block.
+  void close();
 
   ExchangeStatus get_status() const { return mailbox_.get_status(); }
 
-  // Waits for ExchangeStatus::is_delivered(epoch). Throws CancelledError.
-  void wait_until_delivered(std::uint32_t epoch, const std::stop_token& stop) {
-    mailbox_.wait_until_delivered(epoch, stop);
-  }
+  // Waits for ExchangeStatus::is_delivered(). Throws CancelledError.
+  void wait_until_delivered(const std::stop_token& stop) { mailbox_.wait_until_delivered(stop); }
 
  private:
   struct Route {
@@ -138,7 +133,7 @@ class Exchange {
   const std::shared_ptr<net::LoopTrigger> update_trigger_;
   std::optional<PageBatcher> batcher_;
   ExchangeMailbox mailbox_;
-  // For event loop handlers only.
+  // For event loop handlers only. Null once closed.
   std::unique_ptr<ExchangeHops> hops_;
 };
 

@@ -74,19 +74,6 @@ void ExchangeHops::create_relay_hop(net::EventLoop& loop, ExchangeRouter& router
   hops_.push_back(std::move(hop));
 }
 
-void ExchangeHops::remove_members(const std::vector<std::uint32_t>& lost_member_indexes) {
-  if (has_relay() && !get_last_session().get_status().is_sealed) {
-    has_lost_relay_ = std::ranges::any_of(
-        lost_member_indexes, [this](std::uint32_t index) { return hops_.front().find_index(index).has_value(); });
-  }
-  for (const Hop& hop : hops_) {
-    for (const std::uint32_t member_index : lost_member_indexes) {
-      if (const std::optional<std::uint32_t> index = hop.find_index(member_index)) hop.session->remove_member(*index);
-    }
-    hop.session->set_epoch(lost_member_indexes.size());
-  }
-}
-
 void ExchangeHops::update() {
   for (const Hop& hop : hops_) hop.session->update();
 }
@@ -99,7 +86,7 @@ void ExchangeHops::forward_pages(std::vector<ExchangePage> pages) {
 
 void ExchangeHops::forward_marker() {
   const Marker marker = get_first_session().get_status().completed_marker;
-  if (marker == Marker()) return;
+  if (marker == 0) return;
   relay_batcher_->flush();
   get_last_session().send_marker(marker);
   get_last_session().update();
@@ -107,12 +94,10 @@ void ExchangeHops::forward_marker() {
 
 void ExchangeHops::publish_status() {
   const HopStatus& last_status = get_last_session().get_status();
-  ExchangeStatus status{
-      .completed_step_count = std::max(status_.completed_step_count, last_status.completed_marker.step_count),
-      .completed_page_count = status_.completed_page_count,
-      .has_lost_relay = has_lost_relay_,
-      .delivered_marker = get_first_session().get_status().delivered_marker,
-      .min_capacity_factor = last_status.min_capacity_factor};
+  ExchangeStatus status{.completed_step_count = last_status.completed_marker,
+                        .completed_page_count = status_.completed_page_count,
+                        .delivered_marker = get_first_session().get_status().delivered_marker,
+                        .min_capacity_factor = last_status.min_capacity_factor};
   if (status.completed_step_count != status_.completed_step_count)
     status.completed_page_count = mailbox_.get_published_page_count();
   for (const Hop& hop : hops_) {

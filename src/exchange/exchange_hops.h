@@ -9,8 +9,8 @@ namespace pipesort::exchange {
 // The event loop's side of an Exchange: one session for each hop, and the relay between them. Member indexes are those
 // of the round. For event loop handlers only.
 //
-// The relay forwards its receive pages without a copy, and an end marker once its own senders have all finished. It
-// never seals, because a member of its group may need the pages of a later epoch. The two hops share no connection and
+// The relay forwards its receive pages without a copy, and an end marker once its own senders have all finished.
+// The two hops share no connection and
 // no pool, and the second never waits for the first, so back-pressure cannot form a cycle.
 class ExchangeHops {
  public:
@@ -28,8 +28,6 @@ class ExchangeHops {
     return hops_.back().find_index(member_index).value();
   }
 
-  void remove_members(const std::vector<std::uint32_t>& lost_member_indexes);
-
   // Call it after each change to the members or a session.
   void update();
 
@@ -45,7 +43,6 @@ class ExchangeHops {
 
   void create_relay_hop(net::EventLoop& loop, ExchangeRouter& router, const ExchangeOptions& options,
                         std::shared_ptr<BufferPool> pool);
-  bool has_relay() const { return hops_.size() > 1; }
   void forward_pages(std::vector<ExchangePage> pages);
   void forward_marker();
   void publish_status();
@@ -55,7 +52,6 @@ class ExchangeHops {
   // The hop to the receivers, followed by the hop to the relays if there is one.
   std::vector<Hop> hops_;
   std::optional<PageBatcher> relay_batcher_;
-  bool has_lost_relay_ = false;
   ExchangeStatus status_;
 };
 

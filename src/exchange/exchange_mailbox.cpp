@@ -34,9 +34,9 @@ std::vector<Buffer> ExchangeMailbox::receive(std::size_t max_page_count, const s
   return batch;
 }
 
-void ExchangeMailbox::wait_until_delivered(std::uint32_t epoch, const std::stop_token& stop) {
+void ExchangeMailbox::wait_until_delivered(const std::stop_token& stop) {
   MutexLock lock(mutex_);
-  wait_until(status_changed_, lock, stop, [&]() REQUIRES(mutex_) { return status_.is_delivered(epoch); });
+  wait_until(status_changed_, lock, stop, [&]() REQUIRES(mutex_) { return status_.is_delivered(); });
 }
 
 ExchangeStatus ExchangeMailbox::get_status() const {

@@ -19,7 +19,7 @@ class ExchangeMailbox {
 
   // See the functions of Exchange.
   std::vector<Buffer> receive(std::size_t max_page_count, const std::stop_token& stop);
-  void wait_until_delivered(std::uint32_t epoch, const std::stop_token& stop);
+  void wait_until_delivered(const std::stop_token& stop);
   ExchangeStatus get_status() const;
 
   std::uint64_t get_published_page_count() const;

@@ -42,7 +42,6 @@ ExchangeReceiver::ExchangeReceiver(const ExchangeOptions& options, std::shared_p
 
 bool ExchangeReceiver::apply_header(std::uint32_t sender_index, const pb::ExchangeHeader& header) {
   Sender& sender = senders_[sender_index];
-  if (is_sealed()) return !std::exchange(sender.is_seal_reported, true);
   if (header.has_resumed_page_count() && header.resumed_page_count() != grants_.get_received_count(sender_index)) {
     mark_broken(sender_index);
   }
@@ -59,7 +58,6 @@ bool ExchangeReceiver::apply_header(std::uint32_t sender_index, const pb::Exchan
 void ExchangeReceiver::fill_header(std::uint32_t sender_index, pb::ExchangeHeader& header) const {
   header.set_granted_page_count(grants_.get_granted_count(sender_index));
   header.set_acknowledged_marker_number(senders_[sender_index].acknowledged_marker_number);
-  header.set_sealed(is_sealed());
 }
 
 std::optional<std::uint32_t> ExchangeReceiver::issue_grant() {
@@ -86,40 +84,26 @@ bool ExchangeReceiver::finish_frame(std::uint32_t sender_index, std::size_t page
 
 void ExchangeReceiver::mark_broken(std::uint32_t sender_index) {
   if (!is_accepting(sender_index)) return;
-  senders_[sender_index].state = State::kBroken;
+  senders_[sender_index].is_broken = true;
   grants_.reset_sender(sender_index);
-}
-
-void ExchangeReceiver::remove_sender(std::uint32_t sender_index) {
-  senders_[sender_index].state = State::kRemoved;
-  grants_.reset_sender(sender_index);
-}
-
-void ExchangeReceiver::set_epoch(std::uint32_t epoch) {
-  epoch_ = std::max(epoch_, epoch);
-  may_complete_ = true;
 }
 
 bool ExchangeReceiver::try_complete_steps() {
   if (!std::exchange(may_complete_, false) || is_sealed()) return false;
-  Marker marker{epoch_, kAllSteps};
-  for (const Sender& sender : senders_) {
-    if (sender.state == State::kRemoved) continue;
-    const Marker acknowledged = Marker::from_number(sender.acknowledged_marker_number);
-    if (acknowledged.epoch != epoch_ || Marker::from_number(sender.marker_number).epoch != epoch_) return false;
-    marker = std::min(marker, acknowledged);
-  }
-  if (marker.step_count == 0 || marker <= completed_marker_) return false;
+  const Marker marker =
+      std::ranges::min_element(senders_, {}, &Sender::acknowledged_marker_number)->acknowledged_marker_number;
+  if (marker <= completed_marker_) return false;
   completed_marker_ = marker;
+  if (marker == kAllSteps) pool_.reset();
   return true;
 }
 
 bool ExchangeReceiver::is_accepting(std::uint32_t sender_index) const {
-  return !is_sealed() && senders_[sender_index].state == State::kAccepted;
+  return !is_sealed() && !senders_[sender_index].is_broken;
 }
 
 bool ExchangeReceiver::is_broken(std::uint32_t sender_index) const {
-  return !is_sealed() && senders_[sender_index].state == State::kBroken;
+  return !is_sealed() && senders_[sender_index].is_broken;
 }
 
 bool ExchangeReceiver::has_open_grant(std::uint32_t sender_index) const {

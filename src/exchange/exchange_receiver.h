@@ -31,18 +31,13 @@ class ExchangeReceiver {
   void expire_grant(std::uint32_t sender_index) { grants_.expire_grant(sender_index); }
   // Grants and announcements do not carry over to a new connection.
   void forget_grant(std::uint32_t sender_index) { grants_.reset_sender(sender_index); }
-  // Accepts nothing more from a sender whose pages were lost. The receiver cannot seal until the sender is removed.
+  // Accepts nothing more from a sender whose pages were lost. The receiver then never seals.
   void mark_broken(std::uint32_t sender_index);
-  void remove_sender(std::uint32_t sender_index);
-  // Call it after the senders that have left are removed.
-  void set_epoch(std::uint32_t epoch);
 
-  // Returns whether the completed marker has risen: the lowest of the remaining senders' markers whose pages have
-  // arrived, if all of them are of this epoch.
+  // Returns whether the completed marker has risen: the lowest of the senders' markers whose pages have arrived. The
+  // last one seals the receiver, which releases the pool.
   bool try_complete_steps();
   Marker get_completed_marker() const { return completed_marker_; }
-  // Releases the pool, and accepts no more pages.
-  void seal() { pool_.reset(); }
 
   bool is_sealed() const { return pool_ == nullptr; }
   bool is_accepting(std::uint32_t sender_index) const;
@@ -54,15 +49,12 @@ class ExchangeReceiver {
   bool has_free_pages() const { return !is_sealed() && pool_->get_free_count() != 0; }
 
  private:
-  enum class State : std::uint8_t { kAccepted, kBroken, kRemoved };
   struct PendingMarker {
     std::uint32_t number;
     std::uint64_t page_count;
   };
   struct Sender {
-    State state = State::kAccepted;
-    // A header from the sender has been answered since the seal.
-    bool is_seal_reported = false;
+    bool is_broken = false;
     std::uint32_t marker_number = 0;
     std::uint32_t acknowledged_marker_number = 0;
     // Markers whose pages have not all arrived, ascending.
@@ -78,9 +70,8 @@ class ExchangeReceiver {
   std::shared_ptr<BufferPool> pool_;
   GrantScheduler grants_;
   std::vector<Sender> senders_;
-  std::uint32_t epoch_ = 0;
-  Marker completed_marker_;
-  // A marker was acknowledged or the epoch changed since the last try_complete_steps().
+  Marker completed_marker_ = 0;
+  // A marker was acknowledged since the last try_complete_steps().
   bool may_complete_ = false;
 };
 

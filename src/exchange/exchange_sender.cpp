@@ -12,21 +12,18 @@ constexpr std::size_t kMaxFramePageCount = 48;
 }  // namespace
 
 bool ExchangeSender::add_page(ExchangePage page) {
-  if (is_closed_) return false;
   pages_.push_back(std::move(page));
   return pages_.size() == 1;
 }
 
-bool ExchangeSender::add_marker(std::uint32_t marker_number) {
+void ExchangeSender::add_marker(std::uint32_t marker_number) {
   marker_number_ = marker_number;
   marker_page_count_ = sent_count_ + pages_.size();
-  return !is_closed_;
 }
 
 void ExchangeSender::apply_header(const pb::ExchangeHeader& header) {
   granted_count_ = std::max(granted_count_, header.granted_page_count());
   acknowledged_marker_number_ = std::max(acknowledged_marker_number_, header.acknowledged_marker_number());
-  if (header.sealed()) close();
 }
 
 void ExchangeSender::fill_header(pb::ExchangeHeader& header) const {
@@ -44,11 +41,6 @@ std::vector<ExchangePage> ExchangeSender::take_frame() {
     ++sent_count_;
   }
   return frame;
-}
-
-void ExchangeSender::close() {
-  is_closed_ = true;
-  pages_.clear();
 }
 
 }  // namespace pipesort::exchange

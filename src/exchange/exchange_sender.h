@@ -10,10 +10,10 @@ namespace pipesort::exchange {
 // The pages and end markers that one member has for one receiver. It does no I/O. Not thread-safe.
 class ExchangeSender {
  public:
-  // Each returns whether the receiver needs a header now. A page needs none while earlier ones wait for a grant,
+  // Returns whether the receiver needs a header now. A page needs none while earlier ones wait for a grant,
   // because their frame will announce it.
   bool add_page(ExchangePage page);
-  bool add_marker(std::uint32_t marker_number);
+  void add_marker(std::uint32_t marker_number);
 
   // Applies the receiver's grant and acknowledgement.
   void apply_header(const pb::ExchangeHeader& header);
@@ -25,11 +25,8 @@ class ExchangeSender {
   // Grants do not carry over to a new connection.
   void forget_grant() { granted_count_ = sent_count_; }
 
-  // Drops all queued and future pages and markers.
-  void close();
-
   std::uint64_t get_sent_count() const { return sent_count_; }
-  bool is_marker_acknowledged() const { return is_closed_ || acknowledged_marker_number_ == marker_number_; }
+  bool is_marker_acknowledged() const { return acknowledged_marker_number_ == marker_number_; }
   bool is_waiting() const { return !pages_.empty() || !is_marker_acknowledged(); }
 
  private:
@@ -39,7 +36,6 @@ class ExchangeSender {
   std::uint64_t marker_page_count_ = 0;
   std::uint32_t marker_number_ = 0;
   std::uint32_t acknowledged_marker_number_ = 0;
-  bool is_closed_ = false;
 };
 
 }  // namespace pipesort::exchange

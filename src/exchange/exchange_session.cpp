@@ -63,7 +63,8 @@ void ExchangeSession::send_marker(Marker marker) {
   if (marker <= marker_) return;
   marker_ = marker;
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
-    if (peers_[index].sender.add_marker(marker.to_number())) request_header(index);
+    peers_[index].sender.add_marker(marker);
+    request_header(index);
   }
   may_status_differ_ = true;
 }
@@ -73,17 +74,6 @@ void ExchangeSession::announce_capacity(double factor) {
   for (std::uint32_t index = 0; index < peers_.size(); ++index) request_header(index);
 }
 
-void ExchangeSession::remove_member(std::uint32_t member_index) {
-  Peer& peer = peers_[member_index];
-  if (std::exchange(peer.is_lost, true)) return;
-  peer.connection = nullptr;
-  peer.sender.close();
-  receiver_.remove_sender(member_index);
-  std::erase(blocked_frame_indexes_, member_index);
-  router_.disconnect(peer.pair);
-  may_status_differ_ = true;
-}
-
 void ExchangeSession::update() {
   // A header to this member itself takes effect at once, and can make further ones due.
   do {
@@ -91,7 +81,7 @@ void ExchangeSession::update() {
       peers_[index].is_header_due = false;
       send_header(index, make_header(index));
     }
-    if (receiver_.try_complete_steps()) complete_steps();
+    may_status_differ_ |= receiver_.try_complete_steps();
     issue_grants();
   } while (!due_header_indexes_.empty());
 
@@ -163,7 +153,7 @@ void ExchangeSession::on_payload(std::uint64_t remote, std::vector<Buffer> pages
 std::optional<std::uint32_t> ExchangeSession::find_peer_index(std::uint64_t incarnation) const {
   const auto entry = indexes_by_incarnation_.find(incarnation);
   if (entry == indexes_by_incarnation_.end() || entry->second == options_.member_index) return std::nullopt;
-  return peers_[entry->second].is_lost ? std::nullopt : std::optional(entry->second);
+  return entry->second;
 }
 
 void ExchangeSession::connect_if_client(const Peer& peer) {
@@ -249,15 +239,6 @@ void ExchangeSession::accept_pages(std::uint32_t index, std::vector<Buffer> page
   }
 }
 
-void ExchangeSession::complete_steps() {
-  may_status_differ_ = true;
-  if (consumer_.is_relay || receiver_.get_completed_marker().step_count != kAllSteps) return;
-  receiver_.seal();
-  for (std::uint32_t index = 0; index < peers_.size(); ++index) {
-    if (receiver_.is_sender_waiting(index)) request_header(index);
-  }
-}
-
 void ExchangeSession::resume_blocked_frames() {
   for (; !blocked_frame_indexes_.empty(); blocked_frame_indexes_.pop_front()) {
     const std::uint32_t index = blocked_frame_indexes_.front();
@@ -278,11 +259,8 @@ void ExchangeSession::issue_grants() {
 }
 
 void ExchangeSession::publish_status() {
-  HopStatus status{.is_sealed = receiver_.is_sealed(),
-                   .delivered_marker = marker_,
-                   .completed_marker = receiver_.get_completed_marker()};
+  HopStatus status{.delivered_marker = marker_, .completed_marker = receiver_.get_completed_marker()};
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
-    if (peers_[index].is_lost) continue;
     const double factor = peers_[index].capacity_factor;
     if (factor > 0 && (status.min_capacity_factor == 0 || factor < status.min_capacity_factor))
       status.min_capacity_factor = factor;
@@ -334,13 +312,13 @@ void ExchangeSession::check_peer(std::uint32_t index) {
   peer.had_grant_at_tick = receiver_.has_open_grant(index);
   // Time in the queue of connection attempts is not silence, but it must not erase that of an earlier attempt.
   if (!router_.is_connect_queued(peer.pair)) silence_detector_.record_tick(index, is_idle && is_answer_due(index));
-  if (!peer.is_lost) connect_if_client(peer);
+  connect_if_client(peer);
 }
 
 // Until the first connection only the client can tell a failure from a long queue of connection attempts.
 bool ExchangeSession::is_answer_due(std::uint32_t index) const {
   const Peer& peer = peers_[index];
-  if (peer.is_lost || std::ranges::count(blocked_frame_indexes_, index) != 0) return false;
+  if (std::ranges::count(blocked_frame_indexes_, index) != 0) return false;
   if (!peer.was_connected) return peer.pair.is_local_client();
   return peer.sender.is_waiting() || receiver_.has_open_grant(index);
 }

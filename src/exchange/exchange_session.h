@@ -10,11 +10,10 @@
 namespace pipesort::exchange {
 
 struct HopStatus {
-  bool is_sealed = false;
-  // The latest marker that all remaining members have acknowledged, and the latest that they have all sent and whose
+  // The latest marker that all members have acknowledged, and the latest that they have all sent and whose
   // pages have arrived.
-  Marker delivered_marker;
-  Marker completed_marker;
+  Marker delivered_marker = 0;
+  Marker completed_marker = 0;
   std::vector<std::uint32_t> unreachable_member_indexes;
   double min_capacity_factor = 0;
 
@@ -23,7 +22,6 @@ struct HopStatus {
 
 // Takes what arrives on one hop. The callbacks must not call the session, except for get_status().
 struct HopConsumer {
-  // A relay does not seal, and accepts the pages of later epochs.
   bool is_relay = false;
   // A page whose target_index is not below this is corrupt.
   std::uint32_t target_count = 1;
@@ -49,8 +47,6 @@ class ExchangeSession final : public RoundHandler {
   void send(std::uint32_t member_index, std::vector<ExchangePage> pages);
   void send_marker(Marker marker);
   void announce_capacity(double factor);
-  void remove_member(std::uint32_t member_index);
-  void set_epoch(std::uint32_t epoch) { receiver_.set_epoch(epoch); }
 
   // Issues grants, sends the headers that are due, and publishes the received pages and the status.
   void update();
@@ -75,7 +71,6 @@ class ExchangeSession final : public RoundHandler {
     bool was_connected = false;
     // The connection is from an earlier round, and no header of this round has arrived on it.
     bool is_connection_inherited = false;
-    bool is_lost = false;
     bool is_header_due = false;
   };
 
@@ -84,7 +79,7 @@ class ExchangeSession final : public RoundHandler {
   bool on_header(std::uint64_t remote, const pb::ExchangeHeader& header, std::size_t payload_size) override;
   void on_payload(std::uint64_t remote, std::vector<Buffer> pages) override;
 
-  // Returns nothing for a lost member, or an incarnation that is no member.
+  // Returns nothing for an incarnation that is no member.
   std::optional<std::uint32_t> find_peer_index(std::uint64_t incarnation) const;
   void connect_if_client(const Peer& peer);
   pb::ExchangeHeader make_header(std::uint32_t index) const;
@@ -94,7 +89,6 @@ class ExchangeSession final : public RoundHandler {
   void send_frame(std::uint32_t index, std::vector<ExchangePage> pages);
   void store_page_targets(std::uint32_t index, const pb::ExchangeHeader& header);
   void accept_pages(std::uint32_t index, std::vector<Buffer> pages);
-  void complete_steps();
   void resume_blocked_frames();
   void issue_grants();
   void publish_status();
@@ -115,7 +109,7 @@ class ExchangeSession final : public RoundHandler {
   std::vector<std::uint32_t> due_header_indexes_;
   std::deque<std::uint32_t> blocked_frame_indexes_;
   std::vector<ExchangePage> unpublished_pages_;
-  Marker marker_;
+  Marker marker_ = 0;
   double capacity_factor_ = 0;
   // Sent to other members.
   std::uint64_t data_frame_count_ = 0;

@@ -10,12 +10,9 @@ struct ExchangeStatus {
   // Every page of these steps is among the first `completed_page_count` that the member receives. Neither decreases.
   std::uint32_t completed_step_count = 0;
   std::uint64_t completed_page_count = 0;
-  // A member of this member's group left before the seal, so that pages of remaining senders may be missing. Final
-  // once the exchange is sealed.
-  bool has_lost_relay = false;
-  // This member's latest marker that every remaining member of the first hop has acknowledged.
-  Marker delivered_marker;
-  // Ascending. The remaining members with which pages were lost or corrupted, or that have been silent for the failure
+  // This member's latest marker that every member of the first hop has acknowledged.
+  Marker delivered_marker = 0;
+  // Ascending. The members with which pages were lost or corrupted, or that have been silent for the failure
   // timeout while an answer was due. Back-pressure is not silence. A silent member that answers again leaves the list.
   std::vector<std::uint32_t> unreachable_member_indexes;
   // The lowest value that a member has passed to Exchange::announce_capacity(), or zero if none has.
@@ -24,8 +21,7 @@ struct ExchangeStatus {
   bool operator==(const ExchangeStatus&) const = default;
 
   bool is_sealed() const { return completed_step_count == kAllSteps; }
-  // Returns whether the last marker of `epoch`, or a later marker, is delivered.
-  bool is_delivered(std::uint32_t epoch) const { return delivered_marker >= Marker{epoch, kAllSteps}; }
+  bool is_delivered() const { return delivered_marker == kAllSteps; }
 };
 
 }  // namespace pipesort::exchange

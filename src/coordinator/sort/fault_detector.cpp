@@ -24,7 +24,6 @@ void FaultDetector::handle_failure(std::uint32_t member_index, const pb::TaskRep
       add_fault(member_index, "bad_replica", reason);
       break;
     case pb::TaskFailure::range_overflow:
-      has_range_overflow_ = true;
       add_fault(member_index, "range_overflow", reason);
       break;
     case pb::TaskFailure::transient: {

@@ -25,8 +25,6 @@ class FaultDetector {
   void check_links();
 
   bool has_faulty_members() const { return !faulty_indexes_.empty(); }
-  // A round that starts again may give a member the same range, whereas a recovery round divides it.
-  bool has_range_overflow() const { return has_range_overflow_; }
   // Returns the active members that were found since the previous call.
   std::set<std::uint32_t> take_faulty_members() { return std::exchange(faulty_indexes_, {}); }
 
@@ -39,7 +37,6 @@ class FaultDetector {
   pb::SortProgress& progress_;
   const RoundMembers& members_;
   std::set<std::uint32_t> faulty_indexes_;
-  bool has_range_overflow_ = false;
   BrokenLinkHistory link_history_;
   // When each member was first found without connections.
   std::map<std::uint32_t, double> crash_seconds_;

@@ -105,7 +105,7 @@ std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> m
 
 std::vector<LaggingMember> raise_offloads(const RoundMembers& members, const WorkerMap& workers,
                                           std::uint32_t replica_count, pb::RoundPlan& plan) {
-  if (members.get_phase() != pb::RoundProgress::merge || plan.is_input_lost()) return {};
+  if (members.get_phase() != pb::RoundProgress::merge || plan.is_truncated()) return {};
   std::vector<LaggingMember> lagging_members = find_lagging_members(list_merge_progress(members, workers, plan));
   std::erase_if(lagging_members, [&](const LaggingMember& member) {
     const auto offload = plan.offloads().find(member.member_index);

@@ -19,19 +19,16 @@ std::uint64_t get_granularity(const SortParameters& parameters, const SortFile& 
   return file.stripe_first_ordinals.size() > 1 ? file.stripe_record_count : get_unit_record_count(parameters, file);
 }
 
-// Returns an empty share for each disk of a member that has not left. A member without a disk gets one too.
+// Returns an empty share for each disk of each member. A member without a disk gets one too.
 std::vector<pb::RebuiltShare> list_rebuilders(const WorkerMap& workers, const pb::RoundPlan& plan) {
-  const std::set<std::uint32_t> lost_indexes(plan.lost_member_indexes().begin(), plan.lost_member_indexes().end());
   std::vector<pb::RebuiltShare> rebuilders;
   for (int index = 0; index < plan.members_size(); ++index) {
-    if (lost_indexes.contains(index)) continue;
     std::vector<std::uint32_t> disk_indexes = workers.at(plan.members(index).worker()).list_writable_disks({});
     if (disk_indexes.empty()) disk_indexes.push_back(0);
     for (const std::uint32_t disk_index : disk_indexes) {
       pb::RebuiltShare& rebuilder = rebuilders.emplace_back();
       rebuilder.set_member_index(index);
       rebuilder.set_disk_index(disk_index);
-      rebuilder.set_is_adopted(!plan.ranges().empty());
     }
   }
   return rebuilders;
@@ -114,8 +111,8 @@ storage::SkippedColumns choose_skipped_columns(const SortParameters& parameters,
   return reads.choose_skipped_columns();
 }
 
-pb::RebuildSources make_rebuild_sources(const SortParameters& parameters, const pb::RoundPlan& plan,
-                                        const WorkerMap& workers, std::span<const pb::RebuiltShare> shares,
+pb::RebuildSources make_rebuild_sources(const SortParameters& parameters, const WorkerMap& workers,
+                                        std::span<const pb::RebuiltShare> shares,
                                         const storage::SkippedColumns& skipped_columns) {
   pb::RebuildSources sources;
   std::map<std::uint32_t, std::vector<storage::UnitRange>> ranges_by_input;
@@ -132,9 +129,6 @@ pb::RebuildSources make_rebuild_sources(const SortParameters& parameters, const 
     pb::Manifest& manifest = (*sources.mutable_manifests())[input_index];
     manifest = parameters.inputs[input_index].parity_index->extract_unit_sources(ranges);
     add_source_addresses(*sources.mutable_addresses(), workers, manifest);
-  }
-  for (const std::uint32_t index : plan.lost_member_indexes()) {
-    sources.mutable_addresses()->erase(plan.members(static_cast<int>(index)).worker());
   }
   return sources;
 }

@@ -12,8 +12,8 @@ namespace pipesort::coordinator {
 // Returns all records of a file, without a member.
 pb::RebuiltShare make_whole_share(const SortParameters& parameters, std::size_t file_index);
 
-// Divides the records of `shares` evenly among the disks of the members that have not left, and appends the parts to
-// plan.rebuilt_shares. They count as adopted if the plan has its ranges.
+// Divides the records of `shares` evenly among the disks of the members, and appends the parts to
+// plan.rebuilt_shares.
 void assign_rebuilders(const SortParameters& parameters, const WorkerMap& workers,
                        std::span<const pb::RebuiltShare> shares, pb::RoundPlan& plan);
 
@@ -26,9 +26,9 @@ pb::InputFile make_share_file(const SortParameters& parameters, const pb::Rebuil
 storage::SkippedColumns choose_skipped_columns(const SortParameters& parameters, const pb::RoundPlan& plan,
                                                const WorkerMap& workers);
 
-// Returns the parity groups with rows of `shares`, and the addresses of their live holders but for the lost members.
-pb::RebuildSources make_rebuild_sources(const SortParameters& parameters, const pb::RoundPlan& plan,
-                                        const WorkerMap& workers, std::span<const pb::RebuiltShare> shares,
+// Returns the parity groups with rows of `shares`, and the addresses of their live holders.
+pb::RebuildSources make_rebuild_sources(const SortParameters& parameters, const WorkerMap& workers,
+                                        std::span<const pb::RebuiltShare> shares,
                                         const storage::SkippedColumns& skipped_columns);
 
 }  // namespace pipesort::coordinator

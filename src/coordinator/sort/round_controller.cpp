@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "coordinator/sort/offload.h"
-#include "coordinator/sort/round_recovery.h"
 #include "coordinator/sort/round_spec.h"
 #include "plan/cost_model.h"
 
@@ -52,13 +51,7 @@ void RoundController::handle_report(std::uint32_t index, const pb::TaskReport& r
     fault_detector_.handle_failure(index, report);
     return;
   }
-  // A running task may report its result too, but the member has it only once the task has succeeded.
-  const bool had_result = members_.get_result(index).has_value();
   members_.apply_report(index, report);
-  const std::optional<pb::RoundResult>& result = members_.get_result(index);
-  if (!had_result && result && result->is_range_incomplete() && !plan_.is_input_lost()) {
-    context_.add_event("relay_lost", fmt::format("the range of worker {} is redone", members_.get_name(index)));
-  }
   parity_.collect_if_due();
   if (has_ranges() || !report.has_sample()) return;
   range_selector_.add_summary(index, report.sample());
@@ -98,7 +91,7 @@ void RoundController::select_ranges() {
 
 void RoundController::handle_tick() {
   if (context_.get_membership().is_awaiting_workers()) return;
-  fault_detector_.check_links();
+  if (!plan_.is_truncated()) fault_detector_.check_links();
   if (!fault_detector_.has_faulty_members()) {
     offload_output();
   } else if (has_ranges()) {
@@ -129,8 +122,15 @@ void RoundController::offload_output() {
 
 void RoundController::remove_faulty_members() {
   for (const std::uint32_t index : fault_detector_.take_faulty_members()) members_.remove_member(index);
-  recover_round(context_, parameters_, forecast_, /*may_abandon=*/!fault_detector_.has_range_overflow(), members_,
-                progress_);
+  truncate();
+}
+
+void RoundController::truncate() {
+  if (const std::size_t count = members_.count_unsealed_members(); count > 0 && !plan_.is_truncated()) {
+    context_.add_event("round_truncated",
+                       fmt::format("member_count={} end their output at their last complete cut", count));
+  }
+  plan_.set_is_truncated(true);
   context_.commit_progress(progress_);
   context_.record_progress();
   tasks_.release_tasks_of_lost_members();

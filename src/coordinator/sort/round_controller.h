@@ -12,7 +12,7 @@
 namespace pipesort::coordinator {
 
 // Runs the round in `progress.round`. Each change of the plan is committed before a member hears of it. Faults are
-// handled on ticks, so that simultaneous ones cost one epoch, and not while the leader awaits workers, whose state it
+// handled on ticks, so that simultaneous ones cost one commit, and not while the leader awaits workers, whose state it
 // needs for the decision.
 class RoundController {
  public:
@@ -25,6 +25,8 @@ class RoundController {
   // Takes over the tasks of a plan that an earlier leader has committed.
   void resume() { tasks_.resume(); }
   void handle_tick();
+  // Ends the exchange of a round that has ranges. Each member finishes what lies below its last complete cut.
+  void truncate();
   // The owner releases these tasks. Destruction does not, because a new leader may continue them.
   std::vector<TaskId> list_task_ids() const { return tasks_.list_task_ids(); }
 

@@ -46,16 +46,14 @@ PassCost get_pass_cost(const pb::Prediction& prediction, std::string_view phase_
 
 }  // namespace
 
-double RoundForecast::update_estimate(const RoundPrediction& prediction, double adoption_seconds) {
+double RoundForecast::update_estimate(const RoundPrediction& prediction) {
   const double elapsed_seconds = context_.get_seconds() - std::exchange(update_seconds_, context_.get_seconds());
   const RoundRates rates = update_disks(elapsed_seconds);
   const int lost_count = progress_.round().lost_member_indexes_size();
   if (work_ && work_->members.size() + lost_count != members_.get_count()) {
-    adoption_backlog_ = {.initial_bytes = get_mean_scan_bytes(*work_)};
     snapshot_.reset();
   }
   RoundWork& work = work_.emplace(describe_work(prediction));
-  apply_adoption(adoption_seconds, work);
   const WorkSeconds seconds = estimate_work_seconds(work, rates);
 
   if (!pace_ || (!is_merging_ && members_.get_phase() >= pb::RoundProgress::merge)) {
@@ -72,12 +70,6 @@ double RoundForecast::update_estimate(const RoundPrediction& prediction, double 
   const double time_factor = pace_->get_time_factor();
   return seconds.get_total(time_factor, is_merging_ ? time_factor : later_time_factor_) +
          plan::get_phase(prediction.model, "commit").seconds();
-}
-
-double RoundForecast::predict_remaining_seconds(const RoundPrediction& prediction) {
-  update_disks(/*elapsed_seconds=*/0);
-  const PassSeconds seconds = predict_mean_seconds(describe_work(prediction));
-  return seconds.scan + seconds.merge + plan::get_phase(prediction.model, "commit").seconds();
 }
 
 RoundForecast::Snapshot RoundForecast::create_snapshot(RoundWork work) const {
@@ -101,12 +93,11 @@ void RoundForecast::measure_pace(const RoundWork& work, const WorkSeconds& secon
   Snapshot end = create_snapshot(work);
   if (snapshot_ && end.earliest_report_seconds <= snapshot_->creation_seconds) return;
   const std::optional<Snapshot> start = std::exchange(snapshot_, end);
-  // A new prediction and an adoption change the cost of the remaining work.
+  // A new prediction changes the cost of the remaining work.
   if (!start || start->work.scan_cost != work.scan_cost || start->work.merge_cost != work.merge_cost) return;
-  const bool is_adopting = adoption_backlog_ && seconds.mean.scan > 0;
   const double max_seconds = kReportTimeoutFraction * context_.get_options().failure_timeout_seconds;
   const bool has_paused_member = end.creation_seconds - start->creation_seconds > max_seconds;
-  if (is_adopting || has_paused_member || seconds.has_laggard(later_time_factor_)) return;
+  if (has_paused_member || seconds.has_laggard(later_time_factor_)) return;
   const auto pass = is_merging_ ? &PassSeconds::merge : &PassSeconds::scan;
   const double start_seconds =
       predict_mean_seconds(is_merging_ ? start->work : correct_spills(start->work, work)).*pass;
@@ -217,8 +208,7 @@ MemberWork RoundForecast::describe_member(std::uint32_t index, double range_byte
   for (const DiskHistory& disk : disks) {
     member.disks.push_back({.run_bytes = run_bytes * (disk.spilled_bytes + 1) / total_weight});
   }
-  // Adopted files withhold nothing.
-  const double reread_fraction = adoption_backlog_ ? 0 : progress.scheduled_reread_fraction();
+  const double reread_fraction = progress.scheduled_reread_fraction();
   for (int disk_index = 0; disk_index < std::min<int>(progress.backlogs_size(), std::ssize(disks)); ++disk_index) {
     DiskWork& disk = member.disks[disk_index];
     disk.first_read_bytes = static_cast<double>(progress.backlogs(disk_index).first_read_bytes());
@@ -229,16 +219,6 @@ MemberWork RoundForecast::describe_member(std::uint32_t index, double range_byte
         std::min<double>(unmerged_fraction, 1 - progress.scheduled_merged_fraction()) * output_bytes;
   }
   return member;
-}
-
-// An adopted byte costs more than others: it may be spilled, or have to be rebuilt from many.
-void RoundForecast::apply_adoption(double adoption_seconds, RoundWork& work) {
-  if (!adoption_backlog_) return;
-  auto& [initial_bytes, peak_bytes] = *adoption_backlog_;
-  peak_bytes = std::max(peak_bytes, get_mean_scan_bytes(work));
-  if (peak_bytes == 0) return;
-  double& cost = work.scan_cost.seconds_per_byte;
-  cost = std::max(cost, (cost * initial_bytes + adoption_seconds) / peak_bytes);
 }
 
 }  // namespace pipesort::coordinator

@@ -27,11 +27,8 @@ class RoundForecast {
         members_(members),
         later_time_factor_(time_factor) {}
 
-  // Returns the remaining seconds. `prediction` is for the whole round. `adoption_seconds` is the model's time for
-  // reading the input of the members that have left last. Takes time proportional to the number of disks.
-  double update_estimate(const RoundPrediction& prediction, double adoption_seconds);
-  // Returns the model's share of that, at the calibrated rates and without the measured pace.
-  double predict_remaining_seconds(const RoundPrediction& prediction);
+  // Returns the remaining seconds. `prediction` is for the whole round. Takes time proportional to the number of disks.
+  double update_estimate(const RoundPrediction& prediction);
   // Returns the seconds that one second of the model should take in later passes.
   double get_later_time_factor() const { return later_time_factor_; }
 
@@ -45,12 +42,6 @@ class RoundForecast {
     // DiskUsage.bytes_read when the merge began, and the growth since.
     std::optional<double> initial_read_bytes;
     double merge_read_bytes = 0;
-  };
-
-  // The bytes that a mean member had to scan before the latest loss, and the most since.
-  struct Backlog {
-    double initial_bytes = 0;
-    double peak_bytes = 0;
   };
 
   // The state of the active members, as they have reported it.
@@ -71,7 +62,6 @@ class RoundForecast {
   RoundWork describe_work(const RoundPrediction& prediction) const;
   // The member's range has `range_bytes`, of which it is expected to spill `spill_bytes`.
   MemberWork describe_member(std::uint32_t index, double range_bytes, double spill_bytes, double output_factor) const;
-  void apply_adoption(double adoption_seconds, RoundWork& work);
   Snapshot create_snapshot(RoundWork work) const;
   // `seconds` is the estimate for `work`.
   void measure_pace(const RoundWork& work, const WorkSeconds& seconds);
@@ -88,7 +78,6 @@ class RoundForecast {
   double later_time_factor_;
   // The start of the pace's next interval.
   std::optional<Snapshot> snapshot_;
-  std::optional<Backlog> adoption_backlog_;
   // As of the last update.
   std::optional<RoundWork> work_;
   double update_seconds_ = 0;

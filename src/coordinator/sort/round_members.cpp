@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "coordinator/sort/rebuilt_input.h"
-
 namespace pipesort::coordinator {
 
 RoundMembers::RoundMembers(const SortParameters& parameters, const WorkerMap& workers, pb::RoundPlan& plan)
@@ -89,64 +87,10 @@ void RoundMembers::remove_member(std::uint32_t index) {
   if (member.result) (*plan_.mutable_lost_member_results())[index] = *member.result;
 }
 
-std::vector<std::uint32_t> RoundMembers::list_unsealed_members() const {
-  std::vector<std::uint32_t> indexes;
-  for (std::uint32_t index = 0; index < get_count(); ++index) {
-    if (is_active(index) && !get_result(index) && !get_progress(index).is_sealed()) indexes.push_back(index);
-  }
-  return indexes;
-}
-
-bool RoundMembers::can_rebuild(const std::set<std::uint32_t>& file_indexes) const {
-  if (file_indexes.empty()) return true;
-  std::set<std::string_view> lost_names;
-  for (const std::uint32_t index : plan_.lost_member_indexes()) lost_names.insert(get_name(index));
-  const std::vector<Protection> protections =
-      list_protections(parameters_.inputs, workers_, [&](std::uint64_t file_id, const pb::Replica& replica) {
-        return is_replica_usable(workers_, file_id, replica) && !lost_names.contains(replica.worker());
-      });
-  return std::ranges::all_of(file_indexes, [&](std::uint32_t index) {
-    const SortFile& entry = parameters_.files[index];
-    return protections[entry.input_index].can_rebuild(entry.file->id());
+std::size_t RoundMembers::count_unsealed_members() const {
+  return std::ranges::count_if(members_, [](const Member& member) {
+    return member.is_active && !member.result && !member.progress.is_sealed();
   });
-}
-
-std::optional<Adoption> RoundMembers::adopt_orphaned_files() {
-  std::set<std::uint32_t> rebuilt_file_indexes;
-  std::vector<pb::RebuiltShare> kept_shares;
-  std::vector<pb::RebuiltShare> orphaned_shares;
-  for (const pb::RebuiltShare& share : plan_.rebuilt_shares()) {
-    rebuilt_file_indexes.insert(share.file_index());
-    (is_active(share.member_index()) ? kept_shares : orphaned_shares).push_back(share);
-  }
-  std::vector<std::size_t> file_indexes;
-  std::vector<std::vector<std::uint32_t>> candidates;
-  for (int file_index = 0; file_index < plan_.files_size(); ++file_index) {
-    if (rebuilt_file_indexes.contains(file_index) || is_active(plan_.files(file_index).owner_index())) continue;
-    if (std::vector<std::uint32_t> holders = list_other_holders(file_index); !holders.empty()) {
-      file_indexes.push_back(file_index);
-      candidates.push_back(std::move(holders));
-    } else {
-      rebuilt_file_indexes.insert(file_index);
-      orphaned_shares.push_back(make_whole_share(parameters_, file_index));
-    }
-  }
-  if (!can_rebuild(rebuilt_file_indexes)) return std::nullopt;
-  assign_owners(parameters_, file_indexes, candidates, plan_);
-  plan_.mutable_rebuilt_shares()->Assign(kept_shares.begin(), kept_shares.end());
-  assign_rebuilders(parameters_, workers_, orphaned_shares, plan_);
-
-  Adoption adoption{.file_count = file_indexes.size()};
-  for (const pb::RebuiltShare& share : orphaned_shares) adoption.rebuilt_record_count += share.record_count();
-  std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint64_t> counts_by_disk;
-  for (const std::size_t file_index : file_indexes) {
-    const pb::DataFile& file = *parameters_.files[file_index].file;
-    const std::uint32_t owner_index = plan_.files(static_cast<int>(file_index)).owner_index();
-    std::uint64_t& count = counts_by_disk[{owner_index, get_replica_on(file, get_name(owner_index)).disk_index()}];
-    adoption.record_count += file.record_count();
-    adoption.max_disk_record_count = std::max(adoption.max_disk_record_count, count += file.record_count());
-  }
-  return adoption;
 }
 
 }  // namespace pipesort::coordinator

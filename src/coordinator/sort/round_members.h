@@ -2,23 +2,12 @@
 
 #include <array>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "coordinator/sort/eviction.h"
 #include "coordinator/sort/round_planner.h"
 
 namespace pipesort::coordinator {
-
-// The input that other members have taken over.
-struct Adoption {
-  std::size_t file_count = 0;
-  std::uint64_t record_count = 0;
-  // On the disk that has most of them.
-  std::uint64_t max_disk_record_count = 0;
-  // Further records, which are rebuilt from parity.
-  std::uint64_t rebuilt_record_count = 0;
-};
 
 // The state of each member of a round, and the rules by which members leave it. It keeps `plan` up to date, and sends
 // nothing. A member is *active* until it leaves.
@@ -51,11 +40,8 @@ class RoundMembers {
 
   // Appends an active member to the plan's lost members.
   void remove_member(std::uint32_t index);
-  // Returns the active members that still need input.
-  std::vector<std::uint32_t> list_unsealed_members() const;
-  // Gives the files of lost members to active holders. Those without one, and the lost members' shares, are divided
-  // among all members. Returns nothing, and changes nothing, if some file can be neither scanned nor rebuilt.
-  std::optional<Adoption> adopt_orphaned_files();
+  // Counts the active members that still need input.
+  std::size_t count_unsealed_members() const;
 
  private:
   // A member's stage is its phase, or this once it has reported a result.
@@ -71,7 +57,6 @@ class RoundMembers {
 
   void deactivate_member(Member& member);
   bool is_sole_holder(std::uint32_t index) const;
-  bool can_rebuild(const std::set<std::uint32_t>& file_indexes) const;
   std::vector<std::uint32_t> list_other_holders(int file_index) const;
 
   const SortParameters& parameters_;

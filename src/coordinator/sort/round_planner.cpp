@@ -178,7 +178,6 @@ pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& mem
   }
   assign_rebuilders(parameters, membership.get_workers(), lost_files, plan);
   assign_owners(parameters, file_indexes, holder_indexes, plan);
-  for (pb::FilePlan& file : *plan.mutable_files()) file.set_initial_owner_index(file.owner_index());
   return plan;
 }
 

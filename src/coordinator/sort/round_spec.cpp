@@ -54,7 +54,7 @@ pb::InputFile make_input_file(const SortFile& ordinals, const pb::FilePlan& plan
   file.set_stripe_record_count(ordinals.stripe_record_count);
   file.mutable_stripe_first_ordinals()->Add(ordinals.stripe_first_ordinals.begin(),
                                             ordinals.stripe_first_ordinals.end());
-  file.set_owner_index(plan.initial_owner_index());
+  file.set_owner_index(plan.owner_index());
   return file;
 }
 

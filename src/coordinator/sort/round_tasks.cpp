@@ -16,6 +16,7 @@ void RoundTasks::start(pb::RoundSpec spec) {
   spec_.set_job_id(context_.get_job_id());
   *spec_.mutable_round() = std::move(spec);
   output_candidates_ = plan_output_candidates(plan_, context_.get_workers(), parameters_.shape.output_replica_count);
+  skipped_columns_ = choose_skipped_columns(parameters_, plan_, context_.get_workers());
   if (const auto count = std::ranges::count(plan_.files(), 0, &pb::FilePlan::holder_indexes_size); count > 0) {
     context_.add_event("input_rebuilt",
                        fmt::format("the members rebuild file_count={} input files from parity", count));
@@ -49,10 +50,8 @@ pb::TaskSpec& RoundTasks::build_spec(std::uint32_t index) {
         make_input_file(parameters_.files[file_index], plan_.files(file_index), members_.get_name(index));
   }
   const std::vector<pb::RebuiltShare> shares = list_member_shares(plan_, index);
-  for (const pb::RebuiltShare& share : shares) {
-    if (!share.is_adopted()) *spec.add_input_files() = make_share_file(parameters_, share);
-  }
-  *spec.mutable_rebuild_sources() = build_rebuild_sources(shares);
+  for (const pb::RebuiltShare& share : shares) *spec.add_input_files() = make_share_file(parameters_, share);
+  *spec.mutable_rebuild_sources() = make_rebuild_sources(parameters_, context_.get_workers(), shares, skipped_columns_);
   spec.mutable_output_candidates()->Assign(output_candidates_[index].begin(), output_candidates_[index].end());
   // A member without a range writes nothing, but its writer needs a candidate.
   if (spec.output_candidates().empty()) spec.add_output_candidates()->add_targets()->set_member_index(index);
@@ -65,34 +64,10 @@ pb::RoundUpdate& RoundTasks::build_update(std::uint32_t index) {
     *update_.mutable_reread() = plan_.reread();
   }
   *update_.mutable_lost_member_indexes() = plan_.lost_member_indexes();
-  update_.set_is_input_lost(plan_.is_input_lost());
-  update_.clear_adopted_file_ids();
-  for (const int file_index : members_.get_file_indexes(index)) {
-    const pb::FilePlan& file = plan_.files(file_index);
-    if (file.owner_index() == index && file.initial_owner_index() != index) {
-      update_.add_adopted_file_ids(parameters_.files[file_index].file->id());
-    }
-  }
-  update_.clear_adopted_shares();
-  update_.clear_rebuild_sources();
-  const std::vector<pb::RebuiltShare> shares = list_member_shares(plan_, index);
-  for (const pb::RebuiltShare& share : shares) {
-    if (share.is_adopted()) *update_.add_adopted_shares() = make_share_file(parameters_, share);
-  }
-  if (!update_.adopted_shares().empty()) {
-    *update_.mutable_rebuild_sources() = build_rebuild_sources(shares);
-  }
+  update_.set_is_truncated(plan_.is_truncated());
   const auto offload = plan_.offloads().find(index);
   *update_.mutable_offload() = offload != plan_.offloads().end() ? offload->second : pb::Offload();
   return update_;
-}
-
-pb::RebuildSources RoundTasks::build_rebuild_sources(std::span<const pb::RebuiltShare> shares) {
-  if (balanced_loss_count_ != plan_.lost_member_indexes_size()) {
-    balanced_loss_count_ = plan_.lost_member_indexes_size();
-    skipped_columns_ = choose_skipped_columns(parameters_, plan_, context_.get_workers());
-  }
-  return make_rebuild_sources(parameters_, plan_, context_.get_workers(), shares, skipped_columns_);
 }
 
 void RoundTasks::request_sample(std::uint32_t stage, std::uint32_t block_count) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <span>
 #include <vector>
 
 #include "coordinator/core/resumable_job_context.h"
@@ -40,7 +39,6 @@ class RoundTasks {
   // These set the member's own fields in spec_ and update_.
   pb::TaskSpec& build_spec(std::uint32_t index);
   pb::RoundUpdate& build_update(std::uint32_t index);
-  pb::RebuildSources build_rebuild_sources(std::span<const pb::RebuiltShare> shares);
 
   ResumableJobContext& context_;
   const SortParameters& parameters_;
@@ -52,9 +50,7 @@ class RoundTasks {
   // Reused for all members, because copying the lists of members and ranges for each takes quadratic time.
   pb::TaskSpec spec_;
   pb::RoundUpdate update_;
-  // Chosen when the plan had this many lost members.
   storage::SkippedColumns skipped_columns_;
-  int balanced_loss_count_ = -1;
 };
 
 }  // namespace pipesort::coordinator

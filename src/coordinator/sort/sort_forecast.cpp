@@ -115,20 +115,12 @@ RoundPrediction SortForecast::update_round_prediction(Round& round) {
   return {round.prediction.value(), round.output_factor.value()};
 }
 
-double SortForecast::predict_rest_of_round() {
-  Round& round = round_.value();
-  const RoundPrediction prediction = update_round_prediction(round);
-  return round.members.get_phase() > pb::RoundProgress::sample ? round.forecast.predict_remaining_seconds(prediction)
-                                                               : prediction.model.seconds();
-}
-
 double SortForecast::estimate_round_seconds(Round& round) {
   // The members of a truncated round have only their current step left.
-  if (progress_.round().is_input_lost()) return 0;
+  if (progress_.round().is_truncated() && round.members.count_unsealed_members() > 0) return 0;
   const RoundPrediction prediction = update_round_prediction(round);
   if (!progress_.round().ranges().empty() && round.members.get_phase() > pb::RoundProgress::sample) {
-    const double adoption_seconds = progress_.round().predicted_recovery_seconds() - next_round_seconds_;
-    return round.forecast.update_estimate(prediction, std::max(0.0, adoption_seconds));
+    return round.forecast.update_estimate(prediction);
   }
   const double sample_seconds = plan::get_phase(prediction.model, "sample").seconds();
   return time_factor_ *
@@ -146,7 +138,7 @@ double SortForecast::count_finished_records_after_round() const {
   const pb::RoundPlan& plan = progress_.round();
   const std::vector<std::uint32_t> receiver_indexes = list_receiver_indexes(plan);
   const int range_count = std::max(1, plan.members_size() - plan.scan_only_member_indexes_size());
-  if (!plan.is_input_lost()) {
+  if (!plan.is_truncated() || round_->members.count_unsealed_members() == 0) {
     const double round_count = record_count - static_cast<double>(count_finished_records(progress_));
     return finished_count + round_count * static_cast<double>(receiver_indexes.size()) / range_count;
   }

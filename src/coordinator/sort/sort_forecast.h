@@ -22,8 +22,6 @@ class SortForecast {
 
   // Returns the model's prediction at the measured compression ratio. Throws as plan_admission() does.
   pb::Prediction predict_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const;
-  // Returns the model's seconds for the work that the active members have reported, at their calibrated rates.
-  double predict_rest_of_round();
 
   // Also advances the job's progress. Evaluates the cost model only if the workers, the losses or the compression ratio
   // have changed.

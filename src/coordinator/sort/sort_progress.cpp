@@ -21,23 +21,20 @@ void add_statistics(const pb::RoundResult& result, pb::JobNodeStatus& node) {
   }
 }
 
-// The scans of lost members complete the coverage if their files were not adopted, and exceed it if they were.
 void update_input_tally(const RoundMembers& members, const SortParameters& parameters, pb::SortProgress& progress) {
-  for (const bool includes_lost_members : {false, true}) {
-    std::vector<const pb::RoundResult*> results;
-    for (std::uint32_t index = 0; index < members.get_count(); ++index) {
-      const std::optional<pb::RoundResult>& result = members.get_result(index);
-      if (result && (includes_lost_members || members.is_active(index))) results.push_back(&*result);
-    }
-    const std::optional<record::Tally> tally = find_input_tally(results, parameters.shape.record_count);
-    if (!tally) continue;
-    check_scanned_inputs(parameters.inputs, results);
-    if (progress.has_input_tally()) {
-      check_same_tally("this scan of the input", *tally, "an earlier scan",
-                       record::Tally::from_message(progress.input_tally()));
-    }
-    *progress.mutable_input_tally() = tally->to_message();
+  std::vector<const pb::RoundResult*> results;
+  for (std::uint32_t index = 0; index < members.get_count(); ++index) {
+    const std::optional<pb::RoundResult>& result = members.get_result(index);
+    if (result) results.push_back(&*result);
   }
+  const std::optional<record::Tally> tally = find_input_tally(results, parameters.shape.record_count);
+  if (!tally) return;
+  check_scanned_inputs(parameters.inputs, results);
+  if (progress.has_input_tally()) {
+    check_same_tally("this scan of the input", *tally, "an earlier scan",
+                     record::Tally::from_message(progress.input_tally()));
+  }
+  *progress.mutable_input_tally() = tally->to_message();
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numbers>
 #include <numeric>
+#include <set>
 
 #include "util/error.h"
 #include "util/numeric.h"
@@ -183,7 +184,6 @@ pb::StealResponse ChunkQueue::take_for_steal(const pb::StealRequest& request, st
   if (best_queue == nullptr) return {};
 
   const ChunkRead read = remove(*best_queue, request.step(), best_position);
-  given_reads_by_member_[request.member_index()].push_back(read);
   pb::StealResponse response;
   response.set_file_id(get_file_id(read));
   response.set_first_record_index(read.chunk.first_record);
@@ -212,21 +212,6 @@ void ChunkQueue::add_stolen(const pb::StealResponse& response, std::uint32_t ste
     if (response.has_crc() && chunk.record_count == response.record_count()) read.crc = response.crc();
     add(read);
     first += chunk.record_count;
-  }
-}
-
-void ChunkQueue::apply_update(const pb::RoundUpdate& update) {
-  for (const std::uint64_t file_id : update.adopted_file_ids()) {
-    if (adopted_file_ids_.insert(file_id).second) add_file(input_.find_file_index(file_id));
-  }
-  while (adopted_share_count_ < update.adopted_shares_size())
-    add_file(input_.get_file_count() + adopted_share_count_++);
-  if (!update.ranges().empty()) move_shares_to_front();
-  for (const std::uint32_t member_index : update.lost_member_indexes()) {
-    const auto given = given_reads_by_member_.extract(member_index);
-    if (given.empty()) continue;
-    for (const ChunkRead& read : given.mapped())
-      add({.chunk = read.chunk, .step = read.step, .crc = read.crc, .is_presorted = read.is_presorted});
   }
 }
 

@@ -3,7 +3,6 @@
 #include <deque>
 #include <map>
 #include <optional>
-#include <set>
 #include <span>
 #include <vector>
 
@@ -39,8 +38,7 @@ struct ChunkSizes {
 
 // The reads that this member still has to start, by disk and step. It does no I/O. Not thread-safe.
 //
-// Every chunk of an owned or adopted file is either taken here, or given to a thief. A chunk that was given away
-// returns to the queue when its thief leaves the round.
+// Every chunk of an owned file is either taken here, or given to a thief.
 class ChunkQueue {
  public:
   // Queues the files that the member owns, except the presorted ones. `input` must outlive the queue.
@@ -72,9 +70,8 @@ class ChunkQueue {
   // Queues what another member's take_for_steal() returned. Throws CorruptionError if the records do not exist.
   void add_stolen(const pb::StealResponse& response, std::uint32_t step);
 
-  // Queues the work of the members that have left. These reads withhold nothing, because receivers may be merging.
-  // The input must have the update's shares.
-  void apply_update(const pb::RoundUpdate& update);
+  // Call it when the ranges arrive.
+  void move_shares_to_front();
 
  private:
   struct StepQueue {
@@ -85,7 +82,6 @@ class ChunkQueue {
   using DiskQueue = std::map<std::uint32_t, StepQueue>;
 
   void add_file(std::size_t file_index);
-  void move_shares_to_front();
   std::vector<Chunk> list_chunks(std::size_t file_index) const;
   ChunkRead remove(DiskQueue& queue, std::uint32_t step, std::size_t position);
   void order_first_reads(std::size_t disk_index);
@@ -95,9 +91,6 @@ class ChunkQueue {
   const std::size_t chunks_per_extent_;
   std::vector<DiskQueue> queues_;
   std::uint64_t owned_bytes_ = 0;
-  std::set<std::uint64_t> adopted_file_ids_;
-  int adopted_share_count_ = 0;
-  std::map<std::uint32_t, std::vector<ChunkRead>> given_reads_by_member_;
 };
 
 }  // namespace pipesort::worker

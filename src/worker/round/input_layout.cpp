@@ -25,22 +25,6 @@ InputLayout::InputLayout(const pb::RoundSpec& spec) : spec_(spec) {
   }
 }
 
-bool InputLayout::add_shares(const pb::RoundUpdate& update) {
-  const MutexLock lock(mutex_);
-  const auto known_count = static_cast<int>(adopted_shares_.size());
-  for (int index = known_count; index < update.adopted_shares_size(); ++index) {
-    validate_stripes(update.adopted_shares(index));
-    adopted_shares_.push_back(update.adopted_shares(index));
-  }
-  return known_count < update.adopted_shares_size();
-}
-
-const pb::InputFile& InputLayout::get_file(std::size_t file_index) const {
-  if (file_index < get_file_count()) return spec_.input_files(static_cast<int>(file_index));
-  const MutexLock lock(mutex_);
-  return adopted_shares_.at(file_index - get_file_count());
-}
-
 std::size_t InputLayout::find_file_index(std::uint64_t file_id) const {
   const auto entry = file_indexes_.find(file_id);
   if (entry == file_indexes_.end()) throw CorruptionError("file {} is not an input of the round", format_id(file_id));

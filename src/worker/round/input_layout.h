@@ -1,35 +1,32 @@
 #pragma once
 
-#include <deque>
 #include <unordered_map>
 
 #include "proto/sort_round.pb.h"
-#include "util/mutex.h"
 
 namespace pipesort::worker {
 
 // Records of one input file that have consecutive ordinals.
 struct Chunk {
-  // Index in RoundSpec.input_files, continued by RoundUpdate.adopted_shares.
+  // Index in RoundSpec.input_files.
   std::size_t file_index = 0;
   std::uint64_t first_record = 0;
   std::uint64_t record_count = 0;
 };
 
 // The input files of which this member holds a replica, its shares of those that are rebuilt, and their ordinals.
-// Thread-safe.
+// Immutable.
 class InputLayout {
  public:
   // `spec` must outlive this object. Throws CorruptionError if a file's stripes do not cover its records.
   explicit InputLayout(const pb::RoundSpec& spec);
 
   const pb::RoundSpec& get_spec() const { return spec_; }
-  // Adds the adopted shares that it does not have yet, and returns whether there are any. Throws as the constructor.
-  bool add_shares(const pb::RoundUpdate& update);
 
-  // Without the adopted shares.
   std::size_t get_file_count() const { return spec_.input_files().size(); }
-  const pb::InputFile& get_file(std::size_t file_index) const;
+  const pb::InputFile& get_file(std::size_t file_index) const {
+    return spec_.input_files(static_cast<int>(file_index));
+  }
   const pb::InputDataset& get_dataset(std::size_t file_index) const {
     return spec_.inputs(static_cast<int>(get_file(file_index).input_index()));
   }
@@ -54,9 +51,6 @@ class InputLayout {
   const pb::RoundSpec& spec_;
   std::unordered_map<std::uint64_t, std::size_t> file_indexes_;
   bool can_steal_ = false;
-  mutable Mutex mutex_;
-  // Its elements never move or change.
-  std::deque<pb::InputFile> adopted_shares_ GUARDED_BY(mutex_);
 };
 
 }  // namespace pipesort::worker

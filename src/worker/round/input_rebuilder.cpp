@@ -28,14 +28,10 @@ InputRebuilder::InputRebuilder(const storage::StorageContext& context, const Inp
                                                 settings.output_buffer_count, stop)),
       column_pool_(std::make_shared<BufferPool>(context.arena, storage::get_rebuild_capacity(settings.piece_bytes),
                                                 settings.column_buffer_count, stop)) {
-  set_sources(input.get_spec().rebuild_sources());
-}
-
-void InputRebuilder::set_sources(const pb::RebuildSources& sources) {
+  const pb::RebuildSources& sources = input.get_spec().rebuild_sources();
   for (const auto& [input_index, manifest] : sources.manifests()) {
-    auto parity = storage::create_parity_sources(context_, manifest, sources.addresses(), sources.skipped_columns());
-    const MutexLock lock(mutex_);
-    sources_[input_index] = std::move(parity);
+    sources_[input_index] =
+        storage::create_parity_sources(context_, manifest, sources.addresses(), sources.skipped_columns());
   }
 }
 
@@ -45,7 +41,6 @@ storage::PendingRead InputRebuilder::read(const Chunk& chunk, Buffer buffer) con
 }
 
 std::shared_ptr<storage::ParitySources> InputRebuilder::find_sources(const pb::InputFile& share) const {
-  const MutexLock lock(mutex_);
   const auto entry = sources_.find(share.input_index());
   if (entry == sources_.end() || !entry->second || entry->second->get_index().find_file(share.file_id()) == nullptr) {
     throw CorruptionError("input file {} is in no parity group", format_id(share.file_id()));

@@ -20,9 +20,6 @@ class InputRebuilder {
                  const plan::RebuildSettings& settings, const std::atomic<bool>& may_borrow,
                  const std::stop_token& stop);
 
-  // Replaces the sources of the round's spec, for the chunks that are started from now on. Does not block.
-  void set_sources(const pb::RebuildSources& sources);
-
   // The chunk is rebuilt when the caller waits for it. That throws UnavailableError if too many columns are lost.
   // `buffer` needs room for the records.
   storage::PendingRead read(const Chunk& chunk, Buffer buffer) const;
@@ -40,9 +37,8 @@ class InputRebuilder {
   // Separate pools, so that a piece that has its output never waits for one that has none.
   const std::shared_ptr<BufferPool> output_pool_;
   const std::shared_ptr<BufferPool> column_pool_;
-  mutable Mutex mutex_;
   // By input index.
-  std::map<std::uint32_t, std::shared_ptr<storage::ParitySources>> sources_ GUARDED_BY(mutex_);
+  std::map<std::uint32_t, std::shared_ptr<storage::ParitySources>> sources_;
 };
 
 }  // namespace pipesort::worker

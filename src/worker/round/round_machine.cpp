@@ -32,13 +32,13 @@ RoundMachine::RoundMachine(const InputLayout& input, std::size_t disk_count, con
 
 void RoundMachine::apply_update(const pb::RoundUpdate& update) {
   validate_update(update, spec_);
+  if (!has_ranges() && !update.ranges().empty()) sender_.set_ranges(update);
   update_ = update;
   if (has_ranges()) phase_ = std::max(phase_, pb::RoundProgress::exchange);
-  is_truncated_ |= update.is_input_lost() && !status_.is_sealed();
-  sender_.apply_update(update, /*may_steal=*/has_scan_memory());
 }
 
 void RoundMachine::apply_exchange_status(const exchange::ExchangeStatus& status) {
+  if (update_.is_truncated()) return;
   assert(status.completed_step_count >= status_.completed_step_count);
   if (status.completed_step_count > status_.completed_step_count) {
     unsorted_steps_.emplace_back(status.completed_step_count, status.completed_page_count);
@@ -47,8 +47,7 @@ void RoundMachine::apply_exchange_status(const exchange::ExchangeStatus& status)
     sender_.set_schedule(plan::choose_reread_schedule(update_.reread(), status.min_capacity_factor));
   }
   status_ = status;
-  // No merge passes its cut after input is lost, so further second reads would only delay the output.
-  if (!update_.is_input_lost()) sender_.set_completed_step_count(status.completed_step_count);
+  sender_.set_completed_step_count(status.completed_step_count);
   count_sorted_steps();
 }
 
@@ -56,23 +55,10 @@ bool RoundMachine::is_lost(std::uint32_t member_index) const {
   return std::ranges::count(update_.lost_member_indexes(), member_index) > 0;
 }
 
-ScanMemory RoundMachine::start_scan() {
-  assert(needs_scan());
-  is_scanning_ = true;
-  return has_scan_memory() ? ScanMemory::kFull : ScanMemory::kMinimal;
-}
-
 sort::KeyRangeMessages RoundMachine::get_target_ranges(const ChunkRead& read) const {
   if (read.step > 0) return sort::cut_ranges(update_.ranges(), update_.reread(), read.step, sort::CutSide::kAbove);
   if (read.cut_step == 0) return update_.ranges();
   return sort::cut_ranges(update_.ranges(), update_.reread(), read.cut_step, sort::CutSide::kBelow);
-}
-
-exchange::Marker RoundMachine::take_marker() {
-  assert(is_scanning_);
-  const exchange::Marker marker = sender_.take_marker();
-  is_scanning_ = !sender_.is_finished();
-  return marker;
 }
 
 std::uint64_t RoundMachine::start_batch(std::size_t page_count) {
@@ -88,15 +74,15 @@ void RoundMachine::finish_batch(std::uint64_t first_page_index) {
 
 void RoundMachine::count_sorted_steps() {
   const std::uint64_t sorted_page_count = running_batches_.empty() ? taken_page_count_ : *running_batches_.begin();
-  for (; !is_truncated_ && !unsorted_steps_.empty() && unsorted_steps_.front().second <= sorted_page_count;
-       unsorted_steps_.pop_front()) {
+  for (; !unsorted_steps_.empty() && unsorted_steps_.front().second <= sorted_page_count; unsorted_steps_.pop_front()) {
     sorted_step_count_ = unsorted_steps_.front().first;
   }
 }
 
 MergeLimit RoundMachine::get_merge_limit() const {
   if (sorted_step_count_ == exchange::kAllSteps) return {.kind = MergeLimit::Kind::kComplete};
-  MergeLimit limit{.kind = is_truncated_ ? MergeLimit::Kind::kTruncated : MergeLimit::Kind::kOpen};
+  const bool is_final = update_.is_truncated() && unsorted_steps_.empty();
+  MergeLimit limit{.kind = is_final ? MergeLimit::Kind::kTruncated : MergeLimit::Kind::kOpen};
   if (sorted_step_count_ == 0) return limit;
   const auto member_index = static_cast<int>(spec_.member_index());
   const std::string& cut = update_.reread().ranges(member_index).keys().at(static_cast<int>(sorted_step_count_) - 1);
@@ -104,15 +90,10 @@ MergeLimit RoundMachine::get_merge_limit() const {
   return limit;
 }
 
-bool RoundMachine::has_output() const {
-  return !status_.has_lost_relay && (!is_truncated_ || !get_merge_limit().sort_key.empty());
-}
+bool RoundMachine::has_output() const { return get_merge_limit() != MergeLimit{.kind = MergeLimit::Kind::kTruncated}; }
 
-// A scan that started with all its memory keeps it until it ends. Only a round that may reread has room for both.
 bool RoundMachine::can_start_merge() const {
-  if (phase_ != pb::RoundProgress::exchange) return false;
-  if (is_truncated_) return true;
-  return sorted_step_count_ > 0 && (spec_.may_reread() || !is_scanning_);
+  return phase_ == pb::RoundProgress::exchange && (sorted_step_count_ > 0 || !has_output());
 }
 
 bool RoundMachine::start_merge() {
@@ -126,15 +107,13 @@ void RoundMachine::finish_merge(pb::RoundResult output) {
   if (!has_output()) {
     output.Clear();
     output.set_is_range_incomplete(true);
-  } else if (is_truncated_) {
+  } else if (!status_.is_sealed()) {
     output.set_range_upper_bound(get_merge_limit().sort_key);
   }
   output_ = std::move(output);
 }
 
-bool RoundMachine::has_result() const {
-  return output_ && (update_.is_input_lost() || (sender_.is_finished() && status_.is_delivered(get_epoch())));
-}
+bool RoundMachine::has_result() const { return output_ && (update_.is_truncated() || status_.is_delivered()); }
 
 pb::RoundResult RoundMachine::get_result() const {
   pb::RoundResult result = output_.value();
@@ -147,11 +126,10 @@ void RoundMachine::fill_progress(pb::RoundProgress& progress) const {
   progress.set_is_sealed(status_.is_sealed());
   progress.set_completed_step_count(std::min(status_.completed_step_count, update_.reread().step_count() + 1));
   sender_.fill_progress(progress);
+  if (update_.is_truncated()) return;
   std::set<std::uint32_t> member_indexes = silent_member_indexes_;
   member_indexes.insert(status_.unreachable_member_indexes.begin(), status_.unreachable_member_indexes.end());
-  for (const std::uint32_t index : member_indexes) {
-    if (!is_lost(index)) progress.add_unreachable_member_indexes(index);
-  }
+  progress.mutable_unreachable_member_indexes()->Add(member_indexes.begin(), member_indexes.end());
 }
 
 }  // namespace pipesort::worker

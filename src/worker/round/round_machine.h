@@ -18,7 +18,7 @@ struct MergeLimit {
     kOpen,
     // All records have been sorted, and there is no limit.
     kComplete,
-    // Input was lost. The output ends at `sort_key`, or there is none if that is empty.
+    // The round was truncated. The output ends at `sort_key`, or there is none if that is empty.
     kTruncated,
   };
 
@@ -29,16 +29,8 @@ struct MergeLimit {
   bool operator==(const MergeLimit&) const = default;
 };
 
-enum class ScanMemory : std::uint8_t {
-  kFull,
-  // The merge has taken the rest.
-  kMinimal,
-};
-
 // One member's round after the sample: its scans, the completion of steps, the merge and the result. It does no I/O, so
 // that a simulation can drive it. Not thread-safe.
-//
-// A scan lasts until the sender has taken the last marker of the current epoch. Each later epoch starts another.
 class RoundMachine {
  public:
   // `input` must outlive the machine.
@@ -52,18 +44,14 @@ class RoundMachine {
 
   const pb::RoundUpdate& get_update() const { return update_; }
   bool has_ranges() const { return !update_.ranges().empty(); }
-  std::uint32_t get_epoch() const { return update_.lost_member_indexes().size(); }
   bool is_lost(std::uint32_t member_index) const;
 
-  bool needs_scan() const { return !is_scanning_ && !sender_.is_finished(); }
-  ScanMemory start_scan();
-  bool is_scanning() const { return is_scanning_; }
+  // The scan lasts until the sender has taken its last marker, or the round is truncated.
+  bool is_scanning() const { return !sender_.is_finished() && !update_.is_truncated(); }
   SendMachine& get_sender() { return sender_; }
   const SendMachine& get_sender() const { return sender_; }
   // Returns the ranges to which `read` sends records, by member index.
   sort::KeyRangeMessages get_target_ranges(const ChunkRead& read) const;
-  // Like SendMachine::take_marker(). The last marker ends the scan.
-  exchange::Marker take_marker();
 
   // The next `page_count` pages of the exchange are being sorted. Returns the argument for finish_batch().
   std::uint64_t start_batch(std::size_t page_count);
@@ -83,7 +71,6 @@ class RoundMachine {
   void fill_progress(pb::RoundProgress& progress) const;
 
  private:
-  bool has_scan_memory() const { return spec_.may_reread() || phase_ < pb::RoundProgress::merge; }
   bool has_output() const;
   void count_sorted_steps();
 
@@ -93,8 +80,6 @@ class RoundMachine {
   exchange::ExchangeStatus status_;
   std::set<std::uint32_t> silent_member_indexes_;
   pb::RoundProgress::Phase phase_ = pb::RoundProgress::sample;
-  bool is_scanning_ = false;
-  bool is_truncated_ = false;
 
   // The completed step count and page count of each status whose pages are not all sorted yet.
   std::deque<std::pair<std::uint32_t, std::uint64_t>> unsorted_steps_;

@@ -67,16 +67,19 @@ class RoundTask final : public Task {
     threads.spawn("scan", [&](const std::stop_token& thread_stop) { pipeline_->scanner.run(thread_stop); });
     threads.spawn("build", [&](const std::stop_token& thread_stop) { build_result(thread_stop); });
     threads.join();
+    // The parity holder serves the other members until the round ends.
+    round_.state.wait(stop, [](const RoundState& /*state*/) { return false; });
   }
 
   // Updates answer a sample, so the pipeline exists unless the round is being given up.
   void update(const pb::TaskUpdate& task_update) override {
     if (!has_pipeline_) return;
     const pb::RoundUpdate& update = task_update.round();
-    if (round_.input.add_shares(update)) round_.rebuilder.value().set_sources(update.rebuild_sources());
     round_.state.modify([&](RoundState& state) { state.machine.apply_update(update); });
-    pipeline_->exchange.remove_members(
-        {update.lost_member_indexes().data(), static_cast<std::size_t>(update.lost_member_indexes().size())});
+    if (update.is_truncated()) {
+      pipeline_->exchange.close();
+      pipeline_->scanner.end_scan();
+    }
   }
 
   void fill_report(pb::TaskReport& report, bool is_first_report) override {

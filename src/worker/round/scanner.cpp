@@ -21,25 +21,33 @@ Scanner::Scanner(Round& round, exchange::Exchange& exchange, const std::stop_tok
                       std::bind_front(&Scanner::serve_steal, this)),
       read_observer_(round.context.storage.store->get_read_observers(),
                      std::bind_front(&Scanner::scan_served_bytes, this)) {
-  allocate_buffers(ScanMemory::kFull, stop);
+  const std::shared_ptr<MemoryArena>& arena = round.context.storage.arena;
+  const plan::PipelineSettings& settings = round.settings;
+  const std::size_t chunk_capacity = storage::get_read_capacity(settings.chunk_bytes);
+  while (chunk_pools_.size() < declared_reads_.size())
+    chunk_pools_.push_back(std::make_shared<BufferPool>(arena, chunk_capacity, settings.chunk_buffers_per_disk, stop));
+  page_pool_ = std::make_shared<BufferPool>(arena, settings.page_bytes, settings.send_page_count, stop);
   for (std::vector<Buffer>& buffers : early_buffers_) {
     buffers.resize(round.settings.early_chunk_buffers_per_disk);
-    for (Buffer& buffer : buffers)
-      buffer = round.context.storage.arena->allocate(storage::get_read_capacity(round.settings.chunk_bytes), stop);
+    for (Buffer& buffer : buffers) buffer = arena->allocate(chunk_capacity, stop);
   }
 }
 
 void Scanner::run(const std::stop_token& stop) {
-  while (true) {
-    const ScanMemory memory = round_.state.wait_and_modify(
-        stop, [](const RoundState& state) { return state.machine.needs_scan(); },
-        [](RoundState& state) { return state.machine.start_scan(); });
-    if (page_pool_ == nullptr) allocate_buffers(memory, stop);
-    scan(memory == ScanMemory::kFull ? round_.settings.partition_thread_count : 1, stop);
-    chunk_pools_.clear();
-    early_buffers_.clear();
-    page_pool_.reset();
+  const std::stop_callback forward_stop(stop, [this] { end_scan(); });
+  try {
+    scan(scan_stop_.get_token());
+  } catch (const CancelledError&) {
+    throw_if_cancelled(stop);
+    if (!scan_stop_.stop_requested()) throw;
   }
+  round_.state.modify([this](RoundState& /*state*/) {
+    loaded_chunks_.clear();
+    for (io::DeclaredBytes& reads : declared_reads_) reads = {};
+  });
+  chunk_pools_.clear();
+  early_buffers_.clear();
+  page_pool_.reset();
 }
 
 void Scanner::add_stage_times(pb::RoundResult& result) const {
@@ -54,23 +62,8 @@ void Scanner::add_stage_times(pb::RoundResult& result) const {
   partition.set_output_wait_seconds(page_wait_seconds_);
 }
 
-void Scanner::allocate_buffers(ScanMemory memory, const std::stop_token& stop) {
-  const std::shared_ptr<MemoryArena>& arena = round_.context.storage.arena;
-  const plan::PipelineSettings& settings = round_.settings;
-  const auto create_chunk_pool = [&] {
-    return std::make_shared<BufferPool>(arena, storage::get_read_capacity(settings.chunk_bytes),
-                                        settings.chunk_buffers_per_disk, stop);
-  };
-  const bool is_full = memory == ScanMemory::kFull;
-  for (std::size_t index = 0; index < declared_reads_.size(); ++index) {
-    chunk_pools_.push_back(is_full || index == 0 ? create_chunk_pool() : chunk_pools_.front());
-  }
-  page_pool_ = std::make_shared<BufferPool>(arena, settings.page_bytes,
-                                            is_full ? settings.send_page_count : settings.min_send_page_count, stop);
-}
-
-void Scanner::scan(std::size_t lane_count, const std::stop_token& stop) {
-  std::vector<PartitionLane> lanes(lane_count);
+void Scanner::scan(const std::stop_token& stop) {
+  std::vector<PartitionLane> lanes(round_.settings.partition_thread_count);
   ThreadGroup threads(stop);
   for (std::size_t index = 0; index < chunk_pools_.size() * round_.settings.readers_per_disk; ++index) {
     threads.spawn("read", std::bind_front(&Scanner::read_disk, this, index % chunk_pools_.size()));
@@ -207,18 +200,16 @@ ChunkOutcome Scanner::partition_chunk(const LoadedChunk& chunk, const sort::Rang
 
 // The analysis cannot follow a container of locks.
 void Scanner::send_markers(std::span<PartitionLane> lanes, const std::stop_token& stop) NO_THREAD_SAFETY_ANALYSIS {
-  for (exchange::Marker marker; marker.step_count != exchange::kAllSteps;) {
+  for (exchange::Marker marker = 0; marker != exchange::kAllSteps;) {
     // The lanes are locked first, because taking the marker opens the next step, whose pages could block the flush.
-    const auto has_marker = [](const RoundState& state) { return state.machine.get_sender().has_marker(); };
-    round_.state.wait(stop, has_marker);
+    round_.state.wait(stop, [](const RoundState& state) {
+      return state.machine.get_sender().has_marker();
+    });
     std::list<MutexLock> locks;
     for (PartitionLane& lane : lanes) locks.emplace_back(lane.mutex);
-    const std::optional<exchange::Marker> taken = round_.state.modify([&](RoundState& state) {
-      return has_marker(state) ? std::optional(state.machine.take_marker()) : std::nullopt;
-    });
-    if (!taken) continue;
+    marker = round_.state.modify([](RoundState& state) { return state.machine.get_sender().take_marker(); });
     for (PartitionLane& lane : lanes) lane.partitioner->flush();
-    exchange_.send_marker(marker = *taken);
+    exchange_.send_marker(marker);
   }
 }
 

@@ -18,12 +18,14 @@ namespace pipesort::worker {
 // markers to the exchange.
 class Scanner {
  public:
-  // Waits for the memory of the first scan. The arguments must outlive the scanner.
+  // Waits for the memory of the scan. The arguments must outlive the scanner.
   Scanner(Round& round, exchange::Exchange& exchange, const std::stop_token& stop);
 
-  // Runs the scans of all epochs. Reading starts at once, and sending when the ranges have arrived. Ends only by an
-  // exception: CancelledError, or a fault of a replica.
+  // Scans, and then releases the buffers. Reading starts at once, and sending when the ranges have arrived. Throws
+  // CancelledError if `stop` is requested, and the faults of replicas.
   void run(const std::stop_token& stop);
+  // Makes run() return without finishing the scan. Thread-safe.
+  void end_scan() { scan_stop_.request_stop(); }
 
   // Adds the stages "read" and "partition". Thread-safe.
   void add_stage_times(pb::RoundResult& result) const;
@@ -41,8 +43,7 @@ class Scanner {
     std::optional<sort::Partitioner> partitioner GUARDED_BY(mutex);
   };
 
-  void allocate_buffers(ScanMemory memory, const std::stop_token& stop);
-  void scan(std::size_t lane_count, const std::stop_token& stop);
+  void scan(const std::stop_token& stop);
   Buffer acquire_chunk_buffer(std::size_t disk_index, const std::stop_token& stop);
   void measure_disk_rate(std::size_t disk_index, RoundState& state) const;
   void read_disk(std::size_t disk_index, const std::stop_token& stop);
@@ -56,7 +57,8 @@ class Scanner {
 
   Round& round_;
   exchange::Exchange& exchange_;
-  // By disk, so that a slow disk never waits for the buffers of faster ones. Empty between scans.
+  std::stop_source scan_stop_;
+  // By disk, so that a slow disk never waits for the buffers of faster ones. Empty after the scan.
   std::vector<std::shared_ptr<BufferPool>> chunk_pools_;
   std::shared_ptr<BufferPool> page_pool_;
 

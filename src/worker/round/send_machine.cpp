@@ -24,30 +24,17 @@ SendMachine::SendMachine(const InputLayout& input, std::size_t disk_count, const
   for (DiskState& disk : disks_) enter_step(disk, 0);
 }
 
-void SendMachine::apply_update(const pb::RoundUpdate& update, bool may_steal) {
-  if (!has_ranges_ && !update.ranges().empty()) {
-    has_ranges_ = true;
-    last_step_ = update.reread().step_count();
-    lead_step_count_ = update.reread().lead_step_count();
-    schedule_ = plan::choose_reread_schedule(update.reread(), /*capacity_factor=*/1);
-    // What is spilled has to come from chunks without a step, and receivers spill the oldest.
-    const double probe_fraction = update.reread().link_cost() > 1 ? 0 : kProbeFraction;
-    if (last_step_ > 0) queue_.interleave_steps(std::max(schedule_.spilled_fraction, probe_fraction));
-    if (presorted_index_) queue_.add_presorted_files(*presorted_index_, update);
-    presorted_index_.reset();
-  }
-  queue_.apply_update(update);
-  if (const auto epoch = static_cast<std::uint32_t>(update.lost_member_indexes().size()); epoch != epoch_) {
-    epoch_ = epoch;
-    for (DiskState& disk : disks_) {
-      for (const std::uint32_t index : update.lost_member_indexes()) disk.file_ids_by_owner.erase(index);
-      if (!may_steal) disk.file_ids_by_owner.clear();
-      enter_step(disk, 0);
-      // Reads that wait for their step would keep the buffers from the new first reads.
-      if (disk.running_steps.empty()) continue;
-      open_step_ = std::max(open_step_ + lead_step_count_, *disk.running_steps.rbegin()) - lead_step_count_;
-    }
-  }
+void SendMachine::set_ranges(const pb::RoundUpdate& update) {
+  has_ranges_ = true;
+  last_step_ = update.reread().step_count();
+  lead_step_count_ = update.reread().lead_step_count();
+  schedule_ = plan::choose_reread_schedule(update.reread(), /*capacity_factor=*/1);
+  // What is spilled has to come from chunks without a step, and receivers spill the oldest.
+  const double probe_fraction = update.reread().link_cost() > 1 ? 0 : kProbeFraction;
+  if (last_step_ > 0) queue_.interleave_steps(std::max(schedule_.spilled_fraction, probe_fraction));
+  if (presorted_index_) queue_.add_presorted_files(*presorted_index_, update);
+  presorted_index_.reset();
+  queue_.move_shares_to_front();
   advance_steps();
 }
 
@@ -73,7 +60,7 @@ std::optional<ChunkRead> SendMachine::take_read(std::size_t disk_index) {
 // The records wait in memory that also receives peers' output. No merge can need that before this member's first
 // marker.
 std::vector<ChunkRead> SendMachine::take_served_reads(const Chunk& chunk) {
-  if (!has_ranges_ || marker_.step_count > 0) return {};
+  if (!has_ranges_ || marker_ > 0) return {};
   const bool may_withhold = !queue_.is_disk_behind(input_.get_disk_index(chunk.file_index));
   std::vector<ChunkRead> reads = queue_.take_first_reads(chunk);
   for (ChunkRead& read : reads) {
@@ -121,7 +108,6 @@ std::vector<OwnerRequest> SendMachine::take_steal_requests(std::size_t disk_inde
     pb::StealRequest& request = requests.emplace_back(OwnerRequest{.owner_index = *owner}).request;
     request.set_round_id(spec.round_id());
     request.set_member_index(spec.member_index());
-    request.set_epoch(epoch_);
     request.set_step(disk.step);
     const std::vector<std::uint64_t>& file_ids = disk.file_ids_by_owner.at(*owner);
     request.mutable_file_ids()->Add(file_ids.begin(), file_ids.end());
@@ -138,13 +124,12 @@ void SendMachine::finish_steal(std::size_t disk_index, const OwnerRequest& reque
   if (response.record_count() > 0) {
     queue_.add_stolen(response, request.request.step());
     ++stolen_chunk_count_;
-    if (disk.file_ids_by_owner.contains(request.owner_index)) disk.candidate_indexes.insert(request.owner_index);
+    disk.candidate_indexes.insert(request.owner_index);
   }
   advance_steps();
 }
 
 pb::StealResponse SendMachine::serve_steal(const pb::StealRequest& request, std::span<const double> disk_rates) {
-  if (request.epoch() != epoch_) return {};
   pb::StealResponse response = queue_.take_for_steal(request, disk_rates);
   advance_steps();
   return response;
@@ -214,7 +199,7 @@ void SendMachine::advance_steps() {
   const std::uint32_t last_step_with_room = completed_step_count_ > 0
                                                 ? completed_step_count_ + schedule_.lookahead_step_count - 1
                                                 : schedule_.lookahead_step_count - sort::kLookaheadStepCount;
-  open_step_ = std::max(open_step_, std::min(marker_.step_count, last_step_with_room));
+  open_step_ = std::max(open_step_, std::min(marker_, last_step_with_room));
   for (std::size_t index = 0; index < disks_.size(); ++index) {
     DiskState& disk = disks_[index];
     // A running first read may still add a read to any step.
@@ -232,7 +217,7 @@ exchange::Marker SendMachine::find_marker() const {
     step_count =
         std::min(step_count, disk.running_steps.empty() ? disk.step : std::min(disk.step, *disk.running_steps.begin()));
   }
-  return {epoch_, step_count > last_step_ ? exchange::kAllSteps : step_count};
+  return step_count > last_step_ ? exchange::kAllSteps : step_count;
 }
 
 }  // namespace pipesort::worker

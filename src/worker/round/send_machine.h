@@ -29,7 +29,7 @@ struct OwnerRequest {
 // Each disk works through the steps in order. In each it takes its own reads, and then steals until all owners refuse.
 // Then it may take reads of the lead steps.
 // A marker covers a step once every disk is past it and its reads are finished. A stolen chunk is covered by its
-// thief's marker, which is not sent yet and has the owner's epoch.
+// thief's marker, which is not sent yet.
 class SendMachine {
  public:
   // `input` must outlive the machine.
@@ -37,8 +37,8 @@ class SendMachine {
 
   // Call it before the ranges arrive, if the member owns presorted files.
   void set_presorted_index(PresortedIndex index) { presorted_index_.emplace(std::move(index)); }
-  // `may_steal` says whether the disks steal again if the update starts a new epoch.
-  void apply_update(const pb::RoundUpdate& update, bool may_steal);
+  // Call it once, with the first update that has the ranges.
+  void set_ranges(const pb::RoundUpdate& update);
   // The steps that the member's own receiver has completed. They pace the second reads.
   void set_completed_step_count(std::uint32_t count);
   // Applies to the first reads that are taken from now on.
@@ -61,10 +61,10 @@ class SendMachine {
   pb::StealResponse serve_steal(const pb::StealRequest& request, std::span<const double> disk_rates);
 
   // The caller sends the partly filled pages, and then the marker.
-  bool has_marker() const { return find_marker() > marker_ && find_marker().step_count > 0; }
+  bool has_marker() const { return find_marker() > marker_; }
   exchange::Marker take_marker();
-  // The last marker of the current epoch has been taken.
-  bool is_finished() const { return marker_ == exchange::Marker{epoch_, exchange::kAllSteps}; }
+  // The last marker has been taken.
+  bool is_finished() const { return marker_ == exchange::kAllSteps; }
 
   const ChunkQueue& get_queue() const { return queue_; }
   // Returns the bytes that writes should be placed around. With lead steps that is only the reads in those, because the
@@ -103,11 +103,10 @@ class SendMachine {
   bool has_ranges_ = false;
   std::uint32_t last_step_ = 0;
   std::uint32_t lead_step_count_ = 0;
-  std::uint32_t epoch_ = 0;
   std::uint32_t completed_step_count_ = 0;
   // The latest step whose records may be sent. It never decreases.
   std::uint32_t open_step_ = 0;
-  exchange::Marker marker_;
+  exchange::Marker marker_ = 0;
 
   record::Tally tally_;
   std::map<std::uint32_t, record::Tally> tallies_by_input_;

@@ -26,7 +26,7 @@ pb::StealResponse get_response(Round& round, std::uint32_t owner_index, const St
   }
   round.state.modify([&](RoundState& state) { state.machine.add_silent_member(owner_index); });
   round.context.notify();
-  round.state.wait(stop, [&](const RoundState& state) { return state.machine.is_lost(owner_index); });
+  round.state.wait(stop, [&](const RoundState& state) { return !state.machine.is_scanning(); });
   return {};
 }
 

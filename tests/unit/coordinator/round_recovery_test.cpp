@@ -5,7 +5,7 @@ namespace {
 
 constexpr std::size_t kFaultyIndex = 2;
 
-// Each way in which a rereading round goes on after a loss. The parameter says whether the leader fails over as soon as
+// Losses at each moment of a rereading round. The parameter says whether the leader fails over as soon as
 // it has decided. The checked catalog compares every published output with the stable sort of its input.
 class RoundRecoveryTest : public ClusterTest, public testing::WithParamInterface<bool> {
  protected:
@@ -83,8 +83,7 @@ TEST_P(ParityInputRecoveryTest, WorkerThatRestartsWithinTheFailureTimeoutScansIt
   cluster_.get_worker(kFaultyIndex).start_process();
   run_until_event("round_truncated");
   const pb::JobStatus status = expect_success(/*recovery_round_count=*/1);
-  EXPECT_EQ(get_counter(status, "adoption_skipped"), 1);
-  for (const char* kind : {"shares_adopted", "input_rebuilt", "member_evicted", "truncated_ranges_discarded"}) {
+  for (const char* kind : {"input_rebuilt", "member_evicted", "truncated_ranges_discarded"}) {
     EXPECT_EQ(get_counter(status, kind), 0) << kind;
   }
 }
@@ -108,16 +107,16 @@ TEST_P(ParityInputRecoveryTest, CrashedWorkerThatDoesNotRestartIsRebuilt) {
   run_until_event("member_lost");
   const pb::JobStatus status = expect_success(/*recovery_round_count=*/1);
   EXPECT_GT(get_counter(status, "input_rebuilt"), 0);
-  EXPECT_EQ(get_counter(status, "member_evicted") + get_counter(status, "adoption_skipped"), 0);
+  EXPECT_EQ(get_counter(status, "member_evicted"), 0);
 }
 
 TEST_P(RoundRestartTest, LossEarlyInTheFirstPassRestartsTheRound) {
   submit_sort(/*input_replica_count=*/2);
   run_until_all([](const pb::RoundProgress& progress) { return progress.phase() == pb::RoundProgress::exchange; });
   cluster_.stop_worker(kFaultyIndex);
-  run_until_event("round_abandoned");
+  run_until_event("round_truncated");
   const pb::JobStatus status = expect_success(/*recovery_round_count=*/1);
-  EXPECT_EQ(get_counter(status, "round_abandoned"), 1);
+  EXPECT_EQ(get_counter(status, "round_truncated"), 1);
   EXPECT_EQ(count_partitions(), kWorkerCount - 1);
 }
 
@@ -125,9 +124,9 @@ TEST_P(RoundRecoveryTest, LossInTheSecondPassCostsOnlyTheLostRange) {
   submit_sort(/*input_replica_count=*/2, /*output_replica_count=*/2);
   run_until_second_pass();
   cluster_.stop_worker(kFaultyIndex);
-  run_until_event("files_adopted");
+  run_until_event("round_truncated");
   const pb::JobStatus status = expect_success(/*recovery_round_count=*/1);
-  EXPECT_EQ(get_counter(status, "files_adopted"), 1);
+  EXPECT_EQ(get_counter(status, "round_truncated"), 1);
   EXPECT_GT(get_counter(status, "bytes_reread"), 0);
   EXPECT_GT(count_partitions(), kWorkerCount - 1);
 }

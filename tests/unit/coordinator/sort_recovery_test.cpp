@@ -53,7 +53,7 @@ TEST_F(SortRecoveryTest, LossOfAMemberCostsOneRound) {
   start_sort_until(pb::RoundProgress::exchange);
   cluster_.stop_worker(2);
   const pb::JobStatus status = expect_success();
-  EXPECT_EQ(get_counter(status, "files_adopted"), 1);
+  EXPECT_EQ(get_counter(status, "round_truncated"), 1);
   EXPECT_EQ(status.recovery_round_count(), 1);
 }
 

@@ -39,13 +39,6 @@ class ExchangeFaultTest : public ExchangeTest {
     });
   }
 
-  void remove_member(std::uint32_t lost_index) {
-    exchanges[lost_index].reset();
-    for (const std::unique_ptr<Exchange>& exchange : exchanges) {
-      if (exchange) exchange->remove_members(std::vector{lost_index});
-    }
-  }
-
   std::unique_ptr<net::TcpProxy> proxy;
 };
 
@@ -73,23 +66,20 @@ TEST_F(ExchangeFaultTest, LostPagesAreReportedAndPreventTheSeal) {
   proxy->disconnect_offset = 100 * kKiB;
   start_round();
   exchanges[1]->send(0, create_random_buffer(options.page_size, 1));
-  finish_sending(0);
+  finish_sending();
   EXPECT_TRUE(wait_until_unreachable(0, 1));
   EXPECT_FALSE(exchanges[0]->get_status().is_sealed());
-  EXPECT_FALSE(exchanges[1]->get_status().is_delivered(0));
+  EXPECT_FALSE(exchanges[1]->get_status().is_delivered());
 }
 
 TEST_F(ExchangeFaultTest, CorruptPageIsReportedAndNeverDelivered) {
   proxy->corrupt_offset = kPageSize / 2;
   start_round();
   exchanges[1]->send(0, create_random_buffer(kPageSize, 1));
-  finish_sending(0);
+  finish_sending();
   EXPECT_TRUE(wait_until_unreachable(0, 1));
   EXPECT_FALSE(exchanges[0]->get_status().is_sealed());
-  remove_member(1);
-  finish_sending(1);
-  EXPECT_THAT(exchanges[0]->receive(1, {}), IsEmpty());
-  EXPECT_THAT(exchanges[0]->get_status().unreachable_member_indexes, IsEmpty());
+  EXPECT_TRUE(has_no_arrived_page(0));
 }
 
 TEST_F(ExchangeFaultTest, PartitionIsReportedUntilItHeals) {
@@ -97,7 +87,7 @@ TEST_F(ExchangeFaultTest, PartitionIsReportedUntilItHeals) {
   wait_until_connected();
   proxy->is_paused = true;
   const Pages expected_pages = send_pages(1, 0, 5);
-  finish_sending(0);
+  finish_sending();
   EXPECT_TRUE(wait_until_unreachable(1, 0));
   EXPECT_TRUE(wait_until_unreachable(0, 1));
   EXPECT_THAT(exchanges[2]->get_status().unreachable_member_indexes, IsEmpty());
@@ -162,61 +152,29 @@ TEST_F(ExchangeFaultTest, StalledGranteeDoesNotBlockOtherSenders) {
   proxy->is_paused = false;
   ASSERT_TRUE(net::poll_until([&] { return transports[0]->get_link_usage().bytes_received > byte_count; }));
   held_pages.clear();
-  finish_sending(0);
+  finish_sending();
   pages.merge(start_receiving(0).get());
   EXPECT_TRUE(pages == expected_pages);
 }
 
-TEST_F(ExchangeFaultTest, ReceiverSealsOnlyAtItsOwnEpoch) {
-  start_round();
-  Pages expected_pages = send_pages(2, 0, 3);
-  exchanges[0]->send_marker({0, kAllSteps});
-  exchanges[2]->send_marker({0, kAllSteps});
-  remove_member(1);
-  exchanges[0]->send_marker({1, kAllSteps});
-  exchanges[0]->wait_until_delivered(1, {});
-  exchanges[2]->wait_until_delivered(0, {});
-  EXPECT_FALSE(exchanges[0]->get_status().is_sealed());
-
-  expected_pages.merge(send_pages(2, 0, 40));
-  exchanges[2]->send_marker({1, kAllSteps});
-  EXPECT_TRUE(start_receiving(0).get() == expected_pages);
+TEST_F(ExchangeFaultTest, SealedReceiverKeepsItsPagesWhenItIsClosed) {
+start_round();
+const Pages expected_pages = send_pages(2, 0, 3);
+finish_sending();
+for (const auto& exchange : exchanges) ASSERT_TRUE(net::poll_until([&] { return exchange->get_status().is_sealed(); }));
+exchanges[0]->close();
+EXPECT_TRUE(start_receiving(0).get() == expected_pages);
+EXPECT_TRUE(net::poll_until([&] { return arena->get_free_bytes() == arena->get_capacity(); }));
 }
 
-TEST_F(ExchangeFaultTest, MarkerOfALaterEpochWaitsForTheRemoval) {
-  start_round();
-  exchanges[2]->remove_members(std::vector<std::uint32_t>{1});
-  exchanges[2]->send_marker({1, kAllSteps});
-  exchanges[0]->send_marker({0, kAllSteps});
-  exchanges[1]->send_marker({0, kAllSteps});
-  exchanges[2]->wait_until_delivered(1, {});
-  EXPECT_FALSE(exchanges[0]->get_status().is_sealed());
-  remove_member(1);
-  exchanges[0]->send_marker({1, kAllSteps});
-  EXPECT_THAT(exchanges[0]->receive(1, {}), IsEmpty());
-}
-
-TEST_F(ExchangeFaultTest, SealedReceiverAcknowledgesAndDiscardsResends) {
-  start_round();
-  check_all_to_all(/*page_count=*/2);
-  remove_member(1);
-  send_pages(2, 0, 100);
-  send_pages(2, 2, 100);
-  finish_sending(1);
-  exchanges[2]->wait_until_delivered(1, {});
-  EXPECT_THAT(exchanges[0]->receive(1, {}), IsEmpty());
-  EXPECT_TRUE(net::poll_until([&] { return arena->get_free_bytes() == arena->get_capacity(); }));
-}
-
-TEST_F(ExchangeFaultTest, PagesForALostMemberAreReleased) {
+TEST_F(ExchangeFaultTest, ClosingReleasesThePagesForALostMember) {
   start_round();
   wait_until_connected();
-  const std::size_t free_bytes = arena->get_free_bytes();
   proxy->is_paused = true;
   send_pages(1, 0, 50);
-  exchanges[1]->remove_members(std::vector<std::uint32_t>{0});
+  for (const auto& exchange : exchanges) exchange->close();
   send_pages(1, 0, 50);
-  EXPECT_TRUE(net::poll_until([&] { return arena->get_free_bytes() == free_bytes; }));
+  EXPECT_TRUE(net::poll_until([&] { return arena->get_free_bytes() == arena->get_capacity(); }));
 }
 
 }  // namespace

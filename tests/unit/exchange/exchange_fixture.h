@@ -46,13 +46,19 @@ class ExchangeTest : public net::NetworkTest {
     return pages;
   }
 
-  void finish_sending(std::uint32_t epoch) {
+  void finish_sending() {
     for (const std::unique_ptr<Exchange>& exchange : exchanges) {
-      if (exchange) exchange->send_marker({epoch, kAllSteps});
+      if (exchange) exchange->send_marker(kAllSteps);
     }
   }
 
-  // Receives on another thread until the exchange is sealed and drained.
+  // Returns whether a page that the member sends to itself now is the first that it receives.
+bool has_no_arrived_page(std::uint32_t index) {
+ const Pages expected_pages = send_pages(index, index, 1);
+ return expected_pages.contains(net::convert_to_string(exchanges[index]->receive(1, {}).at(0)));
+}
+
+// Receives on another thread until the exchange is sealed and drained.
   std::future<Pages> start_receiving(std::uint32_t receiver_index, std::size_t batch_page_count = 4) {
     return std::async(std::launch::async, [&exchange = *exchanges[receiver_index], batch_page_count] {
       Pages pages;
@@ -73,10 +79,10 @@ class ExchangeTest : public net::NetworkTest {
         expected_pages[receiver].merge(send_pages(sender, receiver, page_count));
       }
     }
-    finish_sending(0);
+    finish_sending();
     for (std::uint32_t index = 0; index < exchanges.size(); ++index) {
       EXPECT_TRUE(received_pages[index].get() == expected_pages[index]) << "member_index=" << index;
-      exchanges[index]->wait_until_delivered(0, {});
+      exchanges[index]->wait_until_delivered({});
       EXPECT_THAT(exchanges[index]->get_status().unreachable_member_indexes, testing::IsEmpty());
     }
   }

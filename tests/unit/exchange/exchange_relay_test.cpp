@@ -22,13 +22,6 @@ class ExchangeRelayTest : public ExchangeTest {
     set_groups(group_indexes);
   }
 
-  void remove_member(std::uint32_t lost_index) {
-    exchanges[lost_index].reset();
-    for (const std::unique_ptr<Exchange>& exchange : exchanges) {
-      if (exchange) exchange->remove_members(std::vector{lost_index});
-    }
-  }
-
   // Routes the connections that `client_index` opens to `server_index` through a proxy.
   std::unique_ptr<net::TcpProxy> create_proxy(std::uint32_t client_index, std::uint32_t server_index) {
     ExchangeMember& server = options.members[server_index];
@@ -50,7 +43,6 @@ TEST_F(ExchangeRelayTest, DeliversEveryPageOnceWithUnequalGroups) {
   add_groups({1, 0, 2, 0, 1, 0}, {.force_tls = true});
   start_round();
   check_all_to_all(/*page_count=*/40);
-  for (const std::unique_ptr<Exchange>& exchange : exchanges) EXPECT_FALSE(exchange->get_status().has_lost_relay);
 }
 
 TEST_F(ExchangeRelayTest, RoundsMayChangeTheirRoute) {
@@ -82,55 +74,22 @@ TEST_F(ExchangeRelayTest, StalledReceiverBoundsItsRelaysAndStillRelays) {
   // Member 2 does not receive yet. It is the relay from 0 to 3, and the relay on member 3 fills with pages for it.
   Pages expected_pages = send_pages(1, 2, 100);
   const Pages relayed_pages = send_pages(0, 3, 50);
-  finish_sending(0);
+  finish_sending();
   Pages pages;
   while (pages.size() < relayed_pages.size()) pages.insert(net::convert_to_string(exchanges[3]->receive(1, {}).at(0)));
   EXPECT_TRUE(pages == relayed_pages);
-  EXPECT_FALSE(exchanges[1]->get_status().is_delivered(0));
+  EXPECT_FALSE(exchanges[1]->get_status().is_delivered());
   EXPECT_TRUE(start_receiving(2).get() == expected_pages);
   EXPECT_THAT(exchanges[3]->receive(1, {}), IsEmpty());
 }
 
-TEST_F(ExchangeRelayTest, LostRelayIsReportedOnlyInItsOwnGroup) {
+TEST_F(ExchangeRelayTest, NoMemberSealsWithoutALostRelay) {
   add_groups({0, 0, 1, 1});
   start_round();
-  remove_member(3);
-  send_pages(1, 2, 30);
-  const Pages relayed_pages = send_pages(0, 2, 30);
-  const Pages expected_pages = send_pages(2, 1, 30);
-  finish_sending(1);
-  std::future<Pages> received_pages = start_receiving(1);
-  EXPECT_TRUE(start_receiving(2).get() == relayed_pages);
-  EXPECT_TRUE(exchanges[2]->get_status().has_lost_relay);
-  EXPECT_TRUE(received_pages.get() == expected_pages);
-  EXPECT_FALSE(exchanges[1]->get_status().has_lost_relay);
-}
-
-TEST_F(ExchangeRelayTest, RelayThatLeavesAfterTheSealIsNotReported) {
-  add_groups({0, 0, 1, 1});
-  start_round();
-  check_all_to_all(/*page_count=*/2);
-  remove_member(3);
-  send_pages(0, 2, 100);
-  finish_sending(1);
-  for (const std::uint32_t index : {0, 1, 2}) exchanges[index]->wait_until_delivered(1, {});
-  EXPECT_FALSE(exchanges[2]->get_status().has_lost_relay);
-  EXPECT_THAT(exchanges[2]->receive(1, {}), IsEmpty());
-}
-
-// The relay on member 2 has the markers of epoch 0 from all its senders, before member 1 leaves without sending its
-// own.
-TEST_F(ExchangeRelayTest, RelayForwardsResendsAfterItHasCompletedAnEpoch) {
-  add_groups({0, 0, 1, 1});
-  start_round();
-  Pages expected_pages = send_pages(0, 3, 3);
-  for (const std::uint32_t index : {0, 2, 3}) exchanges[index]->send_marker({0, kAllSteps});
-  for (const std::uint32_t index : {0, 2}) exchanges[index]->wait_until_delivered(0, {});
-  remove_member(1);
-  expected_pages.merge(send_pages(0, 3, 40));
-  finish_sending(1);
-  EXPECT_TRUE(start_receiving(3).get() == expected_pages);
-  EXPECT_FALSE(exchanges[3]->get_status().has_lost_relay);
+  exchanges[3].reset();
+  finish_sending();
+  for (const std::uint32_t index : {0, 2}) exchanges[index]->wait_until_delivered({});
+  for (const std::uint32_t index : {0, 1, 2}) EXPECT_EQ(exchanges[index]->get_status().completed_step_count, 0);
 }
 
 TEST_F(ExchangeRelayTest, CorruptPageOnEitherHopIsReportedAndPreventsTheSeal) {
@@ -143,7 +102,7 @@ TEST_F(ExchangeRelayTest, CorruptPageOnEitherHopIsReportedAndPreventsTheSeal) {
     proxy->corrupt_offset = kPageSize / 2;
     start_round();
     exchanges[0]->send(3, create_random_buffer(kPageSize, 1));
-    finish_sending(0);
+    finish_sending();
     const Exchange& reporter = *exchanges[server_index];
     const std::vector expected_indexes{client_index};
     EXPECT_TRUE(net::poll_until([&] { return reporter.get_status().unreachable_member_indexes == expected_indexes; }));

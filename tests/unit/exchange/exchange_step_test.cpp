@@ -9,12 +9,12 @@ TEST_F(ExchangeTest, StepCompletesWithTheSlowestSenderAndEndsABatch) {
   add_members(3);
   start_round();
   send_pages(1, 0, 3);
-  exchanges[0]->send_marker({.step_count = 4});
-  exchanges[1]->send_marker({.step_count = 3});
-  ASSERT_TRUE(net::poll_until([&] { return exchanges[1]->get_status().delivered_marker.step_count == 3; }));
+  exchanges[0]->send_marker(4);
+  exchanges[1]->send_marker(3);
+  ASSERT_TRUE(net::poll_until([&] { return exchanges[1]->get_status().delivered_marker == 3; }));
   EXPECT_EQ(exchanges[0]->get_status().completed_step_count, 0);
 
-  exchanges[2]->send_marker({.step_count = 2});
+  exchanges[2]->send_marker(2);
   EXPECT_EQ(exchanges[0]->receive(10, {}).size(), 3);
   const ExchangeStatus status = exchanges[0]->get_status();
   EXPECT_EQ(status.completed_step_count, 2);
@@ -26,33 +26,18 @@ TEST_F(ExchangeTest, LaterMarkerDoesNotHideAnEarlierOneWhosePagesHaveArrived) {
   options.receive_page_count = 4;
   add_members(2);
   start_round();
-  exchanges[0]->send_marker({.step_count = 2});
+  exchanges[0]->send_marker(2);
   send_pages(1, 0, 6);
-  exchanges[1]->send_marker({.step_count = 1});
+  exchanges[1]->send_marker(1);
   transports[1]->wait_for_event_loop();
-  ASSERT_TRUE(net::poll_until([&] { return exchanges[0]->get_status().delivered_marker.step_count == 2; }));
+  ASSERT_TRUE(net::poll_until([&] { return exchanges[0]->get_status().delivered_marker == 2; }));
   std::vector<Buffer> pages = exchanges[0]->receive(4, {});
   send_pages(1, 0, 20);
-  exchanges[1]->send_marker({.step_count = 2});
+  exchanges[1]->send_marker(2);
   transports[1]->wait_for_event_loop();
   pages.clear();
   ASSERT_TRUE(net::poll_until([&] { return exchanges[0]->get_status().completed_step_count > 0; }));
   EXPECT_EQ(exchanges[0]->get_status().completed_step_count, 1);
-}
-
-TEST_F(ExchangeTest, CompletedStepsSurviveAnEpochAndFurtherOnesNeedItsMarkers) {
-  add_members(3);
-  start_round();
-  for (const auto& exchange : exchanges) exchange->send_marker({.step_count = 2});
-  ASSERT_TRUE(net::poll_until([&] { return exchanges[0]->get_status().completed_step_count == 2; }));
-  const std::vector<std::uint32_t> lost_indexes{2};
-  for (const std::size_t index : {0, 1}) exchanges[index]->remove_members(lost_indexes);
-  exchanges[0]->send_marker({.epoch = 1, .step_count = 5});
-  exchanges[1]->send_marker({.epoch = 0, .step_count = 5});
-  ASSERT_TRUE(net::poll_until([&] { return exchanges[1]->get_status().delivered_marker.step_count == 5; }));
-  EXPECT_EQ(exchanges[0]->get_status().completed_step_count, 2);
-  exchanges[1]->send_marker({.epoch = 1, .step_count = 4});
-  EXPECT_TRUE(net::poll_until([&] { return exchanges[0]->get_status().completed_step_count == 4; }));
 }
 
 TEST_F(ExchangeTest, SendersLearnTheLowestCurrentCapacity) {

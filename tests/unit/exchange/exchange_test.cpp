@@ -62,7 +62,7 @@ TEST_F(ExchangeTest, BatchesLargerThanThePoolDoNotDeadlock) {
   for (const std::size_t batch_page_count : {12, 12, 100}) consumers.push_back(start_receiving(0, batch_page_count));
   Pages expected_pages = send_pages(1, 0, 300);
   expected_pages.merge(send_pages(0, 0, 300));
-  finish_sending(0);
+  finish_sending();
   Pages pages;
   for (std::future<Pages>& consumer : consumers) pages.merge(consumer.get());
   EXPECT_TRUE(pages == expected_pages);
@@ -72,7 +72,7 @@ TEST_F(ExchangeTest, ReturnsFullBatchesWhileThePoolHasRoom) {
   add_members(2);
   start_round();
   send_pages(1, 0, 12);
-  finish_sending(0);
+  finish_sending();
   for (const std::size_t expected_count : {5, 5, 2, 0}) EXPECT_EQ(exchanges[0]->receive(5, {}).size(), expected_count);
 }
 
@@ -89,12 +89,11 @@ TEST_F(ExchangeTest, ReportsSealAndDelivery) {
   options.on_change = [&](const ExchangeStatus& /*status*/) { ++change_count; };
   start_round();
   EXPECT_FALSE(exchanges[0]->get_status().is_sealed());
-  EXPECT_FALSE(exchanges[0]->get_status().is_delivered(0));
-  finish_sending(0);
+  EXPECT_FALSE(exchanges[0]->get_status().is_delivered());
+  finish_sending();
   EXPECT_TRUE(net::poll_until([&] { return change_count != 0; }));
   EXPECT_TRUE(exchanges[0]->get_status().is_sealed());
-  EXPECT_TRUE(exchanges[0]->get_status().is_delivered(0));
-  EXPECT_FALSE(exchanges[0]->get_status().is_delivered(1));
+  EXPECT_TRUE(exchanges[0]->get_status().is_delivered());
   exchanges.clear();
 }
 
@@ -105,7 +104,7 @@ TEST_F(ExchangeTest, StopRequestCancelsWaiting) {
   auto receiver = std::async(std::launch::async, [&] { exchanges[0]->receive(1, stop_source.get_token()); });
   stop_source.request_stop();
   EXPECT_THROW(receiver.get(), CancelledError);
-  EXPECT_THROW(exchanges[0]->wait_until_delivered(0, stop_source.get_token()), CancelledError);
+  EXPECT_THROW(exchanges[0]->wait_until_delivered(stop_source.get_token()), CancelledError);
 }
 
 TEST_F(ExchangeTest, RejectsInvalidArguments) {

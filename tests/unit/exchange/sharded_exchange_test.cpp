@@ -82,13 +82,12 @@ TEST_P(ShardedExchangeTest, CorruptPageIsReportedAndNeverDelivered) {
   options.members[receiver_index].address = proxy.get_address();
   start_round();
   exchanges[sender_index]->send(receiver_index, create_random_buffer(kLargeSize, 1));
-  finish_sending(0);
+  finish_sending();
   Exchange& receiver = *exchanges[receiver_index];
   ASSERT_TRUE(
       net::poll_until([&] { return receiver.get_status().unreachable_member_indexes == std::vector{sender_index}; }));
-  receiver.remove_members(std::vector{sender_index});
-  receiver.send_marker({1, kAllSteps});
-  EXPECT_THAT(receiver.receive(1, {}), testing::IsEmpty());
+  EXPECT_FALSE(receiver.get_status().is_sealed());
+  EXPECT_TRUE(has_no_arrived_page(receiver_index));
 }
 
 }  // namespace

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "worker/round/round_machine.h"
-
 namespace pipesort::worker {
 namespace {
 
@@ -30,34 +28,6 @@ void refuse_all_requests(SendMachine& machine) {
   }
 }
 
-// The simulation's random histories do not reach this order of events.
-TEST(SendMachineTest, MarkerWaitsForTheSecondReadOfAChunkStolenInALaterEpoch) {
-  const pb::RoundSpec spec = make_thief_spec();
-  const InputLayout input(spec);
-  SendMachine machine(input, /*disk_count=*/1, {.record_count = 1});
-  pb::RoundUpdate update;
-  update.add_ranges();
-  update.mutable_reread()->set_step_count(4);
-  machine.apply_update(update, /*may_steal=*/true);
-  machine.set_schedule({.step_fraction = 0.1, .merged_fraction = 0.4, .resend_ratio = 1});
-  refuse_all_requests(machine);
-  ASSERT_EQ(machine.take_marker(), (exchange::Marker{.epoch = 0, .step_count = 1}));
-
-  update.add_lost_member_indexes(2);
-  machine.apply_update(update, /*may_steal=*/true);
-  pb::StealResponse response;
-  response.set_file_id(kFileId);
-  response.set_record_count(1);
-  machine.finish_steal(0, machine.take_steal_requests(0).at(0), response);
-  const ChunkRead read = machine.take_read(0).value();
-  ASSERT_EQ(read.cut_step, 1);
-  refuse_all_requests(machine);
-  machine.finish_read(read, {.sent_record_count = 0});
-
-  EXPECT_EQ(machine.take_marker(), (exchange::Marker{.epoch = 1, .step_count = 1}));
-  EXPECT_EQ(machine.take_read(0).value().step, 1);
-}
-
 TEST(SendMachineTest, WithholdingStartsAtOnceOnlyIfTheLinkIsSlowerThanTheDisks) {
   constexpr std::uint64_t kChunkCount = 1000;
   pb::RoundSpec spec = make_thief_spec();
@@ -76,7 +46,7 @@ TEST(SendMachineTest, WithholdingStartsAtOnceOnlyIfTheLinkIsSlowerThanTheDisks) 
     plan.set_retained_fraction(0.6);
     plan.set_output_disk_factor(1);
     plan.set_link_cost(link_cost);
-    machine.apply_update(update, /*may_steal=*/false);
+    machine.set_ranges(update);
     std::uint64_t count = 0;
     while (machine.take_read(0).value().cut_step == 0) ++count;
     return count;
@@ -92,7 +62,7 @@ TEST(SendMachineTest, SecondReadsWaitForTheMergeToFreeMemory) {
   pb::RoundUpdate update;
   update.add_ranges();
   update.mutable_reread()->set_step_count(4);
-  machine.apply_update(update, /*may_steal=*/true);
+  machine.set_ranges(update);
   machine.set_schedule({});
   refuse_all_requests(machine);
   machine.take_marker();
@@ -105,29 +75,6 @@ TEST(SendMachineTest, SecondReadsWaitForTheMergeToFreeMemory) {
     machine.take_marker();
   }
   EXPECT_FALSE(machine.may_send({.step = 3}));
-}
-
-TEST(SendMachineTest, NoStepOpensAfterInputIsLost) {
-  for (const bool is_input_lost : {false, true}) {
-    pb::RoundSpec spec = make_thief_spec();
-    spec.set_may_reread(true);
-    const InputLayout input(spec);
-    RoundMachine machine(input, /*disk_count=*/1, {.record_count = 1});
-    pb::RoundUpdate update;
-    update.mutable_reread()->set_step_count(1);
-    update.mutable_reread()->set_step_fraction(0.1);
-    update.mutable_reread()->set_retained_fraction(0.5);
-    while (update.ranges_size() < spec.members_size()) {
-      update.add_ranges();
-      update.mutable_reread()->add_ranges()->add_keys();
-    }
-    update.set_is_input_lost(is_input_lost);
-    machine.apply_update(update);
-    refuse_all_requests(machine.get_sender());
-    machine.get_sender().take_marker();
-    machine.apply_exchange_status({.completed_step_count = 1});
-    EXPECT_EQ(machine.get_sender().may_send({.step = 1}), !is_input_lost);
-  }
 }
 
 TEST(SendMachineTest, RebuiltChunksFollowTheStoredOnes) {

@@ -55,11 +55,8 @@ void ModelBuilder::add_batch(const Batch& batch) {
   for (const ModelPage& page : batch.pages) {
     received_record_count_ += page.records.size();
     for (const auto& [sort_key, record] : page.records) {
-      if (is_below_limit(sort_key)) {
-        ++member_.world.path_counts["record_below_limit_dropped"];
-      } else if (limit_.kind == LimitKind::kOpen) {
-        store_.emplace(sort_key, record);
-      }
+      if (is_below_limit(sort_key)) throw InvariantViolation("a record has arrived below the merge limit");
+      if (!store_.emplace(sort_key, record).second) throw InvariantViolation("a record has arrived twice");
     }
   }
   member_.machine.finish_batch(batch.first_page_index);
@@ -91,7 +88,7 @@ void ModelBuilder::start_merge() {
 
 bool ModelBuilder::is_merge_held() const {
   if (member_.worker.is_merge_slow && !member_.world.choose_percent(3)) return true;
-  if (!is_slowest_ || limit_.kind != LimitKind::kComplete || member_.machine.get_update().is_input_lost()) return false;
+  if (!is_slowest_ || limit_.kind != LimitKind::kComplete || member_.machine.get_update().is_truncated()) return false;
   for (std::uint32_t index = 0; std::cmp_less(index, member_.spec.members_size()); ++index) {
     const ModelMember* peer = member_.find_peer(index);
     if (peer != nullptr && !member_.machine.is_lost(index) && !peer->exchange.get_status().is_sealed()) return true;

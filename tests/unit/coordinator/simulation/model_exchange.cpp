@@ -16,16 +16,16 @@ ModelExchange::ModelExchange(World& world, const pb::RoundSpec& spec, FindPeer f
       member_index_(spec.member_index()),
       find_peer_(std::move(find_peer)),
       topology_(exchange::make_relay_topology(spec)) {
-  const auto add_hop = [&](const std::vector<std::uint32_t>& member_indexes, bool is_relay) {
-    hops_.push_back({member_indexes, ModelHop(world, member_indexes.size(), is_relay)});
+  const auto add_hop = [&](const std::vector<std::uint32_t>& member_indexes) {
+    hops_.push_back({member_indexes, ModelHop(world, member_indexes.size())});
   };
   if (topology_) {
-    add_hop(topology_->get_group(member_index_), /*is_relay=*/false);
-    add_hop(topology_->list_first_hop_members(member_index_), /*is_relay=*/true);
+    add_hop(topology_->get_group(member_index_));
+    add_hop(topology_->list_first_hop_members(member_index_));
   } else {
     std::vector<std::uint32_t> member_indexes(spec.members_size());
     std::iota(member_indexes.begin(), member_indexes.end(), 0);
-    add_hop(member_indexes, /*is_relay=*/false);
+    add_hop(member_indexes);
   }
 }
 
@@ -37,18 +37,6 @@ void ModelExchange::send(ModelPage page) {
   const std::uint32_t next_index =
       topology_ ? topology_->find_relay(member_index_, page.receiver_index) : page.receiver_index;
   hops_.back().end.send(hops_.back().find_index(next_index).value(), std::move(page));
-}
-
-void ModelExchange::remove_members(const google::protobuf::RepeatedField<std::uint32_t>& lost_member_indexes) {
-  for (Hop& hop : hops_) {
-    for (const std::uint32_t member_index : lost_member_indexes) {
-      const std::optional<std::uint32_t> index = hop.find_index(member_index);
-      if (!index) continue;
-      status_.has_lost_relay |= topology_ && &hop == &hops_.front() && !hop.end.is_sealed();
-      hop.end.remove_member(*index);
-    }
-    hop.end.set_epoch(lost_member_indexes.size());
-  }
 }
 
 void ModelExchange::receive_frames(std::size_t hop_index) {
@@ -80,8 +68,7 @@ void ModelExchange::advance() {
     pages_.push_back(std::move(page));
     ++arrived_page_count_;
   }
-  if (const std::uint32_t count = last_hop.end.get_completed_marker().step_count;
-      count > status_.completed_step_count) {
+  if (const std::uint32_t count = last_hop.end.get_completed_marker(); count > status_.completed_step_count) {
     status_.completed_step_count = count;
     status_.completed_page_count = arrived_page_count_;
   }

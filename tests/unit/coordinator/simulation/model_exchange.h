@@ -19,7 +19,6 @@ class ModelExchange {
 
   void send(ModelPage page);
   void send_marker(exchange::Marker marker) { hops_.back().end.send_marker(marker); }
-  void remove_members(const google::protobuf::RepeatedField<std::uint32_t>& lost_member_indexes);
   // Receives some frames.
   void advance();
 

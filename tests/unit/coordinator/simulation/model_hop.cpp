@@ -17,14 +17,12 @@ exchange::ExchangeReceiver make_receiver(World& world, std::size_t member_count)
 
 }  // namespace
 
-ModelHop::ModelHop(World& world, std::size_t member_count, bool is_relay)
-    : is_relay_(is_relay), peers_(member_count), receiver_(make_receiver(world, member_count)) {}
+ModelHop::ModelHop(World& world, std::size_t member_count)
+    : peers_(member_count), receiver_(make_receiver(world, member_count)) {}
 
 void ModelHop::send(std::uint32_t index, ModelPage page) {
   Peer& peer = peers_[index];
   peer.is_header_due |= peer.sender.add_page({});
-  // A closed sender drops its pages.
-  if (!peer.sender.is_waiting()) return;
   peer.pages.push_back(std::move(page));
   ++queued_page_count_;
 }
@@ -32,21 +30,10 @@ void ModelHop::send(std::uint32_t index, ModelPage page) {
 void ModelHop::send_marker(exchange::Marker marker) {
   if (marker <= marker_) return;
   marker_ = marker;
-  for (Peer& peer : peers_) peer.is_header_due |= peer.sender.add_marker(marker.to_number());
-}
-
-void ModelHop::remove_member(std::uint32_t index) {
-  Peer& peer = peers_[index];
-  peer.is_lost = true;
-  peer.sender.close();
-  peer.frames.clear();
-  drop_pages(peer);
-  receiver_.remove_sender(index);
-}
-
-void ModelHop::drop_pages(Peer& peer) {
-  queued_page_count_ -= peer.pages.size();
-  peer.pages.clear();
+  for (Peer& peer : peers_) {
+    peer.sender.add_marker(marker);
+    peer.is_header_due = true;
+  }
 }
 
 ModelHop::Frame& ModelHop::add_frame(std::uint32_t index) {
@@ -64,14 +51,12 @@ void ModelHop::send_granted_pages(std::uint32_t index) {
     }
     queued_page_count_ -= page_count;
   }
-  if (!peer.sender.is_waiting()) drop_pages(peer);
 }
 
 void ModelHop::receive_frame(ModelHop& sender, std::uint32_t sender_index, std::uint32_t own_index) {
   Frame frame = std::move(sender.peers_[own_index].frames.front());
   sender.peers_[own_index].frames.pop_front();
   Peer& peer = peers_[sender_index];
-  if (peer.is_lost) return;
   peer.sender.apply_header(frame.header);
   peer.is_header_due |= receiver_.apply_header(sender_index, frame.header);
   send_granted_pages(sender_index);
@@ -86,15 +71,10 @@ void ModelHop::receive_frame(ModelHop& sender, std::uint32_t sender_index, std::
 }
 
 std::vector<ModelPage> ModelHop::update() {
-  if (receiver_.try_complete_steps() && !is_relay_ && get_completed_marker().step_count == exchange::kAllSteps) {
-    receiver_.seal();
-    for (std::uint32_t index = 0; index < peers_.size(); ++index) {
-      peers_[index].is_header_due |= receiver_.is_sender_waiting(index);
-    }
-  }
+  receiver_.try_complete_steps();
   while (const std::optional<std::uint32_t> index = receiver_.issue_grant()) peers_[*index].is_header_due = true;
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
-    if (std::exchange(peers_[index].is_header_due, false) && !peers_[index].is_lost) add_frame(index);
+    if (std::exchange(peers_[index].is_header_due, false)) add_frame(index);
   }
   if (std::ranges::all_of(peers_, &exchange::ExchangeSender::is_marker_acknowledged, &Peer::sender)) {
     delivered_marker_ = marker_;

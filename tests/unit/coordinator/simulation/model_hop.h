@@ -20,12 +20,10 @@ struct ModelPage {
 // Indexes are positions in the hop's list of members.
 class ModelHop {
  public:
-  ModelHop(World& world, std::size_t member_count, bool is_relay);
+  ModelHop(World& world, std::size_t member_count);
 
   void send(std::uint32_t index, ModelPage page);
   void send_marker(exchange::Marker marker);
-  void remove_member(std::uint32_t index);
-  void set_epoch(std::uint32_t epoch) { receiver_.set_epoch(epoch); }
 
   // Returns whether receive_frame() on the member's end has something to do.
   bool has_frame_for(std::uint32_t index) const { return !peers_[index].frames.empty(); }
@@ -35,7 +33,6 @@ class ModelHop {
   std::vector<ModelPage> update();
 
   std::size_t get_queued_page_count() const { return queued_page_count_; }
-  bool is_sealed() const { return receiver_.is_sealed(); }
   exchange::Marker get_completed_marker() const { return receiver_.get_completed_marker(); }
   exchange::Marker get_delivered_marker() const { return delivered_marker_; }
 
@@ -52,20 +49,17 @@ class ModelHop {
     // Sent, and not yet received.
     std::deque<Frame> frames;
     bool is_header_due = false;
-    bool is_lost = false;
   };
 
   Frame& add_frame(std::uint32_t index);
   void send_granted_pages(std::uint32_t index);
-  void drop_pages(Peer& peer);
 
-  const bool is_relay_;
   std::vector<Peer> peers_;
   exchange::ExchangeReceiver receiver_;
   std::vector<ModelPage> arrived_pages_;
   std::size_t queued_page_count_ = 0;
-  exchange::Marker marker_;
-  exchange::Marker delivered_marker_;
+  exchange::Marker marker_ = 0;
+  exchange::Marker delivered_marker_ = 0;
 };
 
 }  // namespace pipesort::coordinator::simulation

@@ -20,7 +20,6 @@ ModelMember::ModelMember(World& member_world, ModelWorker& member_worker, const 
       worker(member_worker),
       spec(round_spec),
       input(spec),
-      rebuild_sources(spec.rebuild_sources()),
       machine(input, worker.disks.size(),
               {.record_count = 1 + world.choose(3), .chunks_per_extent = 1 + world.choose(2)}),
       exchange(world, spec, [this](std::uint32_t member_index) {
@@ -42,11 +41,11 @@ ModelMember* ModelMember::find_peer(std::uint32_t member_index) const {
 void ModelMember::check_rebuild(const pb::InputFile& share, std::uint64_t first_record,
                                 std::uint64_t record_count) const {
   if (spec.input_unit_bytes() == 0) throw InvariantViolation("a member has no memory for rebuilding");
-  const pb::Manifest& manifest = rebuild_sources.manifests().at(share.input_index());
+  const pb::Manifest& manifest = spec.rebuild_sources().manifests().at(share.input_index());
   const auto is_readable = [&](const pb::DataFile& source) {
     return std::ranges::any_of(source.replicas(), [&](const pb::Replica& replica) {
       const ModelWorker& holder = world.get_worker(replica.worker());
-      return (&holder == &worker || rebuild_sources.addresses().contains(holder.name)) &&
+      return (&holder == &worker || spec.rebuild_sources().addresses().contains(holder.name)) &&
              world.can_communicate(worker, holder) &&
              holder.can_read(replica.disk_index(), manifest.header().dataset_id(), source.id());
     });
@@ -59,10 +58,6 @@ void ModelMember::check_rebuild(const pb::InputFile& share, std::uint64_t first_
     if (!listed_units.contains(unit_index)) throw InvariantViolation("a member has no parity for a unit of its share");
     if (!rebuildable_units.contains(unit_index)) throw make_failure(pb::TaskFailure::transient, "too many erasures");
   }
-  const bool is_adopted =
-      std::ranges::count(machine.get_update().adopted_shares(), share.file_id(), &pb::InputFile::file_id) > 0;
-  if (is_adopted && !rebuild_sources.addresses().contains(worker.name))
-    ++world.path_counts["share_adopted_outside_ring"];
 }
 
 TaggedRecords ModelMember::read_records(const pb::InputFile& file, std::uint64_t first_record,

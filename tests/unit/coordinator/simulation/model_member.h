@@ -30,13 +30,11 @@ struct ModelMember {
   // By member index.
   std::vector<ModelWorker*> workers;
   worker::InputLayout input;
-  pb::RebuildSources rebuild_sources;
   worker::RoundMachine machine;
   ModelExchange exchange;
   // Also the percentage of the substeps in which a disk works.
   std::vector<double> disk_rates;
   // Unless the round may reread, the merge takes most of the scan's memory.
-  bool has_full_scan = false;
   bool has_running_merge = false;
 };
 

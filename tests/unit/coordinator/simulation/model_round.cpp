@@ -1,7 +1,5 @@
 #include "coordinator/simulation/model_round.h"
 
-#include <google/protobuf/util/message_differencer.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -17,26 +15,19 @@ ModelRound::ModelRound(World& world, ModelWorker& worker, const pb::RoundSpec& s
 
 void ModelRound::update(const pb::RoundUpdate& update) {
   const pb::RoundUpdate& previous = member_.machine.get_update();
-  const auto is_prefix = [](const auto& prefix, const auto& list, auto is_equal) {
-    return prefix.size() <= list.size() && std::equal(prefix.begin(), prefix.end(), list.begin(), is_equal);
+  const auto is_prefix = [](const auto& prefix, const auto& list) {
+    return prefix.size() <= list.size() && std::equal(prefix.begin(), prefix.end(), list.begin());
   };
   const bool keeps_ranges =
       previous.ranges().empty() ||
       (std::ranges::equal(previous.ranges(), update.ranges(), {}, &pb::KeyRange::upper, &pb::KeyRange::upper) &&
        previous.reread().step_count() == update.reread().step_count());
-  if (!keeps_ranges || !is_prefix(previous.lost_member_indexes(), update.lost_member_indexes(), std::equal_to()) ||
-      !is_prefix(previous.adopted_shares(), update.adopted_shares(),
-                 google::protobuf::util::MessageDifferencer::Equals) ||
-      (previous.is_input_lost() && !update.is_input_lost()) ||
+  if (!keeps_ranges || !is_prefix(previous.lost_member_indexes(), update.lost_member_indexes()) ||
+      (previous.is_truncated() && !update.is_truncated()) ||
       previous.offload().fraction() > update.offload().fraction()) {
     throw InvariantViolation("an update contradicts an earlier one");
   }
-  if (member_.input.add_shares(update)) member_.rebuild_sources = update.rebuild_sources();
-  if (update.adopted_shares_size() > previous.adopted_shares_size() && member_.has_running_merge) {
-    ++member_.world.path_counts["share_adopted_during_merge"];
-  }
   member_.machine.apply_update(update);
-  is_exchange_update_due_ = true;
 }
 
 void ModelRound::take_sample() {
@@ -97,18 +88,14 @@ bool ModelRound::advance() {
     if (!sample_ || sample_->stage() != machine.get_update().sample_stage()) take_sample();
     return !is_sample_reported_;
   }
-  if (is_exchange_update_due_ && member_.world.choose_percent(40)) {
-    member_.exchange.remove_members(machine.get_update().lost_member_indexes());
-    is_exchange_update_due_ = false;
-  }
-  member_.exchange.advance();
+  if (!machine.get_update().is_truncated()) member_.exchange.advance();
   check_peers();
   exchange::ExchangeStatus status = member_.exchange.get_status();
   status.unreachable_member_indexes = unreachable_indexes_;
   bool has_changes = status != status_;
   if (has_changes) machine.apply_exchange_status(status_ = std::move(status));
   has_changes |= builder_.advance();
-  if (member_.has_full_scan && member_.has_running_merge && !member_.spec.may_reread()) {
+  if (machine.is_scanning() && member_.has_running_merge && !member_.spec.may_reread()) {
     throw InvariantViolation("a scan and a merge need the same memory");
   }
   if (result_ || !machine.has_result()) return has_changes;

@@ -31,8 +31,6 @@ class ModelRound {
   ModelBuilder builder_;
   std::optional<pb::SampleSummary> sample_;
   bool is_sample_reported_ = false;
-  // The machine has an update that has not reached the exchange's thread yet.
-  bool is_exchange_update_due_ = false;
   // By member index.
   std::vector<double> contact_seconds_;
   std::vector<std::uint32_t> unreachable_indexes_;

@@ -19,7 +19,6 @@ ModelScanner::ModelScanner(ModelMember& member)
 
 void ModelScanner::advance() {
   World& world = member_.world;
-  if (member_.machine.needs_scan() && world.choose_percent(70)) start_scan();
   std::erase_if(calls_, [this](StealCall& call) { return advance_call(call); });
   if (!member_.machine.is_scanning()) return;
   for (std::size_t index = 0; index < member_.disk_rates.size(); ++index) {
@@ -35,15 +34,9 @@ void ModelScanner::advance() {
   if (sender_.has_marker() && world.choose_percent(70)) send_marker();
 }
 
-void ModelScanner::start_scan() {
-  member_.has_full_scan = member_.machine.start_scan() == worker::ScanMemory::kFull;
-  if (member_.has_running_merge) ++member_.world.path_counts["scan_during_merge"];
-}
-
-// A scan with minimal memory shares the buffers of one disk among all.
 bool ModelScanner::has_free_buffer(std::size_t disk_index) const {
   const auto used_count = std::ranges::count_if(chunks_, [&](const LoadedChunk& chunk) {
-    return !member_.has_full_scan || member_.input.get_disk_index(chunk.read.chunk.file_index) == disk_index;
+    return member_.input.get_disk_index(chunk.read.chunk.file_index) == disk_index;
   });
   return std::cmp_less(used_count, buffers_per_disk_);
 }
@@ -59,7 +52,7 @@ void ModelScanner::read_disk(std::size_t disk_index) {
     return;
   }
   for (worker::OwnerRequest& request : sender_.take_steal_requests(disk_index)) {
-    // An owner that has refused a thief may serve it in the next epoch, because rate estimates change.
+    // An owner that has refused a thief may serve it in the next step, because rate estimates change.
     request.request.set_disk_bytes_per_second(member_.disk_rates[disk_index] *
                                               (member_.world.choose_percent(50) ? 0.01 : 10));
     calls_.push_back(
@@ -85,11 +78,7 @@ void ModelScanner::serve_read() {
 bool ModelScanner::advance_call(StealCall& call) {
   World& world = member_.world;
   const std::uint32_t owner_index = call.request.owner_index;
-  if (call.has_failed) {
-    if (!member_.machine.is_lost(owner_index)) return false;
-    sender_.finish_steal(call.disk_index, call.request, {});
-    return true;
-  }
+  if (call.has_failed) return false;
   if (!member_.can_reach(owner_index)) {
     call.has_failed = world.seconds - call.contact_seconds > kFailureTimeoutSeconds;
     if (call.has_failed) {
@@ -139,13 +128,12 @@ void ModelScanner::send_page(std::uint32_t receiver_index) {
 }
 
 void ModelScanner::send_marker() {
-  const exchange::Marker marker = member_.machine.take_marker();
+  const exchange::Marker marker = sender_.take_marker();
   for (std::uint32_t index = 0; index < open_pages_.size(); ++index) {
     if (!open_pages_[index].empty()) send_page(index);
   }
   member_.exchange.send_marker(marker);
   if (member_.machine.is_scanning()) return;
-  member_.has_full_scan = false;
   if (!chunks_.empty() || !calls_.empty()) throw InvariantViolation("a scan has ended with reads or calls under way");
 }
 

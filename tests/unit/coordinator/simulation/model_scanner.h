@@ -29,7 +29,6 @@ class ModelScanner {
     bool has_failed = false;
   };
 
-  void start_scan();
   bool has_free_buffer(std::size_t disk_index) const;
   void read_disk(std::size_t disk_index);
   void serve_read();
