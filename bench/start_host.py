@@ -28,7 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--index", type=int, required=True, help="this host's workers start at index x --workers")
     parser.add_argument("--workers", type=int, default=1, help="workers on this host")
     parser.add_argument("--memory", type=int, help="bytes per worker; default: the profile's")
-    parser.add_argument("--link-mb", type=float, help="link rate in MB/s; default: the profile's")
+    parser.add_argument("--link-mb", type=float, help="link rate in MB/s, 0 for no emulation; default: the profile's")
     parser.add_argument("--disks", type=int, help="disks per worker; default: the profile's")
     parser.add_argument("--threads", type=int, default=1, help="threads per worker")
     parser.add_argument("--domain-per-worker", action="store_true", help="let replicas share a host")
@@ -88,7 +88,8 @@ class Host:
         arguments = self.arguments
         profile = PROFILES[arguments.profile]
         profile = replace(profile, memory_bytes=arguments.memory or profile.memory_bytes)
-        profile = replace(profile, link_rate=arguments.link_mb * 1e6 if arguments.link_mb else profile.link_rate)
+        if arguments.link_mb is not None:
+            profile = replace(profile, link_rate=arguments.link_mb * 1e6)
         name = f"worker-{arguments.index * arguments.workers + local_index}"
         disks = [self.directory / name / f"disk-{index}" for index in range(arguments.disks or profile.disk_count)]
         for disk in disks:
@@ -106,10 +107,11 @@ class Host:
         }
         if arguments.rack:
             config["rack"] = arguments.rack
-        write_link_emulation(self.directory / name, profile.link_rate if profile.disk_rate else 0)
-        config["emulation.link_file"] = self.directory / name / "link.toml"
         if profile.disk_rate:
             config["emulation.disk_files"] = [disk / "emulation.toml" for disk in disks]
+        if profile.link_rate:
+            write_link_emulation(self.directory / name, profile.link_rate)
+            config["emulation.link_file"] = self.directory / name / "link.toml"
             config["emulation.link_bandwidth"] = f"{profile.link_rate:.0f}B/s"
         cgroup = create_memory_cgroup(name, profile.memory_bytes) if arguments.cgroup else None
         self.spawn_service("worker", name, config, cgroup)["disks"] = disks

@@ -407,6 +407,7 @@ components:
         description: {type: string}
         start_seconds: {type: number}
         end_seconds: {type: number}
+        mean_bytes_per_second: {type: number, description: The mean rate of the resource over the interval.}
     SkippedPaths:
       description: "What put or import leaves out because its name begins with _ or a dot."
       type: object
@@ -846,6 +847,9 @@ components:
           description: "Over the last few heartbeats, each in [0, 1]."
         link_utilization: {type: number}
         cpu_utilization: {type: number}
+        slowness:
+          type: string
+          description: Unless empty, the link or processor has delayed a sort and has not recovered, so sorts avoid the worker.
         process_id:
           type: integer
           minimum: 0
