@@ -50,6 +50,8 @@ class DatasetTask final : public Task {
         return run_export_task(run_, stop);
       case pb::DatasetTaskSpec::kCalibrate:
         return run_calibrate_task(run_, stop);
+      case pb::DatasetTaskSpec::kProbe:
+        return run_probe_task(run_, stop);
       case pb::DatasetTaskSpec::KIND_NOT_SET:
         break;
     }

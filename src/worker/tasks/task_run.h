@@ -75,6 +75,7 @@ void run_parity_scrub_task(TaskRun& run, const std::stop_token& stop);
 void run_list_task(TaskRun& run, const std::stop_token& stop);
 void run_scan_task(TaskRun& run, const std::stop_token& stop);
 void run_export_task(TaskRun& run, const std::stop_token& stop);
+void run_probe_task(TaskRun& run, const std::stop_token& stop);
 void run_calibrate_task(TaskRun& run, const std::stop_token& stop);
 
 }  // namespace pipesort::worker
