@@ -12,6 +12,8 @@ from profiles import SEEK_SECONDS, Profile
 
 START_TIMEOUT_SECONDS = 180
 CGROUP_ROOT = Path("/sys/fs/cgroup")
+HAS_CGROUP_V1 = (CGROUP_ROOT / "memory").is_dir()
+CPU_PERIOD_MICROSECONDS = 100_000
 
 
 def write_disk_emulation(disk_directory: Path, rate: float) -> None:
@@ -26,11 +28,15 @@ def write_link_emulation(worker_directory: Path, rate: float) -> None:
     temporary_path.rename(worker_directory / "link.toml")
 
 
-def create_memory_cgroup(name: str, memory_limit_bytes: int) -> Path:
-    is_version_1 = (CGROUP_ROOT / "memory").is_dir()
-    cgroup = (CGROUP_ROOT / "memory" if is_version_1 else CGROUP_ROOT) / f"pipesort-{os.getpid()}-{name}"
+def create_cgroup(controller: str, name: str) -> Path:
+    cgroup = (CGROUP_ROOT / controller if HAS_CGROUP_V1 else CGROUP_ROOT) / f"pipesort-{os.getpid()}-{name}"
     cgroup.mkdir()
-    (cgroup / ("memory.limit_in_bytes" if is_version_1 else "memory.max")).write_text(str(memory_limit_bytes))
+    return cgroup
+
+
+def create_memory_cgroup(name: str, memory_limit_bytes: int) -> Path:
+    cgroup = create_cgroup("memory", name)
+    (cgroup / ("memory.limit_in_bytes" if HAS_CGROUP_V1 else "memory.max")).write_text(str(memory_limit_bytes))
     return cgroup
 
 
@@ -80,6 +86,8 @@ class LocalCluster(Client, ClusterDirectory):
         ClusterDirectory.__init__(self, directory)
         Client.__init__(self, binary, self.client_config)
         self.cgroups: list[Path] = []
+        # By worker index.
+        self.cpu_cgroups: dict[int, Path] = {}
 
     def start(self, *options: object) -> None:
         self.run("cluster", "start", "--directory", self.directory, *options)
@@ -90,10 +98,13 @@ class LocalCluster(Client, ClusterDirectory):
         sizes = ["--memory", profile.memory_bytes, "--disks", profile.disk_count]
         self.start(*sizes, *(throttles if profile.disk_rate else []), *options)
 
-    def destroy(self) -> None:
+    def stop(self) -> None:
         self.run("cluster", "stop", "--directory", self.directory)
+
+    def destroy(self) -> None:
+        self.stop()
         shutil.rmtree(self.directory)
-        for cgroup in self.cgroups:
+        for cgroup in (*self.cgroups, *self.cpu_cgroups.values()):
             cgroup.rmdir()
 
     def list_disks(self) -> list[list[Path]]:
@@ -103,6 +114,20 @@ class LocalCluster(Client, ClusterDirectory):
         for disks in self.list_disks():
             for disk in disks:
                 write_disk_emulation(disk, rate)
+
+    def set_link(self, worker_index: int, rate: float, loss_fraction: float = 0) -> None:
+        if loss_fraction:
+            raise ValueError(f"loss_fraction={loss_fraction} needs the links of network_rig_benchmark.py")
+        write_link_emulation(self.list_disks()[worker_index][0].parent, rate)
+
+    def set_cpu_quota(self, worker_index: int, core_count: float) -> None:
+        """A core_count of zero removes the quota. Needs root."""
+        if worker_index not in self.cpu_cgroups:
+            self.cpu_cgroups[worker_index] = create_cgroup("cpu", f"cpu-{worker_index}")
+        cgroup = self.cpu_cgroups[worker_index]
+        (cgroup / "cgroup.procs").write_text(str(self.get_process("worker", worker_index)["pid"]))
+        file_name, unlimited = ("cpu.cfs_quota_us", "-1") if HAS_CGROUP_V1 else ("cpu.max", "max")
+        (cgroup / file_name).write_text(str(round(core_count * CPU_PERIOD_MICROSECONDS) or unlimited))
 
     def find_leader_index(self) -> int:
         """Returns the coordinator that has logged the latest term."""

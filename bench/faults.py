@@ -98,6 +98,12 @@ class FaultInjector:
         self.disk_rates[self.disks_by_worker[worker][disk]] = self.profile.disk_rate
         self.set_disk_fault(worker, disk, "none")
 
+    def slow_link(self, worker: int, factor: float, loss: float) -> None:
+        self.cluster.set_link(worker - self.first_worker_index, self.profile.link_rate / factor, loss / 100)
+
+    def slow_cpu(self, worker: int, cores: float) -> None:
+        self.cluster.set_cpu_quota(worker - self.first_worker_index, cores)
+
     def destroy_worker(self, worker: int) -> None:
         # Unlike SIGKILL, this closes no connection, so detection takes the whole failure timeout.
         self.cluster.send_signal("worker", worker - self.first_worker_index, signal.SIGSTOP)
@@ -141,6 +147,12 @@ FAULT_KINDS = {
     "slow-quarter": FaultKind(
         "the disks of some workers become slower", FaultInjector.slow_workers, {"fraction": 0.25, "factor": 2.0}
     ),
+    "slow-link": FaultKind(
+        "a link becomes slower, and loses a percentage of its packets",
+        FaultInjector.slow_link,
+        {**ONE_WORKER, "factor": 10.0, "loss": 0.0},
+    ),
+    "slow-cpu": FaultKind("a cgroup limits a worker's CPU time", FaultInjector.slow_cpu, {**ONE_WORKER, "cores": 0.02}),
     "slow-cluster": FaultKind("all disks become slower", FaultInjector.slow_workers, {"fraction": 1.0, "factor": 3.0}),
 }
 
@@ -177,9 +189,9 @@ def resolve_faults(faults: Iterable[Fault], node_count: int, default_seconds: fl
 
 
 def draw_night(seed: int, profile: Profile, node_count: int) -> list[Fault]:
-    """Returns the faults of an imperfect night: uneven disks, a dead machine, and two slow disks, one in the merge."""
+    """Returns the faults of an imperfect night: uneven disks, a dead machine, a slow link and two slow disks."""
     generator = random.Random(seed)
-    dead_worker, *slow_workers = generator.sample(range(1, node_count), 3)
+    dead_worker, slow_link_worker, *slow_workers = generator.sample(range(1, node_count), 4)
     first_disk, second_disk = (
         {"worker": worker, "disk": generator.randrange(profile.disk_count)} for worker in slow_workers
     )
@@ -187,6 +199,7 @@ def draw_night(seed: int, profile: Profile, node_count: int) -> list[Fault]:
     return [
         Fault("spread-disks", {"percent": 15}, 0),
         Fault("kill", {"worker": dead_worker}, 0),
+        Fault("slow-link", {"worker": slow_link_worker}, 0),
         Fault("slow-disk", {**first_disk, "factor": 3}, 0),
         Fault("slow-disk", {**second_disk, "factor": 10}, merge_seconds),
     ]
