@@ -52,6 +52,8 @@ class DatasetTask final : public Task {
         return run_calibrate_task(run_, stop);
       case pb::DatasetTaskSpec::kProbe:
         return run_probe_task(run_, stop);
+      case pb::DatasetTaskSpec::kIngest:
+      case pb::DatasetTaskSpec::kKeyIndex:
       case pb::DatasetTaskSpec::KIND_NOT_SET:
         break;
     }
