@@ -393,6 +393,7 @@ components:
         utilization: {type: array, items: {$ref: "#/components/schemas/UtilizationSample"}}
         skipped: {$ref: "#/components/schemas/SkippedPaths"}
         prediction: {$ref: "#/components/schemas/Prediction"}
+        reserve_bytes: {type: integer, format: int64, minimum: 0, description: "What the job has of each worker's memory reserve. Zero if it has the main memory, or none."}
         lateness_seconds: {type: number, description: "How long after its deadline the job has ended, or is expected to end. Otherwise zero."}
         remaining_is_lower_bound: {type: boolean, description: "remaining_seconds lacks a wait or a job of unknown duration."}
         record_size: {type: integer, minimum: 0, description: "Zero if unknown."}
@@ -478,6 +479,7 @@ components:
         header: {$ref: "#/components/schemas/DatasetHeader"}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
         parity_groups: {type: array, items: {$ref: "#/components/schemas/ParityGroup"}}
+        contained_job_ids: {type: array, items: {type: string}, description: "The IDs that users gave to the sorts whose records the dataset has."}
     ParityGroup:
       description: "Rows of a Reed-Solomon code that share their parity files; see storage-format.md."
       type: object
@@ -578,8 +580,8 @@ components:
         input: {type: string}
         inputs: {type: array, maxItems: 1000, items: {type: string}, description: "Instead of input: several datasets, in input order."}
         output: {type: string}
-        key: {type: array, items: {$ref: "#/components/schemas/KeyField"}, description: "Default: offset 0, length 10."}
-        group_prefix: {type: integer, minimum: 0, description: "Unless zero, records whose first group_prefix key fields are equal lie in one partition."}
+        key: {type: array, items: {$ref: "#/components/schemas/KeyField"}, description: "Default: the key of the sorted inputs, or without any, offset 0 and length 10."}
+        group_prefix: {type: integer, minimum: 0, description: "Unless zero, records whose first group_prefix key fields are equal lie in one partition. Default: that of the sorted inputs."}
         partition_like: {type: string, description: "The output gets the partition bounds and the workers of this dataset."}
         unique: {$ref: "#/components/schemas/UniqueMode"}
         replica_count: {type: integer, minimum: 0, description: "Default: parity from five failure domains on, otherwise 2; the input's count if that is safer."}
