@@ -5,9 +5,11 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <atomic>
 #include <string_view>
 
 #include "util/error.h"
+#include "util/logging.h"
 #include "util/numeric.h"
 
 namespace pipesort::net {
@@ -48,8 +50,13 @@ void avoid_bbr(int descriptor) {
   socklen_t size = name.size();
   getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
   if (!std::string_view(name.data(), size).starts_with("bbr")) return;
-  constexpr std::string_view kCubic = "cubic";
-  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCubic.data(), kCubic.size());
+  for (const std::string_view replacement : {"cubic", "reno"}) {
+    if (setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, replacement.data(), replacement.size()) == 0) return;
+  }
+  static std::atomic_flag has_warned;
+  if (has_warned.test_and_set()) return;
+  spdlog::warn("bbr_not_replaced error={} advice={}", quote_log_value(describe_errno()),
+               quote_log_value("add cubic to net.ipv4.tcp_allowed_congestion_control"));
 }
 
 bool try_start_pacing(int descriptor) {

@@ -5,7 +5,8 @@ namespace pipesort::net {
 // Configures the connected TCP socket of a Connection. Throws UnavailableError.
 void set_socket_options(int descriptor, bool is_channel_client);
 
-// Replaces BBR by CUBIC, unless the system forbids that. BBR does not slow down for drops, so several senders overflow
+// Replaces BBR by CUBIC, or else by Reno, which by default is the only other algorithm that Linux allows without
+// CAP_NET_ADMIN. Logs one warning if both are forbidden. BBR does not slow down for drops, so several senders overflow
 // a switch port with it; see journal/exchange-flow-control.md. Other algorithms, such as DCTCP, stay.
 // The socket must be listening or not yet connected: once BBR has started, its pacing timer outlasts the replacement.
 void avoid_bbr(int descriptor);

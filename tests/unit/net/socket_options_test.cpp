@@ -10,6 +10,13 @@
 namespace pipesort::net {
 namespace {
 
+std::string get_congestion_control(int descriptor) {
+  std::array<char, 16> name{};
+  socklen_t size = name.size();
+  EXPECT_EQ(getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size), 0);
+  return name.data();
+}
+
 TEST(SocketOptionsTest, OnlyBbrIsReplacedByCubic) {
   using Names = std::pair<std::string, std::string>;
   for (const auto& [initial_name, expected_name] : {Names("reno", "reno"), Names("bbr", "cubic")}) {
@@ -20,11 +27,24 @@ TEST(SocketOptionsTest, OnlyBbrIsReplacedByCubic) {
       }
     }
     avoid_bbr(descriptor.get());
-    std::array<char, 16> name{};
-    socklen_t size = name.size();
-    ASSERT_EQ(getsockopt(descriptor.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size), 0);
-    EXPECT_EQ(name.data(), expected_name);
+    EXPECT_EQ(get_congestion_control(descriptor.get()), expected_name);
   }
+}
+
+// Exits with 0 if a socket of an unprivileged user does not keep BBR.
+[[noreturn]] void replace_bbr_without_privileges(int descriptor) {
+  constexpr uid_t kNobody = 65534;
+  if (getuid() == 0 && setuid(kNobody) != 0) _exit(2);
+  avoid_bbr(descriptor);
+  _exit(get_congestion_control(descriptor) == "bbr" ? 1 : 0);
+}
+
+TEST(SocketOptionsDeathTest, UnprivilegedUserDoesNotKeepBbr) {
+  const FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM, 0));
+  if (setsockopt(descriptor.get(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) != 0) {
+    GTEST_SKIP() << "the kernel does not offer bbr";
+  }
+  EXPECT_EXIT(replace_bbr_without_privileges(descriptor.get()), testing::ExitedWithCode(0), "");
 }
 
 template <typename Value>
