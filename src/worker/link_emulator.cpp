@@ -19,16 +19,16 @@ double read_link_file(const std::filesystem::path& path) {
 
 }  // namespace
 
-LinkEmulator::LinkEmulator(const std::filesystem::path& link_file, net::Transport& transport) {
+LinkEmulator::LinkEmulator(const std::filesystem::path& link_file, const std::function<void(double)>& set_rate) {
   if (link_file.empty()) return;
   const double initial_rate = read_link_file(link_file);
-  transport.set_link_rate(initial_rate);
-  threads_.spawn("link-emulator", [link_file, &transport, rate = initial_rate](const std::stop_token& stop) mutable {
+  set_rate(initial_rate);
+  threads_.spawn("link-emulator", [link_file, set_rate, rate = initial_rate](const std::stop_token& stop) mutable {
     bool has_warned = false;
     while (sleep_unless_stopped(kPollInterval, stop)) {
       try {
         const double new_rate = read_link_file(link_file);
-        if (std::exchange(rate, new_rate) != new_rate) transport.set_link_rate(new_rate);
+        if (std::exchange(rate, new_rate) != new_rate) set_rate(new_rate);
         has_warned = false;
       } catch (const Error& error) {
         if (!std::exchange(has_warned, true)) spdlog::warn("link_file_ignored error={}", quote_log_value(error.what()));

@@ -1,19 +1,20 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
-#include "net/transport/transport.h"
 #include "util/thread_group.h"
 
 namespace pipesort::worker {
 
-// Gives a transport's emulated link the rate in a link file, and follows changes of that file:
+// Gives an emulated link or uplink the rate in a link file, and follows changes of that file:
 //
 //   link_bandwidth = "250Mb/s"  # "0B/s": unlimited
 class LinkEmulator {
  public:
-  // Does nothing if `link_file` is empty. Throws InvalidInputError if the file is missing or malformed.
-  LinkEmulator(const std::filesystem::path& link_file, net::Transport& transport);
+  // Calls `set_rate` at once, and from another thread after each change. Does nothing if `link_file` is empty. Throws
+  // InvalidInputError if the file is missing or malformed.
+  LinkEmulator(const std::filesystem::path& link_file, const std::function<void(double)>& set_rate);
 
  private:
   ThreadGroup threads_;

@@ -103,6 +103,7 @@ WorkerConfig load_worker_config(const std::filesystem::path& path) {
   config.thread_count = table.get_integer("threads", 1, kMaxThreadCount, get_cpu_count());
   config.link_bytes_per_second = emulation.get_rate("link_bandwidth", 0);
   if (emulation.contains("link_file")) config.link_file = emulation.get_path("link_file");
+  if (emulation.contains("uplink_file")) config.uplink_file = emulation.get_path("uplink_file");
   config.log_level = table.get_string("log_level", "info");
   table.reject_unknown_keys();
   return config;

@@ -32,6 +32,8 @@ struct WorkerConfig {
   double link_bytes_per_second = 0;
   // Unless it is empty, the file that has the emulated link's current rate instead.
   std::filesystem::path link_file;
+  // Unless it is empty, the file that has the rate of the rack's emulated uplink.
+  std::filesystem::path uplink_file;
   std::string log_level;
 };
 

@@ -45,7 +45,8 @@ class WorkerNode final : private ControlHandler {
   const std::shared_ptr<MemoryArena> arena_;
   PeerMemory peer_memory_{arena_};
   net::Transport transport_;
-  LinkEmulator link_emulator_{config_.link_file, transport_};
+  LinkEmulator link_emulator_{config_.link_file, [this](double rate) { transport_.set_link_rate(rate); }};
+  LinkEmulator uplink_emulator_{config_.uplink_file, [this](double rate) { transport_.set_uplink_rate(rate); }};
   io::DiskSet disks_;
   DiskIdentities identities_;
   storage::FileStore store_;

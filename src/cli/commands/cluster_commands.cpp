@@ -101,6 +101,10 @@ void add_start_command(Context& context, Command group) {
               parse_duration);
   add_setting("--link-bandwidth", "RATE", "Of each worker's emulated link (default: no limit)",
               &ClusterSettings::link_bytes_per_second, parse_rate);
+  add_setting("--racks", "R", "Worker I is in rack I mod R (default: no racks)", &ClusterSettings::rack_count,
+              make_range_parser(1, kMaxLocalNodeCount));
+  add_setting("--uplink-bandwidth", "RATE", "Of the emulated uplink that a rack's workers share (default: no limit)",
+              &ClusterSettings::uplink_bytes_per_second, parse_rate);
   add_setting("--failure-timeout", "DURATION", "Silence after which a worker is lost (default: 10s)",
               &ClusterSettings::failure_timeout, parse_duration);
   command.add_flag("--tls", "Use TLS although all traffic is on loopback", [arguments] {
@@ -121,36 +125,49 @@ void add_stop_command(Context& context, Command group) {
 
 struct ThrottleArguments {
   std::string directory;
-  std::uint32_t node_index = 0;
+  std::optional<std::uint32_t> node_index;
   std::optional<std::uint32_t> disk_index;
   std::optional<double> disk_rate;
   std::optional<Seconds> seek_time;
   std::optional<double> link_rate;
+  std::optional<std::uint32_t> rack_index;
+  std::optional<double> uplink_rate;
 };
 
-void run_throttle(const ThrottleArguments& arguments) {
+void throttle_node(const ThrottleArguments& arguments, std::uint32_t node_index) {
   if (arguments.disk_index && arguments.disk_rate) {
     throttle_local_disk(arguments.directory,
-                        {arguments.node_index, *arguments.disk_index, *arguments.disk_rate, arguments.seek_time});
+                        {node_index, *arguments.disk_index, *arguments.disk_rate, arguments.seek_time});
   } else if (arguments.disk_index || arguments.disk_rate || arguments.seek_time) {
     throw InvalidInputError("{} is required to change a disk", arguments.disk_index ? "--disk-bandwidth" : "--disk");
   } else if (!arguments.link_rate) {
     throw InvalidInputError("either --disk with --disk-bandwidth, or --link-bandwidth is required");
   }
-  if (arguments.link_rate) throttle_local_link(arguments.directory, arguments.node_index, *arguments.link_rate);
+  if (arguments.link_rate) throttle_local_link(arguments.directory, node_index, *arguments.link_rate);
+}
+
+void run_throttle(const ThrottleArguments& arguments) {
+  const bool has_node_option =
+      arguments.node_index || arguments.disk_index || arguments.disk_rate || arguments.seek_time || arguments.link_rate;
+  if (arguments.node_index && !arguments.rack_index && !arguments.uplink_rate) {
+    throttle_node(arguments, *arguments.node_index);
+  } else if (arguments.rack_index && arguments.uplink_rate && !has_node_option) {
+    throttle_local_uplink(arguments.directory, *arguments.rack_index, *arguments.uplink_rate);
+  } else {
+    throw InvalidInputError("either --node is required, or --rack with only --uplink-bandwidth");
+  }
 }
 
 void add_throttle_command(Context& context, Command group) {
   const auto arguments = std::make_shared<ThrottleArguments>();
-  const Command command =
-      add_directory_command(context, group, "throttle", "Change one emulated disk or link without telling the planner",
-                            {"cluster throttle --directory demo --node 0 --disk 1 --disk-bandwidth 7MB/s",
-                             "cluster throttle --directory demo --node 0 --link-bandwidth 25Mb/s"},
-                            arguments->directory);
-  command
-      .add_option("--node", "I", "Worker index, from 0", arguments->node_index,
-                  make_range_parser(0, kMaxLocalNodeCount))
-      .require();
+  const Command command = add_directory_command(
+      context, group, "throttle", "Change one emulated disk, link or uplink without telling the planner",
+      {"cluster throttle --directory demo --node 0 --disk 1 --disk-bandwidth 7MB/s",
+       "cluster throttle --directory demo --node 0 --link-bandwidth 25Mb/s",
+       "cluster throttle --directory demo --rack 1 --uplink-bandwidth 20MB/s"},
+      arguments->directory);
+  command.add_option("--node", "I", "Worker index, from 0", arguments->node_index,
+                     make_range_parser(0, kMaxLocalNodeCount));
   command.add_option("--disk", "J", "Disk index, from 0", arguments->disk_index,
                      make_range_parser(0, kMaxLocalDiskCount));
   command.add_option("--disk-bandwidth", "RATE", "Of that disk; 0B/s removes the limit", arguments->disk_rate,
@@ -159,6 +176,10 @@ void add_throttle_command(Context& context, Command group) {
                      parse_duration);
   command.add_option("--link-bandwidth", "RATE", "Of the worker's link; 0B/s removes the limit", arguments->link_rate,
                      parse_rate);
+  command.add_option("--rack", "K", "Rack index, from 0", arguments->rack_index,
+                     make_range_parser(0, kMaxLocalNodeCount));
+  command.add_option("--uplink-bandwidth", "RATE", "Of that rack's uplink; 0B/s removes the limit",
+                     arguments->uplink_rate, parse_rate);
   command.set_action([&context, arguments] {
     run_throttle(*arguments);
     context.print_result("{}", "");

@@ -108,25 +108,43 @@ threads = {5}
 disks = {6}
 import_roots = {7}
 export_roots = {8}
-
+{12}
 [emulation]
 disk_files = {9}
 link_bandwidth = "{10}B/s"
 link_file = "{11}"
-)";
+{13})";
+  std::string rack_line;
+  std::string uplink_line;
+  if (settings.rack_count > 0) {
+    const std::string rack = ClusterLayout::get_rack_name(slot.index % settings.rack_count);
+    rack_line = fmt::format("rack = \"{}\"\n", rack);
+    uplink_line = fmt::format("uplink_file = \"../{}/{}\"\n", rack, kLinkFileName);
+  }
   return fmt::format(kTemplate, slot.get_name(), net::format_address(layout.get_service_address(slot)),
                      format_addresses(layout, ProcessRole::kCoordinator, settings.coordinator_count,
                                       &ClusterLayout::get_internal_address),
                      settings.tls, settings.memory_bytes, thread_count, format_disk_paths(layout, slot, ""),
                      format_disk_paths(layout, slot, kImportRootName), format_disk_paths(layout, slot, kExportRootName),
-                     format_disk_paths(layout, slot, kEmulationFileName), settings.link_bytes_per_second,
-                     kLinkFileName);
+                     format_disk_paths(layout, slot, kEmulationFileName), settings.link_bytes_per_second, kLinkFileName,
+                     rack_line, uplink_line);
 }
 
 std::string format_process_config(const ClusterLayout& layout, ProcessSlot slot) {
   if (slot.role == ProcessRole::kEtcd) return format_etcd_config(layout, slot);
   return slot.role == ProcessRole::kCoordinator ? format_coordinator_config(layout, slot)
                                                 : format_worker_config(layout, slot);
+}
+
+// The first worker of a rack also gets the file of the uplink.
+void write_link_files(const ClusterLayout& layout, ProcessSlot slot, bool overwrite) {
+  const auto write_file = [&](const std::filesystem::path& path, double bytes_per_second) {
+    if (overwrite || !io::is_present(path)) worker::write_link_file(path, bytes_per_second);
+  };
+  write_file(layout.get_process_directory(slot) / kLinkFileName, layout.settings.link_bytes_per_second);
+  if (slot.index >= layout.settings.rack_count) return;
+  io::make_directories_durably(layout.get_uplink_file(slot.index).parent_path());
+  write_file(layout.get_uplink_file(slot.index), layout.settings.uplink_bytes_per_second);
 }
 
 }  // namespace
@@ -145,10 +163,7 @@ void write_process_files(const ClusterLayout& layout, ProcessSlot slot, bool ove
   if (overwrite || !io::is_present(layout.get_config_path(slot))) {
     io::write_file_atomically(layout.get_config_path(slot), format_process_config(layout, slot));
   }
-  const std::filesystem::path link_file = layout.get_process_directory(slot) / kLinkFileName;
-  if (slot.role == ProcessRole::kWorker && (overwrite || !io::is_present(link_file))) {
-    worker::write_link_file(link_file, layout.settings.link_bytes_per_second);
-  }
+  if (slot.role == ProcessRole::kWorker) write_link_files(layout, slot, overwrite);
   for (const std::filesystem::path& disk : layout.list_disks(slot)) {
     io::make_directories_durably(disk);
     // The worker syncs its disk directories when it starts.

@@ -13,7 +13,7 @@ namespace pipesort::cli {
 inline constexpr const char* kImportRootName = "import";
 inline constexpr const char* kExportRootName = "export";
 inline constexpr const char* kEmulationFileName = "emulation.toml";
-// In each worker's directory.
+// In each worker's and each rack's directory.
 inline constexpr const char* kLinkFileName = "link.toml";
 
 // In start order.
@@ -46,6 +46,11 @@ struct ClusterLayout {
   std::filesystem::path get_process_directory(ProcessSlot slot) const { return directory / slot.get_name(); }
   std::filesystem::path get_config_path(ProcessSlot slot) const;
   std::filesystem::path get_log_path(ProcessSlot slot) const;
+  // Such as "rack-3". It also names the rack's directory.
+  static std::string get_rack_name(std::uint32_t rack_index) { return "rack-" + std::to_string(rack_index); }
+  std::filesystem::path get_uplink_file(std::uint32_t rack_index) const {
+    return directory / get_rack_name(rack_index) / kLinkFileName;
+  }
   // Empty unless `slot` is a worker.
   std::vector<std::filesystem::path> list_disks(ProcessSlot slot) const;
 

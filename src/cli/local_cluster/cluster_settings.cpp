@@ -29,6 +29,8 @@ ClusterSettings load_cluster_settings(const std::filesystem::path& path) {
   settings.disk_bytes_per_second = table.get_rate("disk_bandwidth");
   settings.seek_time = table.get_duration("seek_time");
   settings.link_bytes_per_second = table.get_rate("link_bandwidth");
+  settings.rack_count = table.get_integer("racks", 0, kMaxLocalNodeCount, 0);
+  settings.uplink_bytes_per_second = table.get_rate("uplink_bandwidth", 0);
   settings.failure_timeout = table.get_duration("failure_timeout");
   settings.tls = table.get_bool("tls");
   table.reject_unknown_keys();
@@ -49,18 +51,30 @@ memory = {}
 disk_bandwidth = "{}B/s"
 seek_time = "{}s"
 link_bandwidth = "{}B/s"
+racks = {}
+uplink_bandwidth = "{}B/s"
 failure_timeout = "{}s"
 tls = {}
 )";
   io::write_file_atomically(
-      path,
-      fmt::format(kTemplate, kFormatVersion, settings.host, settings.first_port, settings.node_count,
-                  settings.coordinator_count, settings.etcd_member_count, settings.disk_count, settings.thread_count,
-                  settings.memory_bytes, settings.disk_bytes_per_second, settings.seek_time.count(),
-                  settings.link_bytes_per_second, settings.failure_timeout.count(), settings.tls));
+      path, fmt::format(kTemplate, kFormatVersion, settings.host, settings.first_port, settings.node_count,
+                        settings.coordinator_count, settings.etcd_member_count, settings.disk_count,
+                        settings.thread_count, settings.memory_bytes, settings.disk_bytes_per_second,
+                        settings.seek_time.count(), settings.link_bytes_per_second, settings.rack_count,
+                        settings.uplink_bytes_per_second, settings.failure_timeout.count(), settings.tls));
+}
+
+void validate_racks(const ClusterSettings& settings) {
+  if (settings.rack_count > settings.node_count) {
+    throw InvalidInputError("--racks={} exceeds --nodes={}", settings.rack_count, settings.node_count);
+  }
+  if (settings.uplink_bytes_per_second > 0 && settings.rack_count == 0) {
+    throw InvalidInputError("--uplink-bandwidth needs --racks");
+  }
 }
 
 void validate_settings_change(const ClusterSettings& stored, const ClusterSettings& requested, bool is_running) {
+  validate_racks(requested);
   if (requested.node_count < stored.node_count) {
     throw InvalidInputError("--nodes={} is below the existing cluster's {}, whose data would become unreachable",
                             requested.node_count, stored.node_count);

@@ -29,6 +29,9 @@ struct ClusterSettings {
   double disk_bytes_per_second = 0;
   Seconds seek_time{0};
   double link_bytes_per_second = 0;
+  // Zero for a cluster without racks. Worker i is in rack i % rack_count.
+  std::uint32_t rack_count = 0;
+  double uplink_bytes_per_second = 0;
   Seconds failure_timeout{10};
   bool tls = false;
 
@@ -39,6 +42,9 @@ struct ClusterSettings {
 ClusterSettings load_cluster_settings(const std::filesystem::path& path);
 
 void save_cluster_settings(const std::filesystem::path& path, const ClusterSettings& settings);
+
+// Throws InvalidInputError if the racks do not suit the other settings.
+void validate_racks(const ClusterSettings& settings);
 
 // Throws InvalidInputError if reopening with `requested` would strand data, or would differ from running processes.
 void validate_settings_change(const ClusterSettings& stored, const ClusterSettings& requested, bool is_running);

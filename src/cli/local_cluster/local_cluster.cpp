@@ -59,6 +59,7 @@ void write_all_process_files(const ClusterLayout& layout, bool overwrite) {
 }
 
 LocalCluster create_cluster(ClusterLayout layout) {
+  validate_racks(layout.settings);
   for (const std::filesystem::path& path : {layout.get_client_config_path(), layout.get_process_table_path()}) {
     if (io::is_present(path)) throw RefusedError("{} exists, and is not part of a cluster", path.string());
   }
@@ -135,6 +136,15 @@ void throttle_local_link(const std::filesystem::path& directory, std::uint32_t n
     throw InvalidInputError("--node={} is no worker of this cluster: {} is missing", node_index, path.string());
   }
   worker::write_link_file(path, bytes_per_second);
+}
+
+void throttle_local_uplink(const std::filesystem::path& directory, std::uint32_t rack_index, double bytes_per_second) {
+  const ClusterLayout layout = load_layout(directory);
+  if (rack_index >= layout.settings.rack_count) {
+    throw InvalidInputError("--rack={} is outside the cluster's {} racks, counted from 0", rack_index,
+                            layout.settings.rack_count);
+  }
+  worker::write_link_file(layout.get_uplink_file(rack_index), bytes_per_second);
 }
 
 }  // namespace pipesort::cli

@@ -39,4 +39,7 @@ void throttle_local_disk(const std::filesystem::path& directory, const DiskThrot
 // hold only that worker's directory. Throws InvalidInputError if the worker has no link file there.
 void throttle_local_link(const std::filesystem::path& directory, std::uint32_t node_index, double bytes_per_second);
 
+// The same for the uplink of a rack. Throws InvalidInputError for a bad index.
+void throttle_local_uplink(const std::filesystem::path& directory, std::uint32_t rack_index, double bytes_per_second);
+
 }  // namespace pipesort::cli

@@ -25,6 +25,7 @@ ConnectionContext::ConnectionContext(EventLoop& event_loop, TransportOptions tra
       tls_context(create_tls_context(options.credentials)),
       send_link(loop, options.link_bytes_per_second),
       receive_link(loop, options.link_bytes_per_second),
+      uplink(options.uplink_state_file.empty() ? nullptr : std::make_unique<Uplink>(loop, options.uplink_state_file)),
       delay_monitor(loop),
       shard_selector(loop.get_shard_count(), options.max_shard_load,
                      std::bind_front(&EventLoop::get_cpu_seconds, &loop)) {}
@@ -36,6 +37,21 @@ struct Connection::Setup {
   Timer lookup_timer;
   std::optional<Handshake> handshake;
 };
+
+Link& Connection::Route::find_bottleneck(bool has_priority) const {
+  return uplink != nullptr && uplink->get_allowance(has_priority) <= link->get_allowance(has_priority) ? *uplink
+                                                                                                       : *link;
+}
+
+void Connection::Route::reserve(std::size_t size) const {
+  link->reserve(size);
+  if (uplink != nullptr) uplink->reserve(size);
+}
+
+void Connection::Route::settle(std::size_t reserved_size, std::size_t transferred_size) const {
+  link->settle(reserved_size, transferred_size);
+  if (uplink != nullptr) uplink->settle(reserved_size, transferred_size);
+}
 
 Connection::Connection(ConnectionContext& context, std::shared_ptr<ConnectionHandler> handler, FrameLimits limits)
     : context_(context), handler_(std::move(handler)), limits_(limits), socket_(context.loop.get_context()) {}
@@ -120,11 +136,11 @@ void Connection::close() {
   run_guarded([this] {
     const std::lock_guard lock(transfer_mutex_);
     if (is_stream_broken_ || !reader_ || !stream_->flush()) return;
-    Link& link = context_.send_link;
+    const Link& link = send_route_.find_bottleneck(/*has_priority=*/true);
     const std::size_t size =
         writer_.write(*stream_, writer_.start_write(link.get_allowance(/*has_priority=*/true))).size;
-    link.reserve(size);
-    link.settle(size, size);
+    send_route_.reserve(size);
+    send_route_.settle(size, size);
   });
   release_resources();
 }
@@ -163,7 +179,8 @@ void Connection::start_handshake(Role role, const tcp::endpoint& peer) {
     set_socket_options(descriptor, role == Role::kClient && request_.service == Service::kChannel);
     setup_->handshake.emplace(stream_.emplace(descriptor), role, context_.options.credentials,
                               context_.tls_context.get(),
-                              is_tls_required(peer.address().to_string(), context_.options.force_tls), request_);
+                              is_tls_required(peer.address().to_string(), context_.options.force_tls), request_,
+                              context_.uplink ? context_.uplink->get_id() : 0);
     stream_->flush();
   } catch (const std::exception& error) {
     return fail(error.what());
@@ -179,6 +196,10 @@ bool Connection::advance_handshake() {
     return false;
   }
   request_ = setup_->handshake->get_request();
+  if (context_.uplink && context_.uplink->get_id() != setup_->handshake->get_peer_uplink_id()) {
+    send_route_.uplink = &context_.uplink->get_send_link();
+    receive_route_.uplink = &context_.uplink->get_receive_link();
+  }
   setup_.reset();
   reader_.emplace(get_payload_check(*stream_));
   if (!writer_.is_empty()) start_writing();
@@ -238,15 +259,16 @@ bool Connection::try_move_to_shard(std::size_t size) {
 }
 
 template <typename Function>
-std::optional<TransferResult> Connection::run_transfer(Link& link, std::size_t max_size, const Function& transfer) {
-  link.reserve(max_size);
+std::optional<TransferResult> Connection::run_transfer(const Route& route, std::size_t max_size,
+                                                       const Function& transfer) {
+  route.reserve(max_size);
   const TransferResult result = context_.loop.run_unlocked(transfer_mutex_, [&] {
     is_stream_broken_ = true;
     const TransferResult transferred = transfer();
     is_stream_broken_ = false;
     return transferred;
   });
-  link.settle(max_size, result.size);
+  route.settle(max_size, result.size);
   return stream_ ? std::optional(result) : std::nullopt;
 }
 
@@ -266,13 +288,17 @@ void Connection::write_frames(bool has_turn) {
     return;
   }
   const std::size_t control_size = writer_.get_control_frame_size();
-  std::size_t allowance = context_.send_link.get_allowance(has_turn);
+  Link* link = &send_route_.find_bottleneck(has_turn);
+  std::size_t allowance = link->get_allowance(has_turn);
   // A control frame overtakes the waiting connections, but the data behind it does not.
-  if (allowance == 0) allowance = std::min(context_.send_link.get_allowance(/*has_priority=*/true), control_size);
-  if (allowance == 0) return wait_for_link(context_.send_link, control_size != 0, &Connection::write_frames);
+  if (allowance == 0 && control_size != 0) {
+    link = &send_route_.find_bottleneck(/*has_priority=*/true);
+    allowance = std::min(link->get_allowance(/*has_priority=*/true), control_size);
+  }
+  if (allowance == 0) return wait_for_link(*link, control_size != 0, &Connection::write_frames);
   const std::size_t size = writer_.start_write(std::min(allowance, kMaxStepSize));
   if (try_move_to_shard(size)) return post_step(&Connection::write_frames);
-  const auto result = run_transfer(context_.send_link, size, [&] { return writer_.write(*stream_, size); });
+  const auto result = run_transfer(send_route_, size, [&] { return writer_.write(*stream_, size); });
   if (!result) return;
   writer_.finish_write();
   sent_byte_count_ += result->size;
@@ -284,8 +310,7 @@ void Connection::write_frames(bool has_turn) {
 // The link was charged when the stream accepted these bytes.
 bool Connection::flush_stream() {
   if (stream_->is_flushed()) return true;
-  const auto result =
-      run_transfer(context_.send_link, 0, [&] { return TransferResult{.is_blocked = !stream_->flush()}; });
+  const auto result = run_transfer(send_route_, 0, [&] { return TransferResult{.is_blocked = !stream_->flush()}; });
   if (result && result->is_blocked) wait_for_socket(tcp::socket::wait_write, &Connection::write_frames);
   return result && !result->is_blocked;
 }
@@ -296,11 +321,13 @@ void Connection::read_frames(bool has_turn) {
   std::size_t step_size = 0;
   for (int transfer_count = 0; step_size < kMaxStepSize && transfer_count < kMaxStepTransferCount; ++transfer_count) {
     const bool is_control = reader_->is_between_frames();
-    const std::size_t allowance = context_.receive_link.get_allowance(std::exchange(has_turn, false) || is_control);
-    if (allowance == 0) return wait_for_link(context_.receive_link, is_control, &Connection::read_frames);
+    const bool has_priority = std::exchange(has_turn, false) || is_control;
+    Link& link = receive_route_.find_bottleneck(has_priority);
+    const std::size_t allowance = link.get_allowance(has_priority);
+    if (allowance == 0) return wait_for_link(link, is_control, &Connection::read_frames);
     const std::size_t size = std::min({allowance, reader_->get_read_size(), kMaxStepSize});
     if (try_move_to_shard(size)) break;
-    const auto result = run_transfer(context_.receive_link, size, [&] { return read_bytes(size); });
+    const auto result = run_transfer(receive_route_, size, [&] { return read_bytes(size); });
     if (!result) return;
     received_byte_count_ += result->size;
     if (!dispatch_events()) return;

@@ -11,6 +11,7 @@
 #include "net/transport/link.h"
 #include "net/transport/shard_selector.h"
 #include "net/transport/transport.h"
+#include "net/transport/uplink.h"
 
 namespace pipesort::net {
 
@@ -25,6 +26,8 @@ struct ConnectionContext {
   const TlsContext tls_context;
   Link send_link;
   Link receive_link;
+  // Null unless an uplink is emulated.
+  const std::unique_ptr<Uplink> uplink;
   DelayMonitor delay_monitor;
   ShardSelector shard_selector;
   // Keeps each connection alive until it is closed.
@@ -93,6 +96,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   struct Setup;
+  // The links that one direction of the connection passes.
+  struct Route {
+    Link* link = nullptr;
+    // Null unless the peer lies outside the rack of an emulated uplink.
+    Link* uplink = nullptr;
+
+    // Returns the one that allows fewer bytes now.
+    Link& find_bottleneck(bool has_priority) const;
+    void reserve(std::size_t size) const;
+    void settle(std::size_t reserved_size, std::size_t transferred_size) const;
+  };
   using Step = void (Connection::*)(bool has_turn);
 
   void start_setup();
@@ -117,7 +131,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Runs `transfer` of up to `max_size` bytes without the loop's lock. Returns nothing if the connection was closed
   // meanwhile.
   template <typename Function>
-  std::optional<TransferResult> run_transfer(Link& link, std::size_t max_size, const Function& transfer);
+  std::optional<TransferResult> run_transfer(const Route& route, std::size_t max_size, const Function& transfer);
 
   void start_writing();
   void write_frames(bool has_turn);
@@ -133,6 +147,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void release_resources();
 
   ConnectionContext& context_;
+  Route send_route_{&context_.send_link};
+  Route receive_route_{&context_.receive_link};
   // Null once closed.
   std::shared_ptr<ConnectionHandler> handler_;
   FrameLimits limits_;

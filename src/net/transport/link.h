@@ -17,8 +17,12 @@ class Link {
  public:
   static constexpr std::chrono::milliseconds kQueueTime{10};
 
-  // A rate of zero disables the emulation.
-  Link(EventLoop& loop, double bytes_per_second);
+  using SharedTime = std::atomic<Clock::time_point>;
+  static_assert(SharedTime::is_always_lock_free);
+
+  // A rate of zero disables the emulation. Links with the same `shared_busy_until`, which may belong to different
+  // processes, share one rate and take turns. Each of them can be one further turn ahead.
+  Link(EventLoop& loop, double bytes_per_second, SharedTime* shared_busy_until = nullptr);
 
   void set_rate(double bytes_per_second);
 
@@ -41,10 +45,14 @@ class Link {
  private:
   bool has_room() const { return busy_until_ <= Clock::now() + kQueueTime; }
   Clock::duration get_transfer_time(std::size_t size) const;
+  void charge_shared_link(std::size_t size);
   void start_timer();
 
-  double bytes_per_second_;
-  std::size_t turn_size_;
+  SharedTime* const shared_busy_until_;
+  // Transferred, but not added to shared_busy_until_ yet. Below turn_size_.
+  std::size_t uncharged_size_ = 0;
+  double bytes_per_second_ = 0;
+  std::size_t turn_size_ = 0;
   std::atomic<std::uint64_t> byte_count_ = 0;
   Clock::time_point busy_until_;
   std::deque<std::function<void()>> waiters_;

@@ -57,6 +57,13 @@ void Transport::set_link_rate(double bytes_per_second) {
   });
 }
 
+void Transport::set_uplink_rate(double bytes_per_second) {
+  core_->loop.run_and_wait([&] {
+    core_->context.uplink->get_send_link().set_rate(bytes_per_second);
+    core_->context.uplink->get_receive_link().set_rate(bytes_per_second);
+  });
+}
+
 LinkUsage Transport::get_link_usage() const {
   return {.bytes_sent = core_->context.send_link.get_byte_count(),
           .bytes_received = core_->context.receive_link.get_byte_count()};

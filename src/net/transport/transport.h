@@ -20,6 +20,8 @@ struct TransportOptions {
   bool force_tls = false;
   // Rate of the emulated link, for each direction of the whole process. Zero disables the emulation.
   double link_bytes_per_second = 0;
+  // Processes with the same file are in one rack. Their traffic with all others also passes one emulated uplink.
+  std::filesystem::path uplink_state_file;
   // Limit for name resolution, connection and authentication together.
   std::chrono::milliseconds handshake_timeout{10'000};
   // The socket I/O, encryption and checksums of large frames use one thread with 1 or 2 CPUs, and otherwise up to 4.
@@ -58,6 +60,8 @@ class Transport {
 
   // Replaces TransportOptions::link_bytes_per_second, also for the open connections.
   void set_link_rate(double bytes_per_second);
+  // Sets the rate of each direction of the uplink, or removes its limit with zero. Requires an uplink_state_file.
+  void set_uplink_rate(double bytes_per_second);
 
   // Extends the timeouts of handshakes and calls under overload.
   DelayMonitor& get_delay_monitor() const;
