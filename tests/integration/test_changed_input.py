@@ -58,7 +58,7 @@ def test_file_rewritten_during_a_sort_never_gives_a_mix(start_cluster, replica_c
     cluster.run("import", "input", "--glob", "part", "--replicas", replica_count)
     cluster.throttle_workers("1MB/s")
     client = cluster.spawn("sort", "input", "output", "--job-id", "sort")
-    wait_until(lambda: cluster.run_json("jobs")["jobs"][-1]["phase"] == "exchange", "the sort reads its input")
+    wait_until(lambda: cluster.run_json("jobs")["jobs"][0]["phase"] == "exchange", "the sort reads its input")
     rewrite_with_same_mtime(path, make_records(300_000, seed=1))
     cluster.throttle_workers("1GB/s")
     if replica_count == 1:

@@ -156,5 +156,5 @@ def test_sort_file_of_several_inputs_replaces_a_file_only_on_request(tmp_path):
     run_pipesort("sort-file", first, second, "/dev/null")
     run_pipesort("sort-file", first, second, third, "--replace")
     assert_same_records(third.read_bytes(), sort_records(FIRST + SECOND))
-    run_pipesort("sort-file", second, third)
+    run_pipesort("sort-file", second, third, "--replace")
     assert_same_records(third.read_bytes(), sort_records(SECOND))

@@ -49,7 +49,8 @@ def test_input_is_never_overwritten(tmp_path):
     (tmp_path / "input").write_bytes(data)
     (tmp_path / "link").symlink_to("input")
     for output_name in ("input", "link"):
-        run_pipesort("sort-file", tmp_path / "input", tmp_path / output_name, expected_exit_code=EXIT_INVALID_INPUT)
+        paths = [tmp_path / "input", tmp_path / output_name]
+        run_pipesort("sort-file", *paths, "--replace", expected_exit_code=EXIT_INVALID_INPUT)
     assert (tmp_path / "input").read_bytes() == data
 
 
@@ -90,7 +91,7 @@ def test_output_link_keeps_pointing_to_the_result(tmp_path, target_exists):
     if target_exists:
         target_path.write_bytes(b"stale")
     (tmp_path / "link").symlink_to("results/today")
-    run_pipesort("sort-file", tmp_path / "input", tmp_path / "link")
+    run_pipesort("sort-file", tmp_path / "input", tmp_path / "link", "--replace")
     assert (tmp_path / "link").is_symlink()
     assert target_path.read_bytes() == sort_records(data)
 

@@ -110,7 +110,7 @@ void add_expire_command(Context& context, Command root) {
       .require();
   command.add_string("--prefix", "PREFIX", "Only names that start with it", *request->mutable_prefix()).require();
   command.add_option(
-      "--keep", "N", "Keep the N newest datasets with the prefix, whatever their age",
+      "--keep", "N", "Of the datasets with the prefix, keep the N newest and the N last by name, whatever their age",
       [request](const std::string& value) { request->set_keep_count(make_range_parser(0, kMaxUint32)(value)); });
   command.add_flag("--dry-run", "List the datasets without removing them", [request] { request->set_dry_run(true); });
   command.set_action([&context, request] {

@@ -1,4 +1,5 @@
 #include "cli/commands/commands.h"
+#include "cli/job_filter.h"
 #include "cli/job_runner.h"
 #include "cli/text_output.h"
 #include "util/error.h"
@@ -29,14 +30,22 @@ void add_job_id_command(Context& context, Command root, const std::string& name,
   command.set_action([&context, job_id, run] { run(context, *job_id); });
 }
 
+void add_jobs_command(Context& context, Command root) {
+  const Command command = context.add_client_command(
+      root, "jobs", "List queued, running and recent jobs, latest first",
+      {"jobs --limit 20", "jobs --state queued --state running", "jobs --kind sort --dataset history --json"});
+  const auto filter = std::make_shared<JobFilter>();
+  filter->add_options(command);
+  command.set_action([&context, filter] {
+    const pb::JobList list = filter->select_jobs(context.get_api().list_jobs());
+    context.print_result(list, format_job_list(list));
+  });
+}
+
 }  // namespace
 
 void add_job_commands(Context& context, Command root) {
-  context.add_client_command(root, "jobs", "List queued, running and recent jobs", {"jobs", "jobs --json"})
-      .set_action([&context] {
-        const pb::JobList list = context.get_api().list_jobs();
-        context.print_result(list, format_job_list(list));
-      });
+  add_jobs_command(context, root);
   add_job_id_command(context, root, "status", "Show a job's progress, bottleneck, stragglers and events",
                      print_job_status);
   add_job_id_command(context, root, "wait", "Wait for a job, and exit with its result", wait_for_job);

@@ -40,7 +40,8 @@ void add_sort_command(Context& context, Command root) {
   const Command command = context.add_client_command(
       root, "sort", "Sort datasets stably, and publish the result atomically",
       {"sort input output", "sort input output --job-id nightly-0412 --deadline 25m --priority 10 --json",
-       "sort input output --key 20:8:packed:desc --key 0:10 --unique last", "sort history tonight history --replace"});
+       "sort input output --key 20:8:packed:desc --key 0:10 --unique last",
+       "sort history tonight history --replace --key 0:16 --job-id merge-0412"});
   const std::shared_ptr<JobArguments> arguments = declare_job(context, command);
   pb::SortRequest& request = *arguments->request.mutable_sort();
   command
@@ -52,13 +53,15 @@ void add_sort_command(Context& context, Command root) {
                   })
       .allow_repeats()
       .require();
-  add_key_option(command, *request.mutable_key());
+  add_key_option(command, *request.mutable_key(), "the key of the sorted INPUTs, or else 0:10");
   add_unique_option(command, [&request](pb::UniqueMode mode) { request.set_unique(mode); });
   add_output_dataset_options(command, request,
                              "--parity from 5 failure domains on, otherwise 2; never less safe than INPUT");
-  command.add_option("--group-prefix", "N", "Keep records whose first N key fields are equal in one partition",
+  command.add_option("--group-prefix", "N",
+                     "Keep records whose first N key fields are equal in one partition; 0 for no groups (default: as "
+                     "in the sorted INPUTs)",
                      [&request](const std::string& value) {
-                       request.set_group_prefix(make_range_parser(1, record::kMaxKeyFieldCount)(value));
+                       request.set_group_prefix(make_range_parser(0, record::kMaxKeyFieldCount)(value));
                      });
   command.add_string("--partition-like", "DATASET", "Use the partition bounds and the workers of this sorted dataset",
                      *request.mutable_partition_like());
@@ -82,7 +85,7 @@ struct SortFileArguments {
 
 // If OUTPUT has been left out, as in `sort-file *.dat`, the last argument is an input.
 void refuse_existing_output(const sort::FileSortOptions& options) {
-  if (options.input_paths.size() < 2 || io::probe_file_type(options.output_path) != S_IFREG) return;
+  if (io::probe_file_type(options.output_path) != S_IFREG) return;
   throw RefusedError("the last argument, {}, is OUTPUT and exists; add the missing OUTPUT, or pass --replace",
                      options.output_path.string());
 }
@@ -143,8 +146,7 @@ void add_sort_file_command(Context& context, Command root) {
                   })
       .allow_repeats()
       .require();
-  command.add_flag("--replace", "Replace an existing OUTPUT, which is the default only with one INPUT",
-                   arguments->replace);
+  command.add_flag("--replace", "Replace OUTPUT if it is an existing file", arguments->replace);
   command.add_option("--record-size", "SIZE", "Bytes per record, up to 1MiB (default: 100)", options.record_size,
                      parse_record_size);
   add_layout_options(command, options);

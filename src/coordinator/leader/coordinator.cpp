@@ -4,6 +4,7 @@
 
 #include "coordinator/core/imported_file_set.h"
 #include "coordinator/core/lease_table.h"
+#include "coordinator/leader/expiry.h"
 #include "coordinator/leader/import_monitor.h"
 #include "coordinator/leader/job_queue.h"
 #include "coordinator/leader/repair_trigger.h"
@@ -243,17 +244,11 @@ pb::DatasetList Coordinator::expire_datasets(const std::string& prefix, double m
                                              std::uint32_t keep_count, bool dry_run) {
   state_->begin_input();
   if (!(min_age_seconds >= 0)) throw InvalidInputError("min_age_seconds={} is negative", min_age_seconds);
-  pb::DatasetList all = list_datasets();
-  std::ranges::stable_sort(*all.mutable_datasets(), std::greater(), &pb::DatasetStatus::created_unix_ms);
-  pb::DatasetList expired;
-  std::uint32_t match_count = 0;
-  for (const pb::DatasetStatus& dataset : all.datasets()) {
-    if (!dataset.name().starts_with(prefix) || ++match_count <= keep_count) continue;
-    const auto age_ms = static_cast<double>(state_->term.environment.get_unix_ms() - dataset.created_unix_ms());
-    if (age_ms < min_age_seconds * 1000) continue;
-    *expired.add_datasets() = dataset;
-    if (!dry_run) state_->cluster.datasets.stage_retirement(dataset.name());
-  }
+  const auto now_unix_ms = static_cast<double>(state_->term.environment.get_unix_ms());
+  pb::DatasetList expired =
+      select_expired_datasets(list_datasets(), prefix, now_unix_ms - min_age_seconds * 1000, keep_count);
+  if (dry_run) return expired;
+  for (const pb::DatasetStatus& dataset : expired.datasets()) state_->cluster.datasets.stage_retirement(dataset.name());
   state_->commit_with_deletions();
   return expired;
 }

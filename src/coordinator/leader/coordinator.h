@@ -71,8 +71,7 @@ class Coordinator {
   // Frees the name at once. The files are deleted when no job or lease pins them. Does nothing if `dataset_id` is
   // given and the name refers to another dataset.
   void remove_dataset(const std::string& name, std::optional<std::uint64_t> dataset_id = std::nullopt);
-  // Removes the datasets whose name starts with `prefix` and that are older than `min_age_seconds`, except for the
-  // newest `keep_count` with that prefix. Returns them, and removes nothing if `dry_run`.
+  // Removes the datasets that select_expired_datasets() chooses. Returns them, and removes nothing if `dry_run`.
   pb::DatasetList expire_datasets(const std::string& prefix, double min_age_seconds, std::uint32_t keep_count,
                                   bool dry_run);
 

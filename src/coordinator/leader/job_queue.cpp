@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "coordinator/leader/name_order.h"
 #include "util/attempt_id.h"
 #include "util/fingerprint.h"
 #include "util/name.h"
@@ -157,11 +158,7 @@ void JobQueue::add_job(pb::JobRequest request, const std::string& job_id, const 
   record.set_base_job_id(get_base_job_id(request));
   record.set_argument_fingerprint(compute_argument_fingerprint(request));
   request.set_job_id(job_id);
-  const RequestNames names = get_request_names(request);
-  if (names.has_output) record.set_output_dataset_id(term.environment.generate_id());
-  for (const std::string& input : names.inputs) {
-    (*record.mutable_input_dataset_ids())[input] = cluster_.datasets.get_by_name(input)->get_id();
-  }
+  if (get_request_names(request).has_output) record.set_output_dataset_id(term.environment.generate_id());
   pb::JobStatus& status = *record.mutable_status();
   status.set_job_id(job_id);
   status.set_kind(kind);
@@ -169,6 +166,7 @@ void JobQueue::add_job(pb::JobRequest request, const std::string& job_id, const 
   status.set_phase("queued");
   status.set_submitted_unix_ms(term.environment.get_unix_ms());
   *status.mutable_request() = std::move(request);
+  bind_names(cluster_.datasets, update_names(), record);
 
   auto job = std::make_unique<JobRunner>(cluster_, std::move(record));
   job->validate_request();
@@ -213,6 +211,24 @@ void JobQueue::handle_tick() {
   needs_scheduling_ = true;
 }
 
+std::vector<JobRunner*> JobQueue::list_by_sequence() const {
+  std::vector<JobRunner*> jobs;
+  for (const auto& [job_id, job] : jobs_) {
+    if (!job->is_finished()) jobs.push_back(job.get());
+  }
+  std::ranges::sort(jobs, {}, [](const JobRunner* job) { return job->get_record().sequence(); });
+  return jobs;
+}
+
+std::set<std::string> JobQueue::update_names() {
+  std::set<std::string> written_names;
+  for (JobRunner* job : list_by_sequence()) {
+    job->update_names(written_names);
+    if (!job->get_request().has_put()) written_names.insert(get_request_names(job->get_request()).output);
+  }
+  return written_names;
+}
+
 std::vector<JobRunner*> JobQueue::list_data_jobs() const {
   std::vector<JobRunner*> data_jobs;
   for (const auto& [job_id, job] : jobs_) {
@@ -231,7 +247,7 @@ bool JobQueue::preempt_data_job() {
   // A job that commits has done all of its work.
   if (!running.is_data_job() || running.get_record().status().phase() == "commit") return false;
   const auto urgent = std::ranges::find_if(data_jobs, [&](const JobRunner* job) {
-    return job->get_request().deadline_seconds() > 0 &&
+    return job->get_request().deadline_seconds() > 0 && !job->has_pending_names() &&
            job->get_request().priority() > running.get_request().priority();
   });
   if (urgent == data_jobs.end()) return false;
@@ -247,13 +263,15 @@ bool JobQueue::schedule_jobs() {
   if (!needs_scheduling_ && !has_job_ended) return false;
   bool has_changed = std::erase_if(jobs_, [](const auto& entry) { return entry.second->is_finished(); }) > 0;
   needs_scheduling_ = false;
+  update_names();
   if (cluster_.membership.is_awaiting_workers()) return has_changed;
 
   has_changed |= preempt_data_job();
   // A job that was waiting for the space of a retired dataset gets it first.
   cluster_.datasets.stage_unpinned_deletions();
   cluster_.term.catalog.commit();
-  const std::vector<JobRunner*> data_jobs = list_data_jobs();
+  std::vector<JobRunner*> data_jobs = list_data_jobs();
+  std::erase_if(data_jobs, std::mem_fn(&JobRunner::has_pending_names));
   JobRunner* data_job = data_jobs.empty() ? nullptr : data_jobs.front();
   if (data_job != nullptr && data_job->get_request().has_put()) data_job->make_data_job();
   for (const auto& [job_id, job] : jobs_) {

@@ -51,6 +51,9 @@ class JobQueue {
   // Returns the jobs that run one at a time, in the order in which they do.
   std::vector<JobRunner*> list_data_jobs() const;
   bool preempt_data_job();
+  std::vector<JobRunner*> list_by_sequence() const;
+  // Binds the pending names whose writers have ended. Returns the names that unfinished jobs other than puts write.
+  std::set<std::string> update_names();
 
   ClusterState& cluster_;
   ResultChecker result_checker_{cluster_};

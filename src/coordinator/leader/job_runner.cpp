@@ -6,9 +6,9 @@
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/export_job.h"
 #include "coordinator/leader/failure_advice.h"
+#include "coordinator/leader/name_order.h"
 #include "coordinator/sort/sort_job.h"
 #include "storage/manifest_layout.h"
-#include "util/attempt_id.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -25,12 +25,6 @@ constexpr double kMaxProgress = 0.99;
 
 }  // namespace
 
-void check_output_name(const DatasetRegistry& datasets, const RequestNames& names, const std::string& base_job_id) {
-  if (!names.has_output || names.replaces_output || !datasets.has_name(names.output)) return;
-  if (parse_attempt_number(datasets.get_by_name(names.output)->get_header().job_id(), base_job_id)) return;
-  throw RefusedError("dataset {} already exists: remove it, or use --replace", names.output);
-}
-
 JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record)
     : cluster_(cluster),
       term_(cluster.term),
@@ -38,6 +32,11 @@ JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record)
       is_resumed_put_(get_request().has_put() && is_running()) {
   record_.mutable_status()->set_state(pb::JobStatus::queued);
   record_.mutable_status()->clear_stragglers();
+  pin_inputs();
+}
+
+void JobRunner::pin_inputs() {
+  pins_.clear();
   for (const auto& [name, dataset_id] : record_.input_dataset_ids()) {
     pins_.push_back(cluster_.datasets.find_by_id(dataset_id));
   }
@@ -45,7 +44,14 @@ JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record)
 
 JobRunner::~JobRunner() { cluster_.space.release_space(record_.status().job_id()); }
 
+void JobRunner::update_names(const std::set<std::string>& written_names) {
+  if (!bind_pending_names(cluster_.datasets, written_names, record_)) return;
+  pin_inputs();
+  stage_record();
+}
+
 std::unique_ptr<Job> JobRunner::make_job(pb::SortProgress progress) {
+  refuse_contained_job(cluster_.datasets, record_);
   if (get_request().has_sort()) return std::make_unique<SortJob>(get_request().sort(), *this, std::move(progress));
   if (get_request().has_export_()) {
     return create_export_job(get_request().export_(), record_.base_job_id(), *this, cluster_.exports);
@@ -103,7 +109,7 @@ void JobRunner::start(pb::SortProgress progress) {
     cluster_.utilization.start_job(record_.status(), get_seconds() - get_elapsed_seconds(), get_seconds());
   }
   run_guarded([&] {
-    check_output_name(cluster_.datasets, get_request_names(get_request()), record_.base_job_id());
+    check_output_generation(cluster_.datasets, record_);
     job_ = make_job(std::move(progress));
     record_prediction(*job_);
     record_.mutable_status()->set_state(pb::JobStatus::running);
@@ -134,6 +140,8 @@ void JobRunner::handle_tick() {
       add_event("no_progress_timeout", message);
       throw Error(ErrorCode::kFailed, "{}", message);
     }
+    // A job that cannot publish its output does not finish its work first.
+    if (!get_request().has_put()) check_output_generation(cluster_.datasets, record_);
     job_->handle_tick();
   });
   if (!is_running()) return;
@@ -361,7 +369,7 @@ void JobRunner::stage_end(pb::JobStatus::State state) {
 
 void JobRunner::publish(pb::Manifest manifest) {
   const RequestNames names = get_request_names(get_request());
-  check_output_name(cluster_.datasets, names, record_.base_job_id());
+  check_output_generation(cluster_.datasets, record_);
   pb::DatasetHeader& header = *manifest.mutable_header();
   if (header.tally().record_count() == 0 && !names.allows_empty_output && cluster_.datasets.has_name(names.output)) {
     const std::uint64_t record_count = cluster_.datasets.get_by_name(names.output)->get_header().tally().record_count();
@@ -376,6 +384,8 @@ void JobRunner::publish(pb::Manifest manifest) {
   header.set_dataset_id(record_.output_dataset_id());
   header.set_created_unix_ms(term_.environment.get_unix_ms());
   header.set_job_id(get_job_id());
+  const std::set<std::string> job_ids = list_contained_job_ids(cluster_.datasets, record_);
+  manifest.mutable_contained_job_ids()->Assign(job_ids.begin(), job_ids.end());
   if (record_.has_put_commit()) (*header.mutable_source_fingerprints())[""] = record_.put_commit().source_fingerprint();
   stage_end(pb::JobStatus::succeeded);
   cluster_.datasets.stage_publication(std::move(manifest));

@@ -6,15 +6,10 @@
 
 #include "coordinator/core/cluster_state.h"
 #include "coordinator/core/job_usage.h"
-#include "coordinator/core/names.h"
 #include "coordinator/core/resumable_job_context.h"
 #include "coordinator/core/slowdown_log.h"
 
 namespace pipesort::coordinator {
-
-// Throws RefusedError if the request has an output whose name is taken, and does not replace it. The output of an
-// attempt of `base_job_id` is always replaced.
-void check_output_name(const DatasetRegistry& datasets, const RequestNames& names, const std::string& base_job_id);
 
 // How much longer the jobs ahead of a queued job are expected to take.
 struct QueueWait {
@@ -38,6 +33,10 @@ class JobRunner final : public ResumableJobContext {
   // For a running put that is a candidate.
   void make_data_job() { put_role_ = PutRole::kDataJob; }
   pb::JobStatus get_status(const QueueWait& wait = {}) const;
+
+  // See bind_pending_names(). Stages the record if it has changed.
+  void update_names(const std::set<std::string>& written_names);
+  bool has_pending_names() const { return !record_.pending_names().empty(); }
 
   // Throws if the job's constructor does. Records the predicted time.
   void validate_request();
@@ -90,6 +89,7 @@ class JobRunner final : public ResumableJobContext {
  private:
   enum class PutRole : std::uint8_t { kUpload, kCandidate, kDataJob };
 
+  void pin_inputs();
   std::unique_ptr<Job> make_job(pb::SortProgress progress);
   // Runs code of the job. An Error fails the job, and is returned.
   std::optional<Error> run_guarded(const std::function<void()>& action);

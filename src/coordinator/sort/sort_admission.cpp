@@ -7,6 +7,7 @@
 #include "coordinator/core/protection.h"
 #include "coordinator/jobs/encoding_tasks.h"
 #include "coordinator/jobs/worker_selection.h"
+#include "coordinator/sort/inherited_order.h"
 #include "net/transport/address.h"
 #include "plan/cost_model.h"
 #include "plan/parity_settings.h"
@@ -17,7 +18,6 @@
 namespace pipesort::coordinator {
 namespace {
 
-constexpr std::uint32_t kDefaultKeyLength = 10;
 constexpr std::size_t kMaxNamedWorkerCount = 8;
 constexpr std::size_t kMaxNamedFileCount = 4;
 // Limits the range of a member to this multiple of its reservation, which keeps the arithmetic in range.
@@ -224,11 +224,11 @@ std::string describe_uneven_input(const SortParameters& parameters, const Worker
                      100 * fraction, fraction * disk_count);
 }
 
-SortParameters resolve_sort_parameters(const pb::SortRequest& request, const ManifestLookup& get_manifest,
+SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const ManifestLookup& get_manifest,
                                        const WorkerMap& workers, const pb::SortProgress& progress) {
+  const pb::SortRequest request = inherit_order(submitted, get_manifest);
   SortParameters parameters{
       .inputs = resolve_sort_inputs(request, get_manifest), .key = request.key(), .unique = request.unique()};
-  if (parameters.key.empty()) parameters.key.Add()->set_length(kDefaultKeyLength);
   const record::SortKeyFormat format(parameters.inputs.front().manifest->header().record_size(), parameters.key);
   parameters.partition_control = resolve_partition_control(request, format, get_manifest);
   parameters.files = list_sort_files(parameters.inputs);
