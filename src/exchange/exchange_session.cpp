@@ -35,7 +35,8 @@ ExchangeSession::~ExchangeSession() {
       consumer_.is_relay, peers_.size() - 1, data_frame_count_, control_frame_count_, payload_byte_count_);
   router_.remove_round(options_.round_id, peers_.front().pair.local);
   for (const Peer& peer : peers_) {
-    if (peer.connection && (peer.connection->is_busy() || peer.sender.is_waiting())) router_.disconnect(peer.pair);
+    const bool is_busy = peer.connection && (peer.connection->is_busy() || peer.sender.is_waiting());
+    if (is_busy || options_.closes_connections) router_.disconnect(peer.pair);
   }
 }
 

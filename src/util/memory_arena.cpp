@@ -52,7 +52,8 @@ MemoryArena::~MemoryArena() { munmap(memory_.data(), memory_.size()); }
 std::vector<Buffer> MemoryArena::allocate_multiple(std::size_t size, std::size_t count, const std::stop_token& stop) {
   const std::size_t unit = get_aligned_capacity(size);
   if (count > get_capacity() / unit) {
-    throw RefusedError("count={} buffers of size={} exceed the memory budget={}", count, size, get_capacity());
+    throw InsufficientMemoryError("count={} buffers of size={} exceed the memory budget={}", count, size,
+                                  get_capacity());
   }
   // Declared before the lock: after an exception, the slabs must be released after the mutex.
   std::vector<Buffer> slabs;

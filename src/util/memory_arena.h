@@ -6,9 +6,15 @@
 #include <vector>
 
 #include "util/buffer.h"
+#include "util/error.h"
 #include "util/mutex.h"
 
 namespace pipesort {
+
+class InsufficientMemoryError : public RefusedError {
+ public:
+  using RefusedError::RefusedError;
+};
 
 // Returns the pages that lie entirely within `memory`. madvise() rounds a length up to the kernel's page size, which
 // may exceed the alignment of buffers.

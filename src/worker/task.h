@@ -38,6 +38,8 @@ struct WorkerContext {
   HeapAllowance* heap = nullptr;
   // As measured when the task was started. Its memory lacks the share of TaskSpec.heap_bytes.
   pb::NodeHardware hardware;
+  // Unless zero, the job runs in the memory reserve: `storage` has an arena of this size, and connections of its own.
+  std::size_t reserve_bytes = 0;
   // Absolute, with symbolic links resolved.
   std::vector<std::filesystem::path> import_roots;
   std::vector<std::filesystem::path> export_roots;
