@@ -90,6 +90,7 @@ pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
   list_disk_statuses(*heartbeat.mutable_disks());
   *heartbeat.mutable_usage() = measure_usage(disks_, transport_);
   if (!is_periodic) return heartbeat;
+  *heartbeat.mutable_load() = load_monitor_.measure_load(heartbeat.usage());
   for (pb::StoredDataset& dataset : store_.take_changed_datasets())
     *heartbeat.add_changed_datasets() = std::move(dataset);
   for (const std::uint64_t id : peer_service_.list_unfinished_dataset_ids()) heartbeat.add_unfinished_dataset_ids(id);

@@ -10,6 +10,7 @@
 #include "worker/disk_identity.h"
 #include "worker/hardware_store.h"
 #include "worker/link_emulator.h"
+#include "worker/load_monitor.h"
 #include "worker/peer_memory.h"
 #include "worker/round_service.h"
 #include "worker/task_table.h"
@@ -45,6 +46,7 @@ class WorkerNode final : private ControlHandler {
   const std::shared_ptr<MemoryArena> arena_;
   PeerMemory peer_memory_{arena_};
   net::Transport transport_;
+  LoadMonitor load_monitor_{transport_, config_.thread_count};
   LinkEmulator link_emulator_{config_.link_file, [this](double rate) { transport_.set_link_rate(rate); }};
   LinkEmulator uplink_emulator_{config_.uplink_file, [this](double rate) { transport_.set_uplink_rate(rate); }};
   io::DiskSet disks_;

@@ -281,7 +281,15 @@ bool Connection::is_busy() const { return writer_.has_payload() || (reader_ && !
 
 bool Connection::is_waiting_for_peer() const { return is_reading_paused_ ? writer_.has_payload() : is_busy(); }
 
+TransferSample Connection::sample_transfers(Clock::time_point now) {
+  if (!reader_) return {};
+  const TransferSample sample{.is_sending = is_waiting_for_send_link_,
+                              .is_receiving = !is_reading_paused_ && !reader_->is_between_frames()};
+  return sampler_.complete_sample(sample, socket_.native_handle(), sent_byte_count_ + received_byte_count_, now);
+}
+
 void Connection::write_frames(bool has_turn) {
+  is_waiting_for_send_link_ = false;
   if (!flush_stream()) return;
   if (!reader_ || writer_.is_empty()) {
     is_writing_ = false;
@@ -295,6 +303,7 @@ void Connection::write_frames(bool has_turn) {
     link = &send_route_.find_bottleneck(/*has_priority=*/true);
     allowance = std::min(link->get_allowance(/*has_priority=*/true), control_size);
   }
+  is_waiting_for_send_link_ = allowance == 0;
   if (allowance == 0) return wait_for_link(*link, control_size != 0, &Connection::write_frames);
   const std::size_t size = writer_.start_write(std::min(allowance, kMaxStepSize));
   if (try_move_to_shard(size)) return post_step(&Connection::write_frames);

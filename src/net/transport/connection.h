@@ -10,6 +10,7 @@
 #include "net/transport/handshake.h"
 #include "net/transport/link.h"
 #include "net/transport/shard_selector.h"
+#include "net/transport/transfer_sampler.h"
 #include "net/transport/transport.h"
 #include "net/transport/uplink.h"
 
@@ -93,6 +94,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_busy() const;
   // Like is_busy(), but not while reading waits for receive_payload().
   bool is_waiting_for_peer() const;
+  TransferSample sample_transfers(Clock::time_point now);
 
  private:
   struct Setup;
@@ -165,6 +167,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   FrameWriter writer_;
   std::uint64_t sent_byte_count_ = 0;
   bool is_writing_ = false;
+  bool is_waiting_for_send_link_ = false;
+  TransferSampler sampler_;
   bool is_paced_ = false;
   std::size_t shard_index_ = 0;
   // For the ShardSelector. Present from the first large transfer on.
