@@ -24,6 +24,8 @@ CORE_ADDRESS = "10.200.0.1"
 TCP_HEADER_BYTES = 52
 ETHERNET_HEADER_BYTES = 14
 BURST_SECONDS = 0.002
+# A namespace inherits arp_ignore from the machine, and with it would not answer for point-to-point addresses.
+SETUP_SCRIPT = "ip link set lo up; cd /proc/sys/net/ipv4; echo 1 >ip_forward; echo 0 >conf/all/arp_ignore"
 
 
 @dataclass(frozen=True)
@@ -52,12 +54,10 @@ class NetworkRig:
         self.links: list[tuple[Device, Device]] = []
 
     def create_namespaces(self) -> None:
-        run_tool("ip", None, "link set lo up")
-        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        subprocess.run(["sh", "-ec", SETUP_SCRIPT], check=True)
         for index, router in enumerate(self.routers):
             address = f"10.200.{1 + index}.1"
             self.uplinks.append(self.attach_namespace(router, address, Device(None, f"rack{index}"), CORE_ADDRESS))
-            run_tool("ip", None, f"netns exec {router} sh -c", "echo 1 > /proc/sys/net/ipv4/ip_forward")
             run_tool("ip", None, f"route add 10.200.{1 + index}.0/24 via {address}")
         for index, (host, address) in enumerate(zip(self.hosts, self.addresses)):
             rack_index = index % len(self.routers)
@@ -67,7 +67,7 @@ class NetworkRig:
     def attach_namespace(self, namespace: str, address: str, port: Device, gateway: str) -> tuple[Device, Device]:
         device = Device(namespace, "uplink")
         run_tool("ip", None, f"netns add {namespace}")
-        run_tool("ip", namespace, "link set lo up")
+        run_tool("ip", None, f"netns exec {namespace} sh -ec", SETUP_SCRIPT)
         run_tool("ip", port.namespace, f"link add {port.name} type veth peer name {device.name} netns {namespace}")
         for end, local_address, peer_address in ((device, address, gateway), (port, gateway, address)):
             # Without segmentation offload, queues hold and drop single packets, as those of a switch do.
