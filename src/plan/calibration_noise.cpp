@@ -80,7 +80,7 @@ std::vector<pb::NodeHardware> remove_calibration_noise(std::span<const pb::NodeH
 }
 
 double find_limiting_link_rate(std::span<const pb::NodeHardware> nodes) {
-  return find_link_quantile(nodes, kIgnoredLinkFraction);
+  return find_link_quantile(nodes, kIgnoredNodeFraction);
 }
 
 std::vector<pb::NodeHardware> ignore_slowest_links(std::span<const pb::NodeHardware> nodes) {

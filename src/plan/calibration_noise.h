@@ -22,7 +22,7 @@ std::vector<pb::NodeHardware> remove_calibration_noise(std::span<const pb::NodeH
 
 // Among hundreds of nodes, a few measure their link while their machine is busy, so this part of the links is ignored.
 // The slowest of the others paces the exchange.
-inline constexpr double kIgnoredLinkFraction = 0.1;
+inline constexpr double kIgnoredNodeFraction = 0.1;
 
 // Returns the rate of the link that paces the exchange, or zero if none has been measured.
 double find_limiting_link_rate(std::span<const pb::NodeHardware> nodes);

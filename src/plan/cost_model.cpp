@@ -8,9 +8,6 @@
 #include "plan/exchange_route.h"
 #include "plan/node_model.h"
 #include "plan/range_sizes.h"
-#include "plan/rebuild_load.h"
-#include "plan/recovery_choice.h"
-#include "plan/replica_peers.h"
 #include "plan/reread_plan.h"
 #include "plan/space.h"
 #include "util/error.h"
@@ -21,24 +18,20 @@ namespace {
 // A step that waits for all workers and for one catalog transaction.
 constexpr double kCoordinationSeconds = 0.03;
 constexpr double kCoordinationSecondsPerNode = 0.001;
-// Rereading couples the merges and makes a loss during them more expensive, so it has to gain something.
-constexpr double kMaxRereadTimeFraction = 0.99;
 // The model does not know what the small frames of a direct exchange without batches cost.
 constexpr double kMaxTwoHopTimeFactor = 1.02;
 // The largest range relative to its planned size.
 constexpr double kRangeImbalance = 1.01;
-// What the busiest disk adopts of a lost node's files, relative to the mean of its replica peers' disks.
-constexpr double kAdoptionImbalance = 2;
 
 struct RoundPrediction {
-  ResourceSeconds sample;
-  ResourceSeconds exchange;
-  ResourceSeconds merge;
-  ResourceSeconds commit;
-  SpillEstimate largest_spill;
-  double largest_range_bytes = 0;
-  // The part of the merge that follows the last step.
-  double sealed_fraction = 1;
+  WorkTime sample;
+  WorkTime exchange;
+  WorkTime merge;
+  WorkTime commit;
+  pb::RoundCosts costs;
+  // Of the member with the largest range.
+  RoundWork work{{}, {}};
+  SpillEstimate spill;
 };
 
 void validate_factor(std::string_view name, double value) {
@@ -62,192 +55,166 @@ void validate_scenario(const SortScenario& scenario, const SortShape& shape, std
   }
 }
 
+RangeReceivers describe_receivers(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                                  const SortScenario& scenario) {
+  RangeReceivers receivers{.nodes = {nodes.begin(), nodes.end()}};
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    std::vector<pb::DiskRates> disks = select_disks(nodes[index]);
+    if (index == 0) {
+      disks[0].set_read_bytes_per_second(disks[0].read_bytes_per_second() / scenario.slow_disk_factor);
+      disks[0].set_write_bytes_per_second(disks[0].write_bytes_per_second() / scenario.slow_disk_factor);
+      receivers.nodes[0].mutable_disks()->Assign(disks.begin(), disks.end());
+    }
+    const std::vector<double> disk_bytes =
+        scenario.disk_input_bytes.empty()
+            ? std::vector(disks.size(), shape.get_bytes() / static_cast<double>(nodes.size() * disks.size()))
+            : scenario.disk_input_bytes[index];
+    NodeInput& input = receivers.inputs.emplace_back();
+    for (const double bytes : disk_bytes) {
+      input.push_back({bytes, disks[std::min(input.size(), disks.size() - 1)].read_bytes_per_second()});
+    }
+  }
+  return receivers;
+}
+
+// A phase ends with its slowest member. Its disk bytes are the mean of `member_count` members.
+void add_member_time(const WorkTime& member, std::size_t member_count, WorkTime& phase) {
+  phase.disk_bytes += member.disk_bytes / static_cast<double>(member_count);
+  if (member.seconds > phase.seconds) phase = {member.seconds, member.bottleneck, phase.disk_bytes};
+}
+
 // Predicts a round that scans the whole input and sorts shape.sorted_fraction of it.
 RoundPrediction predict_round(std::span<const pb::NodeHardware> hardware, const SortShape& shape,
                               const SortScenario& scenario, pb::ExchangeRoute route) {
-  const double sorted_fraction = shape.sorted_fraction;
-  const double sorted_bytes = shape.get_bytes() * sorted_fraction;
-  const double input_bytes_per_node = shape.get_bytes() / static_cast<double>(hardware.size());
-  RangeReceivers receivers{.nodes = {hardware.begin(), hardware.end()}};
-  pb::DiskRates& slow_disk = *receivers.nodes.front().mutable_disks(0);
-  slow_disk.set_read_bytes_per_second(slow_disk.read_bytes_per_second() / scenario.slow_disk_factor);
-  slow_disk.set_write_bytes_per_second(slow_disk.write_bytes_per_second() / scenario.slow_disk_factor);
-
-  const RoundShape round_shape = make_round_shape(hardware, shape, scenario, route);
-  std::vector<NodeModel> nodes;
-  double total_scan_rate = 0;
-  for (const pb::NodeHardware& node : receivers.nodes)
-    total_scan_rate += nodes.emplace_back(node, shape, scenario, round_shape).get_scan_rate();
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    if (shape.input_replica_count > 1) {
-      receivers.inputs.push_back({.bytes = shape.get_bytes() * nodes[index].get_scan_rate() / total_scan_rate});
-    } else {
-      receivers.inputs.push_back(scenario.disk_input_bytes.empty()
-                                     ? nodes[index].make_even_input(input_bytes_per_node)
-                                     : nodes[index].make_input(scenario.disk_input_bytes[index]));
-    }
+  const std::size_t node_count = hardware.size();
+  const double sorted_bytes = shape.get_bytes() * shape.sorted_fraction;
+  const RangeReceivers receivers = describe_receivers(hardware, shape, scenario);
+  const std::vector<NodeModel> nodes = make_node_models(receivers.nodes, receivers.inputs, shape, scenario, route);
+  std::vector<double> range_sizes =
+      scenario.has_equal_ranges ? std::vector(node_count, sorted_bytes / static_cast<double>(node_count))
+                                : choose_range_sizes(receivers, shape, scenario, route, sorted_bytes, sorted_bytes);
+  std::vector<pb::RoundCosts> costs;
+  std::vector<RangeComposition> ranges;
+  for (std::size_t index = 0; index < node_count; ++index) {
+    range_sizes[index] = std::min(sorted_bytes, range_sizes[index] * kRangeImbalance);
+    costs.push_back(nodes[index].get_costs(range_sizes[index]));
+    ranges.push_back(nodes[index].describe_range(range_sizes[index]));
   }
-  const std::vector<double> range_sizes =
-      choose_range_sizes(receivers, shape, scenario, route, sorted_bytes, sorted_bytes);
 
-  sort::RereadSchedule schedule;
-  if (sorted_fraction >= kMinRereadSortedFraction) {
-    // The node whose memory holds the smallest part of its range decides.
-    const auto get_retained_fraction = [&](std::size_t index) {
-      return nodes[index].get_retained_bytes() / (range_sizes[index] + 1);
-    };
-    std::size_t fullest_index = 0;
-    for (std::size_t index = 1; index < nodes.size(); ++index) {
-      if (get_retained_fraction(index) < get_retained_fraction(fullest_index)) fullest_index = index;
-    }
-    schedule =
-        nodes[fullest_index].choose_schedule(range_sizes[fullest_index] * kRangeImbalance,
-                                             find_limiting_link_rate(hardware) / scenario.network_oversubscription);
-  }
-  const double streamed_fraction =
-      nodes.front().get_streamed_fraction(sorted_bytes / static_cast<double>(nodes.size()));
-  const double first_fraction =
-      1 - streamed_fraction - (1 - shape.presorted_fraction) * schedule.get_withheld_fraction();
-
-  RoundPrediction round{.sealed_fraction = streamed_fraction > 0
-                                               ? 0
-                                               : (1 - schedule.merged_fraction) / (1 + schedule.get_reread_fraction())};
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    const NodeModel& node = nodes[index];
-    const double rate_share = node.get_scan_rate() / total_scan_rate;
-    const NodeInput& input = receivers.inputs[index];
-    const double range_bytes = std::min(sorted_bytes, range_sizes[index] * kRangeImbalance);
-    round.sample.raise_to(node.predict_sample(input_bytes_per_node));
-    ResourceSeconds exchange = node.predict_exchange(
-        {input.bytes * (1 - streamed_fraction), input.slowest_disk_seconds * (1 - streamed_fraction)},
-        sorted_fraction * first_fraction / (1 - streamed_fraction), range_bytes * first_fraction);
-    node.add_rebuilding(input.bytes, exchange);
-    ResourceSeconds merge =
-        node.predict_merge(range_bytes, sorted_bytes * (shape.output_replica_count - 1) * rate_share, input.bytes,
-                           schedule, streamed_fraction);
-    round.exchange.raise_to(exchange);
-    round.merge.raise_to(merge);
-    round.exchange.disk_bytes += exchange.disk_bytes / static_cast<double>(nodes.size());
-    round.merge.disk_bytes += merge.disk_bytes / static_cast<double>(nodes.size());
-    round.commit.raise_to(node.predict_commit());
-    if (range_bytes > round.largest_range_bytes) {
-      round.largest_range_bytes = range_bytes;
-      round.largest_spill = node.estimate_spill(range_bytes * first_fraction);
-    }
+  RoundPrediction round{.costs = find_limiting_costs(costs, kIgnoredNodeFraction)};
+  const RangeComposition fullest_range = std::ranges::min(ranges, {}, &RangeComposition::retained_fraction);
+  const sort::RereadSchedule schedule = route == pb::ExchangeRoute::deferred
+                                            ? predict_reread_schedule(round.costs, fullest_range, shape, node_count)
+                                            : sort::RereadSchedule();
+  const std::size_t largest_index = std::ranges::max_element(range_sizes) - range_sizes.begin();
+  for (std::size_t index = 0; index < node_count; ++index) {
+    const RoundWork work(ranges[index], schedule);
+    add_member_time(nodes[index].predict_sample(), node_count, round.sample);
+    add_member_time(predict_time(costs[index], work.exchange), node_count, round.exchange);
+    add_member_time(predict_time(costs[index], work.merge), node_count, round.merge);
+    add_member_time(nodes[index].predict_commit(), node_count, round.commit);
+    if (index != largest_index) continue;
+    round.work = work;
+    round.spill = nodes[index].estimate_spill(work.exchange.spill * range_sizes[index]);
   }
   return round;
 }
 
-void add_phase(pb::Prediction& prediction, const std::string& name, const ResourceSeconds& resources,
-               double fixed_seconds) {
-  const double seconds = resources.get_seconds();
+void add_phase(const std::string& name, const WorkTime& time, double fixed_seconds, pb::Prediction& prediction) {
   pb::PlanPhase& phase = *prediction.add_phases();
   phase.set_name(name);
-  phase.set_seconds(seconds + fixed_seconds);
-  phase.set_disk_bytes_per_node(static_cast<std::uint64_t>(resources.disk_bytes));
-  phase.set_bottleneck(seconds == resources.disk ? "disk" : seconds == resources.link ? "link" : "cpu");
+  phase.set_seconds(time.seconds + fixed_seconds);
+  phase.set_disk_bytes_per_node(static_cast<std::uint64_t>(time.disk_bytes));
+  phase.set_bottleneck(std::string(time.bottleneck));
   prediction.set_seconds(prediction.seconds() + phase.seconds());
 }
 
-pb::Prediction predict_route(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
-                             const SortScenario& scenario, pb::ExchangeRoute route);
-
-// Adds the phase for the loss of the last node to `prediction`, which has the phases of `round` up to its merge.
-void add_recovery_phase(std::span<const pb::NodeHardware> nodes, const SortShape& shape, SortScenario scenario,
-                        pb::ExchangeRoute route, const RoundPrediction& round, pb::Prediction& prediction) {
-  const auto node_count = static_cast<double>(nodes.size());
-  RoundLoss loss{.remaining_seconds = (1 - scenario.node_loss_progress.value_or(1)) * prediction.seconds(),
-                 .lost_fraction = 1 / node_count};
-  // Members that still need input stall until the loss is detected, and sealed ones go on.
-  const bool is_sealed = loss.remaining_seconds <= round.sealed_fraction * round.merge.get_seconds();
-  const double stall_seconds =
-      std::max(0.0, scenario.failure_timeout_seconds - (is_sealed ? loss.remaining_seconds : 0));
-  const bool is_rebuilt = shape.input_replica_count < 2;
-  if (!is_sealed) {
-    loss.adopted_fraction = 1 / node_count;
-    loss.adopter_load =
-        is_rebuilt ? estimate_rebuild_load(shape, 1 / node_count, nodes.size() - 1).max_reads
-                   : std::min(1.0, kAdoptionImbalance / std::min<double>(kMaxReplicaPeerCount, node_count - 1));
-  }
+// Returns the time that the loss of the last node adds. The others end their output where their merges are, unless they
+// need no more input. A further round sorts the rest. `prediction` has the phases of `round` up to its merge.
+WorkTime predict_recovery(std::span<const pb::NodeHardware> nodes, SortShape shape, SortScenario scenario,
+                          const RoundPrediction& round, const pb::Prediction& prediction) {
+  const double remaining_seconds = (1 - scenario.node_loss_progress.value_or(1)) * prediction.seconds();
+  const Work& last_part = round.work.merge.back();
+  const bool is_sealed = last_part.exchange == 0 && remaining_seconds <= predict_time(round.costs, last_part).seconds;
+  const double merged_fraction =
+      is_sealed ? 1 : find_merged_fraction(round.costs, round.work, round.merge.seconds - remaining_seconds);
+  const double lost_fraction = 1 / static_cast<double>(nodes.size());
+  shape.sorted_fraction *= 1 - merged_fraction * (1 - lost_fraction);
+  if (shape.input_replica_count < 2) shape.rebuilt_fraction = lost_fraction;
   scenario.node_loss_progress.reset();
-  pb::PlanPhase& phase = *prediction.add_phases();
-  const RecoveryPrediction recovery = predict_recovery(loss, [&](double sorted_fraction) {
-    SortShape round_shape = shape;
-    round_shape.sorted_fraction = sorted_fraction;
-    if (is_rebuilt) round_shape.rebuilt_fraction = 1 / node_count;
-    pb::Prediction next_round = predict_route(nodes.first(nodes.size() - 1), round_shape, scenario, route);
-    phase.set_bottleneck(next_round.bottleneck());
-    return next_round;
-  });
-  const double seconds = !is_sealed && recovery.should_restart() ? recovery.restart_seconds : recovery.continue_seconds;
-  phase.set_name("recovery");
-  phase.set_seconds(stall_seconds + seconds - loss.remaining_seconds);
-  prediction.set_seconds(prediction.seconds() + phase.seconds());
+  scenario.disk_input_bytes.clear();
+  const double round_end_seconds = std::max(scenario.failure_timeout_seconds, is_sealed ? remaining_seconds : 0);
+  return {.seconds = round_end_seconds - remaining_seconds +
+                     predict_sort(nodes.first(nodes.size() - 1), shape, scenario).seconds(),
+          .bottleneck = round.exchange.bottleneck};
 }
 
-pb::Prediction predict_route(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
-                             const SortScenario& scenario, pb::ExchangeRoute route) {
+SortPlan plan_route(std::span<const pb::NodeHardware> nodes, const SortShape& shape, const SortScenario& scenario,
+                    pb::ExchangeRoute route) {
   const double total_disk_rate = std::transform_reduce(nodes.begin(), nodes.end(), 0.0, std::plus(), get_nominal_rate);
   const auto node_count = static_cast<double>(nodes.size());
   const double coordination_seconds = kCoordinationSeconds + kCoordinationSecondsPerNode * node_count;
   const RoundPrediction round =
       shape.record_count > 0 ? predict_round(nodes, shape, scenario, route) : RoundPrediction{};
+  // A round that sends everything in its first pass should not reserve memory for an exchange beside the merge.
+  if (route == pb::ExchangeRoute::deferred && shape.exchange_route != route && round.work.exchange.exchange == 1) {
+    return plan_route(nodes, shape, scenario, pb::ExchangeRoute::direct);
+  }
 
   pb::Prediction prediction;
-  add_phase(prediction, "sample", round.sample, coordination_seconds);
-  add_phase(prediction, "exchange", round.exchange, 0);
-  add_phase(prediction, "merge", round.merge, 0);
+  add_phase("sample", round.sample, coordination_seconds, prediction);
+  add_phase("exchange", round.exchange, 0, prediction);
+  add_phase("merge", round.merge, 0, prediction);
   if (scenario.node_loss_progress && shape.record_count > 0) {
-    add_recovery_phase(nodes, shape, scenario, route, round, prediction);
+    add_phase("recovery", predict_recovery(nodes, shape, scenario, round, prediction), 0, prediction);
   }
-  add_phase(prediction, "commit", round.commit, coordination_seconds);
+  add_phase("commit", round.commit, coordination_seconds, prediction);
 
   prediction.set_bottleneck(std::ranges::max_element(prediction.phases(), {}, &pb::PlanPhase::seconds)->bottleneck());
   prediction.set_two_pass_seconds(4 * shape.get_bytes() / total_disk_rate);
   prediction.set_exchange_route(route);
   prediction.set_node_count(nodes.size());
-  prediction.set_runs_per_node(static_cast<std::uint32_t>(
-      std::min<double>(round.largest_spill.run_count, std::numeric_limits<std::uint32_t>::max())));
-  prediction.set_spilled_bytes_per_node(static_cast<std::uint64_t>(round.largest_spill.spilled_bytes));
+  prediction.set_runs_per_node(
+      static_cast<std::uint32_t>(std::min<double>(round.spill.run_count, std::numeric_limits<std::uint32_t>::max())));
+  prediction.set_spilled_bytes_per_node(static_cast<std::uint64_t>(round.spill.spilled_bytes));
   prediction.set_reserved_bytes_per_node(compute_space_reservation(shape, nodes.size(), 1 / node_count).bytes);
-  return prediction;
+  return {prediction, round.costs};
 }
 
-}  // namespace
-
+// Two hops are considered only where a direct exchange lacks the memory for its batches.
 pb::ExchangeRoute choose_exchange_route(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
-                                        const SortScenario& scenario) {
+                                        SortScenario scenario) {
   const pb::ExchangeRoute request = shape.exchange_route;
   if (request == pb::ExchangeRoute::direct || request == pb::ExchangeRoute::two_hop) return request;
   // The planner knows of no fault.
-  SortScenario known_scenario = scenario;
-  known_scenario.node_loss_progress.reset();
-  known_scenario.slow_disk_factor = 1;
+  scenario.node_loss_progress.reset();
+  scenario.slow_disk_factor = 1;
   const std::vector<pb::NodeHardware> known_nodes = ignore_slowest_links(nodes);
   const auto predict_seconds = [&](pb::ExchangeRoute route) {
     try {
-      return predict_route(known_nodes, shape, known_scenario, route).seconds();
+      return plan_route(known_nodes, shape, scenario, route).prediction.seconds();
     } catch (const RefusedError&) {
       return HUGE_VAL;
     }
   };
-  const double direct_seconds = predict_seconds(pb::ExchangeRoute::direct);
+  const double direct_seconds =
+      request == pb::ExchangeRoute::deferred ? HUGE_VAL : predict_seconds(pb::ExchangeRoute::direct);
+  const double deferred_seconds = predict_seconds(pb::ExchangeRoute::deferred);
   if (request == pb::ExchangeRoute::automatic && lacks_batch_memory(nodes) &&
       predict_seconds(pb::ExchangeRoute::two_hop) <=
-          kMaxTwoHopTimeFactor * direct_seconds + kCoordinationSecondsPerNode * static_cast<double>(nodes.size())) {
+          kMaxTwoHopTimeFactor * std::min(direct_seconds, deferred_seconds) +
+              kCoordinationSecondsPerNode * static_cast<double>(nodes.size())) {
     return pb::ExchangeRoute::two_hop;
   }
-  const double max_seconds =
-      request == pb::ExchangeRoute::deferred ? HUGE_VAL : kMaxRereadTimeFraction * direct_seconds;
-  return predict_seconds(pb::ExchangeRoute::deferred) < max_seconds ? pb::ExchangeRoute::deferred
-                                                                    : pb::ExchangeRoute::direct;
+  return deferred_seconds < direct_seconds ? pb::ExchangeRoute::deferred : pb::ExchangeRoute::direct;
 }
 
-pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
-                            const SortScenario& scenario) {
+}  // namespace
+
+SortPlan plan_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape, const SortScenario& scenario) {
   shape.validate();
   validate_scenario(scenario, shape, nodes.size());
-  return predict_route(nodes, shape, scenario, choose_exchange_route(nodes, shape, scenario));
+  return plan_route(nodes, shape, scenario, choose_exchange_route(nodes, shape, scenario));
 }
 
 const pb::PlanPhase& get_phase(const pb::Prediction& prediction, std::string_view name) {

@@ -7,8 +7,16 @@
 
 #include "plan/sort_shape.h"
 #include "proto/api.pb.h"
+#include "proto/time_model.pb.h"
 
 namespace pipesort::plan {
+
+// The connection of a rack to the other racks, which its nodes share.
+struct Uplink {
+  std::string rack;
+  // In each direction. Zero means unlimited.
+  double bytes_per_second = 0;
+};
 
 // Conditions that a prediction assumes. The defaults are incompressible records and no fault.
 struct SortScenario {
@@ -24,22 +32,31 @@ struct SortScenario {
   bool uses_tls = false;
   // The host of each node. Empty if each has its own.
   std::vector<std::string> hosts;
+  // The uplink of each node. Empty if there are no racks.
+  std::vector<Uplink> uplinks;
+  // Slow nodes get as large a range as the others, as in a round that began before they were known to be slow.
+  bool has_equal_ranges = false;
   // For each node, the input bytes that each of its disks has to read. Empty if they are equal, or replicated.
   std::vector<std::vector<double>> disk_input_bytes;
 };
 
-// Returns shape.exchange_route unless it is automatic, or rereading does not fit in memory. Otherwise returns the route
-// with the shortest prediction. Two hops are considered only where a direct exchange lacks the memory for its batches.
-pb::ExchangeRoute choose_exchange_route(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
-                                        const SortScenario& scenario = {});
+struct SortPlan {
+  pb::Prediction prediction;
+  // Of the members that pace the round.
+  pb::RoundCosts costs;
+};
 
-// Predicts the time of a sort on `nodes`. The phases are sample,
-// exchange, merge and commit, with recovery before commit if a node is lost. Disks without rates are left out, or count
-// as kUnmeasuredBytesPerSecond if a node has no others; a link without a rate is unlimited. Takes linear time.
-// Throws InvalidInputError if there are fewer nodes than replicas, a node has no disk, or a parameter is out of range,
-// and RefusedError if a node has too little memory.
-pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
-                            const SortScenario& scenario = {});
+// Chooses the route with the shortest time for a sort on `nodes`, unless shape.exchange_route names one that fits in
+// memory, and predicts that time. The phases are sample, exchange, merge and commit, with recovery before commit if a
+// node is lost. Disks without rates are left out, or count as kUnmeasuredBytesPerSecond if a node has no others; a link
+// without a rate is unlimited. Takes linear time. Throws InvalidInputError if there are fewer nodes than replicas, a
+// node has no disk, or a parameter is out of range, and RefusedError if a node has too little memory.
+SortPlan plan_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape, const SortScenario& scenario = {});
+
+inline pb::Prediction predict_sort(std::span<const pb::NodeHardware> nodes, const SortShape& shape,
+                                   const SortScenario& scenario = {}) {
+  return plan_sort(nodes, shape, scenario).prediction;
+}
 
 // Returns an empty phase if `prediction` has none of that name.
 const pb::PlanPhase& get_phase(const pb::Prediction& prediction, std::string_view name);

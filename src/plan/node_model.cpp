@@ -1,7 +1,9 @@
 #include "plan/node_model.h"
 
+#include <algorithm>
 #include <cmath>
 #include <limits>
+#include <map>
 
 #include "io/rate_estimator.h"
 #include "plan/calibration_noise.h"
@@ -20,6 +22,7 @@ namespace pipesort::plan {
 namespace {
 
 // CPU costs in nanoseconds on one core; journal/cpu-limits.md compares them with measurements.
+constexpr double kSamplePerRecord = 200;
 constexpr double kScanPerRecord = 15;
 constexpr double kScanPerByte = 0.35;
 constexpr double kSortPerRecord = 36;
@@ -69,6 +72,20 @@ exchange::RelayShape predict_relay_shape(std::vector<std::string> hosts, std::si
   return exchange::RelayTopology(assign_relay_groups(hosts)).get_shape(0);
 }
 
+// Returns NodeConditions::uplink_seconds_per_byte for each node.
+std::vector<double> list_uplink_costs(std::span<const Uplink> uplinks, std::size_t node_count) {
+  std::map<std::string_view, double> rack_sizes;
+  for (const Uplink& uplink : uplinks) ++rack_sizes[uplink.rack];
+  std::vector<double> costs;
+  for (const Uplink& uplink : uplinks) {
+    const double rack_size = rack_sizes[uplink.rack];
+    const double leaving_bytes = rack_size * (1 - rack_size / static_cast<double>(uplinks.size()));
+    costs.push_back(uplink.bytes_per_second > 0 ? leaving_bytes / uplink.bytes_per_second : 0);
+  }
+  costs.resize(node_count);
+  return costs;
+}
+
 }  // namespace
 
 std::vector<pb::DiskRates> select_disks(const pb::NodeHardware& hardware) {
@@ -109,30 +126,29 @@ RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortS
 }
 
 NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, const SortScenario& scenario,
-                     const RoundShape& round_shape)
+                     const RoundShape& round_shape, const NodeConditions& conditions)
     : shape_(shape),
       disks_(select_disks(hardware)),
       round_shape_(round_shape),
+      conditions_(conditions),
       settings_(choose_pipeline_settings(hardware, round_shape_)),
       retained_bytes_(static_cast<double>(estimate_retained_bytes(
           record::SortKeyFormat(shape.record_size,
                                 {{.offset = 0, .length = std::min(shape.record_size, kAssumedKeySize)}}),
           settings_, round_shape_))),
-      nominal_rate_(get_nominal_rate(hardware)),
       link_rate_(hardware.link_bytes_per_second() > 0
                      ? hardware.link_bytes_per_second() / scenario.network_oversubscription
                      : std::numeric_limits<double>::infinity()),
       thread_count_(std::max(1U, hardware.thread_count())),
+      parallel_speedup_(std::pow(thread_count_, kParallelSpeedupExponent)),
       hop_count_(round_shape.relay ? get_remote_fraction(round_shape.relay->group_count) +
                                          get_remote_fraction(round_shape.relay->group_size)
                                    : get_remote_fraction(round_shape.member_count)),
       uses_tls_(scenario.uses_tls || hardware.uses_tls()),
       has_duplex_disks_(has_duplex_disks(hardware)) {
-  for (const pb::DiskRates& disk : disks_) {
-    mean_seek_seconds_ += disk.seek_seconds() / static_cast<double>(disks_.size());
-  }
+  const double nominal_rate = get_nominal_rate(hardware);
   const auto get_compression_ratio = [&](std::size_t compressing_thread_count) {
-    const double cost = kCompressPerByte * 1e-9 * nominal_rate_ / static_cast<double>(compressing_thread_count);
+    const double cost = kCompressPerByte * 1e-9 * nominal_rate / static_cast<double>(compressing_thread_count);
     const double ratio = estimate_run_compression_ratio(shape, scenario.compression_ratio);
     return cost <= sort::CompressionPolicy::kMaxRelativeCost && ratio >= sort::CompressionPolicy::kMinRatio ? ratio : 1;
   };
@@ -140,70 +156,53 @@ NodeModel::NodeModel(const pb::NodeHardware& hardware, const SortShape& shape, c
   spill_compression_ratio_ = get_compression_ratio(1);
 }
 
-NodeInput NodeModel::make_input(std::span<const double> disk_bytes) const {
-  NodeInput input;
-  for (std::size_t index = 0; index < disk_bytes.size(); ++index) {
-    const pb::DiskRates& disk = disks_[std::min(index, disks_.size() - 1)];
-    const double rate = get_effective_rate(disk.read_bytes_per_second(), disk.seek_seconds(), get_extent_bytes());
-    input.bytes += disk_bytes[index];
-    input.slowest_disk_seconds = std::max(input.slowest_disk_seconds, disk_bytes[index] / rate);
-  }
-  return input;
+pb::RoundCosts NodeModel::get_costs(double range_bytes) const {
+  const SpillEstimate spill = estimate_spill(range_bytes - retained_bytes_ * compression_ratio_);
+  pb::RoundCosts costs;
+  *costs.mutable_first_read() = get_first_read_use();
+  *costs.mutable_second_read() = get_second_read_use();
+  *costs.mutable_exchange() = get_exchange_use(range_bytes, compression_ratio_ > 1 && spill.run_count > 0);
+  *costs.mutable_spill() = get_spill_use(range_bytes);
+  *costs.mutable_run_read() = get_run_read_use(range_bytes, spill);
+  *costs.mutable_output() = get_output_use(range_bytes);
+  return costs;
 }
 
-NodeInput NodeModel::make_even_input(double bytes) const {
-  return make_input(std::vector(disks_.size(), bytes / static_cast<double>(disks_.size())));
+RangeComposition NodeModel::describe_range(double range_bytes) const {
+  const double retained_fraction = retained_bytes_ * compression_ratio_ / (range_bytes + 1);
+  if (!has_presorted_input()) return {.retained_fraction = retained_fraction};
+  const double fraction = shape_.presorted_fraction;
+  const double window_fraction = choose_merge_window(fraction, retained_fraction).get_range_fraction(fraction);
+  // What a window has beyond the memory is spilled.
+  return {.retained_fraction = retained_fraction,
+          .presorted_fraction = fraction,
+          .streamed_fraction =
+              std::max(0.0, fraction - window_fraction) * std::min(1.0, retained_fraction / window_fraction)};
 }
 
-// Follows the sort engine: runs are as large as its memory, and at the barrier it trades retained records for prefetch
-// buffers until one more byte of buffer saves as much time in seeks as it costs in writing and reading.
-SpillEstimate NodeModel::estimate_spill(double range_bytes) const {
+// Follows the sort engine: runs are as large as its memory, and it trades retained records for prefetch buffers until
+// one more byte of buffer saves as much time in seeks as it costs in writing and reading.
+SpillEstimate NodeModel::estimate_spill(double record_bytes) const {
+  const auto request_bytes = static_cast<double>(settings_.request_bytes);
+  if (record_bytes <= 0) return {.merge_read_bytes = request_bytes};
   const auto memory_bytes = static_cast<double>(settings_.run_memory_bytes);
   const auto extra_bytes = static_cast<double>(settings_.merge_extra_bytes);
-  const double overflow_bytes = (range_bytes - get_retained_bytes()) * get_run_bytes_per_byte(compression_ratio_);
-  if (overflow_bytes <= 0) return {};
-  const double seek_bytes = mean_seek_seconds_ * nominal_rate_ / static_cast<double>(disks_.size());
+  const auto seek_bytes = static_cast<double>(settings_.seek_bytes);
+  const double overflow_bytes = record_bytes * get_tagged_factor() / compression_ratio_;
   const double max_fan_in = std::max(2.0, memory_bytes / std::max(kMinMergeBytesPerRun, seek_bytes / 4));
   const double run_count = std::ceil(overflow_bytes / memory_bytes);
   const double fan_in = std::min(run_count, max_fan_in);
   const double prefetch_bytes = std::min(
       memory_bytes + extra_bytes,
       std::max({extra_bytes, fan_in * kMinMergeBytesPerRun, std::sqrt(overflow_bytes * fan_in * seek_bytes / 4)}));
-  const double spilled_bytes = (overflow_bytes + prefetch_bytes - extra_bytes) *
-                               get_run_bytes_per_byte(spill_compression_ratio_) /
-                               get_run_bytes_per_byte(compression_ratio_);
-  return {.spilled_bytes = spilled_bytes,
+  return {.spilled_bytes = record_bytes * get_tagged_factor() / spill_compression_ratio_,
           .run_count = run_count,
-          .merge_read_bytes = std::min(2 * prefetch_bytes / fan_in, static_cast<double>(settings_.request_bytes)),
-          .remerged_bytes = spilled_bytes * (1 - fan_in / run_count)};
+          .merge_read_bytes = std::min(2 * prefetch_bytes / fan_in, request_bytes),
+          .remerged_fraction = 1 - fan_in / run_count};
 }
 
-sort::RereadSchedule NodeModel::choose_schedule(double range_bytes, double link_rate) const {
-  if (!round_shape_.may_reread) return {};
-  pb::MemberCapacity capacity;
-  capacity.set_disk_bytes_per_second(get_scan_rate());
-  capacity.set_link_bytes_per_second(link_rate);
-  capacity.set_has_duplex_disks(has_duplex_disks_);
-  capacity.set_retained_bytes(static_cast<std::uint64_t>(get_retained_bytes()));
-  sort::RereadConditions conditions = make_reread_conditions(capacity, range_bytes, shape_, round_shape_.member_count);
-  conditions.compression_ratio = spill_compression_ratio_;
-  return choose_reread_schedule(conditions);
-}
-
-double NodeModel::get_streamed_fraction(double range_bytes) const {
-  if (!has_presorted_input()) return 0;
-  const double fraction = shape_.presorted_fraction;
-  const double retained_fraction = get_retained_bytes() / (range_bytes + 1);
-  const double window_fraction = choose_merge_window(fraction, retained_fraction).get_range_fraction(fraction);
-  // What a window has beyond the memory is spilled.
-  return std::max(0.0, fraction - window_fraction) * std::min(1.0, retained_fraction / window_fraction);
-}
-
-bool NodeModel::has_presorted_input() const {
-  return round_shape_.may_reread && shape_.presorted_fraction > 0 && shape_.sorted_fraction >= kMinRereadSortedFraction;
-}
-
-ResourceSeconds NodeModel::predict_sample(double scan_bytes) const {
+WorkTime NodeModel::predict_sample() const {
+  const auto scan_bytes = static_cast<double>(round_shape_.bytes_per_member);
   const double sample_bytes = std::min(
       scan_bytes, std::min<double>(kFirstStageBlockCount, 1 + scan_bytes / kMinStratumBytes) * kSampleBlockBytes);
   const std::uint32_t input_count = shape_.presorted_input_count;
@@ -211,99 +210,140 @@ ResourceSeconds NodeModel::predict_sample(double scan_bytes) const {
       has_presorted_input()
           ? input_count * choose_probe_count(shape_.presorted_fraction * scan_bytes / input_count, input_count)
           : 0;
-  const double probe_seconds =
-      static_cast<double>(probe_count * storage::kChecksumBlockSize) / get_read_rate(storage::kChecksumBlockSize);
-  return {.disk = sample_bytes / get_read_rate(kSampleBlockBytes) + probe_seconds,
-          .cpu = get_cpu_seconds(sample_bytes, 0, 200)};
+  pb::RoundCosts costs;
+  pb::ResourceUse& use = *costs.mutable_first_read();
+  add_reads(sample_bytes, kSampleBlockBytes, use);
+  add_reads(static_cast<double>(probe_count * storage::kChecksumBlockSize), storage::kChecksumBlockSize, use);
+  add_core_seconds(get_cpu_seconds(sample_bytes, 0, kSamplePerRecord), use);
+  return predict_time(costs, Work{.first_read = 1});
 }
 
-ResourceSeconds NodeModel::predict_exchange(const NodeInput& input, double sent_fraction, double range_bytes) const {
-  const double scan_bytes = input.bytes;
-  const double spilled_bytes = estimate_spill(range_bytes).spilled_bytes;
-  const double link_bytes = std::max(scan_bytes * sent_fraction, range_bytes) * get_tagged_factor() * hop_count_;
-  const double spilled_raw_bytes = spilled_bytes / get_run_bytes_per_byte(spill_compression_ratio_);
-  const double compression_seconds = get_cpu_seconds(range_bytes, kCompressPerByte, 0) +
-                                     get_cpu_seconds(spilled_raw_bytes, kDecompressPerByte + kCompressPerByte, 0);
-  const double sort_seconds = get_cpu_seconds(range_bytes, kSortPerByte, kSortPerRecord);
-  const double spill_seconds = get_cpu_seconds(spilled_raw_bytes, kMergePerByte, kMergePerRecord);
-  const double scan_seconds = get_cpu_seconds(scan_bytes, kScanPerByte, kScanPerRecord);
-  const double network_seconds = get_cpu_seconds(link_bytes, get_network_nanoseconds_per_byte(), 0);
-  const double io_cpu_seconds = get_cpu_seconds(scan_bytes + spilled_bytes, kDiskPerByte, 0);
-  const double cpu_seconds = io_cpu_seconds + scan_seconds + network_seconds + sort_seconds + spill_seconds +
-                             (compression_ratio_ > 1 && spilled_bytes > 0 ? compression_seconds : 0);
-  return {.disk = std::max(input.slowest_disk_seconds,
-                           combine_disk_seconds(scan_bytes / get_scan_rate(),
-                                                spilled_bytes / get_write_rate(settings_.request_bytes))),
-          .link = link_bytes / link_rate_,
-          .cpu = std::max({cpu_seconds / get_parallel_speedup(),
-                           network_seconds / get_network_parallelism(thread_count_), spill_seconds}),
-          .disk_bytes = scan_bytes + spilled_bytes};
+WorkTime NodeModel::predict_commit() const {
+  const double seek_seconds = std::ranges::max(disks_, {}, &pb::DiskRates::seek_seconds).seek_seconds();
+  return {.seconds = kSyncsPerDisk * shape_.output_replica_count * seek_seconds};
+}
+
+pb::ResourceUse NodeModel::get_first_read_use() const {
+  pb::ResourceUse use;
+  add_scan(use);
+  const double seek_factor = 1 + static_cast<double>(settings_.seek_bytes) / get_extent_bytes();
+  use.set_slowest_disk(conditions_.cluster_read_seconds * seek_factor);
+  // The faster disks spend the rest of that time on the input of the slower ones.
+  if (shape_.has_protected_input()) use.set_disks(use.slowest_disk());
+  add_rebuilding(use);
+  return use;
+}
+
+pb::ResourceUse NodeModel::get_second_read_use() const {
+  pb::ResourceUse use;
+  add_scan(use);
+  // With full memory, second reads wait for the merge to free pages, and the merge waits until they are sorted.
+  const double sort_seconds =
+      get_cpu_seconds(conditions_.input_bytes * shape_.sorted_fraction, kSortPerByte, kSortPerRecord);
+  use.set_merge_threads((use.cores() * parallel_speedup_ + sort_seconds) /
+                        static_cast<double>(settings_.partition_thread_count));
+  return use;
+}
+
+pb::ResourceUse NodeModel::get_exchange_use(double range_bytes, bool is_compressed) const {
+  const double bytes = std::max(conditions_.input_bytes * shape_.sorted_fraction, range_bytes) * get_tagged_factor();
+  pb::ResourceUse use;
+  add_traffic(bytes * hop_count_, bytes, use);
+  add_core_seconds(get_cpu_seconds(range_bytes, kSortPerByte + (is_compressed ? kCompressPerByte : 0), kSortPerRecord),
+                   use);
+  return use;
+}
+
+pb::ResourceUse NodeModel::get_spill_use(double range_bytes) const {
+  pb::ResourceUse use;
+  add_writes(range_bytes * get_tagged_factor() / spill_compression_ratio_, settings_.request_bytes, use);
+  // One thread merges the batches into a run.
+  use.set_merge_threads(get_cpu_seconds(range_bytes, kMergePerByte, kMergePerRecord));
+  add_core_seconds(use.merge_threads(), use);
+  if (compression_ratio_ > 1)
+    add_core_seconds(get_cpu_seconds(range_bytes, kDecompressPerByte + kCompressPerByte), use);
+  return use;
+}
+
+pb::ResourceUse NodeModel::get_run_read_use(double range_bytes, const SpillEstimate& spill) const {
+  const double bytes = range_bytes * get_tagged_factor() / spill_compression_ratio_;
+  const double remerged_bytes = bytes * spill.remerged_fraction;
+  pb::ResourceUse use;
+  add_reads(bytes + remerged_bytes, spill.merge_read_bytes, use);
+  add_writes(remerged_bytes, settings_.request_bytes, use);
+  const double merge_seconds = get_cpu_seconds(remerged_bytes, kMergePerByte, kMergePerRecord);
+  use.set_merge_threads(merge_seconds / static_cast<double>(settings_.merge_thread_count));
+  add_core_seconds(merge_seconds, use);
+  return use;
+}
+
+pb::ResourceUse NodeModel::get_output_use(double range_bytes) const {
+  pb::ResourceUse use;
+  add_writes(range_bytes * shape_.output_replica_count, settings_.request_bytes, use);
+  if (shape_.has_output_parity) {
+    add_writes(range_bytes * shape_.output_parity_fraction, round_shape_.parity_unit_bytes, use);
+  }
+  const double link_bytes = range_bytes * shape_.get_output_link_factor();
+  add_traffic(link_bytes, shape_.is_protection_inside_racks ? 0 : link_bytes, use);
+  // The proof reads the output as the scan reads the input.
+  const double merge_seconds = get_cpu_seconds(
+      range_bytes, kMergePerByte + kScanPerByte + (compression_ratio_ > 1 ? kDecompressPerByte : 0), kMergePerRecord);
+  use.set_merge_threads(merge_seconds / static_cast<double>(settings_.merge_thread_count));
+  add_core_seconds(merge_seconds, use);
+  return use;
+}
+
+void NodeModel::add_scan(pb::ResourceUse& use) const {
+  add_reads(conditions_.input_bytes, get_extent_bytes(), use);
+  add_core_seconds(get_cpu_seconds(conditions_.input_bytes, kScanPerByte, kScanPerRecord), use);
 }
 
 // The members rebuild first, and then scan what they have not served meanwhile.
-void NodeModel::add_rebuilding(double scan_bytes, ResourceSeconds& exchange) const {
+void NodeModel::add_rebuilding(pb::ResourceUse& use) const {
   const RebuildLoad load = estimate_rebuild_load(shape_, shape_.rebuilt_fraction, round_shape_.member_count);
   if (load.max_reads == 0) return;
-  const double stored_bytes = scan_bytes * (1 - shape_.rebuilt_fraction);
+  const double stored_bytes = conditions_.input_bytes * (1 - shape_.rebuilt_fraction);
   // There is one share for each disk, and its next piece waits for the slowest column, so half of the columns are in
   // flight. In a closed queueing network, disks with q requests each are busy for q / (q + 1) of the time.
   const double request_count = (shape_.input_column_count + 1) / 2.0 * load.max_reads / load.mean_reads;
   const double read_rate =
       request_count / (request_count + 1) * get_read_rate(static_cast<double>(settings_.rebuild.piece_bytes));
-  const double saved_bytes = scan_bytes - stored_bytes * (1 - load.shared_fraction);
-  exchange.disk += load.max_reads * stored_bytes / std::min(read_rate, link_rate_) - saved_bytes / get_scan_rate();
-  exchange.link += load.max_reads * stored_bytes / link_rate_;
-  exchange.cpu +=
-      get_cpu_seconds(load.mean_reads * stored_bytes, get_network_nanoseconds_per_byte(), 0) / get_parallel_speedup();
+  const double saved_bytes = conditions_.input_bytes - stored_bytes * (1 - load.shared_fraction);
+  use.set_disks(use.disks() + load.max_reads * stored_bytes / std::min(read_rate, link_rate_) -
+                saved_bytes / get_read_rate(get_extent_bytes()));
+  add_traffic(load.max_reads * stored_bytes, load.mean_reads * stored_bytes, use);
 }
 
-ResourceSeconds NodeModel::predict_merge(double range_bytes, double replica_bytes, double scan_bytes,
-                                         const sort::RereadSchedule& schedule, double streamed_fraction) const {
-  const double unsorted_fraction = 1 - shape_.presorted_fraction;
-  const double withheld_bytes =
-      range_bytes * (streamed_fraction + unsorted_fraction * schedule.get_withheld_fraction());
-  const double reread_bytes = scan_bytes * (streamed_fraction + unsorted_fraction * schedule.get_reread_fraction());
-  const double open_fraction = streamed_fraction > 0 ? 1 : schedule.merged_fraction;
-  const double resent_bytes = withheld_bytes * get_tagged_factor() * hop_count_;
-  const SpillEstimate spill = estimate_spill(range_bytes - withheld_bytes);
-  const double read_bytes = spill.spilled_bytes + spill.remerged_bytes;
-  const double read_seconds = read_bytes > 0 ? read_bytes / get_read_rate(spill.merge_read_bytes) : 0;
-  const double parity_bytes = range_bytes * shape_.output_parity_fraction;
-  const double link_bytes = std::max(replica_bytes, range_bytes * shape_.get_output_link_factor()) + resent_bytes;
-  const double resend_seconds = get_cpu_seconds(reread_bytes, kScanPerByte + kDiskPerByte, kScanPerRecord) +
-                                get_cpu_seconds(withheld_bytes, kSortPerByte, kSortPerRecord);
-  const double merge_seconds =
-      get_cpu_seconds(range_bytes + spill.remerged_bytes,
-                      kMergePerByte + (compression_ratio_ > 1 ? kDecompressPerByte : 0), kMergePerRecord);
-  const double proof_seconds = get_cpu_seconds(range_bytes, kScanPerByte, 0);
-  const double network_seconds = get_cpu_seconds(link_bytes, get_network_nanoseconds_per_byte(), 0);
-  const double write_bytes = spill.remerged_bytes + range_bytes + replica_bytes;
-  const double io_cpu_seconds = get_cpu_seconds(read_bytes + write_bytes, kDiskPerByte, 0);
-  const double write_seconds = write_bytes / get_write_rate(settings_.request_bytes) +
-                               (parity_bytes > 0 ? parity_bytes / get_write_rate(round_shape_.parity_unit_bytes) : 0);
-  const double output_seconds = combine_disk_seconds(read_seconds, write_seconds);
-  // With full memory, second reads wait for the merge to free pages, and the merge waits for their step.
-  const double step_wait_seconds =
-      streamed_fraction > 0 ? 0 : resend_seconds / static_cast<double>(settings_.partition_thread_count);
-  // The link has to deliver the second reads before the last part of the merge.
-  const double last_part_seconds =
-      withheld_bytes > 0
-          ? (1 - open_fraction) * std::max(output_seconds - (link_bytes - resent_bytes) / link_rate_, 0.0)
-          : 0;
-  return {
-      .disk = (1 - open_fraction) * output_seconds +
-              combine_disk_seconds(open_fraction * read_seconds + reread_bytes / get_scan_rate(),
-                                   open_fraction * write_seconds),
-      .link = link_bytes / link_rate_ + last_part_seconds,
-      .cpu = std::max(
-          {(io_cpu_seconds + merge_seconds + proof_seconds + network_seconds + resend_seconds) / get_parallel_speedup(),
-           (merge_seconds + proof_seconds) / static_cast<double>(settings_.merge_thread_count) + step_wait_seconds,
-           network_seconds / get_network_parallelism(thread_count_)}),
-      .disk_bytes = reread_bytes + spill.spilled_bytes + range_bytes + replica_bytes + parity_bytes};
+void NodeModel::add_reads(double bytes, double request_bytes, pb::ResourceUse& use) const {
+  use.set_disks(use.disks() + bytes / get_read_rate(request_bytes));
+  use.set_disk_bytes(use.disk_bytes() + bytes);
+  add_core_seconds(get_cpu_seconds(bytes, kDiskPerByte), use);
 }
 
-ResourceSeconds NodeModel::predict_commit() const {
-  return {.disk = kSyncsPerDisk * shape_.output_replica_count * mean_seek_seconds_};
+void NodeModel::add_writes(double bytes, std::size_t request_bytes, pb::ResourceUse& use) const {
+  double rate = 0;
+  for (const pb::DiskRates& disk : disks_) {
+    rate += get_effective_rate(disk.write_bytes_per_second(), disk.seek_seconds(), static_cast<double>(request_bytes));
+  }
+  if (has_duplex_disks_) {
+    use.set_duplex_writes(use.duplex_writes() + bytes / rate);
+  } else {
+    use.set_disks(use.disks() + bytes / rate);
+  }
+  use.set_disk_bytes(use.disk_bytes() + bytes);
+  add_core_seconds(get_cpu_seconds(bytes, kDiskPerByte), use);
+}
+
+void NodeModel::add_traffic(double link_bytes, double spread_bytes, pb::ResourceUse& use) const {
+  use.set_link(use.link() + link_bytes / link_rate_);
+  use.set_uplink(use.uplink() + spread_bytes * conditions_.uplink_seconds_per_byte);
+  const double cpu_seconds = get_cpu_seconds(link_bytes, kNetworkPerByte + (uses_tls_ ? kTlsPerByte : 0));
+  use.set_network_threads(use.network_threads() + cpu_seconds / get_network_parallelism(thread_count_));
+  add_core_seconds(cpu_seconds, use);
+}
+
+void NodeModel::add_core_seconds(double seconds, pb::ResourceUse& use) const {
+  use.set_cores(use.cores() + seconds / parallel_speedup_);
 }
 
 double NodeModel::get_read_rate(double request_bytes) const {
@@ -314,28 +354,30 @@ double NodeModel::get_read_rate(double request_bytes) const {
   return rate;
 }
 
-double NodeModel::get_write_rate(std::size_t request_bytes) const {
-  double rate = 0;
-  for (const pb::DiskRates& disk : disks_) {
-    rate += get_effective_rate(disk.write_bytes_per_second(), disk.seek_seconds(), static_cast<double>(request_bytes));
-  }
-  return rate;
-}
-
-double NodeModel::combine_disk_seconds(double read_seconds, double write_seconds) const {
-  return has_duplex_disks_ ? std::max(read_seconds, write_seconds) : read_seconds + write_seconds;
-}
-
-double NodeModel::get_run_bytes_per_byte(double compression_ratio) const {
-  return (1 + static_cast<double>(record::kOrdinalSize) / shape_.record_size) / compression_ratio;
-}
-
 double NodeModel::get_cpu_seconds(double bytes, double nanoseconds_per_byte, double nanoseconds_per_record) const {
   return bytes * (nanoseconds_per_byte + nanoseconds_per_record / shape_.record_size) * 1e-9;
 }
 
-double NodeModel::get_parallel_speedup() const { return std::pow(thread_count_, kParallelSpeedupExponent); }
-
-double NodeModel::get_network_nanoseconds_per_byte() const { return kNetworkPerByte + (uses_tls_ ? kTlsPerByte : 0); }
+std::vector<NodeModel> make_node_models(std::span<const pb::NodeHardware> nodes, std::span<const NodeInput> inputs,
+                                        const SortShape& shape, const SortScenario& scenario, pb::ExchangeRoute route) {
+  const auto sum_loads = [](std::span<const DiskLoad> loads) {
+    DiskLoad sum;
+    for (const DiskLoad& load : loads) sum = {sum.bytes + load.bytes, sum.bytes_per_second + load.bytes_per_second};
+    return sum;
+  };
+  std::vector<DiskLoad> disks;
+  for (const NodeInput& input : inputs) disks.insert(disks.end(), input.begin(), input.end());
+  const double read_seconds = predict_read_seconds(disks, shape.get_reads_per_moved_byte());
+  const std::vector<double> uplink_costs = list_uplink_costs(scenario.uplinks, nodes.size());
+  const RoundShape round_shape = make_round_shape(nodes, shape, scenario, route);
+  std::vector<NodeModel> models;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const DiskLoad load = sum_loads(inputs[index]);
+    const double input_bytes = shape.input_replica_count > 1 ? read_seconds * load.bytes_per_second : load.bytes;
+    models.emplace_back(nodes[index], shape, scenario, round_shape,
+                        NodeConditions{input_bytes, read_seconds, uplink_costs[index]});
+  }
+  return models;
+}
 
 }  // namespace pipesort::plan

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "plan/calibration_noise.h"
+#include "plan/reread_plan.h"
 
 namespace pipesort::plan {
 namespace {
@@ -17,16 +18,15 @@ constexpr double kMinTimeFactor = 1.02;
 constexpr double kSizeFactors[] = {0,   0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8,
                                    0.9, 1,    1.1, 1.2, 1.4, 1.7, 2,   3,   5,   8};
 constexpr std::size_t kMeanSizeIndex = 11;
-constexpr int kExchangeStepCount = 50;
+constexpr std::size_t kDoubleSizeIndex = 16;
+constexpr int kExchangeStepCount = 64;
 constexpr int kBisectionStepCount = 20;
 
 // The seconds of one pass of one member at each of kSizeFactors. They do not descend.
 struct PassTimes {
   std::vector<double> seconds;
 
-  void add(const ResourceSeconds& time) {
-    seconds.push_back(std::max(time.get_seconds(), seconds.empty() ? 0 : seconds.back()));
-  }
+  void add(const WorkTime& time) { seconds.push_back(std::max(time.seconds, seconds.empty() ? 0 : seconds.back())); }
 
   // Returns the largest size factor that takes at most `max_seconds`.
   double find_size(double max_seconds) const {
@@ -55,21 +55,24 @@ std::vector<double> find_sizes(std::span<const MemberTimes> members, double exch
   return sizes;
 }
 
+double find_max_seconds(std::span<const MemberTimes> members, PassTimes MemberTimes::*pass, std::size_t size_index) {
+  double seconds = 0;
+  for (const MemberTimes& member : members) seconds = std::max(seconds, (member.*pass).seconds[size_index]);
+  return seconds;
+}
+
 // Returns size factors whose sum is at least the member count.
 std::vector<double> find_best_sizes(std::span<const MemberTimes> members, double max_size) {
-  double min_exchange_seconds = 0;
-  double max_exchange_seconds = 0;
-  double best_seconds = 0;
-  for (const MemberTimes& member : members) {
-    min_exchange_seconds = std::max(min_exchange_seconds, member.exchange.seconds.front());
-    max_exchange_seconds = std::max(max_exchange_seconds, member.exchange.seconds[kMeanSizeIndex]);
-    best_seconds = std::max(best_seconds, member.merge.seconds[kMeanSizeIndex]);
-  }
-  best_seconds += max_exchange_seconds;
+  const double min_exchange_seconds = find_max_seconds(members, &MemberTimes::exchange, 0);
+  const double equal_exchange_seconds = find_max_seconds(members, &MemberTimes::exchange, kMeanSizeIndex);
+  const double max_exchange_seconds = find_max_seconds(members, &MemberTimes::exchange, kDoubleSizeIndex);
+  double best_seconds = equal_exchange_seconds + find_max_seconds(members, &MemberTimes::merge, kMeanSizeIndex);
   std::vector<double> best_sizes(members.size(), 1);
-  for (int step = 0; step <= kExchangeStepCount; ++step) {
+  for (int step = -kExchangeStepCount; step <= kExchangeStepCount; ++step) {
+    // The candidates are densest around the time with equal sizes.
     const double exchange_seconds =
-        std::lerp(min_exchange_seconds, max_exchange_seconds, 1.0 * step / kExchangeStepCount);
+        std::lerp(equal_exchange_seconds, step < 0 ? min_exchange_seconds : max_exchange_seconds,
+                  std::pow(1.0 * step / kExchangeStepCount, 2));
     const auto is_feasible = [&](double merge_seconds) {
       const std::vector<double> sizes = find_sizes(members, exchange_seconds, merge_seconds, max_size);
       return std::reduce(sizes.begin(), sizes.end()) >= static_cast<double>(members.size());
@@ -87,6 +90,19 @@ std::vector<double> find_best_sizes(std::span<const MemberTimes> members, double
   return best_sizes;
 }
 
+sort::RereadSchedule predict_typical_schedule(std::span<const NodeModel> models, const SortShape& shape,
+                                              double range_bytes) {
+  std::vector<pb::RoundCosts> costs;
+  std::vector<RangeComposition> ranges;
+  for (const NodeModel& model : models) {
+    costs.push_back(model.get_costs(range_bytes));
+    ranges.push_back(model.describe_range(range_bytes));
+  }
+  std::ranges::sort(ranges, {}, &RangeComposition::retained_fraction);
+  return predict_reread_schedule(find_limiting_costs(costs, /*ignored_fraction=*/0.5), ranges[ranges.size() / 2], shape,
+                                 models.size());
+}
+
 }  // namespace
 
 void RangeReceivers::add_member(pb::NodeHardware hardware, const pb::MemberCapacity& capacity) {
@@ -94,8 +110,14 @@ void RangeReceivers::add_member(pb::NodeHardware hardware, const pb::MemberCapac
   for (const pb::DiskRates& disk : hardware.disks()) calibrated_rate += disk.read_bytes_per_second();
   const bool is_measured = calibrated_rate > 0 && capacity.disk_bytes_per_second() > 0;
   rate_factors.push_back(is_measured ? capacity.disk_bytes_per_second() / calibrated_rate : 1);
+  // The capacity describes only the slowest disk and the sums, so the other disks count as one.
+  const auto bytes = static_cast<double>(capacity.scan_bytes());
+  const double disk_count = hardware.disks_size();
+  const double rate = capacity.disk_bytes_per_second();
+  const double slowest_rate = bytes > 0 ? std::min(rate, bytes / capacity.scan_seconds()) / disk_count : 0;
+  const double slowest_bytes = bytes / disk_count;
+  inputs.push_back({{slowest_bytes, slowest_rate}, {bytes - slowest_bytes, rate - slowest_rate}});
   nodes.push_back(std::move(hardware));
-  inputs.push_back({static_cast<double>(capacity.scan_bytes()), capacity.can_steal() ? 0 : capacity.scan_seconds()});
 }
 
 std::vector<double> choose_range_sizes(const RangeReceivers& receivers, const SortShape& shape,
@@ -111,18 +133,20 @@ std::vector<double> choose_range_sizes(const RangeReceivers& receivers, const So
   const double total_rate = std::transform_reduce(nodes.begin(), nodes.end(), 0.0, std::plus(), get_nominal_rate);
   if (2 * total_bytes / total_rate < kMinPassSeconds) return sizes;
 
-  const RoundShape round_shape = make_round_shape(nodes, shape, scenario, route);
+  SortShape round_shape = shape;
+  round_shape.sorted_fraction = total_bytes / shape.get_bytes();
+  const std::vector<NodeModel> models = make_node_models(nodes, receivers.inputs, round_shape, scenario, route);
+  // A member's second reads do not shrink with its range.
+  const sort::RereadSchedule schedule = route == pb::ExchangeRoute::deferred
+                                            ? predict_typical_schedule(models, round_shape, mean_bytes)
+                                            : sort::RereadSchedule();
   std::vector<MemberTimes> members(nodes.size());
   for (std::size_t index = 0; index < nodes.size(); ++index) {
-    const NodeModel model(nodes[index], shape, scenario, round_shape);
-    const double rate_share = get_nominal_rate(nodes[index]) / total_rate;
-    NodeInput input = receivers.inputs[index];
-    if (input.slowest_disk_seconds == 0 && input.bytes > 0) input.bytes = shape.get_bytes() * rate_share;
-    // Rereading costs a member about what spilling does, so the sizes are chosen without it.
     for (const double factor : kSizeFactors) {
-      members[index].exchange.add(model.predict_exchange(input, total_bytes / shape.get_bytes(), factor * mean_bytes));
-      members[index].merge.add(model.predict_merge(
-          factor * mean_bytes, total_bytes * (shape.output_replica_count - 1) * rate_share, input.bytes, {}));
+      const pb::RoundCosts costs = models[index].get_costs(factor * mean_bytes);
+      const RoundWork work(models[index].describe_range(factor * mean_bytes), schedule);
+      members[index].exchange.add(predict_time(costs, work.exchange));
+      members[index].merge.add(predict_time(costs, work.merge));
     }
   }
   const auto [fastest, slowest] = std::ranges::minmax_element(members, {}, &MemberTimes::get_mean_size_seconds);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "plan/node_model.h"
+#include "proto/sort_round.pb.h"
 
 namespace pipesort::plan {
 

@@ -2,12 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
-#include "plan/calibration_noise.h"
 #include "plan/presorted_input.h"
 #include "plan/quantile_merger.h"
 #include "plan/splitters.h"
-#include "record/sort_key.h"
 #include "util/numeric.h"
 
 namespace pipesort::plan {
@@ -48,14 +47,33 @@ pb::RangeCuts cut_range(const pb::KeyRange& range, double record_count, const pb
   return cuts;
 }
 
-sort::RereadConditions get_conditions(const pb::RereadPlan& plan) {
-  return {.step_fraction = plan.step_fraction(),
-          .retained_fraction = plan.retained_fraction(),
-          .link_cost = plan.link_cost(),
-          .output_disk_factor = plan.output_disk_factor(),
-          .output_link_factor = plan.output_link_factor(),
-          .has_duplex_disks = plan.has_duplex_disks(),
-          .is_forced = plan.is_forced()};
+// In multiples of the time to read the input.
+pb::RoundCosts get_costs(const pb::RereadPlan& plan) {
+  constexpr double kRunBytesPerByte = 1.06;
+  const auto set_writes = plan.has_duplex_disks() ? &pb::ResourceUse::set_duplex_writes : &pb::ResourceUse::set_disks;
+  pb::RoundCosts costs;
+  costs.mutable_first_read()->set_disks(1);
+  costs.mutable_second_read()->set_disks(1);
+  costs.mutable_exchange()->set_link(plan.link_cost());
+  (costs.mutable_spill()->*set_writes)(kRunBytesPerByte);
+  costs.mutable_run_read()->set_disks(kRunBytesPerByte);
+  (costs.mutable_output()->*set_writes)(plan.output_disk_factor());
+  costs.mutable_output()->set_link(plan.link_cost() * plan.output_link_factor());
+  return costs;
+}
+
+// With presorted input, the result refers to the records of the other inputs.
+sort::RereadLimits make_reread_limits(const RangeComposition& range, double sorted_bytes, std::size_t member_count) {
+  const auto pair_count = static_cast<double>(member_count * member_count);
+  const double retained_fraction = (1 - kMemoryMargin) * range.retained_fraction;
+  if (range.presorted_fraction == 0) {
+    return {std::clamp(pair_count * kMinStepBytesPerPair / (sorted_bytes + 1), kMinStepFraction, kMaxStepFraction),
+            retained_fraction};
+  }
+  const MergeWindow window = choose_merge_window(range.presorted_fraction, retained_fraction);
+  const double spare_fraction = retained_fraction - window.get_range_fraction(range.presorted_fraction);
+  return {window.step_fraction, std::max(kMinRetainedFraction, spare_fraction / std::max(1 - range.presorted_fraction,
+                                                                                         kMinRetainedFraction))};
 }
 
 void set_cuts(std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> ranges,
@@ -104,78 +122,57 @@ bool has_time_to_spill(std::span<const pb::SampleSummary> summaries, double reta
 
 }  // namespace
 
-sort::RereadConditions make_reread_conditions(const pb::MemberCapacity& capacity, double range_bytes,
-                                              const SortShape& shape, std::size_t member_count) {
-  const auto count = static_cast<double>(member_count);
-  sort::RereadConditions conditions{
-      .step_fraction = std::clamp(count * count * kMinStepBytesPerPair / (shape.get_bytes() + 1), kMinStepFraction,
-                                  kMaxStepFraction),
-      .retained_fraction = (1 - kMemoryMargin) * static_cast<double>(capacity.retained_bytes()) / (range_bytes + 1),
-      .output_disk_factor = shape.output_replica_count + shape.output_parity_fraction,
-      .output_link_factor = shape.get_output_link_factor(),
-      .has_duplex_disks = capacity.has_duplex_disks()};
-  if (const double fraction = shape.presorted_fraction; fraction > 0) {
-    const MergeWindow window = choose_merge_window(fraction, conditions.retained_fraction);
-    conditions.step_fraction = window.step_fraction;
-    const double spare_fraction = conditions.retained_fraction - window.get_range_fraction(fraction);
-    conditions.retained_fraction =
-        std::max(kMinRetainedFraction, spare_fraction / std::max(1 - fraction, kMinRetainedFraction));
-  }
-  conditions.is_forced = shape.exchange_route == pb::ExchangeRoute::deferred;
-  if (capacity.link_bytes_per_second() > 0) {
-    const double tagged_factor = 1 + static_cast<double>(record::kOrdinalSize) / shape.record_size;
-    conditions.link_cost =
-        tagged_factor * (1 - 1 / count) * capacity.disk_bytes_per_second() / capacity.link_bytes_per_second();
-  }
-  return conditions;
+sort::RereadSchedule predict_reread_schedule(const pb::RoundCosts& costs, const RangeComposition& range,
+                                             const SortShape& shape, std::size_t member_count) {
+  return choose_fastest_schedule(costs,
+                                 make_reread_limits(range, shape.get_bytes() * shape.sorted_fraction, member_count),
+                                 shape.exchange_route == pb::ExchangeRoute::deferred);
 }
 
 pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> ranges,
                               const SortShape& shape) {
   const std::vector<double> record_counts = estimate_record_counts(summaries, ranges);
   const std::vector<double> presorted_counts = estimate_presorted_counts(summaries, ranges);
-  std::vector<sort::RereadConditions> conditions;
-  double total_count = 0;
+  std::vector<sort::RereadLimits> limits;
+  std::vector<double> link_costs;
+  const double total_count = std::reduce(record_counts.begin(), record_counts.end());
   double min_retained_fraction = HUGE_VAL;
   for (std::size_t index = 0; index < ranges.size(); ++index) {
     const double count = record_counts[index];
-    total_count += count;
-    if (presorted_counts[index] > 0) {
-      const auto retained_bytes = static_cast<double>(summaries[index].capacity().retained_bytes());
-      min_retained_fraction = std::min(min_retained_fraction, retained_bytes / (count * shape.record_size));
-    }
-    SortShape range_shape = shape;
-    range_shape.presorted_fraction = presorted_counts[index] / std::max(1.0, count);
-    conditions.push_back(
-        make_reread_conditions(summaries[index].capacity(), count * shape.record_size, range_shape, ranges.size()));
+    const pb::MemberCapacity& capacity = summaries[index].capacity();
+    const RangeComposition range{static_cast<double>(capacity.retained_bytes()) / (count * shape.record_size + 1),
+                                 presorted_counts[index] / std::max(1.0, count)};
+    if (range.presorted_fraction > 0) min_retained_fraction = std::min(min_retained_fraction, range.retained_fraction);
+    limits.push_back(make_reread_limits(range, total_count * shape.record_size, ranges.size()));
+    const double link_rate = capacity.link_bytes_per_second();
+    link_costs.push_back(link_rate > 0 ? capacity.disk_bytes_per_second() / link_rate : 0);
   }
-  if (total_count < kMinRereadSortedFraction * static_cast<double>(shape.record_count)) return {};
+  if (2 * total_count < static_cast<double>(shape.record_count)) return {};
 
   pb::RereadPlan plan;
   plan.set_has_presorted_input(std::ranges::max(presorted_counts) > 0);
-  plan.set_step_fraction(conditions.front().step_fraction);
+  plan.set_step_fraction(limits.front().step_fraction);
   if (plan.has_presorted_input()) {
     const MergeWindow window = choose_merge_window(shape.presorted_fraction, min_retained_fraction);
     plan.set_step_fraction(window.step_fraction);
     plan.set_lead_step_count(window.lead_step_count);
   }
-  plan.set_output_disk_factor(conditions.front().output_disk_factor);
-  plan.set_is_forced(conditions.front().is_forced);
-  plan.set_output_link_factor(conditions.front().output_link_factor);
-  plan.set_retained_fraction(
-      std::ranges::min(conditions, {}, &sort::RereadConditions::retained_fraction).retained_fraction *
-      (1 - estimate_clustering_margin(summaries, total_count)));
+  plan.set_output_disk_factor(shape.output_replica_count + shape.output_parity_fraction);
+  plan.set_is_forced(shape.exchange_route == pb::ExchangeRoute::deferred);
+  plan.set_output_link_factor(shape.get_output_link_factor());
+  plan.set_retained_fraction(std::ranges::min(limits, {}, &sort::RereadLimits::retained_fraction).retained_fraction *
+                             (1 - estimate_clustering_margin(summaries, total_count)));
   if (!plan.is_forced() && !plan.has_presorted_input() && has_time_to_spill(summaries, plan.retained_fraction()))
     return {};
-  std::ranges::sort(conditions, std::greater(), &sort::RereadConditions::link_cost);
-  plan.set_link_cost(
-      conditions[static_cast<std::size_t>(kIgnoredLinkFraction * static_cast<double>(conditions.size()))].link_cost);
-  plan.set_has_duplex_disks(2 * std::ranges::count(conditions, true, &sort::RereadConditions::has_duplex_disks) >
-                            std::ssize(conditions));
+  plan.set_link_cost(std::ranges::max(link_costs));
+  plan.set_has_duplex_disks(summaries.front().capacity().has_duplex_disks());
   for (; plan.step_fraction() <= kMaxCoarseStepFraction;
        plan.set_step_fraction(kCoarseningFactor * plan.step_fraction())) {
-    plan.set_step_count(plan.has_presorted_input() ? count_merge_steps(plan.step_fraction())
-                                                   : choose_reread_schedule(get_conditions(plan)).get_step_count());
+    plan.set_step_count(plan.has_presorted_input()
+                            ? count_merge_steps(plan.step_fraction())
+                            : choose_fastest_schedule(get_costs(plan), {plan.step_fraction(), plan.retained_fraction()},
+                                                      plan.is_forced())
+                                  .get_step_count());
     if (plan.step_count() == 0) break;
     set_cuts(summaries, ranges, record_counts, plan);
     for (int index = 0; index < plan.ranges_size(); ++index) {
@@ -188,11 +185,12 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
 
 sort::RereadSchedule choose_reread_schedule(const pb::RereadPlan& plan, double capacity_factor) {
   if (plan.step_count() == 0) return {};
-  sort::RereadConditions conditions = get_conditions(plan);
-  conditions.retained_fraction *= capacity_factor;
-  conditions.compression_ratio = std::max(1.0, capacity_factor);
-  conditions.max_merged_fraction = (plan.step_count() - 1e-6) * plan.step_fraction();
-  sort::RereadSchedule schedule = choose_reread_schedule(conditions);
+  sort::RereadSchedule schedule =
+      choose_fastest_schedule(compress_runs(get_costs(plan), std::max(1.0, capacity_factor)),
+                              {.step_fraction = plan.step_fraction(),
+                               .retained_fraction = plan.retained_fraction() * capacity_factor,
+                               .max_merged_fraction = (plan.step_count() - 1e-6) * plan.step_fraction()},
+                              plan.is_forced());
   // The schedule's spare memory has no room for the presorted records of further steps.
   if (plan.has_presorted_input()) schedule.lookahead_step_count = sort::kLookaheadStepCount;
   return schedule;

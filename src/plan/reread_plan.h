@@ -3,17 +3,14 @@
 #include <span>
 
 #include "plan/sort_shape.h"
+#include "plan/time_model.h"
 #include "proto/sort_round.pb.h"
-#include "sort/partition/reread_schedule.h"
 
 namespace pipesort::plan {
 
-// A recovery round reads all input for a part of the records. If that part is below this, spilling is cheaper.
-inline constexpr double kMinRereadSortedFraction = 0.5;
-
-// Returns the conditions of a member with `capacity` whose range holds `range_bytes`.
-sort::RereadConditions make_reread_conditions(const pb::MemberCapacity& capacity, double range_bytes,
-                                              const SortShape& shape, std::size_t member_count);
+// Returns the schedule that the senders of a round will choose, if `range` is the one of which memory holds the least.
+sort::RereadSchedule predict_reread_schedule(const pb::RoundCosts& costs, const RangeComposition& range,
+                                             const SortShape& shape, std::size_t member_count);
 
 // Returns the cuts of `ranges`, with as many steps as incompressible records need. There may be none.
 pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> ranges,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 
 #include "proto/common.pb.h"
@@ -20,6 +21,8 @@ struct SortShape {
   bool has_output_parity = false;
   // Parity bytes per output byte on the node that stores the most, which depends on the failure domains.
   double output_parity_fraction = 0;
+  // The output's replicas or parity groups stay inside the racks, and so do not load the uplinks.
+  bool is_protection_inside_racks = false;
   pb::ExchangeRoute exchange_route = pb::ExchangeRoute::automatic;
   // A recovery round scans all records, but sorts only this part of them.
   double sorted_fraction = 1;
@@ -29,6 +32,14 @@ struct SortShape {
 
   // Size of one replica of the input or output.
   double get_bytes() const { return static_cast<double>(record_count) * record_size; }
+
+  bool has_protected_input() const { return input_replica_count > 1 || input_column_count > 0; }
+
+  // The bytes that other disks read to provide one byte of a slow disk's input. Infinite if they cannot.
+  double get_reads_per_moved_byte() const {
+    if (!has_protected_input()) return HUGE_VAL;
+    return input_replica_count > 1 ? 1 : input_column_count;
+  }
 
   // The bytes that a node sends for each byte of its output. A parity holder forwards one of a row's two parity units.
   double get_output_link_factor() const {

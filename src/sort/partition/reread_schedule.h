@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 namespace pipesort::sort {
 
@@ -13,22 +14,11 @@ inline double get_cut_fraction(std::uint32_t step, double step_fraction) {
   return (step + kLookaheadStepCount - 1) * step_fraction;
 }
 
-struct RereadConditions {
+struct RereadLimits {
   // The distance between two cuts, as a part of a range.
   double step_fraction = 1.0 / 64;
   // The part of its range that a receiver's memory holds.
   double retained_fraction = 1;
-  // Of spilled runs. Input is read again uncompressed.
-  double compression_ratio = 1;
-  // The time to send a node's whole input, divided by the time to read it.
-  double link_cost = 0;
-  // The bytes that a node writes, and sends, for each byte of its output.
-  double output_disk_factor = 1;
-  double output_link_factor = 0;
-  // Reads and writes do not share the disks' time.
-  bool has_duplex_disks = false;
-  // Rereads even if memory holds everything, or spilling would be faster.
-  bool is_forced = false;
   // Limits RereadSchedule::merged_fraction.
   double max_merged_fraction = 0.9;
 };
@@ -43,8 +33,6 @@ struct RereadSchedule {
   double spilled_fraction = 0;
   // At least kLookaheadStepCount, and more if memory has room for further steps.
   std::uint32_t lookahead_step_count = kLookaheadStepCount;
-  // Of both passes, as a multiple of the time to read the input.
-  double cost = 0;
 
   double get_withheld_fraction() const { return merged_fraction * resend_ratio; }
   // Returns the part of the input that is read twice.
@@ -55,7 +43,11 @@ struct RereadSchedule {
   std::uint32_t choose_step(double tail_fraction) const;
 };
 
-// Returns the schedule that takes the least time. It withholds nothing if that is no slower.
-RereadSchedule choose_reread_schedule(RereadConditions conditions);
+// Returns the schedule with the lowest cost among those that fit in memory. It withholds nothing if that costs no more.
+RereadSchedule choose_reread_schedule(const RereadLimits& limits,
+                                      const std::function<double(const RereadSchedule&)>& get_cost);
+
+// The same with the fewest disk bytes.
+RereadSchedule choose_reread_schedule(const RereadLimits& limits);
 
 }  // namespace pipesort::sort

@@ -4,6 +4,8 @@
 
 #include <cmath>
 #include <numbers>
+#include <random>
+#include <utility>
 
 #include "plan/calibration_noise.h"
 #include "plan/parity_settings.h"
@@ -30,6 +32,13 @@ struct Cluster {
   double predict_t2_ratio(const SortScenario& scenario = {}) const {
     const pb::Prediction prediction = predict(scenario);
     return prediction.seconds() / prediction.two_pass_seconds();
+  }
+
+  // To the input and the output.
+  void add_parity() {
+    assume_input_parity(nodes, shape);
+    shape.has_output_parity = true;
+    shape.output_parity_fraction = estimate_parity_fraction(nodes.size());
   }
 
   std::vector<pb::NodeHardware> nodes;
@@ -200,6 +209,77 @@ TEST(CostModelTest, RereadsOnlyWhereThatIsFaster) {
   EXPECT_LT(prediction.seconds(), 0.92 * cluster.predict().seconds());
   cluster.shape = {.record_count = cluster.shape.record_count / 2};
   EXPECT_EQ(cluster.predict().exchange_route(), pb::ExchangeRoute::direct);
+}
+
+TEST(CostModelTest, ChoosesTheFastestRouteAtEveryRatioOfDataToMemory) {
+  std::mt19937_64 random(1);
+  const auto draw_between = [&](double low, double high) {
+    return low * std::pow(high / low, std::uniform_real_distribution()(random));
+  };
+  for (int trial = 0; trial < 300; ++trial) {
+    const Profile& profile = get_profiles()[random() % get_profiles().size()];
+    Cluster cluster(profile.name, static_cast<std::size_t>(draw_between(5, 60)));
+    const double memory_bytes = static_cast<double>(profile.memory_bytes * cluster.nodes.size());
+    cluster.shape.record_count = static_cast<std::uint64_t>(draw_between(0.3, 30) * memory_bytes / 100);
+    if (random() % 2 == 0) cluster.add_parity();
+    // A recovery round.
+    if (random() % 2 == 0) cluster.shape.sorted_fraction = 1.0025 - draw_between(0.01, 1);
+    const SortScenario scenario{.compression_ratio = random() % 4 == 0 ? 2.0 : 1.0,
+                                .network_oversubscription = random() % 4 == 0 ? draw_between(1, 8) : 1};
+    const double seconds = cluster.predict(scenario).seconds();
+    for (const pb::ExchangeRoute route : {pb::ExchangeRoute::direct, pb::ExchangeRoute::deferred}) {
+      cluster.shape.exchange_route = route;
+      EXPECT_LE(seconds, 1.002 * cluster.predict(scenario).seconds()) << "trial=" << trial << " route=" << route;
+    }
+  }
+}
+
+TEST(CostModelTest, FewMachinesRereadAndSpill) {
+  Cluster cluster("ledger", 130);
+  cluster.shape.record_count = 400'000'000'000;
+  cluster.add_parity();
+  EXPECT_EQ(cluster.predict().exchange_route(), pb::ExchangeRoute::deferred);
+  EXPECT_GT(cluster.predict().spilled_bytes_per_node(), 100e9);
+}
+
+TEST(CostModelTest, RecoveryRoundTakesLongerTheMoreItSortsAndSpillsNothing) {
+  Cluster cluster("ledger", 32);
+  cluster.add_parity();
+  cluster.nodes.pop_back();
+  cluster.shape.rebuilt_fraction = 1.0 / 32;
+  double previous_seconds = 0;
+  for (int part_count = 1; part_count <= 32; ++part_count) {
+    cluster.shape.sorted_fraction = part_count / 32.0;
+    const pb::Prediction prediction = cluster.predict();
+    EXPECT_GT(prediction.seconds(), std::exchange(previous_seconds, prediction.seconds()));
+    EXPECT_EQ(prediction.spilled_bytes_per_node(), 0) << part_count;
+  }
+}
+
+TEST(CostModelTest, UplinksCarryParityUnlessItStaysInsideTheRacks) {
+  Cluster cluster("ledger", 400);
+  cluster.add_parity();
+  const double seconds = cluster.predict().seconds();
+  SortScenario scenario;
+  for (int index = 0; index < 400; ++index) scenario.uplinks.push_back({std::to_string(index / 40), 40 * 1250e6 / 4});
+  EXPECT_EQ(cluster.predict(scenario).bottleneck(), "uplink");
+  EXPECT_THAT(cluster.predict(scenario).seconds() / seconds, AllOf(Ge(1.7), Le(2)));
+  cluster.shape.is_protection_inside_racks = true;
+  EXPECT_THAT(cluster.predict(scenario).seconds() / seconds, AllOf(Ge(1.02), Le(1.18)));
+}
+
+TEST(CostModelTest, InputParityHidesASlowDiskInALargeCluster) {
+  Cluster cluster("ledger", 400);
+  EXPECT_GT(cluster.predict({.slow_disk_factor = 10}).seconds(), 3 * cluster.predict().seconds());
+  cluster.add_parity();
+  EXPECT_THAT(cluster.predict({.slow_disk_factor = 10}).seconds() / cluster.predict().seconds(),
+              AllOf(Ge(1), Le(1.08)));
+}
+
+TEST(CostModelTest, SlowNodeCostsMoreWithAnEqualRange) {
+  Cluster cluster("standin", 8);
+  scale_disk_rates(cluster.nodes[3], 0.5);
+  EXPECT_GT(cluster.predict({.has_equal_ranges = true}).seconds(), 1.3 * cluster.predict().seconds());
 }
 
 TEST(CostModelTest, RereadingLetsASlowLinkWorkDuringTheMerge) {

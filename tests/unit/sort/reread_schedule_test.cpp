@@ -30,49 +30,29 @@ double find_peak_memory(const RereadSchedule& schedule) {
   return peak;
 }
 
-TEST(RereadScheduleTest, SecondReadsFitInTheMemoryThatTheMergeHasFreed) {
-  for (const double link_cost : {0.0, 0.6, 2.5, 8.0}) {
-    for (const double retained_fraction : {0.05, 0.2, 0.37, 0.47, 0.6, 0.95, 3.0}) {
-      const RereadSchedule schedule =
-          choose_reread_schedule({.retained_fraction = retained_fraction, .link_cost = link_cost});
-      EXPECT_LE(find_peak_memory(schedule), retained_fraction + 0.002) << retained_fraction << " " << link_cost;
+TEST(RereadScheduleTest, SecondReadsOfEveryCandidateFitInTheMemoryThatTheMergeHasFreed) {
+  for (const double retained_fraction : {0.05, 0.2, 0.37, 0.47, 0.6, 0.95, 3.0}) {
+    const auto check_schedule = [&](const RereadSchedule& schedule) {
+      EXPECT_LE(find_peak_memory(schedule), retained_fraction + 0.002) << schedule.merged_fraction;
       EXPECT_LE(schedule.get_reread_fraction() + schedule.spilled_fraction, 1.001);
+    };
+    for (const double withheld_fraction : {0.3, 0.6}) {
+      check_schedule(
+          choose_reread_schedule({.retained_fraction = retained_fraction}, [&](const RereadSchedule& candidate) {
+            check_schedule(candidate);
+            return std::abs(candidate.get_withheld_fraction() - withheld_fraction);
+          }));
     }
   }
 }
 
-TEST(RereadScheduleTest, CostIsNearTheLogarithmOfTheRetainedFraction) {
+TEST(RereadScheduleTest, RereadFractionIsNearTheLogarithmOfTheRetainedFraction) {
   for (const double retained_fraction : {0.5, 0.6, 0.8}) {
     const RereadSchedule schedule = choose_reread_schedule({.retained_fraction = retained_fraction});
-    EXPECT_NEAR(schedule.cost, 2.02 - std::log(retained_fraction), 0.02);
+    EXPECT_NEAR(schedule.get_reread_fraction() + 2.06 * schedule.spilled_fraction, 0.02 - std::log(retained_fraction),
+                0.02);
     EXPECT_LT(schedule.spilled_fraction, 0.01);
   }
-}
-
-TEST(RereadScheduleTest, CompressibleRecordsAreSpilled) {
-  EXPECT_EQ(choose_reread_schedule({.retained_fraction = 0.8, .compression_ratio = 2.5}).get_step_count(), 0);
-}
-
-TEST(RereadScheduleTest, DataThatFitsIsWithheldOnlyForASlowLink) {
-  EXPECT_EQ(choose_reread_schedule({.retained_fraction = 1.1, .link_cost = 0.9}).get_step_count(), 0);
-  const RereadSchedule schedule = choose_reread_schedule({.retained_fraction = 1.1, .link_cost = 3});
-  EXPECT_GT(schedule.get_step_count(), 0);
-  EXPECT_LT(schedule.cost, 3.6);
-}
-
-TEST(RereadScheduleTest, DuplexDisksLetASlowLinkWorkLonger) {
-  const RereadSchedule shared = choose_reread_schedule({.retained_fraction = 0.45, .link_cost = 2});
-  const RereadSchedule duplex =
-      choose_reread_schedule({.retained_fraction = 0.45, .link_cost = 2, .has_duplex_disks = true});
-  EXPECT_GT(duplex.merged_fraction, shared.merged_fraction + 0.1);
-  EXPECT_LE(find_peak_memory(duplex), 0.452);
-}
-
-TEST(RereadScheduleTest, DuplexDisksOnlySpillIfTheLinkIsFast) {
-  const RereadSchedule schedule =
-      choose_reread_schedule({.retained_fraction = 0.6, .link_cost = 0.3, .has_duplex_disks = true});
-  EXPECT_EQ(schedule.get_step_count(), 0);
-  EXPECT_DOUBLE_EQ(schedule.cost, 2);
 }
 
 }  // namespace
