@@ -27,7 +27,10 @@ struct DiskOperation {
   std::size_t size = 0;
   Clock::time_point submit_time;
   DiskCallback callback;
+  // It is a piece of a longer request, but not the last.
+  bool has_next_piece = false;
 
+  bool is_redundant() const { return request.stall_policy != StallPolicy::kWait; }
   HeadPosition get_start() const {
     return is_sync ? HeadPosition{} : HeadPosition{request.file->get_id(), request.offset};
   }
@@ -42,6 +45,8 @@ struct DiskOperation {
            (request.direction == IoDirection::kRead && overlap <= kMaxReadOverlapBytes && overlap < size);
   }
 };
+
+using OperationPredicate = std::function<bool(const DiskOperation&)>;
 
 // What lies below a disk's scheduler. Implementations are thread-safe.
 class Device {

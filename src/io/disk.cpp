@@ -10,6 +10,9 @@
 namespace pipesort::io {
 namespace {
 
+// A disk at a hundredth of its rate still finishes a piece of a request in less time.
+constexpr double kUnresponsiveSeconds = 2 * kStallSeconds;
+
 std::unique_ptr<Device> create_device(const DiskOptions& options) {
   if (options.emulation_file.empty()) return std::make_unique<RealDevice>();
   // An emulation file on the disk itself is missing while the disk is not mounted.
@@ -72,11 +75,13 @@ DiskFuture Disk::submit(DiskRequest request) {
   return future;
 }
 
-DiskFuture Disk::submit_sync(std::shared_ptr<File> file, SyncSite site) {
+DiskFuture Disk::submit_sync(std::shared_ptr<File> file, StallPolicy stall_policy, SyncSite site) {
   DiskFuture future;
   DiskDispatcher& dispatcher = choose_dispatcher(*file);
-  dispatcher.submit(
-      {.request = {.file = std::move(file)}, .is_sync = true, .sync_site = site, .callback = future.make_callback()});
+  dispatcher.submit({.request = {.file = std::move(file), .stall_policy = stall_policy},
+                     .is_sync = true,
+                     .sync_site = site,
+                     .callback = future.make_callback()});
   return future;
 }
 
@@ -99,7 +104,7 @@ Buffer Disk::write(std::shared_ptr<File> file, std::uint64_t offset, Buffer buff
 }
 
 void Disk::sync(std::shared_ptr<File> file, const std::stop_token& stop, SyncSite site) {
-  submit_sync(std::move(file), site).wait(stop);
+  submit_sync(std::move(file), StallPolicy::kWait, site).wait(stop);
 }
 
 std::shared_ptr<File> Disk::create_scratch_file() {
@@ -151,6 +156,8 @@ pb::DiskStatus Disk::get_status() const {
   status.set_write_failure(dispatcher_->get_write_failure());
   if (status.failure().empty()) status.set_total_bytes(get_space_bytes(directory_).total);
   status.set_file_system_id(file_system_id_);
+  status.set_is_stalled(status.failure().empty() && is_stalled());
+  status.set_is_unresponsive(status.is_stalled() && dispatcher_->get_backlog().running_seconds >= kUnresponsiveSeconds);
   status.set_current_bytes_per_second(get_bytes_per_second());
   return status;
 }
@@ -170,6 +177,19 @@ bool Disk::has_resumed() const { return dispatcher_->has_resumed(); }
 bool Disk::try_recover() {
   file_system_id_ = File::open_directory(directory_)->get_file_system_id();
   return dispatcher_->try_recover();
+}
+
+DiskBacklog Disk::measure_backlog() {
+  dispatcher_->remove_cancelled_operations();
+  return dispatcher_->get_backlog();
+}
+
+void Disk::set_stalled(bool is_stalled) { dispatcher_->set_stalled(is_stalled); }
+
+bool Disk::is_stalled() const { return dispatcher_->is_stalled(); }
+
+void Disk::check_not_stalled() const {
+  if (is_stalled()) std::rethrow_exception(dispatcher_->make_stall_error());
 }
 
 void Disk::enforce_deadline() {

@@ -8,6 +8,7 @@
 #include "io/declared_bytes.h"
 #include "io/device.h"
 #include "io/disk_request.h"
+#include "io/stall_detector.h"
 #include "proto/common.pb.h"
 #include "util/clock.h"
 #include "util/mutex.h"
@@ -48,7 +49,8 @@ class Disk {
   DiskFuture submit(DiskRequest request);
 
   // Queues File::sync() of a file or directory. It covers only the writes that have completed before this call.
-  DiskFuture submit_sync(std::shared_ptr<File> file, SyncSite site = SyncSite::get_caller());
+  DiskFuture submit_sync(std::shared_ptr<File> file, StallPolicy stall_policy = StallPolicy::kWait,
+                         SyncSite site = SyncSite::get_caller());
 
   // Blocking calls, which throw the request's error or CancelledError. Both transfer buffer.size() rounded up to
   // kIoAlignment, and return the buffer. read() shrinks it if the file ends earlier; write() pads with zeros.
@@ -73,7 +75,7 @@ class Disk {
   pb::DiskRates get_rates() const;
   // See Device::is_reported_rotational().
   bool is_reported_rotational() const { return device_->is_reported_rotational(file_system_id_); }
-  // Running estimate of the transfer rate without seeks. Always positive.
+  // Running estimate of the transfer rate without seeks. It falls while a request is overdue. Always positive.
   double get_bytes_per_second() const;
   // Cumulative since construction. seek_count counts the requests that did not continue the previous one.
   pb::DiskUsage get_usage() const;
@@ -99,6 +101,14 @@ class Disk {
   // Marks the disk failed if a running request has missed the deadline. DiskSet calls this
   // kChecksPerIoTimeout times per deadline.
   void enforce_deadline();
+
+  // Also completes the queued requests that have been cancelled. DiskSet calls this several times per second.
+  DiskBacklog measure_backlog();
+  // See StallDetector and StallPolicy. A stalled disk stays usable for the requests that have no alternative.
+  void set_stalled(bool is_stalled);
+  bool is_stalled() const;
+  // Throws the error that a redundant request would get.
+  void check_not_stalled() const;
 
  private:
   DiskDispatcher& choose_dispatcher(const File& file);

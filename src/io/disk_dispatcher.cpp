@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "io/disk_marker.h"
+#include "io/request_pieces.h"
 #include "util/logging.h"
 #include "util/numeric.h"
 #include "util/wait.h"
@@ -14,6 +15,8 @@ namespace pipesort::io {
 namespace {
 
 constexpr Seconds kThreadIdleTimeout{2};
+// A request is overdue if it takes this much longer than its transfer should.
+constexpr double kOverdueSeconds = 0.05;
 // A disk with slower seeks has a head. Concurrent requests would make the kernel interleave streams on it.
 constexpr double kRotationalSeekSeconds = 0.002;
 constexpr std::size_t kRotationalQueueDepth = 2;
@@ -25,10 +28,6 @@ constexpr std::size_t kMaxUnsplitBytes = kMiB;
 constexpr std::uint64_t kMinPreallocatedRequestCount = 8;
 constexpr std::uint64_t kMaxPreallocatedBytes = 256 * kMiB;
 constexpr std::uint64_t kFreeBytesPerPreallocatedByte = 64;
-
-Seconds choose_time_slice(double seek_seconds) {
-  return Seconds(std::clamp(kSeeksPerTimeSlice * seek_seconds, 0.005, 0.5));
-}
 
 // Releases the operation's file and memory first, so that a caller who sees the result can reuse them.
 void complete_operation(DiskOperation operation, const DiskResult& result) {
@@ -48,18 +47,22 @@ void DiskDispatcher::submit(DiskOperation operation) {
   operation.size = operation.request.get_size();
   operation.submit_time = Clock::now();
   MutexLock lock(mutex_);
-  if (!failure_.empty() || stop_source_.stop_requested()) {
-    const DiskResult result{.error = make_failure_error()};
+  const bool is_closed = !failure_.empty() || stop_source_.stop_requested();
+  if (is_closed || (is_stalled_ && operation.is_redundant())) {
+    const DiskResult result{.error = is_closed ? make_failure_error() : make_stall_error()};
     lock.unlock();
     complete_operation(std::move(operation), result);
     return;
   }
-  if (thread_count_ < std::min(get_queue_depth(), busy_thread_count_ + queue_.get_size() + 1)) {
+  std::vector<DiskOperation> pieces = split_operation(std::move(operation), rate_estimator_.get_bytes_per_second());
+  while (thread_count_ < std::min(get_queue_depth(), busy_thread_count_ + queue_.get_size() + pieces.size())) {
     std::thread([self = shared_from_this()] { self->run_thread(); }).detach();
     ++thread_count_;
   }
-  get_queued_bytes(operation) += operation.size;
-  queue_.push(std::move(operation));
+  for (DiskOperation& piece : pieces) {
+    get_queued_bytes(piece) += piece.size;
+    queue_.push(std::move(piece));
+  }
   work_available_.notify_one();
 }
 
@@ -79,8 +82,8 @@ void DiskDispatcher::run_thread() {
 void DiskDispatcher::run_next_operation(MutexLock& lock) {
   const Clock::time_point now = Clock::now();
   if (running_.empty()) accounted_time_ = now;
-  RequestQueue::Selection selection = queue_.pop(now);
-  const auto running = running_.insert(running_.end(), {std::move(selection.operation), selection.needs_seek});
+  FairQueue::Selection selection = queue_.pop(now, rate_estimator_.get_bytes_per_second());
+  const auto running = running_.insert(running_.end(), {std::move(selection.operation), selection.needs_seek, now});
   ++busy_thread_count_;
   if (can_start_operation()) work_available_.notify_one();
   const bool preallocates = running->operation.request.may_preallocate && statistics_.calibrated_rates.is_hard_disk();
@@ -174,12 +177,12 @@ void DiskDispatcher::record_completion(const RunningOperation& running, const Di
   } else {
     usage.set_bytes_written(usage.bytes_written() + result.transferred_bytes);
   }
-  rate_estimator_.add_request(result.transferred_bytes, busy_seconds, running.needs_seek);
+  rate_estimator_.add_request(result.transferred_bytes, busy_seconds, running.needs_seek,
+                              !running.operation.has_next_piece);
 }
 
 void DiskDispatcher::fail_operations(MutexLock& lock, const std::exception_ptr& error, bool includes_running) {
-  std::list<DiskOperation> operations = queue_.take_all();
-  for (const DiskOperation& operation : operations) get_queued_bytes(operation) -= operation.size;
+  std::list<DiskOperation> operations = take_queued_operations([](const DiskOperation&) { return true; });
   if (includes_running) {
     // The running operations keep their memory until the kernel returns.
     for (RunningOperation& running : running_) {
@@ -188,6 +191,17 @@ void DiskDispatcher::fail_operations(MutexLock& lock, const std::exception_ptr& 
   }
   stop_source_.request_stop();
   work_available_.notify_all();
+  complete_operations(lock, std::move(operations), error);
+}
+
+std::list<DiskOperation> DiskDispatcher::take_queued_operations(const OperationPredicate& predicate) {
+  std::list<DiskOperation> operations = queue_.take_if(predicate);
+  for (const DiskOperation& operation : operations) get_queued_bytes(operation) -= operation.size;
+  return operations;
+}
+
+void DiskDispatcher::complete_operations(MutexLock& lock, std::list<DiskOperation> operations,
+                                         const std::exception_ptr& error) {
   ++active_callback_count_;
   run_unlocked(lock, [&] {
     for (DiskOperation& operation : operations) complete_operation(std::move(operation), {.error = error});
@@ -253,6 +267,7 @@ void DiskDispatcher::clear_failure() {
   failure_.clear();
   write_failure_.clear();
   has_resumed_ = false;
+  is_stalled_ = false;
   stop_source_ = {};
   // The time for which the device hung says nothing about its rate.
   rate_estimator_.reset(statistics_.calibrated_rates);
@@ -279,17 +294,78 @@ std::exception_ptr DiskDispatcher::make_failure_error() const {
   return std::make_exception_ptr(DiskFailedError("disk {} has failed: {}", directory_.string(), failure_));
 }
 
+std::exception_ptr DiskDispatcher::make_stall_error() const {
+  return std::make_exception_ptr(
+      IoError("disk {} is stalled: it hangs, or is far slower than the other disks", directory_.string()));
+}
+
+void DiskDispatcher::remove_cancelled_operations() {
+  MutexLock lock(mutex_);
+  std::list<DiskOperation> operations =
+      take_queued_operations([](const DiskOperation& operation) { return operation.request.stop.stop_requested(); });
+  if (operations.empty()) return;
+  complete_operations(lock, std::move(operations),
+                      std::make_exception_ptr(CancelledError("the request was cancelled")));
+}
+
+DiskBacklog DiskDispatcher::get_backlog() const {
+  const MutexLock lock(mutex_);
+  const Clock::time_point now = Clock::now();
+  DiskBacklog backlog{.bytes_per_second = get_current_rate()};
+  const auto add_operation = [&](const DiskOperation& operation) {
+    if (!operation.is_redundant() || !operation.callback) return;
+    backlog.redundant_wait_seconds =
+        std::max(backlog.redundant_wait_seconds, Seconds(now - operation.submit_time).count());
+    backlog.redundant_bytes += operation.size;
+    backlog.redundant_file_bytes = std::max(backlog.redundant_file_bytes, operation.request.offset + operation.size);
+  };
+  queue_.visit_operations(add_operation);
+  for (const RunningOperation& running : running_) add_operation(running.operation);
+  if (!running_.empty()) backlog.running_seconds = Seconds(now - running_.front().start_time).count();
+  return backlog;
+}
+
+double DiskDispatcher::get_current_rate() const {
+  const double rate = rate_estimator_.get_bytes_per_second();
+  if (running_.empty()) return rate;
+  double due_seconds = kOverdueSeconds;
+  for (const RunningOperation& running : running_) due_seconds += static_cast<double>(running.operation.size) / rate;
+  return rate * due_seconds / std::max(due_seconds, Seconds(Clock::now() - running_.front().start_time).count());
+}
+
+void DiskDispatcher::set_stalled(bool is_stalled) {
+  MutexLock lock(mutex_);
+  if (std::exchange(is_stalled_, is_stalled) == is_stalled) return;
+  spdlog::warn("{} directory={}", is_stalled ? "disk_stalled" : "disk_stall_ended",
+               quote_log_value(directory_.string()));
+  if (!is_stalled) return;
+  std::list<DiskOperation> operations = take_queued_operations(&DiskOperation::is_redundant);
+  for (RunningOperation& running : running_) {
+    if (!running.operation.is_redundant()) continue;
+    DiskOperation& failed = operations.emplace_front();
+    failed.callback = std::exchange(running.operation.callback, nullptr);
+    if (running.operation.request.stall_policy != StallPolicy::kFailAndRelease) continue;
+    failed.request.memory_owner = std::move(running.operation.request.memory_owner);
+  }
+  complete_operations(lock, std::move(operations), make_stall_error());
+}
+
+bool DiskDispatcher::is_stalled() const {
+  const MutexLock lock(mutex_);
+  return is_stalled_;
+}
+
 void DiskDispatcher::set_rates(const pb::DiskRates& rates) {
   const MutexLock lock(mutex_);
   statistics_.calibrated_rates = rates;
   rate_estimator_.reset(rates);
-  queue_.set_time_slice(choose_time_slice(rates.seek_seconds()));
+  queue_.set_seek_seconds(rates.seek_seconds());
 }
 
 DiskDispatcher::Statistics DiskDispatcher::get_statistics() const {
   const MutexLock lock(mutex_);
   Statistics statistics = statistics_;
-  statistics.bytes_per_second = rate_estimator_.get_bytes_per_second();
+  statistics.bytes_per_second = get_current_rate();
   if (!running_.empty() && failure_.empty()) {
     statistics.usage.set_busy_seconds(statistics.usage.busy_seconds() +
                                       Seconds(Clock::now() - accounted_time_).count());

@@ -4,8 +4,9 @@
 #include <list>
 #include <string>
 
+#include "io/fair_queue.h"
 #include "io/rate_estimator.h"
-#include "io/request_queue.h"
+#include "io/stall_detector.h"
 #include "util/mutex.h"
 
 namespace pipesort::io {
@@ -53,6 +54,14 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   // Throws the error that a request would get.
   void check_usable() const;
 
+  // Completes the queued operations that have been cancelled, so that a slow disk does not keep their buffers.
+  void remove_cancelled_operations();
+  DiskBacklog get_backlog() const;
+  // Redundant operations fail while `is_stalled` is true.
+  void set_stalled(bool is_stalled);
+  bool is_stalled() const;
+  std::exception_ptr make_stall_error() const;
+
   void set_rates(const pb::DiskRates& rates);
   Statistics get_statistics() const;
 
@@ -61,6 +70,7 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
     // Its callback is empty if the failure of the disk has already been reported to it.
     DiskOperation operation;
     bool needs_seek;
+    Clock::time_point start_time;
     int deadline_check_count = 0;
   };
 
@@ -77,7 +87,11 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   void record_completion(const RunningOperation& running, const DiskResult& result) REQUIRES(mutex_);
   // Takes the callbacks of all queued operations, and of running ones if `includes_running`, and fails them.
   void fail_operations(MutexLock& lock, const std::exception_ptr& error, bool includes_running) REQUIRES(mutex_);
+  std::list<DiskOperation> take_queued_operations(const OperationPredicate& predicate) REQUIRES(mutex_);
+  void complete_operations(MutexLock& lock, std::list<DiskOperation> operations, const std::exception_ptr& error)
+      REQUIRES(mutex_);
   std::exception_ptr make_failure_error() const REQUIRES(mutex_);
+  double get_current_rate() const REQUIRES(mutex_);
   std::size_t get_queue_depth() const REQUIRES(mutex_);
   bool can_start_operation() REQUIRES(mutex_);
   std::uint64_t& get_queued_bytes(const DiskOperation& operation) REQUIRES(mutex_);
@@ -93,7 +107,7 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   std::stop_source stop_source_ GUARDED_BY(mutex_);
   std::condition_variable work_available_;
   std::condition_variable operation_finished_;
-  RequestQueue queue_ GUARDED_BY(mutex_);
+  FairQueue queue_ GUARDED_BY(mutex_);
   std::list<RunningOperation> running_ GUARDED_BY(mutex_);
   std::size_t thread_count_ GUARDED_BY(mutex_) = 0;
   // Threads that are in the device or in a callback.
@@ -105,6 +119,7 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
   // The failure is a missed deadline, and a request from before it is still running.
   bool is_hung_ GUARDED_BY(mutex_) = false;
   bool has_resumed_ GUARDED_BY(mutex_) = false;
+  bool is_stalled_ GUARDED_BY(mutex_) = false;
   RateEstimator rate_estimator_ GUARDED_BY(mutex_);
   Statistics statistics_ GUARDED_BY(mutex_);
   // While operations run: the time up to which statistics_ includes their busy time.

@@ -10,8 +10,19 @@
 
 #include "io/file.h"
 #include "util/mutex.h"
+#include "util/work_class.h"
 
 namespace pipesort::io {
+
+// What happens to a request while its disk is stalled; see StallDetector.
+enum class StallPolicy : std::uint8_t {
+  kWait,
+  // The request is *redundant*: its file can be rebuilt. It fails with an IoError, also if it is running.
+  kFail,
+  // The same for a write to an anonymous file that is then discarded, from the memory of an arena. The disk releases
+  // that memory at once: the kernel only reads it, and nobody will read what it writes.
+  kFailAndRelease,
+};
 
 // One vectored transfer. Offset, addresses and sizes must be multiples of kIoAlignment.
 struct DiskRequest {
@@ -24,12 +35,14 @@ struct DiskRequest {
   // as long as the kernel may touch the memory, even if the caller has been cancelled or the request has timed out.
   // Otherwise it drops the reference before it reports completion.
   std::shared_ptr<const void> memory_owner;
-  // Goes before other queued requests; see RequestQueue. Meant for small reads that a whole job waits for.
+  // Goes before the others of its class; see RequestQueue. Meant for small reads that a whole job waits for.
   bool is_urgent = false;
   // If a stop is requested before the transfer starts, the request fails with CancelledError and costs no disk time.
   std::stop_token stop;
   // For a write to a growing file that is later truncated or discarded: a hard disk may extend the file further.
   bool may_preallocate = false;
+  StallPolicy stall_policy = StallPolicy::kWait;
+  WorkClass work_class = ScopedWorkClass::get_current();
 
   std::size_t get_size() const;
 };

@@ -80,6 +80,8 @@ DiskEmulation EmulatedDevice::apply_fault(const DiskOperation& operation, const 
   while (emulation.fault == DiskFault::kHang) {
     time_source_->sleep_until(time_source_->get_time() + kHangPollInterval, stop);
     emulation = reload_emulation();
+    // The memory of an abandoned write has been reused, and sanitizers do not know that reading it is harmless.
+    if (emulation.fault != DiskFault::kHang) throw_if_cancelled(operation.request.stop);
   }
   const bool is_write = !operation.is_sync && operation.request.direction == IoDirection::kWrite;
   const bool is_read = !operation.is_sync && !is_write;

@@ -24,11 +24,11 @@ void RateEstimator::reset(const pb::DiskRates& rates) {
   weighted_seconds_ = mean_rate > 0 ? kCalibrationBytes / mean_rate : 0;
 }
 
-void RateEstimator::add_request(std::size_t bytes, double seconds, bool needed_seek) {
+void RateEstimator::add_request(std::size_t bytes, double seconds, bool needed_seek, bool ends_request) {
   if (bytes < kMinRequestBytes) return;
   // A seek can be shorter than the calibrated mean, so it never accounts for all of the time.
   const double seek_seconds = needed_seek ? std::min(seek_seconds_, 0.9 * seconds) : 0;
-  const double decay = kDecayPerRequest * std::exp(-seconds / kDecaySeconds);
+  const double decay = (ends_request ? kDecayPerRequest : 1) * std::exp(-seconds / kDecaySeconds);
   weighted_bytes_ = weighted_bytes_ * decay + static_cast<double>(bytes);
   weighted_seconds_ = weighted_seconds_ * decay + seconds - seek_seconds;
 }

@@ -16,8 +16,9 @@ class RateEstimator {
   // Restarts from calibrated rates. Without them, the first request sets the estimate.
   void reset(const pb::DiskRates& rates);
 
-  // Ignores a request that is so small that its latency says little about the rate.
-  void add_request(std::size_t bytes, double seconds, bool needed_seek);
+  // Ignores a request that is so small that its latency says little about the rate. The pieces of a long request count
+  // as one.
+  void add_request(std::size_t bytes, double seconds, bool needed_seek, bool ends_request = true);
 
   // Always positive.
   double get_bytes_per_second() const;

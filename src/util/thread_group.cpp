@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "util/work_class.h"
+
 namespace pipesort {
 
 ThreadGroup::ThreadGroup(const std::stop_token& parent)
@@ -16,7 +18,9 @@ ThreadGroup::~ThreadGroup() {
 
 void ThreadGroup::spawn(const std::string& name, std::function<void(const std::stop_token&)> function) {
   constexpr std::size_t kMaxNameLength = 15;
-  threads_.emplace_back([this, thread_name = name.substr(0, kMaxNameLength), function = std::move(function)] {
+  threads_.emplace_back([this, thread_name = name.substr(0, kMaxNameLength), function = std::move(function),
+                         work_class = ScopedWorkClass::get_current()] {
+    const ScopedWorkClass scope(work_class);
     pthread_setname_np(pthread_self(), thread_name.c_str());
     try {
       function(stop_source_.get_token());

@@ -132,6 +132,43 @@ TEST_F(DiskTest, HungRequestFailsAllWaitersButKeepsItsBuffer) {
   wait_until_buffers_are_free();
 }
 
+TEST_F(DiskTest, StallFailsOnlyRedundantRequestsAndReleasesTheirBuffers) {
+  const auto disk = make_blocking_disk();
+  const auto submit_redundant_write = [&] {
+    DiskRequest request = make_request(IoDirection::kWrite, file, 0, kMiB);
+    request.stall_policy = StallPolicy::kFailAndRelease;
+    return disk->submit(std::move(request));
+  };
+  const DiskFuture running = submit_redundant_write();
+  gate->started.acquire();
+  const DiskFuture queued = submit_redundant_write();
+  const DiskFuture only_copy = submit_write(*disk);
+  disk->set_stalled(true);
+  for (const DiskFuture& future : {running, queued, submit_redundant_write()}) {
+    EXPECT_THAT([&] { future.wait(); }, testing::ThrowsMessage<IoError>(testing::HasSubstr("stalled")));
+  }
+  EXPECT_EQ(arena->get_free_bytes(), arena->get_capacity() - kIoAlignment);
+  gate->release.set_value();
+  EXPECT_EQ(only_copy.wait(), kIoAlignment);
+  disk->set_stalled(false);
+  EXPECT_EQ(submit_redundant_write().wait(), kMiB);
+}
+
+TEST_F(DiskTest, CancelledRequestBehindAHungOneReleasesItsBuffer) {
+  const auto disk = make_blocking_disk();
+  submit_write(*disk);
+  gate->started.acquire();
+  const std::stop_source stop;
+  DiskRequest request = make_request(IoDirection::kRead, file, 0, kMiB);
+  request.stop = stop.get_token();
+  const DiskFuture queued = disk->submit(std::move(request));
+  stop.request_stop();
+  disk->measure_backlog();
+  EXPECT_THROW(queued.wait(), CancelledError);
+  EXPECT_EQ(arena->get_free_bytes(), arena->get_capacity() - kIoAlignment);
+  gate->release.set_value();
+}
+
 TEST_F(DiskTest, DestructionCancelsPendingRequests) {
   auto disk = std::make_unique<Disk>(emulate_disk({.fault = DiskFault::kHang}));
   const std::vector<DiskFuture> futures = {submit_write(*disk), submit_write(*disk)};

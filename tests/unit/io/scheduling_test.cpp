@@ -22,7 +22,7 @@ class RequestQueueTest : public IoTest {
   std::vector<std::uint64_t> drain_queue() {
     std::vector<std::uint64_t> offsets;
     for (Clock::time_point now; queue.get_size() > 0; now += std::chrono::seconds(1)) {
-      offsets.push_back(queue.pop(now).operation.request.offset);
+      offsets.push_back(queue.pop(now).request.offset);
     }
     return offsets;
   }
