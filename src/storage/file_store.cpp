@@ -37,24 +37,30 @@ FileStore::FileStore(std::string worker_name, io::DiskSet& disks, const std::vec
 }
 
 std::vector<pb::StoredDataset> FileStore::list_datasets() const {
-  return collect_datasets(&ManagedDirectory::list_datasets);
+  return collect_entries<pb::StoredDataset>(&ManagedDirectory::list_datasets);
 }
 
 std::vector<pb::StoredDataset> FileStore::take_changed_datasets() {
-  return collect_datasets(&ManagedDirectory::take_changed_datasets);
+  return collect_entries<pb::StoredDataset>(&ManagedDirectory::take_changed_datasets);
 }
 
-std::vector<pb::StoredDataset> FileStore::collect_datasets(
-    const std::function<std::vector<pb::StoredDataset>(ManagedDirectory&)>& list) const {
-  std::vector<pb::StoredDataset> datasets;
+std::vector<pb::DamagedFile> FileStore::list_damaged_files() const {
+  return collect_entries<pb::DamagedFile>([](ManagedDirectory& disk) { return disk.get_damage_log().list_files(); });
+}
+
+std::vector<pb::DamagedFile> FileStore::take_newly_damaged_files() {
+  return collect_entries<pb::DamagedFile>(
+      [](ManagedDirectory& disk) { return disk.get_damage_log().take_changed_files(); });
+}
+
+template <typename Entry>
+std::vector<Entry> FileStore::collect_entries(const std::function<std::vector<Entry>(ManagedDirectory&)>& list) const {
+  std::vector<Entry> entries;
   for (std::uint32_t index = 0; index < directories_.size(); ++index) {
     if (!disks_.get_disk(index).is_usable()) continue;
-    for (pb::StoredDataset& dataset : list(*directories_[index])) {
-      dataset.set_disk_index(index);
-      datasets.push_back(std::move(dataset));
-    }
+    for (Entry& entry : list(*directories_[index])) entries.emplace_back(std::move(entry)).set_disk_index(index);
   }
-  return datasets;
+  return entries;
 }
 
 bool FileStore::is_published(std::uint64_t dataset_id) const {
@@ -63,11 +69,12 @@ bool FileStore::is_published(std::uint64_t dataset_id) const {
 
 void FileStore::confirm_replica(const DataFileInfo& file, const pb::Replica& replica) const {
   try {
-    const ManagedDirectory& directory = get_directory(replica.disk_index());
+    ManagedDirectory& directory = get_directory(replica.disk_index());
     if (!directory.get_disk().is_usable() && !replica.imported().is_external()) {
       throw io::DiskFailedError("the disk has failed: {}", directory.get_disk().get_status().failure());
     }
-    if (directory.is_corrupt(file.file_id)) throw CorruptionError("an earlier read met a bad sector or checksum");
+    if (directory.get_damage_log().has_file(file.file_id))
+      throw CorruptionError("an earlier read met a bad sector or checksum");
     if (replica.has_imported()) return directory.get_disk().check_readable(*open_imported_file(replica.imported()));
     directory.open_data(file.dataset_id, file.file_id, file.record_count * file.record_size);
     directory.open_checksums(file.dataset_id, file.file_id);

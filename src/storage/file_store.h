@@ -35,6 +35,10 @@ class FileStore {
   // The same for the datasets that have gained a file or the published marker since the previous call.
   std::vector<pb::StoredDataset> take_changed_datasets();
 
+  // Like the two methods of DamageLog, for all usable disks.
+  std::vector<pb::DamagedFile> list_damaged_files() const;
+  std::vector<pb::DamagedFile> take_newly_damaged_files();
+
   // Returns whether any disk has the dataset's published marker.
   bool is_published(std::uint64_t dataset_id) const;
 
@@ -65,8 +69,9 @@ class FileStore {
   ManagedDirectory& get_directory(std::uint32_t disk_index) const;
 
  private:
-  std::vector<pb::StoredDataset> collect_datasets(
-      const std::function<std::vector<pb::StoredDataset>(ManagedDirectory&)>& list) const;
+  // Concatenates what `list` returns for each usable disk, and sets the disk indexes.
+  template <typename Entry>
+  std::vector<Entry> collect_entries(const std::function<std::vector<Entry>(ManagedDirectory&)>& list) const;
   std::filesystem::path resolve_import_path(const std::filesystem::path& path) const;
 
   const std::string worker_name_;

@@ -11,9 +11,9 @@
 namespace pipesort::storage {
 
 FileWriter::FileWriter(const StorageContext& context, const DataFileInfo& file,
-                       const std::vector<ReplicaTarget>& targets)
+                       const std::vector<ReplicaTarget>& targets, Redundancy redundancy)
     : file_(file),
-      replicas_(std::make_shared<ReplicaSet>(context, file, targets)),
+      replicas_(std::make_shared<ReplicaSet>(context, file, targets, redundancy)),
       checksums_(create_checksums(file.file_id)) {}
 
 FileWriter::~FileWriter() { replicas_->cancel(); }
@@ -68,6 +68,8 @@ pb::DataFile FileWriter::finish(const std::stop_token& stop) {
 void FileWriter::drop_worker(const std::string& worker) { replicas_->drop_worker(worker); }
 
 bool FileWriter::has_failed_replica() const { return replicas_->has_failed_replica(); }
+
+void FileWriter::check_replicas() const { replicas_->check_replicas(); }
 
 double FileWriter::estimate_write_seconds(std::size_t size) const { return replicas_->estimate_write_seconds(size); }
 

@@ -18,7 +18,8 @@ class ReplicaSet;
 class FileWriter {
  public:
   // Does not block. The record count of `file` is the expected one, for preallocation, or 0 if unknown.
-  FileWriter(const StorageContext& context, const DataFileInfo& file, const std::vector<ReplicaTarget>& targets);
+  FileWriter(const StorageContext& context, const DataFileInfo& file, const std::vector<ReplicaTarget>& targets,
+             Redundancy redundancy = Redundancy::kNone);
   ~FileWriter();
 
   // Checksums buffer.size() bytes and queues them for all replicas, without waiting: the caller's buffer pool bounds
@@ -37,6 +38,9 @@ class FileWriter {
   void drop_worker(const std::string& worker);
 
   bool has_failed_replica() const;
+  // Throws IoError if all replicas have failed. Under Redundancy::kParity no other method does that, and finish() may
+  // return a file without replicas.
+  void check_replicas() const;
 
   // Returns the time until `size` more bytes would be on the slowest replica's disk.
   double estimate_write_seconds(std::size_t size) const;

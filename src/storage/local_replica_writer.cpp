@@ -3,6 +3,7 @@
 #include "storage/block_checksums.h"
 #include "storage/file_store.h"
 #include "storage/replica_writer.h"
+#include "storage/work_class_message.h"
 #include "util/mutex.h"
 #include "util/numeric.h"
 #include "util/random_id.h"
@@ -20,6 +21,9 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
     try {
       request = make_write_request(open_file(), offset, bytes);
       request.may_preallocate = true;
+      // Only the last block of a file lies outside the arena.
+      if (write_.is_redundant() && bytes->size() > kIoAlignment)
+        request.stall_policy = io::StallPolicy::kFailAndRelease;
     } catch (const Error&) {
       callback(std::current_exception());
       return;
@@ -58,6 +62,8 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
     }
     const MutexLock lock(mutex_);
     if (!file_) {
+      // Creating a file can block as long as the disk hangs.
+      if (write_.is_redundant()) disk_.check_not_stalled();
       std::shared_ptr<io::File> file = disk_.create_scratch_file();
       if (write_.expected_size() > 0) file->preallocate(0, write_.expected_size());
       file_ = std::move(file);
@@ -72,11 +78,18 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
             .offset = offset,
             .spans = {{bytes->data(), round_up(bytes->size(), kIoAlignment)}},
             .memory_owner = bytes,
-            .stop = stop_source_.get_token()};
+            .stop = stop_source_.get_token(),
+            .stall_policy = get_stall_policy(),
+            .work_class = convert_work_class(write_.work_class())};
+  }
+
+  io::StallPolicy get_stall_policy() const {
+    return write_.is_redundant() ? io::StallPolicy::kFail : io::StallPolicy::kWait;
   }
 
   void commit(const std::shared_ptr<const Buffer>& checksums) {
     const std::stop_token stop = stop_source_.get_token();
+    const ScopedWorkClass scope(convert_work_class(write_.work_class()));
     const std::uint64_t size = parse_checksums(checksums->get_bytes(), write_.file_id()).size();
     if (written_bytes_ != round_up(size, kIoAlignment)) {
       throw IoError("file_id={} of size={} has only written_bytes={}", format_id(write_.file_id()), size,
@@ -87,7 +100,7 @@ class LocalReplicaWriter final : public ReplicaWriter, public std::enable_shared
     const std::shared_ptr<io::File> checksum_file = disk_.create_scratch_file();
     disk_.submit(make_write_request(checksum_file, 0, checksums)).wait(stop);
     checksum_file->truncate(checksums->size());
-    directory_.commit_file(write_.dataset_id(), write_.file_id(), data_file, checksum_file, stop);
+    directory_.commit_file(write_.dataset_id(), write_.file_id(), data_file, checksum_file, stop, get_stall_policy());
     const MutexLock lock(mutex_);
     file_.reset();
   }

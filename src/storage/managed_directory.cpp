@@ -94,7 +94,7 @@ pb::StoredDataset ManagedDirectory::describe_dataset(std::uint64_t dataset_id) c
   stored.set_dataset_id(dataset_id);
   stored.set_published(dataset.is_published);
   for (const auto& [file_id, commit_time] : dataset.commit_times) {
-    if (!corrupt_file_ids_.contains(file_id)) stored.add_file_ids(file_id);
+    if (!damage_log_.has_file(file_id)) stored.add_file_ids(file_id);
   }
   return stored;
 }
@@ -146,19 +146,9 @@ std::shared_ptr<io::File> ManagedDirectory::open_checksums(std::uint64_t dataset
   return io::File::open_for_reading(get_checksum_path(dataset_id, file_id));
 }
 
-void ManagedDirectory::mark_corrupt(std::uint64_t file_id) {
-  const MutexLock lock(mutex_);
-  corrupt_file_ids_.insert(file_id);
-}
-
-bool ManagedDirectory::is_corrupt(std::uint64_t file_id) const {
-  const MutexLock lock(mutex_);
-  return corrupt_file_ids_.contains(file_id);
-}
-
 void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_id,
                                    const std::shared_ptr<io::File>& data, const std::shared_ptr<io::File>& checksums,
-                                   const std::stop_token& stop) {
+                                   const std::stop_token& stop, io::StallPolicy stall_policy) {
   const fs::path directory = get_directory(dataset_id);
   MutexLock directory_lock(directory_mutex_);
   refuse_deleted_dataset(dataset_id);
@@ -169,9 +159,10 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
   directory_lock.unlock();
 
   std::vector<io::DiskFuture> syncs;
-  syncs.push_back(disk_.submit_sync(data));
-  syncs.push_back(disk_.submit_sync(checksums));
-  if (is_new_directory) syncs.push_back(disk_.submit_sync(io::File::open_directory(directory.parent_path())));
+  syncs.push_back(disk_.submit_sync(data, stall_policy));
+  syncs.push_back(disk_.submit_sync(checksums, stall_policy));
+  if (is_new_directory)
+    syncs.push_back(disk_.submit_sync(io::File::open_directory(directory.parent_path()), stall_policy));
   for (const io::DiskFuture& sync : syncs) sync.wait(stop);
 
   directory_lock.lock();
@@ -187,7 +178,7 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
   directory_lock.unlock();
   std::exception_ptr sync_error;
   try {
-    disk_.sync(io::File::open_directory(directory), stop);
+    disk_.submit_sync(io::File::open_directory(directory), stall_policy).wait(stop);
   } catch (const Error&) {
     sync_error = std::current_exception();
   }
@@ -202,7 +193,7 @@ void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_
   refuse_deleted_dataset(dataset_id);
   const MutexLock lock(mutex_);
   datasets_[dataset_id].commit_times[file_id] = Clock::now();
-  corrupt_file_ids_.erase(file_id);
+  damage_log_.remove_file(file_id);
   changed_dataset_ids_.insert(dataset_id);
 }
 
@@ -260,6 +251,7 @@ void ManagedDirectory::delete_dataset(std::uint64_t dataset_id, const std::stop_
     const MutexLock lock(mutex_);
     deleted_dataset_ids_.insert(dataset_id);
     datasets_.erase(dataset_id);
+    damage_log_.remove_dataset(dataset_id);
   }
   if (!disk_.is_usable()) return;
   visit_entries(directory, [](const fs::path& path) {

@@ -9,6 +9,7 @@
 
 #include "io/disk.h"
 #include "proto/control.pb.h"
+#include "storage/damage_log.h"
 #include "util/mutex.h"
 #include "util/thread_pool.h"
 
@@ -41,14 +42,14 @@ class ManagedDirectory {
                                       std::uint64_t expected_size) const;
   std::shared_ptr<io::File> open_checksums(std::uint64_t dataset_id, std::uint64_t file_id) const;
 
-  // A corrupt file stays readable, because its other blocks may be the only copy. Writing it again clears the mark.
-  void mark_corrupt(std::uint64_t file_id);
-  bool is_corrupt(std::uint64_t file_id) const;
+  // Writing a file again removes it from the log.
+  DamageLog& get_damage_log() { return damage_log_; }
 
   // Durably turns two fully written anonymous files into a complete file, replacing an earlier copy. Blocks.
   // Throws RefusedError if the dataset has been deleted, IoError and CancelledError.
   void commit_file(std::uint64_t dataset_id, std::uint64_t file_id, const std::shared_ptr<io::File>& data,
-                   const std::shared_ptr<io::File>& checksums, const std::stop_token& stop);
+                   const std::shared_ptr<io::File>& checksums, const std::stop_token& stop,
+                   io::StallPolicy stall_policy = io::StallPolicy::kWait);
 
   // Unless the published marker exists, deletes the files that were complete at `decision_time` and are not in
   // `file_ids`, and writes the marker. Blocks.
@@ -93,7 +94,7 @@ class ManagedDirectory {
   std::multiset<std::uint64_t> syncing_file_ids_ GUARDED_BY(directory_mutex_);
   std::set<std::uint64_t> deleted_dataset_ids_ GUARDED_BY(mutex_);
   std::set<std::uint64_t> changed_dataset_ids_ GUARDED_BY(mutex_);
-  std::set<std::uint64_t> corrupt_file_ids_ GUARDED_BY(mutex_);
+  DamageLog damage_log_;
   ThreadPool commit_threads_{4};
 };
 

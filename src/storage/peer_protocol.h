@@ -18,6 +18,9 @@ inline constexpr std::size_t kPeerServiceReserveBytes = 4 * kMiB;
 
 // The most file bytes in one request.
 inline constexpr std::size_t kMaxTransferSize = kPeerServiceReserveBytes - kChecksumBlockSize;
+// A client's read of at most this many bytes is a lookup. It has a work class and a memory reserve of its own.
+inline constexpr std::size_t kMaxLookupSize = 224 * kKiB;
+inline constexpr std::size_t kLookupReserveBytes = 2 * get_read_capacity(kMaxLookupSize);
 static_assert(get_read_capacity(kMaxTransferSize) <= kPeerServiceReserveBytes);
 
 }  // namespace pipesort::storage

@@ -12,7 +12,9 @@
 #include "storage/reader_cache.h"
 #include "storage/replica_signature.h"
 #include "storage/replica_writer.h"
+#include "storage/slow_disk_gate.h"
 #include "storage/transfer_memory.h"
+#include "storage/work_class_message.h"
 #include "util/mutex.h"
 #include "util/random_id.h"
 
@@ -37,14 +39,19 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   Handlers(FileStore& store, std::shared_ptr<MemoryArena> arena)
       : store_(store),
         readers_(store, arena->get_capacity() / kArenaBytesPerCachedByte),
-        memory_(std::make_shared<TransferMemory>(std::move(arena))) {
-    while (disk_threads_.size() < store.get_disks().get_disk_count()) disk_threads_.emplace_back(kThreadCountPerDisk);
+        memory_(std::make_shared<TransferMemory>(arena)),
+        lookup_memory_(std::make_shared<TransferMemory>(std::move(arena), kLookupReserveBytes)) {
+    for (std::size_t index = 0; index < store.get_disks().get_disk_count(); ++index) {
+      disk_threads_.emplace_back(kThreadCountPerDisk);
+      read_gates_.emplace_back(store.get_disks(), index);
+    }
   }
 
   // The caller's requests are overdue. A paused peer may be holding the reserve while the arena has room again.
   void handle_probe(const Call& call) {
     memory_->serve_requests();
-    if (memory_->has_waiting_request()) has_memory_shortage_ = true;
+    lookup_memory_->serve_requests();
+    if (memory_->has_waiting_request() || lookup_memory_->has_waiting_request()) has_memory_shortage_ = true;
     call->reply(pb::EmptyReply());
   }
 
@@ -100,7 +107,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   }
 
   void handle_read(const Call& call) {
-    const auto request = net::parse_message<pb::ReadFileRequest>(call->get_body());
+    auto request = net::parse_message<pb::ReadFileRequest>(call->get_body());
     record::validate_record_size(request.record_size());
     if (request.record_count() > kMaxTransferSize / request.record_size()) {
       throw InvalidInputError("record_count={} of record_size={} exceeds the limit of {} bytes", request.record_count(),
@@ -113,12 +120,16 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     check_read_signature(call->get_client(), request);
     // Validates the index.
     store_.get_directory(request.replica().disk_index());
-    const std::size_t capacity = get_read_capacity(request.record_count() * request.record_size());
-    memory_->request(capacity, [self = shared_from_this(), call, request](Buffer buffer) {
-      self->post(request.replica().disk_index(), call,
-                 [self, call, request, shared_buffer = std::make_shared<Buffer>(std::move(buffer))](
-                     const std::stop_token&) { self->start_read(call, request, std::move(*shared_buffer)); });
-    });
+    if (!call->get_client().is_administrator()) {
+      request.clear_work_class();
+      request.clear_is_urgent();
+    }
+    if (request.work_class().job_key() == 0 && request.record_count() * request.record_size() <= kMaxLookupSize) {
+      request.mutable_work_class()->set_kind(pb::WorkClass::lookup);
+      return request_read_buffer(call, request, /*gate=*/nullptr);
+    }
+    SlowDiskGate& gate = read_gates_[request.replica().disk_index()];
+    gate.submit_read(std::bind_front(&Handlers::request_read_buffer, shared_from_this(), call, request, &gate));
   }
 
   std::set<std::uint64_t> list_unfinished_dataset_ids() {
@@ -133,6 +144,8 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   }
 
   void shut_down() {
+    for (SlowDiskGate& gate : read_gates_) gate.clear();
+    lookup_memory_->clear();
     memory_->clear();
     for (ThreadPool& threads : disk_threads_) threads.shut_down();
     abort_writes([](const pb::ReplicaWrite&) { return true; });
@@ -156,14 +169,37 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     });
   }
 
-  void start_read(const Call& call, const pb::ReadFileRequest& request, Buffer buffer) {
-    const auto on_complete = [self = shared_from_this(), call, request](const PendingRead& read) {
+  // `gate` has started the read, or is null for a lookup.
+  void request_read_buffer(const Call& call, const pb::ReadFileRequest& request, SlowDiskGate* gate) {
+    // Its last copy is destroyed when the read has ended in any way.
+    const std::shared_ptr<SlowDiskGate> admission(gate, [self = shared_from_this()](SlowDiskGate* used_gate) {
+      if (used_gate != nullptr) used_gate->finish_read();
+    });
+    const auto on_buffer = [self = shared_from_this(), call, request, admission](Buffer buffer) {
+      self->post(request.replica().disk_index(), call,
+                 [=, shared_buffer = std::make_shared<Buffer>(std::move(buffer))](const std::stop_token&) {
+                   self->start_read(call, request, std::move(*shared_buffer), admission);
+                 });
+    };
+    try {
+      (gate != nullptr ? memory_ : lookup_memory_)
+          ->request(get_read_capacity(request.record_count() * request.record_size()), on_buffer);
+    } catch (const Error&) {
+      call->fail(std::current_exception());
+    }
+  }
+
+  void start_read(const Call& call, const pb::ReadFileRequest& request, Buffer buffer,
+                  const std::shared_ptr<SlowDiskGate>& admission) {
+    const ScopedWorkClass scope(convert_work_class(request.work_class()));
+    const auto on_complete = [self = shared_from_this(), call, request, admission](const PendingRead& read) {
       self->post(request.replica().disk_index(), call, [self, call, request, read](const std::stop_token& stop) {
         self->finish_read(call, request, read, stop);
       });
     };
     readers_.get_reader(request).read(request.first_record(), request.record_count(), std::move(buffer),
-                                      ReadMode::kVerified, on_complete);
+                                      request.is_urgent() ? ReadMode::kVerifiedUrgent : ReadMode::kVerified,
+                                      on_complete);
   }
 
   void finish_read(const Call& call, const pb::ReadFileRequest& request, PendingRead read,
@@ -187,9 +223,9 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     }
   }
 
-  std::shared_ptr<ReplicaWriter> find_or_create_writer(const net::ClientIdentity& client,
-                                                       const pb::ReplicaWrite& write) {
+  std::shared_ptr<ReplicaWriter> find_or_create_writer(const net::ClientIdentity& client, pb::ReplicaWrite write) {
     check_write_signature(client, write);
+    if (!client.is_administrator()) write.clear_work_class();
     if (!client.is_administrator() && store_.is_published(write.dataset_id())) {
       throw net::PermissionError("client {} cannot write to dataset_id={}, which is published", client.name,
                                  format_id(write.dataset_id()));
@@ -224,7 +260,9 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   FileStore& store_;
   ReaderCache readers_;
   const std::shared_ptr<TransferMemory> memory_;
+  const std::shared_ptr<TransferMemory> lookup_memory_;
   std::atomic<bool> has_memory_shortage_ = false;
+  std::deque<SlowDiskGate> read_gates_;
   std::deque<ThreadPool> disk_threads_;
   Mutex mutex_;
   // By write ID.

@@ -5,6 +5,7 @@
 #include "record/input_validation.h"
 #include "storage/peer_client.h"
 #include "storage/peer_protocol.h"
+#include "storage/work_class_message.h"
 #include "util/wait.h"
 
 namespace pipesort::storage {
@@ -19,6 +20,7 @@ pb::ReadFileRequest make_read_request(const DataFileInfo& file, const pb::Replic
   *request.mutable_replica() = replica;
   request.set_first_record(first_record);
   request.set_record_count(record_count);
+  *request.mutable_work_class() = make_work_class_message();
   return request;
 }
 

@@ -13,6 +13,8 @@ constexpr std::size_t kMaxEntryCount = 128;
 ReplicaReader ReaderCache::get_reader(pb::ReadFileRequest request) {
   request.clear_first_record();
   request.clear_record_count();
+  request.clear_work_class();
+  request.clear_is_urgent();
   const std::string key = request.SerializeAsString();
   const MutexLock lock(mutex_);
   if (const auto entry = std::ranges::find(entries_, key, &Entry::key); entry != entries_.end()) {

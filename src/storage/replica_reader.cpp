@@ -88,15 +88,18 @@ struct ReplicaReader::Source {
 struct PendingRead::State {
   ~State() { stop_source.request_stop(); }
 
-  // Calls `function`, and rethrows its errors as failures of the replica.
+  // Calls `function`, and rethrows its errors as failures of the replica. Corruption is logged for the bytes
+  // [start, end) of a managed file, or for the whole of an imported one.
   template <typename Function>
-  void translate_errors(Function function) const {
+  void translate_errors(Function function, std::uint64_t start = 0, std::uint64_t end = UINT64_MAX) const {
     try {
       function();
     } catch (const record::InvalidRecordError& error) {
       throw record::InvalidRecordError("worker {}: {}", source->replica.worker(), error.what());
     } catch (const CorruptionError&) {
-      source->get_directory().mark_corrupt(source->info.file_id);
+      const bool is_imported = source->replica.has_imported();
+      source->get_directory().get_damage_log().add_range(source->info.dataset_id, source->info.file_id,
+                                                         is_imported ? 0 : start, is_imported ? UINT64_MAX : end);
       rethrow_as_replica_error(source->info, source->replica);
     } catch (const Error&) {
       rethrow_as_replica_error(source->info, source->replica);
@@ -104,7 +107,14 @@ struct PendingRead::State {
   }
 
   void wait_for_transfer(const std::stop_token& stop) {
-    std::size_t transferred_size = future.wait(stop);
+    std::size_t transferred_size = 0;
+    // Without a file, the error is that of opening it.
+    translate_errors([&] { transferred_size = future.wait(stop); }, file ? read_offset : 0,
+                     file ? read_offset + read_size : UINT64_MAX);
+    translate_errors([&] { check_transfer(transferred_size, stop); });
+  }
+
+  void check_transfer(std::size_t transferred_size, const std::stop_token& stop) {
     if (source->replica.has_imported()) verify_identity(*file, source->replica.imported());
     if (lines && read_offset + transferred_size >= lines->get_trailer_offset()) {
       lines->add_missing_terminator({buffer->data(), read_size}, read_offset);
@@ -160,7 +170,7 @@ RecordBlock PendingRead::wait(const std::stop_token& stop) {
 
 void PendingRead::wait_for_disk(const std::stop_token& stop) const {
   if (state_->fill) return state_->fill(state_->records, stop);
-  state_->translate_errors([&] { state_->wait_for_transfer(stop); });
+  state_->wait_for_transfer(stop);
 }
 
 void PendingRead::visit_records(const std::function<void(Bytes records)>& visit) const {
@@ -170,7 +180,8 @@ void PendingRead::visit_records(const std::function<void(Bytes records)>& visit)
   Bytes remaining = state.records;
   for (std::size_t start = 0; start < state.read_size; start += kChecksumBlockSize) {
     const Bytes block(state.buffer->data() + start, std::min<std::size_t>(kChecksumBlockSize, state.read_size - start));
-    state.translate_errors([&] { verify_blocks(*state.checksums, state.read_offset + start, block); });
+    const std::uint64_t offset = state.read_offset + start;
+    state.translate_errors([&] { verify_blocks(*state.checksums, offset, block); }, offset, offset + block.size());
     const std::size_t verified_size =
         std::min<std::size_t>(block.data() + block.size() - remaining.data(), remaining.size());
     const std::size_t size = round_down(verified_size, state.source->info.record_size);

@@ -4,6 +4,7 @@
 #include <limits>
 #include <optional>
 
+#include "storage/work_class_message.h"
 #include "util/logging.h"
 #include "util/random_id.h"
 #include "util/wait.h"
@@ -11,8 +12,8 @@
 namespace pipesort::storage {
 
 ReplicaSet::ReplicaSet(const StorageContext& context, const DataFileInfo& file,
-                       const std::vector<ReplicaTarget>& targets)
-    : file_id_(file.file_id) {
+                       const std::vector<ReplicaTarget>& targets, Redundancy redundancy)
+    : file_id_(file.file_id), redundancy_(redundancy) {
   if (targets.empty()) throw UnavailableError("file_id={} has no target on a live worker", format_id(file_id_));
   for (const ReplicaTarget& target : targets) {
     pb::ReplicaWrite write;
@@ -22,6 +23,8 @@ ReplicaSet::ReplicaSet(const StorageContext& context, const DataFileInfo& file,
     write.set_disk_index(target.disk_index);
     write.set_signature(target.signature);
     write.set_expected_size(file.record_count * file.record_size);
+    write.set_is_redundant(redundancy != Redundancy::kNone);
+    *write.mutable_work_class() = make_work_class_message();
     members_.push_back({.target = target,
                         .writer = context.is_local(target.worker)
                                       ? create_local_writer(*context.store, write)
@@ -33,7 +36,7 @@ void ReplicaSet::write(std::uint64_t offset, const std::shared_ptr<const Buffer>
   for (Member& member : members_) {
     {
       const MutexLock lock(mutex_);
-      throw_if_all_failed();
+      if (redundancy_ != Redundancy::kParity) throw_if_all_failed();
       if (member.state != State::kWriting) continue;
       ++member.pending_write_count;
     }
@@ -76,7 +79,7 @@ std::vector<pb::Replica> ReplicaSet::wait_until_finished(const std::stop_token& 
   MutexLock lock(mutex_);
   const auto is_finished = [](const Member& member) { return member.state >= State::kSynced; };
   wait_until(state_changed_, lock, stop, [&]() REQUIRES(mutex_) { return std::ranges::all_of(members_, is_finished); });
-  throw_if_all_failed();
+  if (redundancy_ != Redundancy::kParity) throw_if_all_failed();
   std::vector<pb::Replica> replicas;
   for (const Member& member : members_) {
     if (member.state != State::kSynced) continue;
@@ -100,6 +103,11 @@ void ReplicaSet::cancel() {
 bool ReplicaSet::has_failed_replica() const {
   const MutexLock lock(mutex_);
   return std::ranges::any_of(members_, [](const Member& member) { return member.state == State::kFailed; });
+}
+
+void ReplicaSet::check_replicas() const {
+  const MutexLock lock(mutex_);
+  throw_if_all_failed();
 }
 
 double ReplicaSet::estimate_write_seconds(std::size_t size) const {

@@ -13,7 +13,8 @@ namespace pipesort::storage {
 class ReplicaSet final : public std::enable_shared_from_this<ReplicaSet> {
  public:
   // Use std::make_shared. Throws UnavailableError if `targets` is empty.
-  ReplicaSet(const StorageContext& context, const DataFileInfo& file, const std::vector<ReplicaTarget>& targets);
+  ReplicaSet(const StorageContext& context, const DataFileInfo& file, const std::vector<ReplicaTarget>& targets,
+             Redundancy redundancy);
 
   // Like ReplicaWriter::write(). Throws IoError if all replicas have failed.
   void write(std::uint64_t offset, const std::shared_ptr<const Buffer>& bytes);
@@ -27,6 +28,8 @@ class ReplicaSet final : public std::enable_shared_from_this<ReplicaSet> {
   void drop_worker(const std::string& worker);
   void cancel();
   bool has_failed_replica() const;
+  // Throws IoError if all replicas have failed. Under Redundancy::kParity no other method does that.
+  void check_replicas() const;
   double estimate_write_seconds(std::size_t size) const;
 
  private:
@@ -47,6 +50,7 @@ class ReplicaSet final : public std::enable_shared_from_this<ReplicaSet> {
   void throw_if_all_failed() const REQUIRES(mutex_);
 
   const std::uint64_t file_id_;
+  const Redundancy redundancy_;
   mutable Mutex mutex_;
   std::condition_variable_any state_changed_;
   // Only state, pending_write_count and failure change after construction, under mutex_.

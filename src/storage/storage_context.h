@@ -59,6 +59,16 @@ struct ReplicaTarget {
   bool operator==(const ReplicaTarget&) const = default;
 };
 
+// What else has the bytes of a file while it is written.
+enum class Redundancy : std::uint8_t {
+  // Writes wait for a stalled disk.
+  kNone,
+  // A replica on a stalled disk is dropped.
+  kReplicas,
+  // So is the last one, without an error: the file is then an erasure, and has to be rebuilt.
+  kParity,
+};
+
 // Returns a target for each replica of `file` whose worker is in `addresses`.
 std::vector<ReplicaTarget> get_replica_targets(const pb::DataFile& file, const WorkerAddresses& addresses);
 

@@ -12,21 +12,28 @@ constexpr std::size_t kMaxWaitingRequestCount = 16'384;
 
 }  // namespace
 
+void check_waiting_count(std::size_t waiting_count) {
+  if (waiting_count < kMaxWaitingRequestCount) return;
+  throw UnavailableError("the worker has reached its limit of {} waiting transfers", kMaxWaitingRequestCount);
+}
+
 TransferMemory::TransferMemory(std::shared_ptr<MemoryArena> arena)
+    : TransferMemory(std::move(arena), kPeerServiceReserveBytes) {
+  allowance_ = arena_->withhold(kPeerServiceReserveBytes);
+}
+
+TransferMemory::TransferMemory(std::shared_ptr<MemoryArena> arena, std::size_t reserve_bytes)
     : arena_(std::move(arena)),
-      allowance_(arena_->withhold(kPeerServiceReserveBytes)),
-      reserve_(std::make_shared<MemoryArena>(kPeerServiceReserveBytes)),
+      reserve_(std::make_shared<MemoryArena>(reserve_bytes)),
       max_borrowed_bytes_(std::min(arena_->get_capacity() / 2, kGiB)) {}
 
 void TransferMemory::request(std::size_t size, Callback callback) {
-  if (size > kPeerServiceReserveBytes) {
-    throw InvalidInputError("transfer size={} exceeds the limit of {}", size, kPeerServiceReserveBytes);
+  if (size > reserve_->get_capacity()) {
+    throw InvalidInputError("transfer size={} exceeds the limit of {}", size, reserve_->get_capacity());
   }
   {
     const MutexLock lock(mutex_);
-    if (requests_.size() >= kMaxWaitingRequestCount) {
-      throw UnavailableError("the worker has reached its limit of {} waiting transfers", kMaxWaitingRequestCount);
-    }
+    check_waiting_count(requests_.size());
     requests_.push_back({size, std::move(callback)});
   }
   serve_requests();

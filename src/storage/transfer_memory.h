@@ -9,6 +9,9 @@
 
 namespace pipesort::storage {
 
+// Throws UnavailableError if no further request may wait behind `waiting_count` others.
+void check_waiting_count(std::size_t waiting_count);
+
 // Buffers for the requests of a PeerService, allocated in order. They come from what the arena has to spare, and
 // otherwise from a reserve, so a request never depends on a task releasing memory. Thread-safe.
 class TransferMemory final : public std::enable_shared_from_this<TransferMemory> {
@@ -18,8 +21,10 @@ class TransferMemory final : public std::enable_shared_from_this<TransferMemory>
 
   // Use std::make_shared. Takes kPeerServiceReserveBytes from `arena` for its lifetime.
   explicit TransferMemory(std::shared_ptr<MemoryArena> arena);
+  // The same with a small reserve outside the arena.
+  TransferMemory(std::shared_ptr<MemoryArena> arena, std::size_t reserve_bytes);
 
-  // Throws InvalidInputError if `size` exceeds kPeerServiceReserveBytes, and UnavailableError if too many requests
+  // Throws InvalidInputError if `size` exceeds the reserve, and UnavailableError if too many requests
   // wait.
   void request(std::size_t size, Callback callback);
 
@@ -39,7 +44,7 @@ class TransferMemory final : public std::enable_shared_from_this<TransferMemory>
   };
 
   const std::shared_ptr<MemoryArena> arena_;
-  const Buffer allowance_;
+  Buffer allowance_;
   // Has the withheld bytes. Small requests share it, so that several disks can work for them.
   const std::shared_ptr<MemoryArena> reserve_;
   const std::size_t max_borrowed_bytes_;

@@ -12,6 +12,7 @@
 #include "util/mutex.h"
 #include "util/random_id.h"
 #include "util/utf8.h"
+#include "util/work_class.h"
 #include "worker/heap_allowance.h"
 #include "worker/node_usage.h"
 
@@ -61,6 +62,7 @@ void wait_for_stop(const std::stop_token& stop) {
 struct TaskTable::Entry {
   std::uint64_t task_id = 0;
   std::string job_id;
+  WorkClass work_class;
   pb::NodeUsage usage;
   // The process's counters up to which some task has reported. Concurrent tasks of a job share them, so that their
   // usages add up to the job's.
@@ -99,6 +101,8 @@ void TaskTable::start_task(pb::TaskSpec spec, WorkerContext context) {
     slot->task_id = spec.task_id();
     slot->reported_counters = std::move(counters);
     slot->job_id = spec.job_id();
+    slot->work_class = {spec.is_repair() ? WorkClass::Kind::kRepair : WorkClass::Kind::kJob,
+                        std::hash<std::string>()(spec.job_id()), spec.priority()};
     slot->heap.emplace(context.storage.arena, context.hardware.memory_bytes());
   } else if (is_announcement || !slot->needs_spec.exchange(false)) {
     return;
@@ -187,6 +191,7 @@ void TaskTable::collect_reports(ReportScope scope, Reports& reports) {
 void TaskTable::run_task(Entry& entry, const std::stop_token& release) {
   const std::stop_token stop = entry.stop_source.get_token();
   pthread_setname_np(pthread_self(), "task");
+  const ScopedWorkClass scope(entry.work_class);
   try {
     entry.task->run(stop);
     set_outcome(entry, nullptr);

@@ -179,13 +179,6 @@ def test_sort_rebuilds_the_input_of_a_member_that_it_loses(start_cluster):
     assert_same_records(cluster.get_bytes("descending"), sort_records(SORTED_RECORDS, key=[DESCENDING_KEY]))
 
 
-def read_stored_manifest(cluster):
-    api = Api(cluster)
-    lease = api.call("POST", "/v1/datasets/data/leases")
-    api.call("DELETE", f"/v1/leases/{lease['lease_id']}")
-    return lease["manifest"]
-
-
 def falsify_byte(path, offset):
     """Changes a byte of the first block, and the block's checksum with it."""
     old_block = path.read_bytes()[:CELL_SIZE]
@@ -201,7 +194,7 @@ def falsify_byte(path, offset):
 def test_wrong_parity_byte_reaches_no_reader_and_a_scrub_replaces_it(start_cluster):
     cluster = start_with_dataset(start_cluster, range(5))
     paths = {path.stem: path for path in list_stored_files(cluster)}
-    groups = read_stored_manifest(cluster)["parity_groups"]
+    groups = Api(cluster).get_stored_manifest("data")["parity_groups"]
     for group in groups:
         falsify_byte(paths[group["files"][0]["id"]], 7)
 
@@ -225,7 +218,7 @@ def multiply_by_two(values):
 def test_parity_files_have_the_documented_format(start_cluster):
     cluster = start_with_dataset(start_cluster, range(5))
     contents = {path.stem: path.read_bytes() for path in list_stored_files(cluster)}
-    manifest = read_stored_manifest(cluster)
+    manifest = Api(cluster).get_stored_manifest("data")
     assert manifest["header"]["format_version"] == 2
     unit_size = manifest["header"]["parity_unit_record_count"] * manifest["header"]["record_size"]
     cells_per_row = -(-unit_size // CELL_SIZE)

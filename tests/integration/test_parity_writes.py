@@ -2,6 +2,7 @@
 
 import shutil
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 from harness.network import Network
@@ -39,11 +40,11 @@ def read_without_workers(cluster, indexes, name="output"):
     return cluster.get_bytes(name)
 
 
-def start_sort_until_merge(cluster):
+def start_sort_until_merge(cluster, *options):
     """Returns when part of the output has been sent to the parity holders."""
     cluster.put_bytes("input", RECORDS, "--replicas", 3)
     cluster.throttle_workers(SLOW_BANDWIDTH)
-    cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--parity", "--detach")
+    cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--parity", "--detach", *options)
     cluster.wait_for_status(
         JOB_ID, lambda status: all(node["output_record_count"] for node in status["nodes"]) and status["nodes"],
         "all workers merge",
@@ -167,6 +168,28 @@ def test_disks_of_a_holder_fail_in_the_merge(cluster, fault):
     counters = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)["counters"]
     assert counters["parity_encoded"] >= 1 and "dataset_degraded" not in counters
     assert_output_survives(cluster, [4])
+
+
+@pytest.mark.parametrize("fault", ["io_error", "write_error", "hang"])
+def test_files_on_a_disk_that_fails_or_hangs_in_the_merge_are_rebuilt_on_their_worker(cluster, fault):
+    start_sort_until_merge(cluster)
+    cluster.set_disk_fault(FAULTY_INDEX, 0, fault)
+    status = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)
+    assert status["recovery_round_count"] == 0 and status["counters"]["output_rebuilt"] == 1
+    files = cluster.run_json("manifest", "output")["partitions"][FAULTY_INDEX]["files"]
+    assert {Path(file["locations"][0]["path"]).parents[2] for file in files} == {cluster.list_disks(FAULTY_INDEX)[1]}
+    cluster.throttle_workers(FAST_BANDWIDTH)
+    wait_until(lambda: get_tolerance(cluster) == 2, "the lost parity files are replaced")
+    assert_output_survives(cluster, [FAULTY_INDEX, 4])
+
+
+def test_output_that_replaces_a_dataset_has_full_protection_at_its_commit(cluster):
+    cluster.run("generate", "output", "--records", 1000, "--parity")
+    start_sort_until_merge(cluster, "--replace")
+    cluster.restart("worker", FAULTY_INDEX)
+    counters = finish_sort(cluster)
+    assert "parity_encoded" in counters and "parity_reduced" not in counters
+    assert_output_survives(cluster, [0, 4])
 
 
 def test_failover_in_the_merge_keeps_the_parity(cluster):

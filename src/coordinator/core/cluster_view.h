@@ -9,6 +9,7 @@
 
 #include "proto/common.pb.h"
 #include "proto/dataset.pb.h"
+#include "proto/storage.pb.h"
 
 namespace pipesort::coordinator {
 
@@ -46,13 +47,15 @@ struct WorkerInfo {
   std::set<std::uint64_t> bad_file_ids;
   // Why those of them that are imported could not be read, once the worker has checked them.
   std::map<std::uint64_t, ImportFailure> import_failures;
+  // Those of them whose bad blocks are known. Their other blocks still protect the dataset.
+  std::map<std::uint64_t, pb::DamagedFile> damaged_files;
 
   bool is_disk_usable(std::size_t disk_index) const;
-  // Returns the indexes of the usable disks that are not in `full_disks`.
+  // Returns the indexes of the usable disks that are neither stalled nor in `full_disks`.
   std::vector<std::uint32_t> list_writable_disks(const DiskIdSet& full_disks) const;
   // Returns null if `import_failures` has no such file.
   const ImportFailure* find_import_failure(std::uint64_t file_id) const;
-  // Live, not draining, and with at least one usable disk.
+  // Live, not draining, and with at least one usable disk that is not stalled.
   bool accepts_data() const;
 };
 
@@ -63,6 +66,9 @@ using SpaceRequirement = std::map<std::string, std::vector<std::uint64_t>>;
 
 // Returns whether the replica of `file_id` is on a live worker, not on a failed disk, and not known to be bad.
 bool is_replica_usable(const WorkerMap& workers, std::uint64_t file_id, const pb::Replica& replica);
+
+// Returns the bad blocks of a replica that is unusable only because of them, and otherwise null.
+const pb::DamagedFile* find_replica_damage(const WorkerMap& workers, std::uint64_t file_id, const pb::Replica& replica);
 
 // Returns the workers that accept data, in name order.
 std::vector<const WorkerInfo*> list_writable_workers(const WorkerMap& workers);

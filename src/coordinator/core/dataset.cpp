@@ -30,7 +30,7 @@ void add_file_condition(const pb::DataFile& file, std::uint32_t replica_count, s
   if (staying_count >= replica_count) return;
   condition.needed_draining_workers.insert(draining_workers.begin(), draining_workers.end());
   const std::size_t usable_count = staying_count + draining_workers.size();
-  if (usable_count == 0 && !protection.can_rebuild(file.id())) {
+  if (usable_count == 0 && protection.get_file_tolerance(file) < 0) {
     condition.health = pb::DatasetStatus::unavailable;
     return;
   }

@@ -41,6 +41,8 @@ class JobContext {
   // Returns a dataset that the request names as input. It was resolved and pinned at submission, so the constructor may
   // call this.
   virtual ManifestPointer get_input(const std::string& name) const = 0;
+  // Returns the dataset that publish() would replace now, or null.
+  virtual ManifestPointer find_replaced_dataset() const = 0;
   // Returns all named datasets, and pins them until the job ends.
   virtual std::vector<ManifestPointer> pin_all_datasets() = 0;
 

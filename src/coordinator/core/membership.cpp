@@ -128,6 +128,7 @@ void Membership::replace_incarnation(WorkerInfo& worker, std::uint64_t incarnati
   // An operator may have repaired the disks. A replica that is still bad is reported again by its next reader.
   worker.bad_file_ids.clear();
   worker.import_failures.clear();
+  worker.damaged_files.clear();
   worker.usage.Clear();
 }
 
@@ -255,7 +256,16 @@ void Membership::set_replica_bad(const std::string& name, std::uint64_t file_id,
   if (entry == workers_.end()) return;
   std::set<std::uint64_t>& bad_file_ids = entry->second.bad_file_ids;
   if (is_bad ? bad_file_ids.insert(file_id).second : bad_file_ids.erase(file_id) > 0) ++version_;
-  if (!is_bad) entry->second.import_failures.erase(file_id);
+  if (is_bad) return;
+  entry->second.import_failures.erase(file_id);
+  entry->second.damaged_files.erase(file_id);
+}
+
+bool Membership::record_damage(const std::string& name, const pb::DamagedFile& file) {
+  WorkerInfo& worker = get_worker(name);
+  worker.bad_file_ids.insert(file.file_id());
+  ++version_;
+  return worker.damaged_files.insert_or_assign(file.file_id(), file).second;
 }
 
 void Membership::record_import_failure(const std::string& name, const pb::FileResult& result) {

@@ -57,6 +57,8 @@ class Membership {
   void set_revocations(pb::Revocations revocations);
 
   void set_replica_bad(const std::string& name, std::uint64_t file_id, bool is_bad);
+  // Marks the replica bad. Returns whether no damage of it was known.
+  bool record_damage(const std::string& name, const pb::DamagedFile& file);
   // Records why an imported replica that is marked bad cannot be read. The worker must be known.
   void record_import_failure(const std::string& name, const pb::FileResult& result);
   // These throw NotFoundError, and forget_worker() throws RefusedError unless the worker is down.

@@ -2,21 +2,32 @@
 
 #include <algorithm>
 #include <optional>
+#include "storage/peer_protocol.h"
 
 namespace pipesort::coordinator {
 
 Protection::Protection(const storage::ParityIndex& index, const WorkerMap& workers, ReplicaFilter is_counted)
     : index_(index), workers_(workers), is_counted_(std::move(is_counted)) {
-  std::unordered_map<std::uint64_t, const std::string*> domains;
-  parity_tolerances_ = index.get_file_tolerances([&](std::uint64_t file_id) {
-    const auto [entry, is_new] = domains.try_emplace(file_id, nullptr);
+  struct Source {
+    const std::string* domain = nullptr;
+    const pb::DamagedFile* damage = nullptr;
+  };
+  std::unordered_map<std::uint64_t, Source> sources;
+  const auto find_source = [&](std::uint64_t file_id) {
+    const auto [entry, is_new] = sources.try_emplace(file_id);
+    Source& source = entry->second;
     const pb::DataFile* file = is_new ? index.find_file(file_id) : nullptr;
-    for (int rank = 0; file != nullptr && rank < file->replicas_size() && entry->second == nullptr; ++rank) {
+    for (int rank = 0; file != nullptr && rank < file->replicas_size() && source.domain == nullptr; ++rank) {
       const pb::Replica& replica = file->replicas(rank);
-      if (is_counted_(file_id, replica)) entry->second = &workers.at(replica.worker()).failure_domain;
+      source.damage = find_counted_damage(file_id, replica);
+      if (is_counted_(file_id, replica) || source.damage != nullptr) {
+        source.domain = &workers.at(replica.worker()).failure_domain;
+      }
     }
-    return entry->second;
-  });
+    return source;
+  };
+  parity_tolerances_ = index.get_file_tolerances([&](std::uint64_t file_id) { return find_source(file_id).domain; },
+                                                 [&](std::uint64_t file_id) { return find_source(file_id).damage; });
 }
 
 Protection::Protection(const storage::ParityIndex& index, const WorkerMap& workers)
@@ -27,12 +38,40 @@ int Protection::get_parity_tolerance(std::uint64_t file_id) const {
   return entry == parity_tolerances_.end() ? -1 : entry->second;
 }
 
-int Protection::get_file_tolerance(const pb::DataFile& file) const {
-  std::set<std::string_view> domains;
+const pb::DamagedFile* Protection::find_counted_damage(std::uint64_t file_id, const pb::Replica& replica) const {
+  // No file has this ID, so the filter judges only the worker and the disk.
+  constexpr std::uint64_t kNoFileId = 0;
+  const pb::DamagedFile* damage = find_replica_damage(workers_, file_id, replica);
+  return damage != nullptr && is_counted_(kNoFileId, replica) ? damage : nullptr;
+}
+
+int Protection::get_replica_tolerance(const pb::DataFile& file) const {
+  const auto count_domains = [&](std::uint64_t start, std::uint64_t end) {
+    std::set<std::string_view> domains;
+    for (const pb::Replica& replica : file.replicas()) {
+      const pb::DamagedFile* damage = find_counted_damage(file.id(), replica);
+      if (damage != nullptr ? !storage::is_range_damaged(*damage, start, end) : is_counted_(file.id(), replica)) {
+        domains.insert(workers_.at(replica.worker()).failure_domain);
+      }
+    }
+    return static_cast<int>(domains.size());
+  };
+  int domain_count = count_domains(0, 0);
   for (const pb::Replica& replica : file.replicas()) {
-    if (is_counted_(file.id(), replica)) domains.insert(workers_.at(replica.worker()).failure_domain);
+    const pb::DamagedFile* damage = find_counted_damage(file.id(), replica);
+    if (damage == nullptr) continue;
+    for (const pb::ByteRange& range : damage->ranges()) {
+      // A reader takes each of its requests from one replica.
+      const std::uint64_t end = std::max(range.end(), range.end() + storage::kMaxTransferSize);
+      domain_count =
+          std::min(domain_count, count_domains(subtract_saturating(range.start(), storage::kMaxTransferSize), end));
+    }
   }
-  return std::max(static_cast<int>(domains.size()) - 1, get_parity_tolerance(file.id()));
+  return domain_count - 1;
+}
+
+int Protection::get_file_tolerance(const pb::DataFile& file) const {
+  return std::max(get_replica_tolerance(file), get_parity_tolerance(file.id()));
 }
 
 int Protection::get_dataset_tolerance() const {
@@ -42,8 +81,11 @@ int Protection::get_dataset_tolerance() const {
       if (file.record_count() > 0) tolerance = std::min(tolerance.value_or(INT32_MAX), get_file_tolerance(file));
     }
   }
-  const pb::DatasetHeader& header = index_.get_manifest().header();
-  return tolerance.value_or(std::max(header.parity_count() + 1, header.replica_count()) - 1);
+  return tolerance.value_or(get_requested_tolerance(index_.get_manifest().header()));
+}
+
+int get_requested_tolerance(const pb::DatasetHeader& header) {
+  return static_cast<int>(std::max(header.parity_count() + 1, header.replica_count())) - 1;
 }
 
 int get_reachable_tolerance(const pb::DatasetHeader& header, const WorkerMap& workers) {

@@ -9,7 +9,7 @@
 namespace pipesort::coordinator {
 
 // The number of further failure domains that the files of a dataset survive the loss of, by replicas or by parity.
-// A tolerance of -1 means unreadable.
+// A tolerance of -1 means unreadable. A replica with bad blocks counts for its other blocks.
 class Protection {
  public:
   // Selects the replicas that count. Their workers must be in the WorkerMap.
@@ -20,7 +20,7 @@ class Protection {
   // Counts the usable replicas.
   Protection(const storage::ParityIndex& index, const WorkerMap& workers);
 
-  // Returns whether a data file can be rebuilt without its own replicas, if it has none that counts.
+  // Returns whether a data file can be rebuilt if it has no replica that counts.
   bool can_rebuild(std::uint64_t file_id) const { return get_parity_tolerance(file_id) >= 0; }
 
   int get_file_tolerance(const pb::DataFile& file) const;
@@ -29,6 +29,9 @@ class Protection {
   int get_dataset_tolerance() const;
 
  private:
+  // Returns the bad blocks of a replica that would count without them, and otherwise null.
+  const pb::DamagedFile* find_counted_damage(std::uint64_t file_id, const pb::Replica& replica) const;
+  int get_replica_tolerance(const pb::DataFile& file) const;
   int get_parity_tolerance(std::uint64_t file_id) const;
 
   const storage::ParityIndex& index_;
@@ -36,6 +39,9 @@ class Protection {
   const ReplicaFilter is_counted_;
   std::unordered_map<std::uint64_t, int> parity_tolerances_;
 };
+
+// Returns the tolerance that the replica count or the parity count asks for.
+int get_requested_tolerance(const pb::DatasetHeader& header);
 
 // Returns the tolerance that parity can reach for a dataset on the workers that accept data.
 int get_reachable_tolerance(const pb::DatasetHeader& header, const WorkerMap& workers);

@@ -15,6 +15,14 @@ std::vector<pb::Replica> list_usable_replicas(const WorkerMap& workers, const pb
   return replicas;
 }
 
+std::vector<pb::Replica> list_source_replicas(const WorkerMap& workers, const pb::DataFile& file) {
+  std::vector<pb::Replica> replicas = list_usable_replicas(workers, file);
+  if (!replicas.empty()) return replicas;
+  std::ranges::copy_if(file.replicas(), std::back_inserter(replicas),
+                       std::bind_front(find_replica_damage, std::cref(workers), file.id()));
+  return replicas;
+}
+
 std::vector<std::vector<pb::Replica>> order_read_replicas(const WorkerMap& workers,
                                                           const std::vector<const pb::DataFile*>& files) {
   std::map<std::string, std::uint32_t> node_indexes;
@@ -23,7 +31,7 @@ std::vector<std::vector<pb::Replica>> order_read_replicas(const WorkerMap& worke
   for (const pb::DataFile* file : files) {
     // The record size is the same for all files, so record counts serve as weights.
     OwnableFile& ownable = ownable_files.emplace_back(OwnableFile{file->record_count(), {}});
-    for (const pb::Replica& replica : replica_lists.emplace_back(list_usable_replicas(workers, *file))) {
+    for (const pb::Replica& replica : replica_lists.emplace_back(list_source_replicas(workers, *file))) {
       const std::uint32_t node_index = node_indexes.emplace(replica.worker(), node_indexes.size()).first->second;
       ownable.holders.push_back({node_index, replica.disk_index()});
     }

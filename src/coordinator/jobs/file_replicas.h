@@ -14,6 +14,8 @@ using storage::list_files;
 
 // Returns the usable replicas of `file`, in the manifest's order.
 std::vector<pb::Replica> list_usable_replicas(const WorkerMap& workers, const pb::DataFile& file);
+// Returns those, or if there are none, the replicas that have bad blocks but are otherwise usable.
+std::vector<pb::Replica> list_source_replicas(const WorkerMap& workers, const pb::DataFile& file);
 
 // Returns for each of `files`, which must have a usable replica, the usable replicas with the one to read first. The
 // choice balances the reads over the disks.

@@ -31,19 +31,20 @@ class RebuildPlanner {
                  const std::set<std::string>& avoided_workers)
       : index_(index), header_(index.get_manifest().header()), workers_(workers), avoided_workers_(avoided_workers) {}
 
-  CopyPlan plan() && {
+  CopyPlan plan(DrainPolicy policy) && {
     const Protection protection(index_, workers_);
     std::vector<const pb::DataFile*> files;
     for (const pb::DataFile* file : list_files(index_.get_manifest())) {
       const std::vector<pb::Replica> replicas = list_usable_replicas(workers_, *file);
       for (const pb::Replica& replica : replicas) {
-        if (!workers_.at(replica.worker()).is_draining) holders_[file->id()] = &workers_.at(replica.worker());
+        const WorkerInfo& holder = workers_.at(replica.worker());
+        if (policy == DrainPolicy::kKeep || !holder.is_draining) holders_[file->id()] = &holder;
       }
       if (holders_.contains(file->id())) continue;
       if (!replicas.empty() || protection.can_rebuild(file->id())) files.push_back(file);
     }
     add_source_reads(files);
-    count_data_bytes();
+    scan_partitions();
     // In the manifest's order the files of a column are adjacent, so its target has them all before the next choice.
     std::vector<std::pair<const pb::DataFile*, pb::Replica>> targets;
     for (const pb::DataFile* file : files) {
@@ -96,9 +97,11 @@ class RebuildPlanner {
     return neighbors;
   }
 
-  void count_data_bytes() {
+  void scan_partitions() {
     for (const pb::Partition& partition : index_.get_manifest().partitions()) {
+      const auto home = workers_.find(storage::find_home_worker(partition));
       for (const pb::DataFile& file : partition.files()) {
+        if (home != workers_.end() && !holders_.contains(file.id())) home_workers_[file.id()] = &home->second;
         for (const pb::Replica& replica : list_usable_replicas(workers_, file)) {
           data_bytes_[{replica.worker(), replica.disk_index()}] += file.record_count() * header_.record_size();
         }
@@ -120,6 +123,7 @@ class RebuildPlanner {
   std::optional<pb::Replica> choose_target(const pb::DataFile& file) {
     const std::uint64_t byte_count = file.record_count() * header_.record_size();
     Neighbors neighbors = find_neighbors(file.id());
+    if (neighbors.column_holders.empty()) neighbors.column_holders.insert(home_workers_[file.id()]);
     std::optional<std::pair<std::tuple<int, bool, bool, std::uint64_t, std::uint64_t, std::uint64_t>, DiskId>> best;
     for (const WorkerInfo* worker : list_writable_workers(workers_)) {
       const int column_count = neighbors.column_counts[worker->failure_domain];
@@ -193,6 +197,8 @@ class RebuildPlanner {
   RebuildReads reads_{workers_};
   // By file ID: a worker that has a usable replica and is not draining, or the planned target.
   std::unordered_map<std::uint64_t, const WorkerInfo*> holders_;
+  // By the ID of a file without a holder: the worker that has most of its partition.
+  std::unordered_map<std::uint64_t, const WorkerInfo*> home_workers_;
   // What each worker receives over its link, and what it reads and writes.
   std::map<std::string, std::uint64_t> received_bytes_;
   std::map<std::string, std::uint64_t> disk_bytes_;
@@ -217,8 +223,8 @@ void add_source_addresses(storage::WorkerAddresses& addresses, const WorkerMap& 
 }
 
 CopyPlan plan_rebuilds(const storage::ParityIndex& index, const WorkerMap& workers,
-                       const std::set<std::string>& avoided_workers) {
-  return RebuildPlanner(index, workers, avoided_workers).plan();
+                       const std::set<std::string>& avoided_workers, DrainPolicy policy) {
+  return RebuildPlanner(index, workers, avoided_workers).plan(policy);
 }
 
 pb::Manifest remove_lost_columns(const storage::ParityIndex& index, const WorkerMap& workers) {

@@ -13,12 +13,12 @@ inline constexpr std::uint64_t kMaxRebuildShareCount = 16;
 // Adds the addresses of the live workers that hold files of `sources`.
 void add_source_addresses(storage::WorkerAddresses& addresses, const WorkerMap& workers, const pb::Manifest& sources);
 
-// Like plan_copies() with DrainPolicy::kVacate, for a dataset with parity: rebuilds the data files that have no usable
-// replica, and copies the data files and parity files that are only on draining workers. A file goes to a failure
-// domain that holds no other column of its groups, if there is one. All workers share the rebuilding, whichever the
-// targets are.
+// Like plan_copies(), for a dataset with parity: rebuilds the data files that have no usable
+// replica, and under DrainPolicy::kVacate copies the data files and parity files that are only on draining workers. A
+// file goes to a failure domain that holds no other column of its groups, if there is one. All workers share the
+// rebuilding, whichever the targets are.
 CopyPlan plan_rebuilds(const storage::ParityIndex& index, const WorkerMap& workers,
-                       const std::set<std::string>& avoided_workers);
+                       const std::set<std::string>& avoided_workers, DrainPolicy policy = DrainPolicy::kVacate);
 
 // Returns the manifest without the columns of data files that have no usable replica. Its groups have the tolerances
 // that rebuilding those files in further domains would give them. It is for planning only.

@@ -6,7 +6,9 @@
 
 #include "coordinator/core/protection.h"
 #include "coordinator/jobs/file_replicas.h"
+#include "coordinator/jobs/parity_tasks.h"
 #include "coordinator/jobs/replica_tasks.h"
+#include "util/random_id.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -16,10 +18,29 @@ constexpr int kMaxPartitionedAttemptCount = 3;
 // A repair restores the rest directly after the commit, while the dataset is already readable.
 constexpr int kRequiredParityTolerance = 1;
 
-bool is_parity_file(const pb::Manifest& manifest, std::uint64_t file_id) {
-  return std::ranges::any_of(manifest.parity_groups(), [&](const pb::ParityGroup& group) {
-    return std::ranges::find(group.files(), file_id, &pb::DataFile::id) != group.files().end();
-  });
+constexpr int kMaxFailedRebuildCount = 3;
+
+std::vector<std::uint64_t> list_files_without_replica(const pb::Manifest& manifest) {
+  std::vector<std::uint64_t> file_ids;
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      if (file.replicas().empty()) file_ids.push_back(file.id());
+    }
+  }
+  return file_ids;
+}
+
+std::vector<std::uint64_t> list_lost_files(const pb::Manifest& manifest, const WorkerMap& workers) {
+  std::vector<std::uint64_t> file_ids = list_files_without_replica(manifest);
+  if (file_ids.empty()) return {};
+  const storage::ParityIndex index(std::make_shared<pb::Manifest>(manifest));
+  const Protection protection(index, workers);
+  std::erase_if(file_ids, std::bind_front(&Protection::can_rebuild, &protection));
+  return file_ids;
+}
+
+int get_tolerance(ManifestPointer manifest, const WorkerMap& workers) {
+  return Protection(storage::ParityIndex(std::move(manifest)), workers).get_dataset_tolerance();
 }
 
 }  // namespace
@@ -28,6 +49,9 @@ void PreCommit::start(pb::Manifest manifest, Callback on_done) {
   result_ = {.manifest = std::move(manifest)};
   result_.manifest.mutable_header()->set_dataset_id(context_.get_output_dataset_id());
   on_done_ = std::move(on_done);
+  failed_rebuild_count_ = 0;
+  remove_unusable_replicas();
+  remove_unresponsive_replicas();
   start_attempt();
 }
 
@@ -38,29 +62,50 @@ double PreCommit::get_progress() const {
 
 void PreCommit::start_attempt() {
   remove_unusable_replicas();
-  if (!result_.lost_file_ids.empty()) return finish();
-  if (result_.manifest.header().parity_count() > 0) return encode_parity();
+  if (find_lost_files()) return finish();
+  if (has_parity()) return rebuild_files();
   copy_failure_.clear();
   CopyPlan plan = plan_copies(result_.manifest, context_.get_workers(), DrainPolicy::kKeep, avoided_workers_);
   if (!plan.space_shortage.empty()) throw InsufficientSpaceError("{}", plan.space_shortage);
   if (plan.specs.empty()) return confirm_replicas();
   context_.reserve_space(plan.space);
-  context_.set_phase("replicate");
+  run_copies(std::move(plan), "replicate");
+}
+
+void PreCommit::rebuild_files() {
+  const std::string failure = std::exchange(copy_failure_, {});
+  if (list_files_without_replica(result_.manifest).empty()) return encode_parity();
+  if (failed_rebuild_count_ == kMaxFailedRebuildCount) return give_up_rebuilding(failure);
+  CopyPlan plan = plan_rebuilds(storage::ParityIndex(std::make_shared<pb::Manifest>(result_.manifest)),
+                                context_.get_workers(), avoided_workers_, DrainPolicy::kKeep);
+  if (!plan.space_shortage.empty()) return give_up_rebuilding(plan.space_shortage);
+  if (plan.specs.empty()) return give_up_rebuilding("no worker accepts data");
+  try {
+    context_.reserve_space(plan.space);
+  } catch (const InsufficientSpaceError& error) {
+    return give_up_rebuilding(error.what());
+  }
+  run_copies(std::move(plan), "rebuild");
+}
+
+void PreCommit::run_copies(CopyPlan plan, const std::string& phase) {
+  context_.set_phase(phase);
   copy_byte_count_ = plan.byte_count;
   is_copying_ = true;
   tasks_.run(std::move(plan.specs), [this](const TaskOutcomes& outcomes) { handle_copies(outcomes); });
 }
 
 void PreCommit::encode_parity() {
-  encoding_.start(std::move(result_.manifest), kRequiredParityTolerance, DrainPolicy::kKeep,
-                  [this](ParityEncodingResult result) {
-                    if (result.is_out_of_space) throw InsufficientSpaceError("{}", result.failure);
-                    result_.manifest = std::move(result.manifest);
-                    encoding_failure_ = std::move(result.failure);
-                    // A holder may have been lost during the encoding. The confirmation finds unreadable files.
-                    remove_unusable_replicas();
-                    result_.lost_file_ids.empty() ? confirm_replicas() : finish();
-                  });
+  // The commit deletes the replaced dataset, which may be the only other copy of the records.
+  const int tolerance = context_.find_replaced_dataset() ? static_cast<int>(result_.manifest.header().parity_count())
+                                                         : kRequiredParityTolerance;
+  encoding_.start(std::move(result_.manifest), tolerance, DrainPolicy::kKeep, [this](ParityEncodingResult result) {
+    result_.manifest = std::move(result.manifest);
+    encoding_failure_ = std::move(result.failure);
+    is_encoding_out_of_space_ = result.is_out_of_space;
+    // The confirmation finds unreadable files, and holders that were lost during the encoding.
+    confirm_replicas();
+  });
 }
 
 void PreCommit::handle_copies(const TaskOutcomes& outcomes) {
@@ -68,6 +113,12 @@ void PreCommit::handle_copies(const TaskOutcomes& outcomes) {
   const CopyResult copies = apply_copies(result_.manifest, outcomes);
   avoided_workers_ = copies.failed_workers;
   copy_failure_ = copies.failure;
+  if (has_parity()) {
+    context_.add_event("output_rebuilt", fmt::format("file_count={} from parity", copies.new_replicas.size()));
+    if (copies.failure.empty()) return start_attempt();
+    ++failed_rebuild_count_;
+    return confirm_replicas();
+  }
   partitioned_attempt_count_ = copies.failure.empty() || copies.has_target_failed ? 0 : partitioned_attempt_count_ + 1;
   context_.add_event("replicas_copied", fmt::format("replica_count={}", copies.new_replicas.size()));
   // The confirmation also finds the bad sources behind failed copies.
@@ -100,7 +151,9 @@ void PreCommit::handle_confirmations(const TaskOutcomes& outcomes) {
       if (failure.empty()) failure = fmt::format("worker {} restarted before the commit", replica.worker());
     }
   }
-  if (failure.empty() || !result_.lost_file_ids.empty()) return finish();
+  if (find_lost_files()) return finish();
+  if (failure.empty()) failure = check_protection();
+  if (failure.empty()) return finish();
   retries_.record_failure(failure);
   start_attempt();
 }
@@ -119,20 +172,63 @@ bool PreCommit::remove_unusable_replicas() {
 }
 
 void PreCommit::remove_replica(pb::DataFile& file, const std::string& worker, const std::string& reason) {
-  if (file.replicas_size() == 1 && !is_parity_file(result_.manifest, file.id())) {
-    if (result_.lost_file_ids.empty()) result_.loss_description = fmt::format("{}: {}", describe_file(file), reason);
-    result_.lost_file_ids.push_back(file.id());
-  }
+  if (file.replicas_size() == 1) loss_descriptions_[file.id()] = fmt::format("{}: {}", describe_file(file), reason);
   remove_replicas(file, [&](const pb::Replica& replica) { return replica.worker() == worker; });
 }
 
-void PreCommit::report_reduced_parity() {
-  const storage::ParityIndex index(std::make_shared<pb::Manifest>(result_.manifest));
-  const int tolerance = Protection(index, context_.get_workers()).get_dataset_tolerance();
-  const std::uint32_t parity_count = result_.manifest.header().parity_count();
-  if (std::cmp_greater_equal(tolerance, parity_count)) return;
-  context_.add_event("parity_reduced", fmt::format("the dataset has tolerated_loss_count={} instead of {} until repair",
-                                                   tolerance, parity_count));
+// Such a disk is likely to fail after io_timeout. Its synced files stay only if there is no other way to get them.
+void PreCommit::remove_unresponsive_replicas() {
+  const WorkerMap& workers = context_.get_workers();
+  const auto has_such_disk = [](const auto& entry) {
+    return std::ranges::any_of(entry.second.disks, &pb::DiskStatus::is_unresponsive);
+  };
+  if (std::ranges::none_of(workers, has_such_disk)) return;
+  pb::Manifest manifest = result_.manifest;
+  for (pb::DataFile* file : list_files(manifest)) {
+    remove_replicas(*file, [&](const pb::Replica& replica) {
+      return !replica.has_imported() && workers.at(replica.worker()).disks[replica.disk_index()].is_unresponsive();
+    });
+  }
+  if (list_lost_files(manifest, workers).empty()) result_.manifest = std::move(manifest);
+}
+
+bool PreCommit::find_lost_files() {
+  result_.lost_file_ids = list_lost_files(result_.manifest, context_.get_workers());
+  if (result_.lost_file_ids.empty()) return false;
+  const std::uint64_t file_id = result_.lost_file_ids.front();
+  result_.loss_description = loss_descriptions_.contains(file_id)
+                                 ? loss_descriptions_.at(file_id)
+                                 : fmt::format("file {}: its disk has failed or stalled", format_id(file_id));
+  return true;
+}
+
+void PreCommit::give_up_rebuilding(const std::string& reason) {
+  result_.lost_file_ids = list_files_without_replica(result_.manifest);
+  result_.loss_description =
+      fmt::format("file {}, which could not be rebuilt: {}", format_id(result_.lost_file_ids.front()), reason);
+  finish();
+}
+
+std::string PreCommit::check_protection() {
+  const WorkerMap& workers = context_.get_workers();
+  const pb::DatasetHeader& header = result_.manifest.header();
+  const ManifestPointer replaced = context_.find_replaced_dataset();
+  if (!has_parity() && !replaced) return {};
+  tolerance_ = get_tolerance(std::make_shared<pb::Manifest>(result_.manifest), workers);
+  if (tolerance_ >= get_requested_tolerance(header)) return {};
+
+  std::string failure;
+  if (tolerance_ < std::min(kRequiredParityTolerance, get_reachable_tolerance(header, workers))) {
+    failure = "some units have no parity";
+  } else if (const int previous = replaced ? get_tolerance(replaced, workers) : 0; tolerance_ < previous) {
+    failure = fmt::format("the output has tolerated_loss_count={}, and would replace dataset {} with {}", tolerance_,
+                          replaced->header().name(), previous);
+  } else {
+    return {};
+  }
+  if (is_encoding_out_of_space_) throw InsufficientSpaceError("{}", encoding_failure_);
+  const std::string& cause = has_parity() ? encoding_failure_ : copy_failure_;
+  return fmt::format("{}: {}", failure, cause.empty() ? "too few failure domains accept data" : cause);
 }
 
 void PreCommit::finish() {
@@ -140,10 +236,15 @@ void PreCommit::finish() {
   const auto degraded_count = std::ranges::count_if(list_files(result_.manifest), [&](const pb::DataFile* file) {
     return list_holder_domains(*file, context_.get_workers(), DrainPolicy::kKeep).size() < replica_count;
   });
-  if (result_.lost_file_ids.empty() && !encoding_failure_.empty()) {
-    context_.add_event("dataset_degraded", "some units have no parity: " + encoding_failure_);
-  } else if (result_.lost_file_ids.empty() && result_.manifest.header().parity_count() > 0) {
-    report_reduced_parity();
+  if (result_.lost_file_ids.empty() && has_parity()) {
+    const std::uint32_t parity_count = result_.manifest.header().parity_count();
+    if (tolerance_ < kRequiredParityTolerance) {
+      context_.add_event("dataset_degraded", "some units have no parity: " + encoding_failure_);
+    } else if (std::cmp_less(tolerance_, parity_count)) {
+      context_.add_event(
+          "parity_reduced",
+          fmt::format("the dataset has tolerated_loss_count={} instead of {} until repair", tolerance_, parity_count));
+    }
   } else if (result_.lost_file_ids.empty() && degraded_count > 0) {
     context_.add_event(
         "dataset_degraded",

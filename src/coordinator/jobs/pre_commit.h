@@ -16,17 +16,20 @@ namespace pipesort::coordinator {
 struct PreCommitResult {
   // Lists only confirmed replicas on live workers, unless files are lost.
   pb::Manifest manifest;
-  // Data files without any replica left. If there are none, publish `manifest` from inside the callback.
+  // Data files that have no replica left and cannot be rebuilt. If there are none, publish `manifest` from inside the
+  // callback.
   std::vector<std::uint64_t> lost_file_ids;
   // Names the first lost file, its holders and the cause.
   std::string loss_description;
 };
 
-// The step before every commit: copies the files that have too few usable replicas, or encodes the units whose parity
-// would not survive one more lost domain, and then has all holders confirm their files. It takes one round trip if
-// nothing is missing. It repeats the confirmation if a holder is lost or restarts meanwhile. With too few live failure
-// domains, or targets that cannot reach the holders, it accepts less protection, and records the event
-// dataset_degraded. Destruction releases its tasks.
+// The step before every commit. It copies the files that have too few usable replicas. With parity it rebuilds the data
+// files that have none, and encodes the units that would not survive one more lost domain. Then all holders confirm
+// their files, which is the only round trip if nothing is missing. It starts over if a holder is lost or restarts.
+//
+// With too few live failure domains, or targets that cannot reach the holders of replicas, it accepts less protection,
+// and records the event dataset_degraded. Output that replaces a dataset first gets all the protection that it can, and
+// never less than that dataset has, unless the request asks for less. Destruction releases its tasks.
 class PreCommit {
  public:
   using Callback = std::function<void(PreCommitResult)>;
@@ -42,14 +45,23 @@ class PreCommit {
 
  private:
   void start_attempt();
+  void rebuild_files();
   void encode_parity();
+  void run_copies(CopyPlan plan, const std::string& phase);
   void handle_copies(const TaskOutcomes& outcomes);
   void confirm_replicas();
   void handle_confirmations(const TaskOutcomes& outcomes);
   // Returns whether any replica was removed.
   bool remove_unusable_replicas();
   void remove_replica(pb::DataFile& file, const std::string& worker, const std::string& reason);
-  void report_reduced_parity();
+  void remove_unresponsive_replicas();
+  // Sets the lost files of the result, and returns whether there are any.
+  bool find_lost_files();
+  // Ends with all data files that have no replica as lost.
+  void give_up_rebuilding(const std::string& reason);
+  // Returns why the manifest may not be published yet, or an empty string.
+  std::string check_protection();
+  bool has_parity() const { return result_.manifest.header().parity_count() > 0; }
   void finish();
 
   JobContext& context_;
@@ -63,8 +75,14 @@ class PreCommit {
   std::map<std::string, std::uint64_t> incarnations_;
   // Why the latest copies are incomplete, or empty.
   std::string copy_failure_;
-  // Why some unit has no parity, or empty.
+  // Why some unit has less parity than was asked for, or empty.
   std::string encoding_failure_;
+  bool is_encoding_out_of_space_ = false;
+  // By file ID: why its last replica was removed.
+  std::map<std::uint64_t, std::string> loss_descriptions_;
+  // As of the latest check_protection().
+  int tolerance_ = 0;
+  int failed_rebuild_count_ = 0;
   // Consecutive attempts whose copies failed only because of unavailable sources or lost targets.
   int partitioned_attempt_count_ = 0;
   std::uint64_t copy_byte_count_ = 0;

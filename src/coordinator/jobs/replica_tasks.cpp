@@ -142,9 +142,10 @@ CopyPlan plan_copies(const pb::Manifest& manifest, const WorkerMap& workers, Dra
                      const std::set<std::string>& avoided_workers) {
   const pb::DatasetHeader& header = manifest.header();
   std::vector<const pb::DataFile*> files = list_files(manifest);
+  // Two damaged replicas may complete each other.
   std::erase_if(files, [&](const pb::DataFile* file) {
     return list_holder_domains(*file, workers, policy).size() >= header.replica_count() ||
-           list_usable_replicas(workers, *file).empty();
+           list_source_replicas(workers, *file).size() < (list_usable_replicas(workers, *file).empty() ? 2 : 1);
   });
   CopyPlan plan;
   if (files.empty()) return plan;

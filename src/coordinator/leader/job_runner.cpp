@@ -205,6 +205,12 @@ ManifestPointer JobRunner::get_input(const std::string& name) const {
   return cluster_.datasets.find_by_id(record_.input_dataset_ids().at(name))->get_manifest();
 }
 
+ManifestPointer JobRunner::find_replaced_dataset() const {
+  const RequestNames names = get_request_names(get_request());
+  if (!names.has_output || !cluster_.datasets.has_name(names.output)) return nullptr;
+  return cluster_.datasets.get_by_name(names.output)->get_manifest();
+}
+
 std::vector<ManifestPointer> JobRunner::pin_all_datasets() {
   std::vector<ManifestPointer> manifests;
   for (const DatasetPin& dataset : cluster_.datasets.list_named()) {

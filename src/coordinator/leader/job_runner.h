@@ -65,6 +65,7 @@ class JobRunner final : public ResumableJobContext {
   const SpaceLedger& get_space_ledger() const override { return cluster_.space; }
   std::uint64_t get_output_dataset_id() const override { return record_.output_dataset_id(); }
   ManifestPointer get_input(const std::string& name) const override;
+  ManifestPointer find_replaced_dataset() const override;
   std::vector<ManifestPointer> pin_all_datasets() override;
   void reserve_space(const SpaceRequirement& requirement) override;
   bool try_become_data_job() override {

@@ -1,5 +1,6 @@
 #include "coordinator/leader/worker_protocol.h"
 
+#include "util/random_id.h"
 #include "util/utf8.h"
 
 namespace pipesort::coordinator {
@@ -26,6 +27,23 @@ void check_leader_revision(ClusterState& cluster, const pb::Registration& regist
                                 entry->second, term.leader_revision));
 }
 
+// A copy that no manifest lists is of no concern, and a job confirms its unpublished files by itself.
+void record_damaged_files(ClusterState& cluster, const std::string& worker,
+                          const google::protobuf::RepeatedPtrField<pb::DamagedFile>& files) {
+  for (const pb::DamagedFile& damaged : files) {
+    const DatasetPin dataset = cluster.datasets.find_by_id(damaged.dataset_id());
+    const pb::DataFile* file = dataset ? dataset->find_file(damaged.file_id()) : nullptr;
+    const auto is_damaged = [&](const pb::Replica& replica) {
+      return replica.worker() == worker && replica.disk_index() == damaged.disk_index();
+    };
+    if (file == nullptr || std::ranges::none_of(file->replicas(), is_damaged)) continue;
+    if (!cluster.membership.record_damage(worker, damaged)) continue;
+    cluster.term.record_event("", "corruption_found",
+                              fmt::format("worker {} disk {} has a bad block in file {} of dataset {}", worker,
+                                          damaged.disk_index(), format_id(file->id()), dataset->get_header().name()));
+  }
+}
+
 void apply_registration(ClusterState& cluster, ConnectionId connection, const pb::Registration& registration) {
   check_leader_revision(cluster, registration);
   const WorkerInfo* worker = nullptr;
@@ -41,6 +59,7 @@ void apply_registration(ClusterState& cluster, ConnectionId connection, const pb
   cluster.utilization.remove_worker(worker->name);
   cluster.tasks.reconcile_tasks(*worker, registration);
   cluster.datasets.reconcile_inventory(registration);
+  record_damaged_files(cluster, worker->name, registration.damaged_files());
   // Jobs learn of a restart before anything else can rely on the worker being live.
   cluster.tasks.deliver_losses();
   for (const pb::TaskReport& report : registration.tasks()) cluster.tasks.handle_report(*worker, report);
@@ -52,7 +71,9 @@ void apply_heartbeat(ClusterState& cluster, ConnectionId connection, const Worke
   cluster.membership.apply_heartbeat(connection, heartbeat);
   if (heartbeat.has_inventory() && heartbeat.inventory().worker() == worker.name) {
     cluster.datasets.reconcile_inventory(heartbeat.inventory());
+    record_damaged_files(cluster, worker.name, heartbeat.inventory().damaged_files());
   }
+  record_damaged_files(cluster, worker.name, heartbeat.damaged_files());
   cluster.utilization.add_heartbeat(worker.name, cluster.term.get_seconds(), heartbeat, worker.hardware);
   for (const std::uint64_t dataset_id : heartbeat.settled_dataset_ids()) {
     cluster.collector.mark_settled(worker.name, dataset_id);

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstring>
 
+#include "storage/block_checksums.h"
 #include "util/error.h"
 
 namespace pipesort::storage {
@@ -56,6 +57,27 @@ void ParityCodec::add_data(std::uint32_t column_index, std::size_t offset, Bytes
     offset += part.size();
     data = data.subspan(part.size());
   }
+}
+
+bool ParityCodec::add_unit(std::uint32_t column_index, Bytes unit, std::uint32_t checksum,
+                           std::span<const MutableBytes> parity) const {
+  // Checking afterwards saves a pass over the unit.
+  add_data(column_index, 0, unit, parity);
+  std::vector<std::optional<std::uint32_t>> cell_crcs;
+  for (std::size_t offset = 0; offset < unit.size(); offset += kCellSize) {
+    cell_crcs.emplace_back(get_cell_crcs(parity[0].subspan(get_parity_size(offset)))[column_index]);
+  }
+  if (compute_unit_checksum(unit, cell_crcs) == checksum) return true;
+  // Addition is its own inverse.
+  std::ranges::fill(cell_crcs, 0U);
+  add_data(column_index, 0, unit, parity, cell_crcs);
+  return false;
+}
+
+std::uint32_t compute_unit_checksum(Bytes unit, KnownCrcs cell_crcs) {
+  pb::ChecksumFile checksums;
+  extend_checksums(checksums, unit, cell_crcs);
+  return compute_crc32(std::as_bytes(std::span(checksums.block_crcs().data(), checksums.block_crcs_size())));
 }
 
 std::vector<std::uint8_t> ParityCodec::get_decoding_coefficients(

@@ -35,6 +35,11 @@ class ParityCodec {
   void add_data(std::uint32_t column_index, std::size_t offset, Bytes data, std::span<const MutableBytes> parity,
                 KnownCrcs cell_crcs = {}) const;
 
+  // Adds a whole unit to a column that is empty so far. Returns false, and leaves `parity` as it was, unless the unit
+  // has `checksum`, which is from compute_unit_checksum().
+  bool add_unit(std::uint32_t column_index, Bytes unit, std::uint32_t checksum,
+                std::span<const MutableBytes> parity) const;
+
   // Returns a coefficient for each of `source_column_indexes`, which are data_count distinct columns. The sum of those
   // columns, weighted by them, is data column `column_index`.
   std::vector<std::uint8_t> get_decoding_coefficients(std::uint32_t column_index,
@@ -48,6 +53,9 @@ class ParityCodec {
   // ISA-L's expansion of the parity rows of matrix_.
   std::vector<std::uint8_t> tables_;
 };
+
+// Returns the CRC-32 of the CRC-32s of the cells of `unit`. Those that `cell_crcs` lacks are computed.
+std::uint32_t compute_unit_checksum(Bytes unit, KnownCrcs cell_crcs = {});
 
 // Adds `coefficient` times `source` to the first bytes of `destination`.
 void multiply_and_add(std::uint8_t coefficient, Bytes source, MutableBytes destination);

@@ -26,7 +26,7 @@ ParityGroupWriter::ParityGroupWriter(const StorageContext& context, std::uint64_
     : context_(context), targets_(targets), record_size_(record_size) {
   for (const ReplicaTarget& target : targets) {
     const DataFileInfo file{.dataset_id = dataset_id, .file_id = generate_random_id(), .record_size = record_size};
-    writers_.push_back(std::make_unique<FileWriter>(context, file, std::vector{target}));
+    writers_.push_back(std::make_unique<FileWriter>(context, file, std::vector{target}, Redundancy::kParity));
     group_.add_files()->set_id(file.file_id);
   }
   while (std::cmp_less(group_.columns_size(), column_count)) group_.add_columns();
@@ -40,23 +40,19 @@ void ParityGroupWriter::append_row(const std::vector<std::optional<UnitId>>& uni
     column.add_unit_indexes(unit ? unit->unit_index : 0);
   }
   file_size_ += parity.front().size();
-  for (std::size_t index = 0; index < writers_.size(); ++index) append_to_file(index, std::move(parity[index]));
-}
-
-void ParityGroupWriter::append_to_file(std::size_t file_index, Buffer bytes) {
-  try {
-    writers_[file_index]->append(std::move(bytes));
-  } catch (const IoError&) {
-    // The failure has been logged. The other parity file still protects the rows.
-  }
+  for (std::size_t index = 0; index < writers_.size(); ++index) writers_[index]->append(std::move(parity[index]));
 }
 
 double ParityGroupWriter::get_bytes_per_second() const {
+  if (has_failed_file()) return 0;
   double rate = std::numeric_limits<double>::infinity();
   for (const ReplicaTarget& target : targets_) {
-    rate = std::min(rate, context_.is_local(target.worker)
-                              ? context_.store->get_disks().get_disk(target.disk_index).get_bytes_per_second()
-                              : context_.peers->find_disk_rate(target.address, target.disk_index).value_or(rate));
+    if (context_.is_local(target.worker)) {
+      const io::Disk& disk = context_.store->get_disks().get_disk(target.disk_index);
+      rate = std::min(rate, disk.is_usable() && !disk.is_stalled() ? disk.get_bytes_per_second() : 0);
+    } else {
+      rate = std::min(rate, context_.peers->find_disk_rate(target.address, target.disk_index).value_or(rate));
+    }
   }
   return rate;
 }
@@ -72,13 +68,9 @@ void ParityGroupWriter::drop_worker(const std::string& worker) {
 void ParityGroupWriter::start_finish() {
   if (file_size_ == 0) return;
   const std::size_t padding_size = round_up(file_size_, record_size_) - file_size_;
-  for (std::size_t index = 0; index < writers_.size(); ++index) {
-    if (padding_size > 0) append_to_file(index, allocate_heap_buffer(padding_size));
-    try {
-      writers_[index]->start_finish();
-    } catch (const IoError&) {
-      // finish() finds the file failed.
-    }
+  for (const auto& writer : writers_) {
+    if (padding_size > 0) writer->append(allocate_heap_buffer(padding_size));
+    writer->start_finish();
   }
 }
 
@@ -86,13 +78,8 @@ std::optional<pb::ParityGroup> ParityGroupWriter::finish(const std::stop_token& 
   if (file_size_ == 0) return std::nullopt;
   bool has_synced_file = false;
   for (int index = 0; index < group_.files_size(); ++index) {
-    pb::DataFile& file = *group_.mutable_files(index);
-    try {
-      file = writers_[index]->finish(stop);
-      has_synced_file = true;
-    } catch (const IoError&) {
-      file.set_record_count(divide_rounding_up(file_size_, record_size_));
-    }
+    *group_.mutable_files(index) = writers_[index]->finish(stop);
+    has_synced_file |= !group_.files(index).replicas().empty();
   }
   if (!has_synced_file) return std::nullopt;
   return std::move(group_);

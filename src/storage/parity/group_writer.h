@@ -26,7 +26,7 @@ class ParityGroupWriter {
   // Queues a row without waiting. `units` has an entry for each column, and `parity` one for each parity file.
   void append_row(const std::vector<std::optional<UnitId>>& units, std::vector<Buffer> parity);
 
-  // Returns the current rate of the slowest disk that has reported one.
+  // Returns the current rate of the slowest disk that has reported one, or zero if a row would lack a parity file.
   double get_bytes_per_second() const;
 
   bool has_failed_file() const;
@@ -40,8 +40,6 @@ class ParityGroupWriter {
   std::optional<pb::ParityGroup> finish(const std::stop_token& stop);
 
  private:
-  void append_to_file(std::size_t file_index, Buffer bytes);
-
   const StorageContext context_;
   const std::vector<ReplicaTarget> targets_;
   const std::size_t record_size_;

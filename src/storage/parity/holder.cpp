@@ -11,6 +11,8 @@
 #include "storage/parity_service.h"
 #include "util/buffer_pool.h"
 #include "util/mutex.h"
+#include "util/random_id.h"
+#include "util/slowness.h"
 #include "util/thread_group.h"
 #include "util/wait.h"
 
@@ -21,8 +23,6 @@ namespace {
 // that CPU scheduling makes bursty.
 constexpr Seconds kMaxRowWait{0.5};
 constexpr Seconds kRetryInterval = kMaxRowWait / 10;
-// A group gets no rows while the disks of the layout's other group are this many times faster.
-constexpr double kSlowDiskFactor = 2;
 // Groups that alternate do so after this many rows.
 constexpr std::size_t kRowsPerTurn = 4;
 // A reader's read-ahead hides that a shorter segment has its data mostly on two disks.
@@ -250,12 +250,11 @@ class ParityHolder::Encoder {
     if (!rows_.contains(*row_id)) rows_[*row_id] = open_row(layout_index);
     ++rows_[*row_id].pending_count;
 
-    const std::shared_ptr<net::RpcCall> call = std::move(unit.call);
+    const std::shared_ptr<net::RpcCall> call = unit.call;
     call->receive_payload(std::move(spare_buffer_),
-                          [call, reception = std::make_shared<Reception>(mailbox_, std::move(unit))](Buffer payload) {
+                          [reception = std::make_shared<Reception>(mailbox_, std::move(unit))](Buffer payload) {
                             reception->unit.payload = std::move(payload);
                             reception->post();
-                            call->reply(pb::EmptyReply());
                           });
     return true;
   }
@@ -266,8 +265,8 @@ class ParityHolder::Encoder {
       const Layout& layout = layouts_[request.layout_index()];
       const auto column = std::ranges::find(layout.column_domain_indexes, request.domain_index());
       if (column != layout.column_domain_indexes.end()) {
-        if (std::ranges::any_of(layout.writers, &ParityGroupWriter::has_failed_file)) {
-          throw UnavailableError("a parity file of the holder has failed");
+        if (std::ranges::all_of(layout.writers, &ParityGroupWriter::has_failed_file)) {
+          throw UnavailableError("each group of the holder has a failed parity file");
         }
         return column - layout.column_domain_indexes.begin();
       }
@@ -294,8 +293,14 @@ class ParityHolder::Encoder {
     if (!unit.payload) return;
     std::vector<MutableBytes> parity(row.parity.size());
     std::ranges::transform(row.parity, parity.begin(), &Buffer::get_bytes);
-    layouts_[row.layout_index].codec->add_data(unit.column_index, 0, unit.payload.get_bytes(), parity);
+    if (!layouts_[row.layout_index].codec->add_unit(unit.column_index, unit.payload.get_bytes(),
+                                                    unit.request.checksum(), parity)) {
+      return unit.call->fail(std::make_exception_ptr(
+          CorruptionError("unit_index={} of file_id={} does not match the checksums of its producer",
+                          unit.request.unit_index(), format_id(unit.request.file_id()))));
+    }
     row.units[unit.column_index] = UnitId{unit.request.file_id(), unit.request.unit_index()};
+    unit.call->reply(pb::EmptyReply());
   }
 
   void write_closed_rows() {
@@ -313,8 +318,8 @@ class ParityHolder::Encoder {
     ParityGroupWriter* preferred = &layout.writers.front();
     ParityGroupWriter* other = &layout.writers.back();
     if (alternates_groups_ && layout.written_row_count++ / kRowsPerTurn % 2 == 1) std::swap(preferred, other);
-    const bool is_slow = other->get_bytes_per_second() > kSlowDiskFactor * preferred->get_bytes_per_second();
-    (is_slow ? other : preferred)->append_row(row.units, std::move(row.parity));
+    if (is_slow(preferred->get_bytes_per_second(), other->get_bytes_per_second())) preferred = other;
+    preferred->append_row(row.units, std::move(row.parity));
   }
 
   // Units that are still under way come from lost senders, and are left out.

@@ -39,6 +39,36 @@ std::vector<int> list_rows(const pb::ParityColumn& column, const UnitRange& rang
   return row_indexes;
 }
 
+// Returns the tolerance of each row of `group`.
+std::vector<std::int8_t> list_row_tolerances(const pb::ParityGroup& group, std::uint64_t unit_size,
+                                             const DomainLookup& find_domain, const DamageLookup& find_damage) {
+  const int row_count = group.columns(0).file_numbers_size();
+  std::vector tolerances(row_count, static_cast<std::int8_t>(get_group_tolerance(group, find_domain)));
+  const auto has_damaged_file = [&](const pb::ParityColumn& column) {
+    return std::ranges::any_of(column.file_ids(), find_damage);
+  };
+  if (!find_damage || (std::ranges::none_of(group.columns(), has_damaged_file) &&
+                       std::ranges::none_of(group.files(), find_damage, &pb::DataFile::id))) {
+    return tolerances;
+  }
+  for (int row_index = 0; row_index < row_count; ++row_index) {
+    std::set<std::uint64_t> erased_ids;
+    const auto check_unit = [&](std::uint64_t file_id, std::uint64_t index, std::uint64_t size) {
+      const pb::DamagedFile* damage = find_damage(file_id);
+      if (damage != nullptr && is_range_damaged(*damage, index * size, (index + 1) * size)) erased_ids.insert(file_id);
+    };
+    for (const pb::ParityColumn& column : group.columns()) {
+      const auto file_number = static_cast<int>(column.file_numbers(row_index));
+      if (file_number > 0) check_unit(column.file_ids(file_number - 1), column.unit_indexes(row_index), unit_size);
+    }
+    for (const pb::DataFile& file : group.files()) check_unit(file.id(), row_index, get_parity_size(unit_size));
+    if (erased_ids.empty()) continue;
+    tolerances[row_index] = static_cast<std::int8_t>(get_group_tolerance(
+        group, [&](std::uint64_t file_id) { return erased_ids.contains(file_id) ? nullptr : find_domain(file_id); }));
+  }
+  return tolerances;
+}
+
 }  // namespace
 
 ParityIndex::ParityIndex(std::shared_ptr<const pb::Manifest> manifest) : manifest_(std::move(manifest)) {
@@ -90,14 +120,24 @@ std::span<const int> ParityIndex::get_group_indexes(std::uint64_t file_id) const
   return entry->second.group_indexes;
 }
 
-std::unordered_map<std::uint64_t, int> ParityIndex::get_file_tolerances(const DomainLookup& find_domain) const {
+std::unordered_map<std::uint64_t, int> ParityIndex::get_file_tolerances(const DomainLookup& find_domain,
+                                                                        const DamageLookup& find_damage) const {
   if (files_.empty()) return {};
   std::unordered_map<std::uint64_t, std::vector<std::int8_t>> unit_tolerances;
   for (const pb::Partition& partition : manifest_->partitions()) {
-    for (const pb::DataFile& file : partition.files()) unit_tolerances[file.id()].resize(count_units(file), -1);
+    for (const pb::DataFile& file : partition.files()) {
+      std::vector<std::int8_t>& units = unit_tolerances[file.id()];
+      units.resize(count_units(file), -1);
+      // The intact units of a damaged file need no rebuilding.
+      const pb::DamagedFile* damage = find_damage ? find_damage(file.id()) : nullptr;
+      for (std::size_t index = 0; damage != nullptr && index < units.size(); ++index) {
+        if (!is_range_damaged(*damage, index * get_unit_size(), (index + 1) * get_unit_size())) units[index] = 0;
+      }
+    }
   }
   for (const pb::ParityGroup& group : manifest_->parity_groups()) {
-    const auto tolerance = static_cast<std::int8_t>(get_group_tolerance(group, find_domain));
+    const std::vector<std::int8_t> row_tolerances =
+        list_row_tolerances(group, get_unit_size(), find_domain, find_damage);
     for (const pb::ParityColumn& column : group.columns()) {
       // By file number.
       std::vector<std::int8_t*> units{nullptr};
@@ -106,7 +146,8 @@ std::unordered_map<std::uint64_t, int> ParityIndex::get_file_tolerances(const Do
       }
       for (int row_index = 0; row_index < column.file_numbers_size(); ++row_index) {
         if (std::int8_t* file_units = units[column.file_numbers(row_index)]) {
-          file_units[column.unit_indexes(row_index)] = std::max(file_units[column.unit_indexes(row_index)], tolerance);
+          file_units[column.unit_indexes(row_index)] =
+              std::max(file_units[column.unit_indexes(row_index)], row_tolerances[row_index]);
         }
       }
     }

@@ -9,11 +9,15 @@
 #include <vector>
 
 #include "proto/dataset.pb.h"
+#include "storage/damage_log.h"
 
 namespace pipesort::storage {
 
 // Returns the failure domain of one usable replica of a data file or a parity file, or null if it has none.
 using DomainLookup = std::function<const std::string*(std::uint64_t file_id)>;
+
+// Returns the bad blocks of that replica, or null if it has none.
+using DamageLookup = std::function<const pb::DamagedFile*(std::uint64_t file_id)>;
 
 struct UnitPosition {
   const pb::ParityGroup* group = nullptr;
@@ -46,8 +50,10 @@ class ParityIndex {
   std::vector<UnitPosition> find_unit(std::uint64_t file_id, std::uint64_t unit_index) const;
 
   // Returns, by data file, the least tolerance among its units, each of which has that of its best group. It is -1 if
-  // some unit cannot be rebuilt. Empty if the manifest has no group. Takes time linear in the number of units.
-  std::unordered_map<std::uint64_t, int> get_file_tolerances(const DomainLookup& find_domain) const;
+  // some unit cannot be rebuilt. Empty if the manifest has no group. A bad block is an erasure only in its own row.
+  // Takes time linear in the number of units.
+  std::unordered_map<std::uint64_t, int> get_file_tolerances(const DomainLookup& find_domain,
+                                                             const DamageLookup& find_damage = {}) const;
 
   // Returns a manifest with the groups of these files, and one partition with the data files of those groups.
   pb::Manifest extract_sources(std::span<const std::uint64_t> file_ids) const;

@@ -77,7 +77,9 @@ void PieceRebuild::choose_plan() {
       if (plan && (!plan_ || plan->cost < plan_->cost)) plan_ = std::move(plan);
     }
   }
-  if (!plan_) return;
+  added_count_ = 0;
+  std::memset(output_.data(), 0, size_);
+  if (!plan_) return choose_own_replica();
   std::vector<std::uint32_t> column_indexes;
   for (const Source& source : plan_->sources) column_indexes.push_back(source.column_index);
   const pb::ParityGroup& group = *plan_->position.group;
@@ -87,8 +89,13 @@ void PieceRebuild::choose_plan() {
   for (std::size_t index = 0; index < coefficients.size(); ++index)
     plan_->sources[index].coefficient = coefficients[index];
   std::erase_if(plan_->sources, [](const Source& source) { return source.range.size == 0; });
-  added_count_ = 0;
-  std::memset(output_.data(), 0, size_);
+}
+
+void PieceRebuild::choose_own_replica() {
+  Source source = make_source(positions_.front(), positions_.front().column_index);
+  if (source.replica == nullptr || sources_.is_unreachable(*source.replica)) return;
+  source.coefficient = 1;
+  plan_ = {.position = positions_.front(), .sources = {source}};
 }
 
 void PieceRebuild::start_next_read(Buffer buffer) {
@@ -119,7 +126,7 @@ Buffer PieceRebuild::advance(BufferPool& pool, const std::stop_token& stop) {
   } catch (const CancelledError&) {
     throw;
   } catch (const Error& error) {
-    last_failure_ = error.what();
+    if (plan_->parity_mask != 0) last_failure_ = error.what();
     failed_replicas_.insert(source.replica);
     sources_.set_suspect(*source.replica, true);
     choose_plan();
@@ -128,7 +135,7 @@ Buffer PieceRebuild::advance(BufferPool& pool, const std::stop_token& stop) {
   sources_.set_suspect(*source.replica, false);
   reads_.pop_front();
   if (++added_count_ < plan_->sources.size()) return {};
-  if (!matches_checksums()) {
+  if (plan_->parity_mask != 0 && !matches_checksums()) {
     last_failure_ = "the result does not match the checksums in the parity file";
     spdlog::warn("parity_mismatch file_id={} offset={} parity_file_id={}", format_id(piece_.file->id()), piece_.offset,
                  format_id(source.range.file->id()));

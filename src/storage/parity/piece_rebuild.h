@@ -43,8 +43,9 @@ class PieceRebuild {
   bool has_pending_read() const { return !reads_.empty(); }
 
   // Waits for one read. Returns an empty buffer until the piece is complete, and then `output` with the piece at its
-  // start. A column that fails, or parity that does not give the cells' checksums, is replaced by another. Throws
-  // UnavailableError if none is left, and CancelledError.
+  // start. A column that fails, or parity that does not give the cells' checksums, is replaced by another. The last
+  // resort is the piece's own replica, which may be damaged elsewhere. Throws UnavailableError if none is left, and
+  // CancelledError.
   Buffer advance(BufferPool& pool, const std::stop_token& stop);
 
  private:
@@ -61,7 +62,7 @@ class PieceRebuild {
   // As many columns of one row as it has data columns.
   struct Plan {
     UnitPosition position;
-    // Bit p is set if parity file p is a source.
+    // Bit p is set if parity file p is a source. Zero if the only source is the piece's own replica.
     unsigned parity_mask = 0;
     std::vector<Source> sources;
     int cost = 0;
@@ -71,6 +72,7 @@ class PieceRebuild {
   std::optional<Plan> make_plan(const UnitPosition& position, unsigned parity_mask) const;
   // Starts over with the cheapest plan that has not failed, if there is one.
   void choose_plan();
+  void choose_own_replica();
   void add_source(const Source& source, Bytes bytes);
   bool matches_checksums() const;
 

@@ -34,7 +34,7 @@ ParitySender::~ParitySender() {
 }
 
 void ParitySender::send_units(const Source& source, std::uint32_t first_unit_index,
-                              const std::shared_ptr<const Buffer>& owner, MutableBytes bytes) {
+                              const std::shared_ptr<const Buffer>& owner, MutableBytes bytes, KnownCrcs block_crcs) {
   const std::size_t unit_bytes = plan_.unit_record_count() * plan_.record_size();
   MutexLock lock(mutex_);
   Rotation& rotation = find_or_add_rotation(source);
@@ -48,6 +48,8 @@ void ParitySender::send_units(const Source& source, std::uint32_t first_unit_ind
   for (std::size_t offset = 0; offset < bytes.size(); offset += unit_bytes) {
     request.set_unit_index(first_unit_index + offset / unit_bytes);
     const MutableBytes unit = bytes.subspan(offset, std::min(unit_bytes, bytes.size() - offset));
+    request.set_checksum(compute_unit_checksum(unit, unit_bytes % kCellSize == 0 ? block_crcs : KnownCrcs()));
+    block_crcs = block_crcs.subspan(std::min(block_crcs.size(), unit_bytes / kCellSize));
     send_unit(rotation, request.SerializeAsString(), std::make_shared<Buffer>(slice_buffer(owner, unit)));
   }
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/parity/codec.h"
 #include "storage/parity/topology.h"
 #include "storage/peer_client.h"
 #include "storage/storage_context.h"
@@ -38,9 +39,10 @@ class ParitySender {
   const pb::ParityPlan& get_plan() const { return plan_; }
 
   // Queues `bytes`, which lie in `owner`, as consecutive units, without waiting: the caller's buffer pool bounds the
-  // bytes in flight. Only the last unit of a file may be short.
+  // bytes in flight. Only the last unit of a file may be short. Holders check each unit against its producer's
+  // `block_crcs`, as far as they are given, and otherwise against the bytes as they are now.
   void send_units(const Source& source, std::uint32_t first_unit_index, const std::shared_ptr<const Buffer>& owner,
-                  MutableBytes bytes);
+                  MutableBytes bytes, KnownCrcs block_crcs = {});
 
   // Stops using the holders that have a parity file on `worker` at once, instead of after the failure timeout.
   void drop_worker(const std::string& worker);

@@ -54,9 +54,12 @@ bool ParitySources::is_skipped(std::uint64_t file_id, std::uint64_t unit_index, 
          entry->second[unit_index] == column_index + 1;
 }
 
+bool ParitySources::is_unreachable(const pb::Replica& replica) const {
+  return !context_.is_local(replica.worker()) && context_.peers->is_unreachable(addresses_.at(replica.worker()));
+}
+
 bool ParitySources::is_suspect(const pb::Replica& replica) const {
-  if (!context_.is_local(replica.worker()) && context_.peers->is_unreachable(addresses_.at(replica.worker())))
-    return true;
+  if (is_unreachable(replica)) return true;
   const MutexLock lock(mutex_);
   return suspect_replicas_.contains(&replica);
 }

@@ -41,7 +41,9 @@ class ParitySources {
 
   bool is_skipped(std::uint64_t file_id, std::uint64_t unit_index, int column_index) const;
 
-  // Returns whether the latest read of the replica failed, or the latest call of its worker.
+  // Returns whether the latest call of the replica's worker has failed.
+  bool is_unreachable(const pb::Replica& replica) const;
+  // Returns whether that holds, or the latest read of the replica has failed.
   bool is_suspect(const pb::Replica& replica) const;
   void set_suspect(const pb::Replica& replica, bool is_suspect);
 

@@ -70,7 +70,8 @@ Buffer StripedPartitionWriter::acquire(const std::stop_token& stop) {
 void StripedPartitionWriter::submit(Buffer stripe, KnownCrcs block_crcs) {
   if (parity_sender_) start_segment_if_due();
   Candidate& candidate = choose_candidate(stripe.size());
-  if (parity_sender_) stripe = send_parity_units(candidate, std::move(stripe));
+  candidate.writer->check_replicas();
+  if (parity_sender_) stripe = send_parity_units(candidate, std::move(stripe), block_crcs);
   if (candidate.stripe_count++ == 0) {
     candidate.file_index = files_.size();
     files_.push_back(candidate.writer.get());
@@ -89,6 +90,8 @@ void StripedPartitionWriter::start_segment_if_due() {
   for (FileWriter* file : files_) file->start_finish();
   const MutexLock lock(mutex_);
   for (auto& candidate : candidates_) {
+    // The state of a peer's disk is not known here, and each further attempt would cost a stripe.
+    if (!candidate->local_disk_index && candidate->writer->has_failed_replica()) continue;
     retired_candidates_.push_back(std::exchange(candidate, create_candidate(candidate->targets)));
   }
 }
@@ -105,7 +108,7 @@ std::uint64_t StripedPartitionWriter::count_layout_units() const {
 }
 
 // Returns the stripe for the file. Its buffer is released when both the file and the holders have the bytes.
-Buffer StripedPartitionWriter::send_parity_units(const Candidate& candidate, Buffer stripe) {
+Buffer StripedPartitionWriter::send_parity_units(const Candidate& candidate, Buffer stripe, KnownCrcs block_crcs) {
   const std::size_t size = stripe.size();
   const std::size_t capacity = round_up(size, kIoAlignment);
   const pb::ParityPlan& plan = parity_sender_->get_plan();
@@ -118,7 +121,7 @@ Buffer StripedPartitionWriter::send_parity_units(const Candidate& candidate, Buf
   }
   parity_sender_->send_units(
       {candidate.file_id, candidate.targets.front().worker, segment_index_ % plan.layout_count(), count_layout_units()},
-      candidate.stripe_count * options_.stripe_record_count / unit_record_count, owner, units);
+      candidate.stripe_count * options_.stripe_record_count / unit_record_count, owner, units, block_crcs);
   Buffer file_bytes = slice_buffer(owner, {owner->data(), capacity});
   file_bytes.resize(size);
   return file_bytes;
@@ -158,8 +161,11 @@ std::unique_ptr<StripedPartitionWriter::Candidate> StripedPartitionWriter::creat
     const StripeCandidate& targets) const {
   const DataFileInfo file{
       .dataset_id = options_.dataset_id, .file_id = generate_random_id(), .record_size = options_.record_size};
-  Candidate candidate{
-      .targets = targets, .file_id = file.file_id, .writer = std::make_unique<FileWriter>(context_, file, targets)};
+  Redundancy redundancy = targets.size() > 1 ? Redundancy::kReplicas : Redundancy::kNone;
+  if (options_.parity) redundancy = Redundancy::kParity;
+  Candidate candidate{.targets = targets,
+                      .file_id = file.file_id,
+                      .writer = std::make_unique<FileWriter>(context_, file, targets, redundancy)};
   for (const ReplicaTarget& target : targets) {
     if (context_.is_local(target.worker)) candidate.local_disk_index = target.disk_index;
     if (dropped_workers_.contains(target.worker)) candidate.writer->drop_worker(target.worker);

@@ -52,7 +52,7 @@ class StripedPartitionWriter {
 
   // Queues the next stripe, without waiting. Only the last one may be shorter, and none may be empty. Without parity
   // the buffer may come from any pool. `block_crcs` is as in FileWriter::append(). Throws IoError once a file has lost
-  // all its replicas.
+  // all its replicas. With parity such a file is an erasure instead, as long as another candidate is left.
   void submit(Buffer stripe, KnownCrcs block_crcs = {});
 
   // Adds the candidates that the writer does not have yet. Those without a local replica together get at most
@@ -74,7 +74,7 @@ class StripedPartitionWriter {
   Candidate& choose_candidate(std::size_t stripe_size);
   void start_segment_if_due();
   std::uint64_t count_layout_units() const;
-  Buffer send_parity_units(const Candidate& candidate, Buffer stripe);
+  Buffer send_parity_units(const Candidate& candidate, Buffer stripe, KnownCrcs block_crcs);
 
   const StorageContext context_;
   const Options options_;

@@ -7,27 +7,48 @@ namespace {
 
 using FileList = std::vector<const pb::DataFile*>;
 
-// Calls `check`, and records an error as a failure of the file. Returns whether it passed.
-template <typename Check>
-bool check_file(TaskRun& run, const pb::DataFile& file, const std::stop_token& stop, Check check) {
-  throw_if_cancelled(stop);
+// Records a failure of the replica. Returns whether it is there, damaged or not.
+bool confirm_file(TaskRun& run, const pb::DataFile& file, bool reports_damage) {
   try {
-    check();
+    run.get_context().storage.store->confirm_replica(run.get_file_info(file.id(), file.record_count()),
+                                                     file.replicas(0));
     return true;
   } catch (const storage::BadReplicaError& error) {
-    run.add_file_failure(file.id(), error);
+    if (reports_damage || !error.is_damaged()) run.add_file_failure(file.id(), error);
+    return error.is_damaged();
   }
-  return false;
+}
+
+// Reads on after a bad block, so that the DamageLog learns of all of them.
+void scrub_file(TaskRun& run, storage::PartitionReader::Options options, pb::DataFile file,
+                const std::stop_token& stop) {
+  const storage::StorageContext& context = run.get_context().storage;
+  const storage::DamageLog& damage = context.store->get_directory(file.replicas(0).disk_index()).get_damage_log();
+  // Blocks are not whole records, so the file is read as one of single bytes.
+  file.set_record_count(file.record_count() * std::exchange(options.record_size, 1));
+  while (options.first_record < file.record_count()) {
+    try {
+      storage::PartitionReader reader(context, options, storage::make_single_file_partition(file), {}, stop);
+      while (const Buffer buffer = reader.read_next(stop)) {
+        run.add_processed_bytes(buffer.size());
+        options.first_record += buffer.size();
+      }
+    } catch (const storage::BadReplicaError& error) {
+      if (!error.is_damaged()) throw;
+      options.first_record = damage.find_range_end(file.id(), options.first_record);
+    }
+  }
 }
 
 void scrub_files(TaskRun& run, const storage::PartitionReader::Options& options, const FileList& files,
                  const std::stop_token& stop) {
   for (const pb::DataFile* file : files) {
-    check_file(run, *file, stop, [&] {
-      storage::PartitionReader reader(run.get_context().storage, options, storage::make_single_file_partition(*file),
-                                      {}, stop);
-      while (const Buffer buffer = reader.read_next(stop)) run.add_processed_bytes(buffer.size());
-    });
+    try {
+      scrub_file(run, options, *file, stop);
+      confirm_file(run, *file, /*reports_damage=*/true);
+    } catch (const storage::BadReplicaError& error) {
+      run.add_file_failure(file->id(), error);
+    }
   }
 }
 
@@ -38,11 +59,12 @@ void run_confirm_task(TaskRun& run, const std::stop_token& stop) {
   DiskQueues<const pb::DataFile*> scrub_queues;
   for (const pb::DataFile& file : task.files()) {
     const pb::Replica& replica = file.replicas(0);
-    const bool is_present = check_file(run, file, stop, [&] {
-      run.get_context().storage.store->confirm_replica(run.get_file_info(file.id(), file.record_count()), replica);
-    });
+    throw_if_cancelled(stop);
     // Imported files have no checksums.
-    if (is_present && task.scrub() && !replica.has_imported()) scrub_queues[replica.disk_index()].push_back(&file);
+    const bool needs_scrub = task.scrub() && !replica.has_imported();
+    if (confirm_file(run, file, /*reports_damage=*/!needs_scrub) && needs_scrub) {
+      scrub_queues[replica.disk_index()].push_back(&file);
+    }
   }
   process_disk_queues(scrub_queues, stop, [&](const FileList& files, const std::stop_token& queue_stop) {
     scrub_files(run, run.get_reader_options(scrub_queues.size()), files, queue_stop);

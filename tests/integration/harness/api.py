@@ -51,6 +51,11 @@ class Api:
         assert response.status == 200, response.text
         return response.parse_json()
 
+    def get_stored_manifest(self, name):
+        lease = self.call("POST", f"/v1/datasets/{name}/leases")
+        self.call("DELETE", f"/v1/leases/{lease['lease_id']}")
+        return lease["manifest"]
+
     def get_role(self):
         """Returns "leader", "standby", or None if the coordinator does not answer."""
         try:

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "storage/parity/codec.h"
+#include "storage/parity/sources.h"
 #include "storage/parity_service.h"
 #include "storage/partition/striped_partition_writer.h"
 #include "storage/storage_fixture.h"
@@ -65,10 +66,12 @@ class ParityHolderTest : public StorageTest {
       Buffer stripe = writer.acquire({});
       stripe.resize(rest.copy(reinterpret_cast<char*>(stripe.data()), stripe.size()));
       rest.remove_prefix(stripe.size());
-      writer.submit(std::move(stripe));
+      submit_stripe(writer, std::move(stripe));
     }
     pb::Partition partition = writer.finish({});
-    EXPECT_EQ(read_partition(node, partition, {.record_size = record_size}), records);
+    if (expects_readable_files) {
+      EXPECT_EQ(read_partition(node, partition, {.record_size = record_size}), records);
+    }
     return partition;
   }
 
@@ -154,6 +157,9 @@ class ParityHolderTest : public StorageTest {
     return row_count;
   }
 
+  std::function<void(StripedPartitionWriter&, Buffer)> submit_stripe =
+      [](StripedPartitionWriter& writer, Buffer stripe) { writer.submit(std::move(stripe)); };
+  bool expects_readable_files = true;
   pb::ParityPlan plan;
   std::vector<Member> members;
   pb::Manifest manifest;
@@ -265,6 +271,43 @@ TEST_F(ParityHolderTest, FinishLeavesOutLostWorkersAndCanBeRepeated) {
   manifest.clear_parity_groups();
   finish_holders();
   EXPECT_EQ(manifest.SerializeAsString(), first_result);
+}
+
+TEST_F(ParityHolderTest, UnitThatChangesAfterTheMergeHasChecksummedItEntersNoRow) {
+  start_members(/*record_size=*/128, /*unit_record_count=*/256, /*row_count=*/64);
+  const auto submit_intact_stripe = std::exchange(submit_stripe, [](StripedPartitionWriter& writer, Buffer stripe) {
+    const std::array<std::optional<std::uint32_t>, 1> block_crcs{compute_crc32(stripe.get_bytes().first(kCellSize))};
+    stripe.data()[7] ^= std::byte{1};
+    writer.submit(std::move(stripe), block_crcs);
+  });
+  expects_readable_files = false;
+  const std::uint64_t damaged_file_id = write_partition(0, 256).files(0).id();
+  submit_stripe = submit_intact_stripe;
+  write_concurrently({0, 3'000, 3'000, 3'000});
+  finish_holders();
+  for (const pb::ParityGroup& group : manifest.parity_groups()) {
+    for (const pb::ParityColumn& column : group.columns()) {
+      ASSERT_THAT(column.file_ids(), testing::Not(testing::Contains(damaged_file_id)));
+    }
+  }
+  expect_all_units_protected();
+}
+
+TEST_F(ParityHolderTest, FileOnAFailedDiskBecomesAnErasureThatParityRebuilds) {
+  start_members(/*record_size=*/128, /*unit_record_count=*/256, /*row_count=*/6);
+  const io::Disk& disk = members[0].node->disks.get_disk(0);
+  io::write_disk_emulation(disk.get_directory() / "emulation.toml", {.fault = io::DiskFault::kIoError});
+  expects_readable_files = false;
+  const pb::Partition& partition = *manifest.add_partitions() = write_partition(0, 12'000);
+  finish_holders();
+  ASSERT_THAT(partition.files(), testing::Contains(testing::Property(&pb::DataFile::replicas_size, 0)));
+  manifest.mutable_header()->set_dataset_id(kDatasetId);
+  manifest.mutable_header()->set_record_size(plan.record_size());
+  manifest.mutable_header()->set_parity_unit_record_count(plan.unit_record_count());
+  const StorageNode& reader = *members[1].node;
+  EXPECT_EQ(read_partition(reader, partition,
+                           {.record_size = 128, .parity = create_parity_sources(reader.context, manifest, addresses)}),
+            make_records(128, 12'000, /*seed=*/0));
 }
 
 TEST_F(ParityHolderTest, UnfinishedHolderLeavesNoFile) {

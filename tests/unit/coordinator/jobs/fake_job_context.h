@@ -87,6 +87,7 @@ class FakeJobContext final : public JobContext {
   ManifestPointer get_input(const std::string& name) const override {
     return std::make_shared<pb::Manifest>(name == "data" ? dataset : input);
   }
+  ManifestPointer find_replaced_dataset() const override { return replaced_dataset; }
   std::vector<ManifestPointer> pin_all_datasets() override { return {get_input("data")}; }
   std::uint64_t get_output_dataset_id() const override { return 1; }
   const SpaceLedger& get_space_ledger() const override { return ledger_; }
@@ -122,6 +123,7 @@ class FakeJobContext final : public JobContext {
   double seconds = 0;
   pb::Manifest dataset;
   pb::Manifest input;
+  ManifestPointer replaced_dataset;
   bool has_succeeded = false;
   SpaceRequirement reservation;
   std::map<std::string, int> event_counts;
@@ -159,7 +161,9 @@ class FakeJobContext final : public JobContext {
     }
     for (const pb::CopyTask::File& file : spec.copy().files()) {
       const auto is_readable = [&](const pb::Replica& replica) { return can_read(file.source(), replica); };
-      write_replica(worker, file.source().id(), std::ranges::any_of(file.source().replicas(), is_readable), report);
+      write_replica(file.target_worker().empty() ? worker : file.target_worker(), file.source().id(),
+                    spec.copy().has_parity_sources() || std::ranges::any_of(file.source().replicas(), is_readable),
+                    report);
     }
     for (const pb::DataFile& file : spec.confirm().files()) {
       if (can_read(file, file.replicas(0))) continue;

@@ -2,6 +2,7 @@
 
 #include "coordinator/core/protection.h"
 #include "coordinator/jobs/fake_job_context.h"
+#include "coordinator/jobs/pre_commit.h"
 #include "coordinator/jobs/segments.h"
 
 namespace pipesort::coordinator {
@@ -103,6 +104,69 @@ TEST_F(ParityTasksTest, NothingIsRebuiltAfterThreeLossesOrWithoutSpace) {
   workers_.at("w5").is_live = workers_.at("w9").is_live = false;
   EXPECT_EQ(Protection(make_index(), workers_).get_dataset_tolerance(), -1);
   EXPECT_EQ(plan_rebuilds(make_index(), workers_, {}).space_shortage, "");
+}
+
+// The workers carry out confirmations and rebuilds, but no encoding yields a group.
+class ParityPreCommitTest : public ParityTasksTest {
+ protected:
+  ParityPreCommitTest() {
+    create_dataset(context_.workers.size());
+    for (const pb::DataFile* file : storage::list_files(manifest_)) {
+      context_.stored_replicas.emplace(file->replicas(0).worker(), file->id());
+    }
+    for (auto& [name, worker] : context_.workers) worker.hardware.set_memory_bytes(kGiB);
+    context_.answer_task = [](const std::string&, const pb::DatasetTaskSpec&, pb::TaskReport&) {};
+  }
+
+  PreCommitResult run_pre_commit() {
+    PreCommitResult result;
+    PreCommit pre_commit(context_);
+    pre_commit.start(manifest_, [&](PreCommitResult outcome) { result = std::move(outcome); });
+    context_.run_all_tasks();
+    return result;
+  }
+
+  FakeJobContext context_{20};
+};
+
+TEST_F(ParityPreCommitTest, RebuildsTheOutputOfALostWorker) {
+  context_.workers.at("w3").is_live = false;
+  const PreCommitResult result = run_pre_commit();
+  EXPECT_THAT(result.lost_file_ids, testing::IsEmpty());
+  EXPECT_EQ(context_.event_counts["output_rebuilt"], 1);
+  expect_replicated(context_, result.manifest, 1);
+}
+
+TEST_F(ParityPreCommitTest, MovesFilesOffAnUnresponsiveDiskWithinTheirWorker) {
+  context_.workers.at("w3").disks[2].set_is_stalled(true);
+  context_.workers.at("w3").disks[2].set_is_unresponsive(true);
+  const pb::Replica replica = run_pre_commit().manifest.partitions(3).files(2).replicas(0);
+  EXPECT_EQ(replica.worker(), "w3");
+  EXPECT_NE(replica.disk_index(), 2);
+}
+
+TEST_F(ParityPreCommitTest, ReportsFilesThatCannotBeRebuiltOrStored) {
+  context_.workers.at("w3").is_live = false;
+  for (const auto& [name, worker] : context_.workers) context_.full_workers.insert(name);
+  EXPECT_THAT(run_pre_commit().lost_file_ids, testing::SizeIs(kFilesPerMember));
+  context_.full_workers.clear();
+  for (const char* name : {"w7", "w11"}) context_.workers.at(name).is_live = false;
+  EXPECT_THAT(run_pre_commit().lost_file_ids, testing::SizeIs(3 * kFilesPerMember));
+}
+
+TEST_F(ParityPreCommitTest, DoesNotAcceptUnitsWithoutParityWhileEnoughDomainsAreUp) {
+  manifest_.mutable_parity_groups()->RemoveLast();
+  EXPECT_THAT([&] { run_pre_commit(); }, throws_error(ErrorCode::kFailed, "some units have no parity"));
+}
+
+TEST_F(ParityPreCommitTest, DoesNotReplaceADatasetThatHasMoreProtection) {
+  const ManifestPointer complete_dataset = std::make_shared<pb::Manifest>(manifest_);
+  manifest_.mutable_parity_groups(0)->mutable_files(1)->clear_replicas();
+  run_pre_commit();
+  EXPECT_EQ(context_.event_counts["parity_reduced"], 1);
+  EXPECT_EQ(context_.event_counts["parity_encoded"], 0);
+  context_.replaced_dataset = complete_dataset;
+  EXPECT_THAT([&] { run_pre_commit(); }, throws_error(ErrorCode::kFailed, "tolerated_loss_count=1"));
 }
 
 TEST_F(ParityTasksTest, WorkersShareTheLostSegmentsOfAScan) {
