@@ -89,6 +89,12 @@ net::Connection* ExchangeRouter::find_connection(const MemberPair& pair) const {
                                                                                : nullptr;
 }
 
+bool ExchangeRouter::has_page_traffic(const MemberPair& pair) const {
+  return std::ranges::any_of(rounds_, [&](const auto& entry) {
+    return entry.first.first == pair.local && entry.second->has_page_traffic(pair.remote);
+  });
+}
+
 void ExchangeRouter::disconnect(const MemberPair& pair, bool is_corrupt) {
   const auto node = routes_.extract(pair);
   if (node.empty()) return;

@@ -39,6 +39,9 @@ class RoundHandler {
   // Returns false to have the payload discarded. Otherwise, if there is one, it must call receive_payload().
   virtual bool on_header(std::uint64_t remote, const pb::ExchangeHeader& header, std::size_t payload_size) = 0;
   virtual void on_payload(std::uint64_t remote, std::vector<Buffer> pages) = 0;
+
+  // Returns whether the round has sent or granted pages to `remote`, which closing the connection could lose.
+  virtual bool has_page_traffic(std::uint64_t remote) const = 0;
 };
 
 // Keeps one connection per pair of members, across rounds, and passes each frame to its round. Frames of unknown rounds
@@ -62,6 +65,9 @@ class ExchangeRouter {
 
   // Returns null unless the pair has an open connection.
   net::Connection* find_connection(const MemberPair& pair) const;
+
+  // Returns whether RoundHandler::has_page_traffic() is true for any round of the pair.
+  bool has_page_traffic(const MemberPair& pair) const;
 
   void disconnect(const MemberPair& pair, bool is_corrupt = false);
 

@@ -29,14 +29,16 @@ ExchangeSession::ExchangeSession(net::EventLoop& loop, ExchangeRouter& router, E
 }
 
 // A connection with pending pages or answers is closed, because it may hold pages for as long as its peer is silent.
+// But a cancelled round may end only after the next one has begun to use the connection.
 ExchangeSession::~ExchangeSession() {
   spdlog::info(
       "exchange_hop_ended to_relays={} peer_count={} data_frame_count={} control_frame_count={} payload_bytes={}",
       consumer_.is_relay, peers_.size() - 1, data_frame_count_, control_frame_count_, payload_byte_count_);
   router_.remove_round(options_.round_id, peers_.front().pair.local);
+  for (const std::uint32_t index : blocked_frame_indexes_) peers_[index].connection->receive_payload({});
   for (const Peer& peer : peers_) {
     const bool is_busy = peer.connection && (peer.connection->is_busy() || peer.sender.is_waiting());
-    if (is_busy || options_.closes_connections) router_.disconnect(peer.pair);
+    if ((is_busy || options_.closes_connections) && !router_.has_page_traffic(peer.pair)) router_.disconnect(peer.pair);
   }
 }
 
@@ -149,6 +151,11 @@ void ExchangeSession::on_payload(std::uint64_t remote, std::vector<Buffer> pages
   if (!index || !receiver_.is_accepting(*index)) return;
   accept_pages(*index, std::move(pages));
   update();
+}
+
+bool ExchangeSession::has_page_traffic(std::uint64_t remote) const {
+  const std::optional<std::uint32_t> index = find_peer_index(remote);
+  return index && (peers_[*index].sender.get_sent_count() > 0 || receiver_.has_open_grant(*index));
 }
 
 std::optional<std::uint32_t> ExchangeSession::find_peer_index(std::uint64_t incarnation) const {

@@ -78,6 +78,7 @@ class ExchangeSession final : public RoundHandler {
   void on_disconnected(std::uint64_t remote, bool is_corrupt) override;
   bool on_header(std::uint64_t remote, const pb::ExchangeHeader& header, std::size_t payload_size) override;
   void on_payload(std::uint64_t remote, std::vector<Buffer> pages) override;
+  bool has_page_traffic(std::uint64_t remote) const override;
 
   // Returns nothing for an incarnation that is no member.
   std::optional<std::uint32_t> find_peer_index(std::uint64_t incarnation) const;

@@ -63,15 +63,19 @@ class MemberChooser {
     for (const pb::Replica& replica : file.replicas()) {
       if (is_replica_usable(workers_, file.id(), replica)) holders.push_back(&replica.worker());
     }
-    const auto has_bad_replica = [this](const std::string* name) { return get_faults(*name).has_bad_replica(); };
-    if (!std::ranges::all_of(holders, has_bad_replica)) std::erase_if(holders, has_bad_replica);
+    for (const auto get_fault : {&pb::WorkerFaults::has_bad_replica, &pb::WorkerFaults::was_slow}) {
+      const auto has_fault = [&](const std::string* name) { return (get_faults(*name).*get_fault)(); };
+      if (!std::ranges::all_of(holders, has_fault)) std::erase_if(holders, has_fault);
+    }
     const auto is_unreliable = [this](const std::string* name) { return is_unreliable_holder(*name); };
     if (std::ranges::all_of(holders, is_unreliable) && protections_[entry.input_index].can_rebuild(file.id()))
       return {};
     return holders;
   }
 
-  bool has_repeated_failures(const std::string& name) const { return has_excess_failures(name, kScanOnlyFailureCount); }
+  bool is_unfit_receiver(const std::string& name) const {
+    return has_excess_failures(name, kScanOnlyFailureCount) || get_faults(name).was_slow();
+  }
 
  private:
   std::uint32_t find_median_count(std::uint32_t (pb::WorkerFaults::*get_count)() const) const {
@@ -93,7 +97,7 @@ class MemberChooser {
   }
 
   bool is_likely_to_leave(const WorkerInfo& worker) const {
-    return has_excess_failures(worker.name, kAvoidedFailureCount) ||
+    return has_excess_failures(worker.name, kAvoidedFailureCount) || get_faults(worker.name).was_slow() ||
            get_faults(worker.name).evicted_incarnation() == worker.incarnation;
   }
 
@@ -118,11 +122,11 @@ class MemberChooser {
 void choose_scan_only_members(const MemberChooser& chooser, const WorkerMap& workers, pb::RoundPlan& plan) {
   const auto accepts_data = [&](const pb::RoundMember& member) { return workers.at(member.worker()).accepts_data(); };
   const bool has_healthy_receiver = std::ranges::any_of(plan.members(), [&](const pb::RoundMember& member) {
-    return accepts_data(member) && !chooser.has_repeated_failures(member.worker());
+    return accepts_data(member) && !chooser.is_unfit_receiver(member.worker());
   });
   for (int index = 0; index < plan.members_size(); ++index) {
     const pb::RoundMember& member = plan.members(index);
-    if (!accepts_data(member) || (has_healthy_receiver && chooser.has_repeated_failures(member.worker()))) {
+    if (!accepts_data(member) || (has_healthy_receiver && chooser.is_unfit_receiver(member.worker()))) {
       plan.add_scan_only_member_indexes(index);
     }
   }

@@ -14,8 +14,8 @@ using WorkerFaultMap = google::protobuf::Map<std::string, pb::WorkerFaults>;
 // Chooses the members of a round and the owner of each file. find_unmet_precondition() must have found nothing.
 //
 // A worker is left out, unless it holds the only usable replica of some file, if it is draining, has no control
-// connection, was evicted earlier in the job, or keeps crashing. One whose tasks keep failing scans its files but gets
-// no range. The members begin with `first_members`, which must be members of the plan without that argument.
+// connection, is slow, was evicted earlier in the job, or keeps crashing. One whose tasks keep failing scans its files
+// but gets no range. The members begin with `first_members`, which must be members of the plan without that argument.
 pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults,
                          std::span<const std::string> first_members = {});
 

@@ -70,12 +70,6 @@ SpaceRequirement spread_reservation(const plan::SpaceReservation& reservation, W
   return requirement;
 }
 
-std::size_t count_failure_domains(WorkerList workers) {
-  std::set<std::string_view> domains;
-  for (const WorkerInfo* worker : workers) domains.insert(worker->failure_domain);
-  return domains.size();
-}
-
 // Full disks may cost receivers, but not protection.
 DiskIdSet find_full_disks(const plan::SortShape& shape, WorkerList candidates, const SpaceLedger& ledger,
                           const std::string& job_id) {
@@ -189,6 +183,21 @@ std::vector<std::vector<double>> list_disk_input_bytes(const SortParameters& par
 }
 
 }  // namespace
+
+std::size_t count_failure_domains(WorkerList workers) {
+  std::set<std::string_view> domains;
+  for (const WorkerInfo* worker : workers) domains.insert(worker->failure_domain);
+  return domains.size();
+}
+
+bool has_space_for_sort(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
+                        const std::string& job_id, std::uint64_t finished_record_count) {
+  plan::SortShape shape = parameters.shape;
+  shape.record_count -= std::min(finished_record_count, shape.record_count);
+  const SpaceRequirement requirement = spread_reservation(compute_reservation(shape, candidates), candidates, {});
+  return ledger.get_space_factor(job_id, requirement) >= 1 ||
+         !find_full_disks(shape, candidates, ledger, job_id).empty();
+}
 
 plan::SortShape fit_protection(plan::SortShape shape, WorkerList receivers) {
   const auto node_count = static_cast<std::uint32_t>(receivers.size());

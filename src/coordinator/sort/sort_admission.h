@@ -49,6 +49,12 @@ using WorkerList = std::span<const WorkerInfo* const>;
 SortAdmission plan_admission(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
                              const std::string& job_id, std::uint64_t finished_record_count = 0);
 
+// Returns whether the requirement of plan_admission() would fit.
+bool has_space_for_sort(const SortParameters& parameters, WorkerList candidates, const SpaceLedger& ledger,
+                        const std::string& job_id, std::uint64_t finished_record_count);
+
+std::size_t count_failure_domains(WorkerList workers);
+
 // Returns the shape with the replicas and the parity that `receivers`, at least one, can have.
 plan::SortShape fit_protection(plan::SortShape shape, WorkerList receivers);
 

@@ -42,6 +42,24 @@ class ExchangeFaultTest : public ExchangeTest {
   std::unique_ptr<net::TcpProxy> proxy;
 };
 
+TEST_F(ExchangeTest, CancelledRoundThatEndsLateLosesNoPageOfTheNextRound) {
+  add_members(2, {.link_bytes_per_second = 4e6});
+  start_round();
+  send_pages(0, 1, 40);
+  std::vector<std::unique_ptr<Exchange>> cancelled_exchanges = std::move(exchanges);
+  start_round();
+  const Pages expected_pages = send_pages(0, 1, 100);
+  finish_sending();
+  Pages pages{net::convert_to_string(exchanges[1]->receive(1, {}).at(0))};
+  cancelled_exchanges.clear();
+  std::future<Pages> other_pages = start_receiving(1);
+  while (other_pages.wait_for(std::chrono::milliseconds(10)) != std::future_status::ready) {
+    if (!exchanges[1]->get_status().unreachable_member_indexes.empty()) exchanges[1]->close();
+  }
+  pages.merge(other_pages.get());
+  EXPECT_TRUE(pages == expected_pages);
+}
+
 TEST_F(ExchangeFaultTest, ConnectionIsKeptAcrossRounds) {
   for (int round = 0; round < 3; ++round) {
     start_round();
@@ -158,13 +176,14 @@ TEST_F(ExchangeFaultTest, StalledGranteeDoesNotBlockOtherSenders) {
 }
 
 TEST_F(ExchangeFaultTest, SealedReceiverKeepsItsPagesWhenItIsClosed) {
-start_round();
-const Pages expected_pages = send_pages(2, 0, 3);
-finish_sending();
-for (const auto& exchange : exchanges) ASSERT_TRUE(net::poll_until([&] { return exchange->get_status().is_sealed(); }));
-exchanges[0]->close();
-EXPECT_TRUE(start_receiving(0).get() == expected_pages);
-EXPECT_TRUE(net::poll_until([&] { return arena->get_free_bytes() == arena->get_capacity(); }));
+  start_round();
+  const Pages expected_pages = send_pages(2, 0, 3);
+  finish_sending();
+  for (const auto& exchange : exchanges)
+    ASSERT_TRUE(net::poll_until([&] { return exchange->get_status().is_sealed(); }));
+  exchanges[0]->close();
+  EXPECT_TRUE(start_receiving(0).get() == expected_pages);
+  EXPECT_TRUE(net::poll_until([&] { return arena->get_free_bytes() == arena->get_capacity(); }));
 }
 
 TEST_F(ExchangeFaultTest, ClosingReleasesThePagesForALostMember) {

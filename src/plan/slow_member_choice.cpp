@@ -1,0 +1,44 @@
+#include "plan/slow_member_choice.h"
+
+#include <algorithm>
+
+namespace pipesort::plan {
+namespace {
+
+// The rate of a slow part is known only roughly, and near the break-even point either choice is right. So this counts
+// in scans instead of evaluating the time model.
+constexpr double kScansPerMerge = 2;
+// Of a member's processor time, the part for scanning and sending.
+constexpr double kSenderCpuFraction = 0.4;
+
+}  // namespace
+
+bool is_removal_faster(const SortShape& shape, const SlowMemberRound& round) {
+  if (round.member_count < 2) return false;
+  const double rate = std::max(1.0, round.slowness.bytes_per_second());
+  const double share_bytes = shape.get_bytes() / round.member_count;
+  const double merge_seconds = kScansPerMerge * round.scan_seconds * round.unmerged_fraction;
+  const double rest_seconds = round.scan_seconds * (1 - round.scanned_fraction) + merge_seconds;
+  const double next_round_seconds = round.scan_seconds + merge_seconds;
+
+  // What the slow part needs for the rest of this round, and as a mere sender in the next.
+  double member_seconds = 0;
+  double sender_seconds = 0;
+  if (round.slowness.part() == pb::Slowness::link) {
+    const double copy_count = shape.has_output_parity ? 1 : shape.output_replica_count - 1;
+    member_seconds = share_bytes * (round.unreceived_fraction + copy_count * round.unmerged_fraction) / rate;
+    sender_seconds = share_bytes * round.unmerged_fraction / rate;
+  } else {
+    const double time_factor = round.slowness.needed_bytes_per_second() / rate;
+    member_seconds = time_factor * rest_seconds;
+    sender_seconds = time_factor * kSenderCpuFraction * next_round_seconds;
+  }
+
+  // The others sort its range. Each byte of its input that they rebuild reads a row, half of which they scan anyway.
+  const bool rebuilds = !round.has_irreplaceable_input && shape.input_replica_count == 1;
+  const double added_scan_count = 1 + kScansPerMerge + (rebuilds ? shape.input_column_count / 2.0 : 0);
+  const double removal_seconds = next_round_seconds + added_scan_count * round.scan_seconds / (round.member_count - 1);
+  return std::max(removal_seconds, round.has_irreplaceable_input ? sender_seconds : 0) < member_seconds;
+}
+
+}  // namespace pipesort::plan
