@@ -88,8 +88,7 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
   update_disks(worker, registration.disks());
   if (make_record(worker, false).SerializeAsString() != previous_record) changed_names_.insert(name);
   ++version_;
-  pb::CoordinatorMessage response;
-  *response.mutable_revocations() = revocations_;
+  pb::CoordinatorMessage response = permissions_;
   send(name, response);
   return worker;
 }
@@ -245,9 +244,14 @@ void Membership::send(const std::string& name, pb::CoordinatorMessage& message) 
 }
 
 void Membership::set_revocations(pb::Revocations revocations) {
-  revocations_ = std::move(revocations);
   pb::CoordinatorMessage message;
-  *message.mutable_revocations() = revocations_;
+  *message.mutable_revocations() = *permissions_.mutable_revocations() = std::move(revocations);
+  for (const auto& [name, worker] : workers_) send(name, message);
+}
+
+void Membership::set_active_leases(pb::ActiveLeases leases) {
+  pb::CoordinatorMessage message;
+  *message.mutable_active_leases() = *permissions_.mutable_active_leases() = std::move(leases);
   for (const auto& [name, worker] : workers_) send(name, message);
 }
 

@@ -53,8 +53,9 @@ class Membership {
   // Sets the leader's header in `message`. Does nothing if the worker is not connected.
   void send(const std::string& name, pb::CoordinatorMessage& message);
 
-  // Sends them to the connected workers, and to each that registers.
+  // These send their argument to the connected workers, and to each that registers.
   void set_revocations(pb::Revocations revocations);
+  void set_active_leases(pb::ActiveLeases leases);
 
   void set_replica_bad(const std::string& name, std::uint64_t file_id, bool is_bad);
   // Marks the replica bad. Returns whether no damage of it was known.
@@ -88,7 +89,8 @@ class Membership {
   std::unordered_map<ConnectionId, WorkerInfo*> workers_by_connection_;
   std::set<std::string> awaited_names_;
   std::set<std::string> changed_names_;
-  pb::Revocations revocations_;
+  // It has the revocations and the active leases.
+  pb::CoordinatorMessage permissions_;
   double cluster_delay_seconds_ = 0;
   std::uint64_t version_ = 1;
 };
