@@ -23,8 +23,8 @@ struct ConnectionContext {
   ConnectionContext(EventLoop& event_loop, TransportOptions transport_options);
 
   EventLoop& loop;
-  const TransportOptions options;
-  const TlsContext tls_context;
+  TransportOptions options;
+  TlsContext tls_context;
   Link send_link;
   Link receive_link;
   // Null unless an uplink is emulated.
@@ -81,6 +81,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Releases the handler and all buffers, after waiting for a transfer that another shard runs. Queued frames get one
   // last attempt at a non-blocking write.
   void close();
+  // Closes the connection at once, and calls the handler's on_close(). The handler itself must not call it.
+  void fail(const std::string& reason, bool is_corrupt = false);
 
   const ServiceRequest& get_request() const { return request_; }
   // Of an accepted connection that is open.
@@ -145,7 +147,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Returns false if reading has to pause.
   bool dispatch_events();
 
-  void fail(const std::string& reason, bool is_corrupt = false);
   void release_resources();
 
   ConnectionContext& context_;

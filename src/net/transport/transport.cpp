@@ -64,6 +64,17 @@ void Transport::set_uplink_rate(double bytes_per_second) {
   });
 }
 
+void Transport::set_credentials(Credentials credentials) {
+  TlsContext tls_context = create_tls_context(credentials);
+  ConnectionContext& context = core_->context;
+  core_->loop.run_and_wait([&] {
+    for (const auto& connection : std::unordered_set(context.connections))
+      connection->fail("the credentials have changed");
+    context.options.credentials = std::move(credentials);
+    context.tls_context = std::move(tls_context);
+  });
+}
+
 LinkUsage Transport::get_link_usage() const {
   return {.bytes_sent = core_->context.send_link.get_byte_count(),
           .bytes_received = core_->context.receive_link.get_byte_count()};

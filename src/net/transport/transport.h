@@ -58,6 +58,10 @@ class Transport {
 
   LinkUsage get_link_usage() const;
 
+  // Replaces TransportOptions::credentials, and fails the connections that have used the earlier ones. Throws
+  // InvalidInputError.
+  void set_credentials(Credentials credentials);
+
   // Replaces TransportOptions::link_bytes_per_second, also for the open connections.
   void set_link_rate(double bytes_per_second);
   // Sets the rate of each direction of the uplink, or removes its limit with zero. Requires an uplink_state_file.
