@@ -813,6 +813,7 @@ components:
         offset: {type: integer, minimum: 0}
         length: {type: integer, minimum: 0}
         descending: {type: boolean}
+        blanks_first: {type: boolean, description: "A packed, zoned or decimal field of only blanks or zero bytes precedes all numbers."}
         type: {type: string, enum: [bytes, uint_be, uint_le, int_be, int_le, float_be, float_le, packed, zoned, decimal, ebcdic]}
     UniqueMode:
       description: "Which of the records with one key a sort keeps, in input order."

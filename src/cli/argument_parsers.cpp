@@ -75,8 +75,14 @@ std::uint32_t parse_thread_count(const std::string& text) { return make_range_pa
 
 pb::KeyField parse_key_field(const std::string& text) {
   std::string_view range = text;
-  const bool descending = range.ends_with(":desc");
-  if (descending || range.ends_with(":asc")) range = range.substr(0, range.rfind(':'));
+  const auto take_suffix = [&range](std::string_view suffix) {
+    const bool is_present = range.ends_with(suffix);
+    range.remove_suffix(is_present ? suffix.size() : 0);
+    return is_present;
+  };
+  bool blanks_first = take_suffix(":blanks-first");
+  const bool descending = !take_suffix(":asc") && take_suffix(":desc");
+  blanks_first = blanks_first || take_suffix(":blanks-first");
   std::optional<record::KeyType> type = pb::KeyField::bytes;
   if (std::ranges::count(range, ':') == 2) {
     type = record::find_key_type(range.substr(range.rfind(':') + 1));
@@ -97,6 +103,7 @@ pb::KeyField parse_key_field(const std::string& text) {
   field.set_length(*length);
   field.set_descending(descending);
   field.set_type(*type);
+  field.set_blanks_first(blanks_first);
   return field;
 }
 

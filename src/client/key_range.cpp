@@ -58,6 +58,8 @@ void KeyRange::append_values(const std::vector<std::string>& texts, bool is_hex,
     } else if (field.is_text()) {
       append_raw_value(may_be_prefix ? text : text + std::string(subtract_saturating(field.length, text.size()), ' '),
                        bound);
+    } else if (field.blanks_first && text.find_first_not_of(' ') == std::string::npos) {
+      append_raw_value(std::string(field.length, ' '), bound);
     } else if (record::is_valid_number(field, text)) {
       bound.push_back({.is_number = true, .content = text});
     } else {
@@ -79,7 +81,7 @@ void KeyRange::append_raw_value(std::string content, Bound& bound) const {
     throw InvalidInputError("a value of size={} does not fit key {} of dataset {}", content.size(),
                             record::format_key_field(field), dataset_name_);
   }
-  if (!record::is_valid_value(field.type, content))
+  if (!record::is_valid_field_value(field, content))
     throw InvalidInputError("the value for key {} is not valid for its type", record::format_key_field(field));
   bound.push_back({.content = std::move(content)});
 }
@@ -90,11 +92,15 @@ void KeyRange::validate_order(std::string_view description) const {
     const record::KeyField& field = fields_[index];
     const std::string_view start = start_[index].content;
     const std::string_view end = end_[index].content;
-    order = start_[index].is_number
-                ? record::compare_numbers(field, start, end)
-                : record::compare_values(field.type, start.substr(0, end.size()), end.substr(0, start.size()));
-    if (field.descending) order = -order;
-    if (order == 0 && !start_[index].is_number) order = static_cast<int>(start.size() - end.size());
+    if (start_[index].is_number != end_[index].is_number) {
+      // The other value is blank.
+      order = start_[index].is_number ? 1 : -1;
+    } else if (start_[index].is_number) {
+      order = record::compare_numbers(field, start, end) * (field.descending ? -1 : 1);
+    } else {
+      order = record::compare_in_field_order(field, start.substr(0, end.size()), end.substr(0, start.size()));
+      if (order == 0) order = static_cast<int>(start.size() - end.size());
+    }
   }
   if (order < 0 || (order == 0 && start_.size() <= end_.size())) return;
   const bool is_descending = std::ranges::any_of(fields_, &record::KeyField::descending);
@@ -108,10 +114,12 @@ int KeyRange::compare_key(std::string_view key, const Bound& bound) const {
     const record::KeyField& field = fields_[index];
     const Value& value = bound[index];
     if (key.size() < field.length) throw CorruptionError("dataset {} has a key that is too short", dataset_name_);
+    if (value.is_number && field.blanks_first && record::is_blank_value(key.substr(0, field.length))) return -1;
     const int order = value.is_number
-                          ? record::compare_with_number(field.type, key.substr(0, field.length), value.content)
-                          : record::compare_values(field.type, key.substr(0, value.content.size()), value.content);
-    if (order != 0) return field.descending ? -order : order;
+                          ? record::compare_with_number(field.type, key.substr(0, field.length), value.content) *
+                                (field.descending ? -1 : 1)
+                          : record::compare_in_field_order(field, key.substr(0, value.content.size()), value.content);
+    if (order != 0) return order;
   }
   return 0;
 }

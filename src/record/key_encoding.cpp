@@ -100,7 +100,7 @@ constexpr std::array<std::uint8_t, 256> kOverpunches = [] {
 }();
 
 // The low half of a blank is zero, in ASCII as in EBCDIC.
-Uint128 encode_zoned(const KeyField& field, Bytes record, std::size_t start) {
+Uint128 encode_overpunched(const KeyField& field, Bytes record, std::size_t start) {
   const std::size_t last_offset = field.offset + field.length - 1;
   const std::uint8_t overpunch = kOverpunches[std::to_integer<std::size_t>(record[last_offset])];
   return encode_fixed_point(field.length, overpunch >= 0x10, start, [&](std::size_t index) {
@@ -108,6 +108,25 @@ Uint128 encode_zoned(const KeyField& field, Bytes record, std::size_t start) {
     const std::size_t last_index = field.length - 1 - index;
     return last_index < kWindowDigitCount ? digits | Uint128{overpunch} << 124 >> (4 * last_index) : digits;
   });
+}
+
+// A number with a separate sign is encoded as the overpunched one of the same length.
+Uint128 encode_zoned(const KeyField& field, Bytes record, std::size_t start) {
+  constexpr char kEbcdicPlus = 0x4E;
+  const auto is_minus = [](char byte) { return byte == '-' || byte == 0x60; };
+  const std::string_view value = field.view_bytes(record.data());
+  const bool is_leading = is_minus(value.front()) || value.front() == '+' || value.front() == kEbcdicPlus;
+  // After an ASCII digit, EBCDIC's plus sign is the overpunch N.
+  if (value.size() == 1 || !(is_leading || is_minus(value.back()) || value.back() == '+' ||
+                             (value.back() == kEbcdicPlus && (value[value.size() - 2] & 0x80) != 0))) {
+    return encode_overpunched(field, record, start);
+  }
+  std::array<char, kMaxDecimalFieldLength + 1> digits{};
+  value.copy(digits.data() + 1, value.size() - 1, is_leading ? 1 : 0);
+  char& last_digit = digits[value.size() - 1];
+  last_digit =
+      static_cast<char>((last_digit & 0xF) | (is_minus(is_leading ? value.front() : value.back()) ? 'p' : '0'));
+  return encode_overpunched({.length = field.length}, std::as_bytes(std::span(digits)), start);
 }
 
 // Bit i of each mask stands for byte i of a decimal field.
@@ -164,9 +183,17 @@ Uint128 encode_ebcdic(const KeyField& field, Bytes record, std::size_t start) {
   return load_big_endian(bytes.data());
 }
 
+// In a valid field that ends with a blank or a zero byte, only a number can have a different byte.
+bool has_no_digit(std::string_view value) {
+  const char last = value.back();
+  return (last == ' ' || last == 0x40 || last == 0) && value.find_first_not_of(last) == std::string_view::npos;
+}
+
 }  // namespace
 
 Uint128 encode_typed_window(const KeyField& field, Bytes record, std::size_t start) {
+  // The encoding of a number has both zero bits and one bits.
+  if (field.blanks_first && has_no_digit(field.view_bytes(record.data()))) return invert_if(field.descending, 0);
   switch (field.type) {
     case pb::KeyField::uint_le:
       return load_integer(field, record, /*is_little_endian=*/true) << (8 * start);

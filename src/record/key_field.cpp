@@ -16,7 +16,7 @@ std::string get_type_name(KeyType type) {
 }  // namespace
 
 KeyField convert_key_field(const pb::KeyField& message) {
-  return {message.offset(), message.length(), message.descending(), message.type()};
+  return {message.offset(), message.length(), message.descending(), message.type(), message.blanks_first()};
 }
 
 std::vector<KeyField> convert_key_fields(const KeyFieldMessages& messages) {
@@ -52,9 +52,9 @@ std::optional<KeyType> find_key_type(std::string_view name) {
 }
 
 std::string format_key_field(const KeyField& field) {
-  return fmt::format("{}:{}{}{}", field.offset, field.length,
+  return fmt::format("{}:{}{}{}{}", field.offset, field.length,
                      field.type == pb::KeyField::bytes ? "" : ":" + get_type_name(field.type),
-                     field.descending ? ":desc" : "");
+                     field.descending ? ":desc" : "", field.blanks_first ? ":blanks-first" : "");
 }
 
 void validate_key_field(const KeyField& field, std::size_t record_size) {
@@ -62,6 +62,10 @@ void validate_key_field(const KeyField& field, std::size_t record_size) {
   if (std::uint64_t{field.offset} + field.length > record_size) {
     throw InvalidInputError("key with offset={} and length={} extends beyond record_size={}", field.offset,
                             field.length, record_size);
+  }
+  if (field.blanks_first && !field.has_decimal_digits()) {
+    throw InvalidInputError("key {} has blanks-first, which needs the type packed, zoned or decimal",
+                            format_key_field(field));
   }
   const auto require_length = [&](bool is_valid, const std::string& expected) {
     if (is_valid) return;

@@ -24,12 +24,17 @@ struct KeyField {
   std::uint32_t length = 0;
   bool descending = false;
   KeyType type = pb::KeyField::bytes;
+  // A field of only blanks or zero bytes is valid, and precedes all numbers, also if it is descending.
+  bool blanks_first = false;
 
   bool operator==(const KeyField&) const = default;
 
   // Returns whether the field's bytes, inverted if it is descending, are its part of the sort key.
   bool is_plain() const { return type == pb::KeyField::bytes || type == pb::KeyField::uint_be; }
   bool is_text() const { return type == pb::KeyField::bytes || type == pb::KeyField::ebcdic; }
+  bool has_decimal_digits() const {
+    return type == pb::KeyField::packed || type == pb::KeyField::zoned || type == pb::KeyField::decimal;
+  }
 
   // Returns the number of bytes that load_word() may read.
   std::size_t get_plain_length() const { return is_plain() ? length : 0; }
@@ -66,7 +71,7 @@ std::string extract_key(std::span<const KeyField> fields, const std::byte* recor
 std::vector<std::string> list_key_type_names();
 std::optional<KeyType> find_key_type(std::string_view name);
 
-// Returns OFFSET:LENGTH[:TYPE][:desc].
+// Returns OFFSET:LENGTH[:TYPE][:desc][:blanks-first].
 std::string format_key_field(const KeyField& field);
 
 // Throws InvalidInputError if `field` lies outside the record, or its type is unknown or does not allow its length.

@@ -8,6 +8,7 @@
 #include <bit>
 #include <charconv>
 #include <cmath>
+#include <utility>
 
 #include "util/hex.h"
 #include "util/numeric.h"
@@ -152,30 +153,56 @@ SignedDigit read_signed_digit(std::string_view value) {
   return kSignedDigits[static_cast<unsigned char>(value.back())];
 }
 
-bool is_valid_zoned(std::string_view value) {
-  const bool is_ebcdic = get_high_half(value.back()) >= 0xA;
-  const char blank = is_ebcdic ? 0x40 : ' ';
-  const unsigned zone = is_ebcdic ? 0xF : 0x3;
-  std::string_view digits = drop_last(value);
+struct Zoned {
+  // All digits but the last, after optional blanks.
+  std::string_view head;
+  SignedDigit last;
+  bool is_ebcdic = false;
+};
+
+// Returns the number if `sign` is a separate sign in the encoding of the last of `digits`.
+std::optional<Zoned> parse_separate_sign(char sign, std::string_view digits) {
+  const bool is_ebcdic = get_high_half(digits.back()) == 0xF;
+  const bool is_negative = sign == (is_ebcdic ? 0x60 : '-');
+  if ((!is_negative && sign != (is_ebcdic ? 0x4E : '+')) || !(is_ebcdic || is_digit(digits.back())))
+    return std::nullopt;
+  return Zoned{drop_last(digits), {static_cast<int>(get_low_half(digits.back())), is_negative}, is_ebcdic};
+}
+
+Zoned parse_zoned(std::string_view value) {
+  if (value.size() > 1) {
+    if (const std::optional<Zoned> number = parse_separate_sign(value.front(), value.substr(1))) return *number;
+    if (const std::optional<Zoned> number = parse_separate_sign(value.back(), drop_last(value))) return *number;
+  }
+  return {drop_last(value), read_signed_digit(value), get_high_half(value.back()) >= 0xA};
+}
+
+bool is_valid_zoned(const Zoned& number) {
+  const char blank = number.is_ebcdic ? 0x40 : ' ';
+  const unsigned zone = number.is_ebcdic ? 0xF : 0x3;
+  std::string_view digits = number.head;
   while (digits.starts_with(blank)) digits.remove_prefix(1);
-  return read_signed_digit(value).digit <= 9 &&
+  return number.last.digit <= 9 &&
          std::ranges::all_of(digits, [=](char byte) { return get_high_half(byte) == zone && get_low_half(byte) <= 9; });
 }
 
-int compare_zoned(std::string_view left, std::string_view right) {
-  const SignedDigit left_last = read_signed_digit(left);
-  const SignedDigit right_last = read_signed_digit(right);
-  int order = compare_characters(drop_last(left), drop_last(right), [](int byte) { return byte % 16; });
-  if (order == 0) order = left_last.digit - right_last.digit;
-  return apply_signs(left_last.is_negative, right_last.is_negative, order,
-                     [&] { return left_last.digit == 0 && std::ranges::none_of(drop_last(left), get_low_half); });
+int compare_zoned(Zoned left, Zoned right) {
+  // A separate sign leaves room for one digit less.
+  const auto take_extra_digit = [](std::string_view& head, std::size_t other_size) {
+    return head.size() > other_size ? static_cast<int>(get_low_half(std::exchange(head, head.substr(1)).front())) : 0;
+  };
+  int order = take_extra_digit(left.head, right.head.size());
+  order -= take_extra_digit(right.head, left.head.size());
+  if (order == 0) order = compare_characters(left.head, right.head, [](int byte) { return byte % 16; });
+  if (order == 0) order = left.last.digit - right.last.digit;
+  return apply_signs(left.last.is_negative, right.last.is_negative, order,
+                     [&] { return left.last.digit == 0 && std::ranges::none_of(left.head, get_low_half); });
 }
 
-std::string format_zoned(std::string_view value) {
-  const SignedDigit last = read_signed_digit(value);
-  std::string text = last.is_negative ? "-" : "";
-  for (const char byte : drop_last(value)) text += static_cast<char>('0' + get_low_half(byte));
-  return text + std::to_string(last.digit);
+std::string format_zoned(const Zoned& number) {
+  std::string text = number.last.is_negative ? "-" : "";
+  for (const char byte : number.head) text += static_cast<char>('0' + get_low_half(byte));
+  return text + std::to_string(number.last.digit);
 }
 
 struct Decimal {
@@ -195,14 +222,21 @@ Decimal parse_decimal(std::string_view text) {
   };
   const auto is_blank = [](char character) { return character == ' '; };
   take_while(is_blank);
-  Decimal decimal{.is_negative = text.starts_with('-')};
-  text.remove_prefix(decimal.is_negative || text.starts_with('+') ? 1 : 0);
+  Decimal decimal;
+  const auto take_sign = [&] {
+    decimal.is_negative = text.starts_with('-');
+    const bool has_sign = decimal.is_negative || text.starts_with('+');
+    text.remove_prefix(has_sign ? 1 : 0);
+    return has_sign;
+  };
+  const bool has_leading_sign = take_sign();
   const std::size_t zero_count = take_while([](char character) { return character == '0'; }).size();
   decimal.integer = take_while(is_digit);
   if (text.starts_with('.')) {
     text.remove_prefix(1);
     decimal.fraction = take_while(is_digit);
   }
+  if (!has_leading_sign) take_sign();
   take_while(is_blank);
   decimal.is_valid = text.empty() && zero_count + decimal.integer.size() + decimal.fraction.size() > 0;
   while (decimal.fraction.ends_with('0')) decimal.fraction.remove_suffix(1);
@@ -238,14 +272,25 @@ std::string_view describe_valid_values(KeyType type) {
     case pb::KeyField::packed:
       return "packed decimal: digits 0 to 9, and then a sign code A to F";
     case pb::KeyField::zoned:
-      return "zoned decimal: ASCII or EBCDIC digits after optional blanks, of which the last may carry the sign";
+      return "zoned decimal: ASCII or EBCDIC digits after optional blanks, with an optional sign that is overpunched "
+             "on the last digit, or separate in the first or last byte";
     case pb::KeyField::decimal:
-      return "a number in ASCII: an optional sign, and digits with at most one point, between optional blanks";
+      return "a number in ASCII: digits with at most one point, and an optional sign before or after them, between "
+             "optional blanks";
     case pb::KeyField::ebcdic:
       return "ASCII text; text that is encoded in EBCDIC needs no key type";
     default:
       return {};
   }
+}
+
+std::string describe_invalid_value(const KeyField& field, std::string_view value) {
+  if (!is_blank_value(value)) {
+    return fmt::format("has an invalid value in key {}; expected {}", format_key_field(field),
+                       describe_valid_values(field.type));
+  }
+  return fmt::format("has only {0} in key {1}, and no number; to sort such records first, use the key {1}:blanks-first",
+                     value.front() == 0 ? "low-values (zero bytes)" : "blanks", format_key_field(field));
 }
 
 }  // namespace
@@ -262,7 +307,7 @@ int compare_values(KeyType type, std::string_view left, std::string_view right) 
     case pb::KeyField::packed:
       return compare_packed(left, right);
     case pb::KeyField::zoned:
-      return compare_zoned(left, right);
+      return compare_zoned(parse_zoned(left), parse_zoned(right));
     case pb::KeyField::decimal:
       return compare_decimals(parse_decimal(left), parse_decimal(right));
     case pb::KeyField::ebcdic:
@@ -272,6 +317,19 @@ int compare_values(KeyType type, std::string_view left, std::string_view right) 
   }
 }
 
+int compare_in_field_order(const KeyField& field, std::string_view left, std::string_view right) {
+  if (field.blanks_first && (is_blank_value(left) || is_blank_value(right))) {
+    return compare_scalars(is_blank_value(right), is_blank_value(left));
+  }
+  if (field.descending) std::swap(left, right);
+  return compare_values(field.type, left, right);
+}
+
+bool is_blank_value(std::string_view value) {
+  return std::ranges::any_of(" \x40\0"sv,
+                             [&](char byte) { return value.find_first_not_of(byte) == std::string_view::npos; });
+}
+
 int compare_with_number(KeyType type, std::string_view value, std::string_view number) {
   if (is_float(type)) return compare_floats(read_float(type, value), parse_float(number, value.size()).value_or(NAN));
   const auto compare_text = [&](std::string_view text) {
@@ -279,7 +337,7 @@ int compare_with_number(KeyType type, std::string_view value, std::string_view n
   };
   if (type == pb::KeyField::decimal) return compare_text(value);
   if (type == pb::KeyField::packed) return compare_text(format_packed(value));
-  return compare_text(type == pb::KeyField::zoned ? format_zoned(value) : format_integer(type, value));
+  return compare_text(type == pb::KeyField::zoned ? format_zoned(parse_zoned(value)) : format_integer(type, value));
 }
 
 int compare_numbers(const KeyField& field, std::string_view left, std::string_view right) {
@@ -296,7 +354,7 @@ bool is_valid_value(KeyType type, std::string_view value) {
     case pb::KeyField::packed:
       return is_valid_packed(value);
     case pb::KeyField::zoned:
-      return is_valid_zoned(value);
+      return is_valid_zoned(parse_zoned(value));
     case pb::KeyField::decimal:
       return parse_decimal(value).is_valid;
     case pb::KeyField::ebcdic:
@@ -306,16 +364,19 @@ bool is_valid_value(KeyType type, std::string_view value) {
   }
 }
 
+bool is_valid_field_value(const KeyField& field, std::string_view value) {
+  return is_valid_value(field.type, value) || (field.blanks_first && is_blank_value(value));
+}
+
 void validate_keys(std::span<const KeyField> fields, Bytes records, std::size_t record_size,
                    std::uint64_t first_ordinal) {
   if (std::ranges::all_of(fields, [](const KeyField& field) { return describe_valid_values(field.type).empty(); }))
     return;
   for (std::size_t offset = 0; offset < records.size(); offset += record_size) {
     for (const KeyField& field : fields) {
-      if (is_valid_value(field.type, field.view_bytes(&records[offset]))) continue;
-      throw InvalidKeyError(first_ordinal + offset / record_size,
-                            fmt::format("has an invalid value in key {}; expected {}", format_key_field(field),
-                                        describe_valid_values(field.type)));
+      const std::string_view value = field.view_bytes(&records[offset]);
+      if (is_valid_field_value(field, value)) continue;
+      throw InvalidKeyError(first_ordinal + offset / record_size, describe_invalid_value(field, value));
     }
   }
 }

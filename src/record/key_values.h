@@ -12,6 +12,12 @@ namespace pipesort::record {
 // arbitrary. Values of a text type may also be prefixes, and differ in length.
 int compare_values(KeyType type, std::string_view left, std::string_view right);
 
+// The same in the order of `field`: with its direction, and with blank values first if it allows them.
+int compare_in_field_order(const KeyField& field, std::string_view left, std::string_view right);
+
+// Returns whether all bytes are ASCII blanks, all are EBCDIC blanks, or all are zero, which COBOL calls low-values.
+bool is_blank_value(std::string_view value);
+
 // Compares the value of a numeric field with `number`, for which is_valid_number() must hold, in ascending order. For a
 // floating-point field, `number` is first rounded to the field's precision.
 int compare_with_number(KeyType type, std::string_view value, std::string_view number);
@@ -23,6 +29,8 @@ int compare_numbers(const KeyField& field, std::string_view left, std::string_vi
 bool is_valid_number(const KeyField& field, std::string_view number);
 
 bool is_valid_value(KeyType type, std::string_view value);
+// Also accepts a blank value if `field` does.
+bool is_valid_field_value(const KeyField& field, std::string_view value);
 
 // The message continues a sentence that names the record. It names the field, but not its content.
 class InvalidKeyError : public InvalidInputError {

@@ -11,10 +11,12 @@ namespace pipesort::record {
 namespace {
 
 int compare_field(const KeyField& field, const void* left, const void* right) {
+  if (field.type != pb::KeyField::bytes) {
+    return compare_in_field_order(field, {static_cast<const char*>(left), field.length},
+                                  {static_cast<const char*>(right), field.length});
+  }
   if (field.descending) std::swap(left, right);
-  if (field.type == pb::KeyField::bytes) return std::memcmp(left, right, field.length);
-  return compare_values(field.type, {static_cast<const char*>(left), field.length},
-                        {static_cast<const char*>(right), field.length});
+  return std::memcmp(left, right, field.length);
 }
 
 // The first 8 bytes decide for most adjacent records, at a fraction of the cost of a call to memcmp.

@@ -50,6 +50,40 @@ def test_equal_values_keep_their_input_order_and_nan_is_highest(tmp_path):
     assert output.hex() == zero + minus_zero + infinity + negative_nan + nan
 
 
+@pytest.mark.parametrize("key_type, encoding", [("zoned", "ascii"), ("zoned", "cp037"), ("decimal", "ascii")])
+def test_separate_signs_lead_or_trail(tmp_path, key_type, encoding):
+    amounts = [text.encode(encoding) for text in ("005+", "-012", "1000", "005-", "+004", "  7-", "000-", "0000")]
+    expected = [amounts[index] for index in (1, 5, 3, 6, 7, 4, 0, 2)]
+    assert sort_file(tmp_path, amounts, [f"0:4:{key_type}"]).stdout == b"".join(expected)
+
+
+@pytest.mark.parametrize("key_type", ["packed", "zoned", "decimal"])
+def test_blank_number_is_named_in_the_error_or_sorted_first(tmp_path, key_type):
+    for length, descending in ((1, False), (2, True), (40, False), (63, True)):
+        field = Field(0, length, key_type, descending)
+        numbers = draw_records(Random(length), [field], length + 1, 500)
+        blanks = [byte * length + b"x" for byte in (b"\x40", b"\0", b" ")]
+        for blank, cause in zip(blanks, ("only blanks", "only low-values", "only blanks")):
+            error = sort_file(tmp_path, [*numbers, blank], [field], expected_exit_code=EXIT_INVALID_INPUT).stderr
+            assert "record_index=500 " in error and cause in error and f"{field}:blanks-first" in error
+        output = sort_file(tmp_path, numbers + blanks, [f"{field}:blanks-first"]).stdout
+        assert_same_records(output, b"".join(blanks + sort_by_values(numbers, [field])), length + 1)
+
+
+def test_cluster_sorts_verifies_and_looks_up_blank_numbers(cluster):
+    field = Field(0, 3, "packed", descending=True)
+    numbers = draw_records(Random(3), [field], RECORD_SIZE, 6000)
+    blanks = [b"\x40\0 "[index % 3:][:1] * 3 + b"%37d" % index for index in range(6000)]
+    put_records(cluster, [record for pair in zip(numbers, blanks) for record in pair])
+    cluster.run("sort", "input", "output", "--key", "0:3:packed:blanks-first:desc")
+    cluster.run("verify", "output", "--input", "input")
+    expected = sort_by_values(numbers, [field])
+    assert_same_records(cluster.get_bytes("output"), b"".join(blanks + expected), RECORD_SIZE)
+    assert cluster.get_bytes("output", "--equals", " ") == b"".join(blanks)
+    zeros = [record for record in expected if field.read_value(record) == 0]
+    assert cluster.get_bytes("output", "--equals", "0") == b"".join(zeros)
+
+
 @pytest.mark.parametrize("exchange", [pytest.param("deferred", marks=pytest.mark.sanitizer), "two-hop"])
 def test_cluster_sorts_and_verifies_a_compound_key(cluster, exchange):
     records = draw_records(Random(1), COMPOUND_KEY, RECORD_SIZE, 30_000)
@@ -68,7 +102,7 @@ def test_api_takes_types_and_refuses_readers_of_format_version_1(cluster):
     records = draw_records(Random(2), fields, RECORD_SIZE, 5000)
     put_records(cluster, records)
     api = Api(cluster)
-    key = [{"offset": 2, "length": 4, "descending": False, "type": "int_le"}]
+    key = [{"offset": 2, "length": 4, "descending": False, "type": "int_le", "blanks_first": False}]
     api.call("POST", "/v1/jobs", {"job_id": "typed", "sort": {"input": "input", "output": "output", "key": key}})
     cluster.run("wait", "typed")
     assert cluster.get_bytes("output") == b"".join(sort_by_values(records, fields))
@@ -128,6 +162,7 @@ def test_invalid_field_fails_the_job_and_names_the_file_and_record(cluster):
         ("0:4:desc:int-le", "is not OFFSET:LENGTH[:TYPE][:desc]"),
         ("0:5:float-le", "needs 4 or 8 bytes"),
         ("0:17:int-le", "needs 1 to 16 bytes"),
+        ("0:4:int-le:blanks-first", "needs the type packed, zoned or decimal"),
         ("0:64:zoned", "needs 1 to 63 bytes"),
     ],
 )

@@ -20,8 +20,9 @@ constexpr std::size_t kMaxDefaultThreadCount = 8;
 void add_key_option(Command command, record::KeyFieldMessages& key, const std::string& default_key = "0:10") {
   command
       .add_option("--key", "OFFSET:LENGTH[:TYPE][:desc]",
-                  fmt::format("Key field; repeatable (default: {}). TYPE is one of {}", default_key,
-                              fmt::join(record::list_key_type_names(), ", ")),
+                  fmt::format("Key field; repeatable (default: {}). TYPE is one of {}. The suffix :blanks-first "
+                              "accepts numbers that are all blanks or low-values",
+                              default_key, fmt::join(record::list_key_type_names(), ", ")),
                   [&key](const std::string& value) { *key.Add() = parse_key_field(value); })
       .allow_repeats();
 }

@@ -42,7 +42,9 @@ void validate_reference(const PartitionControl& control, const pb::DatasetHeader
   for (std::size_t index = 0; index < control.group_fields.size(); ++index) {
     const record::KeyField& field = control.group_fields[index];
     const record::KeyField other = record::convert_key_field(header.key(static_cast<int>(index)));
-    if (field.length == other.length && field.type == other.type && field.descending == other.descending) continue;
+    if (field.length == other.length && field.type == other.type && field.descending == other.descending &&
+        field.blanks_first == other.blanks_first)
+      continue;
     throw InvalidInputError("partition_like={} has key field {}, but this sort has {}; only their offsets may differ",
                             header.name(), record::format_key_field(other), record::format_key_field(field));
   }

@@ -37,6 +37,10 @@ class Field:
             return (1, 0) if math.isnan(value) else (0, value)
         if self.type == "packed":
             return read_signed_digits(raw.hex())
+        if self.type in ("zoned", "decimal"):
+            text = raw.decode("cp037" if max(raw) >= 0x80 else "ascii").replace(" ", "")
+            if text[0] in "+-" or text[-1] in "+-":
+                return Decimal("-" * ("-" in text) + text.strip("+-"))
         if self.type == "zoned" and raw[-1] >= 0x80:
             return read_signed_digits(f"{raw[:-1].decode('cp037').strip()}{raw[-1] % 16}{raw[-1] // 16:x}")
         if self.type == "zoned":
@@ -79,6 +83,9 @@ def draw_digits(generator, count):
 
 def draw_zoned(generator, length, sign):
     digits = draw_digits(generator, length)
+    if length > 1 and generator.getrandbits(1):
+        text = generator.choice([sign + digits[1:], digits[1:] + sign, str(int(digits[1:])) + sign]).rjust(length)
+        return text.encode(generator.choice(["ascii", "cp037"]))
     head = generator.choice([digits[:-1], digits[:-1].lstrip("0").rjust(length - 1)])
     if generator.getrandbits(1):
         return head.encode("cp037") + bytes.fromhex(generator.choice(SIGN_CODES[sign]) + digits[-1])
@@ -91,7 +98,8 @@ def draw_decimal(generator, length, sign):
         digits = draw_digits(generator, generator.randint(1, length))
         point_index = generator.randint(0, len(digits))
         text = digits[:point_index] + generator.choice([".", ""]) + digits[point_index:]
-        text = generator.choice([sign, ""]) + generator.choice([text, re.sub(r"^0+(?=\d)", "", text)])
+        text = generator.choice([text, re.sub(r"^0+(?=\d)", "", text)])
+        text = generator.choice([text, sign + text, text + sign])
         if len(text) <= length:
             return text.rjust(generator.randint(len(text), length)).ljust(length).encode()
 
