@@ -77,9 +77,8 @@ groups:
         annotations:
           summary: Catalog commits take more than a second.
           action: Check the disks of the etcd members.
-      # 70% of quota-backend-bytes in etcd.yaml.
       - alert: PipesortCatalogAlmostFull
-        expr: max(pipesort_catalog_size_bytes) > 0.7 * 2147483648
+        expr: max(pipesort_catalog_size_bytes > 0.7 * pipesort_catalog_quota_bytes)
         labels: {severity: warning}
         annotations:
           summary: The database of an etcd member has {{ $value | humanize1024 }}B. At its quota, no job can start or finish.

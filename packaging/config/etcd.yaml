@@ -9,8 +9,8 @@ initial-advertise-peer-urls: https://sort1.example.com:2380
 initial-cluster: sort1=https://sort1.example.com:2380,sort2=https://sort2.example.com:2380,sort3=https://sort3.example.com:2380
 # The coordinator uses the JSON gateway, which is off by default when etcd reads a configuration file.
 enable-grpc-gateway: true
-# etcd's default. The alert PipesortCatalogAlmostFull repeats it.
-quota-backend-bytes: 2147483648
+# A year of nights on 400 machines takes about 1 GB, and twice as much if their inputs are kept too.
+quota-backend-bytes: 8589934592
 logger: zap
 # At level warn, etcd logs each request to its JSON gateway.
 log-level: error

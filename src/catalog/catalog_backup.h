@@ -12,8 +12,8 @@ namespace pipesort::catalog {
 // Throws the errors of read_catalog_snapshot().
 CatalogEntries read_catalog(const CatalogOptions& options);
 
-// Becomes leader and commits `entries` atomically. Throws RefusedError if the catalog has a leader or any entry, and
-// UnavailableError.
+// Becomes leader and writes `entries`. A coordinator sees all of them or refuses the catalog. Throws RefusedError if
+// the catalog has a leader, or entries other than those of an interrupted call, and UnavailableError.
 void fill_empty_catalog(const CatalogOptions& options, const CatalogEntries& entries);
 
 // Replaces `path` atomically with an encrypted file of mode 0600. Throws IoError.

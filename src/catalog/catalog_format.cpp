@@ -41,6 +41,12 @@ CatalogCipher::Plaintext decode_value(const CatalogCipher& cipher, const std::st
 
 }  // namespace
 
+void require_complete_catalog(const CatalogEntries& entries, const std::string& prefix) {
+  if (!entries.contains(kRestoreMarkerKey)) return;
+  throw InvalidInputError("catalog_prefix={} holds an unfinished restore: run 'pipesort catalog restore' again",
+                          prefix);
+}
+
 std::uint32_t compute_crc32(std::string_view bytes) { return pipesort::compute_crc32(std::as_bytes(std::span(bytes))); }
 
 EncodedCommit encode_commit(const CatalogCipher& cipher, const std::string& prefix, const std::string& generation,

@@ -7,12 +7,17 @@
 
 namespace pipesort::catalog {
 
-// Of stored values and of backups. The plain text format is only read.
+// Of stored values and of the parts of backups. The plain text format is only read.
 inline constexpr std::uint32_t kPlainTextFormatVersion = 1;
 inline constexpr std::uint32_t kEncryptedFormatVersion = 2;
 
 // The entry that holds a pb::CatalogChange which is committed, but possibly not yet applied to the other entries.
 inline const std::string kPendingChangeKey = "\x01pending";
+// The entry that exists from the first write of a restore to its last.
+inline const std::string kRestoreMarkerKey = "\x01restoring";
+
+// Throws InvalidInputError if `entries` has kRestoreMarkerKey.
+void require_complete_catalog(const CatalogEntries& entries, const std::string& prefix);
 
 std::uint32_t compute_crc32(std::string_view bytes);
 
@@ -33,7 +38,7 @@ struct CatalogSnapshot {
   CatalogEntries entries;
   // The pages that no entry refers to, which interrupted commits have left.
   std::vector<std::string> orphan_page_keys;
-  // The entries that are not encrypted with the current key.
+  // The entries that are not encrypted with the current key. Ascending.
   std::vector<std::string> outdated_keys;
 };
 

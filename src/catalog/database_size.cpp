@@ -8,7 +8,7 @@
 
 namespace pipesort::catalog {
 
-void watch_database_size(const EtcdOptions& options, const std::function<void(std::int64_t)>& on_size,
+void watch_database_size(const EtcdOptions& options, const std::function<void(DatabaseSize)>& on_size,
                          const std::stop_token& stop) {
   constexpr Seconds kInterval{5};
   constexpr Seconds kRequestTimeout{1};
@@ -17,16 +17,16 @@ void watch_database_size(const EtcdOptions& options, const std::function<void(st
     members.emplace_back(EtcdOptions{{endpoint}, options.credentials}, kRequestTimeout);
   }
   do {
-    std::optional<std::int64_t> max_size;
+    std::vector<DatabaseSize> sizes;
     for (EtcdClient& member : members) {
       if (stop.stop_requested()) return;
       try {
-        max_size = std::max(max_size.value_or(0), member.get_database_size());
+        sizes.push_back({member.get_database_size(), member.get_quota()});
       } catch (const Error& error) {
         spdlog::debug("catalog_size_unknown error={}", quote_log_value(error.what()));
       }
     }
-    if (max_size) on_size(*max_size);
+    if (!sizes.empty()) on_size(std::ranges::min(sizes, {}, &DatabaseSize::get_free_bytes));
   } while (sleep_unless_stopped(kInterval, stop));
 }
 

@@ -7,9 +7,16 @@
 
 namespace pipesort::catalog {
 
-// Every few seconds until `stop` is requested, calls `on_size` with the bytes of the largest database among the members
+struct DatabaseSize {
+  std::int64_t used_bytes = 0;
+  std::int64_t quota_bytes = 0;
+
+  std::int64_t get_free_bytes() const { return quota_bytes - used_bytes; }
+};
+
+// Every few seconds until `stop` is requested, calls `on_size` for the member that is closest to its quota, among those
 // that answer. One member that reaches its quota makes the whole etcd cluster refuse writes.
-void watch_database_size(const EtcdOptions& options, const std::function<void(std::int64_t)>& on_size,
+void watch_database_size(const EtcdOptions& options, const std::function<void(DatabaseSize)>& on_size,
                          const std::stop_token& stop);
 
 }  // namespace pipesort::catalog

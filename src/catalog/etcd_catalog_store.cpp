@@ -14,27 +14,53 @@ constexpr Seconds kFirstRequestTimeout{1};
 constexpr Seconds kMaxRequestTimeout{8};
 constexpr Seconds kRetryTimeout{60};
 constexpr Seconds kRetryInterval{0.1};
+constexpr std::int64_t kMinCompactedBytes = 2 << 20;
+constexpr std::int64_t kDatabaseBytesPerUncompactedByte = 16;
 
 }  // namespace
 
 EtcdCatalogStore::EtcdCatalogStore(const CatalogOptions& options, const Leadership& leadership)
     : prefix_(options.prefix),
+      may_compact_(options.may_compact),
       cipher_(options.etcd.credentials),
       leadership_(leadership),
       client_(options.etcd, kFirstRequestTimeout),
       guard_(leadership.get_leader_entry()) {}
 
-CatalogEntries EtcdCatalogStore::load() {
+CatalogSnapshot EtcdCatalogStore::read_snapshot() {
   CatalogSnapshot snapshot;
   retry_request([&] { snapshot = read_catalog_snapshot(client_, cipher_, prefix_); });
   std::vector<EtcdOperation> deletions;
   for (const std::string& key : snapshot.orphan_page_keys) deletions.push_back(EtcdOperation::make_delete(key));
   write_in_batches(std::move(deletions));
+  return snapshot;
+}
+
+CatalogEntries EtcdCatalogStore::load() {
+  CatalogSnapshot snapshot = read_snapshot();
+  require_complete_catalog(snapshot.entries, prefix_);
   if (const std::optional<CatalogChange> change = apply_pending_change(snapshot.entries)) {
     write_pending_change(change->puts, change->deletes);
   }
-  rewrite_entries(snapshot.entries, snapshot.outdated_keys);
+  if (const std::vector<std::string>& keys = snapshot.outdated_keys; !keys.empty()) {
+    write_separately(snapshot.entries, {},
+                     [&](const std::string& key) { return std::ranges::binary_search(keys, key); });
+    spdlog::info("catalog_reencrypted entry_count={}", keys.size());
+  }
   return std::move(snapshot.entries);
+}
+
+void EtcdCatalogStore::restore(const CatalogEntries& entries) {
+  CatalogEntries old_entries = read_snapshot().entries;
+  if (old_entries.erase(kRestoreMarkerKey) == 0 && !old_entries.empty()) {
+    throw RefusedError("catalog_prefix={} is not empty (entry_count={}): use a new etcd cluster or another prefix",
+                       prefix_, old_entries.size());
+  }
+  std::vector<std::string> old_keys;
+  for (const auto& entry : old_entries) old_keys.push_back(entry.first);
+  write_keys({{kRestoreMarkerKey, ""}}, {});
+  write_separately(entries, old_keys);
+  write_keys({}, {kRestoreMarkerKey});
 }
 
 void EtcdCatalogStore::commit(const CatalogEntries& puts, const std::vector<std::string>& deletes) {
@@ -48,37 +74,48 @@ void EtcdCatalogStore::write_keys(const CatalogEntries& puts, const std::vector<
   EncodedCommit encoded = encode_commit(cipher_, prefix_, generation, puts, deletes);
   write_in_batches(std::move(encoded.page_puts));
   write_transaction(encoded.transaction);
+  for (const auto& entry : puts) written_bytes_ += std::ssize(entry.second);
+  compact_if_due();
 }
 
 void EtcdCatalogStore::write_pending_change(const CatalogEntries& puts, const std::vector<std::string>& deletes) {
+  write_separately(puts, deletes);
+  write_keys({}, {kPendingChangeKey});
+}
+
+void EtcdCatalogStore::write_separately(const CatalogEntries& puts, const std::vector<std::string>& deletes,
+                                        const std::function<bool(const std::string& key)>& is_selected) {
   CatalogChange batch;
-  const auto write_if_full = [&] {
-    if (batch.puts.size() + batch.deletes.size() < kMaxKeysPerTransaction) return;
+  std::size_t batch_size = 0;
+  const auto write_batch = [&](std::size_t min_key_count) {
+    if (batch.puts.size() + batch.deletes.size() < min_key_count && batch_size < EtcdClient::kMaxTransactionSize)
+      return;
     write_keys(batch.puts, batch.deletes);
     batch = {};
+    batch_size = 0;
   };
   for (const std::string& key : deletes) {
     batch.deletes.push_back(key);
-    write_if_full();
+    write_batch(kMaxKeysPerTransaction);
   }
   for (const auto& entry : puts) {
+    if (is_selected && !is_selected(entry.first)) continue;
     batch.puts.insert(entry);
-    write_if_full();
+    batch_size += entry.second.size();
+    write_batch(kMaxKeysPerTransaction);
   }
-  batch.deletes.push_back(kPendingChangeKey);
-  write_keys(batch.puts, batch.deletes);
+  write_batch(/*min_key_count=*/1);
 }
 
-void EtcdCatalogStore::rewrite_entries(const CatalogEntries& entries, const std::vector<std::string>& keys) {
-  if (keys.empty()) return;
-  CatalogEntries batch;
-  for (const std::string& key : keys) {
-    if (batch.size() == kMaxKeysPerTransaction) write_keys(std::exchange(batch, {}), {});
-    // A pending change may have deleted the entry.
-    if (const auto entry = entries.find(key); entry != entries.end()) batch.insert(*entry);
+void EtcdCatalogStore::compact_if_due() {
+  if (!may_compact_ || written_bytes_ < kMinCompactedBytes) return;
+  try {
+    if (written_bytes_ < client_.get_database_size() / kDatabaseBytesPerUncompactedByte) return;
+    client_.compact(client_.get_revision());
+    written_bytes_ = 0;
+  } catch (const Error& error) {
+    spdlog::warn("catalog_compaction_failed error={}", quote_log_value(error.what()));
   }
-  write_keys(batch, {});
-  spdlog::info("catalog_reencrypted entry_count={}", keys.size());
 }
 
 void EtcdCatalogStore::write_in_batches(std::vector<EtcdOperation> operations) {

@@ -138,12 +138,20 @@ std::int64_t EtcdClient::get_database_size() {
   return get_integer(gateway_.post("maintenance/status", Json::object()), "dbSize");
 }
 
+std::int64_t EtcdClient::get_quota() {
+  constexpr std::string_view kLineStart = "\netcd_server_quota_backend_bytes ";
+  const std::string metrics = gateway_.get_metrics();
+  const std::size_t offset = metrics.find(kLineStart);
+  if (offset == std::string::npos) throw UnavailableError("etcd has no metric etcd_server_quota_backend_bytes");
+  return static_cast<std::int64_t>(std::strtod(metrics.c_str() + offset + kLineStart.size(), nullptr));
+}
+
 std::int64_t EtcdClient::get_revision() {
   return get_integer(gateway_.post("maintenance/status", Json::object()).at("header"), "revision");
 }
 
 void EtcdClient::compact(std::int64_t revision) {
-  gateway_.post("kv/compaction", {{"revision", std::to_string(revision)}});
+  gateway_.post("kv/compaction", {{"revision", std::to_string(revision)}, {"physical", true}});
 }
 
 }  // namespace pipesort::catalog

@@ -66,8 +66,11 @@ class EtcdClient {
 
   // Returns the bytes that count toward the quota of the member that answers.
   std::int64_t get_database_size();
+  // Returns quota-backend-bytes of the member that answered last.
+  std::int64_t get_quota();
   std::int64_t get_revision();
-  // Discards the history below `revision`. Throws RefusedError if it has been discarded already.
+  // Discards the history below `revision`, and returns when its space is free. Throws RefusedError if it has been
+  // discarded already.
   void compact(std::int64_t revision);
 
  private:

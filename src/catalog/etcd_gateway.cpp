@@ -107,6 +107,15 @@ Json EtcdGateway::post(const std::string& method, const Json& request) {
   throw UnavailableError("{}", failure);
 }
 
+std::string EtcdGateway::get_metrics() {
+  const Endpoint& endpoint = endpoints_[*last_answering_index_];
+  const httplib::Result result =
+      net::send_to_resolved_host(*endpoint.client, endpoint.host, [&] { return endpoint.client->Get("/metrics"); });
+  if (!result)
+    throw UnavailableError("etcd endpoint={} /metrics: {}", endpoint.address, httplib::to_string(result.error()));
+  return result->body;
+}
+
 Json EtcdGateway::post_to_endpoint(Endpoint& endpoint, const std::string& method, const std::string& body) {
   const auto send = [&endpoint](const std::string& name, const std::string& content) {
     const auto post_request = [&] { return endpoint.client->Post("/v3/" + name, content, "application/json"); };

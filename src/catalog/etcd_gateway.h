@@ -40,6 +40,9 @@ class EtcdGateway {
   // RefusedError if etcd rejected the request for another reason.
   Json post(const std::string& method, const Json& request);
 
+  // Returns the page /metrics of the endpoint that answered last. Throws UnavailableError.
+  std::string get_metrics();
+
  private:
   struct Endpoint {
     std::string address;

@@ -14,6 +14,8 @@ struct CatalogOptions {
   std::string prefix = "/pipesort/";
   // The TTL of the leader's lease: a standby takes over this long after the leader's last renewal. At least 2 s.
   std::chrono::seconds election_timeout{5};
+  // False if something else discards the history of the etcd cluster.
+  bool may_compact = true;
 };
 
 // One term as leader. A background thread renews the lease of the leader key. Thread-safe.

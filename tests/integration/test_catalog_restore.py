@@ -2,12 +2,16 @@
 
 import shutil
 import stat
+from base64 import urlsafe_b64encode
+from pathlib import Path
+from random import Random
 
 import pytest
 from harness.api import Api, configure_coordinator, get_coordinator_config
 from harness.clients import NamedClient
 from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED, run_pipesort
 from harness.records import assert_same_records, make_records, sort_records
+from harness.waiting import wait_until
 
 RECORDS = make_records(30_000)
 
@@ -107,3 +111,76 @@ def test_restore_refuses_a_used_catalog_and_a_damaged_file(cluster, tmp_path):
     path.write_bytes(path.read_bytes()[:-10])
     assert "truncated" in run_catalog_command(cluster, "restore", path, expected_exit_code=EXIT_INVALID_INPUT).stderr
     assert cluster.get_bytes("input") == RECORDS
+
+
+def wait_for_tolerance(cluster, name, tolerance):
+    wait_until(lambda: cluster.list_datasets()[name]["tolerated_loss_count"] == tolerance, f"tolerance={tolerance}")
+
+
+def lose_worker(cluster, index):
+    cluster.kill("worker", index)
+    wait_until(lambda: cluster.list_nodes()[f"worker-{index}"]["state"] == "down", f"worker-{index} is down")
+
+
+@pytest.mark.parametrize("node_count", [6, 16])
+def test_parity_dataset_that_was_repaired_after_the_backup_is_available(start_cluster, tmp_path, node_count):
+    cluster = start_cluster(nodes=node_count, disks=1, failure_timeout="2s")
+    cluster.run("generate", "input", "--records", 200_000, "--parity")
+    expected_records = cluster.get_bytes("input")
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    old_files = list_data_files(cluster)
+    lose_worker(cluster, 1)
+    cluster.run("repair")
+    wait_until(lambda: old_files - list_data_files(cluster), "the replaced parity files are deleted")
+
+    cluster.kill("coordinator", 0)
+    configure_coordinator(cluster, catalog_prefix="/restored/")
+    run_catalog_command(cluster, "restore", tmp_path / "backup")
+    cluster.start_process("coordinator", 0)
+    wait_until(lambda: cluster.run("get", "input", "-", expected_exit_code=None).exit_code == 0, "input is readable")
+    assert cluster.list_datasets()["input"]["health"] == "degraded"
+    assert_same_records(cluster.get_bytes("input"), expected_records)
+    cluster.run("repair")
+    wait_for_tolerance(cluster, "input", 2)
+    for index in (0, 2):
+        lose_worker(cluster, index)
+    assert_same_records(cluster.get_bytes("input"), expected_records)
+
+
+@pytest.mark.slow
+def test_catalog_above_half_of_the_quota_is_rotated_and_restored(cluster, tmp_path):
+    quota_bytes = 64 * 2**20
+    cluster.stop()
+    with Path(cluster.get_process("etcd", 0)["config"]).open("a") as config:
+        config.write(f"quota-backend-bytes: {quota_bytes}\n")
+    cluster.start()
+    generator = Random(1)
+    for _ in range(8000):
+        cluster.write_import_file(0, 0, "f" + urlsafe_b64encode(generator.randbytes(186)).decode(), RECORDS[:100])
+    backup_path = tmp_path / "backup"
+
+    def import_files(index):
+        cluster.run("import", f"night-{index}", "--glob", "f*", "--record-format", "binary")
+
+    import_files(0)
+    run_catalog_command(cluster, "backup", backup_path)
+    for index in range(int(0.55 * quota_bytes) // backup_path.stat().st_size):
+        import_files(index + 1)
+    expected_names = cluster.list_datasets().keys()
+
+    cluster.stop()
+    for _ in range(3):
+        run_pipesort("credentials", "rotate", "--directory", cluster.directory / "credentials")
+    cluster.start()
+    assert cluster.list_datasets().keys() == expected_names
+    run_catalog_command(cluster, "backup", backup_path)
+    assert backup_path.stat().st_size > quota_bytes / 2
+
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "etcd-0" / "data")
+    cluster.start()
+    restore_under_new_prefix(cluster, backup_path)
+    assert cluster.list_datasets().keys() == expected_names
+    cluster.run("sort", "input", "output")
+    api = Api(cluster)
+    wait_until(lambda: api.get_metrics()["pipesort_catalog_quota_bytes"] == quota_bytes, "the quota is reported")

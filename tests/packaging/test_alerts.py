@@ -23,6 +23,7 @@ HEALTHY_SERIES = {
     "pipesort_disk_size_bytes" + DISK: 100,
     "pipesort_disk_available_bytes" + DISK: 11,
     "pipesort_catalog_size_bytes": 1_400_000_000,
+    "pipesort_catalog_quota_bytes": 2**31,
     **{COMMIT_BUCKET % bound: f"0+1x{3 * DAY_MINUTES}" for bound in ("1", "3", "+Inf")},
 }
 

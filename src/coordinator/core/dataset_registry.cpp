@@ -2,7 +2,8 @@
 
 #include <utility>
 
-#include "storage/manifest_layout.h"
+#include "coordinator/core/stored_manifest.h"
+#include "storage/stored_files.h"
 #include "util/random_id.h"
 
 namespace pipesort::coordinator {
@@ -13,8 +14,9 @@ DatasetRegistry::DatasetRegistry(TermState& term, Membership& membership, Garbag
   for (const pb::RetiredDataset& retired : take_catalog_entries<pb::RetiredDataset>(entries, kRetiredPrefix)) {
     retired_ids_.insert(retired.dataset_id());
   }
-  for (pb::Manifest& manifest : take_catalog_entries<pb::Manifest>(entries, kDatasetPrefix)) {
-    const auto dataset = std::make_shared<Dataset>(std::move(manifest));
+  for (auto entry = entries.lower_bound(std::string(kDatasetPrefix));
+       entry != entries.end() && entry->first.starts_with(kDatasetPrefix); entry = entries.erase(entry)) {
+    const auto dataset = std::make_shared<Dataset>(unpack_manifest(*entry));
     datasets_[dataset->get_id()] = dataset;
     if (!retired_ids_.contains(dataset->get_id())) ids_by_name_[dataset->get_header().name()] = dataset->get_id();
   }
@@ -39,7 +41,7 @@ std::vector<DatasetPin> DatasetRegistry::list_named() const {
 }
 
 void DatasetRegistry::stage_manifest(const DatasetPin& dataset) {
-  term_.catalog.put(make_catalog_key(kDatasetPrefix, dataset->get_id()), *dataset->get_manifest());
+  term_.catalog.put(make_catalog_key(kDatasetPrefix, dataset->get_id()), pack_manifest(*dataset->get_manifest()));
   collector_.stage_publication(dataset);
 }
 
@@ -65,7 +67,8 @@ void DatasetRegistry::stage_placement(pb::Manifest manifest) {
   for (const auto& entry : membership_.get_workers()) {
     for (const Dataset::HeldReplica& held : previous.get_replicas(entry.first)) {
       if (held.replica->has_imported()) continue;
-      surplus_replicas_[dataset->get_id()].add_file(*dataset, {entry.first, held.replica->disk_index()}, held.file_id);
+      surplus_replicas_[dataset->get_id()].add_file(*dataset, {entry.first, held.replica->disk_index()}, held.file_id,
+                                                    SurplusReplicas::Evidence::kEarlierManifest);
     }
   }
 
@@ -116,6 +119,11 @@ void DatasetRegistry::stage_unpinned_deletions() {
 void DatasetRegistry::stage_surplus_deletions() {
   for (auto& [dataset_id, surplus] : surplus_replicas_) {
     const std::shared_ptr<Dataset>& dataset = datasets_.at(dataset_id);
+    // A repair lists its own new replicas, but a job that waits for its input must not keep that unavailable.
+    if (!surplus.is_empty() && !membership_.is_awaiting_workers() &&
+        (dataset.use_count() == 1 || dataset->get_condition(membership_).health == pb::DatasetStatus::unavailable)) {
+      stage_needed_replicas(*dataset, surplus);
+    }
     // A reader may use an earlier placement, and a repair may be about to list a surplus replica again.
     if (dataset.use_count() > 1) continue;
     for (const auto& [disk, file_ids] : surplus.take_deletable_files(*dataset, membership_)) {
@@ -129,17 +137,29 @@ void DatasetRegistry::stage_surplus_deletions() {
 
 void DatasetRegistry::stage_disk_indexes(Dataset& dataset, const Inventory& inventory) {
   pb::Manifest manifest = *dataset.get_manifest();
-  for (pb::DataFile* file : storage::list_files(manifest)) {
+  for (pb::DataFile* file : storage::list_stored_files(manifest)) {
     for (pb::Replica& replica : *file->mutable_replicas()) {
       if (replica.worker() != inventory.get_worker()) continue;
       replica.set_disk_index(inventory.find_disk_index(file->id(), replica).value_or(replica.disk_index()));
     }
   }
-  manifest.mutable_header()->set_placement_version(manifest.header().placement_version() + 1);
-  term_.catalog.put(make_catalog_key(kDatasetPrefix, dataset.get_id()), manifest);
+  stage_corrected_manifest(dataset, std::move(manifest));
   term_.record_event("", "disks_renumbered",
                      fmt::format("worker {} has files of dataset {} on other disk indexes", inventory.get_worker(),
                                  dataset.get_header().name()));
+}
+
+void DatasetRegistry::stage_needed_replicas(Dataset& dataset, const SurplusReplicas& surplus) {
+  std::optional<pb::Manifest> manifest = surplus.list_needed_replicas(dataset, membership_);
+  if (!manifest) return;
+  stage_corrected_manifest(dataset, std::move(*manifest));
+  term_.record_event("", "replicas_found",
+                     fmt::format("workers have unlisted replicas that dataset {} needs", dataset.get_header().name()));
+}
+
+void DatasetRegistry::stage_corrected_manifest(Dataset& dataset, pb::Manifest manifest) {
+  manifest.mutable_header()->set_placement_version(manifest.header().placement_version() + 1);
+  term_.catalog.put(make_catalog_key(kDatasetPrefix, dataset.get_id()), pack_manifest(manifest));
   dataset.set_manifest(std::move(manifest));
 }
 
@@ -147,7 +167,8 @@ void DatasetRegistry::add_surplus_files(const std::string& worker, const pb::Sto
   const DatasetPin dataset = find_by_id(stored.dataset_id());
   if (!dataset) return;
   for (const std::uint64_t file_id : stored.file_ids()) {
-    surplus_replicas_[stored.dataset_id()].add_file(*dataset, {worker, stored.disk_index()}, file_id);
+    surplus_replicas_[stored.dataset_id()].add_file(*dataset, {worker, stored.disk_index()}, file_id,
+                                                    SurplusReplicas::Evidence::kWorkerReport);
   }
 }
 

@@ -35,7 +35,8 @@ class DatasetRegistry {
   void stage_placement(pb::Manifest manifest);
   // Throws NotFoundError.
   void stage_retirement(const std::string& name);
-  // Stages the deletion of the retired datasets and the surplus replicas of the datasets that nothing pins.
+  // Stages the deletion of the retired datasets and the surplus replicas of the datasets that nothing pins. A surplus
+  // replica that its dataset needs is added to the manifest instead.
   void stage_unpinned_deletions();
 
   // Marks the managed replicas that the worker's inventory lacks as bad, commits the new disk indexes of
@@ -48,6 +49,9 @@ class DatasetRegistry {
  private:
   void add_surplus_files(const std::string& worker, const pb::StoredDataset& stored);
   void stage_disk_indexes(Dataset& dataset, const Inventory& inventory);
+  void stage_needed_replicas(Dataset& dataset, const SurplusReplicas& surplus);
+  // Unlike stage_placement(), it makes no worker delete anything.
+  void stage_corrected_manifest(Dataset& dataset, pb::Manifest manifest);
   void stage_manifest(const DatasetPin& dataset);
   void stage_surplus_deletions();
 

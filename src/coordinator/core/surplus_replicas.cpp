@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/stored_files.h"
+
 namespace pipesort::coordinator {
 namespace {
 
@@ -27,10 +29,17 @@ bool has_enough_replicas(const pb::DataFile& file, std::uint32_t replica_count, 
   return has_managed_replica && usable_count >= replica_count;
 }
 
+bool needs_replica(const pb::DataFile& file, const pb::Replica& replica, std::uint32_t replica_count,
+                   const WorkerMap& workers) {
+  const auto is_usable = std::bind_front(is_replica_usable, std::cref(workers), file.id());
+  return is_usable(replica) && std::ranges::count(file.replicas(), replica.worker(), &pb::Replica::worker) == 0 &&
+         std::ranges::count_if(file.replicas(), is_usable) < replica_count;
+}
+
 }  // namespace
 
-void SurplusReplicas::add_file(const Dataset& dataset, const DiskId& disk, std::uint64_t file_id) {
-  if (!is_listed(dataset.find_file(file_id), disk)) file_ids_by_disk_[disk].insert(file_id);
+void SurplusReplicas::add_file(const Dataset& dataset, const DiskId& disk, std::uint64_t file_id, Evidence evidence) {
+  if (!is_listed(dataset.find_file(file_id), disk)) file_ids_by_disk_[disk][file_id] = evidence;
 }
 
 void SurplusReplicas::remove_worker(const std::string& worker) {
@@ -40,14 +49,16 @@ void SurplusReplicas::remove_worker(const std::string& worker) {
 SurplusReplicas::FileIdsByDisk SurplusReplicas::take_deletable_files(const Dataset& dataset,
                                                                      const Membership& membership) {
   // A worker lists its files again when it registers.
-  std::erase_if(file_ids_by_disk_, [&](const auto& entry) { return !membership.is_connected(entry.first.first); });
+  std::erase_if(file_ids_by_disk_,
+                [&](const auto& entry) { return entry.second.empty() || !membership.is_connected(entry.first.first); });
   const auto is_superfluous = [&](const pb::DataFile* file) {
     if (file != nullptr) return has_enough_replicas(*file, dataset.get_header().replica_count(), membership);
     return !membership.is_awaiting_workers() && dataset.get_condition(membership).health == pb::DatasetStatus::healthy;
   };
   FileIdsByDisk deletable_files;
   for (auto& entry : file_ids_by_disk_) {
-    std::erase_if(entry.second, [&](std::uint64_t file_id) {
+    std::erase_if(entry.second, [&](const auto& surplus_file) {
+      const std::uint64_t file_id = surplus_file.first;
       const pb::DataFile* file = dataset.find_file(file_id);
       if (is_listed(file, entry.first)) return true;
       if (!is_superfluous(file)) return false;
@@ -56,6 +67,30 @@ SurplusReplicas::FileIdsByDisk SurplusReplicas::take_deletable_files(const Datas
     });
   }
   return deletable_files;
+}
+
+std::optional<pb::Manifest> SurplusReplicas::list_needed_replicas(const Dataset& dataset,
+                                                                  const Membership& membership) const {
+  std::map<std::uint64_t, pb::DataFile> changed_files;
+  for (const auto& [disk, files] : file_ids_by_disk_) {
+    pb::Replica replica;
+    replica.set_worker(disk.first);
+    replica.set_disk_index(disk.second);
+    for (const auto& [file_id, evidence] : files) {
+      const pb::DataFile* file = changed_files.contains(file_id) ? &changed_files[file_id] : dataset.find_file(file_id);
+      if (file == nullptr || evidence != Evidence::kWorkerReport ||
+          !needs_replica(*file, replica, dataset.get_header().replica_count(), membership.get_workers())) {
+        continue;
+      }
+      *changed_files.try_emplace(file_id, *file).first->second.add_replicas() = replica;
+    }
+  }
+  if (changed_files.empty()) return std::nullopt;
+  pb::Manifest manifest = *dataset.get_manifest();
+  for (pb::DataFile* file : storage::list_stored_files(manifest)) {
+    if (changed_files.contains(file->id())) *file = changed_files.at(file->id());
+  }
+  return manifest;
 }
 
 }  // namespace pipesort::coordinator

@@ -65,6 +65,7 @@ CoordinatorConfig load_coordinator_config(const std::filesystem::path& path) {
   config.log_level = table.get_string("log_level", "info");
   config.catalog = read_catalog_options(table, config.credentials);
   config.compaction_interval = Seconds(get_seconds(table, "compaction_interval", 0, 300));
+  config.catalog.may_compact = config.compaction_interval.count() > 0;
   config.options = read_coordinator_options(table);
   table.reject_unknown_keys();
   return config;

@@ -138,9 +138,14 @@ Metrics::Metrics()
       worker_messages_(add_counters(registry_, "worker_messages_total", "Control messages from workers.").Add({})),
       catalog_size_(prometheus::BuildGauge()
                         .Name("pipesort_catalog_size_bytes")
-                        .Help("The largest database of an etcd member.")
+                        .Help("The database of the etcd member that is closest to its quota.")
                         .Register(registry_)
                         .Add({})),
+      catalog_quota_(prometheus::BuildGauge()
+                         .Name("pipesort_catalog_quota_bytes")
+                         .Help("The size at which that member refuses writes.")
+                         .Register(registry_)
+                         .Add({})),
       commit_seconds_(prometheus::BuildHistogram()
                           .Name("pipesort_catalog_commit_seconds")
                           .Help("Duration of catalog commits.")

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "catalog/database_size.h"
 #include "proto/api.pb.h"
 
 namespace pipesort::coordinator {
@@ -26,7 +27,10 @@ class Metrics {
 
   void count_event(const std::string& kind) { events_.Add({{"kind", kind}}).Increment(); }
   void count_worker_message() { worker_messages_.Increment(); }
-  void set_catalog_size(std::int64_t size) { catalog_size_.Set(static_cast<double>(size)); }
+  void set_catalog_size(catalog::DatabaseSize size) {
+    catalog_quota_.Set(static_cast<double>(size.quota_bytes));
+    catalog_size_.Set(static_cast<double>(size.used_bytes));
+  }
   void observe_commit(double seconds) { commit_seconds_.Observe(seconds); }
 
   // Returns the counter of the requests to one route, which lives as long as this object.
@@ -41,6 +45,7 @@ class Metrics {
   prometheus::Family<prometheus::Counter>& requests_;
   prometheus::Counter& worker_messages_;
   prometheus::Gauge& catalog_size_;
+  prometheus::Gauge& catalog_quota_;
   prometheus::Histogram& commit_seconds_;
 };
 

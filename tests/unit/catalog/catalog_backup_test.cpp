@@ -4,7 +4,9 @@
 
 #include <fstream>
 
+#include "catalog/etcd_catalog_store.h"
 #include "catalog/etcd_process.h"
+#include "catalog/etcd_proxy.h"
 #include "io/small_file.h"
 #include "util/error.h"
 
@@ -46,6 +48,34 @@ TEST(CatalogBackupTest, OnlyAnEmptyCatalogWithoutLeaderIsFilled) {
   leadership.reset();
   fill_empty_catalog(options, kEntries);
   EXPECT_THROW(fill_empty_catalog(options, {{"c", "value"}}), RefusedError);
+  EXPECT_EQ(read_catalog(options), kEntries);
+}
+
+TEST(CatalogBackupTest, FileOfSeveralPartsIsRefusedWithoutItsLastPart) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "backup";
+  const CatalogEntries entries{{"a", std::string(17'000'000, 'a')}, {"b", "value"}};
+  write_backup_file(path, kCipher, entries);
+  EXPECT_TRUE(read_backup_file(path, kCipher) == entries);
+  std::ifstream file(path);
+  std::string line;
+  std::getline(std::getline(file, line), line);
+  std::filesystem::resize_file(path, static_cast<std::size_t>(file.tellg()) + std::stoul(line));
+  EXPECT_THROW(read_backup_file(path, kCipher), InvalidInputError);
+}
+
+TEST(CatalogBackupTest, InterruptedRestoreIsRefusedByLeadersAndCanBeRepeated) {
+  const CatalogOptions options = EtcdProcess::get_shared().make_options();
+  CatalogEntries entries;
+  for (int index = 0; index < 300; ++index) entries[std::to_string(index)] = "value";
+  int transaction_count = 0;
+  const EtcdProxy proxy(options, [&](const std::string& method, httplib::Response& response) {
+    if (method == "kv/txn" && ++transaction_count == 4) response.status = 400;
+  });
+  EXPECT_THROW(fill_empty_catalog(proxy.get_options(), entries), UnavailableError);
+  EXPECT_THROW(EtcdCatalogStore(options, *LeaderElection(options, "a").try_campaign()).load(), InvalidInputError);
+  EXPECT_THROW(read_catalog(options), InvalidInputError);
+  fill_empty_catalog(options, kEntries);
   EXPECT_EQ(read_catalog(options), kEntries);
 }
 

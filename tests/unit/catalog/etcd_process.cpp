@@ -68,7 +68,11 @@ CatalogOptions EtcdProcess::make_options() const {
   return {.etcd = options_, .prefix = "/" + format_id(generate_random_id()) + "/"};
 }
 
-void EtcdProcess::send_signal(int signal_number) const { ::kill(process_id_, signal_number); }
+void EtcdProcess::send_signal(int signal_number) const {
+  ::kill(process_id_, signal_number);
+  // Until then, its threads may still serve requests.
+  if (signal_number == SIGSTOP) ::waitpid(process_id_, nullptr, WUNTRACED);
+}
 
 net::Address reserve_loopback_address() {
   static std::vector<FileDescriptor> reservations;
