@@ -24,6 +24,9 @@ CORE_ADDRESS = "10.200.0.1"
 TCP_HEADER_BYTES = 52
 ETHERNET_HEADER_BYTES = 14
 BURST_SECONDS = 0.002
+# Healthy links pass up to this much at once, which saves most of the CPU time. The token bucket of a slow or lossy link
+# is smaller, and splits such batches into packets.
+OFFLOAD_BYTES = 32768
 # A namespace inherits arp_ignore from the machine, and with it would not answer for point-to-point addresses.
 SETUP_SCRIPT = "ip link set lo up; cd /proc/sys/net/ipv4; echo 1 >ip_forward; echo 0 >conf/all/arp_ignore"
 
@@ -70,8 +73,7 @@ class NetworkRig:
         run_tool("ip", None, f"netns exec {namespace} sh -ec", SETUP_SCRIPT)
         run_tool("ip", port.namespace, f"link add {port.name} type veth peer name {device.name} netns {namespace}")
         for end, local_address, peer_address in ((device, address, gateway), (port, gateway, address)):
-            # Without segmentation offload, queues hold and drop single packets, as those of a switch do.
-            run_tool("ip", end.namespace, f"link set dev {end.name} mtu {self.mtu} gso_max_segs 1 up")
+            run_tool("ip", end.namespace, f"link set dev {end.name} mtu {self.mtu} gso_max_size {OFFLOAD_BYTES} up")
             run_tool("ip", end.namespace, f"address add {local_address} peer {peer_address} dev {end.name}")
         run_tool("ip", namespace, f"route add default via {gateway}")
         return device, port
@@ -80,7 +82,7 @@ class NetworkRig:
         """Limits each direction of an element of `links` or `uplinks` to `rate` bytes of TCP payload per second."""
         frame_bytes = self.mtu + ETHERNET_HEADER_BYTES
         wire_rate = rate * frame_bytes / (self.mtu - TCP_HEADER_BYTES)
-        burst_bytes = max(2 * frame_bytes, BURST_SECONDS * wire_rate)
+        burst_bytes = 3 * frame_bytes if loss_fraction else max(2 * frame_bytes, BURST_SECONDS * wire_rate)
         bucket = f"tbf rate {wire_rate:.0f}bps burst {burst_bytes:.0f} latency {self.queue_seconds * 1000:.0f}ms"
         for end in link:
             run_tool("tc", end.namespace, f"qdisc replace dev {end.name} root handle 9: pfifo")

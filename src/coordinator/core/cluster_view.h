@@ -3,10 +3,12 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "coordinator/core/worker_load.h"
 #include "proto/common.pb.h"
 #include "proto/dataset.pb.h"
 #include "proto/storage.pb.h"
@@ -40,6 +42,9 @@ struct WorkerInfo {
   // Cumulative since process start, as of the job clock's `usage_seconds`.
   pb::NodeUsage usage;
   double usage_seconds = 0;
+  WorkerLoad load;
+  // Present from when its link or processor has delayed a sort until a probe finds that it has recovered.
+  std::optional<pb::Slowness> slowness;
   // Registered, and heard from within the failure timeout.
   bool is_live = false;
   bool is_draining = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/core/slow_parts.h"
 #include "io/disk_limits.h"
 #include "util/name.h"
 #include "util/overload.h"
@@ -25,6 +26,7 @@ pb::WorkerRecord make_record(const WorkerInfo& worker, bool is_awaited) {
   for (const pb::DiskStatus& disk : worker.disks) record.add_disk_directories(disk.directory());
   record.set_is_live(worker.is_live || is_awaited);
   record.set_is_draining(worker.is_draining);
+  if (worker.slowness) *record.mutable_slowness() = *worker.slowness;
   return record;
 }
 
@@ -40,6 +42,7 @@ Membership::Membership(TermState& term, const std::vector<pb::WorkerRecord>& rec
     worker.failure_domain = record.failure_domain();
     worker.rack = record.rack();
     worker.is_draining = record.is_draining();
+    if (record.has_slowness()) worker.slowness = record.slowness();
     for (const std::string& directory : record.disk_directories()) worker.disks.emplace_back().set_directory(directory);
     sessions_[record.name()] = {};
     if (record.is_live()) awaited_names_.insert(record.name());
@@ -129,6 +132,7 @@ void Membership::replace_incarnation(WorkerInfo& worker, std::uint64_t incarnati
   worker.import_failures.clear();
   worker.damaged_files.clear();
   worker.usage.Clear();
+  worker.load = {};
 }
 
 void Membership::apply_heartbeat(ConnectionId connection, const pb::Heartbeat& heartbeat) {
@@ -139,6 +143,7 @@ void Membership::apply_heartbeat(ConnectionId connection, const pb::Heartbeat& h
   session.delay_seconds = heartbeat.delay_seconds() > 0 ? heartbeat.delay_seconds() : 0;
   if (!heartbeat.disks().empty()) update_disks(worker, heartbeat.disks());
   if (heartbeat.has_hardware()) worker.hardware = heartbeat.hardware();
+  if (heartbeat.has_load()) worker.load.add_report(heartbeat.load(), heartbeat.usage());
   if (heartbeat.has_usage()) {
     worker.usage = heartbeat.usage();
     worker.usage_seconds = term_.get_seconds();
@@ -282,6 +287,16 @@ WorkerInfo& Membership::get_worker(const std::string& name) {
   const auto entry = workers_.find(name);
   if (entry == workers_.end()) throw NotFoundError("worker {:?} is not known", name);
   return entry->second;
+}
+
+void Membership::set_slowness(const std::string& name, const std::optional<pb::Slowness>& slowness) {
+  get_worker(name).slowness = slowness;
+  mark_changed(name);
+  if (slowness) {
+    term_.record_event("", "worker_slow", fmt::format("worker {} {}", name, describe_slowness(*slowness)));
+  } else {
+    term_.record_event("", "worker_recovered", fmt::format("worker {} is no longer slow", name));
+  }
 }
 
 void Membership::set_draining(const std::string& name, bool is_draining) {

@@ -63,6 +63,7 @@ class Membership {
   // Records why an imported replica that is marked bad cannot be read. The worker must be known.
   void record_import_failure(const std::string& name, const pb::FileResult& result);
   // These throw NotFoundError, and forget_worker() throws RefusedError unless the worker is down.
+  void set_slowness(const std::string& name, const std::optional<pb::Slowness>& slowness);
   void set_draining(const std::string& name, bool is_draining);
   void forget_worker(const std::string& name);
 

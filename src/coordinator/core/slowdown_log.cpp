@@ -1,13 +1,12 @@
 #include "coordinator/core/slowdown_log.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace pipesort::coordinator {
 namespace {
 
-// Healthy disks that share a controller or a host's cache fall behind their peers for a second or two.
-constexpr double kMinSlowSeconds = 5;
 // A shorter interruption, such as an idle period or a failover, does not end a slowdown.
 constexpr double kMaxGapSeconds = 20;
 
@@ -17,6 +16,12 @@ pb::Slowdown* find_recent_slowdown(const std::string& resource, double elapsed_s
     return slowdown.resource() == resource && elapsed_seconds - slowdown.end_seconds() <= kMaxGapSeconds;
   });
   return entry == slowdowns.end() ? nullptr : &*entry;
+}
+
+void extend_slowdown(pb::Slowdown& slowdown, double bytes_per_second, double end_seconds) {
+  const double weight = (end_seconds - slowdown.end_seconds()) / (end_seconds - slowdown.start_seconds());
+  slowdown.set_mean_bytes_per_second(std::lerp(slowdown.mean_bytes_per_second(), bytes_per_second, weight));
+  slowdown.set_end_seconds(end_seconds);
 }
 
 }  // namespace
@@ -31,8 +36,8 @@ std::vector<std::string> SlowdownLog::update_status(std::span<const SlowResource
     const double start_seconds = previous == previous_start_seconds.end() ? elapsed_seconds : previous->second;
     if (resource.is_busy) start_seconds_[resource.name] = start_seconds;
     pb::Slowdown* slowdown = find_recent_slowdown(resource.name, elapsed_seconds, status);
-    if (slowdown == nullptr && elapsed_seconds - start_seconds < kMinSlowSeconds) continue;
-    if (slowdown != nullptr) slowdown->set_end_seconds(elapsed_seconds);
+    if (slowdown == nullptr && elapsed_seconds - start_seconds < kRateWindowSeconds) continue;
+    if (slowdown != nullptr) extend_slowdown(*slowdown, resource.bytes_per_second, elapsed_seconds);
     if (status.stragglers_size() == kMaxStragglerCount) continue;
     status.add_stragglers(resource.name + ": " + resource.description);
     if (slowdown != nullptr || status.slowdowns_size() == kMaxSlowdownCount) continue;
@@ -41,6 +46,7 @@ std::vector<std::string> SlowdownLog::update_status(std::span<const SlowResource
     slowdown->set_description(resource.description);
     slowdown->set_start_seconds(start_seconds);
     slowdown->set_end_seconds(elapsed_seconds);
+    slowdown->set_mean_bytes_per_second(resource.bytes_per_second);
     added_descriptions.push_back(*status.stragglers().rbegin());
   }
   return added_descriptions;

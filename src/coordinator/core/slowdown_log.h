@@ -10,7 +10,8 @@
 namespace pipesort::coordinator {
 
 // Turns momentary measurements into the stragglers and slowdowns of one job. A resource is a straggler once it has been
-// slow and busy for several seconds without interruption. It stays one while it is slow, even if others take its work.
+// slow and busy for kRateWindowSeconds without interruption. It stays one while it is slow, even if others take its
+// work.
 class SlowdownLog {
  public:
   static constexpr int kMaxSlowdownCount = 64;

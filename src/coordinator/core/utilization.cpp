@@ -1,40 +1,15 @@
 #include "coordinator/core/utilization.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <cmath>
-
-#include "io/disk_limits.h"
-#include "util/median.h"
 
 namespace pipesort::coordinator {
 namespace {
 
-constexpr double kWindowSeconds = 3;
 // Heartbeats that report state changes can arrive in bursts, and counters over such intervals are noise.
 constexpr double kMinSnapshotIntervalSeconds = 0.25;
-// A straggler runs below this fraction of the median rate.
-constexpr double kStragglerRatio = 0.6;
-// Only a resource that is busy for this fraction of the time can delay the job.
-constexpr double kBusyUtilization = 0.7;
 constexpr double kMinBottleneckUtilization = 0.15;
-// The rate of a hard disk is a mean over several times the seconds of writes that its cache holds.
-constexpr double kHardDiskDecaySeconds = 30;
-constexpr double kMinHardDiskBusySeconds = 10;
 
 double get_fraction(double used, double capacity) { return capacity > 0 ? std::clamp(used / capacity, 0.0, 1.0) : 0; }
-
-// Returns the upper median of the positive values, or zero.
-double find_positive_median(std::vector<double> values) {
-  std::erase(values, 0.0);
-  return find_median(std::move(values), std::greater());
-}
-
-SlowResource describe_slow_rate(std::string name, double rate, double median_rate) {
-  return {std::move(name), fmt::format("{:.1f} MB/s, cluster median {:.1f} MB/s", rate / 1e6, median_rate / 1e6),
-          rate / median_rate};
-}
 
 }  // namespace
 
@@ -50,47 +25,20 @@ void UtilizationTracker::add_heartbeat(const std::string& worker, double now, co
   Node& node = nodes_[worker];
   if (!node.window.empty() && now - node.window.back().time < kMinSnapshotIntervalSeconds) return;
   node.window.push_back({now, heartbeat.usage()});
-  while (node.window.size() > 2 && now - node.window[1].time >= kWindowSeconds) node.window.pop_front();
+  while (node.window.size() > 2 && now - node.window[1].time >= kRateWindowSeconds) node.window.pop_front();
 
   utilization_sum_.add(node.utilization, -1);
   update_utilization(node, hardware);
   utilization_sum_.add(node.utilization, 1);
 
-  node.link_bytes_per_second = hardware.link_bytes_per_second();
-  node.has_hard_disks = std::ranges::any_of(hardware.disks(), &pb::DiskRates::is_hard_disk);
-  node.disk_bytes_per_second.resize(std::min<std::size_t>(heartbeat.disks_size(), node.disk_utilization.size()));
-  for (std::size_t index = 0; index < node.disk_bytes_per_second.size(); ++index) {
-    // The estimate of a mostly idle disk is stale, or dominated by the latency of small requests.
-    if (node.disk_utilization[index] < kBusyUtilization / 4) continue;
-    node.disk_bytes_per_second[index] = heartbeat.disks(static_cast<int>(index)).current_bytes_per_second();
+  const pb::NodeUsage& previous = node.window[std::max<std::size_t>(node.window.size(), 2) - 2].usage;
+  node.disk_rates.resize(
+      std::min({heartbeat.disks_size(), heartbeat.usage().disks_size(), previous.disks_size(), hardware.disks_size()}));
+  for (int index = 0; index < std::ssize(node.disk_rates); ++index) {
+    node.disk_rates[index].add_interval(previous.disks(index), heartbeat.usage().disks(index), heartbeat.disks(index),
+                                        hardware.disks(index));
   }
-  if (node.has_hard_disks) update_hard_disk_rates(node, hardware);
   extend_history(now);
-}
-
-// The worker's own estimate is too high while the drive's cache takes writes, and too low for the reads that follow.
-void UtilizationTracker::update_hard_disk_rates(Node& node, const pb::NodeHardware& hardware) {
-  if (node.window.size() < 2) return;
-  const pb::NodeUsage& previous = node.window[node.window.size() - 2].usage;
-  const pb::NodeUsage& last = node.window.back().usage;
-  const int disk_count = std::min({previous.disks_size(), last.disks_size(), hardware.disks_size(),
-                                   static_cast<int>(node.disk_bytes_per_second.size())});
-  node.transfers.resize(disk_count);
-  const auto get_bytes = [](const pb::DiskUsage& usage) {
-    return static_cast<double>(usage.bytes_read() + usage.bytes_written());
-  };
-  for (int index = 0; index < disk_count; ++index) {
-    if (!hardware.disks(index).is_hard_disk()) continue;
-    const double seconds = last.disks(index).busy_seconds() - previous.disks(index).busy_seconds();
-    const double decay = std::exp(-seconds / kHardDiskDecaySeconds);
-    Transfers& transfers = node.transfers[index];
-    transfers.bytes = decay * transfers.bytes + get_bytes(last.disks(index)) - get_bytes(previous.disks(index));
-    transfers.busy_seconds = decay * transfers.busy_seconds + seconds;
-    node.disk_bytes_per_second[index] =
-        transfers.busy_seconds < kMinHardDiskBusySeconds
-            ? 0
-            : std::min(transfers.bytes / transfers.busy_seconds, hardware.disks(index).read_bytes_per_second());
-  }
 }
 
 void UtilizationTracker::update_utilization(Node& node, const pb::NodeHardware& hardware) {
@@ -121,10 +69,7 @@ void UtilizationTracker::start_job(const pb::JobStatus& status, double submitted
   submitted_time_ = submitted_time;
   last_sample_time_ = now;
   sample_interval_seconds_ = 1;
-  for (auto& [worker, node] : nodes_) {
-    node.disk_bytes_per_second.clear();
-    node.transfers.clear();
-  }
+  for (auto& [worker, node] : nodes_) node.disk_rates.clear();
 }
 
 void UtilizationTracker::extend_history(double now) {
@@ -165,51 +110,15 @@ void UtilizationTracker::fill_job_status(pb::JobStatus& status) const {
   }
 }
 
-void UtilizationTracker::add_slow_disks(const std::string& worker, const Node& node, double median_rate,
-                                        std::vector<SlowResource>& resources) {
-  const std::vector<double>& rates = node.disk_bytes_per_second;
-  const double min_rate = node.has_hard_disks ? median_rate / io::kZoneRateFactor : kStragglerRatio * median_rate;
-  const auto is_slow = [&](double rate) { return rate > 0 && rate < min_rate; };
-  if (rates.size() > 1 && std::ranges::all_of(rates, is_slow)) {
-    resources.push_back(describe_slow_rate(worker + " all disks", find_positive_median(rates), median_rate));
-    resources.back().is_busy = std::ranges::max(node.disk_utilization) >= kBusyUtilization;
-    return;
-  }
-  for (std::size_t index = 0; index < rates.size(); ++index) {
-    if (!is_slow(rates[index])) continue;
-    resources.push_back(describe_slow_rate(fmt::format("{} disk {}", worker, index), rates[index], median_rate));
-    resources.back().is_busy = node.disk_utilization[index] >= kBusyUtilization;
-  }
-}
-
-std::vector<SlowResource> UtilizationTracker::list_slow_resources() const {
-  std::vector<double> disk_rates;
-  std::vector<double> link_rates;
-  std::vector<double> cpu_utilizations;
-  for (const auto& [worker, node] : nodes_) {
-    disk_rates.insert(disk_rates.end(), node.disk_bytes_per_second.begin(), node.disk_bytes_per_second.end());
-    link_rates.push_back(node.link_bytes_per_second);
-    cpu_utilizations.push_back(node.utilization.cpu);
-  }
-  const double median_disk_rate = find_positive_median(disk_rates);
-  const double median_link_rate = find_positive_median(link_rates);
-  const double median_cpu = find_positive_median(cpu_utilizations);
-
-  std::vector<SlowResource> resources;
-  for (const auto& [worker, node] : nodes_) {
-    add_slow_disks(worker, node, median_disk_rate, resources);
-    if (node.utilization.link > kBusyUtilization && node.link_bytes_per_second < kStragglerRatio * median_link_rate) {
-      resources.push_back(describe_slow_rate(worker + " link", node.link_bytes_per_second, median_link_rate));
-    }
-    if (node.utilization.cpu > kBusyUtilization && median_cpu < kStragglerRatio * node.utilization.cpu) {
-      resources.push_back(
-          {worker + " cpu",
-           fmt::format("{:.0f}% busy, cluster median {:.0f}%", 100 * node.utilization.cpu, 100 * median_cpu),
-           median_cpu / node.utilization.cpu});
+std::vector<SlowResource> UtilizationTracker::list_slow_resources(const WorkerMap& workers) const {
+  std::vector<WorkerDisks> measured_workers;
+  for (const auto& [name, node] : nodes_) {
+    WorkerDisks& measured = measured_workers.emplace_back(WorkerDisks{.worker = &workers.at(name)});
+    for (std::size_t index = 0; index < std::min(node.disk_rates.size(), node.disk_utilization.size()); ++index) {
+      measured.disks.push_back({node.disk_rates[index].get_rate(), node.disk_utilization[index]});
     }
   }
-  std::ranges::stable_sort(resources, {}, &SlowResource::relative_rate);
-  return resources;
+  return find_slow_resources(measured_workers);
 }
 
 }  // namespace pipesort::coordinator

@@ -5,19 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/core/slow_resources.h"
 #include "proto/api.pb.h"
 #include "proto/control.pb.h"
 
 namespace pipesort::coordinator {
-
-// A disk, link or CPU that is much slower than its peers.
-struct SlowResource {
-  std::string name;
-  std::string description;
-  // Its rate divided by the median.
-  double relative_rate = 0;
-  bool is_busy = true;
-};
 
 // Derives utilization, the bottleneck and slow resources from the workers' heartbeats. Times are seconds on any
 // monotonic clock. Not thread-safe.
@@ -42,7 +34,7 @@ class UtilizationTracker {
   void fill_job_status(pb::JobStatus& status) const;
 
   // Slowest first. Takes time proportional to the number of disks in the cluster.
-  std::vector<SlowResource> list_slow_resources() const;
+  std::vector<SlowResource> list_slow_resources(const WorkerMap& workers) const;
 
  private:
   struct Utilization {
@@ -58,29 +50,16 @@ class UtilizationTracker {
     pb::NodeUsage usage;
   };
 
-  // A disk's transfers during the job. Older ones have less weight.
-  struct Transfers {
-    double bytes = 0;
-    double busy_seconds = 0;
-  };
-
   struct Node {
     // Oldest first.
     std::deque<Snapshot> window;
     Utilization utilization;
     std::vector<double> disk_utilization;
-    // Rate of each disk that has been busy during the job, otherwise zero.
-    std::vector<double> disk_bytes_per_second;
-    double link_bytes_per_second = 0;
-    bool has_hard_disks = false;
-    // By disk index, only for hard disks.
-    std::vector<Transfers> transfers;
+    // By disk index: the rates during the job.
+    std::vector<DiskRateMeter> disk_rates;
   };
 
   static void update_utilization(Node& node, const pb::NodeHardware& hardware);
-  static void update_hard_disk_rates(Node& node, const pb::NodeHardware& hardware);
-  static void add_slow_disks(const std::string& worker, const Node& node, double median_rate,
-                             std::vector<SlowResource>& resources);
   void extend_history(double now);
 
   std::map<std::string, Node> nodes_;

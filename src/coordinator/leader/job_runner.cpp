@@ -160,7 +160,7 @@ void JobRunner::record_slowdowns() {
   if (get_seconds() - slowdown_check_seconds_ < kSlowdownCheckSeconds) return;
   slowdown_check_seconds_ = get_seconds();
   const std::vector<std::string> descriptions = slowdown_log_.update_status(
-      cluster_.utilization.list_slow_resources(), get_elapsed_seconds(), *record_.mutable_status());
+      cluster_.utilization.list_slow_resources(get_workers()), get_elapsed_seconds(), *record_.mutable_status());
   for (const std::string& description : descriptions) add_event("straggler_detected", description);
   if (!descriptions.empty()) stage_record();
 }

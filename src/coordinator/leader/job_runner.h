@@ -61,6 +61,9 @@ class JobRunner final : public ResumableJobContext {
   double get_seconds() const override { return term_.get_seconds(); }
   std::uint64_t generate_id() override { return term_.environment.generate_id(); }
   const WorkerMap& get_workers() const override { return cluster_.membership.get_workers(); }
+  void mark_worker_slow(const std::string& worker, const pb::Slowness& slowness) override {
+    cluster_.membership.set_slowness(worker, slowness);
+  }
   const Membership& get_membership() const override { return cluster_.membership; }
   const SpaceLedger& get_space_ledger() const override { return cluster_.space; }
   std::uint64_t get_output_dataset_id() const override { return record_.output_dataset_id(); }

@@ -20,6 +20,7 @@ struct Load {
   double link_capacity = 100e6;
   double link_bytes_per_second = 25e6;
   double cpu_utilization = 0.1;
+  bool is_first_disk_hung = false;
   bool has_hard_disks = false;
   // The ratio of the worker's running estimate to disk_bytes_per_second.
   double estimate_factor = 1;
@@ -30,7 +31,7 @@ class UtilizationTrackerTest : public testing::Test {
   pb::JobStatus run_for(int seconds) {
     for (const int end = now_ + seconds; now_ < end; ++now_) {
       for (std::size_t index = 0; index < loads_.size(); ++index) send_heartbeat(index);
-      log_.update_status(tracker_.list_slow_resources(), now_, status_);
+      log_.update_status(tracker_.list_slow_resources(workers_), now_, status_);
     }
     pb::JobStatus status = status_;
     tracker_.fill_job_status(status);
@@ -55,12 +56,18 @@ class UtilizationTrackerTest : public testing::Test {
     for (std::size_t disk = 0; disk < 2; ++disk) {
       pb::DiskRates& rates = *hardware.add_disks();
       rates.set_read_bytes_per_second(20e6);
+      rates.set_write_bytes_per_second(20e6);
       rates.set_is_hard_disk(load.has_hard_disks);
     }
     hardware.set_link_bytes_per_second(load.link_capacity);
-    tracker_.add_heartbeat(fmt::format("w{}", index), now_, heartbeat, hardware);
+    const std::string name = fmt::format("w{}", index);
+    workers_[name] = {
+        .name = name, .hardware = hardware, .disks = {heartbeat.disks().begin(), heartbeat.disks().end()}};
+    workers_[name].disks[0].set_is_unresponsive(load.is_first_disk_hung);
+    tracker_.add_heartbeat(name, now_, heartbeat, hardware);
   }
 
+  WorkerMap workers_;
   UtilizationTracker tracker_;
   SlowdownLog log_;
   pb::JobStatus status_;
@@ -87,10 +94,14 @@ TEST_F(UtilizationTrackerTest, ReportsUtilizationAndBottleneckOfUniformCluster) 
 TEST_F(UtilizationTrackerTest, NamesStragglersSlowestFirst) {
   loads_[1].disk_bytes_per_second[1] = 7e6;
   loads_[2].disk_bytes_per_second = {10e6, 10e6};
-  loads_[3].link_capacity = 26e6;
-  loads_[4].cpu_utilization = 1;
-  EXPECT_THAT(run_for(10).stragglers(), ElementsAre(StartsWith("w4 cpu"), StartsWith("w3 link"),
+  loads_[3].is_first_disk_hung = true;
+  EXPECT_THAT(run_for(10).stragglers(), ElementsAre("w3 disk 0: completes no request",
                                                     StartsWith("w1 disk 1: 7.0 MB/s"), StartsWith("w2 all disks")));
+}
+
+TEST_F(UtilizationTrackerTest, ClusterWhoseDisksAreAllSlowIsComparedWithItsCalibration) {
+  for (Load& load : loads_) load.disk_bytes_per_second = {7e6, 7e6};
+  EXPECT_THAT(run_for(10).stragglers(), ElementsAre("most disks: 7.0 MB/s, calibrated 20.0 MB/s"));
 }
 
 TEST_F(UtilizationTrackerTest, HardDiskIsAStragglerOnlyBelowTheRateOfInnerTracks) {
@@ -128,7 +139,7 @@ TEST_F(UtilizationTrackerTest, StragglerStaysOneWhenItsWorkMovesElsewhere) {
 TEST_F(UtilizationTrackerTest, RepeatedShortDelaysAreNoSlowdown) {
   for (int count = 0; count < 10; ++count) {
     loads_[1].estimate_factor = 0.2;
-    EXPECT_THAT(run_for(4).stragglers(), testing::IsEmpty());
+    EXPECT_THAT(run_for(2).stragglers(), testing::IsEmpty());
     loads_[1].estimate_factor = 1;
     EXPECT_THAT(run_for(1).slowdowns(), testing::IsEmpty());
   }
@@ -141,9 +152,10 @@ TEST_F(UtilizationTrackerTest, SlowdownOutlastsItsStragglerAndShortInterruptions
   }
   ASSERT_EQ(status_.slowdowns_size(), 1);
   EXPECT_EQ(status_.slowdowns(0).resource(), "w1 all disks");
-  EXPECT_EQ(status_.slowdowns(0).description(), "5.0 MB/s, cluster median 20.0 MB/s");
+  EXPECT_EQ(status_.slowdowns(0).description(), "5.3 MB/s, cluster median 20.0 MB/s");
   EXPECT_EQ(status_.slowdowns(0).start_seconds(), 10);
   EXPECT_EQ(status_.slowdowns(0).end_seconds(), 26);
+  EXPECT_NEAR(status_.slowdowns(0).mean_bytes_per_second(), 7.3e6, 0.1e6);
 }
 
 TEST_F(UtilizationTrackerTest, NumbersOfStragglersAndSlowdownsAreBounded) {
