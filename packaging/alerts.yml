@@ -57,6 +57,20 @@ groups:
         annotations:
           summary: Worker {{ $labels.worker }} is down.
           action: Restart or replace it.
+      - alert: PipesortWorkerSlow
+        expr: pipesort_worker_slow == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Sorts avoid worker {{ $labels.worker }}, because its link or processor is slow.
+          action: Run `pipesort nodes` for the measured rate. The worker is used again once it has recovered.
+      - alert: PipesortStraggler
+        expr: pipesort_job_stragglers > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A disk, link or processor is slow in job {{ $labels.job_id }}.
+          action: Run `pipesort status {{ $labels.job_id }}` for the part and its mean rate.
       - alert: PipesortDiskFailed
         expr: pipesort_disk_failed == 1
         labels: {severity: warning}

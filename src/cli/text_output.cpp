@@ -213,8 +213,9 @@ std::string format_job_details(const pb::JobStatus& status) {
   add_phase_rows(status, rows);
   for (const pb::Slowdown& slowdown : status.slowdowns()) {
     rows.push_back(
-        {"straggler", fmt::format("{}: {}, from {} to {}", slowdown.resource(), slowdown.description(),
-                                  format_seconds(slowdown.start_seconds()), format_seconds(slowdown.end_seconds()))});
+        {"straggler", fmt::format("{}: {}, from {} to {}, mean {:.1f} MB/s", slowdown.resource(),
+                                  slowdown.description(), format_seconds(slowdown.start_seconds()),
+                                  format_seconds(slowdown.end_seconds()), slowdown.mean_bytes_per_second() / 1e6)});
   }
   for (const pb::JobEvent& event : status.events()) {
     rows.push_back({"at " + format_seconds(event.elapsed_seconds()), event.kind() + ": " + event.message()});
@@ -267,11 +268,14 @@ std::string format_node_list(const pb::NodeList& list) {
   std::vector<TableRow> failure_rows;
   for (const pb::NodeStatus& node : list.nodes()) {
     rows.push_back(make_node_row(node));
+    if (!node.slowness().empty()) failure_rows.push_back({"slow worker:", node.name(), node.slowness()});
     for (const pb::DiskStatus& disk : node.disks()) {
       if (!disk.failure().empty()) {
         failure_rows.push_back({"failed disk:", node.name(), disk.directory(), disk.failure()});
       } else if (!disk.write_failure().empty()) {
         failure_rows.push_back({"read-only disk:", node.name(), disk.directory(), disk.write_failure()});
+      } else if (disk.is_unresponsive()) {
+        failure_rows.push_back({"hung disk:", node.name(), disk.directory(), "completes no request"});
       }
     }
   }

@@ -46,6 +46,7 @@ void add_job_metrics(const pb::JobList& jobs, std::vector<prometheus::MetricFami
   const SnapshotMetric lower_bound(families, "job_remaining_is_lower_bound",
                                    "1 if the estimate lacks an unknown wait.");
   const SnapshotMetric at_risk(families, "job_deadline_at_risk", "1 if an unfinished job will miss its deadline.");
+  const SnapshotMetric stragglers(families, "job_stragglers", "Slow parts that the status of an unfinished job names.");
   // The end and the lateness of the latest job, by kind and state.
   std::map<std::pair<std::string, std::string>, std::pair<double, double>> latest_jobs;
   for (const pb::JobStatus& job : jobs.jobs()) {
@@ -61,6 +62,7 @@ void add_job_metrics(const pb::JobList& jobs, std::vector<prometheus::MetricFami
     remaining.add(labels, job.remaining_seconds());
     lower_bound.add(labels, job.remaining_is_lower_bound());
     at_risk.add(labels, job.deadline_at_risk());
+    stragglers.add(labels, job.stragglers_size());
   }
   const SnapshotMetric finished(families, "last_job_finish_timestamp_seconds", "When the latest job ended.");
   const SnapshotMetric late(families, "last_job_lateness_seconds", "How long after its deadline the latest job ended.");
@@ -75,6 +77,7 @@ void add_node_metrics(const pb::NodeList& nodes, std::vector<prometheus::MetricF
   SnapshotMetric(families, "workers", "Known workers.")
       .add_counts("state", pb::NodeStatus::State_descriptor(), nodes.nodes(), &pb::NodeStatus::state);
   const SnapshotMetric up(families, "worker_up", "0 if the worker is down.");
+  const SnapshotMetric slow(families, "worker_slow", "1 while sorts avoid the worker for its link or processor.");
   const SnapshotMetric cpu(families, "worker_cpu_seconds_total", "CPU time of the worker process.");
   const SnapshotMetric memory(families, "worker_peak_rss_bytes", "Peak resident memory of the worker process.");
   const SnapshotMetric sent(families, "worker_sent_bytes_total", "Bytes that the worker has sent.");
@@ -83,6 +86,7 @@ void add_node_metrics(const pb::NodeList& nodes, std::vector<prometheus::MetricF
     const Labels labels{{"worker", node.name()}};
     up.add(labels, node.state() != pb::NodeStatus::down);
     if (node.state() == pb::NodeStatus::down) continue;
+    slow.add(labels, !node.slowness().empty());
     cpu.add(labels, node.usage().cpu_seconds());
     memory.add(labels, node.usage().peak_rss_bytes());
     sent.add(labels, node.usage().link_bytes_sent());

@@ -7,6 +7,7 @@
 #include "coordinator/core/protection.h"
 #include "coordinator/jobs/encoding_tasks.h"
 #include "coordinator/jobs/worker_selection.h"
+#include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/inherited_order.h"
 #include "net/transport/address.h"
 #include "plan/cost_model.h"
@@ -212,6 +213,9 @@ plan::SortShape fit_protection(plan::SortShape shape, WorkerList receivers) {
 
 pb::NodeHardware get_usable_hardware(const WorkerInfo& worker) {
   pb::NodeHardware hardware = worker.hardware;
+  if (worker.slowness && worker.slowness->part() == pb::Slowness::link) {
+    hardware.set_link_bytes_per_second(worker.slowness->bytes_per_second());
+  }
   hardware.clear_disks();
   for (int index = 0; index < std::ssize(worker.disks); ++index) {
     if (!worker.is_disk_usable(index)) continue;
@@ -305,7 +309,8 @@ pb::Prediction check_and_predict_sort(const SortParameters& parameters, const Wo
   if (const std::optional<UnmetPrecondition> precondition = find_unmet_precondition(parameters, workers)) {
     throw Error(ErrorCode::kFailed, "{}", precondition->description);
   }
-  const SortAdmission admission = plan_admission(parameters, list_writable_workers(workers), ledger, "");
+  const SortAdmission admission =
+      plan_admission(parameters, list_sort_candidates(parameters, workers, ledger, ""), ledger, "");
   ledger.check_space("", admission.requirement);
   pb::Prediction prediction = admission.prediction;
   if (std::string cause = describe_uneven_input(parameters, workers); !cause.empty())

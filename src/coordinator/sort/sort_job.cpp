@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/sort_progress.h"
 #include "coordinator/sort/unique_keys.h"
 #include "sort/partition/key_range.h"
@@ -44,7 +45,8 @@ void SortJob::start() {
 }
 
 pb::Prediction SortJob::predict_time() const {
-  const std::vector<const WorkerInfo*> receivers = list_writable_workers(context_.get_workers());
+  const std::vector<const WorkerInfo*> receivers =
+      list_sort_candidates(parameters_, context_.get_workers(), context_.get_space_ledger(), context_.get_job_id());
   if (receivers.empty()) return {};
   return plan_admission(parameters_, receivers, context_.get_space_ledger(), context_.get_job_id()).prediction;
 }
@@ -177,13 +179,14 @@ void SortJob::remove_ranges_to_redo() {
 
 void SortJob::start_round() {
   const std::uint32_t max_round_count = context_.get_options().max_round_count;
-  if (count_recovery_rounds(progress_.round_count() + 1) >= max_round_count ||
+  if (count_recovery_rounds(progress_.round_count() + 1) >= max_round_count + progress_.slow_round_count() ||
       aborted_round_count_ >= kAbortedRoundsPerRound * max_round_count) {
     context_.add_event("round_limit_reached", fmt::format("max_round_count={}", max_round_count));
     throw Error(ErrorCode::kFailed,
                 "the sort is unfinished after round_count={} and aborted_round_count={}; last fault: {}",
                 progress_.round_count(), aborted_round_count_, progress_.last_fault());
   }
+  update_avoided_workers(context_, parameters_, progress_);
   pb::RoundPlan plan = plan_round(parameters_, context_.get_membership(), progress_.worker_faults());
   const std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
   if (const int range_count = remove_truncated_ranges(receivers.size(), progress_); range_count > 0) {

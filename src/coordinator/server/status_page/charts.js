@@ -78,7 +78,7 @@ export function describeNode(node) {
       `${formatPercent(getUsedRatio(disk))} full, ${formatSize(disk.available_bytes)} free`)));
   const summary = `${node.name} on ${node.host}: ${node.state}, link ${formatPercent(node.link_utilization)}, ` +
     `CPU ${formatPercent(node.cpu_utilization)}, version ${node.version || 'unknown'}`;
-  return [summary, ...disks].join('\n');
+  return [summary, ...(node.slowness ? [`avoided by sorts, slow ${node.slowness}`] : []), ...disks].join('\n');
 }
 
 function createCell(utilization, isDown) {
@@ -88,7 +88,7 @@ function createCell(utilization, isDown) {
 }
 
 function createDiskCell(disk, utilization, isDown) {
-  const cell = createCell(utilization, isDown || disk.failure !== '');
+  const cell = createCell(utilization, isDown || disk.failure !== '' || disk.write_failure !== '');
   cell.style.setProperty('--used', formatPercent(getUsedRatio(disk)));
   cell.classList.toggle('full', !isDown && getUsedRatio(disk) > FULL_DISK_RATIO);
   return cell;
@@ -100,7 +100,7 @@ function createNodeButton(node, isStraggler) {
   const cells = createElement('span', 'cells', ...diskCells,
     createCell(node.link_utilization, isDown), createCell(node.cpu_utilization, isDown));
   const label = createElement('span', 'name', node.state === 'up' ? node.name : `${node.name} (${node.state})`);
-  const button = createElement('button', isDown ? 'down' : isStraggler ? 'straggler' : '', label, cells);
+  const button = createElement('button', isDown ? 'down' : isStraggler || node.slowness ? 'straggler' : '', label, cells);
   button.value = node.name;
   button.title = describeNode(node);
   return setKey(button, node.name);

@@ -54,7 +54,8 @@ export function describeDeadline(job) {
 
 export function describeSlowdown(slowdown) {
   return `${slowdown.resource}: ${slowdown.description}, ` +
-    `from ${formatDuration(slowdown.start_seconds)} to ${formatDuration(slowdown.end_seconds)}`;
+    `from ${formatDuration(slowdown.start_seconds)} to ${formatDuration(slowdown.end_seconds)}, ` +
+    `mean ${formatSize(slowdown.mean_bytes_per_second)}/s`;
 }
 
 function sortPhases(names, kind) {

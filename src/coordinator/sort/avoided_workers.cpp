@@ -1,0 +1,65 @@
+#include "coordinator/sort/avoided_workers.h"
+
+#include <algorithm>
+
+#include "coordinator/core/slow_parts.h"
+#include "coordinator/sort/sort_progress.h"
+#include "storage/parity/ring_assignment.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+std::vector<const WorkerInfo*> list_other_workers(const WorkerMap& workers, const std::set<std::string>& names) {
+  std::vector<const WorkerInfo*> others = list_writable_workers(workers);
+  std::erase_if(others, [&](const WorkerInfo* worker) { return names.contains(worker->name); });
+  return others;
+}
+
+}  // namespace
+
+std::set<std::string> choose_avoided_workers(const SortParameters& parameters, const WorkerMap& workers,
+                                             const SpaceLedger& ledger, const std::string& job_id,
+                                             const pb::SortProgress& progress) {
+  std::vector<const WorkerInfo*> slow_workers = list_writable_workers(workers);
+  const plan::SortShape& shape = parameters.shape;
+  const std::size_t min_domain_count =
+      std::min<std::size_t>(shape.has_output_parity ? storage::kMinRingDomainCount : shape.output_replica_count,
+                            count_failure_domains(slow_workers));
+  std::erase_if(slow_workers, [&](const WorkerInfo* worker) {
+    const auto faults = progress.worker_faults().find(worker->name);
+    return !worker->slowness && (faults == progress.worker_faults().end() || !faults->second.was_slow());
+  });
+  std::ranges::stable_sort(slow_workers, {},
+                           [](const WorkerInfo* worker) { return worker->slowness ? get_pace(*worker->slowness) : 1; });
+  std::set<std::string> names;
+  for (const WorkerInfo* worker : slow_workers) {
+    names.insert(worker->name);
+    const std::vector<const WorkerInfo*> others = list_other_workers(workers, names);
+    if (count_failure_domains(others) < min_domain_count ||
+        !has_space_for_sort(parameters, others, ledger, job_id, count_finished_records(progress))) {
+      names.erase(worker->name);
+    }
+  }
+  return names;
+}
+
+std::vector<const WorkerInfo*> list_sort_candidates(const SortParameters& parameters, const WorkerMap& workers,
+                                                    const SpaceLedger& ledger, const std::string& job_id) {
+  return list_other_workers(workers, choose_avoided_workers(parameters, workers, ledger, job_id, {}));
+}
+
+void update_avoided_workers(JobContext& context, const SortParameters& parameters, pb::SortProgress& progress) {
+  const WorkerMap& workers = context.get_workers();
+  std::set<std::string> names =
+      choose_avoided_workers(parameters, workers, context.get_space_ledger(), context.get_job_id(), progress);
+  for (auto& [name, faults] : *progress.mutable_worker_faults()) {
+    if (faults.was_slow()) faults.set_was_slow(names.erase(name) > 0);
+  }
+  for (const std::string& name : names) {
+    (*progress.mutable_worker_faults())[name].set_was_slow(true);
+    context.add_event("slow_worker_avoided", fmt::format("worker {} gets no range, because of its {}", name,
+                                                         describe_slowness(workers.at(name).slowness.value())));
+  }
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+
+#include "coordinator/core/resumable_job_context.h"
+#include "coordinator/sort/round_members.h"
+
+namespace pipesort::coordinator {
+
+// Finds the members of a round whose link or processor is slow, and decides whether the job ends sooner without them.
+class SlowMemberDetector {
+ public:
+  // A job ends at most this many rounds because of slow members.
+  static constexpr std::uint32_t kMaxSlowRoundCount = 2;
+
+  // The arguments must outlive the object.
+  SlowMemberDetector(ResumableJobContext& context, const SortParameters& parameters, pb::SortProgress& progress,
+                     const RoundMembers& members)
+      : context_(context), parameters_(parameters), progress_(progress), members_(members) {}
+
+  // Call it on each tick. Marks the workers that have been slow for long enough. Returns, by member index, those that
+  // should leave the round, and records that in `progress`.
+  std::map<std::uint32_t, pb::Slowness> choose_members_to_remove();
+
+  // Returns whether the member or its rack has recently been slow.
+  bool is_suspect(std::uint32_t index) const { return suspects_.contains(index); }
+  // Returns whether it is a suspect that still moves data, so that a silent connection is no sign of a partition.
+  bool is_congested(std::uint32_t index) const;
+
+ private:
+  struct Suspect {
+    pb::Slowness slowness;
+    bool is_slow_now = false;
+    // Grows with the time in which the part is slow, and shrinks with the time in which it is not.
+    double slow_seconds = 0;
+  };
+
+  void update_suspects(double elapsed_seconds);
+  double get_scanned_fraction() const;
+  bool is_removal_faster(std::uint32_t index, const pb::Slowness& slowness) const;
+
+  ResumableJobContext& context_;
+  const SortParameters& parameters_;
+  pb::SortProgress& progress_;
+  const RoundMembers& members_;
+  // By member index.
+  std::map<std::uint32_t, Suspect> suspects_;
+  double check_seconds_ = context_.get_seconds();
+};
+
+}  // namespace pipesort::coordinator
