@@ -5,7 +5,6 @@
 #include "io/calibration.h"
 #include "io/paths.h"
 #include "io/small_file.h"
-#include "net/rpc/link_calibration.h"
 #include "proto/storage.pb.h"
 #include "util/json.h"
 #include "util/logging.h"
@@ -14,9 +13,6 @@ namespace pipesort::worker {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
-constexpr std::chrono::milliseconds kLinkMeasurementDuration{100};
-// The best result counts, because one stall spoils a short measurement, and rereading is planned for the slowest links.
-constexpr int kLinkAttemptCount = 2;
 
 std::filesystem::path get_calibration_path(const io::Disk& disk) { return disk.get_directory() / "calibration.json"; }
 
@@ -36,7 +32,7 @@ std::optional<pb::StoredCalibration> read_calibration(const io::Disk& disk) {
 }  // namespace
 
 HardwareStore::HardwareStore(const WorkerConfig& config, io::DiskSet& disks, MemoryArena& arena,
-                             net::Transport& transport, const std::stop_token& stop)
+                             const std::stop_token& stop)
     : disks_(disks) {
   hardware_.set_memory_bytes(config.memory_bytes);
   hardware_.set_thread_count(config.thread_count);
@@ -44,14 +40,6 @@ HardwareStore::HardwareStore(const WorkerConfig& config, io::DiskSet& disks, Mem
   if (!load_calibration()) {
     const io::DiskCalibration calibration = io::calibrate_disks(disks, arena, io::CalibrationMode::kQuick, stop);
     hardware_.mutable_disks()->Assign(calibration.together.begin(), calibration.together.end());
-  }
-  // A connection to itself passes through an emulated link, but says nothing about a real one.
-  if (hardware_.link_bytes_per_second() == 0 && config.link_bytes_per_second > 0) {
-    const std::string address = net::format_address(transport.get_listen_address());
-    double rate = 0;
-    for (int attempt = 0; attempt < kLinkAttemptCount; ++attempt)
-      rate = std::max(rate, net::measure_link_rate(transport, address, kLinkMeasurementDuration, stop));
-    hardware_.set_link_bytes_per_second(rate);
   }
 }
 
@@ -84,6 +72,12 @@ void HardwareStore::add_disk(std::size_t disk_index) {
 pb::NodeHardware HardwareStore::get_hardware() const {
   const MutexLock lock(mutex_);
   return hardware_;
+}
+
+void HardwareStore::set_network_rates(const pb::NodeHardware& measured) {
+  const MutexLock lock(mutex_);
+  hardware_.set_link_bytes_per_second(measured.link_bytes_per_second());
+  hardware_.set_uplink_bytes_per_second(measured.uplink_bytes_per_second());
 }
 
 void HardwareStore::store_hardware(const pb::NodeHardware& measured) {

@@ -51,6 +51,8 @@ struct WorkerContext {
   std::function<void()> report_success;
   // Stores a new calibration, and reports it to the coordinator. Thread-safe.
   std::function<void(const pb::NodeHardware&)> store_hardware;
+  // The same for only the rates of the link and the uplink, which it does not write to the disks.
+  std::function<void(const pb::NodeHardware&)> set_network_rates;
 };
 
 // Thrown by a task that knows the cause of its failure. Other exceptions map as follows: BadReplicaError to

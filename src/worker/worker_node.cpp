@@ -38,7 +38,7 @@ WorkerNode::WorkerNode(WorkerConfig config, TaskFactory factory, const std::stop
       peer_service_(transport_, store_, arena_),
       peer_client_(transport_),
       round_service_(transport_),
-      hardware_(config_, disks_, *arena_, transport_, stop),
+      hardware_(config_, disks_, *arena_, stop),
       leaders_([this] { return list_usable_directories(disks_); }),
       link_(transport_, config_.coordinators, leaders_, *this),
       tasks_(
@@ -160,12 +160,14 @@ WorkerContext WorkerNode::create_context(Seconds failure_timeout) {
   context.hardware = hardware_.get_hardware();
   context.import_roots = config_.import_roots;
   context.export_roots = config_.export_roots;
-  context.store_hardware = [this](const pb::NodeHardware& hardware) {
-    hardware_.store_hardware(hardware);
+  const auto change_hardware = [this](auto change, const pb::NodeHardware& hardware) {
+    (hardware_.*change)(hardware);
     const MutexLock lock(mutex_);
     has_new_hardware_ = true;
     link_.request_heartbeat();
   };
+  context.store_hardware = std::bind_front(change_hardware, &HardwareStore::store_hardware);
+  context.set_network_rates = std::bind_front(change_hardware, &HardwareStore::set_network_rates);
   return context;
 }
 

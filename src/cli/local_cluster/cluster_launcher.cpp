@@ -81,10 +81,11 @@ class Launcher {
       const Stopwatch poll_stopwatch;
       throw_if_started_process_exited();
       const std::vector<ProcessSlot> unready = list_unready(role);
-      if (unready.empty()) return;
+      // A link that is throttled after the start must not reach the planner. The measurement has its own timeout.
+      if (unready.empty() && !(role == ProcessRole::kWorker && is_measuring_network_)) return;
       if (unready.size() < fewest_unready_count) since_progress.restart();
       fewest_unready_count = std::min(fewest_unready_count, unready.size());
-      if (since_progress.get_seconds() > kProgressTimeout.count()) {
+      if (!unready.empty() && since_progress.get_seconds() > kProgressTimeout.count()) {
         throw UnavailableError("{} is not ready after {}; {}", unready.front().get_name(),
                                format_duration(kProgressTimeout),
                                describe_log_tail(layout_.get_log_path(unready.front())));
@@ -120,8 +121,10 @@ class Launcher {
 
   // Returns the pid of each live worker by name, or nothing if there is no leader.
   std::optional<std::map<std::string, pid_t>> fetch_worker_pids() {
+    is_measuring_network_ = false;
     try {
       const pb::NodeList list = api_.list_nodes(stop_);
+      is_measuring_network_ = list.is_measuring_network();
       std::map<std::string, pid_t> pids;
       for (const pb::NodeStatus& node : list.nodes()) {
         if (node.state() != pb::NodeStatus::down) pids[node.name()] = static_cast<pid_t>(node.process_id());
@@ -156,6 +159,8 @@ class Launcher {
   const WaitCallback& on_wait_;
   const std::stop_token& stop_;
   client::ApiClient api_;
+  // As of the latest poll.
+  bool is_measuring_network_ = false;
 };
 
 }  // namespace

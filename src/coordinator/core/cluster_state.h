@@ -4,6 +4,7 @@
 #include "coordinator/core/dataset_registry.h"
 #include "coordinator/core/export_ledger.h"
 #include "coordinator/core/job_history.h"
+#include "coordinator/core/network_monitor.h"
 #include "coordinator/core/space_ledger.h"
 #include "coordinator/core/task_dispatcher.h"
 #include "coordinator/core/utilization.h"
@@ -28,6 +29,7 @@ struct ClusterState {
   Membership membership;
   ClientTable clients;
   TaskDispatcher tasks;
+  NetworkMonitor network{term, membership, tasks};
   GarbageCollector collector;
   DatasetRegistry datasets;
   SpaceLedger space;

@@ -48,6 +48,8 @@ struct CoordinatorOptions {
   double no_progress_timeout_seconds = 600;
   // How long some dataset must lack replicas before a repair job is submitted.
   double repair_delay_seconds = 30;
+  // Measures the links of new workers. The server always sets it; simulated workers have no links.
+  bool measures_network = false;
   double lease_ttl_seconds = 60;
   std::uint32_t max_round_count = 16;
   // The oldest finished jobs and tombstones beyond these counts are deleted from the catalog.

@@ -1,3 +1,4 @@
+#include "coordinator/core/network_measurement.h"
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/job_support.h"
 #include "coordinator/jobs/task_group.h"
@@ -15,8 +16,8 @@ double add_read_rates(const google::protobuf::RepeatedPtrField<pb::DiskRates>& d
   return sum;
 }
 
-// Measures the disks of all live workers, and then their links. The workers store the results and report them with
-// their heartbeats. A worker that fails keeps its earlier measurement.
+// Measures the disks of all live workers, and then their links and uplinks. The workers store the results and report
+// them with their heartbeats. A worker that fails keeps its earlier measurement.
 class CalibrateJob final : public Job {
  public:
   explicit CalibrateJob(JobContext& context) : context_(context), tasks_(context) {}
@@ -36,33 +37,29 @@ class CalibrateJob final : public Job {
   void fill_status(pb::JobStatus& status) const override { status.set_progress(has_measured_disks_ ? 0.8 : 0); }
 
  private:
-  // All workers send at once, each to a different peer. A second peer keeps one slow receiver from deciding the result.
   void measure_links() {
     has_measured_disks_ = true;
-    const WorkerMap& workers = context_.get_workers();
-    std::vector<PlacementNode> nodes;
-    for (const std::string& name : list_live_workers(workers)) {
-      nodes.push_back({name, workers.at(name).failure_domain, {0}});
-    }
-    const ReplicaPlacement ring(nodes);
-    TaskSpecs specs;
-    for (std::uint32_t node_index = 0; node_index < nodes.size(); ++node_index) {
-      pb::DatasetTaskSpec& spec = specs[nodes[node_index].name];
-      spec.mutable_calibrate()->set_step(pb::CalibrateTask::link);
-      for (const std::size_t peer_index : {0, 1}) {
-        // In a single failure domain this is the worker itself.
-        const std::string& peer = nodes[ring.place_file(node_index, peer_index, 2).back().node_index].name;
-        spec.mutable_calibrate()->add_peer_workers(peer);
-        (*spec.mutable_worker_addresses())[peer] = workers.at(peer).address;
-      }
-    }
     context_.set_phase("links");
-    tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) {
+    tasks_.run(plan_link_measurement(list_workers()), [this](const TaskOutcomes& outcomes) {
+      report_outcomes(outcomes);
+      tasks_.run(plan_uplink_measurement(list_workers()), std::bind_front(&CalibrateJob::store_uplinks, this));
+    });
+  }
+
+  void store_uplinks(const TaskOutcomes& measurements) {
+    report_outcomes(measurements);
+    std::map<std::string, double> shares;
+    for (const auto& [worker, outcome] : measurements) {
+      shares[worker] = outcome.report.dataset_result().uplink_share_bytes_per_second();
+    }
+    tasks_.run(plan_uplink_storage(list_workers(), shares), [this](const TaskOutcomes& outcomes) {
       report_outcomes(outcomes);
       if (!failure_.empty()) throw Error(ErrorCode::kFailed, "calibration is incomplete: {}", failure_);
       context_.succeed();
     });
   }
+
+  std::vector<const WorkerInfo*> list_workers() const { return list_measurable_workers(context_.get_workers()); }
 
   void report_outcomes(const TaskOutcomes& outcomes) {
     if (failure_.empty()) failure_ = describe_first_failure(outcomes);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/core/racks.h"
 #include "coordinator/jobs/worker_selection.h"
 #include "plan/parity_settings.h"
 #include "storage/parity/codec.h"
@@ -9,13 +10,13 @@
 
 namespace pipesort::coordinator {
 
-pb::ParityPlan make_parity_plan(std::span<const ParityNode> nodes) {
-  pb::ParityPlan plan;
-  std::map<std::string_view, std::uint32_t> domain_indexes;
-  for (const ParityNode& node : nodes) {
-    pb::ParityMember& member = *plan.add_members();
-    member.set_domain_index(domain_indexes.emplace(node.worker->failure_domain, domain_indexes.size()).first->second);
-    member.mutable_disk_indexes()->Add(node.disk_indexes.begin(), node.disk_indexes.end());
+pb::ParityPlan make_parity_plan(std::span<const ParityNode> nodes, plan::RackPolicy policy) {
+  std::vector<const WorkerInfo*> workers(nodes.size());
+  std::ranges::transform(nodes, workers.begin(), &ParityNode::worker);
+  pb::ParityPlan plan = plan::locate_parity_members(list_locations(workers), policy);
+  for (int index = 0; index < plan.members_size(); ++index) {
+    const std::vector<std::uint32_t>& disk_indexes = nodes[index].disk_indexes;
+    plan.mutable_members(index)->mutable_disk_indexes()->Add(disk_indexes.begin(), disk_indexes.end());
   }
   storage::assign_rings(/*layout_count=*/1, plan);
   return plan;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "coordinator/jobs/task_group.h"
+#include "plan/rack_layout.h"
 
 // Plans the computation of parity, for a round as for stored files, and interprets its results.
 namespace pipesort::coordinator {
@@ -19,7 +20,7 @@ struct ParityNode {
 };
 
 // Returns a plan of one layout that has only its members, in the order of `nodes`.
-pb::ParityPlan make_parity_plan(std::span<const ParityNode> nodes);
+pb::ParityPlan make_parity_plan(std::span<const ParityNode> nodes, plan::RackPolicy policy = plan::RackPolicy::kSpread);
 
 // Returns the parity bytes that each of `nodes` will store.
 std::vector<double> estimate_parity_bytes(std::span<const ParityNode> nodes);

@@ -17,6 +17,21 @@ constexpr std::uint64_t kPreferredFileBytes = 30'000'000;
 constexpr std::uint64_t kMinFileBytes = 1'000'000;
 constexpr int kMaxBalancingPassCount = 16;
 
+// The other racks would get too many replicas of a larger one. This leaves two equal racks some room for lost nodes.
+constexpr double kMaxRackFraction = 0.6;
+
+using NodeGroups = std::map<std::string, std::vector<std::uint32_t>>;
+
+bool can_cross_racks(const NodeGroups& racks) {
+  double node_count = 0;
+  double max_count = 0;
+  for (const auto& [name, members] : racks) {
+    node_count += static_cast<double>(members.size());
+    max_count = std::max(max_count, static_cast<double>(members.size()));
+  }
+  return !racks.contains("") && max_count <= kMaxRackFraction * node_count;
+}
+
 bool contains(std::span<const std::string> domains, const std::string& domain) {
   return std::ranges::find(domains, domain) != domains.end();
 }
@@ -24,15 +39,19 @@ bool contains(std::span<const std::string> domains, const std::string& domain) {
 }  // namespace
 
 ReplicaPlacement::ReplicaPlacement(std::vector<PlacementNode> nodes) : nodes_(std::move(nodes)) {
-  std::map<std::string, std::vector<std::uint32_t>> nodes_by_domain;
+  NodeGroups nodes_by_domain;
+  NodeGroups nodes_by_rack;
   for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
-    if (!nodes_[index].disk_indexes.empty()) nodes_by_domain[nodes_[index].failure_domain].push_back(index);
+    if (nodes_[index].disk_indexes.empty()) continue;
+    nodes_by_domain[nodes_[index].failure_domain].push_back(index);
+    nodes_by_rack[nodes_[index].rack].push_back(index);
   }
   domain_count_ = nodes_by_domain.size();
+  crosses_racks_ = can_cross_racks(nodes_by_rack);
 
   // Sorted by position on the ring, in (0, 1), and then by the domain's first node.
   std::vector<std::tuple<double, std::uint32_t, std::uint32_t>> entries;
-  for (const auto& [domain, members] : nodes_by_domain) {
+  for (const auto& [name, members] : crosses_racks_ ? nodes_by_rack : nodes_by_domain) {
     for (std::size_t rank = 0; rank < members.size(); ++rank) {
       const double position = (static_cast<double>(rank) + 0.5) / static_cast<double>(members.size());
       entries.emplace_back(position, members.front(), members[rank]);
@@ -120,10 +139,15 @@ std::vector<std::uint32_t> ReplicaPlacement::find_successors(std::size_t ring_in
                                                              std::span<const std::string> excluded_domains,
                                                              std::size_t limit) const {
   std::vector<std::uint32_t> successors;
-  for (std::size_t step = 1; step <= ring_.size() && successors.size() < limit; ++step) {
-    const std::uint32_t node_index = ring_[(ring_index + step) % ring_.size()];
-    if (!contains(excluded_domains, nodes_[node_index].failure_domain)) successors.push_back(node_index);
-  }
+  const auto add_successors = [&](bool skips_own_rack) {
+    for (std::size_t step = 1; step <= ring_.size() && successors.size() < limit; ++step) {
+      const std::uint32_t node_index = ring_[(ring_index + step) % ring_.size()];
+      if (skips_own_rack && nodes_[node_index].rack == nodes_[ring_[ring_index]].rack) continue;
+      if (!contains(excluded_domains, nodes_[node_index].failure_domain)) successors.push_back(node_index);
+    }
+  };
+  if (crosses_racks_) add_successors(/*skips_own_rack=*/true);
+  if (successors.empty()) add_successors(/*skips_own_rack=*/false);
   return successors;
 }
 

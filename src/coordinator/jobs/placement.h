@@ -18,6 +18,8 @@ struct PlacementNode {
   std::string failure_domain;
   // The usable disks. A node without any receives nothing.
   std::vector<std::uint32_t> disk_indexes;
+  // Empty if unknown.
+  std::string rack;
 };
 
 // One disk. `node_index` is an index into the caller's list of nodes.
@@ -40,8 +42,9 @@ struct CopySource {
 };
 
 // Chooses the disks of replicas. The replicas of a file lie in different failure domains. A node's files are spread
-// evenly over the disks of its peers, which are the next kMaxReplicaPeerCount nodes of other domains on a ring. The
-// choices are deterministic. Not thread-safe.
+// evenly over the disks of its peers, which are the next kMaxReplicaPeerCount nodes of other domains on a ring. They
+// are in other racks too, unless one rack has well over half of the nodes. The choices are deterministic. Not
+// thread-safe.
 class ReplicaPlacement {
  public:
   explicit ReplicaPlacement(std::vector<PlacementNode> nodes);
@@ -71,16 +74,18 @@ class ReplicaPlacement {
                                                        const std::function<bool(DiskLocation)>& is_eligible = {});
 
  private:
-  // Returns up to `limit` nodes outside `excluded_domains`, in ring order after `ring_index`.
+  // Returns up to `limit` nodes outside `excluded_domains`, in ring order after `ring_index`. They are outside that
+  // node's rack if crosses_racks_, and if there are any.
   std::vector<std::uint32_t> find_successors(std::size_t ring_index, std::span<const std::string> excluded_domains,
                                              std::size_t limit) const;
   std::vector<std::uint32_t> find_peers(std::uint32_t node_index) const;
 
   std::vector<PlacementNode> nodes_;
-  // Indexes of the nodes with a usable disk, ordered so that each domain's nodes are evenly spaced.
+  // Indexes of the nodes with a usable disk, ordered so that the nodes of each rack, or else domain, are evenly spaced.
   std::vector<std::uint32_t> ring_;
   std::map<std::string, std::size_t> ring_index_by_name_;
   std::uint32_t domain_count_ = 0;
+  bool crosses_racks_ = false;
   std::map<DiskLocation, std::uint64_t> added_bytes_;
 };
 

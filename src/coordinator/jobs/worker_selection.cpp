@@ -12,7 +12,7 @@ ReplicaPlacement make_placement(const WorkerMap& workers, const std::set<std::st
   std::vector<PlacementNode> nodes;
   for (const auto& [name, worker] : workers) {
     if (!worker.accepts_data() || excluded_workers.contains(name)) continue;
-    PlacementNode node{name, worker.failure_domain, worker.list_writable_disks(full_disks)};
+    PlacementNode node{name, worker.failure_domain, worker.list_writable_disks(full_disks), worker.rack};
     if (!node.disk_indexes.empty()) nodes.push_back(std::move(node));
   }
   std::ranges::sort(nodes, NaturalLess(), &PlacementNode::name);

@@ -180,6 +180,9 @@ pb::JobList Coordinator::list_jobs() const {
 pb::Prediction Coordinator::predict_sort(const pb::SortRequest& request) const {
   const ClusterState& cluster = state_->cluster;
   if (cluster.membership.is_awaiting_workers()) throw UnavailableError("the new leader is waiting for the workers");
+  if (cluster.network.is_pending() && cluster.network.lacks_most_rates()) {
+    throw UnavailableError("the workers are measuring their links");
+  }
   pb::JobRequest job_request;
   *job_request.mutable_sort() = request;
   state_->queue.check_names(job_request);
@@ -283,6 +286,7 @@ pb::NodeList Coordinator::list_nodes() const {
   }
   pb::NodeList list;
   list.set_coordinator_version(get_version());
+  list.set_is_measuring_network(cluster.network.is_pending());
   for (const auto& [name, worker] : workers) {
     pb::NodeStatus& status = *list.add_nodes() =
         make_node_status(worker, needed_workers.contains(name) || cluster.tasks.has_tasks(name));

@@ -36,6 +36,10 @@ QueueWait get_wait_after(const pb::JobStatus& status) {
   return {status.remaining_seconds(), status.remaining_is_lower_bound()};
 }
 
+bool has_running_job(const std::map<std::string, std::unique_ptr<JobRunner>>& jobs) {
+  return std::ranges::any_of(jobs, [](const auto& entry) { return entry.second->is_running(); });
+}
+
 }  // namespace
 
 JobQueue::JobQueue(ClusterState& cluster, catalog::CatalogEntries& entries) : cluster_(cluster) {
@@ -208,6 +212,7 @@ std::map<std::uint64_t, pb::JobStatus> JobQueue::list_statuses() const {
 void JobQueue::handle_tick() {
   for (const auto& [job_id, job] : jobs_) job->handle_tick();
   result_checker_.handle_tick();
+  cluster_.network.handle_tick(has_running_job(jobs_));
   needs_scheduling_ = true;
 }
 
@@ -276,6 +281,7 @@ bool JobQueue::schedule_jobs() {
   if (data_job != nullptr && data_job->get_request().has_put()) data_job->make_data_job();
   for (const auto& [job_id, job] : jobs_) {
     if (job->is_running() || !(job.get() == data_job || job->get_request().has_put())) continue;
+    if (!cluster_.network.try_admit_job(has_running_job(jobs_))) break;
     job->start();
     has_changed |= job->is_running() || job->is_finished();
   }

@@ -36,7 +36,7 @@ net::Address read_advertised_api_address(const ConfigTable& table, net::Address 
 }
 
 CoordinatorOptions read_coordinator_options(const ConfigTable& table) {
-  CoordinatorOptions options;
+  CoordinatorOptions options{.measures_network = true};
   const auto read_seconds = [&](std::string_view key, double minimum, double& value) {
     value = get_seconds(table, key, minimum, value);
   };

@@ -8,37 +8,68 @@
 namespace pipesort::net {
 namespace {
 
-constexpr std::size_t kPayloadSize = 256 * kKiB;
-constexpr std::size_t kConcurrentCallCount = 8;
+constexpr std::size_t kLinkPayloadSize = 256 * kKiB;
+// The calls to many peers progress together, so they must be smaller for the same precision.
+constexpr std::size_t kUplinkPayloadSize = 64 * kKiB;
+constexpr std::size_t kWindowSize = 2 * kMiB;
+constexpr std::size_t kMinCallsPerPeer = 2;
+
+// Keeps calls with filler bytes in flight to each address, until it is destroyed.
+class FillerSender {
+ public:
+  FillerSender(Transport& transport, std::span<const std::string> addresses, std::size_t payload_size)
+      : payload_(std::make_shared<const Buffer>(std::make_shared<MemoryArena>(payload_size)->allocate(payload_size))),
+        client_(transport) {
+    const std::size_t call_count = std::max(kMinCallsPerPeer, kWindowSize / payload_size / addresses.size());
+    for (const std::string& address : addresses) {
+      for (std::size_t index = 0; index < call_count; ++index) start_call(address);
+    }
+  }
+
+  // Continues until `duration` has passed or `max_bytes` are acknowledged, and returns their rate.
+  double measure_rate(Seconds duration, const std::stop_token& stop, std::size_t max_bytes = SIZE_MAX) {
+    const Stopwatch stopwatch;
+    std::size_t byte_count = 0;
+    do {
+      const auto [address, error] = results_.pop(stop).value();
+      if (error) std::rethrow_exception(error);
+      byte_count += payload_->size();
+      start_call(*address);
+    } while (stopwatch.get_seconds() < duration.count() && byte_count < max_bytes);
+    return static_cast<double>(byte_count) / stopwatch.get_seconds();
+  }
+
+ private:
+  void start_call(const std::string& address) {
+    client_.start_call({.address = address, .method_id = kDiscardMethodId, .payload = payload_},
+                       [this, &address](std::exception_ptr error, RpcResponse /*response*/) {
+                         results_.push({&address, std::move(error)});
+                       });
+  }
+
+  const std::shared_ptr<const Buffer> payload_;
+  BlockingQueue<std::pair<const std::string*, std::exception_ptr>> results_;
+  RpcClient client_;
+};
 
 }  // namespace
 
 double measure_link_rate(Transport& transport, const std::string& address, std::chrono::milliseconds duration,
-                         const std::stop_token& stop) {
-  const auto payload =
-      std::make_shared<const Buffer>(std::make_shared<MemoryArena>(kPayloadSize)->allocate(kPayloadSize));
-  BlockingQueue<std::exception_ptr> results;
-  RpcClient client(transport);
-  const auto start_call = [&] {
-    client.start_call(
-        {.address = address, .method_id = kDiscardMethodId, .payload = payload},
-        [&results](std::exception_ptr error, RpcResponse /*response*/) { results.push(std::move(error)); });
-  };
-  const auto complete_calls = [&](Seconds minimum_duration) {
-    const Stopwatch stopwatch;
-    std::size_t byte_count = 0;
-    do {
-      if (const std::exception_ptr error = results.pop(stop).value()) std::rethrow_exception(error);
-      byte_count += kPayloadSize;
-      start_call();
-    } while (stopwatch.get_seconds() < minimum_duration.count());
-    return byte_count / stopwatch.get_seconds();
-  };
-
-  for (std::size_t index = 0; index < kConcurrentCallCount; ++index) start_call();
+                         const std::stop_token& stop, std::size_t max_bytes) {
+  FillerSender sender(transport, {&address, 1}, kLinkPayloadSize);
   // The first part covers the handshake and TCP's slow start, and fills the queues on the path.
-  complete_calls(duration / 4);
-  return complete_calls(duration * 3 / 4);
+  sender.measure_rate(duration / 4, stop, max_bytes / 4);
+  return sender.measure_rate(duration * 3 / 4, stop, max_bytes / 4 * 3);
+}
+
+double measure_uplink_share(Transport& transport, std::span<const std::string> addresses,
+                            std::chrono::milliseconds duration, const std::stop_token& stop) {
+  if (addresses.empty()) return 0;
+  FillerSender sender(transport, addresses, kUplinkPayloadSize);
+  sender.measure_rate(duration / 3, stop);
+  const double rate = sender.measure_rate(duration / 2, stop);
+  sender.measure_rate(duration / 6, stop);
+  return rate;
 }
 
 }  // namespace pipesort::net

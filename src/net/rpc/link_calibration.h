@@ -1,17 +1,24 @@
 #pragma once
 
 #include <chrono>
+#include <span>
 #include <stop_token>
 #include <string>
 
 #include "net/transport/transport.h"
 
+// These send filler bytes to other transports, and return the bytes per second that those have acknowledged. Every
+// listening transport answers. They throw UnavailableError and CancelledError.
 namespace pipesort::net {
 
-// Sends filler bytes to the transport that listens at `address` for `duration`, and returns the bytes per second that
-// it acknowledged. Every listening transport answers. With the caller's own address it measures the emulated link, or
-// else the loopback device. Throws UnavailableError and CancelledError.
+// Sends to `address` for `duration`, or until it has `max_bytes`. With the caller's own address it measures the
+// emulated link, or else the loopback device.
 double measure_link_rate(Transport& transport, const std::string& address, std::chrono::milliseconds duration,
-                         const std::stop_token& stop = {});
+                         const std::stop_token& stop = {}, std::size_t max_bytes = SIZE_MAX);
+
+// Sends to all of `addresses` at once, while other processes do the same. Only the middle of `duration` counts, so the
+// results of processes that share an uplink add up to its rate, although they do not start at the same moment.
+double measure_uplink_share(Transport& transport, std::span<const std::string> addresses,
+                            std::chrono::milliseconds duration, const std::stop_token& stop = {});
 
 }  // namespace pipesort::net

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <numeric>
 #include <set>
 #include <span>
@@ -14,6 +15,10 @@ namespace {
 
 // Member indexes.
 using Ring = std::vector<std::uint32_t>;
+using Pools = std::map<std::uint32_t, std::vector<std::uint32_t>>;
+
+// At most an eighth of a rack's units then pass its uplink.
+constexpr std::size_t kMinRackSizePerMixedMember = 8;
 
 // The cost of putting a pair in one more ring, by the number of rings that it shares already. It triples, because the
 // pair with the most rings sets the duration of a rebuild.
@@ -39,7 +44,74 @@ std::size_t count_domains(const pb::ParityPlan& plan, std::span<const std::uint3
   return domain_indexes.size();
 }
 
+// Two members of one domain in a ring share a column, which doubles the ring's parity.
+std::size_t choose_ring_count(const pb::ParityPlan& plan, std::span<const std::uint32_t> member_indexes) {
+  std::map<std::uint32_t, std::size_t> domain_sizes;
+  std::size_t max_size = 0;
+  for (const std::uint32_t index : member_indexes) {
+    max_size = std::max(max_size, ++domain_sizes[get_member(plan, index).domain_index()]);
+  }
+  return std::clamp(max_size, count_rings(member_indexes.size(), domain_sizes.size()),
+                    count_affordable_rings(member_indexes.size(), domain_sizes.size()));
+}
+
 // Where one domain has most of the members, fewer and larger rings give each ring enough domains.
+std::vector<Ring> divide_pool(const pb::ParityPlan& plan, std::span<const std::uint32_t> member_indexes) {
+  const std::size_t min_domain_count =
+      std::min<std::size_t>(kMinRingDomainCount, count_domains(plan, member_indexes, /*only_holders=*/true));
+  const auto is_too_wide = [&](const Ring& ring) { return count_domains(plan, ring, false) > kMaxRingDomainCount; };
+  const auto is_too_narrow = [&](const Ring& ring) { return count_domains(plan, ring, true) < min_domain_count; };
+  std::vector<Ring> rings;
+  for (std::size_t count = choose_ring_count(plan, member_indexes); count > 0; --count) {
+    std::vector<Ring> candidates(count);
+    for (std::size_t rank = 0; rank < member_indexes.size(); ++rank) {
+      candidates[rank % count].push_back(member_indexes[rank]);
+    }
+    if (std::ranges::any_of(candidates, is_too_wide)) break;
+    rings = std::move(candidates);
+    if (std::ranges::none_of(rings, is_too_narrow)) break;
+  }
+  return rings;
+}
+
+// Returns the members that form rings with other racks: those of racks that are too small for a ring, and the few that
+// a large rack has beyond its full rings. Without the latter, a rack of 50 would have four narrow rings.
+std::set<std::uint32_t> choose_mixed_members(const pb::ParityPlan& plan, const Pools& racks) {
+  std::set<std::uint32_t> mixed;
+  std::vector<std::uint32_t> remainders;
+  for (const auto& [rack_index, members] : racks) {
+    const std::size_t count = members.size() % kMaxRingDomainCount;
+    if (count_domains(plan, members, /*only_holders=*/true) < kMinRingDomainCount) {
+      mixed.insert(members.begin(), members.end());
+    } else if (count * kMinRackSizePerMixedMember <= count_domains(plan, members, /*only_holders=*/true)) {
+      std::ranges::copy(std::span(members).last(count), std::back_inserter(remainders));
+    }
+  }
+  const std::size_t count = mixed.size() + remainders.size();
+  if (count >= kMinWideRingSize * count_rings(count, count)) mixed.insert(remainders.begin(), remainders.end());
+  return mixed;
+}
+
+// Divides `member_indexes` into the sets that form rings among themselves, and keeps their order.
+Pools form_pools(const pb::ParityPlan& plan, std::span<const std::uint32_t> member_indexes) {
+  Pools racks;
+  for (const std::uint32_t index : member_indexes) racks[get_member(plan, index).rack_index()].push_back(index);
+  if (racks.size() == 1) return racks;
+  const std::set<std::uint32_t> mixed = choose_mixed_members(plan, racks);
+  std::uint32_t mixed_pool_index = UINT32_MAX;
+  const auto unmixed =
+      std::ranges::find_if(member_indexes, [&](std::uint32_t index) { return !mixed.contains(index); });
+  if (unmixed != member_indexes.end() &&
+      count_domains(plan, Ring(mixed.begin(), mixed.end()), /*only_holders=*/true) < kMinRingDomainCount) {
+    mixed_pool_index = get_member(plan, *unmixed).rack_index();
+  }
+  Pools pools;
+  for (const std::uint32_t index : member_indexes) {
+    pools[mixed.contains(index) ? mixed_pool_index : get_member(plan, index).rack_index()].push_back(index);
+  }
+  return pools;
+}
+
 std::vector<Ring> divide_members(const pb::ParityPlan& plan, std::uint32_t layout_index) {
   // The members of a domain are adjacent, so that they go to different rings. Each layout has another order.
   std::vector<std::uint32_t> member_indexes(plan.members_size());
@@ -48,20 +120,9 @@ std::vector<Ring> divide_members(const pb::ParityPlan& plan, std::uint32_t layou
   std::ranges::sort(member_indexes, {}, [&](std::uint32_t index) {
     return std::pair(mix_bits(seed + get_member(plan, index).domain_index()), mix_bits(seed + index));
   });
-  const std::size_t min_domain_count =
-      std::min<std::size_t>(kMinRingDomainCount, count_domains(plan, member_indexes, /*only_holders=*/true));
-  const auto is_too_wide = [&](const Ring& ring) { return count_domains(plan, ring, false) > kMaxRingDomainCount; };
-  const auto is_too_narrow = [&](const Ring& ring) { return count_domains(plan, ring, true) < min_domain_count; };
   std::vector<Ring> rings;
-  for (std::size_t count = count_rings(member_indexes.size(), count_domains(plan, member_indexes, false)); count > 0;
-       --count) {
-    std::vector<Ring> candidates(count);
-    for (std::size_t rank = 0; rank < member_indexes.size(); ++rank) {
-      candidates[rank % count].push_back(member_indexes[rank]);
-    }
-    if (std::ranges::any_of(candidates, is_too_wide)) break;
-    rings = std::move(candidates);
-    if (std::ranges::none_of(rings, is_too_narrow)) break;
+  for (const auto& [pool_index, pool] : form_pools(plan, member_indexes)) {
+    std::ranges::move(divide_pool(plan, pool), std::back_inserter(rings));
   }
   return rings;
 }
@@ -130,6 +191,7 @@ class RingOptimizer {
   bool can_swap(std::uint32_t first_index, std::uint32_t second_index) const {
     const pb::ParityMember& first = get_member(plan_, first_index);
     const pb::ParityMember& second = get_member(plan_, second_index);
+    if (first.rack_index() != second.rack_index()) return false;
     // Each member counts itself.
     const auto is_alone_in_both_rings = [&](const pb::ParityMember& member) {
       return count_domain_members(ring_indexes_[first_index], member.domain_index()) +
@@ -179,6 +241,10 @@ class RingOptimizer {
 
 std::size_t count_rings(std::size_t member_count, std::size_t domain_count) {
   return divide_rounding_up(member_count, std::clamp<std::size_t>(domain_count, 1, kMaxRingDomainCount));
+}
+
+std::size_t count_affordable_rings(std::size_t member_count, std::size_t domain_count) {
+  return std::max(count_rings(member_count, domain_count), member_count / kMinWideRingSize);
 }
 
 void assign_rings(std::uint32_t layout_count, pb::ParityPlan& plan) {

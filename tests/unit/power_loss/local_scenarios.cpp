@@ -141,10 +141,8 @@ History record_worker_metadata() {
       worker::LeaderStore([&] { return std::vector{directory}; }).accept_leader(/*catalog_id=*/1, revision);
     });
   }
-  const TemporaryDirectory credentials_directory;
-  net::Transport transport({.credentials = net::create_credentials(credentials_directory.get_path())});
   const auto arena = std::make_shared<MemoryArena>(kMiB);
-  worker::HardwareStore hardware({.advertised_address = {"127.0.0.1", 0}}, disks, *arena, transport, {});
+  worker::HardwareStore hardware({.advertised_address = {"127.0.0.1", 0}}, disks, *arena, {});
   record_replacement(file_system, "disk/calibration.json", [&] { hardware.store_hardware(hardware.get_hardware()); });
   return file_system.get_history();
 }

@@ -125,13 +125,12 @@ TEST_F(WorkerStartTest, StoredCalibrationReplacesTheQuickOne) {
   const WorkerConfig config = load_config();
   io::DiskSet disks(config.disks);
   const auto arena = std::make_shared<MemoryArena>(32 * kMiB);
-  net::Transport transport({.credentials = net::create_credentials(config.credentials_directory)});
-  HardwareStore store(config, disks, *arena, transport, {});
+  HardwareStore store(config, disks, *arena, {});
   pb::NodeHardware hardware = store.get_hardware();
   EXPECT_GT(hardware.disks(1).read_bytes_per_second(), 0);
   hardware.mutable_disks(1)->set_read_bytes_per_second(123);
   store.store_hardware(hardware);
-  EXPECT_EQ(HardwareStore(config, disks, *arena, transport, {}).get_hardware().disks(1).read_bytes_per_second(), 123);
+  EXPECT_EQ(HardwareStore(config, disks, *arena, {}).get_hardware().disks(1).read_bytes_per_second(), 123);
   EXPECT_EQ(disks.get_disk(1).get_rates().read_bytes_per_second(), 123);
 }
 
@@ -144,8 +143,7 @@ TEST_F(WorkerStartTest, ReadsCalibrationOfRelease020) {
   }
   io::DiskSet disks(config.disks);
   const auto arena = std::make_shared<MemoryArena>(32 * kMiB);
-  net::Transport transport({.credentials = net::create_credentials(config.credentials_directory)});
-  const pb::NodeHardware hardware = HardwareStore(config, disks, *arena, transport, {}).get_hardware();
+  const pb::NodeHardware hardware = HardwareStore(config, disks, *arena, {}).get_hardware();
   EXPECT_EQ(hardware.disks(1).read_bytes_per_second(), 123.5);
   EXPECT_EQ(hardware.disks(1).write_bytes_per_second(), 45);
   EXPECT_EQ(hardware.disks(1).seek_seconds(), 0.006);

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "proto/parity.pb.h"
+
+// How the parity groups of a set of nodes lie in their racks.
+namespace pipesort::plan {
+
+struct NodeLocation {
+  std::string_view failure_domain;
+  // Empty if unknown.
+  std::string_view rack;
+};
+
+enum class RackPolicy : std::uint8_t {
+  // A group has at most two columns in each rack, if can_spread_over_racks().
+  kSpread,
+  // A group lies in one rack, so that its units pass no uplink. Only nodes that their racks have left over are mixed.
+  kLocal,
+};
+
+// Returns whether groups of `nodes` can survive the loss of any rack in nearly the same space. That holds if no rack
+// has more than an eighth of the nodes, and still after one of those racks, or a tenth of the nodes, is lost.
+bool can_spread_over_racks(std::span<const NodeLocation> nodes);
+
+// Returns whether there are several racks, and nearly all nodes are in racks with enough failure domains for a group.
+bool can_stay_in_racks(std::span<const NodeLocation> nodes);
+
+// Returns a plan that has only the domain_index and the rack_index of a member for each of `nodes`.
+pb::ParityPlan locate_parity_members(std::span<const NodeLocation> nodes, RackPolicy policy);
+
+// Returns the parity bytes per data byte on the node that stores the most, if all have equal data.
+double estimate_parity_fraction(std::span<const NodeLocation> nodes, RackPolicy policy);
+
+}  // namespace pipesort::plan
