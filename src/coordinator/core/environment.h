@@ -42,8 +42,8 @@ class CoordinatorEnvironment {
 struct CoordinatorOptions {
   // A worker that has sent nothing for this long is lost.
   double failure_timeout_seconds = 10;
-  // How long a job waits for a worker that holds the only replica of some input.
-  double input_wait_seconds = 60;
+  // How long a job waits for a worker that holds the only replica of some input. A server may need ten minutes to boot.
+  double input_wait_seconds = 900;
   // A running job fails if none of its tasks advances for this long.
   double no_progress_timeout_seconds = 600;
   // How long some dataset must lack replicas before a repair job is submitted.

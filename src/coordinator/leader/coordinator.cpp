@@ -4,10 +4,12 @@
 
 #include "coordinator/core/imported_file_set.h"
 #include "coordinator/core/lease_table.h"
+#include "coordinator/core/slow_parts.h"
 #include "coordinator/leader/expiry.h"
 #include "coordinator/leader/import_monitor.h"
 #include "coordinator/leader/job_queue.h"
 #include "coordinator/leader/repair_trigger.h"
+#include "coordinator/leader/slow_worker_prober.h"
 #include "coordinator/leader/worker_protocol.h"
 #include "coordinator/sort/sort_admission.h"
 #include "util/version.h"
@@ -41,6 +43,7 @@ pb::NodeStatus make_node_status(const WorkerInfo& worker, bool holds_needed_repl
   *status.mutable_hardware() = worker.hardware;
   status.mutable_disks()->Add(worker.disks.begin(), worker.disks.end());
   *status.mutable_usage() = worker.usage;
+  if (worker.slowness) status.set_slowness(describe_slowness(*worker.slowness));
   return status;
 }
 
@@ -86,6 +89,7 @@ struct Coordinator::State {
   JobQueue queue;
   RepairTrigger repair_trigger;
   ImportMonitor import_monitor{cluster};
+  SlowWorkerProber slow_worker_prober{cluster};
 };
 
 Coordinator::Coordinator(catalog::CatalogStore& store, CoordinatorEnvironment& environment,
@@ -124,6 +128,7 @@ void Coordinator::handle_tick() {
   state_->end_input();
   state_->queue.handle_tick();
   state_->import_monitor.handle_tick();
+  state_->slow_worker_prober.handle_tick();
   state_->repair_trigger.handle_tick();
   state_->cluster.exports.handle_tick();
   state_->leases.stage_expirations();
