@@ -31,6 +31,8 @@ class HeapAllowance {
     plan::check_task_heap(used_bytes_, memory_bytes_);
     if (!arena_)
       throw TaskError(pb::TaskFailure::needs_main_pool, fmt::format("the task needs heap_bytes={}", used_bytes_));
+    if (!arena_)
+      throw TaskError(pb::TaskFailure::needs_main_pool, fmt::format("the task needs heap_bytes={}", used_bytes_));
     withheld_.push_back(arena_->withhold(round_up(used_bytes_ - withheld_bytes_, kMiB), stop));
     withheld_bytes_ += withheld_.back().size();
   }

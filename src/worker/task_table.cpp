@@ -7,6 +7,7 @@
 #include <optional>
 #include <thread>
 
+#include "plan/memory_reserve.h"
 #include "record/key_values.h"
 #include "util/logging.h"
 #include "util/mutex.h"
@@ -15,6 +16,7 @@
 #include "util/work_class.h"
 #include "worker/heap_allowance.h"
 #include "worker/node_usage.h"
+#include "worker/reserve_resources.h"
 
 namespace pipesort::worker {
 namespace {
@@ -28,7 +30,7 @@ pb::TaskFailure::Cause get_cause(const Error& error) {
   return is_transient ? pb::TaskFailure::transient : pb::TaskFailure::permanent;
 }
 
-pb::TaskFailure describe_failure(const std::exception_ptr& exception) {
+pb::TaskFailure describe_failure(const std::exception_ptr& exception, bool is_in_reserve) {
   pb::TaskFailure failure;
   ErrorCode code = ErrorCode::kFailed;
   try {
@@ -38,6 +40,9 @@ pb::TaskFailure describe_failure(const std::exception_ptr& exception) {
     if (const auto* coded_error = dynamic_cast<const Error*>(&error)) {
       failure.set_cause(get_cause(*coded_error));
       code = coded_error->get_code();
+    }
+    if (is_in_reserve && dynamic_cast<const InsufficientMemoryError*>(&error) != nullptr) {
+      failure.set_cause(pb::TaskFailure::needs_main_pool);
     }
     failure.set_is_proof_failure(dynamic_cast<const ProofError*>(&error) != nullptr);
     if (const auto* replica_error = dynamic_cast<const storage::BadReplicaError*>(&error)) {
@@ -49,6 +54,12 @@ pb::TaskFailure describe_failure(const std::exception_ptr& exception) {
   }
   failure.mutable_error()->set_code(static_cast<std::uint32_t>(code));
   return failure;
+}
+
+// The reserve keeps its size, although that of the smaller limit would be less.
+std::size_t subtract_heap_share(std::size_t memory_bytes, std::size_t heap_bytes) {
+  const std::size_t bytes = memory_bytes - plan::get_heap_memory_share(heap_bytes);
+  return bytes - (plan::get_reserve_bytes(memory_bytes) - plan::get_reserve_bytes(bytes));
 }
 
 void wait_for_stop(const std::stop_token& stop) {
@@ -68,6 +79,8 @@ struct TaskTable::Entry {
   // usages add up to the job's.
   std::shared_ptr<pb::NodeUsage> reported_counters;
   std::optional<HeapAllowance> heap;
+  // Null unless the job runs in the reserve. The control thread uses it until the release.
+  std::shared_ptr<ReserveResources> reserve;
   // The task has only been announced, and its heap memory is available.
   std::atomic<bool> needs_spec = false;
   // Null if its constructor threw. The control thread uses it until the release; then `thread` destroys it.
@@ -96,20 +109,14 @@ void TaskTable::start_task(pb::TaskSpec spec, WorkerContext context) {
   if (!slot) {
     spdlog::info("task_started task_id={} job_id={} heap_bytes={}", format_id(spec.task_id()),
                  quote_log_value(spec.job_id()), spec.heap_bytes());
-    std::shared_ptr<pb::NodeUsage> counters = find_job_counters(spec.job_id());
-    slot = std::make_unique<Entry>();
-    slot->task_id = spec.task_id();
-    slot->reported_counters = std::move(counters);
-    slot->job_id = spec.job_id();
-    slot->work_class = {spec.is_repair() ? WorkClass::Kind::kRepair : WorkClass::Kind::kJob,
-                        std::hash<std::string>()(spec.job_id()), spec.priority()};
-    slot->heap.emplace(context.storage.arena, context.hardware.memory_bytes());
+    slot = create_entry(spec, context);
   } else if (is_announcement || !slot->needs_spec.exchange(false)) {
     return;
   }
   Entry& entry = *slot;
   context.heap = &*entry.heap;
-  context.hardware.set_memory_bytes(context.hardware.memory_bytes() - plan::get_heap_memory_share(spec.heap_bytes()));
+  context.hardware.set_memory_bytes(subtract_heap_share(context.hardware.memory_bytes(), spec.heap_bytes()));
+  if (entry.reserve) entry.reserve->apply_to(context);
   context.notify = [this, &entry] { mark_changed(entry); };
   context.report_success = [this, &entry] { set_outcome(entry, nullptr); };
   try {
@@ -125,11 +132,26 @@ void TaskTable::start_task(pb::TaskSpec spec, WorkerContext context) {
   }
 }
 
-std::shared_ptr<pb::NodeUsage> TaskTable::find_job_counters(const std::string& job_id) const {
-  for (const auto& [task_id, entry] : entries_) {
-    if (entry && entry->job_id == job_id) return entry->reported_counters;
+std::unique_ptr<TaskTable::Entry> TaskTable::create_entry(const pb::TaskSpec& spec,
+                                                          const WorkerContext& context) const {
+  auto entry = std::make_unique<Entry>();
+  entry->task_id = spec.task_id();
+  entry->job_id = spec.job_id();
+  entry->work_class = {spec.is_repair() ? WorkClass::Kind::kRepair : WorkClass::Kind::kJob,
+                       std::hash<std::string>()(spec.job_id()), spec.priority()};
+  const pb::MemoryBudget::Pool pool = spec.budget().pool();
+  entry->heap.emplace(pool == pb::MemoryBudget::main ? context.storage.arena : nullptr,
+                      context.hardware.memory_bytes());
+  for (const auto& [task_id, other] : entries_) {
+    if (!other || other->job_id != spec.job_id()) continue;
+    entry->reported_counters = other->reported_counters;
+    if (other->reserve && pool == pb::MemoryBudget::reserve) entry->reserve = other->reserve;
   }
-  return std::make_shared<pb::NodeUsage>(get_usage_());
+  if (!entry->reported_counters) entry->reported_counters = std::make_shared<pb::NodeUsage>(get_usage_());
+  if (!entry->reserve && pool == pb::MemoryBudget::reserve) {
+    entry->reserve = std::make_shared<ReserveResources>(*context.storage.transport, spec.budget().reserve_bytes());
+  }
+  return entry;
 }
 
 void TaskTable::announce_task(Entry& entry, std::size_t heap_bytes) {
@@ -201,6 +223,7 @@ void TaskTable::run_task(Entry& entry, const std::stop_token& release) {
   wait_for_stop(release);
   entry.task.reset();
   entry.heap.reset();
+  entry.reserve.reset();
   entry.has_exited = true;
 }
 
@@ -210,7 +233,7 @@ void TaskTable::set_outcome(Entry& entry, const std::exception_ptr& error) {
     if (entry.state == pb::TaskReport::failed) return;
     entry.state = error ? pb::TaskReport::failed : pb::TaskReport::succeeded;
     if (error) {
-      entry.failure = describe_failure(error);
+      entry.failure = describe_failure(error, entry.reserve != nullptr);
       spdlog::warn("task_failed task_id={} cause={} error={}", format_id(entry.task_id),
                    pb::TaskFailure::Cause_Name(entry.failure->cause()),
                    quote_log_value(entry.failure->error().message()));

@@ -30,7 +30,7 @@ class TaskTable {
   ~TaskTable();
 
   // Does nothing if the task exists, unless it waits for this spec. Sets `heap`, `notify` and `report_success` in
-  // `context`.
+  // `context`, and limits it to the budget of `spec`.
   void start_task(pb::TaskSpec spec, WorkerContext context);
 
   // Both ignore an unknown task ID.
@@ -42,8 +42,8 @@ class TaskTable {
  private:
   struct Entry;
 
-  // Returns the counters of another task of the job, or else the current ones.
-  std::shared_ptr<pb::NodeUsage> find_job_counters(const std::string& job_id) const;
+  // Shares the counters and the reserve with another task of the job, if there is one.
+  std::unique_ptr<Entry> create_entry(const pb::TaskSpec& spec, const WorkerContext& context) const;
   void announce_task(Entry& entry, std::size_t heap_bytes);
   void run_task(Entry& entry, const std::stop_token& release);
   void set_outcome(Entry& entry, const std::exception_ptr& error);

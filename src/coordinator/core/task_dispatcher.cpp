@@ -84,6 +84,9 @@ void TaskDispatcher::send_start(Task& task) {
   }
   pb::TaskSpec announcement;
   announcement.set_job_id(spec.job_id());
+  *announcement.mutable_budget() = spec.budget();
+  announcement.set_priority(spec.priority());
+  announcement.set_is_repair(spec.is_repair());
   send_spec(task, announcement);
   task.is_spec_sent = false;
 }
