@@ -23,6 +23,13 @@ bool DiskFuture::is_ready() const {
   return state_->result.has_value();
 }
 
+bool DiskFuture::wait_for(Seconds timeout, const std::stop_token& stop) const {
+  MutexLock lock(state_->mutex);
+  state_->completed.wait_for(lock, stop, timeout, [&]() REQUIRES(state_->mutex) { return state_->result.has_value(); });
+  throw_if_cancelled(stop);
+  return state_->result.has_value();
+}
+
 std::size_t DiskFuture::wait(const std::stop_token& stop) const {
   MutexLock lock(state_->mutex);
   wait_until(state_->completed, lock, stop, [&]() REQUIRES(state_->mutex) { return state_->result.has_value(); });

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "io/file.h"
+#include "util/clock.h"
 #include "util/mutex.h"
 #include "util/work_class.h"
 
@@ -66,6 +67,8 @@ class DiskFuture {
   DiskCallback make_callback() const;
 
   bool is_ready() const;
+  // Returns whether the result is there within `timeout`. Throws CancelledError.
+  bool wait_for(Seconds timeout, const std::stop_token& stop) const;
 
   // Waits, and returns the number of bytes transferred. Throws the request's error, or CancelledError.
   std::size_t wait(const std::stop_token& stop = {}) const;

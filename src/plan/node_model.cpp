@@ -115,6 +115,7 @@ RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortS
                    .output_replica_count = shape.output_replica_count,
                    .input_unit_bytes = shape.input_unit_bytes,
                    .has_rebuilt_input = shape.rebuilt_fraction > 0,
+                   .has_input_replicas = shape.input_replica_count > 1,
                    .min_memory_bytes = std::ranges::min(nodes, {}, &pb::NodeHardware::memory_bytes).memory_bytes(),
                    .may_reread = route == pb::ExchangeRoute::deferred};
   if (route == pb::ExchangeRoute::two_hop) round.relay = predict_relay_shape(scenario.hosts, nodes.size());

@@ -180,12 +180,23 @@ std::size_t choose_parity_rows(const RoundShape& shape, std::size_t arena_bytes,
   return storage::get_holder_memory_bytes(shape.parity_unit_bytes, settings.parity_row_count);
 }
 
+// Returns the memory for fetched chunks. It covers what a disk would read while one is under way, which takes longer
+// from parity. In a round that only spills, it also replaces the buffers of a hung disk, which the merge would need.
+std::size_t choose_fetch_buffers(const RoundShape& shape, std::size_t arena_bytes, PipelineSettings& settings) {
+  if (shape.input_unit_bytes == 0 && !shape.has_input_replicas) return 0;
+  const std::size_t bytes =
+      std::min(3 * settings.request_bytes, arena_bytes / 48) / (shape.input_unit_bytes > 0 ? 1 : 2);
+  settings.fetch_buffer_count = std::max(settings.chunk_buffers_per_disk, bytes / settings.chunk_bytes);
+  return settings.fetch_buffer_count * storage::get_read_capacity(settings.chunk_bytes);
+}
+
 // Returns the memory for rebuilding, and for serving the other members' requests. A piece waits for the slowest of its
 // columns, so the disks need several requests each. The buffers displace records in every sort, so they are few and
 // small. A round that is known to rebuild borrows more, first from the `idle_bytes` that only its merge needs.
+// The result includes the `fetch_bytes`, which a member without a slow disk borrows for rebuilding.
 std::size_t choose_rebuild_settings(const DiskSummary& disks, const RoundShape& shape, std::size_t arena_bytes,
-                                    std::size_t idle_bytes, RebuildSettings& settings) {
-  if (shape.input_unit_bytes == 0) return 0;
+                                    std::size_t idle_bytes, std::size_t fetch_bytes, RebuildSettings& settings) {
+  if (shape.input_unit_bytes == 0) return fetch_bytes;
   constexpr std::size_t kMinBufferCount = 12;
   constexpr std::size_t kBuffersPerDisk = 6;
   constexpr std::size_t kBuffersPerOutput = 4;
@@ -200,11 +211,14 @@ std::size_t choose_rebuild_settings(const DiskSummary& disks, const RoundShape& 
       std::min(max_bytes / buffer_bytes, std::max(kMinBufferCount, kBuffersPerDisk * disks.count));
   settings.output_buffer_count = divide_rounding_up(count, kBuffersPerOutput);
   settings.column_buffer_count = count - settings.output_buffer_count;
+  if (!shape.has_rebuilt_input) {
+    settings.column_buffer_count =
+        std::max<std::size_t>(2, subtract_saturating(settings.column_buffer_count, fetch_bytes / buffer_bytes));
+    return (settings.output_buffer_count + settings.column_buffer_count) * buffer_bytes + fetch_bytes;
+  }
   const std::size_t bytes = count * buffer_bytes;
-  return bytes + std::max(subtract_saturating(bytes / 2, kServiceReserveBytes),
-                          shape.has_rebuilt_input
-                              ? subtract_saturating(shape.may_reread ? 2 * bytes : 4 * bytes, idle_bytes)
-                              : 0);
+  return bytes + std::max({fetch_bytes, subtract_saturating(bytes / 2, kServiceReserveBytes),
+                           subtract_saturating(shape.may_reread ? 2 * bytes : 4 * bytes, idle_bytes)});
 }
 
 }  // namespace
@@ -273,7 +287,8 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   const std::size_t relay_bytes =
       (settings.relay_receive_page_count + settings.relay_held_page_count) * settings.page_bytes;
   const std::size_t rebuild_bytes =
-      choose_rebuild_settings(disks, shape, arena_bytes, stage_bytes - exchange_bytes, settings.rebuild);
+      choose_rebuild_settings(disks, shape, arena_bytes, stage_bytes - exchange_bytes,
+                              choose_fetch_buffers(shape, arena_bytes, settings), settings.rebuild);
   std::size_t reserved_bytes = stage_bytes + rebuild_bytes + relay_bytes + settings.peer_heap_bytes +
                                settings.sort_heap_bytes + kServiceReserveBytes;
   const std::size_t min_run_memory_bytes = sort::get_min_run_store_bytes(format);

@@ -34,6 +34,7 @@ struct RoundShape {
   std::size_t input_unit_bytes = 0;
   // The round starts with input that has to be rebuilt.
   bool has_rebuilt_input = false;
+  bool has_input_replicas = false;
   // Of the member with the least.
   std::size_t min_memory_bytes = 0;
   // Present in a two-hop exchange.
@@ -62,6 +63,8 @@ struct PipelineSettings {
   std::size_t chunk_buffers_per_disk = 0;
   // Further buffers for reading ahead during the sample, in memory that only the merge needs.
   std::size_t early_chunk_buffers_per_disk = 0;
+  // For chunks that come from other replicas or from parity. Their memory is left free in the arena.
+  std::size_t fetch_buffer_count = 0;
 
   // The same on all members.
   std::size_t page_bytes = 0;

@@ -113,7 +113,7 @@ bool has_time_to_spill(std::span<const pb::SampleSummary> summaries, double reta
   double total_rate = 0;
   for (const pb::SampleSummary& summary : summaries) {
     const pb::MemberCapacity& capacity = summary.capacity();
-    if (!capacity.can_steal()) slowest_seconds = std::max(slowest_seconds, capacity.scan_seconds());
+    if (!capacity.has_other_sources()) slowest_seconds = std::max(slowest_seconds, capacity.scan_seconds());
     total_bytes += static_cast<double>(capacity.scan_bytes());
     total_rate += capacity.disk_bytes_per_second();
   }

@@ -26,14 +26,18 @@ pb::ReadFileRequest make_read_request(const DataFileInfo& file, const pb::Replic
 
 PieceRead::PieceRead(const StorageContext& context, const std::string& address, const pb::ReadFileRequest& request,
                      Buffer buffer)
-    : address_(address), expected_size_(request.record_count() * request.record_size()) {
+    : PieceRead(context,
+                {.address = address,
+                 .method_id = kReadFileMethodId,
+                 .body = request.SerializeAsString(),
+                 .response_buffer = std::move(buffer)},
+                request.record_count() * request.record_size()) {}
+
+PieceRead::PieceRead(const StorageContext& context, net::RpcRequest request, std::size_t size)
+    : address_(request.address), expected_size_(size) {
   const auto promise = std::make_shared<std::promise<net::RpcResponse>>();
   remote_response_ = promise->get_future();
-  context.peers->start_call({.address = address,
-                             .method_id = kReadFileMethodId,
-                             .body = request.SerializeAsString(),
-                             .response_buffer = std::move(buffer)},
-                            context.failure_timeout, stop_source_.get_token(),
+  context.peers->start_call(std::move(request), context.failure_timeout, stop_source_.get_token(),
                             [promise](const std::exception_ptr& error, net::RpcResponse response) {
                               error ? promise->set_exception(error) : promise->set_value(std::move(response));
                             });

@@ -25,6 +25,8 @@ class PieceRead {
   // Sends `request` to the worker at `address`.
   PieceRead(const StorageContext& context, const std::string& address, const pb::ReadFileRequest& request,
             Buffer buffer);
+  // Makes any call that is answered like a ReadFileRequest for `size` bytes.
+  PieceRead(const StorageContext& context, net::RpcRequest request, std::size_t size);
   PieceRead(const PieceRead&) = delete;
   PieceRead& operator=(const PieceRead&) = delete;
   ~PieceRead() { stop_source_.request_stop(); }

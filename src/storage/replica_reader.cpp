@@ -168,6 +168,10 @@ RecordBlock PendingRead::wait(const std::stop_token& stop) {
   return {std::move(*read.state_->buffer), read.state_->records};
 }
 
+bool PendingRead::wait_for(Seconds timeout, const std::stop_token& stop) const {
+  return !state_->source || state_->future.wait_for(timeout, stop);
+}
+
 void PendingRead::wait_for_disk(const std::stop_token& stop) const {
   if (state_->fill) return state_->fill(state_->records, stop);
   state_->wait_for_transfer(stop);

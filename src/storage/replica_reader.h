@@ -47,6 +47,9 @@ class PendingRead {
   // it once. Throws BadReplicaError, InvalidRecordError and CancelledError.
   RecordBlock wait(const std::stop_token& stop);
 
+  // Returns whether the disk has finished within `timeout`, or the read needs no disk. Throws CancelledError.
+  bool wait_for(Seconds timeout, const std::stop_token& stop) const;
+
   // The first half of wait(): all but the verification of checksums and lines.
   void wait_for_disk(const std::stop_token& stop) const;
 

@@ -1,5 +1,7 @@
 #include "worker/round_service.h"
 
+#include "util/random_id.h"
+
 namespace pipesort::worker {
 
 RoundService::Endpoint::Endpoint(RoundService& service, std::uint64_t round_id, Handler handler)
@@ -14,13 +16,14 @@ RoundService::Endpoint::~Endpoint() {
 }
 
 RoundService::RoundService(net::Transport& transport)
-    : method_(transport, kStealMethodId, std::bind_front(&RoundService::dispatch_call, this)) {}
+    : method_(transport, kRebuildMethodId, std::bind_front(&RoundService::dispatch_call, this)) {}
 
 void RoundService::dispatch_call(const std::shared_ptr<net::RpcCall>& call) {
-  const auto request = net::parse_message<pb::StealRequest>(call->get_body());
+  auto request = net::parse_message<pb::RebuildRequest>(call->get_body());
   const MutexLock lock(mutex_);
   const auto entry = handlers_.find(request.round_id());
-  call->reply(entry != handlers_.end() ? entry->second(request) : pb::StealResponse());
+  if (entry == handlers_.end()) throw InvalidInputError("round_id={} is not running", format_id(request.round_id()));
+  entry->second(call, std::move(request));
 }
 
 }  // namespace pipesort::worker

@@ -9,13 +9,13 @@
 
 namespace pipesort::worker {
 
-inline constexpr std::uint32_t kStealMethodId = 100;
+inline constexpr std::uint32_t kRebuildMethodId = 100;
 
-// Passes each steal request to the round that it names, for all rounds of one worker. A request for an unknown round is
-// refused. Thread-safe.
+// Passes each rebuild request to the round that it names, for all rounds of one worker. A request for an unknown round
+// is refused. Thread-safe.
 class RoundService {
  public:
-  using Handler = std::function<pb::StealResponse(const pb::StealRequest&)>;
+  using Handler = std::function<void(const std::shared_ptr<net::RpcCall>&, pb::RebuildRequest)>;
 
   // Serves one round while it exists. `handler` runs on the event loop thread, and must not block.
   class Endpoint {

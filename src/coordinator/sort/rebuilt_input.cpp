@@ -79,10 +79,8 @@ pb::InputFile make_share_file(const SortParameters& parameters, const pb::Rebuil
   pb::InputFile file;
   file.set_file_id(entry.file->id());
   file.set_input_index(entry.input_index);
-  file.set_owner_index(share.member_index());
   file.mutable_replica()->set_disk_index(share.disk_index());
   file.set_first_rebuilt_record(share.first_record());
-  file.set_unit_record_count(get_unit_record_count(parameters, entry));
   file.set_record_count(share.record_count());
   if (entry.stripe_first_ordinals.size() > 1) {
     const auto ordinals = std::span(entry.stripe_first_ordinals)

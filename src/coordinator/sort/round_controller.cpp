@@ -18,7 +18,8 @@ RoundController::RoundController(ResumableJobContext& context, const SortParamet
       plan_(*progress.mutable_round()),
       forecast_(forecast),
       members_(parameters, context.get_workers(), plan_),
-      tasks_(context, parameters, plan_, members_,
+      read_advisor_(parameters, context.get_workers(), plan_, members_),
+      tasks_(context, parameters, plan_, members_, read_advisor_,
              [this, on_change](std::uint32_t index, const pb::TaskReport& report) {
                handle_report(index, report);
                on_change();
@@ -38,6 +39,7 @@ void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, 
     context_.add_event("two_hop_exchange", fmt::format("member_count={} exchange records through group_count={}",
                                                        group_indexes.size(), std::ranges::max(group_indexes) + 1));
   }
+  read_advisor_.update_advice();
   tasks_.start(std::move(spec));
 }
 
@@ -51,11 +53,27 @@ void RoundController::handle_report(std::uint32_t index, const pb::TaskReport& r
     fault_detector_.handle_failure(index, report);
     return;
   }
+  record_bypassed_replicas(index, report.round_progress());
+  const bool has_asked = members_.get_progress(index).needs_parity_groups();
   members_.apply_report(index, report);
+  if (!has_asked && members_.get_progress(index).needs_parity_groups()) {
+    read_advisor_.update_advice();
+    tasks_.send_update(index);
+  }
   parity_.collect_if_due();
   if (has_ranges() || !report.has_sample()) return;
   range_selector_.add_summary(index, report.sample());
   if (range_selector_.has_all_summaries() && !fault_detector_.has_faulty_members()) select_ranges();
+}
+
+void RoundController::record_bypassed_replicas(std::uint32_t index, const pb::RoundProgress& progress) {
+  const auto& replicas = progress.bypassed_replicas();
+  for (int position = members_.get_progress(index).bypassed_replicas_size(); position < replicas.size(); ++position) {
+    context_.mark_replica_bad(members_.get_name(index), replicas[position].file_id());
+    if (position > 0) continue;
+    context_.add_event("bad_replica", fmt::format("worker {} fetches input from other sources: {}",
+                                                  members_.get_name(index), replicas[position].error()));
+  }
 }
 
 // One overflow may come from a poor sample or from resent records.
@@ -84,6 +102,8 @@ void RoundController::select_ranges() {
       }
       progress_.set_round_count(progress_.round_count() + 1);
       context_.commit_progress(progress_);
+      read_advisor_.update_advice();
+      read_advisor_.mark_sent(context_.get_seconds());
       tasks_.send_updates();
       break;
   }
@@ -93,6 +113,7 @@ void RoundController::handle_tick() {
   if (context_.get_membership().is_awaiting_workers()) return;
   if (!plan_.is_truncated()) fault_detector_.check_links();
   if (!fault_detector_.has_faulty_members()) {
+    advise_members();
     offload_output();
   } else if (has_ranges()) {
     remove_faulty_members();
@@ -100,6 +121,15 @@ void RoundController::handle_tick() {
     is_aborted_ = true;
   }
   parity_.collect_if_due();
+}
+
+void RoundController::advise_members() {
+  const pb::RoundProgress::Phase phase = members_.get_phase();
+  if (phase == pb::RoundProgress::sample || plan_.is_truncated() || members_.count_unsealed_members() == 0) return;
+  read_advisor_.update_advice();
+  if (!read_advisor_.is_update_due(context_.get_seconds())) return;
+  read_advisor_.mark_sent(context_.get_seconds());
+  tasks_.send_updates();
 }
 
 void RoundController::offload_output() {

@@ -41,7 +41,9 @@ class RoundController {
  private:
   void handle_report(std::uint32_t index, const pb::TaskReport& report);
   void check_range_overflow(std::uint32_t index);
+  void record_bypassed_replicas(std::uint32_t index, const pb::RoundProgress& progress);
   void select_ranges();
+  void advise_members();
   void offload_output();
   void remove_faulty_members();
 
@@ -51,6 +53,7 @@ class RoundController {
   pb::RoundPlan& plan_;
   SortForecast& forecast_;
   RoundMembers members_;
+  ReadAdvisor read_advisor_;
   RoundTasks tasks_;
   RangeSelector range_selector_;
   FaultDetector fault_detector_;

@@ -12,9 +12,8 @@ RoundMembers::RoundMembers(const SortParameters& parameters, const WorkerMap& wo
       active_count_(members_.size()) {
   stage_counts_[pb::RoundProgress::sample] = members_.size();
   for (int file_index = 0; file_index < plan_.files_size(); ++file_index) {
-    for (const std::uint32_t index : plan_.files(file_index).holder_indexes()) {
-      members_.at(index).file_indexes.push_back(file_index);
-    }
+    const pb::FilePlan& file = plan_.files(file_index);
+    if (!file.holder_indexes().empty()) members_.at(file.owner_index()).file_indexes.push_back(file_index);
   }
   for (const std::uint32_t index : plan_.lost_member_indexes()) deactivate_member(members_.at(index));
   for (const auto& [index, result] : plan_.lost_member_results()) members_.at(index).result = result;
@@ -61,9 +60,8 @@ std::vector<std::uint32_t> RoundMembers::list_other_holders(int file_index) cons
 }
 
 bool RoundMembers::is_sole_holder(std::uint32_t index) const {
-  return std::ranges::any_of(get_file_indexes(index), [&](int file_index) {
-    return plan_.files(file_index).owner_index() == index && list_other_holders(file_index).empty();
-  });
+  return std::ranges::any_of(get_file_indexes(index),
+                             [&](int file_index) { return list_other_holders(file_index).empty(); });
 }
 
 int RoundMembers::get_departure_cost(std::uint32_t index) const {

@@ -19,7 +19,7 @@ class RoundMembers {
   std::uint32_t get_count() const { return members_.size(); }
   const std::string& get_name(std::uint32_t index) const { return plan_.members(static_cast<int>(index)).worker(); }
   bool is_active(std::uint32_t index) const { return members_[index].is_active; }
-  // Indexes in the plan's files of the files that the member holds.
+  // Indexes in the plan's files of the files that the member owns.
   const std::vector<int>& get_file_indexes(std::uint32_t index) const { return members_[index].file_indexes; }
   const pb::RoundProgress& get_progress(std::uint32_t index) const { return members_[index].progress; }
   const std::optional<pb::RoundResult>& get_result(std::uint32_t index) const { return members_[index].result; }

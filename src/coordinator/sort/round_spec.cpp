@@ -7,6 +7,9 @@
 namespace pipesort::coordinator {
 namespace {
 
+// A shared import has a replica on every worker.
+constexpr int kMaxOtherReplicaCount = 3;
+
 std::uint64_t find_min_memory_bytes(const pb::RoundPlan& plan, const WorkerMap& workers) {
   std::uint64_t bytes = UINT64_MAX;
   for (const pb::RoundMember& member : plan.members()) {
@@ -41,20 +44,27 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
     pb::InputDataset& dataset = *spec.add_inputs();
     dataset.set_dataset_id(input.manifest->header().dataset_id());
     dataset.set_is_presorted(input.is_presorted && spec.may_reread());
+    if (!input.manifest->parity_groups().empty())
+      dataset.set_unit_record_count(input.manifest->header().parity_unit_record_count());
   }
   return spec;
 }
 
-pb::InputFile make_input_file(const SortFile& ordinals, const pb::FilePlan& plan, const std::string& worker) {
+pb::InputFile make_input_file(const SortFile& ordinals, const pb::FilePlan& plan, const RoundMembers& members) {
   pb::InputFile file;
   file.set_file_id(ordinals.file->id());
   file.set_input_index(ordinals.input_index);
   file.set_record_count(ordinals.file->record_count());
-  *file.mutable_replica() = get_replica_on(*ordinals.file, worker);
+  *file.mutable_replica() = get_replica_on(*ordinals.file, members.get_name(plan.owner_index()));
   file.set_stripe_record_count(ordinals.stripe_record_count);
   file.mutable_stripe_first_ordinals()->Add(ordinals.stripe_first_ordinals.begin(),
                                             ordinals.stripe_first_ordinals.end());
-  file.set_owner_index(plan.owner_index());
+  const int holder_count = plan.holder_indexes_size();
+  for (int offset = 0; offset < holder_count && file.other_replicas_size() < kMaxOtherReplicaCount; ++offset) {
+    const std::uint32_t index = plan.holder_indexes(static_cast<int>((file.file_id() / 2 + offset) % holder_count));
+    if (index != plan.owner_index())
+      *file.add_other_replicas() = get_replica_on(*ordinals.file, members.get_name(index));
+  }
   return file;
 }
 

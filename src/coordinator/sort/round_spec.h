@@ -1,7 +1,7 @@
 #pragma once
 
 #include "coordinator/core/resumable_job_context.h"
-#include "coordinator/sort/sort_admission.h"
+#include "coordinator/sort/round_members.h"
 
 // Builds the messages that start the tasks of a round.
 namespace pipesort::coordinator {
@@ -10,7 +10,7 @@ namespace pipesort::coordinator {
 pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters& parameters,
                               const pb::SortProgress& progress, const SortAdmission& admission);
 
-// Describes a file to `worker`, which must hold a replica of it.
-pb::InputFile make_input_file(const SortFile& ordinals, const pb::FilePlan& plan, const std::string& worker);
+// Describes a file to its owner.
+pb::InputFile make_input_file(const SortFile& ordinals, const pb::FilePlan& plan, const RoundMembers& members);
 
 }  // namespace pipesort::coordinator

@@ -9,12 +9,18 @@
 namespace pipesort::coordinator {
 
 RoundTasks::RoundTasks(ResumableJobContext& context, const SortParameters& parameters, const pb::RoundPlan& plan,
-                       const RoundMembers& members, ReportCallback on_report)
-    : context_(context), parameters_(parameters), plan_(plan), members_(members), on_report_(std::move(on_report)) {}
+                       const RoundMembers& members, const ReadAdvisor& advisor, ReportCallback on_report)
+    : context_(context),
+      parameters_(parameters),
+      plan_(plan),
+      members_(members),
+      advisor_(advisor),
+      on_report_(std::move(on_report)) {}
 
 void RoundTasks::start(pb::RoundSpec spec) {
   spec_.set_job_id(context_.get_job_id());
   *spec_.mutable_round() = std::move(spec);
+  *spec_.mutable_round()->mutable_read_advice() = advisor_.get_common_advice();
   output_candidates_ = plan_output_candidates(plan_, context_.get_workers(), parameters_.shape.output_replica_count);
   skipped_columns_ = choose_skipped_columns(parameters_, plan_, context_.get_workers());
   if (const auto count = std::ranges::count(plan_.files(), 0, &pb::FilePlan::holder_indexes_size); count > 0) {
@@ -46,8 +52,7 @@ pb::TaskSpec& RoundTasks::build_spec(std::uint32_t index) {
   spec.set_member_index(index);
   spec.clear_input_files();
   for (const int file_index : members_.get_file_indexes(index)) {
-    *spec.add_input_files() =
-        make_input_file(parameters_.files[file_index], plan_.files(file_index), members_.get_name(index));
+    *spec.add_input_files() = make_input_file(parameters_.files[file_index], plan_.files(file_index), members_);
   }
   const std::vector<pb::RebuiltShare> shares = list_member_shares(plan_, index);
   for (const pb::RebuiltShare& share : shares) *spec.add_input_files() = make_share_file(parameters_, share);
@@ -63,11 +68,25 @@ pb::RoundUpdate& RoundTasks::build_update(std::uint32_t index) {
     *update_.mutable_ranges() = plan_.ranges();
     *update_.mutable_reread() = plan_.reread();
   }
-  *update_.mutable_lost_member_indexes() = plan_.lost_member_indexes();
-  update_.set_is_truncated(plan_.is_truncated());
+  const pb::RoundProgress& progress = members_.get_progress(index);
+  pb::RoundUpdate& update = progress.phase() > pb::RoundProgress::sample ? short_update_ : update_;
+  *update.mutable_lost_member_indexes() = plan_.lost_member_indexes();
+  update.set_is_truncated(plan_.is_truncated());
   const auto offload = plan_.offloads().find(index);
-  *update_.mutable_offload() = offload != plan_.offloads().end() ? offload->second : pb::Offload();
-  return update_;
+  *update.mutable_offload() = offload != plan_.offloads().end() ? offload->second : pb::Offload();
+  *update.mutable_read_advice() = advisor_.make_advice(index);
+  update.clear_parity_groups();
+  if (progress.needs_parity_groups()) *update.mutable_parity_groups() = extract_parity_groups(index);
+  return update;
+}
+
+pb::RebuildSources RoundTasks::extract_parity_groups(std::uint32_t index) const {
+  std::vector<pb::RebuiltShare> files;
+  for (const int file_index : members_.get_file_indexes(index)) {
+    const SortInput& input = parameters_.inputs[parameters_.files[file_index].input_index];
+    if (!input.manifest->parity_groups().empty()) files.push_back(make_whole_share(parameters_, file_index));
+  }
+  return make_rebuild_sources(parameters_, context_.get_workers(), files, {});
 }
 
 void RoundTasks::request_sample(std::uint32_t stage, std::uint32_t block_count) {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "coordinator/core/resumable_job_context.h"
-#include "coordinator/sort/round_members.h"
+#include "coordinator/sort/read_advisor.h"
 #include "storage/parity/sources.h"
 
 namespace pipesort::coordinator {
@@ -16,7 +16,7 @@ class RoundTasks {
 
   // `on_report` may destroy the object. The references must outlive it.
   RoundTasks(ResumableJobContext& context, const SortParameters& parameters, const pb::RoundPlan& plan,
-             const RoundMembers& members, ReportCallback on_report);
+             const RoundMembers& members, const ReadAdvisor& advisor, ReportCallback on_report);
 
   // `spec` has the fields that all members share.
   void start(pb::RoundSpec spec);
@@ -39,17 +39,21 @@ class RoundTasks {
   // These set the member's own fields in spec_ and update_.
   pb::TaskSpec& build_spec(std::uint32_t index);
   pb::RoundUpdate& build_update(std::uint32_t index);
+  pb::RebuildSources extract_parity_groups(std::uint32_t index) const;
 
   ResumableJobContext& context_;
   const SortParameters& parameters_;
   const pb::RoundPlan& plan_;
   const RoundMembers& members_;
+  const ReadAdvisor& advisor_;
   const ReportCallback on_report_;
   // By member index.
   std::vector<std::vector<pb::OutputCandidate>> output_candidates_;
   // Reused for all members, because copying the lists of members and ranges for each takes quadratic time.
   pb::TaskSpec spec_;
   pb::RoundUpdate update_;
+  // For a member that has the ranges.
+  pb::RoundUpdate short_update_;
   storage::SkippedColumns skipped_columns_;
 };
 

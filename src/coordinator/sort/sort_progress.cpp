@@ -51,7 +51,7 @@ void add_round_results(const RoundMembers& members, const SortParameters& parame
     }
     if (!result) continue;
     add_statistics(*result, (*progress.mutable_node_statistics())[members.get_name(index)]);
-    progress.set_stolen_chunk_count(progress.stolen_chunk_count() + result->stolen_chunk_count());
+    progress.set_fetched_bytes(progress.fetched_bytes() + result->fetched_bytes());
     progress.set_duplicate_record_count(progress.duplicate_record_count() + result->duplicate_record_count());
     progress.set_reread_bytes(progress.reread_bytes() + result->reread_bytes());
     progress.set_shared_read_bytes(progress.shared_read_bytes() + result->shared_read_bytes());
@@ -125,7 +125,7 @@ void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* me
   }
 
   for (const auto& [kind, count] :
-       {std::pair("chunks_stolen", progress.stolen_chunk_count()),
+       {std::pair("bytes_fetched", progress.fetched_bytes()),
         std::pair("duplicates_dropped", progress.duplicate_record_count()),
         std::pair("bytes_reread", progress.reread_bytes()), std::pair("bytes_shared", progress.shared_read_bytes())}) {
     if (count > 0) (*status.mutable_counters())[kind] = count;

@@ -26,7 +26,7 @@ std::vector<pb::KeyRange> list_unfinished_ranges(const pb::SortProgress& progres
 // Includes the dropped records.
 std::uint64_t count_finished_records(const pb::SortProgress& progress);
 
-// Sets the counters of stolen chunks and duplicates, and the record counts and statistics of `status.nodes`.
+// Sets the counters of fetched bytes and duplicates, and the record counts and statistics of `status.nodes`.
 // `members` is null between rounds.
 void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* members, pb::JobStatus& status);
 

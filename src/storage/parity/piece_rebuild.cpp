@@ -12,7 +12,7 @@ namespace pipesort::storage {
 namespace {
 
 constexpr int kSkippedCost = 1;
-constexpr int kSuspectCost = 2;
+constexpr int kSuspectCost = kSkippedCost + kMaxSlowDiskCount + 1;
 constexpr int kErasureCost = kSuspectCost * (kMaxColumnCount + 1);
 
 }  // namespace
@@ -42,6 +42,7 @@ PieceRebuild::Source PieceRebuild::make_source(const UnitPosition& position, int
     source.replica = replica;
     const std::uint64_t unit_index = piece_.offset / sources_.get_index().get_unit_size();
     source.cost = sources_.is_skipped(piece_.file->id(), unit_index, column_index) ? kSkippedCost : 0;
+    if (const int rank = sources_.get_slowness_rank(*replica); rank > 0) source.cost = kSkippedCost + rank;
     if (sources_.is_suspect(*replica)) source.cost = kSuspectCost;
     break;
   }

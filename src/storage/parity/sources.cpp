@@ -73,20 +73,31 @@ void ParitySources::set_suspect(const pb::Replica& replica, bool is_suspect) {
   }
 }
 
+void ParitySources::set_slow_disks(const SlowDisks& disks) {
+  const MutexLock lock(mutex_);
+  slow_disks_ = disks;
+}
+
+int ParitySources::get_slowness_rank(const pb::Replica& replica) const {
+  const MutexLock lock(mutex_);
+  return storage::get_slowness_rank(slow_disks_, replica);
+}
+
 // Cells are not whole records, so each file is read as one of single bytes.
 std::unique_ptr<PieceRead> ParitySources::start_read(const FileRange& range, const pb::Replica& replica,
                                                      Buffer buffer) {
   const pb::DatasetHeader& header = index_.get_manifest().header();
   const DataFileInfo file{header.dataset_id(), range.file->id(), 1, range.file->record_count() * header.record_size()};
   if (!context_.is_local(replica.worker())) {
-    return std::make_unique<PieceRead>(context_, addresses_.at(replica.worker()),
-                                       make_read_request(file, replica, range.offset, range.size), std::move(buffer));
+    pb::ReadFileRequest request = make_read_request(file, replica, range.offset, range.size);
+    request.set_is_urgent(read_mode_ == ReadMode::kVerifiedUrgent);
+    return std::make_unique<PieceRead>(context_, addresses_.at(replica.worker()), request, std::move(buffer));
   }
   const ReplicaReader reader = [&] {
     const MutexLock lock(mutex_);
     return local_readers_.try_emplace(&replica, *context_.store, file, replica).first->second;
   }();
-  return std::make_unique<PieceRead>(reader.read(range.offset, range.size, std::move(buffer)));
+  return std::make_unique<PieceRead>(reader.read(range.offset, range.size, std::move(buffer), read_mode_));
 }
 
 void ParitySources::share_read(const FileRange& range, const pb::Replica& replica, Buffer bytes) const {

@@ -6,6 +6,7 @@
 
 #include "storage/parity/index.h"
 #include "storage/piece_read.h"
+#include "storage/slow_disks.h"
 #include "util/mutex.h"
 
 namespace pipesort::storage {
@@ -47,6 +48,13 @@ class ParitySources {
   bool is_suspect(const pb::Replica& replica) const;
   void set_suspect(const pb::Replica& replica, bool is_suspect);
 
+  // Rebuilds skip the slowest columns that they can.
+  void set_slow_disks(const SlowDisks& disks);
+  int get_slowness_rank(const pb::Replica& replica) const;
+
+  // Reads then go before the other requests of their disks. Call it before the first read.
+  void make_reads_urgent() { read_mode_ = ReadMode::kVerifiedUrgent; }
+
   // `replica` is from list_replicas(), and `buffer` needs get_read_capacity(range.size).
   std::unique_ptr<PieceRead> start_read(const FileRange& range, const pb::Replica& replica, Buffer buffer);
   // Passes the result of such a read to the observers of this worker's files, if the replica is one of them.
@@ -57,7 +65,9 @@ class ParitySources {
   const ParityIndex index_;
   const WorkerAddresses addresses_;
   const SkippedColumns skipped_columns_;
+  ReadMode read_mode_ = ReadMode::kVerified;
   mutable Mutex mutex_;
+  SlowDisks slow_disks_ GUARDED_BY(mutex_);
   std::set<const pb::Replica*> suspect_replicas_ GUARDED_BY(mutex_);
   std::map<const pb::Replica*, ReplicaReader> local_readers_ GUARDED_BY(mutex_);
 };

@@ -13,16 +13,10 @@
 namespace pipesort::worker {
 namespace {
 
-// A thief must be this much sooner than the owner, so that members that finish together do not trade chunks.
-constexpr double kMinStealGain = 1.5;
-// A disk is behind if it has more left than this multiple of the others' mean, plus a part of a disk's input.
-constexpr double kBehindFactor = 2;
-constexpr double kBehindFraction = 0.08;
-
 // A disk reads a few extents per seek, but in enough sequences to spread ordered input over the receivers.
 constexpr std::size_t kMaxExtentsPerSequence = 4;
 constexpr std::size_t kMinSequenceCount = 16;
-// What a slow disk leaves should be spread over its files, because each has other thieves.
+// A slow disk's reads should alternate between its files, because each has other sources.
 constexpr std::size_t kMinSequencesPerFile = 4;
 
 // Returns a step of about `fraction` x `count` that visits each of `count` indexes.
@@ -40,10 +34,9 @@ ChunkQueue::ChunkQueue(const InputLayout& input, std::size_t disk_count, const C
       chunks_per_extent_(sizes.chunks_per_extent),
       queues_(disk_count) {
   for (std::size_t index = 0; index < input.get_file_count(); ++index) {
-    if (input.is_owned(index) && !input.is_presorted(index)) add_file(index);
+    if (!input.is_presorted(index)) add_file(index);
   }
   for (std::size_t index = 0; index < disk_count; ++index) {
-    owned_bytes_ += get_first_read_bytes(index);
     if (!queues_[index].empty()) order_first_reads(index);
   }
 }
@@ -70,20 +63,6 @@ std::uint64_t ChunkQueue::get_second_read_bytes() const {
   return bytes;
 }
 
-bool ChunkQueue::is_disk_behind(std::size_t disk_index) const {
-  if (queues_.size() == 1) return false;
-  double other_bytes = 0;
-  for (std::size_t index = 0; index < queues_.size(); ++index) {
-    if (index != disk_index) other_bytes += static_cast<double>(get_first_read_bytes(index));
-  }
-  const auto disk_count = static_cast<double>(queues_.size());
-  const auto chunk_bytes =
-      static_cast<double>(chunks_per_extent_ * chunk_record_count_ * input_.get_spec().record_size());
-  return static_cast<double>(get_first_read_bytes(disk_index)) >
-         kBehindFactor * (other_bytes / (disk_count - 1) + chunk_bytes) +
-             kBehindFraction * static_cast<double>(owned_bytes_) / disk_count;
-}
-
 void ChunkQueue::interleave_steps(double leading_fraction) {
   for (std::size_t disk_index = 0; disk_index < queues_.size(); ++disk_index) {
     if (find_first_step(disk_index) != 0U) continue;
@@ -104,7 +83,12 @@ void ChunkQueue::interleave_steps(double leading_fraction) {
 }
 
 ChunkRead ChunkQueue::take(std::size_t disk_index) {
-  return remove(queues_[disk_index], queues_[disk_index].begin()->first, 0);
+  const ChunkRead read = peek(disk_index);
+  StepQueue& queue = queues_[disk_index].at(read.step);
+  queue.reads.pop_front();
+  queue.bytes -= input_.get_size(read.chunk);
+  if (queue.reads.empty()) queues_[disk_index].erase(read.step);
+  return read;
 }
 
 void ChunkQueue::add(const ChunkRead& read) {
@@ -151,67 +135,10 @@ std::vector<ChunkRead> ChunkQueue::take_first_reads(const Chunk& chunk) {
 
 void ChunkQueue::add_presorted_files(const PresortedIndex& index, const pb::RoundUpdate& update) {
   for (std::size_t file_index = 0; file_index < input_.get_file_count(); ++file_index) {
-    if (!input_.is_owned(file_index) || !input_.is_presorted(file_index)) continue;
+    if (!input_.is_presorted(file_index)) continue;
     for (const Chunk& chunk : list_chunks(file_index)) {
       add({.chunk = chunk, .step = index.find_step(chunk, update), .is_presorted = true});
     }
-  }
-}
-
-pb::StealResponse ChunkQueue::take_for_steal(const pb::StealRequest& request, std::span<const double> disk_rates) {
-  const std::set<std::uint64_t> file_ids(request.file_ids().begin(), request.file_ids().end());
-  const auto get_file_id = [&](const ChunkRead& read) { return input_.get_file(read.chunk.file_index).file_id(); };
-  double longest_seconds = 0;
-  DiskQueue* best_queue = nullptr;
-  std::size_t best_position = 0;
-  for (std::size_t index = 0; index < queues_.size(); ++index) {
-    const auto entry = queues_[index].find(request.step());
-    // In a later step a thief asks all owners at once, so only slow disks may give.
-    const bool is_slow = kMinStealGain * disk_rates[index] < request.disk_bytes_per_second();
-    if (entry == queues_[index].end() || (request.step() > 0 && !is_slow)) continue;
-    const std::deque<ChunkRead>& reads = entry->second.reads;
-    const auto position =
-        std::ranges::find_if(reads, [&](const ChunkRead& read) { return file_ids.contains(get_file_id(read)); });
-    if (position == reads.end()) continue;
-    const double seconds = static_cast<double>(entry->second.bytes) / disk_rates[index];
-    const double thief_seconds =
-        static_cast<double>(input_.get_size(position->chunk)) / request.disk_bytes_per_second();
-    if (seconds <= std::max(longest_seconds, kMinStealGain * thief_seconds)) continue;
-    longest_seconds = seconds;
-    best_queue = &queues_[index];
-    best_position = position - reads.begin();
-  }
-  if (best_queue == nullptr) return {};
-
-  const ChunkRead read = remove(*best_queue, request.step(), best_position);
-  pb::StealResponse response;
-  response.set_file_id(get_file_id(read));
-  response.set_first_record_index(read.chunk.first_record);
-  response.set_record_count(read.chunk.record_count);
-  response.set_tail_fraction(read.tail_fraction);
-  if (read.crc) response.set_crc(*read.crc);
-  response.set_is_presorted(read.is_presorted);
-  return response;
-}
-
-void ChunkQueue::add_stolen(const pb::StealResponse& response, std::uint32_t step) {
-  const std::size_t file_index = input_.find_file_index(response.file_id());
-  const std::uint64_t file_record_count = input_.get_file(file_index).record_count();
-  if (response.first_record_index() > file_record_count ||
-      response.record_count() > file_record_count - response.first_record_index()) {
-    throw CorruptionError("stolen chunk with first_record={} and record_count={} exceeds file {}",
-                          response.first_record_index(), response.record_count(), format_id(response.file_id()));
-  }
-  const std::uint64_t end = response.first_record_index() + response.record_count();
-  for (std::uint64_t first = response.first_record_index(); first < end;) {
-    const Chunk chunk = input_.make_chunk(file_index, first, std::min(end - first, chunk_record_count_));
-    ChunkRead read{.chunk = chunk,
-                   .step = step,
-                   .tail_fraction = response.tail_fraction(),
-                   .is_presorted = response.is_presorted()};
-    if (response.has_crc() && chunk.record_count == response.record_count()) read.crc = response.crc();
-    add(read);
-    first += chunk.record_count;
   }
 }
 
@@ -236,15 +163,6 @@ std::vector<Chunk> ChunkQueue::list_chunks(std::size_t file_index) const {
     first += chunks.emplace_back(input_.make_chunk(file_index, first, chunk_record_count_)).record_count;
   }
   return chunks;
-}
-
-ChunkRead ChunkQueue::remove(DiskQueue& queue, std::uint32_t step, std::size_t position) {
-  StepQueue& step_queue = queue.at(step);
-  const ChunkRead read = step_queue.reads[position];
-  step_queue.reads.erase(step_queue.reads.begin() + static_cast<std::ptrdiff_t>(position));
-  step_queue.bytes -= input_.get_size(read.chunk);
-  if (step_queue.reads.empty()) queue.erase(step);
-  return read;
 }
 
 // Orders sequences of extents by golden-ratio steps from an offset that differs for each member. If each file sweeps

@@ -21,11 +21,13 @@ struct ChunkRead {
   double tail_fraction = 1;
   // Of a first read that has been taken: it withholds the records from the cut of this step on, or none if zero.
   std::uint32_t cut_step = 0;
-  // Of a second read: the CRC-32 of the first, if any. A thief with smaller buffers divides a chunk, and has none; the
-  // tallies of the job's input and output still have to agree.
+  // Of a second read: the CRC-32 of the first, if any.
   std::optional<std::uint32_t> crc;
   // A first read in any step, and the chunk's only one. None of its records lies below the cut of that step.
   bool is_presorted = false;
+  // Of a read that has been taken. A fetch that repeats a read has the same ID.
+  std::uint64_t id = 0;
+  bool is_fetched = false;
 
   bool is_first_read() const { return step == 0 || is_presorted; }
 };
@@ -34,11 +36,11 @@ struct ChunkSizes {
   std::uint64_t record_count = 0;
   // An extent is a sequence of consecutive chunks that have the same step, so that its second read needs one seek.
   std::size_t chunks_per_extent = 1;
+  // The fetched chunks that may be in memory at a time.
+  std::size_t fetch_buffer_count = 1;
 };
 
 // The reads that this member still has to start, by disk and step. It does no I/O. Not thread-safe.
-//
-// Every chunk of an owned file is either taken here, or given to a thief.
 class ChunkQueue {
  public:
   // Queues the files that the member owns, except the presorted ones. `input` must outlive the queue.
@@ -49,26 +51,20 @@ class ChunkQueue {
   std::uint64_t get_queued_bytes(std::size_t disk_index, std::uint32_t last_step = UINT32_MAX) const;
   std::uint64_t get_first_read_bytes(std::size_t disk_index) const;
   std::uint64_t get_second_read_bytes() const;
-  // Returns whether the disk's first reads will end long after those of the member's other disks.
-  bool is_disk_behind(std::size_t disk_index) const;
 
   // Permutes the tail fractions of the first reads, except for the `leading_fraction` of the input that comes
   // first. Chunks that withhold much then alternate with those that withhold nothing, and the link has the same load
   // during the whole pass.
   void interleave_steps(double leading_fraction);
 
-  // Removes a read of the disk's earliest step. The disk must have one.
+  // These return and remove the next read of the disk's earliest step. The disk must have one.
+  const ChunkRead& peek(std::size_t disk_index) const { return queues_[disk_index].begin()->second.reads.front(); }
   ChunkRead take(std::size_t disk_index);
   void add(const ChunkRead& read);
   // Removes and returns the parts of the queued first reads that lie in `chunk`. Their other parts stay.
   std::vector<ChunkRead> take_first_reads(const Chunk& chunk);
   // Queues the presorted files that the member owns. `update` has the ranges.
   void add_presorted_files(const PresortedIndex& index, const pb::RoundUpdate& update);
-
-  // Serves a thief, from the disk that needs the longest to reach the end of the thief's step.
-  pb::StealResponse take_for_steal(const pb::StealRequest& request, std::span<const double> disk_rates);
-  // Queues what another member's take_for_steal() returned. Throws CorruptionError if the records do not exist.
-  void add_stolen(const pb::StealResponse& response, std::uint32_t step);
 
   // Call it when the ranges arrive.
   void move_shares_to_front();
@@ -83,14 +79,12 @@ class ChunkQueue {
 
   void add_file(std::size_t file_index);
   std::vector<Chunk> list_chunks(std::size_t file_index) const;
-  ChunkRead remove(DiskQueue& queue, std::uint32_t step, std::size_t position);
   void order_first_reads(std::size_t disk_index);
 
   const InputLayout& input_;
   const std::uint64_t chunk_record_count_;
   const std::size_t chunks_per_extent_;
   std::vector<DiskQueue> queues_;
-  std::uint64_t owned_bytes_ = 0;
 };
 
 }  // namespace pipesort::worker

@@ -20,9 +20,14 @@ InputLayout::InputLayout(const pb::RoundSpec& spec) : spec_(spec) {
   for (int index = 0; index < spec.input_files_size(); ++index) {
     const pb::InputFile& file = spec.input_files(index);
     validate_stripes(file);
-    can_steal_ |= file.owner_index() != spec.member_index();
+    has_other_sources_ &= is_share(index) || has_other_source(index);
     if (!file.has_first_rebuilt_record()) file_indexes_.emplace(file.file_id(), index);
   }
+}
+
+storage::DataFileInfo InputLayout::get_file_info(std::size_t file_index) const {
+  const pb::InputFile& file = get_file(file_index);
+  return {get_dataset(file_index).dataset_id(), file.file_id(), spec_.record_size(), file.record_count()};
 }
 
 std::size_t InputLayout::find_file_index(std::uint64_t file_id) const {
@@ -35,7 +40,8 @@ Chunk InputLayout::make_chunk(std::size_t file_index, std::uint64_t first_record
                               std::uint64_t max_record_count) const {
   const pb::InputFile& file = get_file(file_index);
   // A chunk of a share that ends inside a unit would cost each column another seek.
-  if (const std::uint64_t unit_count = file.unit_record_count(); unit_count > 0) {
+  if (const std::uint64_t unit_count = get_dataset(file_index).unit_record_count();
+      unit_count > 0 && is_share(file_index)) {
     const std::uint64_t unit_offset = (file.first_rebuilt_record() + first_record) % unit_count;
     const std::uint64_t aligned_end = round_down(unit_offset + max_record_count, unit_count);
     if (aligned_end > 0) max_record_count = aligned_end - unit_offset;

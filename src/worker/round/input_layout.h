@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "proto/sort_round.pb.h"
+#include "storage/storage_context.h"
 
 namespace pipesort::worker {
 
@@ -14,7 +15,7 @@ struct Chunk {
   std::uint64_t record_count = 0;
 };
 
-// The input files of which this member holds a replica, its shares of those that are rebuilt, and their ordinals.
+// The input files that this member owns, its shares of those that are rebuilt, and their ordinals.
 // Immutable.
 class InputLayout {
  public:
@@ -31,12 +32,21 @@ class InputLayout {
     return spec_.inputs(static_cast<int>(get_file(file_index).input_index()));
   }
   std::size_t get_disk_index(std::size_t file_index) const { return get_file(file_index).replica().disk_index(); }
-  bool is_owned(std::size_t file_index) const { return get_file(file_index).owner_index() == spec_.member_index(); }
-  // Returns whether the member holds replicas of files that others own.
-  bool can_steal() const { return can_steal_; }
+  bool is_share(std::size_t file_index) const { return get_file(file_index).has_first_rebuilt_record(); }
+  // Returns whether the file's only other source is its dataset's parity.
+  bool is_fetched_from_parity(std::size_t file_index) const {
+    return get_dataset(file_index).unit_record_count() > 0 && !is_share(file_index) &&
+           get_file(file_index).other_replicas().empty();
+  }
+  bool has_other_source(std::size_t file_index) const {
+    return is_fetched_from_parity(file_index) || !get_file(file_index).other_replicas().empty();
+  }
+  // Returns whether each file is a share or has another source.
+  bool has_other_sources() const { return has_other_sources_; }
+  storage::DataFileInfo get_file_info(std::size_t file_index) const;
   // Returns whether the file's chunks can wait for the merges. Rebuilding is too slow for that.
   bool is_presorted(std::size_t file_index) const {
-    return get_dataset(file_index).is_presorted() && !get_file(file_index).has_first_rebuilt_record();
+    return get_dataset(file_index).is_presorted() && !is_share(file_index);
   }
   // Throws CorruptionError if the member holds no such file.
   std::size_t find_file_index(std::uint64_t file_id) const;
@@ -50,7 +60,7 @@ class InputLayout {
  private:
   const pb::RoundSpec& spec_;
   std::unordered_map<std::uint64_t, std::size_t> file_indexes_;
-  bool can_steal_ = false;
+  bool has_other_sources_ = true;
 };
 
 }  // namespace pipesort::worker

@@ -18,11 +18,9 @@ std::size_t choose_piece_bytes(std::uint64_t unit_record_count, std::size_t reco
 }  // namespace
 
 InputRebuilder::InputRebuilder(const storage::StorageContext& context, const InputLayout& input,
-                               const plan::RebuildSettings& settings, const std::atomic<bool>& may_borrow,
-                               const std::stop_token& stop)
+                               const plan::RebuildSettings& settings, const std::stop_token& stop)
     : context_(context),
       input_(input),
-      may_borrow_(may_borrow),
       max_piece_bytes_(settings.piece_bytes),
       output_pool_(std::make_shared<BufferPool>(context.arena, storage::get_rebuild_capacity(settings.piece_bytes),
                                                 settings.output_buffer_count, stop)),
@@ -35,9 +33,9 @@ InputRebuilder::InputRebuilder(const storage::StorageContext& context, const Inp
   }
 }
 
-storage::PendingRead InputRebuilder::read(const Chunk& chunk, Buffer buffer) const {
+storage::PendingRead InputRebuilder::read(const Chunk& chunk, Buffer buffer, storage::SlowDisks slow_disks) const {
   buffer.resize(input_.get_size(chunk));
-  return {std::move(buffer), std::bind_front(&InputRebuilder::rebuild_chunk, this, chunk)};
+  return {std::move(buffer), std::bind_front(&InputRebuilder::rebuild_chunk, this, chunk, std::move(slow_disks))};
 }
 
 std::shared_ptr<storage::ParitySources> InputRebuilder::find_sources(const pb::InputFile& share) const {
@@ -48,20 +46,46 @@ std::shared_ptr<storage::ParitySources> InputRebuilder::find_sources(const pb::I
   return entry->second;
 }
 
-void InputRebuilder::rebuild_chunk(const Chunk& chunk, MutableBytes records, const std::stop_token& stop) const {
+Buffer InputRebuilder::rebuild_requested_piece(const pb::RebuildRequest& request, const std::stop_token& stop) const {
+  storage::ParitySources sources(context_, std::make_shared<pb::Manifest>(request.manifest()), request.addresses());
+  const pb::DataFile* file = sources.get_index().find_file(request.file_id());
+  if (file == nullptr) throw UnavailableError("input file {} is in no parity group", format_id(request.file_id()));
+  const std::uint64_t unit_bytes = sources.get_index().get_unit_size();
+  const std::uint64_t max_size = std::min(max_piece_bytes_, unit_bytes - request.offset() % unit_bytes);
+  if (request.size() == 0 || request.size() > max_size) {
+    throw InvalidInputError("size={} at offset={} is not in [1, {}]", request.size(), request.offset(), max_size);
+  }
+  sources.set_slow_disks(request.slow_disks());
+  sources.make_reads_urgent();
+  return rebuild_piece(sources, {file, request.offset(), request.size()}, stop);
+}
+
+std::vector<InputPiece> InputRebuilder::list_pieces(const Chunk& chunk) const {
+  const std::size_t record_size = input_.get_spec().record_size();
+  const std::uint64_t unit_record_count = input_.get_dataset(chunk.file_index).unit_record_count();
+  const std::uint64_t unit_bytes = unit_record_count * record_size;
+  const std::size_t piece_bytes = choose_piece_bytes(unit_record_count, record_size, max_piece_bytes_);
+  const std::uint64_t start =
+      (input_.get_file(chunk.file_index).first_rebuilt_record() + chunk.first_record) * record_size;
+  const std::uint64_t end = start + input_.get_size(chunk);
+  std::vector<InputPiece> pieces;
+  for (std::uint64_t offset = start; offset < end; offset += pieces.back().size) {
+    const std::uint64_t unit_offset = offset % unit_bytes;
+    pieces.push_back(
+        {offset, std::min({end - offset, unit_bytes - unit_offset, piece_bytes - unit_offset % piece_bytes})});
+  }
+  return pieces;
+}
+
+void InputRebuilder::rebuild_chunk(const Chunk& chunk, const storage::SlowDisks& slow_disks, MutableBytes records,
+                                   const std::stop_token& stop) const {
   const pb::InputFile& share = input_.get_file(chunk.file_index);
   const std::shared_ptr<storage::ParitySources> sources = find_sources(share);
+  sources->set_slow_disks(slow_disks);
   const pb::DataFile* file = sources->get_index().find_file(share.file_id());
-  const std::size_t record_size = input_.get_spec().record_size();
-  const std::uint64_t unit_bytes = sources->get_index().get_unit_size();
-  const std::size_t piece_bytes = choose_piece_bytes(unit_bytes / record_size, record_size, max_piece_bytes_);
-  for (std::uint64_t offset = (share.first_rebuilt_record() + chunk.first_record) * record_size; !records.empty();) {
-    const std::uint64_t unit_offset = offset % unit_bytes;
-    const std::size_t size =
-        std::min({records.size(), unit_bytes - unit_offset, piece_bytes - unit_offset % piece_bytes});
-    std::ranges::copy(rebuild_piece(*sources, {file, offset, size}, stop).get_bytes(), records.begin());
-    records = records.subspan(size);
-    offset += size;
+  for (const InputPiece& piece : list_pieces(chunk)) {
+    std::ranges::copy(rebuild_piece(*sources, {file, piece.offset, piece.size}, stop).get_bytes(), records.begin());
+    records = records.subspan(piece.size);
   }
 }
 
@@ -69,8 +93,8 @@ Buffer InputRebuilder::rebuild_piece(storage::ParitySources& sources, const stor
                                      const std::stop_token& stop) const {
   storage::PieceRebuild rebuild(sources, piece, output_pool_->acquire(stop));
   while (true) {
-    while (!rebuild.start_reads(*column_pool_) && may_borrow_) {
-      // Before its merge, a round has memory to spare.
+    while (!rebuild.start_reads(*column_pool_)) {
+      // The memory for fetches is usually idle, and before the merge so is that for the output.
       Buffer buffer = context_.arena->try_borrow(storage::get_rebuild_capacity(max_piece_bytes_));
       if (!buffer) break;
       rebuild.start_next_read(std::move(buffer));

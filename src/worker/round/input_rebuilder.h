@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <memory>
 
@@ -11,28 +10,40 @@
 
 namespace pipesort::worker {
 
-// Reads this member's shares of the input files that no member can scan. Thread-safe.
+// Bytes of a data file that lie in one unit.
+struct InputPiece {
+  std::uint64_t offset = 0;
+  std::size_t size = 0;
+};
+
+// Rebuilds input from parity: this member's shares of the files that no member can scan, and the pieces that other
+// members request. Thread-safe.
 class InputRebuilder {
  public:
-  // Waits until the arena of `context` has room for the buffers. It borrows more while `may_borrow` is true. That
-  // flag and `input` must outlive the object.
+  // Waits until the arena of `context` has room for the buffers, and borrows more where it can. `input` must outlive
+  // the object.
   InputRebuilder(const storage::StorageContext& context, const InputLayout& input,
-                 const plan::RebuildSettings& settings, const std::atomic<bool>& may_borrow,
-                 const std::stop_token& stop);
+                 const plan::RebuildSettings& settings, const std::stop_token& stop);
 
-  // The chunk is rebuilt when the caller waits for it. That throws UnavailableError if too many columns are lost.
-  // `buffer` needs room for the records.
-  storage::PendingRead read(const Chunk& chunk, Buffer buffer) const;
+  // The chunk of a share is rebuilt when the caller waits for it. That throws UnavailableError if too many columns are
+  // lost. `buffer` needs room for the records.
+  storage::PendingRead read(const Chunk& chunk, Buffer buffer, storage::SlowDisks slow_disks) const;
+
+  // Throws UnavailableError, InvalidInputError or CorruptionError for a bad request, and CancelledError.
+  Buffer rebuild_requested_piece(const pb::RebuildRequest& request, const std::stop_token& stop) const;
+
+  // Divides a chunk of a dataset with parity into pieces that fit the buffers.
+  std::vector<InputPiece> list_pieces(const Chunk& chunk) const;
 
  private:
   std::shared_ptr<storage::ParitySources> find_sources(const pb::InputFile& share) const;
-  void rebuild_chunk(const Chunk& chunk, MutableBytes records, const std::stop_token& stop) const;
+  void rebuild_chunk(const Chunk& chunk, const storage::SlowDisks& slow_disks, MutableBytes records,
+                     const std::stop_token& stop) const;
   Buffer rebuild_piece(storage::ParitySources& sources, const storage::FileRange& piece,
                        const std::stop_token& stop) const;
 
   const storage::StorageContext context_;
   const InputLayout& input_;
-  const std::atomic<bool>& may_borrow_;
   const std::size_t max_piece_bytes_;
   // Separate pools, so that a piece that has its output never waits for one that has none.
   const std::shared_ptr<BufferPool> output_pool_;

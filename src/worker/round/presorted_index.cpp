@@ -11,7 +11,7 @@ PresortedIndex::PresortedIndex(const InputLayout& input) : input_(input) {
   // By input index, and then by ordinal.
   std::map<std::uint32_t, std::map<std::uint64_t, Chunk>> stripes;
   for (std::size_t index = 0; index < input.get_file_count(); ++index) {
-    if (!input.is_owned(index) || !input.is_presorted(index)) continue;
+    if (!input.is_presorted(index)) continue;
     for (std::uint64_t first = 0; first < input.get_file(index).record_count();) {
       const Chunk stripe = input.make_chunk(index, first, UINT64_MAX);
       stripes[input.get_file(index).input_index()].emplace(input.get_first_ordinal(stripe), stripe);

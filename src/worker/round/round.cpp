@@ -1,10 +1,15 @@
 #include "worker/round/round.h"
 
 #include "io/disk_set.h"
+#include "storage/buffers.h"
 #include "storage/manifest_layout.h"
+#include "util/logging.h"
 
 namespace pipesort::worker {
 namespace {
+
+// Each report repeats them. A failed disk is reported by its worker anyway.
+constexpr std::size_t kMaxReportedReplicaCount = 16;
 
 // Validates `spec`, and gives the members of its parity plan their names and addresses.
 pb::RoundSpec resolve_spec(pb::RoundSpec spec) {
@@ -28,6 +33,10 @@ std::size_t get_output_replica_count(const pb::RoundSpec& spec) {
   return spec.output_candidates().empty() ? 1 : std::max(1, spec.output_candidates(0).targets().size());
 }
 
+bool has_input_replicas(const pb::RoundSpec& spec) {
+  return std::ranges::any_of(spec.input_files(), &pb::InputFile::other_replicas_size);
+}
+
 }  // namespace
 
 Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
@@ -42,18 +51,55 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
             .parity_unit_bytes = spec.parity().unit_record_count() * spec.record_size(),
             .input_unit_bytes = spec.input_unit_bytes(),
             .has_rebuilt_input = spec.has_rebuilt_input(),
+            .has_input_replicas = has_input_replicas(spec),
             .min_memory_bytes = spec.min_memory_bytes(),
             .relay = relay_topology ? std::optional(relay_topology->get_shape(spec.member_index())) : std::nullopt,
             .may_reread = spec.may_reread()},
       settings(plan::choose_pipeline_settings(context.hardware, shape)),
       input(*context.storage.store, spec),
-      state({.machine = RoundMachine(input, context.disks->get_disk_count(),
-                                     {settings.chunk_bytes / spec.record_size(), settings.chunks_per_extent})}) {}
+      state({.machine = RoundMachine(
+                 input, context.disks->get_disk_count(),
+                 {settings.chunk_bytes / spec.record_size(), settings.chunks_per_extent, settings.fetch_buffer_count}),
+             .read_counts = std::vector<std::size_t>(context.disks->get_disk_count())}) {}
 
 storage::PendingRead Round::read_chunk(const Chunk& chunk, Buffer buffer, storage::ReadMode mode) const {
-  if (input.get_file(chunk.file_index).has_first_rebuilt_record())
-    return rebuilder.value().read(chunk, std::move(buffer));
+  if (input.is_share(chunk.file_index)) return rebuilder.value().read(chunk, std::move(buffer), list_slow_disks());
   return input.read(chunk, std::move(buffer), mode);
+}
+
+Buffer Round::fetch_chunk(const Chunk& chunk, const std::stop_token& stop) {
+  const std::size_t capacity = storage::get_read_capacity(input.get_size(chunk));
+  if (input.has_other_source(chunk.file_index)) {
+    try {
+      return fetcher.value().fetch_chunk(chunk, context.storage.arena->allocate(capacity, stop), list_slow_disks(),
+                                         stop);
+    } catch (const UnavailableError& error) {
+      spdlog::warn("fetch_failed error={}", quote_log_value(error.what()));
+      state.modify(
+          [&](RoundState& locked) { locked.machine.get_sender().get_policy().avoid_fetching(chunk.file_index); });
+    }
+  }
+  storage::RecordBlock block =
+      read_chunk(chunk, context.storage.arena->allocate(capacity, stop), storage::ReadMode::kVerifiedUrgent).wait(stop);
+  return storage::slice_buffer(std::make_shared<Buffer>(std::move(block.buffer)), block.records);
+}
+
+void Round::bypass_bad_replica(std::size_t file_index, const storage::BadReplicaError& error) {
+  if (!input.has_other_source(file_index)) throw error;
+  state.modify([&](RoundState& locked) {
+    std::vector<pb::BypassedReplica>& replicas = locked.bypassed_replicas;
+    if (replicas.size() == kMaxReportedReplicaCount ||
+        std::ranges::count(replicas, error.get_file_id(), &pb::BypassedReplica::file_id) > 0) {
+      return;
+    }
+    replicas.emplace_back().set_file_id(error.get_file_id());
+    replicas.back().set_error(error.what());
+  });
+}
+
+storage::SlowDisks Round::list_slow_disks() const {
+  return state.read(
+      [](const RoundState& locked) { return locked.machine.get_sender().get_policy().get_advice().slow_disks(); });
 }
 
 double Round::get_seek_seconds() const {

@@ -5,7 +5,7 @@
 #include "exchange/relay_topology.h"
 #include "plan/pipeline_settings.h"
 #include "record/sort_key.h"
-#include "worker/round/input_rebuilder.h"
+#include "worker/round/input_fetcher.h"
 #include "worker/round/round_input.h"
 #include "worker/round/round_state.h"
 #include "worker/task.h"
@@ -25,6 +25,12 @@ struct Round {
 
   // Reads a replica, or rebuilds from parity.
   storage::PendingRead read_chunk(const Chunk& chunk, Buffer buffer, storage::ReadMode mode) const;
+  // Returns the verified records of a chunk from its other sources, or else from its own replica after all. Waits for
+  // memory. Throws like PendingRead::wait().
+  Buffer fetch_chunk(const Chunk& chunk, const std::stop_token& stop);
+  // Reports `error` to the coordinator if the file has another source, and otherwise throws it.
+  void bypass_bad_replica(std::size_t file_index, const storage::BadReplicaError& error);
+  storage::SlowDisks list_slow_disks() const;
   std::chrono::milliseconds get_failure_timeout() const {
     return std::chrono::duration_cast<std::chrono::milliseconds>(context.storage.failure_timeout);
   }
@@ -43,6 +49,8 @@ struct Round {
   std::atomic<bool> has_run_store = false;
   // Present if the input has parity, once the task runs.
   std::optional<InputRebuilder> rebuilder;
+  // Present once the task runs.
+  std::optional<InputFetcher> fetcher;
   SharedRoundState state;
 };
 

@@ -23,10 +23,7 @@ storage::PendingRead RoundInput::read(const Chunk& chunk, Buffer buffer, storage
 }
 
 storage::ReplicaReader RoundInput::create_reader(std::size_t file_index) const {
-  const pb::InputFile& file = get_file(file_index);
-  return {store_,
-          {get_dataset(file_index).dataset_id(), file.file_id(), get_spec().record_size(), file.record_count()},
-          file.replica()};
+  return {store_, get_file_info(file_index), get_file(file_index).replica()};
 }
 
 }  // namespace pipesort::worker

@@ -7,7 +7,7 @@
 
 namespace pipesort::worker {
 
-// Reads the input files of which this member holds a replica. Thread-safe.
+// Reads the input files that this member owns, from its disks. Thread-safe.
 class RoundInput : public InputLayout {
  public:
   // `spec` must outlive this object. Throws as InputLayout does.

@@ -33,7 +33,14 @@ RoundMachine::RoundMachine(const InputLayout& input, std::size_t disk_count, con
 void RoundMachine::apply_update(const pb::RoundUpdate& update) {
   validate_update(update, spec_);
   if (!has_ranges() && !update.ranges().empty()) sender_.set_ranges(update);
-  update_ = update;
+  pb::RoundUpdate previous = std::exchange(update_, update);
+  if (update.ranges().empty()) {
+    update_.mutable_ranges()->Swap(previous.mutable_ranges());
+    update_.mutable_reread()->Swap(previous.mutable_reread());
+  }
+  sender_.get_policy().set_advice(update.read_advice());
+  if (update.has_parity_groups()) sender_.set_has_parity_groups();
+  update_.clear_parity_groups();
   if (has_ranges()) phase_ = std::max(phase_, pb::RoundProgress::exchange);
 }
 
@@ -127,8 +134,7 @@ void RoundMachine::fill_progress(pb::RoundProgress& progress) const {
   progress.set_completed_step_count(std::min(status_.completed_step_count, update_.reread().step_count() + 1));
   sender_.fill_progress(progress);
   if (update_.is_truncated()) return;
-  std::set<std::uint32_t> member_indexes = silent_member_indexes_;
-  member_indexes.insert(status_.unreachable_member_indexes.begin(), status_.unreachable_member_indexes.end());
+  const auto& member_indexes = status_.unreachable_member_indexes;
   progress.mutable_unreachable_member_indexes()->Add(member_indexes.begin(), member_indexes.end());
 }
 

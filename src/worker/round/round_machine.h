@@ -39,8 +39,6 @@ class RoundMachine {
   // Throws CorruptionError if the ranges or cuts do not match the members.
   void apply_update(const pb::RoundUpdate& update);
   void apply_exchange_status(const exchange::ExchangeStatus& status);
-  // A member did not answer a steal request.
-  void add_silent_member(std::uint32_t member_index) { silent_member_indexes_.insert(member_index); }
 
   const pb::RoundUpdate& get_update() const { return update_; }
   bool has_ranges() const { return !update_.ranges().empty(); }
@@ -78,7 +76,6 @@ class RoundMachine {
   SendMachine sender_;
   pb::RoundUpdate update_;
   exchange::ExchangeStatus status_;
-  std::set<std::uint32_t> silent_member_indexes_;
   pb::RoundProgress::Phase phase_ = pb::RoundProgress::sample;
 
   // The completed step count and page count of each status whose pages are not all sorted yet.

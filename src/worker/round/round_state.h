@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <list>
-#include <map>
 #include <optional>
 
 #include "util/mutex.h"
@@ -17,8 +16,9 @@ struct RoundState {
   // Kept until the ranges arrive, because a report can be lost with its connection.
   std::optional<pb::SampleSummary> sample;
   bool is_sample_reported = false;
-  // Bytes per second to plan with, by disk index. A disk gets its entry after its first reads.
-  std::map<std::size_t, double> disk_rates;
+  // By disk index: the chunks that it has read, or failed to read.
+  std::vector<std::size_t> read_counts;
+  std::vector<pb::BypassedReplica> bypassed_replicas;
   std::optional<pb::RoundResult> result;
 };
 

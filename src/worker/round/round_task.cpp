@@ -3,7 +3,9 @@
 #include "storage/parity/holder.h"
 #include "util/thread_group.h"
 #include "worker/peer_memory.h"
+#include "worker/round/disk_monitor.h"
 #include "worker/round/range_builder.h"
+#include "worker/round/rebuild_server.h"
 #include "worker/round/sampler.h"
 #include "worker/round/scanner.h"
 
@@ -58,12 +60,15 @@ class RoundTask final : public Task {
   void run(const std::stop_token& stop) override {
     round_.context.peer_memory->resize(round_.settings.peer_heap_bytes, stop);
     if (round_.spec.input_unit_bytes() > 0) {
-      round_.rebuilder.emplace(round_.context.storage, round_.input, round_.settings.rebuild, round_.has_run_store,
-                               stop);
+      round_.rebuilder.emplace(round_.context.storage, round_.input, round_.settings.rebuild, stop);
+      rebuild_server_.emplace(*round_.context.round_service, round_.spec.round_id(), *round_.rebuilder,
+                              round_.settings.rebuild.output_buffer_count);
     }
+    round_.fetcher.emplace(round_.context.storage, round_.input, round_.rebuilder ? &*round_.rebuilder : nullptr);
     pipeline_.emplace(round_, stop);
     has_pipeline_ = true;
     ThreadGroup threads(stop);
+    threads.spawn("disk-monitor", std::bind_front(monitor_disks, std::ref(round_)));
     threads.spawn("scan", [&](const std::stop_token& thread_stop) { pipeline_->scanner.run(thread_stop); });
     threads.spawn("build", [&](const std::stop_token& thread_stop) { build_result(thread_stop); });
     threads.join();
@@ -75,6 +80,7 @@ class RoundTask final : public Task {
   void update(const pb::TaskUpdate& task_update) override {
     if (!has_pipeline_) return;
     const pb::RoundUpdate& update = task_update.round();
+    if (update.has_parity_groups()) round_.fetcher.value().set_parity_groups(update.parity_groups());
     round_.state.modify([&](RoundState& state) { state.machine.apply_update(update); });
     if (update.is_truncated()) {
       pipeline_->exchange.close();
@@ -89,6 +95,7 @@ class RoundTask final : public Task {
     round_.state.modify([&](RoundState& state) {
       state.machine.fill_progress(progress);
       progress.set_work_bytes(progress.work_bytes() + progress.reread_record_count() * round_.spec.record_size());
+      progress.mutable_bypassed_replicas()->Add(state.bypassed_replicas.begin(), state.bypassed_replicas.end());
       if (state.sample && (is_first_report || !state.is_sample_reported)) *report.mutable_sample() = *state.sample;
       state.is_sample_reported = true;
       if (state.result) *report.mutable_round_result() = *state.result;
@@ -109,6 +116,7 @@ class RoundTask final : public Task {
   }
 
   Round round_;
+  std::optional<RebuildServer> rebuild_server_;
   std::optional<Pipeline> pipeline_;
   std::atomic<bool> has_pipeline_ = false;
 };

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <cmath>
-#include <deque>
 #include <map>
 
 #include "io/disk_set.h"
@@ -12,6 +11,7 @@
 #include "sort/partition/sample.h"
 #include "util/random_id.h"
 #include "worker/round/presorted_index.h"
+#include "worker/round/sample_reader.h"
 
 namespace pipesort::worker {
 namespace {
@@ -38,7 +38,7 @@ class Sampler {
  public:
   explicit Sampler(Round& round) : round_(round), member_count_(round.spec.members().size()) {
     for (std::size_t index = 0; index < round.input.get_file_count(); ++index) {
-      if (!round.input.is_owned(index) || round.input.get_file(index).record_count() == 0) continue;
+      if (round.input.get_file(index).record_count() == 0) continue;
       scan_record_count_ += round.input.get_file(index).record_count();
       if (round.input.is_presorted(index)) continue;
       file_indexes_by_first_record_.emplace(record_count_, index);
@@ -63,55 +63,30 @@ class Sampler {
     }
     if (!presorted_index_) probe_presorted_files(stop);
     presorted_index_->summarize(summary);
-    round_.state.wait(stop, [&](const RoundState& state) {
-      return state.disk_rates.size() == round_.context.disks->get_disk_count();
-    });
+    for (std::size_t index = 0; index < round_.context.disks->get_disk_count(); ++index)
+      round_.state.wait(stop, [&](const RoundState& state) { return is_disk_measured(index, state); });
     *summary.mutable_capacity() = measure_capacity();
     return summary;
   }
 
  private:
-  // A part of a sample block, and where its keys go.
-  struct Piece {
-    Chunk chunk;
-    std::size_t key_index = 0;
-  };
-
   // A wrong key would make a receiver drop records and fail the proof, so these reads are verified, unlike a sample's.
   void probe_presorted_files(const std::stop_token& stop) {
     PresortedIndex& index = presorted_index_.emplace(round_.input);
-    std::vector<Piece> pieces;
+    std::vector<SamplePiece> pieces;
     for (const Chunk& probe : index.get_probes()) pieces.push_back({probe});
     if (pieces.empty()) return;
     std::ranges::shuffle(pieces, random_);
     const std::size_t max_key_size = std::min(kClusterSplitterBytes / member_count_, kMaxProbeBytes / pieces.size());
     const std::size_t key_size = std::min(round_.format.get_sort_key_size(), std::max(kShortKeySize, max_key_size));
-    read_pieces(pieces, storage::get_read_capacity(round_.spec.record_size()), storage::ReadMode::kVerified, stop,
-                [&](const Piece& piece, Bytes record) {
-                  std::string key(key_size, '\0');
-                  round_.format.encode(record.data(), round_.input.get_first_ordinal(piece.chunk), 0,
-                                       std::as_writable_bytes(std::span(key)));
-                  index.set_sort_key(piece.chunk, std::move(key));
-                });
+    read_sample_pieces(round_, pieces, storage::get_read_capacity(round_.spec.record_size()),
+                       storage::ReadMode::kVerified, stop, [&](const SamplePiece& piece, Bytes record) {
+                         std::string key(key_size, '\0');
+                         round_.format.encode(record.data(), round_.input.get_first_ordinal(piece.chunk), 0,
+                                              std::as_writable_bytes(std::span(key)));
+                         index.set_sort_key(piece.chunk, std::move(key));
+                       });
     round_.state.modify([&](RoundState& state) { state.machine.get_sender().set_presorted_index(index); });
-  }
-
-  void read_pieces(std::span<const Piece> pieces, std::size_t buffer_size, storage::ReadMode mode,
-                   const std::stop_token& stop, const std::function<void(const Piece&, Bytes)>& store_records) {
-    const std::size_t buffer_count =
-        std::clamp<std::size_t>(get_memory_bytes() / buffer_size, 1, plan::kFirstStageBlockCount);
-    std::deque<std::pair<Piece, storage::PendingRead>> reads;
-    const auto store_oldest_read = [&] {
-      auto& [piece, read] = reads.front();
-      store_records(piece, read.wait(stop).records);
-      reads.pop_front();
-    };
-    for (const Piece& piece : pieces) {
-      if (reads.size() == buffer_count) store_oldest_read();
-      reads.emplace_back(
-          piece, round_.read_chunk(piece.chunk, round_.context.storage.arena->allocate(buffer_size, stop), mode));
-    }
-    while (!reads.empty()) store_oldest_read();
   }
 
   pb::SampleSummary summarize_blocks(std::uint64_t block_count, const std::stop_token& stop) {
@@ -119,7 +94,8 @@ class Sampler {
     std::optional<sort::Sample> sample(read_sample(block_count, std::min(sort_key_size, kShortKeySize), stop));
     if (sort_key_size > kShortKeySize && sample->has_many_ties()) {
       sample.reset();
-      const std::size_t max_key_size = std::min(kClusterSplitterBytes / member_count_, get_memory_bytes() / 4);
+      const std::size_t max_key_size =
+          std::min(kClusterSplitterBytes / member_count_, get_sample_memory_bytes(round_) / 4);
       sample.emplace(read_sample(block_count, std::min(sort_key_size, max_key_size), stop));
     }
     // The quantiles' rounding adds a relative error of sqrt(member_count / 6) / quantile_count to a range.
@@ -134,14 +110,11 @@ class Sampler {
     return summary;
   }
 
-  // The keys and the read buffers each take this much of the memory that will later hold runs.
-  std::size_t get_memory_bytes() const { return round_.settings.run_memory_bytes / 3; }
-
   sort::Sample read_sample(std::uint64_t block_count, std::size_t key_size, const std::stop_token& stop) {
     const std::size_t record_size = round_.spec.record_size();
     const std::size_t key_count =
         std::min(std::clamp(round_.settings.run_memory_bytes / (16 * kKiB), kMinKeyCount, kMaxKeyCount),
-                 get_memory_bytes() / key_size);
+                 get_sample_memory_bytes(round_) / key_size);
     block_count = std::min(block_count, key_count);
     const std::uint64_t records_per_block =
         std::clamp<std::uint64_t>(kMaxBlockBytes / record_size, 1, std::min(key_count, record_count_) / block_count);
@@ -149,18 +122,18 @@ class Sampler {
     sort::Sample sample(round_.format, key_size, block_count, records_per_block,
                         arena->allocate(block_count * records_per_block * key_size, stop));
 
-    read_pieces(choose_pieces(block_count, records_per_block),
-                storage::get_sample_read_capacity(records_per_block * record_size), storage::ReadMode::kSample, stop,
-                [&](const Piece& piece, Bytes records) {
-                  sample.store_records(piece.key_index, records, round_.input.get_first_ordinal(piece.chunk));
-                });
+    read_sample_pieces(round_, choose_pieces(block_count, records_per_block),
+                       storage::get_sample_read_capacity(records_per_block * record_size), storage::ReadMode::kSample,
+                       stop, [&](const SamplePiece& piece, Bytes records) {
+                         sample.store_records(piece.key_index, records, round_.input.get_first_ordinal(piece.chunk));
+                       });
     sample.sort();
     return sample;
   }
 
   // Places one block at a random position in each stratum. The result is shuffled, so that all disks work at once.
-  std::vector<Piece> choose_pieces(std::uint64_t block_count, std::uint64_t records_per_block) {
-    std::vector<Piece> pieces;
+  std::vector<SamplePiece> choose_pieces(std::uint64_t block_count, std::uint64_t records_per_block) {
+    std::vector<SamplePiece> pieces;
     const std::vector<std::uint64_t> starts =
         sort::choose_block_starts(record_count_, block_count, records_per_block, group_size_, random_);
     for (std::uint64_t block = 0; block < block_count; ++block) {
@@ -177,7 +150,24 @@ class Sampler {
   }
 
   double get_disk_rate(std::size_t disk_index) const {
-    return round_.state.read([&](const RoundState& state) { return state.disk_rates.at(disk_index); });
+    const io::Disk& disk = round_.context.disks->get_disk(disk_index);
+    return plan::estimate_sustained_rate(disk.get_bytes_per_second(), disk.get_rates());
+  }
+
+  // One stall makes a disk seem slow, and with a single source all members would then spill. Such a rate therefore
+  // counts only if it lasts until the disk has filled all its buffers.
+  bool is_disk_measured(std::size_t disk_index, const RoundState& state) const {
+    const plan::PipelineSettings& settings = round_.settings;
+    const SendMachine& sender = state.machine.get_sender();
+    const std::size_t read_count = state.read_counts[disk_index];
+    if (read_count >= settings.chunk_buffers_per_disk + settings.early_chunk_buffers_per_disk ||
+        !sender.has_read(disk_index)) {
+      return true;
+    }
+    const bool has_read_request = (read_count + 1) * settings.chunk_bytes > settings.request_bytes;
+    if (round_.input.has_other_sources()) return has_read_request || sender.get_policy().is_stalled(disk_index);
+    const pb::DiskRates calibration = round_.context.disks->get_disk(disk_index).get_rates();
+    return has_read_request && get_disk_rate(disk_index) >= calibration.read_bytes_per_second();
   }
 
   double estimate_node_rate() const {
@@ -195,11 +185,10 @@ class Sampler {
     capacity.set_link_bytes_per_second(round_.context.hardware.link_bytes_per_second());
     capacity.set_has_duplex_disks(plan::has_duplex_disks(round_.context.hardware));
     capacity.set_retained_bytes(plan::estimate_retained_bytes(round_.format, round_.settings, round_.shape));
-    capacity.set_can_steal(round_.input.can_steal());
+    capacity.set_has_other_sources(round_.input.has_other_sources());
     capacity.set_scan_bytes(scan_record_count_ * round_.spec.record_size());
     std::vector<double> scan_seconds(disks.get_disk_count());
     for (std::size_t index = 0; index < round_.input.get_file_count(); ++index) {
-      if (!round_.input.is_owned(index)) continue;
       const std::size_t disk_index = round_.input.get_disk_index(index);
       const auto bytes = static_cast<double>(round_.input.get_file(index).record_count() * round_.spec.record_size());
       scan_seconds.at(disk_index) += bytes / get_disk_rate(disk_index);

@@ -15,14 +15,11 @@ constexpr double kProbeFraction = 0.1;
 }  // namespace
 
 SendMachine::SendMachine(const InputLayout& input, std::size_t disk_count, const ChunkSizes& sizes)
-    : input_(input), queue_(input, disk_count, sizes), disks_(disk_count) {
-  for (std::size_t index = 0; index < input.get_file_count(); ++index) {
-    if (input.is_owned(index)) continue;
-    const pb::InputFile& file = input.get_file(index);
-    disks_.at(input.get_disk_index(index)).file_ids_by_owner[file.owner_index()].push_back(file.file_id());
-  }
-  for (DiskState& disk : disks_) enter_step(disk, 0);
-}
+    : input_(input),
+      queue_(input, disk_count, sizes),
+      disks_(disk_count),
+      policy_(input, disk_count, sizes.chunks_per_extent * sizes.record_count * input.get_spec().record_size()),
+      free_fetch_buffer_count_(sizes.fetch_buffer_count) {}
 
 void SendMachine::set_ranges(const pb::RoundUpdate& update) {
   has_ranges_ = true;
@@ -43,28 +40,97 @@ void SendMachine::set_completed_step_count(std::uint32_t count) {
   advance_steps();
 }
 
-bool SendMachine::has_disk_work(std::size_t disk_index) const {
-  return has_read(disk_index) || has_steal_candidates(disk_index);
+void SendMachine::advance_time(double seconds, std::span<const double> disk_rates) {
+  policy_.advance_time(seconds, disk_rates);
+  if (const ChunkRead* read = find_fetch(/*may_use_parity=*/true)) prepare_fetch(read->chunk.file_index);
 }
 
-std::optional<ChunkRead> SendMachine::take_read(std::size_t disk_index) {
-  if (!has_read(disk_index)) return std::nullopt;
-  // A second read on a disk that is behind would pace every merge, and the other disks have time to spill.
-  const bool may_withhold = !queue_.is_disk_behind(disk_index);
+bool SendMachine::prepare_fetch(std::size_t file_index) {
+  if (!input_.is_fetched_from_parity(file_index)) return true;
+  needs_parity_groups_ = true;
+  return has_parity_groups_;
+}
+
+// A disk starts a read if it can do half of it in time.
+bool SendMachine::has_read(std::size_t disk_index) const {
+  if (!has_due_read(disk_index)) return false;
+  const ChunkRead& read = queue_.peek(disk_index);
+  const bool can_fetch = has_parity_groups_ || !input_.is_fetched_from_parity(read.chunk.file_index);
+  return !can_fetch || !policy_.should_fetch(read, input_.get_size(read.chunk) / 2);
+}
+
+ChunkRead SendMachine::take_read(std::size_t disk_index) {
+  assert(has_read(disk_index));
   ChunkRead read = queue_.take(disk_index);
-  start_read(read, may_withhold);
+  start_read(read, /*may_withhold=*/true);
+  open_reads_[read.id] = {read};
+  policy_.add_pending_read(read);
   advance_steps();
   return read;
+}
+
+bool SendMachine::end_local_read(const ChunkRead& read, bool has_succeeded) {
+  policy_.remove_pending_read(read);
+  if (has_succeeded) return open_reads_.erase(read.id) > 0;
+  if (open_reads_.contains(read.id)) open_reads_.at(read.id).has_failed = true;
+  return false;
+}
+
+ChunkRead SendMachine::take_fetch() {
+  ChunkRead read = *find_fetch(has_parity_groups_);
+  // A chunk whose disk is slow or has failed would have to be fetched twice if it withheld anything.
+  if (read.id == 0) {
+    queue_.take(input_.get_disk_index(read.chunk.file_index));
+    start_read(read, /*may_withhold=*/!policy_.has_faster_source(read.chunk.file_index));
+    advance_steps();
+  } else {
+    read.cut_step = 0;
+  }
+  read.is_fetched = true;
+  open_reads_[read.id] = {.read = read, .is_being_fetched = true};
+  --free_fetch_buffer_count_;
+  return read;
+}
+
+bool SendMachine::end_fetch(const ChunkRead& read) {
+  if (!input_.is_share(read.chunk.file_index)) fetched_bytes_ += input_.get_size(read.chunk);
+  const bool is_first = open_reads_.erase(read.id) > 0;
+  if (!is_first) ++free_fetch_buffer_count_;
+  return is_first;
+}
+
+// The last buffer is for a read that can be sent at once, because the others may wait for that one.
+const ChunkRead* SendMachine::find_fetch(bool may_use_parity) const {
+  if (!has_ranges_ || free_fetch_buffer_count_ == 0) return nullptr;
+  const ChunkRead* best = nullptr;
+  std::uint64_t best_queued_bytes = 0;
+  const auto consider = [&](const ChunkRead& read, std::uint64_t queued_bytes) {
+    if (!may_use_parity && input_.is_fetched_from_parity(read.chunk.file_index)) return;
+    if (free_fetch_buffer_count_ == 1 && !may_send(read)) return;
+    if (best != nullptr && std::pair(best->step, queued_bytes) <= std::pair(read.step, best_queued_bytes)) return;
+    best = &read;
+    best_queued_bytes = queued_bytes;
+  };
+  for (const auto& [id, entry] : open_reads_) {
+    if (!entry.is_being_fetched && (entry.has_failed || policy_.should_duplicate(entry.read)))
+      consider(entry.read, UINT64_MAX);
+  }
+  for (std::size_t index = 0; index < disks_.size(); ++index) {
+    if (!has_due_read(index)) continue;
+    const ChunkRead& read = queue_.peek(index);
+    const std::uint64_t bytes = queue_.get_queued_bytes(index, read.step);
+    if (policy_.should_fetch(read, bytes - input_.get_size(read.chunk) / 2)) consider(read, bytes);
+  }
+  return best;
 }
 
 // The records wait in memory that also receives peers' output. No merge can need that before this member's first
 // marker.
 std::vector<ChunkRead> SendMachine::take_served_reads(const Chunk& chunk) {
   if (!has_ranges_ || marker_ > 0) return {};
-  const bool may_withhold = !queue_.is_disk_behind(input_.get_disk_index(chunk.file_index));
   std::vector<ChunkRead> reads = queue_.take_first_reads(chunk);
   for (ChunkRead& read : reads) {
-    start_read(read, may_withhold);
+    start_read(read, /*may_withhold=*/true);
     shared_read_bytes_ += input_.get_size(read.chunk);
   }
   advance_steps();
@@ -72,15 +138,29 @@ std::vector<ChunkRead> SendMachine::take_served_reads(const Chunk& chunk) {
 }
 
 void SendMachine::start_read(ChunkRead& read, bool may_withhold) {
-  if (read.step == 0 && !read.is_presorted && may_withhold) read.cut_step = schedule_.choose_step(read.tail_fraction);
+  const std::size_t disk_index = input_.get_disk_index(read.chunk.file_index);
+  read.id = ++last_read_id_;
+  if (read.step == 0 && read.tail_fraction < 1 && may_withhold) {
+    const double weight = policy_.get_reread_weight(disk_index, queue_.get_first_read_bytes(disk_index));
+    if (weight > 0) read.cut_step = schedule_.choose_step(read.tail_fraction / weight);
+  }
   assert(read.cut_step <= last_step_ && (read.cut_step == 0 || completed_step_count_ == 0));
-  disks_[input_.get_disk_index(read.chunk.file_index)].running_steps.insert(read.step);
+  disks_[disk_index].running_steps.insert(read.step);
 }
 
-void SendMachine::finish_read(const ChunkRead& read, const ChunkOutcome& outcome) {
+void SendMachine::finish_read(ChunkRead read, const ChunkOutcome& outcome) {
+  if (outcome.damaged_record_count > 0) {
+    read.chunk.record_count -= outcome.damaged_record_count;
+    ChunkRead rest = read;
+    rest.chunk = {read.chunk.file_index, read.chunk.first_record + read.chunk.record_count,
+                  outcome.damaged_record_count};
+    start_read(rest, /*may_withhold=*/false);
+    open_reads_[rest.id] = {.read = rest, .has_failed = true};
+  }
   std::multiset<std::uint32_t>& running_steps = disks_[input_.get_disk_index(read.chunk.file_index)].running_steps;
   assert(may_send(read) && running_steps.contains(read.step));
   running_steps.erase(running_steps.find(read.step));
+  if (read.is_fetched) ++free_fetch_buffer_count_;
   if (read.step > 0) late_record_count_ += read.chunk.record_count;
   if (read.is_first_read()) {
     tally_ += outcome.tally;
@@ -93,46 +173,6 @@ void SendMachine::finish_read(const ChunkRead& read, const ChunkOutcome& outcome
     queue_.add({.chunk = read.chunk, .step = read.cut_step, .crc = outcome.crc});
   }
   advance_steps();
-}
-
-std::vector<OwnerRequest> SendMachine::take_steal_requests(std::size_t disk_index) {
-  if (has_read(disk_index) || !has_disk_work(disk_index)) return {};
-  DiskState& disk = disks_[disk_index];
-  const pb::RoundSpec& spec = input_.get_spec();
-  std::vector<OwnerRequest> requests;
-  // Later steps are too short to ask one owner after another.
-  do {
-    // Members start at different owners.
-    auto owner = disk.candidate_indexes.upper_bound(spec.member_index());
-    if (owner == disk.candidate_indexes.end()) owner = disk.candidate_indexes.begin();
-    pb::StealRequest& request = requests.emplace_back(OwnerRequest{.owner_index = *owner}).request;
-    request.set_round_id(spec.round_id());
-    request.set_member_index(spec.member_index());
-    request.set_step(disk.step);
-    const std::vector<std::uint64_t>& file_ids = disk.file_ids_by_owner.at(*owner);
-    request.mutable_file_ids()->Add(file_ids.begin(), file_ids.end());
-    disk.candidate_indexes.erase(owner);
-  } while (disk.step > 0 && !disk.candidate_indexes.empty());
-  disk.request_count = requests.size();
-  return requests;
-}
-
-void SendMachine::finish_steal(std::size_t disk_index, const OwnerRequest& request, const pb::StealResponse& response) {
-  DiskState& disk = disks_[disk_index];
-  assert(disk.request_count > 0);
-  --disk.request_count;
-  if (response.record_count() > 0) {
-    queue_.add_stolen(response, request.request.step());
-    ++stolen_chunk_count_;
-    disk.candidate_indexes.insert(request.owner_index);
-  }
-  advance_steps();
-}
-
-pb::StealResponse SendMachine::serve_steal(const pb::StealRequest& request, std::span<const double> disk_rates) {
-  pb::StealResponse response = queue_.take_for_steal(request, disk_rates);
-  advance_steps();
-  return response;
 }
 
 exchange::Marker SendMachine::take_marker() {
@@ -157,7 +197,9 @@ void SendMachine::fill_progress(pb::RoundProgress& progress) const {
     pb::DiskBacklog& backlog = *progress.add_backlogs();
     backlog.set_first_read_bytes(queue_.get_first_read_bytes(index));
     backlog.set_second_read_bytes(queue_.get_queued_bytes(index) - backlog.first_read_bytes());
+    backlog.set_bytes_per_second(static_cast<float>(policy_.get_disk_rate(index)));
   }
+  progress.set_needs_parity_groups(needs_parity_groups());
 }
 
 void SendMachine::fill_result(pb::RoundResult& result) const {
@@ -166,29 +208,17 @@ void SendMachine::fill_result(pb::RoundResult& result) const {
     (*result.mutable_input_scan_tallies())[index] = tally.to_message();
   result.set_scan_coverage(coverage_);
   result.set_shared_read_bytes(shared_read_bytes_);
-  result.set_stolen_chunk_count(stolen_chunk_count_);
+  result.set_fetched_bytes(fetched_bytes_);
   result.set_reread_bytes(reread_record_count_ * input_.get_spec().record_size());
 }
 
-void SendMachine::enter_step(DiskState& disk, std::uint32_t step) {
-  disk.step = step;
-  disk.candidate_indexes.clear();
-  for (const auto& [owner_index, file_ids] : disk.file_ids_by_owner) disk.candidate_indexes.insert(owner_index);
-}
-
-bool SendMachine::has_read(std::size_t disk_index) const {
-  return has_read_up_to(disk_index,
-                        disks_[disk_index].step + (has_steal_candidates(disk_index) ? 0 : lead_step_count_));
+bool SendMachine::has_due_read(std::size_t disk_index) const {
+  return has_read_up_to(disk_index, disks_[disk_index].step + lead_step_count_);
 }
 
 bool SendMachine::has_read_up_to(std::size_t disk_index, std::uint32_t step) const {
   const std::optional<std::uint32_t> first_step = queue_.find_first_step(disk_index);
   return first_step && *first_step <= step;
-}
-
-bool SendMachine::has_steal_candidates(std::size_t disk_index) const {
-  const DiskState& disk = disks_[disk_index];
-  return has_ranges_ && disk.request_count == 0 && !disk.candidate_indexes.empty();
 }
 
 // A step opens once the previous one has its marker, so that its pages cannot delay that marker, and once the receivers
@@ -204,9 +234,8 @@ void SendMachine::advance_steps() {
     DiskState& disk = disks_[index];
     // A running first read may still add a read to any step.
     while (disk.step <= std::min(open_step_, last_step_) && !has_read_up_to(index, disk.step) &&
-           !has_steal_candidates(index) && disk.request_count == 0 && !disk.running_steps.contains(0)) {
-      enter_step(disk, disk.step + 1);
-      if (disk.step > last_step_) disk.candidate_indexes.clear();
+           !disk.running_steps.contains(0)) {
+      ++disk.step;
     }
   }
 }

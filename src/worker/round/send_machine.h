@@ -5,7 +5,7 @@
 #include "exchange/marker.h"
 #include "record/tally.h"
 #include "sort/partition/reread_schedule.h"
-#include "worker/round/chunk_queue.h"
+#include "worker/round/source_policy.h"
 
 namespace pipesort::worker {
 
@@ -15,21 +15,16 @@ struct ChunkOutcome {
   record::Tally tally;
   std::optional<std::uint32_t> crc;
   std::uint64_t sent_record_count = 0;
+  // The records at the end of a local read that follow a corrupt block. The other fields do not cover them.
+  std::uint64_t damaged_record_count = 0;
 };
 
-struct OwnerRequest {
-  std::uint32_t owner_index = 0;
-  // Complete but for the disk's rate.
-  pb::StealRequest request;
-};
-
-// The sending half of a member's round: which chunk to read, steal or partition next, and which marker to send. It does
+// The sending half of a member's round: which chunk to read, fetch or partition next, and which marker to send. It does
 // no I/O. Not thread-safe.
 //
-// Each disk works through the steps in order. In each it takes its own reads, and then steals until all owners refuse.
-// Then it may take reads of the lead steps.
-// A marker covers a step once every disk is past it and its reads are finished. A stolen chunk is covered by its
-// thief's marker, which is not sent yet.
+// Each disk works through the steps in order, and may take reads of the lead steps. A read that would be late, is
+// overdue or has failed is fetched from another source. Of a read and its fetch, only the first to end is used.
+// A marker covers a step once every disk is past it and its reads are finished.
 class SendMachine {
  public:
   // `input` must outlive the machine.
@@ -45,20 +40,33 @@ class SendMachine {
   void set_schedule(const sort::RereadSchedule& schedule) { schedule_ = schedule; }
   double get_withheld_fraction() const { return schedule_.get_withheld_fraction(); }
 
-  // Returns whether take_read() or take_steal_requests() has something for the disk.
-  bool has_disk_work(std::size_t disk_index) const;
-  std::optional<ChunkRead> take_read(std::size_t disk_index);
+  SourcePolicy& get_policy() { return policy_; }
+  const SourcePolicy& get_policy() const { return policy_; }
+  // Like SourcePolicy::advance_time().
+  void advance_time(double seconds, std::span<const double> disk_rates);
+
+  // The coordinator sends the parity groups of the member's files only on request. Returns whether the file can be
+  // fetched now, and otherwise makes that request.
+  bool prepare_fetch(std::size_t file_index);
+  bool needs_parity_groups() const { return needs_parity_groups_ && !has_parity_groups_; }
+  void set_has_parity_groups() { has_parity_groups_ = true; }
+
+  // take_read() requires has_read(), and take_fetch() requires has_fetch(). The end_ functions return whether the
+  // records are to be sent; if not, the caller releases their buffer.
+  bool has_read(std::size_t disk_index) const;
+  ChunkRead take_read(std::size_t disk_index);
+  // A read that has not succeeded is fetched, so its file needs another source.
+  bool end_local_read(const ChunkRead& read, bool has_succeeded);
+  bool has_fetch() const { return find_fetch(has_parity_groups_) != nullptr; }
+  ChunkRead take_fetch();
+  bool end_fetch(const ChunkRead& read);
   // The records of `chunk` are in memory, because they were read for a rebuild. Takes the first reads that they cover.
   std::vector<ChunkRead> take_served_reads(const Chunk& chunk);
   // Returns whether the records of a read that was taken may be sent now.
   bool may_send(const ChunkRead& read) const { return has_ranges_ && read.step <= open_step_ + lead_step_count_; }
-  // The read's records are in pages. Call it before the read's buffer is used again.
-  void finish_read(const ChunkRead& read, const ChunkOutcome& outcome);
-
-  // Each request must be answered by finish_steal(). An empty response stands for an owner that has left the round.
-  std::vector<OwnerRequest> take_steal_requests(std::size_t disk_index);
-  void finish_steal(std::size_t disk_index, const OwnerRequest& request, const pb::StealResponse& response);
-  pb::StealResponse serve_steal(const pb::StealRequest& request, std::span<const double> disk_rates);
+  // The read's records are in pages, except the damaged ones, which are fetched. Call it before the read's buffer is
+  // used again.
+  void finish_read(ChunkRead read, const ChunkOutcome& outcome);
 
   // The caller sends the partly filled pages, and then the marker.
   bool has_marker() const { return find_marker() > marker_; }
@@ -75,22 +83,24 @@ class SendMachine {
 
  private:
   struct DiskState {
-    // The disk steals for no earlier step. It takes its own reads up to this one.
+    // The disk takes reads up to this step.
     std::uint32_t step = 0;
-    // The IDs of the other members' files of which a replica lies on the disk, by owner.
-    std::map<std::uint32_t, std::vector<std::uint64_t>> file_ids_by_owner;
-    // Owners that may have a chunk for `step`, and are not being asked.
-    std::set<std::uint32_t> candidate_indexes;
-    std::size_t request_count = 0;
     // Steps of the reads that are taken and not finished.
     std::multiset<std::uint32_t> running_steps;
   };
 
-  static void enter_step(DiskState& disk, std::uint32_t step);
-  bool has_read(std::size_t disk_index) const;
+  // A read that is taken, and whose records are not in memory yet.
+  struct OpenRead {
+    ChunkRead read;
+    bool has_failed = false;
+    bool is_being_fetched = false;
+  };
+
   void start_read(ChunkRead& read, bool may_withhold);
+  // Returns the most urgent read to fetch: an open one, or the next of a disk.
+  const ChunkRead* find_fetch(bool may_use_parity) const;
   bool has_read_up_to(std::size_t disk_index, std::uint32_t step) const;
-  bool has_steal_candidates(std::size_t disk_index) const;
+  bool has_due_read(std::size_t disk_index) const;
   void advance_steps();
   exchange::Marker find_marker() const;
 
@@ -99,6 +109,13 @@ class SendMachine {
   // Until the ranges arrive.
   std::optional<PresortedIndex> presorted_index_;
   std::vector<DiskState> disks_;
+  SourcePolicy policy_;
+  // By ID.
+  std::map<std::uint64_t, OpenRead> open_reads_;
+  std::uint64_t last_read_id_ = 0;
+  std::size_t free_fetch_buffer_count_;
+  bool needs_parity_groups_ = false;
+  bool has_parity_groups_ = false;
   sort::RereadSchedule schedule_;
   bool has_ranges_ = false;
   std::uint32_t last_step_ = 0;
@@ -112,7 +129,7 @@ class SendMachine {
   std::map<std::uint32_t, record::Tally> tallies_by_input_;
   std::uint64_t coverage_ = 0;
   std::uint64_t shared_read_bytes_ = 0;
-  std::uint64_t stolen_chunk_count_ = 0;
+  std::uint64_t fetched_bytes_ = 0;
   std::uint64_t reread_record_count_ = 0;
   // Of the reads after step 0, presorted ones included.
   std::uint64_t late_record_count_ = 0;

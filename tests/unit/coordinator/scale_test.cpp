@@ -171,7 +171,6 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
     if (topologies_.size() < spec.parity().layout_count()) parity_plan_ = spec.parity();
     while (topologies_.size() < parity_plan_.layout_count()) topologies_.emplace_back(parity_plan_, topologies_.size());
     for (const pb::InputFile& file : spec.input_files()) {
-      if (file.owner_index() != spec.member_index()) continue;
       member.scanned_count += file.record_count();
       for (const std::uint64_t ordinal : file.stripe_first_ordinals()) {
         member.scan_coverage += record::get_ordinal_coverage(ordinal, file.stripe_record_count());

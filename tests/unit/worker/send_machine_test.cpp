@@ -7,8 +7,8 @@ namespace {
 
 constexpr std::uint64_t kFileId = 7;
 
-// Member 0 of three, with one disk and no input of its own. It holds a replica of a file of member 1.
-pb::RoundSpec make_thief_spec() {
+// Member 0 of three, with one disk and one file.
+pb::RoundSpec make_spec() {
   pb::RoundSpec spec;
   spec.set_record_size(100);
   spec.add_inputs();
@@ -18,21 +18,13 @@ pb::RoundSpec make_thief_spec() {
   file.set_record_count(1);
   file.set_stripe_record_count(1);
   file.add_stripe_first_ordinals(0);
-  file.set_owner_index(1);
   return spec;
-}
-
-void refuse_all_requests(SendMachine& machine) {
-  for (auto requests = machine.take_steal_requests(0); !requests.empty(); requests = machine.take_steal_requests(0)) {
-    for (const OwnerRequest& request : requests) machine.finish_steal(0, request, {});
-  }
 }
 
 TEST(SendMachineTest, WithholdingStartsAtOnceOnlyIfTheLinkIsSlowerThanTheDisks) {
   constexpr std::uint64_t kChunkCount = 1000;
-  pb::RoundSpec spec = make_thief_spec();
+  pb::RoundSpec spec = make_spec();
   pb::InputFile& file = *spec.mutable_input_files(0);
-  file.set_owner_index(0);
   file.set_record_count(kChunkCount);
   file.set_stripe_record_count(kChunkCount);
   const InputLayout input(spec);
@@ -48,7 +40,7 @@ TEST(SendMachineTest, WithholdingStartsAtOnceOnlyIfTheLinkIsSlowerThanTheDisks) 
     plan.set_link_cost(link_cost);
     machine.set_ranges(update);
     std::uint64_t count = 0;
-    while (machine.take_read(0).value().cut_step == 0) ++count;
+    while (machine.take_read(0).cut_step == 0) ++count;
     return count;
   };
   EXPECT_GE(count_leading_whole_reads(/*link_cost=*/0.6), kChunkCount / 10);
@@ -56,7 +48,8 @@ TEST(SendMachineTest, WithholdingStartsAtOnceOnlyIfTheLinkIsSlowerThanTheDisks) 
 }
 
 TEST(SendMachineTest, SecondReadsWaitForTheMergeToFreeMemory) {
-  const pb::RoundSpec spec = make_thief_spec();
+  pb::RoundSpec spec = make_spec();
+  spec.clear_input_files();
   const InputLayout input(spec);
   SendMachine machine(input, /*disk_count=*/1, {.record_count = 1});
   pb::RoundUpdate update;
@@ -64,14 +57,12 @@ TEST(SendMachineTest, SecondReadsWaitForTheMergeToFreeMemory) {
   update.mutable_reread()->set_step_count(4);
   machine.set_ranges(update);
   machine.set_schedule({});
-  refuse_all_requests(machine);
   machine.take_marker();
   EXPECT_FALSE(machine.may_send({.step = 1}));
 
   machine.set_completed_step_count(1);
   for (const std::uint32_t step : {1, 2}) {
     EXPECT_TRUE(machine.may_send({.step = step}));
-    refuse_all_requests(machine);
     machine.take_marker();
   }
   EXPECT_FALSE(machine.may_send({.step = 3}));
@@ -79,9 +70,8 @@ TEST(SendMachineTest, SecondReadsWaitForTheMergeToFreeMemory) {
 
 TEST(SendMachineTest, RebuiltChunksFollowTheStoredOnes) {
   constexpr std::uint64_t kChunkCount = 8;
-  pb::RoundSpec spec = make_thief_spec();
+  pb::RoundSpec spec = make_spec();
   pb::InputFile& share = *spec.mutable_input_files(0);
-  share.set_owner_index(0);
   share.set_record_count(kChunkCount);
   share.set_stripe_record_count(kChunkCount);
   pb::InputFile& stored_file = *spec.add_input_files() = share;

@@ -19,7 +19,7 @@ void ModelRound::update(const pb::RoundUpdate& update) {
     return prefix.size() <= list.size() && std::equal(prefix.begin(), prefix.end(), list.begin());
   };
   const bool keeps_ranges =
-      previous.ranges().empty() ||
+      previous.ranges().empty() || update.ranges().empty() ||
       (std::ranges::equal(previous.ranges(), update.ranges(), {}, &pb::KeyRange::upper, &pb::KeyRange::upper) &&
        previous.reread().step_count() == update.reread().step_count());
   if (!keeps_ranges || !is_prefix(previous.lost_member_indexes(), update.lost_member_indexes()) ||
@@ -27,17 +27,26 @@ void ModelRound::update(const pb::RoundUpdate& update) {
       previous.offload().fraction() > update.offload().fraction()) {
     throw InvariantViolation("an update contradicts an earlier one");
   }
+  if (update.has_parity_groups()) member_.parity_groups = update.parity_groups();
   member_.machine.apply_update(update);
 }
 
 void ModelRound::take_sample() {
   World& world = member_.world;
   const pb::RoundSpec& spec = member_.spec;
+  for (std::size_t file_index = 0; file_index < member_.input.get_file_count(); ++file_index) {
+    if (member_.is_readable(file_index) || !member_.input.has_other_source(file_index)) continue;
+    member_.bypass_bad_replica(file_index);
+    if (!member_.machine.get_sender().prepare_fetch(file_index)) return;
+  }
+  const auto read_or_fetch = [&](const worker::Chunk& chunk) {
+    return member_.is_readable(chunk.file_index) ? member_.read_chunk(chunk) : member_.fetch_chunk(chunk);
+  };
   std::set<std::uint64_t> sort_keys;
   for (std::size_t file_index = 0; file_index < member_.input.get_file_count(); ++file_index) {
-    if (!member_.input.is_owned(file_index) || member_.input.is_presorted(file_index)) continue;
+    if (member_.input.is_presorted(file_index)) continue;
     const pb::InputFile& file = member_.input.get_file(file_index);
-    for (const auto& entry : member_.read_records(file, 0, file.record_count())) {
+    for (const auto& entry : read_or_fetch({file_index, 0, file.record_count()})) {
       const auto is_inside = [&](const pb::KeyRange& range) { return contains_key(range, entry.first); };
       if (world.choose_percent(50) && std::ranges::any_of(spec.unfinished_ranges(), is_inside)) {
         sort_keys.insert(entry.first);
@@ -51,7 +60,7 @@ void ModelRound::take_sample() {
   for (const std::uint64_t sort_key : sort_keys) sample.mutable_quantiles()->append(encode_sort_key(sort_key));
   worker::PresortedIndex index(member_.input);
   for (const worker::Chunk& probe : index.get_probes()) {
-    const TaggedRecords records = member_.read_records(member_.input.get_file(probe.file_index), probe.first_record, 1);
+    const TaggedRecords records = read_or_fetch(probe);
     index.set_sort_key(probe, encode_sort_key(records.front().first));
   }
   index.summarize(sample);
@@ -98,6 +107,9 @@ bool ModelRound::advance() {
   if (machine.is_scanning() && member_.has_running_merge && !member_.spec.may_reread()) {
     throw InvariantViolation("a scan and a merge need the same memory");
   }
+  if (member_.has_running_merge && member_.arena->get_free_bytes() < member_.get_merge_bytes()) {
+    throw InvariantViolation("a merge waits for memory that its scan holds, and the scan waits for the merges");
+  }
   if (result_ || !machine.has_result()) return has_changes;
   result_ = machine.get_result();
   if (!result_->range_upper_bound().empty()) ++member_.world.path_counts["range_truncated"];
@@ -108,6 +120,7 @@ pb::RoundProgress ModelRound::get_progress() const {
   pb::RoundProgress progress;
   builder_.fill_progress(progress);
   member_.machine.fill_progress(progress);
+  for (const std::uint64_t file_id : member_.bypassed_file_ids) progress.add_bypassed_replicas()->set_file_id(file_id);
   progress.set_work_bytes(progress.reread_record_count());
   return progress;
 }

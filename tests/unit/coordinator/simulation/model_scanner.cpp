@@ -7,25 +7,41 @@ namespace pipesort::coordinator::simulation {
 namespace {
 
 constexpr std::size_t kPageRecordCount = 2;
+constexpr std::size_t kReadersPerDisk = 2;
 
 }  // namespace
 
 ModelScanner::ModelScanner(ModelMember& member)
     : member_(member),
       sender_(member.machine.get_sender()),
-      buffers_per_disk_(1 + member.world.choose(4)),
+      buffers_(member.arena, member.disk_percentages.size(), member.buffer_sizes),
       max_queued_page_count_(1 + member.world.choose(16)),
+      local_reads_(member.disk_percentages.size()),
       open_pages_(member.spec.members_size()) {}
 
 void ModelScanner::advance() {
   World& world = member_.world;
-  std::erase_if(calls_, [this](StealCall& call) { return advance_call(call); });
-  if (!member_.machine.is_scanning()) return;
-  for (std::size_t index = 0; index < member_.disk_rates.size(); ++index) {
-    if (world.choose_percent(static_cast<std::size_t>(member_.disk_rates[index]))) read_disk(index);
+  measure_disks();
+  if (!member_.machine.is_scanning()) {
+    local_reads_.clear();
+    fetches_.clear();
+    chunks_.clear();
+    return;
+  }
+  for (std::size_t index = 0; index < local_reads_.size(); ++index) {
+    if (world.choose_percent(90)) start_read(index);
+    if (world.choose_percent(member_.disk_percentages[index])) end_read(index);
+  }
+  if (sender_.has_fetch() && world.choose_percent(70)) start_fetch();
+  for (BufferedRead& fetch : std::exchange(fetches_, {})) {
+    if (world.choose_percent(30)) {
+      end_fetch(std::move(fetch));
+    } else {
+      fetches_.push_back(std::move(fetch));
+    }
   }
   if (member_.spec.input_unit_bytes() > 0 && world.choose_percent(30)) serve_read();
-  std::erase_if(chunks_, [&](const LoadedChunk& chunk) {
+  std::erase_if(chunks_, [&](const BufferedRead& chunk) {
     const bool is_sent = sender_.may_send(chunk.read) &&
                          member_.exchange.get_queued_page_count() < max_queued_page_count_ && world.choose_percent(70);
     if (is_sent) partition_chunk(chunk);
@@ -34,30 +50,59 @@ void ModelScanner::advance() {
   if (sender_.has_marker() && world.choose_percent(70)) send_marker();
 }
 
-bool ModelScanner::has_free_buffer(std::size_t disk_index) const {
-  const auto used_count = std::ranges::count_if(chunks_, [&](const LoadedChunk& chunk) {
-    return member_.input.get_disk_index(chunk.read.chunk.file_index) == disk_index;
-  });
-  return std::cmp_less(used_count, buffers_per_disk_);
+// Estimates are sometimes far off.
+void ModelScanner::measure_disks() {
+  World& world = member_.world;
+  std::vector<double> rates;
+  for (const std::size_t percentage : member_.disk_percentages) {
+    const std::size_t estimate = world.choose_percent(20) ? world.choose(200) : percentage;
+    rates.push_back(static_cast<double>(estimate) / 100 * kRecordSize / kSubstepSeconds);
+  }
+  sender_.advance_time(kSubstepSeconds, rates);
 }
 
-void ModelScanner::read_disk(std::size_t disk_index) {
-  if (!sender_.has_disk_work(disk_index) || !has_free_buffer(disk_index)) return;
-  // With one buffer, a disk has one reader, which waits for its calls.
-  if (buffers_per_disk_ == 1 && std::ranges::count(calls_, disk_index, &StealCall::disk_index) > 0) return;
-  if (const std::optional<worker::ChunkRead> read = sender_.take_read(disk_index)) {
-    const worker::Chunk& chunk = read->chunk;
-    chunks_.push_back({*read, member_.read_records(member_.input.get_file(chunk.file_index), chunk.first_record,
-                                                   chunk.record_count)});
+void ModelScanner::start_read(std::size_t disk_index) {
+  if (!sender_.has_read(disk_index) || local_reads_[disk_index].size() == kReadersPerDisk) return;
+  if (Buffer buffer = buffers_.try_acquire(disk_index, member_.machine.has_ranges()))
+    local_reads_[disk_index].push_back({sender_.take_read(disk_index), std::move(buffer)});
+}
+
+void ModelScanner::end_read(std::size_t disk_index) {
+  if (local_reads_[disk_index].empty()) return;
+  BufferedRead local = std::move(local_reads_[disk_index].front());
+  local_reads_[disk_index].pop_front();
+  const std::size_t file_index = local.read.chunk.file_index;
+  const bool has_failed = !member_.is_readable(file_index) && member_.input.has_other_source(file_index);
+  if (has_failed) {
+    member_.bypass_bad_replica(file_index);
+  } else {
+    local.records = member_.read_chunk(local.read.chunk);
+  }
+  if (sender_.end_local_read(local.read, !has_failed)) chunks_.push_back(std::move(local));
+}
+
+void ModelScanner::start_fetch() {
+  fetches_.push_back({sender_.take_fetch(), member_.arena->try_allocate(member_.buffer_sizes.buffer_bytes)});
+  if (!fetches_.back().buffer) throw InvariantViolation("a fetch has no memory");
+}
+
+void ModelScanner::end_fetch(BufferedRead fetch) {
+  Counters& counts = member_.world.path_counts;
+  const worker::ChunkRead read = fetch.read;
+  fetch.records = member_.fetch_chunk(read.chunk);
+  if (!sender_.end_fetch(read)) {
+    ++counts["fetch_lost_race"];
     return;
   }
-  for (worker::OwnerRequest& request : sender_.take_steal_requests(disk_index)) {
-    // An owner that has refused a thief may serve it in the next step, because rate estimates change.
-    request.request.set_disk_bytes_per_second(member_.disk_rates[disk_index] *
-                                              (member_.world.choose_percent(50) ? 0.01 : 10));
-    calls_.push_back(
-        {.disk_index = disk_index, .request = std::move(request), .contact_seconds = member_.world.seconds});
-  }
+  const char* late_kind = read.is_presorted ? "presorted_read_fetched" : "second_read_fetched";
+  ++counts[read.step == 0 ? "first_read_fetched" : late_kind];
+  chunks_.push_back(std::move(fetch));
+  const auto is_repeated = [&](const BufferedRead& local) { return local.read.id == read.id; };
+  if (std::erase_if(local_reads_[member_.input.get_disk_index(read.chunk.file_index)], is_repeated) == 0) return;
+  ++counts["local_read_lost_race"];
+  // The local read may end before it is cancelled.
+  if (sender_.end_local_read(read, member_.world.choose_percent(50)))
+    throw InvariantViolation("a chunk is loaded twice");
 }
 
 // A peer may read any records of any file, also ones that are scanned already.
@@ -70,44 +115,23 @@ void ModelScanner::serve_read() {
   const std::uint64_t first_record = world.choose(file.record_count());
   const worker::Chunk served{file_index, first_record, 1 + world.choose(file.record_count() - first_record)};
   for (const worker::ChunkRead& read : sender_.take_served_reads(served)) {
-    chunks_.push_back({read, member_.read_records(file, read.chunk.first_record, read.chunk.record_count)});
+    chunks_.push_back({.read = read, .records = member_.read_chunk(read.chunk)});
     ++world.path_counts["served_read_scanned"];
   }
 }
 
-bool ModelScanner::advance_call(StealCall& call) {
-  World& world = member_.world;
-  const std::uint32_t owner_index = call.request.owner_index;
-  if (call.has_failed) return false;
-  if (!member_.can_reach(owner_index)) {
-    call.has_failed = world.seconds - call.contact_seconds > kFailureTimeoutSeconds;
-    if (call.has_failed) {
-      member_.machine.add_silent_member(owner_index);
-      ++world.path_counts["steal_call_failed"];
-    }
-    return false;
-  }
-  call.contact_seconds = world.seconds;
-  if (!world.choose_percent(70)) return false;
-  if (!call.response) {
-    ModelMember* owner = member_.find_peer(owner_index);
-    call.response = owner != nullptr ? owner->machine.get_sender().serve_steal(call.request.request, owner->disk_rates)
-                                     : pb::StealResponse();
-    return false;
-  }
-  if (call.response->record_count() > 0) {
-    const char* late_kind = call.response->is_presorted() ? "presorted_read_stolen" : "second_read_stolen";
-    ++world.path_counts[call.request.request.step() == 0 ? "first_read_stolen" : late_kind];
-  }
-  sender_.finish_steal(call.disk_index, call.request, *call.response);
-  return true;
-}
-
-void ModelScanner::partition_chunk(const LoadedChunk& chunk) {
+void ModelScanner::partition_chunk(const BufferedRead& chunk) {
   const worker::ChunkRead& read = chunk.read;
   const auto ranges = member_.machine.get_target_ranges(read);
   worker::ChunkOutcome outcome;
-  for (const auto& [sort_key, record] : chunk.records) {
+  // Bytes can also be damaged on their way from the disk.
+  if (!read.is_fetched && !read.crc && member_.input.has_other_source(read.chunk.file_index) &&
+      member_.world.choose_percent(2)) {
+    outcome.damaged_record_count = 1 + member_.world.choose(chunk.records.size());
+    ++member_.world.path_counts["damaged_read"];
+  }
+  for (const auto& [sort_key, record] :
+       std::span(chunk.records).first(chunk.records.size() - outcome.damaged_record_count)) {
     outcome.tally += get_record_tally(record, get_ordinal(sort_key));
     const auto range = std::ranges::find_if(
         ranges, [key = sort_key](const pb::KeyRange& target) { return contains_key(target, key); });
@@ -117,7 +141,8 @@ void ModelScanner::partition_chunk(const LoadedChunk& chunk) {
     if (open_pages_[receiver_index].size() == kPageRecordCount) send_page(receiver_index);
     ++outcome.sent_record_count;
   }
-  outcome.crc = static_cast<std::uint32_t>(outcome.tally.ordinal_hash);
+  if (read.crc || member_.world.choose_percent(50))
+    outcome.crc = static_cast<std::uint32_t>(outcome.tally.ordinal_hash);
   if (read.crc && *read.crc != outcome.crc) throw InvariantViolation("a second read has the CRC of other records");
   if (read.step > 0) ++member_.world.path_counts[read.is_presorted ? "presorted_read" : "second_read"];
   sender_.finish_read(read, outcome);
@@ -134,7 +159,7 @@ void ModelScanner::send_marker() {
   }
   member_.exchange.send_marker(marker);
   if (member_.machine.is_scanning()) return;
-  if (!chunks_.empty() || !calls_.empty()) throw InvariantViolation("a scan has ended with reads or calls under way");
+  if (!chunks_.empty()) throw InvariantViolation("a scan has ended with chunks that are not sent");
 }
 
 }  // namespace pipesort::coordinator::simulation

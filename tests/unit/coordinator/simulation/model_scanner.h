@@ -6,7 +6,7 @@
 
 namespace pipesort::coordinator::simulation {
 
-// The threads that read, steal, partition and send markers, as actions in random order.
+// The threads that read, fetch, partition and send markers, as actions in random order.
 class ModelScanner {
  public:
   explicit ModelScanner(ModelMember& member);
@@ -15,35 +15,31 @@ class ModelScanner {
   void advance();
 
  private:
-  struct LoadedChunk {
+  struct BufferedRead {
     worker::ChunkRead read;
+    Buffer buffer;
+    // Present once the read has ended.
     TaggedRecords records;
   };
 
-  struct StealCall {
-    std::size_t disk_index = 0;
-    worker::OwnerRequest request;
-    // Present once the owner has served it.
-    std::optional<pb::StealResponse> response;
-    double contact_seconds = 0;
-    bool has_failed = false;
-  };
-
-  bool has_free_buffer(std::size_t disk_index) const;
-  void read_disk(std::size_t disk_index);
+  void measure_disks();
+  void start_read(std::size_t disk_index);
+  void end_read(std::size_t disk_index);
+  void start_fetch();
+  void end_fetch(BufferedRead fetch);
   void serve_read();
-  // Returns whether the call has ended.
-  bool advance_call(StealCall& call);
-  void partition_chunk(const LoadedChunk& chunk);
+  void partition_chunk(const BufferedRead& chunk);
   void send_page(std::uint32_t receiver_index);
   void send_marker();
 
   ModelMember& member_;
   worker::SendMachine& sender_;
-  const std::size_t buffers_per_disk_;
+  worker::ChunkBuffers buffers_;
   const std::size_t max_queued_page_count_;
-  std::list<LoadedChunk> chunks_;
-  std::list<StealCall> calls_;
+  // By disk.
+  std::vector<std::list<BufferedRead>> local_reads_;
+  std::list<BufferedRead> fetches_;
+  std::list<BufferedRead> chunks_;
   // By receiver.
   std::vector<TaggedRecords> open_pages_;
 };

@@ -1,0 +1,50 @@
+#include "worker/round/disk_monitor.h"
+
+#include "io/disk_set.h"
+#include "util/slowness.h"
+
+namespace pipesort::worker {
+namespace {
+
+constexpr Seconds kMonitorInterval{0.1};
+
+// Smooths the disk's own estimate, which excludes seeks, but follows single requests.
+class DiskMeter {
+ public:
+  explicit DiskMeter(const io::Disk& disk) : disk_(disk), busy_seconds_(disk.get_usage().busy_seconds()) {}
+
+  double measure_rate() {
+    if (!disk_.is_usable()) return 0;
+    const double rate = disk_.get_bytes_per_second();
+    const double total_seconds = disk_.get_usage().busy_seconds();
+    const double seconds = total_seconds - std::exchange(busy_seconds_, total_seconds);
+    if (seconds > 0) meter_.add_sample(rate * seconds, seconds);
+    return meter_.get_rate() > 0 ? meter_.get_rate() : rate;
+  }
+
+ private:
+  const io::Disk& disk_;
+  double busy_seconds_;
+  RateMeter meter_;
+};
+
+}  // namespace
+
+void monitor_disks(Round& round, const std::stop_token& stop) {
+  std::vector<DiskMeter> meters;
+  while (meters.size() < round.context.disks->get_disk_count())
+    meters.emplace_back(round.context.disks->get_disk(meters.size()));
+  std::vector<double> rates(meters.size());
+  bool has_asked = false;
+  for (Stopwatch stopwatch; !round.state.read([](const RoundState& state) { return state.result.has_value(); });
+       sleep_for(kMonitorInterval, stop)) {
+    std::ranges::transform(meters, rates.begin(), &DiskMeter::measure_rate);
+    const bool needs_parity_groups = round.state.modify([&](RoundState& state) {
+      state.machine.get_sender().advance_time(stopwatch.restart(), rates);
+      return state.machine.get_sender().needs_parity_groups();
+    });
+    if (needs_parity_groups && !std::exchange(has_asked, true)) round.context.notify();
+  }
+}
+
+}  // namespace pipesort::worker

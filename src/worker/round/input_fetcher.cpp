@@ -1,0 +1,154 @@
+#include "worker/round/input_fetcher.h"
+
+#include <deque>
+
+#include "storage/buffers.h"
+#include "storage/peer_client.h"
+#include "storage/peer_protocol.h"
+#include "util/random_id.h"
+#include "worker/round_service.h"
+
+namespace pipesort::worker {
+
+InputFetcher::InputFetcher(storage::StorageContext context, const InputLayout& input, const InputRebuilder* rebuilder)
+    : context_(std::move(context)), input_(input), rebuilder_(rebuilder) {
+  for (const pb::RoundMember& member : input.get_spec().members())
+    member_addresses_.emplace(member.worker(), &member.address());
+}
+
+void InputFetcher::set_parity_groups(const pb::RebuildSources& sources) {
+  const MutexLock lock(mutex_);
+  if (parity_groups_) return;
+  ParityGroups groups{.addresses = sources.addresses()};
+  for (const auto& [input_index, manifest] : sources.manifests())
+    groups.indexes.emplace(input_index, std::make_shared<pb::Manifest>(manifest));
+  parity_groups_ = std::make_shared<ParityGroups>(std::move(groups));
+}
+
+Buffer InputFetcher::fetch_chunk(const Chunk& chunk, Buffer buffer, const storage::SlowDisks& slow_disks,
+                                 const std::stop_token& stop) {
+  buffer.resize(input_.get_size(chunk));
+  const auto records = std::make_shared<const Buffer>(std::move(buffer));
+  if (input_.is_fetched_from_parity(chunk.file_index)) {
+    rebuild_on_peers(chunk, records, slow_disks, stop);
+  } else {
+    read_any_replica(chunk, records, slow_disks, stop);
+  }
+  return storage::slice_buffer(records, records->get_bytes());
+}
+
+void InputFetcher::read_any_replica(const Chunk& chunk, const SharedBuffer& records,
+                                    const storage::SlowDisks& slow_disks, const std::stop_token& stop) {
+  const auto& messages = input_.get_file(chunk.file_index).other_replicas();
+  std::vector<const pb::Replica*> replicas(messages.pointer_begin(), messages.pointer_end());
+  std::ranges::rotate(replicas, replicas.begin() + static_cast<std::ptrdiff_t>(request_count_++ % replicas.size()));
+  std::ranges::stable_sort(
+      replicas, {}, [&](const pb::Replica* replica) { return storage::get_slowness_rank(slow_disks, *replica); });
+  for (const pb::Replica* replica : replicas) {
+    try {
+      return read_replica(chunk, *replica, records, stop);
+    } catch (const UnavailableError&) {
+      if (replica == replicas.back()) throw;
+    }
+  }
+}
+
+// Waits for all pieces even after a failure, because the next attempt uses the same memory.
+void InputFetcher::read_replica(const Chunk& chunk, const pb::Replica& replica, const SharedBuffer& records,
+                                const std::stop_token& stop) const {
+  const storage::DataFileInfo file = input_.get_file_info(chunk.file_index);
+  const std::uint64_t max_count = storage::kMaxTransferSize / file.record_size;
+  const std::uint64_t piece_count = divide_rounding_up(chunk.record_count, max_count);
+  std::deque<storage::PieceRead> reads;
+  for (std::uint64_t index = 0; index < piece_count; ++index) {
+    const std::uint64_t first = chunk.record_count * index / piece_count;
+    const std::uint64_t count = chunk.record_count * (index + 1) / piece_count - first;
+    pb::ReadFileRequest request = storage::make_read_request(file, replica, chunk.first_record + first, count);
+    request.set_is_urgent(true);
+    const MutableBytes bytes = records->get_bytes().subspan(first * file.record_size, count * file.record_size);
+    reads.emplace_back(context_, *member_addresses_.at(replica.worker()), request,
+                       storage::slice_buffer(records, bytes));
+  }
+  std::exception_ptr error;
+  for (storage::PieceRead& read : reads) {
+    try {
+      read.wait(stop);
+    } catch (const UnavailableError&) {
+      error = std::current_exception();
+    }
+  }
+  if (error) std::rethrow_exception(error);
+}
+
+void InputFetcher::rebuild_on_peers(const Chunk& chunk, const SharedBuffer& records,
+                                    const storage::SlowDisks& slow_disks, const std::stop_token& stop) {
+  std::vector<pb::RebuildRequest> requests;
+  std::deque<storage::PieceRead> reads;
+  const auto get_destination = [&](const pb::RebuildRequest& request) {
+    return records->get_bytes().subspan(request.offset() - requests.front().offset(), request.size());
+  };
+  for (const InputPiece& piece : rebuilder_->list_pieces(chunk)) {
+    pb::RebuildRequest& request = requests.emplace_back(make_rebuild_request(chunk.file_index, piece));
+    *request.mutable_slow_disks() = slow_disks;
+    reads.emplace_back(context_,
+                       net::RpcRequest{.address = choose_rebuilder_address(request),
+                                       .method_id = kRebuildMethodId,
+                                       .body = request.SerializeAsString(),
+                                       .response_buffer = storage::slice_buffer(records, get_destination(request))},
+                       piece.size);
+  }
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    try {
+      reads[index].wait(stop);
+    } catch (const UnavailableError&) {
+      // The peer may not have started the round yet, or have smaller buffers.
+      const Buffer piece = rebuilder_->rebuild_requested_piece(requests[index], stop);
+      std::ranges::copy(piece.get_bytes(), get_destination(requests[index]).begin());
+    }
+  }
+}
+
+pb::RebuildRequest InputFetcher::make_rebuild_request(std::size_t file_index, const InputPiece& piece) const {
+  const pb::InputFile& file = input_.get_file(file_index);
+  MutexLock lock(mutex_);
+  const std::shared_ptr<const ParityGroups> groups = parity_groups_;
+  lock.unlock();
+  if (!groups || !groups->indexes.contains(file.input_index())) {
+    throw UnavailableError("input file {} is in no parity group", format_id(file.file_id()));
+  }
+  const storage::ParityIndex& index = groups->indexes.at(file.input_index());
+  const std::uint64_t unit_index = piece.offset / index.get_unit_size();
+  const storage::UnitRange unit{file.file_id(), unit_index, unit_index + 1};
+  pb::RebuildRequest request;
+  request.set_round_id(input_.get_spec().round_id());
+  request.set_file_id(file.file_id());
+  request.set_offset(piece.offset);
+  request.set_size(piece.size);
+  const pb::Manifest& manifest = *request.mutable_manifest() = index.extract_unit_sources({&unit, 1});
+  const auto add_addresses = [&](const auto& files) {
+    for (const pb::DataFile& source : files) {
+      for (const pb::Replica& replica : source.replicas()) {
+        const auto entry = groups->addresses.find(replica.worker());
+        if (entry != groups->addresses.end()) request.mutable_addresses()->insert(*entry);
+      }
+    }
+  };
+  add_addresses(manifest.partitions(0).files());
+  for (const pb::ParityGroup& group : manifest.parity_groups()) add_addresses(group.files());
+  return request;
+}
+
+// A member with a slow disk needs its memory for its own fetches.
+const std::string& InputFetcher::choose_rebuilder_address(const pb::RebuildRequest& request) {
+  std::map<std::string_view, const std::string*> addresses;
+  for (const auto& [worker, address] : request.addresses()) {
+    if (member_addresses_.contains(worker) && !context_.is_local(worker) && !context_.peers->is_unreachable(address))
+      addresses.emplace(worker, &address);
+  }
+  for (const pb::SlowDisk& disk : request.slow_disks()) addresses.erase(disk.worker());
+  const pb::RoundSpec& spec = input_.get_spec();
+  if (addresses.empty()) return spec.members(static_cast<int>(spec.member_index())).address();
+  return *std::next(addresses.begin(), static_cast<std::ptrdiff_t>(request_count_++ % addresses.size()))->second;
+}
+
+}  // namespace pipesort::worker

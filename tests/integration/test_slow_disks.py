@@ -1,0 +1,134 @@
+"""A sort gets the input of a slow, hung or failed disk from replicas or parity, and keeps all its members."""
+
+import pytest
+from harness.corruption import corrupt_file
+from harness.records import assert_same_records, make_records_with_ties, sort_records
+from harness.sort_passes import SECOND_PASS, wait_for_passes
+
+RECORDS = make_records_with_ties(480_000)
+SORTED_RECORDS = sort_records(RECORDS)
+JOB_ID = "nightly"
+WORKER_COUNT = 6
+DISK_COUNT = 2
+DISK_INPUT_BYTES = len(RECORDS) / WORKER_COUNT / DISK_COUNT
+FAULTY_INDEX = 1
+# Each disk needs 2 s to read its input.
+BANDWIDTH = "2MB/s"
+WAIT_TIMEOUT_SECONDS = 50
+PROTECTIONS = ["--parity", "--replicas=2"]
+ROUND_FAULTS = {"member_lost", "member_evicted", "task_failed", "recovery_round"}
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(nodes=WORKER_COUNT, disks=DISK_COUNT, memory="64MiB", disk_bandwidth="1GB/s", seek_time="0s")
+
+
+def load_input(cluster, protection):
+    cluster.put_bytes("input", RECORDS, protection)
+    cluster.throttle_workers(BANDWIDTH)
+
+
+def submit_sort(cluster, inputs=("input",), exchange="deferred"):
+    cluster.run("sort", *inputs, "output", "--job-id", JOB_ID, "--exchange", exchange, "--parity", "--detach")
+
+
+def finish_sort(cluster, expected_records=SORTED_RECORDS):
+    """Checks the output, and returns the job's counters."""
+    counters = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)["counters"]
+    cluster.throttle_workers("1GB/s")
+    assert_same_records(cluster.get_bytes("output"), expected_records)
+    return counters
+
+
+def finish_sort_in_one_round(cluster, expected_records=SORTED_RECORDS):
+    counters = finish_sort(cluster, expected_records)
+    assert not ROUND_FAULTS & set(counters)
+    return counters
+
+
+@pytest.mark.parametrize("protection", PROTECTIONS)
+@pytest.mark.parametrize("fault, exchange", [("hang", "deferred"), ("hang", "direct"), ("io_error", "deferred")])
+def test_disk_that_answers_no_read_is_neither_sampled_nor_scanned(cluster, protection, fault, exchange):
+    load_input(cluster, protection)
+    cluster.set_disk_fault(FAULTY_INDEX, 0, fault)
+    submit_sort(cluster, exchange=exchange)
+    assert 0 < finish_sort_in_one_round(cluster)["bytes_fetched"] < len(RECORDS) / 2
+
+
+@pytest.mark.parametrize("protection", [pytest.param("--parity", marks=pytest.mark.sanitizer), "--replicas=2"])
+@pytest.mark.parametrize("fault", ["hang", "io_error"])
+def test_second_reads_of_a_disk_that_fails_in_the_merge_are_fetched(cluster, protection, fault):
+    load_input(cluster, protection)
+    submit_sort(cluster)
+    wait_for_passes(cluster, JOB_ID, 0.5)
+    cluster.throttle_workers("500kB/s")
+    wait_for_passes(cluster, JOB_ID, 0.999)
+    cluster.set_disk_fault(FAULTY_INDEX, 0, fault)
+    cluster.throttle_workers(BANDWIDTH)
+    assert finish_sort_in_one_round(cluster)["bytes_fetched"] > 0
+
+
+@pytest.mark.parametrize("protection", PROTECTIONS)
+def test_slow_disk_reads_only_part_of_its_input(cluster, protection):
+    load_input(cluster, protection)
+    cluster.throttle(FAULTY_INDEX, 0, "50kB/s")
+    submit_sort(cluster)
+    finish_sort_in_one_round(cluster)
+    nodes = {node["name"]: node for node in cluster.run_json("status", JOB_ID)["nodes"]}
+    assert nodes[f"worker-{FAULTY_INDEX}"]["disks"][0]["bytes_read"] < DISK_INPUT_BYTES / 2
+
+
+def test_parity_does_not_replace_half_of_the_disks(cluster):
+    load_input(cluster, "--parity")
+    cluster.throttle_workers("1MB/s", range(WORKER_COUNT // 2))
+    submit_sort(cluster)
+    assert finish_sort_in_one_round(cluster).get("bytes_fetched", 0) < DISK_INPUT_BYTES
+
+
+@pytest.mark.parametrize("protection", PROTECTIONS)
+def test_records_after_a_corrupt_block_are_fetched(cluster, protection):
+    cluster.put_bytes("input", RECORDS, protection)
+    for path in cluster.list_disks(FAULTY_INDEX)[0].glob("data/*/*.dat"):
+        corrupt_file(path, offset=path.stat().st_size // 2)
+    submit_sort(cluster)
+    counters = finish_sort_in_one_round(cluster)
+    assert counters["bad_replica"] == 1 and counters["bytes_fetched"] > 0
+
+
+def test_shares_of_a_lost_worker_are_rebuilt_without_a_hung_column(start_cluster):
+    cluster = start_cluster(nodes=WORKER_COUNT, disks=DISK_COUNT, memory="64MiB", failure_timeout="3s")
+    load_input(cluster, "--parity")
+    submit_sort(cluster)
+    wait_for_passes(cluster, JOB_ID, 0)
+    cluster.set_disk_fault(FAULTY_INDEX, 0, "hang")
+    cluster.kill("worker", FAULTY_INDEX + 1)
+    counters = finish_sort(cluster)
+    assert counters["input_rebuilt"] == 1 and counters["bytes_fetched"] > 0
+
+
+@pytest.mark.parametrize("protection", PROTECTIONS)
+def test_sorted_history_on_a_hung_disk_is_merged(cluster, protection):
+    history_size = len(RECORDS) * 9 // 10
+    cluster.put_bytes("history", RECORDS[:history_size], protection)
+    cluster.run("sort", "history", "history", "--replace", protection)
+    cluster.put_bytes("input", RECORDS[history_size:], protection)
+    cluster.throttle_workers(BANDWIDTH)
+    cluster.set_disk_fault(FAULTY_INDEX, 0, "hang")
+    submit_sort(cluster, inputs=("history", "input"))
+    counters = finish_sort_in_one_round(cluster)
+    assert counters["sorted_input_merged"] == 1 and counters["bytes_fetched"] > 0
+
+
+def test_worker_without_input_merges_during_the_second_reads_and_survives_a_restart(start_cluster):
+    """Its unused read buffers must not hold the memory of its merge."""
+    cluster = start_cluster(nodes=3, disks=2, memory="96MiB", failure_timeout="3s")
+    cluster.run("generate", "input", "--records", 2_400_000, "--replicas", 1, "--seed", 1)
+    cluster.start(nodes=4)
+    cluster.throttle_workers("12MB/s")
+    cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--exchange", "deferred", "--replicas", 1, "--detach")
+    wait_for_passes(cluster, JOB_ID, SECOND_PASS)
+    cluster.restart("worker", FAULTY_INDEX)
+    cluster.throttle_workers("1GB/s")
+    assert cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)["counters"]["round_truncated"] == 1
+    cluster.run("verify", "output", "--input=input")
