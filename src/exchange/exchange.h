@@ -61,6 +61,8 @@ struct ExchangeOptions {
   // The calibrated rate of this member's link, or zero. While the grants do not keep up with it, they may exceed
   // max_grantee_count, and max_granted_bytes up to eight times.
   double link_bytes_per_second = 0;
+  // While the rounds of several jobs receive pages, each keeps a part of its grant window in proportion to this.
+  double link_weight = 1;
   // The connections are not kept for the next round.
   bool closes_connections = false;
   // Optional. Runs on the event loop when the status changes.

@@ -60,9 +60,9 @@ void ExchangeReceiver::fill_header(std::uint32_t sender_index, pb::ExchangeHeade
   header.set_acknowledged_marker_number(senders_[sender_index].acknowledged_marker_number);
 }
 
-std::optional<std::uint32_t> ExchangeReceiver::issue_grant() {
+std::optional<std::uint32_t> ExchangeReceiver::issue_grant(double link_share) {
   grants_.add_link_credit(credit_stopwatch_.restart() * credit_pages_per_second_);
-  return is_sealed() ? std::nullopt : grants_.issue_grant(pool_->get_free_count());
+  return is_sealed() ? std::nullopt : grants_.issue_grant(pool_->get_free_count(), link_share);
 }
 
 std::vector<Buffer> ExchangeReceiver::try_start_frame(std::uint32_t sender_index,

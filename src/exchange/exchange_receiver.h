@@ -19,7 +19,7 @@ class ExchangeReceiver {
   void fill_header(std::uint32_t sender_index, pb::ExchangeHeader& header) const;
 
   // Returns a sender whose grant has been raised, or nothing.
-  std::optional<std::uint32_t> issue_grant();
+  std::optional<std::uint32_t> issue_grant(double link_share = 1);
 
   // Returns the pages for a frame, or none if its grant has expired and too few are free. Requires is_accepting().
   // Throws CorruptionError if the pages are not granted, or a size is invalid.

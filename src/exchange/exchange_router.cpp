@@ -59,6 +59,12 @@ void ExchangeRouter::add_round(std::uint64_t round_id, std::uint64_t local, Roun
   }
 }
 
+double ExchangeRouter::sum_other_weights(std::uint64_t local) const {
+  double weight = 0;
+  for (const auto& [key, round] : rounds_) weight += key.first == local ? 0 : round->get_active_weight();
+  return weight;
+}
+
 void ExchangeRouter::connect(const MemberPair& pair, const net::Address& address) {
   std::shared_ptr<Route>& route = routes_[pair];
   if (route) return;

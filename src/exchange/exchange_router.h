@@ -32,6 +32,9 @@ class RoundHandler {
  public:
   virtual ~RoundHandler() = default;
 
+  // Returns the round's link weight while it has granted pages that have not arrived, and otherwise zero.
+  virtual double get_active_weight() const = 0;
+
   // `connection` is valid until on_disconnected().
   virtual void on_connected(std::uint64_t remote, net::Connection& connection) = 0;
   virtual void on_disconnected(std::uint64_t remote, bool is_corrupt) = 0;
@@ -55,6 +58,9 @@ class ExchangeRouter {
   // Throws InvalidInputError if the member already has this round.
   void add_round(std::uint64_t round_id, std::uint64_t local, RoundHandler& handler);
   void remove_round(std::uint64_t round_id, std::uint64_t local) { rounds_.erase({local, round_id}); }
+
+  // Returns the active weight of the rounds of other jobs, which have another incarnation than `local`.
+  double sum_other_weights(std::uint64_t local) const;
 
   // Makes one attempt to connect, unless the pair has a connection or an attempt. Attempts start a few at a time.
   void connect(const MemberPair& pair, const net::Address& address);

@@ -263,7 +263,9 @@ void ExchangeSession::resume_blocked_frames() {
 void ExchangeSession::issue_grants() {
   resume_blocked_frames();
   if (!blocked_frame_indexes_.empty()) return;
-  while (const std::optional<std::uint32_t> index = receiver_.issue_grant()) request_header(*index);
+  const double link_share =
+      options_.link_weight / (options_.link_weight + router_.sum_other_weights(peers_.front().pair.local));
+  while (const std::optional<std::uint32_t> index = receiver_.issue_grant(link_share)) request_header(*index);
 }
 
 void ExchangeSession::publish_status() {

@@ -74,6 +74,7 @@ class ExchangeSession final : public RoundHandler {
     bool is_header_due = false;
   };
 
+  double get_active_weight() const override { return receiver_.has_pages_in_flight() ? options_.link_weight : 0; }
   void on_connected(std::uint64_t remote, net::Connection& connection) override;
   void on_disconnected(std::uint64_t remote, bool is_corrupt) override;
   bool on_header(std::uint64_t remote, const pb::ExchangeHeader& header, std::size_t payload_size) override;

@@ -1,6 +1,7 @@
 #include "exchange/grant_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "util/error.h"
@@ -18,7 +19,7 @@ void GrantScheduler::add_link_credit(double page_count) {
                             static_cast<double>(limits_.sender_page_count));
 }
 
-std::optional<std::uint32_t> GrantScheduler::issue_grant(std::size_t free_page_count) {
+std::optional<std::uint32_t> GrantScheduler::issue_grant(std::size_t free_page_count, double link_share) {
   while (!queue_.empty() && !is_eligible(senders_[queue_.front()])) {
     senders_[queue_.front()].is_queued = false;
     queue_.pop_front();
@@ -26,12 +27,14 @@ std::optional<std::uint32_t> GrantScheduler::issue_grant(std::size_t free_page_c
   if (queue_.empty()) return std::nullopt;
   const std::uint32_t sender_index = queue_.front();
   Sender& sender = senders_[sender_index];
-  const bool has_credit = link_credit_ > 0;
+  const bool has_credit = link_credit_ > 0 && link_share == 1;
   const bool admits_grantee =
       has_credit || grantee_count_ < limits_.max_grantee_count || in_flight_count_ < limits_.min_in_flight_page_count;
   if (sender.in_flight_count == 0 && !admits_grantee) return std::nullopt;
   const std::size_t sender_limit = get_sender_limit();
-  const std::size_t window = has_credit ? limits_.credit_window_page_count : limits_.window_page_count;
+  const std::size_t window =
+      has_credit ? limits_.credit_window_page_count
+                 : static_cast<std::size_t>(std::ceil(link_share * static_cast<double>(limits_.window_page_count)));
   const auto page_count = std::min<std::size_t>(
       {sender.announced_count - sender.granted_count, sender_limit - std::min(sender_limit, sender.in_flight_count),
        window - std::min(window, in_flight_count_), free_page_count - reserved_count_});

@@ -34,7 +34,8 @@ class GrantScheduler {
   void add_link_credit(double page_count);
 
   // Raises the granted count of the next sender and returns its index, or nothing if no grant is possible.
-  std::optional<std::uint32_t> issue_grant(std::size_t free_page_count);
+  // `link_share`, in (0, 1], is the part of the window that other jobs leave.
+  std::optional<std::uint32_t> issue_grant(std::size_t free_page_count, double link_share = 1);
 
   // Returns whether the caller may take `page_count` free pages for a frame, which is always so for an unexpired grant.
   // Throws CorruptionError if the pages were not granted.

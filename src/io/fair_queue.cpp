@@ -1,21 +1,13 @@
 #include "io/fair_queue.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace pipesort::io {
 namespace {
 
-// A job's weight is 1 at priority 0, and lies between 1/4 and 4, so that no job starves another.
-constexpr int kPrioritiesPerDoubling = 5;
-constexpr int kMaxWeightedPriority = 10;
 constexpr double kLookupWeight = 4;
 // Relative to the heaviest active job: repair gets three sevenths of a disk that it shares with one.
 constexpr double kRepairWeightFactor = 0.75;
-
-double get_job_weight(int priority) {
-  return std::exp2(std::clamp<double>(priority, -kMaxWeightedPriority, kMaxWeightedPriority) / kPrioritiesPerDoubling);
-}
 
 }  // namespace
 

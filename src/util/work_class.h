@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <utility>
 
@@ -17,6 +19,13 @@ struct WorkClass {
 
   bool operator==(const WorkClass&) const = default;
 };
+
+// Returns 1 at priority 0, and between 1/4 and 4 otherwise, so that no job starves another.
+inline double get_job_weight(std::int32_t priority) {
+  constexpr double kPrioritiesPerDoubling = 5;
+  constexpr double kMaxWeightedPriority = 10;
+  return std::exp2(std::clamp<double>(priority, -kMaxWeightedPriority, kMaxWeightedPriority) / kPrioritiesPerDoubling);
+}
 
 // Sets the class of the requests that the current thread creates while this object exists. Like the kernel's I/O
 // priority, it passes to new threads, if ThreadGroup spawns them.

@@ -40,6 +40,15 @@ TEST(GrantSchedulerTest, BoundsPagesAndGranteesAndServesEverySender) {
   }
 }
 
+TEST(GrantSchedulerTest, WindowShrinksToTheLinkShareOnlyWhileOtherJobsReceive) {
+  GrantScheduler scheduler(1, {.window_page_count = 32, .sender_page_count = 32, .max_grantee_count = 1});
+  scheduler.announce(0, 100);
+  for (const auto& [link_share, expected_count] : {std::pair(0.001, 1U), {0.25, 8U}, {1, 32U}}) {
+    while (scheduler.issue_grant(/*free_page_count=*/100, link_share)) continue;
+    EXPECT_EQ(scheduler.get_in_flight_count(), expected_count);
+  }
+}
+
 TEST(GrantSchedulerTest, ExpiredGrantFreesItsPagesAndStaysUsable) {
   GrantScheduler scheduler(2, {.window_page_count = 8, .sender_page_count = 4, .max_grantee_count = 2});
   scheduler.announce(0, 10);
