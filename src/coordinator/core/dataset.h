@@ -47,12 +47,24 @@ class Dataset {
   const DatasetCondition& get_condition(const Membership& membership) const;
   pb::DatasetStatus get_status(const Membership& membership) const;
 
+  // A reader holds the result beside its DatasetPin once it has the current manifest, and needs no earlier placement.
+  std::shared_ptr<const std::uint64_t> acknowledge_placement() const {
+    if (count_current_readers() == 0)
+      acknowledged_version_ = std::make_shared<std::uint64_t>(get_header().placement_version());
+    return acknowledged_version_;
+  }
+  std::int64_t count_current_readers() const {
+    const bool is_current = acknowledged_version_ && *acknowledged_version_ == get_header().placement_version();
+    return is_current ? acknowledged_version_.use_count() - 1 : 0;
+  }
+
  private:
   ManifestPointer manifest_;
   std::shared_ptr<const storage::ParityIndex> parity_index_;
   // By ascending ID.
   std::vector<const pb::DataFile*> files_;
   std::map<std::string, std::vector<HeldReplica>> replicas_by_worker_;
+  mutable std::shared_ptr<const std::uint64_t> acknowledged_version_;
   mutable DatasetCondition condition_;
   mutable std::uint64_t condition_version_ = 0;
 };

@@ -40,6 +40,16 @@ std::vector<DatasetPin> DatasetRegistry::list_named() const {
   return datasets;
 }
 
+std::vector<DatasetPin> DatasetRegistry::list_all() const {
+  std::vector<DatasetPin> datasets = list_named();
+  for (const std::uint64_t dataset_id : retired_ids_) datasets.push_back(datasets_.at(dataset_id));
+  return datasets;
+}
+
+bool DatasetRegistry::has_surplus_files(std::uint64_t dataset_id, const std::string& worker) const {
+  return surplus_replicas_.contains(dataset_id) && surplus_replicas_.at(dataset_id).has_files(worker);
+}
+
 void DatasetRegistry::stage_manifest(const DatasetPin& dataset) {
   term_.catalog.put(make_catalog_key(kDatasetPrefix, dataset->get_id()), pack_manifest(*dataset->get_manifest()));
   collector_.stage_publication(dataset);
@@ -125,7 +135,7 @@ void DatasetRegistry::stage_surplus_deletions() {
       stage_needed_replicas(*dataset, surplus);
     }
     // A reader may use an earlier placement, and a repair may be about to list a surplus replica again.
-    if (dataset.use_count() > 1) continue;
+    if (dataset.use_count() > 1 + dataset->count_current_readers()) continue;
     for (const auto& [disk, file_ids] : surplus.take_deletable_files(*dataset, membership_)) {
       term_.record_event("", "replicas_discarded",
                          fmt::format("worker {} deletes file_count={} surplus files of dataset {}", disk.first,

@@ -27,6 +27,10 @@ class DatasetRegistry {
   DatasetPin find_by_id(std::uint64_t dataset_id) const;
   // In name order.
   std::vector<DatasetPin> list_named() const;
+  // The named datasets, and then the retired ones, which a reader or a job still needs.
+  std::vector<DatasetPin> list_all() const;
+  // Returns whether the worker holds files of the dataset that its manifest no longer lists.
+  bool has_surplus_files(std::uint64_t dataset_id, const std::string& worker) const;
   // Counts the publications of this term.
   std::uint64_t get_publication_count() const { return publication_count_; }
 

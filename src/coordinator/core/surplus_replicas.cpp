@@ -42,6 +42,11 @@ void SurplusReplicas::add_file(const Dataset& dataset, const DiskId& disk, std::
   if (!is_listed(dataset.find_file(file_id), disk)) file_ids_by_disk_[disk][file_id] = evidence;
 }
 
+bool SurplusReplicas::has_files(const std::string& worker) const {
+  return std::ranges::any_of(file_ids_by_disk_,
+                             [&](const auto& entry) { return entry.first.first == worker && !entry.second.empty(); });
+}
+
 void SurplusReplicas::remove_worker(const std::string& worker) {
   std::erase_if(file_ids_by_disk_, [&](const auto& entry) { return entry.first.first == worker; });
 }

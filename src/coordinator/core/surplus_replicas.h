@@ -22,6 +22,7 @@ class SurplusReplicas {
   // Records the file if it is surplus on `disk`.
   void add_file(const Dataset& dataset, const DiskId& disk, std::uint64_t file_id, Evidence evidence);
   void remove_worker(const std::string& worker);
+  bool has_files(const std::string& worker) const;
   bool is_empty() const { return file_ids_by_disk_.empty(); }
 
   // Removes and returns the files on connected workers that the dataset does not need, because the listed files are all
