@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "io/request_queue.h"
+#include "plan/memory_reserve.h"
 #include "plan/parity_settings.h"
 #include "sort/merge/run_store.h"
 #include "sort/runs/block.h"
@@ -119,7 +120,8 @@ void choose_stripes(std::size_t arena_bytes, const RoundShape& shape, PipelineSe
 // A partitioner keeps one open page per member, so pages shrink as the cluster grows. Small pages cost more CPU time.
 std::size_t choose_page_bytes(const RoundShape& shape) {
   const std::size_t tagged_size = shape.record_size + record::kOrdinalSize;
-  const std::size_t open_page_bytes = std::max(2 * kMiB, shape.min_memory_bytes / 256);
+  const std::size_t open_page_bytes =
+      shape.reserve_bytes > 0 ? shape.reserve_bytes / 64 : std::max(2 * kMiB, shape.min_memory_bytes / 256);
   const std::size_t target_bytes =
       std::clamp(round_down(open_page_bytes / shape.member_count, kIoAlignment), 8 * kKiB, kExchangeBatchBytes);
   return round_up(std::max(tagged_size, round_down(target_bytes, tagged_size)), kIoAlignment);
@@ -134,7 +136,8 @@ std::size_t choose_batch_bytes(std::size_t arena_bytes, std::size_t sort_thread_
   const auto balanced_bytes =
       static_cast<std::size_t>(std::sqrt(kTypicalRangeToMemoryRatio * static_cast<double>(arena_bytes) * page_size /
                                          (1.25 * static_cast<double>(sort_thread_count) + 1)));
-  return std::clamp(std::min(arena_bytes / 64, shape.may_reread ? balanced_bytes : SIZE_MAX), kMiB, 32 * kMiB);
+  return std::clamp(std::min(arena_bytes / 64, shape.may_reread ? balanced_bytes : SIZE_MAX),
+                    shape.reserve_bytes > 0 ? kExchangeBatchBytes : kMiB, 32 * kMiB);
 }
 
 std::size_t choose_held_page_count(std::size_t queue_count, std::size_t page_bytes, std::size_t arena_bytes) {
@@ -228,16 +231,18 @@ std::size_t get_arena_bytes(std::size_t memory_bytes) {
     throw InvalidInputError("memory={} bytes is below the minimum of {} bytes", memory_bytes, kMinWorkerMemoryBytes);
   }
   const std::size_t small_bytes = std::min(memory_bytes, kSmallMemoryBytes);
-  return round_down(memory_bytes - kProcessOverheadBytes - small_bytes / kMemoryPerOverheadByte -
+  return round_down(memory_bytes - get_reserve_bytes(memory_bytes) - kProcessOverheadBytes -
+                        small_bytes / kMemoryPerOverheadByte -
                         (memory_bytes - small_bytes) / kLargeMemoryPerOverheadByte,
                     kMiB);
 }
 
 PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, const RoundShape& shape) {
-  const std::size_t arena_bytes = get_arena_bytes(hardware.memory_bytes());
+  const std::size_t arena_bytes =
+      shape.reserve_bytes > 0 ? shape.reserve_bytes + kServiceReserveBytes : get_arena_bytes(hardware.memory_bytes());
   const DiskSummary disks = summarize_disks(hardware);
   PipelineSettings settings;
-  settings.request_bytes = choose_request_bytes(disks, arena_bytes, shape);
+  settings.request_bytes = choose_request_bytes(disks, shape.reserve_bytes > 0 ? arena_bytes / 2 : arena_bytes, shape);
   choose_chunks(disks.count, arena_bytes, shape, settings);
 
   settings.page_bytes = choose_page_bytes(shape);
@@ -298,9 +303,10 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
     if (RoundShape plain_shape = shape; std::exchange(plain_shape.parity_unit_bytes, 0) > 0) {
       return choose_pipeline_settings(hardware, plain_shape);
     }
-    throw RefusedError("memory={} bytes is too small for record_size={} on {} nodes; at least {} bytes are needed",
-                       hardware.memory_bytes(), shape.record_size, shape.member_count,
-                       hardware.memory_bytes() + 2 * (reserved_bytes + min_run_memory_bytes - arena_bytes));
+    throw InsufficientMemoryError(
+        "memory={} bytes is too small for record_size={} on {} nodes; at least {} bytes are needed",
+        hardware.memory_bytes(), shape.record_size, shape.member_count,
+        hardware.memory_bytes() + 2 * (reserved_bytes + min_run_memory_bytes - arena_bytes));
   }
   settings.run_memory_bytes = arena_bytes - reserved_bytes;
   settings.merge_extra_bytes = stage_bytes - merge_bytes;

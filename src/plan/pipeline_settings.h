@@ -15,8 +15,8 @@ inline constexpr std::size_t kMinWorkerMemoryBytes = 48 * kMiB;
 // A frame of this size amortizes its announcement and grant. A sender holds back half of it for each next hop.
 inline constexpr std::size_t kExchangeBatchBytes = 256 * kKiB;
 
-// Returns the part of a process's `memory_bytes` that may hold records. The rest is for code, stacks and the heap.
-// Throws InvalidInputError below kMinWorkerMemoryBytes.
+// Returns the part of a process's `memory_bytes` that may hold the records of one job. The rest is for code, stacks,
+// the heap and get_reserve_bytes(). Throws InvalidInputError below kMinWorkerMemoryBytes.
 std::size_t get_arena_bytes(std::size_t memory_bytes);
 
 // Returns the limit on the pages that a sender holds back for batches.
@@ -41,6 +41,8 @@ struct RoundShape {
   std::optional<exchange::RelayShape> relay;
   // The exchange may continue during the merge.
   bool may_reread = false;
+  // Unless zero, the round has this much of the memory reserve instead of the arena.
+  std::size_t reserve_bytes = 0;
 };
 
 // The memory for rebuilding input from parity. All zero if the input has none.

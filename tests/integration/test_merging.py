@@ -41,7 +41,7 @@ def test_equal_keys_of_sorted_and_unsorted_inputs_keep_argument_order(cluster, u
     longer_key = ["0:10", "10:4:desc"]
     put_sorted(cluster, "third", third, *make_key_arguments(longer_key))
     options = ["--unique", unique] if unique else []
-    status = cluster.run_json("sort", "first", "second", "third", "output", *options, *MERGING)
+    status = cluster.run_json("sort", "first", "second", "third", "output", "--key", "0:10", *options, *MERGING)
     assert any(event["message"].startswith("83% of the records") for event in status["events"])
     expected = sort_records(first + second + sort_records(third, key=longer_key))
     if unique:

@@ -141,7 +141,7 @@ def test_sort_file_rejects_unsuitable_inputs(tmp_path):
         invocation = run_pipesort("sort-file", *paths, stdin_bytes=SECOND[:-1], expected_exit_code=EXIT_INVALID_INPUT)
         assert message in invocation.stderr
     with open(second, "rb") as stdin:
-        Invocation(["sort-file", "-", second], stdin=stdin, stdout=subprocess.DEVNULL).wait(EXIT_INVALID_INPUT)
+        Invocation(["sort-file", "-", second, "--replace"], stdin=stdin).wait(EXIT_INVALID_INPUT)
     assert not output.exists() and second.read_bytes() == SECOND
 
 

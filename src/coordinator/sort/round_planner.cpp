@@ -6,6 +6,7 @@
 
 #include "coordinator/core/protection.h"
 #include "coordinator/sort/rebuilt_input.h"
+#include "coordinator/sort/small_sort.h"
 #include "net/transport/address.h"
 #include "plan/exchange_route.h"
 #include "util/median.h"
@@ -38,9 +39,9 @@ class MemberChooser {
   // ordered input loads the relays evenly.
   std::set<std::string, NaturalLess> choose_members() const {
     std::set<std::string, NaturalLess> names;
-    for (const auto& [name, worker] : workers_) {
-      if (worker.accepts_data() && !is_avoided(worker)) names.insert(name);
-    }
+    std::vector<const WorkerInfo*> candidates = list_writable_workers(workers_);
+    std::erase_if(candidates, [this](const WorkerInfo* worker) { return is_avoided(*worker); });
+    for (const WorkerInfo* worker : list_needed_members(parameters_, workers_, candidates)) names.insert(worker->name);
     if (names.empty()) {
       names.insert(
           std::ranges::find_if(workers_, [](const auto& entry) { return entry.second.accepts_data(); })->first);

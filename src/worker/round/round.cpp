@@ -54,7 +54,8 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
             .has_input_replicas = has_input_replicas(spec),
             .min_memory_bytes = spec.min_memory_bytes(),
             .relay = relay_topology ? std::optional(relay_topology->get_shape(spec.member_index())) : std::nullopt,
-            .may_reread = spec.may_reread()},
+            .may_reread = spec.may_reread(),
+            .reserve_bytes = context.reserve_bytes},
       settings(plan::choose_pipeline_settings(context.hardware, shape)),
       input(*context.storage.store, spec),
       state({.machine = RoundMachine(

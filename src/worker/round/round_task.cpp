@@ -2,6 +2,7 @@
 
 #include "storage/parity/holder.h"
 #include "util/thread_group.h"
+#include "util/work_class.h"
 #include "worker/peer_memory.h"
 #include "worker/round/disk_monitor.h"
 #include "worker/round/range_builder.h"
@@ -25,8 +26,12 @@ exchange::ExchangeOptions make_exchange_options(Round& round) {
         round.state.modify([&](RoundState& state) { state.machine.apply_exchange_status(status); });
         round.context.notify();
       }};
+  options.link_weight = get_job_weight(ScopedWorkClass::get_current().priority);
+  // Incarnations identify a connection. A round in the reserve must not share those of the round that runs beside it.
+  options.closes_connections = round.context.reserve_bytes > 0;
+  const std::uint64_t incarnation_mask = options.closes_connections ? round.spec.round_id() : 0;
   for (const pb::RoundMember& member : round.spec.members()) {
-    options.members.push_back({member.address(), member.incarnation()});
+    options.members.push_back({member.address(), member.incarnation() ^ incarnation_mask});
   }
   if (round.relay_topology) {
     options.relay = {.topology = *round.relay_topology,
