@@ -74,6 +74,7 @@ void WorkerNode::fill_inventory(pb::Registration& registration) {
   registration.set_worker(config_.name);
   list_disk_statuses(*registration.mutable_disks());
   for (pb::StoredDataset& dataset : store_.list_datasets()) *registration.add_datasets() = std::move(dataset);
+  for (pb::DamagedFile& file : store_.list_damaged_files()) *registration.add_damaged_files() = std::move(file);
 }
 
 pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
@@ -88,6 +89,7 @@ pb::Heartbeat WorkerNode::create_heartbeat(bool is_periodic) {
     if (std::exchange(has_new_disk_, false)) fill_inventory(*heartbeat.mutable_inventory());
   }
   list_disk_statuses(*heartbeat.mutable_disks());
+  for (pb::DamagedFile& file : store_.take_newly_damaged_files()) *heartbeat.add_damaged_files() = std::move(file);
   *heartbeat.mutable_usage() = measure_usage(disks_, transport_);
   if (!is_periodic) return heartbeat;
   *heartbeat.mutable_load() = load_monitor_.measure_load(heartbeat.usage());

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "storage/parity_service.h"
+#include "storage/parity/service.h"
 #include "storage/peer_client.h"
 #include "storage/peer_service.h"
 #include "util/mutex.h"

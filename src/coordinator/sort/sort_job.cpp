@@ -120,7 +120,9 @@ void SortJob::remove_ranges_with_lost_keys() {
 }
 
 bool SortJob::is_output_complete() const {
-  return progress_.has_input_tally() && list_unfinished_ranges(progress_).empty() &&
+  if (!progress_.has_input_tally() || !list_unfinished_ranges(progress_).empty()) return false;
+  // PreCommit rebuilds what parity covers.
+  return parameters_.shape.has_output_parity ||
          std::ranges::none_of(progress_.finished_ranges(), [this](const pb::FinishedRange& finished) {
            return is_range_unreachable(finished, context_.get_workers());
          });

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "storage/buffers.h"
-#include "storage/parity_service.h"
+#include "storage/parity/service.h"
 #include "util/logging.h"
 #include "util/wait.h"
 

@@ -3,7 +3,7 @@
 #include "plan/parity_settings.h"
 #include "storage/parity/holder.h"
 #include "storage/parity/sender.h"
-#include "storage/parity_service.h"
+#include "storage/parity/service.h"
 #include "storage/replica_reader.h"
 #include "util/buffer_pool.h"
 #include "util/numeric.h"

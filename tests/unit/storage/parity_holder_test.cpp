@@ -5,8 +5,8 @@
 #include <future>
 
 #include "storage/parity/codec.h"
+#include "storage/parity/service.h"
 #include "storage/parity/sources.h"
-#include "storage/parity_service.h"
 #include "storage/partition/striped_partition_writer.h"
 #include "storage/storage_fixture.h"
 

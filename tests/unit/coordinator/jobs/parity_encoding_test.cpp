@@ -6,8 +6,8 @@
 #include "coordinator/core/protection.h"
 #include "coordinator/jobs/fake_job_context.h"
 #include "storage/parity/codec.h"
+#include "storage/parity/service.h"
 #include "storage/parity/sources.h"
-#include "storage/parity_service.h"
 #include "storage/storage_fixture.h"
 #include "worker/tasks/dataset_task.h"
 

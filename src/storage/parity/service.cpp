@@ -1,4 +1,4 @@
-#include "storage/parity_service.h"
+#include "storage/parity/service.h"
 
 #include "util/random_id.h"
 
