@@ -25,6 +25,7 @@ class Context {
 
   // The token is stopped by SIGINT and SIGTERM. The first call must precede the start of any thread.
   std::stop_token get_stop_token();
+  const client::ClientConfig& get_config();
   client::ApiClient& get_api();
   // Returns a transport for connections to the workers.
   net::Transport& get_transport();
@@ -40,8 +41,6 @@ class Context {
   void print_error(int exit_code, const std::string& message) const;
 
  private:
-  const client::ClientConfig& get_config();
-
   std::string cluster_path_;
   bool json_ = false;
   bool quiet_ = false;

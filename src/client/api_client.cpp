@@ -29,6 +29,8 @@ ApiClient::ApiClient(const ClientConfig& config) : connection_(std::make_unique<
 
 ApiClient::~ApiClient() = default;
 
+void ApiClient::set_token(std::string token) { connection_->set_token(std::move(token)); }
+
 pb::JobStatus ApiClient::submit_job(pb::JobRequest request, const std::stop_token& stop) {
   if (request.job_id().empty()) request.set_job_id(generate_job_id(request));
   return fetch_message<pb::JobStatus>(*connection_, {"POST", "/v1/jobs", format_json(request)}, stop);
@@ -105,12 +107,14 @@ pb::ReadLease ApiClient::acquire_lease(const std::string& name, const std::stop_
   return fetch_message<pb::ReadLease>(*connection_, {"POST", path}, stop);
 }
 
-pb::ReadLease ApiClient::renew_lease(std::uint64_t lease_id, const std::stop_token& stop) {
-  return fetch_message<pb::ReadLease>(*connection_, {"POST", get_lease_path(lease_id) + "/renew"}, stop);
+pb::ReadLease ApiClient::renew_lease(std::uint64_t lease_id, const pb::LeaseUpdate& update,
+                                     const std::stop_token& stop) {
+  return fetch_message<pb::ReadLease>(*connection_, {"POST", get_lease_path(lease_id) + "/renew", format_json(update)},
+                                      stop);
 }
 
-void ApiClient::release_lease(std::uint64_t lease_id, const std::stop_token& stop) {
-  connection_->send({"DELETE", get_lease_path(lease_id)}, stop);
+void ApiClient::release_lease(std::uint64_t lease_id, const pb::LeaseUpdate& update, const std::stop_token& stop) {
+  connection_->send({"DELETE", get_lease_path(lease_id), format_json(update)}, stop);
 }
 
 pb::NodeList ApiClient::list_nodes(const std::stop_token& stop) {
@@ -125,8 +129,8 @@ void ApiClient::undrain_node(const std::string& name, const std::stop_token& sto
   connection_->send({"POST", get_node_path(name) + "/undrain"}, stop);
 }
 
-void ApiClient::remove_node(const std::string& name, const std::stop_token& stop) {
-  connection_->send({"DELETE", get_node_path(name)}, stop);
+void ApiClient::remove_node(const std::string& name, bool force, const std::stop_token& stop) {
+  connection_->send({"DELETE", fmt::format("{}?force={}", get_node_path(name), force)}, stop);
 }
 
 pb::ClientList ApiClient::list_clients(const std::stop_token& stop) {

@@ -25,6 +25,9 @@ class ApiClient {
   explicit ApiClient(const ClientConfig& config);
   ~ApiClient();
 
+  // Later requests present `token`. They read the trusted CAs from the credentials directory anyway.
+  void set_token(std::string token);
+
   // Generates job_id if it is empty, so that a retry attaches to the job instead of starting another.
   pb::JobStatus submit_job(pb::JobRequest request, const std::stop_token& stop = {});
   pb::JobStatus get_job(const std::string& job_id, const std::stop_token& stop = {});
@@ -51,14 +54,14 @@ class ApiClient {
   pb::ExpireResult expire_datasets(const pb::ExpireRequest& request, const std::stop_token& stop = {});
 
   pb::ReadLease acquire_lease(const std::string& name, const std::stop_token& stop = {});
-  // The result has no manifest.
-  pb::ReadLease renew_lease(std::uint64_t lease_id, const std::stop_token& stop = {});
-  void release_lease(std::uint64_t lease_id, const std::stop_token& stop = {});
+  // The result has a manifest only if `update` asks for it.
+  pb::ReadLease renew_lease(std::uint64_t lease_id, const pb::LeaseUpdate& update, const std::stop_token& stop = {});
+  void release_lease(std::uint64_t lease_id, const pb::LeaseUpdate& update, const std::stop_token& stop = {});
 
   pb::NodeList list_nodes(const std::stop_token& stop = {});
   void drain_node(const std::string& name, const std::stop_token& stop = {});
   void undrain_node(const std::string& name, const std::stop_token& stop = {});
-  void remove_node(const std::string& name, const std::stop_token& stop = {});
+  void remove_node(const std::string& name, bool force, const std::stop_token& stop = {});
 
   pb::ClientList list_clients(const std::stop_token& stop = {});
   // Revokes the tokens with `name` that were created until `unix_ms`, or until the leader's time if that is later.

@@ -2,6 +2,7 @@
 
 #include "client/api_client.h"
 #include "util/logging.h"
+#include "util/numeric.h"
 
 namespace pipesort::client {
 namespace {
@@ -15,19 +16,49 @@ Lease::Lease(ApiClient& api, const std::string& name, const std::stop_token& sto
 
 Lease::~Lease() {
   try {
-    api_.release_lease(lease_.lease_id(), stop_);
+    api_.release_lease(lease_.lease_id(), add_unreported_reads({}), stop_);
   } catch (const Error& error) {
     spdlog::warn("lease_not_released error={}", quote_log_value(error.what()));
   }
 }
 
-std::optional<storage::WorkerAddresses> Lease::renew(const std::stop_token& stop) const {
+std::optional<pb::ReadLease> Lease::renew(const std::stop_token& stop, pb::LeaseUpdate update) const {
   try {
-    return api_.renew_lease(lease_.lease_id(), stop).worker_addresses();
+    update = add_unreported_reads(std::move(update));
+    pb::ReadLease answer = api_.renew_lease(lease_.lease_id(), update, stop);
+    const MutexLock lock(mutex_);
+    for (const pb::ReadTotal& total : update.reads()) {
+      reads_by_user_[total.local_user()].reported_byte_count = total.byte_count();
+    }
+    return answer;
   } catch (const Error& error) {
     if (!stop.stop_requested()) spdlog::warn("lease_not_renewed error={}", quote_log_value(error.what()));
     return std::nullopt;
   }
+}
+
+void Lease::record_read(const std::string& local_user, std::uint64_t byte_count) const {
+  const MutexLock lock(mutex_);
+  has_new_user_ |= !reads_by_user_.contains(local_user);
+  reads_by_user_[local_user].byte_count += byte_count;
+}
+
+bool Lease::has_new_user() const {
+  const MutexLock lock(mutex_);
+  return has_new_user_;
+}
+
+pb::LeaseUpdate Lease::add_unreported_reads(pb::LeaseUpdate update) const {
+  const MutexLock lock(mutex_);
+  has_new_user_ = false;
+  for (const auto& [user, reads] : reads_by_user_) {
+    if (reads.reported_byte_count == reads.byte_count) continue;
+    pb::ReadTotal& total = *update.add_reads();
+    total.set_local_user(user);
+    total.set_record_count(divide_rounding_up(reads.byte_count, lease_.manifest().header().record_size()));
+    total.set_byte_count(reads.byte_count);
+  }
+  return update;
 }
 
 Seconds Lease::get_renewal_interval() const { return Seconds(lease_.ttl_seconds() / kRenewalsPerTtl); }

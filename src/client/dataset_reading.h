@@ -1,13 +1,16 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <stop_token>
 #include <string>
 
+#include "proto/access.pb.h"
 #include "proto/api.pb.h"
 #include "record/tally.h"
 #include "storage/storage_context.h"
 #include "util/clock.h"
+#include "util/mutex.h"
 
 // What downloads and mounts share.
 namespace pipesort::client {
@@ -26,17 +29,32 @@ class Lease {
   // A lease that cannot be released ends by its timeout. After a stop request, there is only one attempt.
   ~Lease();
 
-  // Returns the addresses of the live workers, or nothing after a failure. That does not end the reading: if the files
-  // are deleted as a result, the reads fail.
-  std::optional<storage::WorkerAddresses> renew(const std::stop_token& stop) const;
+  // Returns the leader's answer, or nothing after a failure. That does not end the reading: once the lease has expired,
+  // the workers may refuse the reads.
+  std::optional<pb::ReadLease> renew(const std::stop_token& stop, pb::LeaseUpdate update = {}) const;
+
+  // Adds to the totals that the next renewal or the release reports to the audit log. `local_user` may be empty.
+  void record_read(const std::string& local_user, std::uint64_t byte_count) const;
+  // Returns whether a user has begun to read since the last attempt at a renewal.
+  bool has_new_user() const;
 
   Seconds get_renewal_interval() const;
   const pb::ReadLease& get_message() const { return lease_; }
 
  private:
+  struct UserReads {
+    std::uint64_t byte_count = 0;
+    std::optional<std::uint64_t> reported_byte_count;
+  };
+
+  pb::LeaseUpdate add_unreported_reads(pb::LeaseUpdate update) const;
+
   ApiClient& api_;
   const std::stop_token stop_;
   const pb::ReadLease lease_;
+  mutable Mutex mutex_;
+  mutable std::map<std::string, UserReads> reads_by_user_ GUARDED_BY(mutex_);
+  mutable bool has_new_user_ GUARDED_BY(mutex_) = false;
 };
 
 // Throws CorruptionError, naming `subject`, if the count or the checksum differs from the manifest's.

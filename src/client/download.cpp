@@ -240,7 +240,14 @@ record::Tally download_dataset(ApiClient& api, net::Transport& transport, const 
   const Lease lease(api, options.name, stop);
   const pb::ReadLease& message = lease.get_message();
   DownloadOutput output(options.output_path);
-  Transfer transfer(transport, message.manifest().header().record_size(), options.on_progress);
+  // A lookup that finds nothing is reported too.
+  lease.record_read(/*local_user=*/"", /*byte_count=*/0);
+  std::uint64_t recorded_bytes = 0;
+  const auto on_progress = [&](std::uint64_t done_bytes, std::uint64_t total_bytes) {
+    lease.record_read(/*local_user=*/"", done_bytes - std::exchange(recorded_bytes, done_bytes));
+    if (options.on_progress) options.on_progress(done_bytes, total_bytes);
+  };
+  Transfer transfer(transport, message.manifest().header().record_size(), on_progress);
   try {
     run_with_keep_alive(
         [&](const std::stop_token& work_stop) { Downloader(transfer, message, output).download(options, work_stop); },

@@ -73,12 +73,23 @@ struct LeaderConnection::Response {
 LeaderConnection::LeaderConnection(ClientConfig config)
     : config_(std::move(config)), credentials_(net::load_client_credentials(config_.credentials_directory)) {}
 
+void LeaderConnection::set_token(std::string token) {
+  const MutexLock lock(mutex_);
+  credentials_.token = std::move(token);
+}
+
+net::Credentials LeaderConnection::get_credentials() {
+  const MutexLock lock(mutex_);
+  return credentials_;
+}
+
 LeaderConnection::Response LeaderConnection::send_once(const net::Address& address, const ApiRequest& request,
                                                        Seconds timeout) {
+  const net::Credentials credentials = get_credentials();
   std::unique_ptr<httplib::ClientImpl> client;
   if (net::is_tls_required(address.host, config_.tls)) {
     client = std::make_unique<httplib::SSLClient>(address.host, address.port);
-    client->set_ca_cert_path(credentials_.ca_path.string());
+    client->set_ca_cert_path(credentials.ca_path.string());
   } else {
     client = std::make_unique<httplib::ClientImpl>(address.host, address.port);
   }
@@ -87,7 +98,7 @@ LeaderConnection::Response LeaderConnection::send_once(const net::Address& addre
   client->set_write_timeout(timeout);
   client->set_tcp_nodelay(true);
   client->set_url_encode(false);
-  client->set_bearer_token_auth(credentials_.token);
+  client->set_bearer_token_auth(credentials.token);
 
   httplib::Request http_request;
   http_request.method = request.method;

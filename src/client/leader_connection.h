@@ -6,6 +6,7 @@
 
 #include "client/client_config.h"
 #include "net/security/credentials.h"
+#include "util/mutex.h"
 
 namespace pipesort::client {
 
@@ -24,13 +25,17 @@ class LeaderConnection {
   // Returns the body of the leader's successful response. Throws as described for ApiClient.
   std::string send(const ApiRequest& request, const std::stop_token& stop);
 
+  void set_token(std::string token);
+
  private:
   struct Response;
 
+  net::Credentials get_credentials();
   Response send_once(const net::Address& address, const ApiRequest& request, Seconds timeout);
 
   const ClientConfig config_;
-  const net::Credentials credentials_;
+  Mutex mutex_;
+  net::Credentials credentials_ GUARDED_BY(mutex_);
   // Index in config_.coordinators of the last known leader, or -1.
   std::atomic<int> leader_index_ = -1;
   std::atomic<bool> has_reached_coordinator_ = false;

@@ -9,6 +9,7 @@
 #include "record/sort_key.h"
 #include "storage/buffers.h"
 #include "storage/peer_protocol.h"
+#include "storage/read_permissions.h"
 #include "storage/reader_cache.h"
 #include "storage/replica_signature.h"
 #include "storage/replica_writer.h"
@@ -54,6 +55,8 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     if (memory_->has_waiting_request() || lookup_memory_->has_waiting_request()) has_memory_shortage_ = true;
     call->reply(pb::EmptyReply());
   }
+
+  void set_active_leases(const pb::ActiveLeases& leases) { read_permissions_.set_active_leases(leases); }
 
   bool take_memory_shortage() { return has_memory_shortage_.exchange(false); }
 
@@ -102,6 +105,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
 
   void handle_abort(const Call& call) {
     const auto request = net::parse_message<pb::AbortFileRequest>(call->get_body());
+    check_write_owner(call->get_client(), request.write_id());
     abort_writes([&](const pb::ReplicaWrite& write) { return write.write_id() == request.write_id(); });
     call->reply(pb::EmptyReply());
   }
@@ -117,7 +121,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
       throw InvalidInputError("file_record_count={} of record_size={} exceeds the largest file size",
                               request.file_record_count(), request.record_size());
     }
-    check_read_signature(call->get_client(), request);
+    read_permissions_.admit_read(call->get_client(), request);
     // Validates the index.
     store_.get_directory(request.replica().disk_index());
     if (!call->get_client().is_administrator()) {
@@ -156,6 +160,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     pb::ReplicaWrite write;
     std::shared_ptr<ReplicaWriter> writer;
     Clock::time_point last_request_time;
+    std::string client_name;
   };
 
   // Runs `function` on a thread of the disk. An exception fails the call.
@@ -223,8 +228,16 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     }
   }
 
+  // Only the event loop adds files, so the result holds until the calling handler returns.
+  void check_write_owner(const net::ClientIdentity& client, std::uint64_t write_id) {
+    const MutexLock lock(mutex_);
+    if (!unfinished_files_.contains(write_id) || unfinished_files_.at(write_id).client_name == client.name) return;
+    throw net::PermissionError("client {} has not begun write_id={}", client.name, format_id(write_id));
+  }
+
   std::shared_ptr<ReplicaWriter> find_or_create_writer(const net::ClientIdentity& client, pb::ReplicaWrite write) {
     check_write_signature(client, write);
+    check_write_owner(client, write.write_id());
     if (!client.is_administrator()) write.clear_work_class();
     if (!client.is_administrator() && store_.is_published(write.dataset_id())) {
       throw net::PermissionError("client {} cannot write to dataset_id={}, which is published", client.name,
@@ -238,7 +251,8 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
       if (unfinished_files_.size() >= kMaxUnfinishedFileCount) {
         throw UnavailableError("the worker has reached its limit of {} unfinished files", kMaxUnfinishedFileCount);
       }
-      unfinished_files_.emplace(write.write_id(), UnfinishedFile{write, create_local_writer(store_, write), now});
+      unfinished_files_.emplace(write.write_id(),
+                                UnfinishedFile{write, create_local_writer(store_, write), now, client.name});
     }
     UnfinishedFile& file = unfinished_files_.at(write.write_id());
     file.last_request_time = now;
@@ -258,6 +272,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   }
 
   FileStore& store_;
+  ReadPermissions read_permissions_;
   ReaderCache readers_;
   const std::shared_ptr<TransferMemory> memory_;
   const std::shared_ptr<TransferMemory> lookup_memory_;
@@ -283,6 +298,8 @@ PeerService::~PeerService() {
   methods_.clear();
   handlers_->shut_down();
 }
+
+void PeerService::set_active_leases(const pb::ActiveLeases& leases) { handlers_->set_active_leases(leases); }
 
 bool PeerService::take_memory_shortage() { return handlers_->take_memory_shortage(); }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "net/rpc/rpc_server.h"
+#include "proto/access.pb.h"
 #include "storage/file_store.h"
 
 namespace pipesort::storage {
@@ -16,6 +17,9 @@ class PeerService {
   // also outlive the store's disks.
   PeerService(net::Transport& transport, FileStore& store, std::shared_ptr<MemoryArena> arena);
   ~PeerService();
+
+  // Refuses later reads under the leases that have ended.
+  void set_active_leases(const pb::ActiveLeases& leases);
 
   std::set<std::uint64_t> list_unfinished_dataset_ids() const;
   // Discards the unfinished files of a dataset, whose writers may have died.

@@ -36,6 +36,7 @@ void add_mount_command(Context& context, Command root) {
     options->on_mounted = [&context, directory = replace_invalid_utf8(options->directory.string())] {
       context.print_result(format_json(Json{{"mounted", directory}}), fmt::format("mounted {}\n", directory));
     };
+    options->credentials_directory = context.get_config().credentials_directory;
     client::run_mount(context.get_api(), context.get_transport(), *options, context.get_stop_token());
   });
 }

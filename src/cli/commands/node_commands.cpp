@@ -1,25 +1,57 @@
+#include <iostream>
+
 #include "cli/commands/commands.h"
 #include "cli/job_runner.h"
 #include "cli/text_output.h"
+#include "util/wait.h"
 
 namespace pipesort::cli {
 namespace {
 
-using NodeOperation = void (client::ApiClient::*)(const std::string&, const std::stop_token&);
-
-void add_node_operation(Context& context, Command nodes, const std::string& name, const std::string& description,
-                        NodeOperation operation) {
+Command add_node_operation(Context& context, Command nodes, const std::string& name, const std::string& description,
+                           const std::function<void(const std::string& worker)>& operation) {
   const Command command = context.add_client_command(nodes, name, description, {"nodes " + name + " worker-3"});
   const auto worker = std::make_shared<std::string>();
   command.add_string("NAME", "", "Worker name", *worker).require();
   command.set_action([&context, worker, operation] {
-    (context.get_api().*operation)(*worker, {});
+    operation(*worker);
     context.print_result("{}", "");
   });
+  return command;
+}
+
+// Throws RefusedError if the worker cannot become empty without the operator.
+pb::NodeStatus get_draining_node(Context& context, const std::string& worker) {
+  const pb::NodeList list = context.get_api().list_nodes();
+  const auto node = std::ranges::find(list.nodes(), worker, &pb::NodeStatus::name);
+  if (node == list.nodes().end() || node->state() == pb::NodeStatus::down || node->state() == pb::NodeStatus::up) {
+    throw RefusedError("worker {} is down or no longer draining, so it cannot delete its records", worker);
+  }
+  if (node->remaining_exports().empty()) return *node;
+  throw RefusedError(
+      "worker {} holds a part of the exports [{}]; write each again with `export --replace`, or remove it with "
+      "`unexport`, and then repeat this command",
+      worker, fmt::join(node->remaining_exports(), ", "));
+}
+
+void retire_node(Context& context, const std::string& worker) {
+  constexpr Seconds kPollInterval{0.25};
+  context.get_api().drain_node(worker);
+  pb::JobRequest request;
+  request.mutable_repair();
+  const pb::JobStatus repair = follow_job(context, context.get_api().submit_job(prepare_submission(request)));
+  if (repair.state() != pb::JobStatus::succeeded) report_job(context, repair);
+  for (std::string reported_names;; sleep_for(kPollInterval, {})) {
+    const pb::NodeStatus node = get_draining_node(context, worker);
+    if (node.state() == pb::NodeStatus::drained && !node.is_deleting()) return;
+    const std::string names = fmt::to_string(fmt::join(node.remaining_datasets(), ", "));
+    if (std::exchange(reported_names, names) == names || names.empty() || context.is_quiet()) continue;
+    std::cerr << "waiting for the readers and jobs that use the worker's files of [" << names << "]\n";
+  }
 }
 
 void add_nodes_command(Context& context, Command root) {
-  const Command nodes = context.add_client_command(root, "nodes", "List, drain or remove workers",
+  const Command nodes = context.add_client_command(root, "nodes", "List, drain, retire or remove workers",
                                                    {"nodes", "nodes --json", "nodes drain worker-3"});
   nodes.set_action([&context] {
     const pb::NodeList list = context.get_api().list_nodes();
@@ -27,10 +59,15 @@ void add_nodes_command(Context& context, Command root) {
   });
   add_node_operation(context, nodes, "drain",
                      "Start moving a worker's data away; 'nodes' shows it as drained when done",
-                     &client::ApiClient::drain_node);
-  add_node_operation(context, nodes, "undrain", "Return a drained worker to service", &client::ApiClient::undrain_node);
+                     [&context](const std::string& worker) { context.get_api().drain_node(worker); });
+  add_node_operation(context, nodes, "undrain", "Return a drained worker to service",
+                     [&context](const std::string& worker) { context.get_api().undrain_node(worker); });
+  add_node_operation(context, nodes, "retire", "Drain a worker, and wait until it holds no dataset or export",
+                     std::bind_front(retire_node, std::ref(context)));
+  const auto force = std::make_shared<bool>(false);
   add_node_operation(context, nodes, "remove", "Forget a worker that has been stopped",
-                     &client::ApiClient::remove_node);
+                     [&context, force](const std::string& worker) { context.get_api().remove_node(worker, *force); })
+      .add_flag("--force", "Even if it was drained and still holds a part of an export", *force);
 }
 
 void add_calibrate_command(Context& context, Command root) {

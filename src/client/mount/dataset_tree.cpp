@@ -5,6 +5,9 @@
 #include "client/api_client.h"
 #include "net/transport/address.h"
 #include "storage/manifest_layout.h"
+#include "util/hex.h"
+#include "util/json.h"
+#include "util/random_id.h"
 
 namespace pipesort::client {
 namespace {
@@ -13,20 +16,47 @@ namespace {
 // the two directories of datasets.
 constexpr std::uint32_t kDirectorySlot = 1;
 constexpr std::uint32_t kLocalDirectorySlot = 2;
-constexpr std::uint32_t kFirstPartitionSlot = 3;
+constexpr std::uint32_t kManifestSlot = 3;
+constexpr std::uint32_t kFirstPartitionSlot = 4;
 constexpr Inode kLocalRootInode = kLocalDirectorySlot;
 static_assert(kRootInode == kDirectorySlot);
 
 // No dataset name begins with a dot.
 constexpr std::string_view kLocalRootName = ".local";
+constexpr std::string_view kManifestName = ".manifest.json";
+// A list of datasets pins none of them, so it answers only the lookups that follow it at once.
+constexpr double kMaxDatasetListAgeSeconds = 1;
 // Spares a consumer that opens one file after another a lease for each.
 constexpr double kLeaseLingerSeconds = 2;
 
 Inode make_inode(std::uint32_t generation_index, std::uint32_t slot) { return Inode{generation_index} << 32 | slot; }
 std::uint32_t get_generation_index(Inode inode) { return inode >> 32; }
 std::uint32_t get_slot(Inode inode) { return static_cast<std::uint32_t>(inode); }
-bool is_file(Inode inode) { return get_slot(inode) >= kFirstPartitionSlot; }
+bool is_file(Inode inode) { return get_slot(inode) >= kManifestSlot; }
+bool is_partition(Inode inode) { return get_slot(inode) >= kFirstPartitionSlot; }
 int get_partition_index(Inode inode) { return static_cast<int>(get_slot(inode) - kFirstPartitionSlot); }
+std::string format_file_name(int partition_index) { return fmt::format("part-{:07}.dat", partition_index); }
+
+// It has only what never changes within a generation.
+std::string format_manifest(const pb::Manifest& manifest) {
+  Json partitions = Json::object();
+  for (int index = 0; index < manifest.partitions_size(); ++index) {
+    const pb::Partition& partition = manifest.partitions(index);
+    partitions[format_file_name(index)] = {{"record_count", storage::count_records(partition)},
+                                           {"first_key", encode_hex(partition.first_key())},
+                                           {"last_key", encode_hex(partition.last_key())}};
+  }
+  const pb::DatasetHeader& header = manifest.header();
+  const Json document{{"format_version", 1},
+                      {"name", header.name()},
+                      {"dataset_id", format_id(header.dataset_id())},
+                      {"record_size", header.record_size()},
+                      {"record_count", header.tally().record_count()},
+                      {"key", convert_to_json(header).at("key")},
+                      {"group_prefix", header.group_prefix()},
+                      {"partitions", partitions}};
+  return format_json(document) + "\n";
+}
 
 }  // namespace
 
@@ -44,8 +74,29 @@ DatasetTree::DatasetTree(ApiClient& api, net::Transport& transport, std::set<std
   }
 }
 
-TreeEntry DatasetTree::look_up(Inode directory, const std::string& name) {
+std::optional<TreeEntry> DatasetTree::find_in_listings(Inode directory, const std::string& name, pid_t thread_id) {
+  const bool is_root = get_generation_index(directory) == 0;
+  const MutexLock lock(mutex_);
+  for (const auto& [number, handle] : handles_) {
+    // The kernel gives zero for a thread in another PID namespace.
+    if (thread_id == 0 || handle.listing_thread_id != thread_id) continue;
+    if (is_root && handle.pin && handle.pin->get_manifest().header().name() == name) {
+      return make_entry(make_inode(get_generation_index(handle.inode), get_slot(directory)));
+    }
+    if (handle.inode != directory || (is_root && handle.age.get_seconds() > kMaxDatasetListAgeSeconds)) continue;
+    const auto entry = std::ranges::find(*handle.entries, name, &TreeEntry::name);
+    if (entry != handle.entries->end()) return *entry;
+  }
+  return std::nullopt;
+}
+
+TreeEntry DatasetTree::look_up(Inode directory, const std::string& name, pid_t thread_id) {
   if (directory == kRootInode && name == kLocalRootName) return describe(kLocalRootInode);
+  if (get_generation_index(directory) != 0 && name == kManifestName) {
+    const std::shared_ptr<PinnedDataset> pin = pin_generation(directory);
+    return describe(make_inode(get_generation_index(directory), kManifestSlot));
+  }
+  if (std::optional<TreeEntry> entry = find_in_listings(directory, name, thread_id)) return std::move(*entry);
   for (TreeEntry& entry : list_directory(directory)) {
     if (entry.name == name) return std::move(entry);
   }
@@ -62,7 +113,7 @@ TreeEntry DatasetTree::make_entry(Inode inode) {
   const std::shared_ptr<Generation> generation = find_generation(inode);
   return {.inode = inode,
           .is_directory = !is_file(inode),
-          .size = is_file(inode) ? generation->partition_sizes.at(get_partition_index(inode)) : 0,
+          .size = is_file(inode) ? generation->file_sizes.at(get_slot(inode) - kManifestSlot) : 0,
           .modified_unix_ms = generation->status.created_unix_ms()};
 }
 
@@ -107,7 +158,7 @@ std::vector<TreeEntry> DatasetTree::list_partitions(Inode directory) {
   for (int index = 0; index < pin->get_manifest().partitions_size(); ++index) {
     if (is_local && !workers.contains(storage::find_home_worker(pin->get_manifest().partitions(index)))) continue;
     entries.push_back(make_entry(make_inode(get_generation_index(directory), kFirstPartitionSlot + index)));
-    entries.back().name = fmt::format("part-{:07}.dat", index);
+    entries.back().name = format_file_name(index);
     entries.back().is_permanent = !is_local;
   }
   return entries;
@@ -139,22 +190,25 @@ std::shared_ptr<PinnedDataset> DatasetTree::pin_generation(Inode inode) {
     });
     // A listing may have dropped it meanwhile.
     generations_[get_generation_index(inode)] = generation;
-    generation->partition_sizes.clear();
+    generation->manifest_json = format_manifest(generation->pin->get_manifest());
+    generation->file_sizes = {generation->manifest_json.size()};
     for (const pb::Partition& partition : generation->pin->get_manifest().partitions()) {
-      generation->partition_sizes.push_back(storage::count_records(partition) * status.record_size());
+      generation->file_sizes.push_back(storage::count_records(partition) * status.record_size());
     }
   }
   generation->idle_time.restart();
   return generation->pin;
 }
 
-std::uint64_t DatasetTree::open_handle(Inode inode) {
-  Handle handle{inode};
+OpenedEntry DatasetTree::open_handle(Inode inode, const std::string& local_user) {
+  Handle handle{inode, local_user};
   if (get_generation_index(inode) != 0) handle.pin = pin_generation(inode);
   if (!is_file(inode)) handle.entries = std::make_shared<const std::vector<TreeEntry>>(list_directory(inode));
+  if (is_file(inode)) handle.pin->record_read(local_user, /*byte_count=*/0);
   const MutexLock lock(mutex_);
   handles_[++last_handle_] = std::move(handle);
-  return last_handle_;
+  return {last_handle_,
+          is_file(inode) && std::exchange(find_generation(inode)->last_users[inode], local_user) != local_user};
 }
 
 void DatasetTree::close_handle(std::uint64_t handle) {
@@ -163,7 +217,7 @@ void DatasetTree::close_handle(std::uint64_t handle) {
   if (!closed.pin) return;
   find_generation(closed.inode)->idle_time.restart();
   const auto has_same_inode = [&](const auto& entry) { return entry.second.inode == closed.inode; };
-  if (!is_file(closed.inode) || std::ranges::any_of(handles_, has_same_inode)) return;
+  if (!is_partition(closed.inode) || std::ranges::any_of(handles_, has_same_inode)) return;
   streams_.close_streams(closed.pin->get_manifest().header().dataset_id(), get_partition_index(closed.inode));
 }
 
@@ -172,13 +226,29 @@ DatasetTree::Handle DatasetTree::get_handle(std::uint64_t handle) {
   return handles_.at(handle);
 }
 
-std::shared_ptr<const std::vector<TreeEntry>> DatasetTree::list_entries(std::uint64_t handle) {
-  return get_handle(handle).entries;
+std::shared_ptr<const std::vector<TreeEntry>> DatasetTree::list_entries(std::uint64_t handle, std::size_t entry_index,
+                                                                        pid_t thread_id) {
+  const MutexLock lock(mutex_);
+  Handle& directory = handles_.at(handle);
+  directory.listing_thread_id = entry_index < directory.entries->size() ? thread_id : 0;
+  return directory.entries;
 }
 
 StreamPool::PendingRead DatasetTree::start_read(std::uint64_t handle, std::uint64_t offset, std::size_t size) {
   const Handle file = get_handle(handle);
-  return streams_.start_read(file.pin, get_partition_index(file.inode), offset, size);
+  if (!is_partition(file.inode)) {
+    const MutexLock lock(mutex_);
+    const std::string& json = find_generation(file.inode)->manifest_json;
+    return [text = json.substr(std::min(offset, json.size()), size)](MutableBytes output, const std::stop_token&) {
+      return text.copy(reinterpret_cast<char*>(output.data()), output.size());
+    };
+  }
+  return [file, read = streams_.start_read(file.pin, get_partition_index(file.inode), offset, size)](
+             MutableBytes output, const std::stop_token& stop) {
+    const std::size_t byte_count = read(output, stop);
+    file.pin->record_read(file.local_user, byte_count);
+    return byte_count;
+  };
 }
 
 void DatasetTree::handle_tick() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <map>
 #include <memory>
 #include <set>
@@ -25,10 +27,17 @@ struct TreeEntry {
   bool is_permanent = false;
 };
 
+struct OpenedEntry {
+  std::uint64_t handle = 0;
+  // Another user has opened the file last. Reads from the pages that the kernel has cached would not be audited.
+  bool has_other_user = false;
+};
+
 // The directories and files of a mount:
 //
 //   NAME/part-PPPPPPP.dat           each partition of each dataset
 //   .local/NAME/part-PPPPPPP.dat    those whose home worker is local
+//   [.local/]NAME/.manifest.json    the generation's ID and all of its partitions; not listed
 //
 // An inode belongs to one generation of a dataset, so no directory or file ever mixes two. Methods throw NotFoundError
 // for a name that does not exist, StaleDatasetError, and like ApiClient. Thread-safe.
@@ -37,15 +46,17 @@ class DatasetTree {
   // If `local_workers` is empty, the workers of this host are local. A stop request cancels all methods.
   DatasetTree(ApiClient& api, net::Transport& transport, std::set<std::string> local_workers, std::stop_token stop);
 
-  TreeEntry look_up(Inode directory, const std::string& name);
+  // A thread that is in the middle of a listing gets the inodes of that listing, without a request to the leader.
+  TreeEntry look_up(Inode directory, const std::string& name, pid_t thread_id);
   // The result has no name.
   TreeEntry describe(Inode inode);
 
   // Returns a handle that keeps the generation readable until close_handle().
-  std::uint64_t open_handle(Inode inode);
+  OpenedEntry open_handle(Inode inode, const std::string& local_user);
   void close_handle(std::uint64_t handle);
-  // Returns what the directory held when it was opened.
-  std::shared_ptr<const std::vector<TreeEntry>> list_entries(std::uint64_t handle);
+  // Returns what the directory held when it was opened. The thread has consumed `entry_index` entries.
+  std::shared_ptr<const std::vector<TreeEntry>> list_entries(std::uint64_t handle, std::size_t entry_index,
+                                                             pid_t thread_id);
   // Does not block.
   StreamPool::PendingRead start_read(std::uint64_t handle, std::uint64_t offset, std::size_t size);
 
@@ -59,18 +70,25 @@ class DatasetTree {
     const pb::DatasetStatus status;
     // Held while a lease is acquired.
     Mutex pin_mutex;
-    // The mutex of the tree guards the rest. The sizes are known from the first lease on.
-    std::vector<std::uint64_t> partition_sizes;
+    // The mutex of the tree guards the rest. The files are known from the first lease on.
+    std::vector<std::uint64_t> file_sizes;
+    std::string manifest_json;
+    std::map<Inode, std::string> last_users;
     std::shared_ptr<PinnedDataset> pin;
     Stopwatch idle_time;
   };
 
   struct Handle {
     Inode inode = 0;
+    std::string local_user;
     std::shared_ptr<PinnedDataset> pin;
     std::shared_ptr<const std::vector<TreeEntry>> entries;
+    // The thread that has begun to read the entries, and has not seen their end. Otherwise zero.
+    pid_t listing_thread_id = 0;
+    Stopwatch age;
   };
 
+  std::optional<TreeEntry> find_in_listings(Inode directory, const std::string& name, pid_t thread_id);
   std::vector<TreeEntry> list_directory(Inode directory);
   std::vector<TreeEntry> list_datasets(std::uint32_t slot);
   std::vector<TreeEntry> list_partitions(Inode directory);

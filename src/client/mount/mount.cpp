@@ -1,16 +1,17 @@
 #include "client/mount/mount.h"
 
-#define FUSE_USE_VERSION 35
-#include <fuse_lowlevel.h>
 #include <poll.h>
+#include <pwd.h>
 #include <sys/eventfd.h>
 
 #include <array>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 
+#include "client/mount/credentials_watcher.h"
 #include "client/mount/dataset_tree.h"
-#include "io/paths.h"
+#include "client/mount/mount_point.h"
+#include "client/mount/pending_requests.h"
 #include "util/file_descriptor.h"
 #include "util/logging.h"
 #include "util/thread_group.h"
@@ -33,6 +34,7 @@ struct MountState {
   DatasetTree& tree;
   const MountOptions& options;
   std::stop_token stop;
+  PendingRequests requests = {};
   // Whatever may block runs here, in the order of arrival. A ThreadPool would start a thread for each request.
   asio::thread_pool threads{kThreadCount};
 };
@@ -52,87 +54,118 @@ struct stat make_attributes(const MountOptions& options, const TreeEntry& entry)
   return attributes;
 }
 
-// Calls `reply`, and answers with an error number if it throws.
-template <typename Reply>
-void serve_request(fuse_req_t request, Reply reply) {
+// A request that may be answered by an interruption at any time, after which libfuse has freed it.
+struct Call {
+  explicit Call(fuse_req_t request)
+      : state(*static_cast<MountState*>(fuse_req_userdata(request))),
+        caller(*fuse_req_ctx(request)),
+        request_id(state.requests.add_request(request)) {}
+
+  // Answers with one of the fuse_reply functions. Returns whether the kernel has taken the answer.
+  template <typename Function, typename... Arguments>
+  bool send_reply(Function function, Arguments... arguments) const {
+    fuse_req_t request = state.requests.take_request(request_id);
+    return request != nullptr && function(request, arguments...) == 0;
+  }
+
+  MountState& state;
+  fuse_ctx caller;
+  std::uint64_t request_id;
+};
+
+// Calls `handler`, and answers with an error number if it throws.
+template <typename Handler>
+void serve_call(const Call& call, Handler handler) {
   try {
-    reply(*static_cast<const MountState*>(fuse_req_userdata(request)));
+    handler(call);
   } catch (const StaleDatasetError&) {
-    fuse_reply_err(request, ESTALE);
+    call.send_reply(fuse_reply_err, ESTALE);
   } catch (const NotFoundError&) {
-    fuse_reply_err(request, ENOENT);
+    call.send_reply(fuse_reply_err, ENOENT);
   } catch (const std::exception& error) {
     spdlog::warn("mount_request_failed error={}", quote_log_value(error.what()));
-    fuse_reply_err(request, dynamic_cast<const RefusedError*>(&error) != nullptr ? EACCES : EIO);
+    call.send_reply(fuse_reply_err, dynamic_cast<const RefusedError*>(&error) != nullptr ? EACCES : EIO);
   }
 }
 
-// Like serve_request(), on the thread pool.
-template <typename Reply>
-void post_request(fuse_req_t request, Reply reply) {
-  asio::post(static_cast<MountState*>(fuse_req_userdata(request))->threads, [=] { serve_request(request, reply); });
+// Like serve_call(), on the thread pool.
+template <typename Handler>
+void post_call(const Call& call, Handler handler) {
+  asio::post(call.state.threads, [=] { serve_call(call, handler); });
+}
+
+// Returns the number of a user who has no name.
+std::string find_user_name(uid_t user_id) {
+  passwd entry{};
+  passwd* result = nullptr;
+  std::vector<char> buffer(16 * kKiB);
+  getpwuid_r(user_id, &entry, buffer.data(), buffer.size(), &result);
+  return result != nullptr ? entry.pw_name : std::to_string(user_id);
 }
 
 void handle_lookup(fuse_req_t request, fuse_ino_t directory, const char* name) {
-  post_request(request, [=, entry_name = std::string(name)](const MountState& state) {
-    const TreeEntry entry = state.tree.look_up(directory, entry_name);
+  post_call(Call(request), [=, entry_name = std::string(name)](const Call& call) {
+    const TreeEntry entry = call.state.tree.look_up(directory, entry_name, call.caller.pid);
     const fuse_entry_param reply{.ino = entry.inode,
-                                 .attr = make_attributes(state.options, entry),
+                                 .attr = make_attributes(call.state.options, entry),
                                  .attr_timeout = kCacheSeconds,
                                  .entry_timeout = entry.is_permanent ? kCacheSeconds : 0};
-    fuse_reply_entry(request, &reply);
+    call.send_reply(fuse_reply_entry, &reply);
   });
 }
 
 void handle_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
-  serve_request(request, [&](const MountState& state) {
-    const struct stat attributes = make_attributes(state.options, state.tree.describe(inode));
-    fuse_reply_attr(request, &attributes, kCacheSeconds);
+  serve_call(Call(request), [&](const Call& call) {
+    const struct stat attributes = make_attributes(call.state.options, call.state.tree.describe(inode));
+    call.send_reply(fuse_reply_attr, &attributes, kCacheSeconds);
   });
 }
 
 void handle_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
-  post_request(request, [=](const MountState& state) {
+  post_call(Call(request), [=](const Call& call) {
+    const OpenedEntry entry = call.state.tree.open_handle(inode, find_user_name(call.caller.uid));
     fuse_file_info file{};
-    file.fh = state.tree.open_handle(inode);
-    file.keep_cache = 1;
+    file.fh = entry.handle;
+    file.keep_cache = entry.has_other_user ? 0 : 1;
     // No release follows an open that was interrupted.
-    if (fuse_reply_open(request, &file) != 0) state.tree.close_handle(file.fh);
+    if (!call.send_reply(fuse_reply_open, &file)) call.state.tree.close_handle(file.fh);
   });
 }
 
 void handle_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* file) {
-  serve_request(request, [&](const MountState& state) {
-    state.tree.close_handle(file->fh);
-    fuse_reply_err(request, 0);
+  serve_call(Call(request), [&](const Call& call) {
+    call.state.tree.close_handle(file->fh);
+    call.send_reply(fuse_reply_err, 0);
   });
 }
 
 void handle_read(fuse_req_t request, fuse_ino_t /*inode*/, std::size_t size, off_t offset, fuse_file_info* file) {
-  serve_request(request, [&](const MountState& state) {
-    const StreamPool::PendingRead read = state.tree.start_read(file->fh, offset, size);
-    post_request(request, [=](const MountState& thread_state) {
+  serve_call(Call(request), [&](const Call& received_call) {
+    const StreamPool::PendingRead read = received_call.state.tree.start_read(file->fh, offset, size);
+    post_call(received_call, [=](const Call& call) {
       thread_local std::vector<char> buffer;
       buffer.resize(std::max(buffer.size(), size));
-      fuse_reply_buf(request, buffer.data(), read(std::as_writable_bytes(std::span(buffer)), thread_state.stop));
+      call.send_reply(fuse_reply_buf, buffer.data(), read(std::as_writable_bytes(std::span(buffer)), call.state.stop));
     });
   });
 }
 
 void handle_readdir(fuse_req_t request, fuse_ino_t /*inode*/, std::size_t size, off_t offset, fuse_file_info* file) {
-  serve_request(request, [&](const MountState& state) {
-    const auto entries = state.tree.list_entries(file->fh);
+  serve_call(Call(request), [&](const Call& call) {
+    const auto entries = call.state.tree.list_entries(file->fh, offset, call.caller.pid);
     std::vector<char> buffer(size);
-    std::size_t used_size = 0;
-    for (off_t index = offset; index < std::ssize(*entries); ++index) {
-      const TreeEntry& entry = entries->at(index);
-      const struct stat attributes = make_attributes(state.options, entry);
-      const std::size_t entry_size = fuse_add_direntry(request, buffer.data() + used_size, size - used_size,
-                                                       entry.name.c_str(), &attributes, index + 1);
-      if (entry_size > size - used_size) break;
-      used_size += entry_size;
-    }
-    fuse_reply_buf(request, buffer.data(), used_size);
+    call.send_reply([&](fuse_req_t unanswered_request) {
+      std::size_t used_size = 0;
+      for (off_t index = offset; index < std::ssize(*entries); ++index) {
+        const TreeEntry& entry = (*entries)[index];
+        const struct stat attributes = make_attributes(call.state.options, entry);
+        const std::size_t entry_size = fuse_add_direntry(unanswered_request, buffer.data() + used_size,
+                                                         size - used_size, entry.name.c_str(), &attributes, index + 1);
+        if (entry_size > size - used_size) break;
+        used_size += entry_size;
+      }
+      return fuse_reply_buf(unanswered_request, buffer.data(), used_size);
+    });
   });
 }
 
@@ -166,7 +199,7 @@ class Session {
 
  private:
   static fuse_session* create_session(MountState& state) {
-    // With auto_unmount, fusermount3 removes the mount of a process that is killed.
+    // With auto_unmount, fusermount3 removes the mount of a process that is killed, unless it is killed too.
     std::string options = "-oro,nosuid,nodev,noexec,default_permissions,auto_unmount,fsname=pipesort,subtype=pipesort";
     if (state.options.group_id) options += ",allow_other";
     std::string program = "pipesort";
@@ -202,17 +235,11 @@ class Session {
   const FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
 };
 
-void validate_mount_point(const std::filesystem::path& directory) {
-  if (io::get_file_type(directory) != S_IFDIR) {
-    throw InvalidInputError("mount point {} is not an existing directory", directory.string());
-  }
-  if (!io::list_names(directory).empty()) throw InvalidInputError("mount point {} is not empty", directory.string());
-}
-
 }  // namespace
 
 void run_mount(ApiClient& api, net::Transport& transport, const MountOptions& options, const std::stop_token& stop) {
-  validate_mount_point(options.directory);
+  CredentialsWatcher credentials(options.credentials_directory, api, transport);
+  prepare_mount_point(options.directory);
   std::stop_source end_source;
   const std::stop_callback on_stop(stop, [&] { end_source.request_stop(); });
   DatasetTree tree(api, transport, options.local_workers, end_source.get_token());
@@ -224,9 +251,15 @@ void run_mount(ApiClient& api, net::Transport& transport, const MountOptions& op
     session.serve_requests(thread_stop);
     end_source.request_stop();
   });
-  threads.spawn("mount-leases", [&](const std::stop_token& thread_stop) {
-    while (sleep_unless_stopped(kTickInterval, thread_stop)) tree.handle_tick();
-  });
+  // Each has a thread, because a renewal blocks while the cluster is unreachable.
+  const auto spawn_periodic = [&](const char* name, const std::function<void()>& function) {
+    threads.spawn(name, [function](const std::stop_token& thread_stop) {
+      while (sleep_unless_stopped(kTickInterval, thread_stop)) function();
+    });
+  };
+  spawn_periodic("mount-leases", [&] { tree.handle_tick(); });
+  spawn_periodic("mount-signals", [&] { state.requests.interrupt_terminated_callers(); });
+  spawn_periodic("mount-reload", [&] { credentials.reload_if_changed(); });
   options.on_mounted();
   threads.join();
 }

@@ -20,6 +20,8 @@ class ApiClient;
 struct MountOptions {
   // An empty directory.
   std::filesystem::path directory;
+  // Where `api` and `transport` have their credentials from. The mount follows its changes.
+  std::filesystem::path credentials_directory;
   // The group that may read too. By default only the user of this process may, and not even root.
   std::optional<gid_t> group_id;
   // By default those of this host.

@@ -18,7 +18,9 @@ std::shared_ptr<const PinnedDataset::Sources> PinnedDataset::acquire_sources(con
   try {
     const auto lease = std::make_shared<const Lease>(api_, name_, stop);
     const pb::ReadLease& message = lease->get_message();
-    if (message.manifest().header().dataset_id() == dataset_id_) return make_sources(lease, message.worker_addresses());
+    if (message.manifest().header().dataset_id() == dataset_id_) {
+      return make_sources(lease, {lease, &message.manifest()}, message.worker_addresses());
+    }
   } catch (const NotFoundError&) {
     throw StaleDatasetError("dataset {} with dataset_id={} has been removed", name_, format_id(dataset_id_));
   }
@@ -26,9 +28,10 @@ std::shared_ptr<const PinnedDataset::Sources> PinnedDataset::acquire_sources(con
 }
 
 std::shared_ptr<const PinnedDataset::Sources> PinnedDataset::make_sources(
-    std::shared_ptr<const Lease> lease, const storage::WorkerAddresses& addresses) const {
-  auto parity = storage::create_parity_sources(context_, lease->get_message().manifest(), addresses);
-  return std::make_shared<const Sources>(Sources{std::move(lease), addresses, std::move(parity)});
+    std::shared_ptr<const Lease> lease, std::shared_ptr<const pb::Manifest> manifest,
+    const storage::WorkerAddresses& addresses) const {
+  auto parity = storage::create_parity_sources(context_, *manifest, addresses);
+  return std::make_shared<const Sources>(Sources{std::move(lease), std::move(manifest), addresses, std::move(parity)});
 }
 
 std::shared_ptr<const PinnedDataset::Sources> PinnedDataset::get_sources() const {
@@ -49,16 +52,24 @@ std::unique_ptr<storage::PartitionReader> PinnedDataset::create_reader(int parti
   const std::shared_ptr<const Sources> sources = get_sources();
   const storage::PartitionReader::Options options{
       dataset_id_, manifest_.header().record_size(), first_record, record_count, memory_bytes, sources->parity};
-  return std::make_unique<storage::PartitionReader>(
-      context_, options, sources->lease->get_message().manifest().partitions(partition_index), sources->addresses,
-      stop);
+  return std::make_unique<storage::PartitionReader>(context_, options, sources->manifest->partitions(partition_index),
+                                                    sources->addresses, stop);
 }
 
-bool PinnedDataset::try_renew(const std::stop_token& stop) {
-  const std::shared_ptr<const Lease> lease = get_sources()->lease;
-  const std::optional<storage::WorkerAddresses> addresses = lease->renew(stop);
-  if (addresses) set_sources(make_sources(lease, *addresses));
-  return addresses.has_value();
+void PinnedDataset::record_read(const std::string& local_user, std::uint64_t byte_count) const {
+  get_sources()->lease->record_read(local_user, byte_count);
+}
+
+bool PinnedDataset::try_renew(bool needs_manifest, const std::stop_token& stop) {
+  const std::shared_ptr<const Sources> sources = get_sources();
+  pb::LeaseUpdate update;
+  update.set_placement_version(sources->manifest->header().placement_version());
+  update.set_needs_manifest(needs_manifest);
+  std::optional<pb::ReadLease> answer = sources->lease->renew(stop, update);
+  if (!answer) return false;
+  const std::shared_ptr<const pb::Manifest> manifest(answer->release_manifest());
+  set_sources(make_sources(sources->lease, manifest ? manifest : sources->manifest, answer->worker_addresses()));
+  return true;
 }
 
 bool PinnedDataset::try_acquire(const std::stop_token& stop) {
@@ -72,14 +83,15 @@ bool PinnedDataset::try_acquire(const std::stop_token& stop) {
 
 void PinnedDataset::renew_if_due(const std::stop_token& stop) {
   const std::shared_ptr<const Sources> sources = get_sources();
-  if (sources->age.get_seconds() < sources->lease->get_renewal_interval().count()) return;
-  if (try_renew(stop) || try_acquire(stop)) return;
+  const Lease& lease = *sources->lease;
+  if (sources->age.get_seconds() < lease.get_renewal_interval().count() && !lease.has_new_user()) return;
+  if (try_renew(/*needs_manifest=*/false, stop) || try_acquire(stop)) return;
   // The next attempt follows after another interval.
-  set_sources(make_sources(sources->lease, sources->addresses));
+  set_sources(make_sources(sources->lease, sources->manifest, sources->addresses));
 }
 
 void PinnedDataset::refresh(const std::stop_token& stop) {
-  if (!try_acquire(stop)) try_renew(stop);
+  if (!try_renew(/*needs_manifest=*/true, stop)) try_acquire(stop);
 }
 
 }  // namespace pipesort::client

@@ -29,14 +29,18 @@ class PinnedDataset {
                                                           std::uint64_t record_count, std::size_t memory_bytes,
                                                           const std::stop_token& stop) const;
 
+  // As Lease::record_read().
+  void record_read(const std::string& local_user, std::uint64_t byte_count) const;
+
   // Call this periodically.
   void renew_if_due(const std::stop_token& stop);
-  // Fetches the workers' addresses and, if the dataset still has its name, its placement.
+  // Fetches the workers' addresses, the placement, and permissions for the current token.
   void refresh(const std::stop_token& stop);
 
  private:
   struct Sources {
     std::shared_ptr<const Lease> lease;
+    std::shared_ptr<const pb::Manifest> manifest;
     storage::WorkerAddresses addresses;
     std::shared_ptr<storage::ParitySources> parity;
     Stopwatch age;
@@ -44,10 +48,11 @@ class PinnedDataset {
 
   std::shared_ptr<const Sources> acquire_sources(const std::stop_token& stop) const;
   std::shared_ptr<const Sources> make_sources(std::shared_ptr<const Lease> lease,
+                                              std::shared_ptr<const pb::Manifest> manifest,
                                               const storage::WorkerAddresses& addresses) const;
   std::shared_ptr<const Sources> get_sources() const;
   void set_sources(std::shared_ptr<const Sources> sources);
-  bool try_renew(const std::stop_token& stop);
+  bool try_renew(bool needs_manifest, const std::stop_token& stop);
   bool try_acquire(const std::stop_token& stop);
 
   ApiClient& api_;

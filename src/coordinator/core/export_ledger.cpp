@@ -45,6 +45,12 @@ std::uint64_t ExportLedger::get_next_attempt() const {
   return std::max<std::uint64_t>(last_attempt_ + 1, term_.environment.get_unix_ms());
 }
 
+std::optional<std::uint64_t> ExportLedger::find_settled_attempt() const {
+  const bool is_settled =
+      std::ranges::all_of(cleanups_, [](const auto& entry) { return entry.second.record.has_job_ended(); });
+  return is_settled ? std::optional(last_attempt_) : std::nullopt;
+}
+
 std::uint64_t ExportLedger::begin_attempt(const pb::ExportTask& task) {
   const std::string& job_id = task.marker().job_id();
   if (const auto earlier = find_running_job(job_id); earlier != cleanups_.end()) cleanups_.erase(earlier);

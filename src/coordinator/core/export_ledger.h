@@ -24,6 +24,8 @@ class ExportLedger {
   bool has_begun(const std::string& job_id) { return find_running_job(job_id) != cleanups_.end(); }
   // Returns the number that an attempt would get now. It is about the Unix time in milliseconds.
   std::uint64_t get_next_attempt() const;
+  // Returns the number of the latest attempt, or nothing while the job of any attempt runs.
+  std::optional<std::uint64_t> find_settled_attempt() const;
 
   // Commits an attempt of the job in `task.marker`, and returns a number above those of all earlier attempts.
   std::uint64_t begin_attempt(const pb::ExportTask& task);

@@ -33,6 +33,7 @@ class GarbageCollector {
 
   // Returns whether a live worker may be about to report more available bytes.
   bool is_reclaiming_space() const;
+  bool has_unsettled_command(const std::string& worker) const { return unsettled_dataset_ids_.contains(worker); }
 
  private:
   void send_command(const std::string& worker, const pb::DatasetCommand& command);

@@ -59,10 +59,12 @@ class ExportJob final : public Job {
     if (!std::ranges::all_of(participants_, is_unstable)) std::erase_if(participants_, is_unstable);
   }
 
-  // The segments of a worker that cannot write are read over the network by the others.
+  // The segments of a worker that is draining or cannot write are read over the network by the others.
   void assign_writers() {
     std::vector<std::string> writers = participants_;
-    std::erase_if(writers, [this](const std::string& worker) { return failed_writers_.contains(worker); });
+    std::erase_if(writers, [this](const std::string& worker) {
+      return failed_writers_.contains(worker) || context_.get_workers().at(worker).is_draining;
+    });
     if (writers.empty()) writers = participants_;
     assignment_ = assign_segments(dataset_, list_segments(*dataset_, context_.get_workers()), context_.get_workers(),
                                   {writers.begin(), writers.end()});

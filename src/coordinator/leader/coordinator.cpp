@@ -5,6 +5,7 @@
 #include "coordinator/core/imported_file_set.h"
 #include "coordinator/core/lease_table.h"
 #include "coordinator/core/slow_parts.h"
+#include "coordinator/leader/drain_monitor.h"
 #include "coordinator/leader/expiry.h"
 #include "coordinator/leader/import_monitor.h"
 #include "coordinator/leader/job_queue.h"
@@ -26,14 +27,10 @@ TermState begin_term(catalog::CatalogStore& store, CoordinatorEnvironment& envir
   return term;
 }
 
-pb::NodeStatus make_node_status(const WorkerInfo& worker, bool holds_needed_replicas) {
+pb::NodeStatus make_node_status(const WorkerInfo& worker) {
   pb::NodeStatus status;
   status.set_name(worker.name);
-  if (!worker.is_live) {
-    status.set_state(pb::NodeStatus::down);
-  } else if (worker.is_draining) {
-    status.set_state(holds_needed_replicas ? pb::NodeStatus::draining : pb::NodeStatus::drained);
-  }
+  if (!worker.is_live) status.set_state(pb::NodeStatus::down);
   status.set_address(worker.address);
   status.set_host(worker.host);
   status.set_version(worker.version);
@@ -89,6 +86,7 @@ struct Coordinator::State {
   JobQueue queue;
   RepairTrigger repair_trigger;
   ImportMonitor import_monitor{cluster};
+  DrainMonitor drain_monitor{cluster};
   SlowWorkerProber slow_worker_prober{cluster};
 };
 
@@ -131,6 +129,7 @@ void Coordinator::handle_tick() {
   state_->slow_worker_prober.handle_tick();
   state_->repair_trigger.handle_tick();
   state_->cluster.exports.handle_tick();
+  state_->drain_monitor.handle_tick();
   state_->leases.stage_expirations();
   state_->cluster.membership.stage_changed_records();
   state_->commit_with_deletions();
@@ -261,16 +260,20 @@ pb::DatasetList Coordinator::expire_datasets(const std::string& prefix, double m
   return expired;
 }
 
-pb::ReadLease Coordinator::acquire_lease(const std::string& name) {
+pb::ReadLease Coordinator::acquire_lease(const std::string& name, const std::string& client_name) {
   state_->begin_input();
-  pb::ReadLease lease = state_->leases.stage_lease(state_->cluster.datasets.get_by_name(name));
+  pb::ReadLease lease = state_->leases.stage_lease(state_->cluster.datasets.get_by_name(name), client_name);
   state_->term.catalog.commit();
   return lease;
 }
 
-pb::ReadLease Coordinator::renew_lease(std::uint64_t lease_id) {
+pb::ReadLease Coordinator::renew_lease(std::uint64_t lease_id, const pb::LeaseUpdate& update) {
   state_->begin_input();
-  return state_->leases.renew_lease(lease_id);
+  return state_->leases.renew_lease(lease_id, update);
+}
+
+std::optional<LeaseInfo> Coordinator::find_lease(std::uint64_t lease_id) const {
+  return state_->leases.find_lease(lease_id);
 }
 
 void Coordinator::release_lease(std::uint64_t lease_id) {
@@ -282,19 +285,12 @@ void Coordinator::release_lease(std::uint64_t lease_id) {
 pb::NodeList Coordinator::list_nodes() const {
   const ClusterState& cluster = state_->cluster;
   const WorkerMap& workers = cluster.membership.get_workers();
-  std::set<std::string> needed_workers;
-  if (std::ranges::any_of(workers, [](const auto& entry) { return entry.second.is_draining; })) {
-    for (const DatasetPin& dataset : cluster.datasets.list_named()) {
-      const std::set<std::string>& names = dataset->get_condition(cluster.membership).needed_draining_workers;
-      needed_workers.insert(names.begin(), names.end());
-    }
-  }
   pb::NodeList list;
   list.set_coordinator_version(get_version());
   list.set_is_measuring_network(cluster.network.is_pending());
   for (const auto& [name, worker] : workers) {
-    pb::NodeStatus& status = *list.add_nodes() =
-        make_node_status(worker, needed_workers.contains(name) || cluster.tasks.has_tasks(name));
+    pb::NodeStatus& status = *list.add_nodes() = make_node_status(worker);
+    if (worker.is_draining) state_->drain_monitor.fill_node_status(worker, status);
     cluster.utilization.fill_node_status(name, status);
   }
   return list;
@@ -304,10 +300,14 @@ void Coordinator::set_node_draining(const std::string& worker, bool is_draining)
   state_->cluster.membership.set_draining(worker, is_draining);
   state_->cluster.membership.stage_changed_records();
   state_->term.catalog.commit();
+  state_->drain_monitor.discard_listing(worker);
+  state_->drain_monitor.handle_tick();
 }
 
-void Coordinator::forget_node(const std::string& worker) {
+void Coordinator::forget_node(const std::string& worker, bool force) {
+  if (!force) state_->drain_monitor.refuse_remaining_exports(worker);
   state_->cluster.membership.forget_worker(worker);
+  state_->drain_monitor.discard_listing(worker);
   state_->cluster.membership.stage_changed_records();
   state_->term.catalog.commit();
 }

@@ -7,6 +7,7 @@
 
 #include "catalog/catalog_store.h"
 #include "coordinator/core/environment.h"
+#include "coordinator/core/lease_info.h"
 #include "net/security/client_identity.h"
 
 namespace pipesort::coordinator {
@@ -75,18 +76,20 @@ class Coordinator {
   pb::DatasetList expire_datasets(const std::string& prefix, double min_age_seconds, std::uint32_t keep_count,
                                   bool dry_run);
 
-  // Leases survive a failover.
-  pb::ReadLease acquire_lease(const std::string& name);
-  // Returns the lease without its manifest. Throws NotFoundError if it has expired.
-  pb::ReadLease renew_lease(std::uint64_t lease_id);
+  // Leases survive a failover. `client_name` is empty for an administrator.
+  pb::ReadLease acquire_lease(const std::string& name, const std::string& client_name = "");
+  // Returns the lease, with its manifest only if `update` asks for it. Throws NotFoundError if it has expired.
+  pb::ReadLease renew_lease(std::uint64_t lease_id, const pb::LeaseUpdate& update = {});
+  std::optional<LeaseInfo> find_lease(std::uint64_t lease_id) const;
   // Ignores an unknown lease.
   void release_lease(std::uint64_t lease_id);
 
   pb::NodeList list_nodes() const;
   // A draining worker serves its replicas, but gets no new data, and repair moves its replicas to other workers.
   void set_node_draining(const std::string& worker, bool is_draining);
-  // Forgets a worker that is down. Throws RefusedError if it is up.
-  void forget_node(const std::string& worker);
+  // Forgets a worker that is down. Throws RefusedError if it is up, or, without `force`, was draining and held a part
+  // of an export.
+  void forget_node(const std::string& worker, bool force = false);
 
   // Records the first use of a named client's token. Throws AuthenticationError if it has been revoked.
   void admit_client(const net::ClientIdentity& client);

@@ -5,15 +5,13 @@
 #include "coordinator/leader/result_checker.h"
 #include "coordinator/server/access_policy.h"
 #include "coordinator/server/dataset_layout.h"
+#include "coordinator/server/lease_routes.h"
 #include "coordinator/server/serve_request.h"
 #include "coordinator/server/status_page.h"
 #include "proto/access.pb.h"
-#include "record/key_field.h"
 #include "storage/replica_signature.h"
 #include "util/error.h"
-#include "util/hex.h"
 #include "util/json.h"
-#include "util/random_id.h"
 #include "util/units.h"
 
 namespace pipesort::coordinator {
@@ -34,13 +32,12 @@ HttpResponse respond(LeaderState& state, Method method, const Arguments&... argu
   }
 }
 
-std::uint64_t parse_id(std::string_view parameter, const std::string& text) {
-  const std::optional<std::uint64_t> id = parse_hex_number(text);
-  if (!id) throw InvalidInputError("{}={} is not a hex number", parameter, text);
-  return *id;
+// Returns false if the query lacks `parameter`.
+bool parse_query_flag(const HttpRequest& request, const std::string& parameter) {
+  const std::string value = request.query.contains(parameter) ? request.query.at(parameter) : "false";
+  if (value != "true" && value != "false") throw InvalidInputError("{}={} is neither true nor false", parameter, value);
+  return value == "true";
 }
-
-std::uint64_t parse_lease_id(const HttpRequest& request) { return parse_id("lease_id", request.path_parameter); }
 
 // The query parameters of the routes that can wait for a job.
 struct JobQuery {
@@ -192,35 +189,13 @@ HttpResponse expire_datasets(LeaderState& state, const net::ClientIdentity& clie
 }
 
 HttpResponse list_datasets(LeaderState& state, const HttpRequest& request) {
-  if (request.query.contains("check_imports")) {
-    const std::string& value = request.query.at("check_imports");
-    if (value != "true" && value != "false")
-      throw InvalidInputError("check_imports={} is neither true nor false", value);
-    if (value == "true") state.check_imports(ImportCheckScope::kAllWorkers);
-  }
+  if (parse_query_flag(request, "check_imports")) state.check_imports(ImportCheckScope::kAllWorkers);
   pb::DatasetList all = state.call(&Coordinator::list_datasets);
   pb::DatasetList readable;
   for (pb::DatasetStatus& dataset : *all.mutable_datasets()) {
     if (request.client.limits.permits_name(net::Access::kRead, dataset.name())) readable.add_datasets()->Swap(&dataset);
   }
   return {format_json(readable)};
-}
-
-// A reader of format version 1 ignores the version and the types, and would compare typed keys as bytes.
-HttpResponse acquire_lease(LeaderState& state, const HttpRequest& request) {
-  const std::uint64_t format_version =
-      request.query.contains("format_version") ? parse_count(request.query.at("format_version")) : 1;
-  pb::ReadLease lease = state.call(&Coordinator::acquire_lease, request.path_parameter);
-  const pb::DatasetHeader& header = lease.manifest().header();
-  if (format_version < header.format_version() &&
-      !std::ranges::all_of(record::convert_key_fields(header.key()), &record::KeyField::is_plain)) {
-    state.call(&Coordinator::release_lease, lease.lease_id());
-    throw InvalidInputError("dataset {} has typed keys: upgrade the client, or pass format_version={}", header.name(),
-                            header.format_version());
-  }
-  request.audit.add_field("dataset_id", format_id(lease.manifest().header().dataset_id()));
-  storage::sign_readable_replicas(request.client, *lease.mutable_manifest());
-  return {format_json(lease)};
 }
 
 std::vector<Route> create_dataset_routes(LeaderState& state) {
@@ -248,18 +223,8 @@ std::vector<Route> create_dataset_routes(LeaderState& state) {
        [&](const HttpRequest& request) {
          return respond(state, &Coordinator::find_importing_datasets, parse_json<pb::ImportedFile>(request.body));
        }},
-      {"POST", "/v1/expire",
-       [&](const HttpRequest& request) {
+      {"POST", "/v1/expire", [&](const HttpRequest& request) {
          return expire_datasets(state, request.client, parse_json<pb::ExpireRequest>(request.body), request.audit);
-       }},
-      {"POST",
-       "/v1/datasets/{name}/leases",
-       [&](const HttpRequest& request) { return acquire_lease(state, request); },
-       {"format_version"}},
-      {"POST", "/v1/leases/{lease_id}/renew",
-       [&](const HttpRequest& request) { return respond(state, &Coordinator::renew_lease, parse_lease_id(request)); }},
-      {"DELETE", "/v1/leases/{lease_id}", [&](const HttpRequest& request) {
-         return respond(state, &Coordinator::release_lease, parse_lease_id(request));
        }}};
 }
 
@@ -272,9 +237,13 @@ std::vector<Route> create_node_routes(LeaderState& state) {
   return {{"GET", "/v1/nodes", [&](const HttpRequest&) { return respond(state, &Coordinator::list_nodes); }},
           {"POST", "/v1/nodes/{name}/drain", make_drain_handler(true)},
           {"POST", "/v1/nodes/{name}/undrain", make_drain_handler(false)},
-          {"DELETE", "/v1/nodes/{name}", [&](const HttpRequest& request) {
-             return respond(state, &Coordinator::forget_node, request.path_parameter);
-           }}};
+          {"DELETE",
+           "/v1/nodes/{name}",
+           [&](const HttpRequest& request) {
+             return respond(state, &Coordinator::forget_node, request.path_parameter,
+                            parse_query_flag(request, "force"));
+           },
+           {"force"}}};
 }
 
 HttpResponse report_health(const LeaderState& state, int standby_status) {
@@ -330,7 +299,7 @@ std::vector<Route> create_api_routes(const ApiContext& context) {
   LeaderState& state = context.state;
   std::vector<Route> routes;
   for (const std::vector<Route>& group :
-       {create_job_routes(state), create_dataset_routes(state), create_node_routes(state),
+       {create_job_routes(state), create_dataset_routes(state), create_lease_routes(state), create_node_routes(state),
         create_coordinator_routes(context.registry), create_client_routes(state),
         create_monitoring_routes(state, context.metrics), create_status_page_routes()}) {
     for (const Route& route : group) {

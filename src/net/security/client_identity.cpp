@@ -14,7 +14,6 @@ namespace pipesort::net {
 namespace {
 
 constexpr std::array<std::string_view, 4> kRoleNames = {"monitor", "reader", "writer", "administrator"};
-constexpr std::size_t kSignatureSize = 16;
 
 bool is_valid_name(std::string_view name) {
   const auto is_name_character = [](unsigned char character) {

@@ -18,6 +18,7 @@ enum class ClientRole : std::uint8_t { kMonitor, kReader, kWriter, kAdministrato
 
 inline constexpr std::size_t kMaxClientNameSize = 64;
 inline constexpr std::size_t kMaxClaimsSize = 1024;
+inline constexpr std::size_t kSignatureSize = 16;
 
 // The token is unknown or revoked.
 using AuthenticationError = CodedError<ErrorCode::kRefused, struct AuthenticationErrorTag>;

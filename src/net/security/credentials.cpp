@@ -204,6 +204,13 @@ Credentials load_client_credentials(const fs::path& directory) {
   return credentials;
 }
 
+std::string read_credentials_version(const fs::path& directory) {
+  std::string contents;
+  for (const char* const name : {kCaFile, kCertificateFile, kKeyFile, kTokenFile})
+    contents += io::try_read_small_file(directory / name);
+  return compute_hmac_sha256("version", contents);
+}
+
 RotationStage rotate_credentials(const fs::path& directory, const std::vector<std::string>& added_hosts) {
   // Throws unless these are a cluster's credentials.
   read_token(directory / kTokenFile);

@@ -46,6 +46,9 @@ void create_client_credentials(const std::filesystem::path& directory, std::stri
 // Like load_credentials(), but also accepts the directory of a named client.
 Credentials load_client_credentials(const std::filesystem::path& directory);
 
+// Returns a value that changes with each file that a client loads from `directory`. Does not throw.
+std::string read_credentials_version(const std::filesystem::path& directory);
+
 enum class RotationStage : std::uint8_t {
   // The old generation is presented, and both are trusted.
   kPrepared,

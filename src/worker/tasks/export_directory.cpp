@@ -194,6 +194,15 @@ pb::DatasetTaskResult ExportDirectory::list_completed_files() const {
   return result;
 }
 
+std::optional<std::uint64_t> ExportDirectory::hash_contents() const {
+  std::string names;
+  for (const std::string& name : list_names(path_)) {
+    if (is_export_file_name(name) || parse_staging_name(name) || parse_backup_name(name)) names += name;
+  }
+  if (names.empty()) return std::nullopt;
+  return compute_fingerprint(names + io::try_read_small_file(path_ / kCompleteMarkerName));
+}
+
 bool ExportDirectory::has_later_claim() const {
   return std::ranges::any_of(list_names(path_), [this](const std::string& name) {
     return parse_staging_name(name) > task_->marker().attempt();

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,8 @@ class ExportDirectory {
   pb::DatasetTaskResult inspect() const;
   // Lists the unmodified files of the export that the task's job has completed. Changes nothing.
   pb::DatasetTaskResult list_completed_files() const;
+  // Returns a hash of the marker and the names, or nothing if the directory holds no records, staged or published.
+  std::optional<std::uint64_t> hash_contents() const;
 
   // Creates and claims the directory, and replaces _SUCCESS with _INCOMPLETE, unless the task is to keep that export
   // for now. Throws SupersededError and RefusedError.

@@ -78,6 +78,9 @@ class ExportStep {
         return clear_directories([this](const ExportDirectory& directory) { remove_directory(directory); });
       case pb::ExportTask::discard:
         return visit_directories(std::mem_fn(&ExportDirectory::remove_backups));
+      case pb::ExportTask::list:
+        // The constructor has listed them.
+        return;
       default:
         throw InvalidInputError("export has unknown step={}", static_cast<int>(task_.step()));
     }
@@ -90,6 +93,10 @@ class ExportStep {
       for (const fs::path& path : find_exports(directory, task_)) {
         directories_.emplace_back(path, task_, run_.get_context().name);
         result.add_export_paths(path.lexically_relative(directory));
+        if (task_.step() != pb::ExportTask::list) continue;
+        if (const std::optional<std::uint64_t> hash = directories_.back().hash_contents()) {
+          (*result.mutable_held_exports())[*hash] = replace_invalid_utf8(*result.export_paths().rbegin());
+        }
       }
       run_.add_result(result);
     } catch (const IoError& error) {

@@ -26,17 +26,26 @@ struct NamedClient {
   PeerClient peers{transport};
 };
 
+pb::LeaseGrant make_grant(std::uint64_t lease_id, std::int64_t leader_revision, std::uint64_t granted_count) {
+  pb::LeaseGrant grant;
+  grant.set_lease_id(lease_id);
+  grant.set_leader_revision(leader_revision);
+  grant.set_granted_count(granted_count);
+  return grant;
+}
+
 class ReplicaSignatureTest : public StorageTest {
  protected:
   ReplicaSignatureTest() { net::set_revocations(node->transport, {}); }
 
   // Returns the request with which `client` reads `file` under a lease.
-  static pb::ReadFileRequest make_signed_read(const NamedClient& client, const pb::DataFile& file) {
+  static pb::ReadFileRequest make_signed_read(const NamedClient& client, const pb::DataFile& file,
+                                              const pb::LeaseGrant& grant = make_grant(1, 1, 1)) {
     pb::Manifest manifest;
     manifest.mutable_header()->set_dataset_id(kDatasetId);
     manifest.mutable_header()->set_record_size(100);
     *manifest.add_partitions()->add_files() = file;
-    sign_readable_replicas(client.identity, manifest);
+    sign_readable_replicas(client.identity, grant, manifest);
     return make_read_request({kDatasetId, file.id(), 100, kRecordCount}, manifest.partitions(0).files(0).replicas(0), 0,
                              kRecordCount);
   }
@@ -93,6 +102,52 @@ TEST_F(ReplicaSignatureTest, ReaderGetsOnlyWhatItsOwnLeaseNames) {
   }
   EXPECT_THAT([&] { read_records(monitor, make_signed_read(monitor, file)); },
               ThrowsMessage<Error>(HasSubstr("needs role=reader")));
+}
+
+TEST_F(ReplicaSignatureTest, PermissionToReadEndsWithTheLease) {
+  const pb::DataFile file = write_file(*node, kFileId, records, {node->get_target(0)});
+  pb::ActiveLeases leases;
+  leases.set_leader_revision(5);
+  leases.set_granted_count(3);
+  leases.add_lease_ids(1);
+  node->service->set_active_leases(leases);
+  // A listed lease, and leases that were granted later by this leader and by the next.
+  for (const pb::LeaseGrant& grant : {make_grant(1, 4, 9), make_grant(2, 5, 4), make_grant(3, 6, 1)}) {
+    EXPECT_EQ(read_records(reader, make_signed_read(reader, file, grant)), records);
+  }
+  for (const pb::LeaseGrant& grant : {make_grant(4, 5, 3), make_grant(5, 4, 9)}) {
+    EXPECT_THAT([&] { read_records(reader, make_signed_read(reader, file, grant)); },
+                ThrowsMessage<Error>(HasSubstr("has expired or been released")));
+  }
+}
+
+TEST_F(ReplicaSignatureTest, WriteIdBelongsToTheClientThatBeganTheWrite) {
+  const auto send_call = [&](NamedClient& client, std::uint32_t method_id, const google::protobuf::Message& request) {
+    net::RpcClient(client.transport)
+        .call({.address = net::get_address(node->transport),
+               .method_id = method_id,
+               .body = request.SerializeAsString(),
+               .payload = std::make_shared<const Buffer>(copy_to_buffer(std::string(kIoAlignment, 'x')))});
+  };
+  const auto write_block = [&](NamedClient& client) {
+    pb::WriteFileRequest request;
+    pb::ReplicaWrite& write = *request.mutable_write();
+    write.set_write_id(7);
+    write.set_dataset_id(kDatasetId);
+    write.set_file_id(kFileId);
+    write.set_signature(allocate_file(client).at(0).signature);
+    send_call(client, kWriteFileMethodId, request);
+  };
+  write_block(writer);
+  NamedClient other_writer(credentials, "other", ClientRole::kWriter);
+  pb::AbortFileRequest abort_request;
+  abort_request.set_write_id(7);
+  const auto is_denied = ThrowsMessage<Error>(HasSubstr("has not begun write_id"));
+  EXPECT_THAT([&] { write_block(other_writer); }, is_denied);
+  EXPECT_THAT([&] { send_call(other_writer, kAbortFileMethodId, abort_request); }, is_denied);
+  EXPECT_THAT(node->service->list_unfinished_dataset_ids(), testing::ElementsAre(kDatasetId));
+  send_call(writer, kAbortFileMethodId, abort_request);
+  EXPECT_THAT(node->service->list_unfinished_dataset_ids(), testing::IsEmpty());
 }
 
 TEST_F(ReplicaSignatureTest, ReaderGetsNoOtherFileBelowAnImportRoot) {
