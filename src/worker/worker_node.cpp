@@ -134,6 +134,7 @@ void WorkerNode::reclaim_transfer_memory() {
 
 void WorkerNode::handle_message(pb::CoordinatorMessage message) {
   const std::chrono::milliseconds failure_timeout(message.failure_timeout_ms());
+  if (message.has_active_leases()) peer_service_.set_active_leases(message.active_leases());
   if (message.has_revocations()) {
     const auto& times = message.revocations().revoked_unix_ms();
     net::set_revocations(transport_, {times.begin(), times.end()});
