@@ -178,7 +178,10 @@ SortPlan plan_route(std::span<const pb::NodeHardware> nodes, const SortShape& sh
       static_cast<std::uint32_t>(std::min<double>(round.spill.run_count, std::numeric_limits<std::uint32_t>::max())));
   prediction.set_spilled_bytes_per_node(static_cast<std::uint64_t>(round.spill.spilled_bytes));
   prediction.set_reserved_bytes_per_node(compute_space_reservation(shape, nodes.size(), 1 / node_count).bytes);
-  return {prediction, round.costs};
+  return {.prediction = prediction,
+          .costs = round.costs,
+          .early_fraction = round.work.exchange.exchange / round.work.exchange.first_read,
+          .output_factor = shape.output_replica_count + shape.output_parity_fraction};
 }
 
 // Two hops are considered only where a direct exchange lacks the memory for its batches.

@@ -44,6 +44,10 @@ struct SortPlan {
   pb::Prediction prediction;
   // Of the members that pace the round.
   pb::RoundCosts costs;
+  // The part of its records that a first read before the merge sends.
+  double early_fraction = 1;
+  // The bytes of replicas and parity that are written for each byte of the output.
+  double output_factor = 1;
 };
 
 // Chooses the route with the shortest time for a sort on `nodes`, unless shape.exchange_route names one that fits in

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <vector>
 
-// The time for what remains of a round, from the bytes that each disk has still to transfer.
+#include "proto/time_model.pb.h"
+
+// Applies the time model to what remains of a round: the bytes that each disk has still to transfer.
 namespace pipesort::coordinator {
 
 struct PassSeconds {
@@ -30,31 +33,26 @@ struct MemberWork {
   double output_bytes = 0;
   // The part of `output_bytes` that follows the last second read.
   double final_output_bytes = 0;
+  // The records that the member has still to receive, as a part of a mean range.
+  double unreceived_fraction = 0;
 };
 
-// From the cost model.
-struct PassCost {
-  // The time of the pass, divided by the bytes that the disks of a mean member transfer in it.
-  double seconds_per_byte = 0;
-  bool is_disk_bound = true;
-
-  bool operator==(const PassCost&) const = default;
-};
-
-struct RoundWork {
+struct RemainingWork {
   // The active members.
   std::vector<MemberWork> members;
-  // Other members can take over reads of the input.
-  bool can_steal = false;
-  PassCost scan_cost;
-  PassCost merge_cost;
+  // See plan::predict_read_seconds().
+  double reads_per_moved_byte = HUGE_VAL;
+  pb::RoundCosts costs;
+  // What a mean member reads once, and writes as output, in the whole round.
+  double input_bytes = 1;
+  double output_bytes = 1;
+  // The part of its records that a first read before the merge sends.
+  double early_fraction = 1;
 };
 
-// Returns the first reads and spills of a mean member.
-double get_mean_scan_bytes(const RoundWork& work);
-
-// Returns the model's time for the work of a mean member, at the calibrated rates.
-PassSeconds predict_mean_seconds(const RoundWork& work);
+// Returns the model's time for the work of a mean member, on disks that take `disk_time_factor` times as long as at
+// their calibrated rates.
+PassSeconds predict_mean_seconds(const RemainingWork& work, double disk_time_factor = 1);
 
 // In bytes per second. Both are positive, or zero for a disk that is not usable.
 struct DiskRate {
@@ -82,9 +80,9 @@ struct WorkSeconds {
 
 // Returns `start` with the spills that `end`, a later state of the same members, proves it to have had ahead. The
 // difference of the two is then work that was done, without the corrections of the expected spills.
-RoundWork correct_spills(RoundWork start, const RoundWork& end);
+RemainingWork correct_spills(RemainingWork start, const RemainingWork& end);
 
 // `rates` has an element for each disk in `work`.
-WorkSeconds estimate_work_seconds(const RoundWork& work, const RoundRates& rates);
+WorkSeconds estimate_work_seconds(const RemainingWork& work, const RoundRates& rates);
 
 }  // namespace pipesort::coordinator

@@ -30,7 +30,7 @@ RoundController::RoundController(ResumableJobContext& context, const SortParamet
 
 void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission) {
   plan_.set_round_id(context_.generate_id());
-  plan_.set_predicted_scan_seconds(plan::get_scan_seconds(admission.prediction));
+  plan_.set_predicted_scan_seconds(plan::get_scan_seconds(admission.model.prediction));
   pb::RoundSpec spec = make_round_spec(context_, parameters_, progress_, admission);
   plan_.set_max_output_record_count(spec.max_output_record_count());
   spec.mutable_unfinished_ranges()->Add(unfinished_ranges.begin(), unfinished_ranges.end());

@@ -7,7 +7,6 @@
 #include "coordinator/sort/sort_progress.h"
 #include "io/rate_estimator.h"
 #include "plan/calibration_noise.h"
-#include "plan/cost_model.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -18,13 +17,6 @@ constexpr double kRateDecaySeconds = 3;
 constexpr double kReportTimeoutFraction = 0.25;
 // From this part of the records on, the received ones show the sizes of the ranges.
 constexpr double kMinReceivedFraction = 0.1;
-
-// Where the two cost about the same, the model may spill what the members read again.
-double get_spill_bytes(const pb::Prediction& prediction, const pb::RoundPlan& plan) {
-  const bool rereads_instead =
-      plan.reread().step_count() > 0 && prediction.exchange_route() != pb::ExchangeRoute::deferred;
-  return rereads_instead ? 0 : static_cast<double>(prediction.spilled_bytes_per_node());
-}
 
 DiskRate get_disk_rate(const WorkerInfo& worker, int disk_index, double live_rate) {
   const pb::DiskRates& calibration =
@@ -38,41 +30,36 @@ bool has_bottleneck(const pb::Prediction& prediction, std::string_view phase_nam
   return plan::get_phase(prediction, phase_name).bottleneck() == resource;
 }
 
-PassCost get_pass_cost(const pb::Prediction& prediction, std::string_view phase_name) {
-  const pb::PlanPhase& phase = plan::get_phase(prediction, phase_name);
-  return {.seconds_per_byte = phase.seconds() / std::max(1.0, static_cast<double>(phase.disk_bytes_per_node())),
-          .is_disk_bound = has_bottleneck(prediction, phase_name, "disk")};
-}
-
 }  // namespace
 
-double RoundForecast::update_estimate(const RoundPrediction& prediction) {
+double RoundForecast::update_estimate(const plan::SortPlan& model) {
   const double elapsed_seconds = context_.get_seconds() - std::exchange(update_seconds_, context_.get_seconds());
   const RoundRates rates = update_disks(elapsed_seconds);
   const int lost_count = progress_.round().lost_member_indexes_size();
   if (work_ && work_->members.size() + lost_count != members_.get_count()) {
     snapshot_.reset();
   }
-  RoundWork& work = work_.emplace(describe_work(prediction));
+  RemainingWork& work = work_.emplace(describe_work(model));
   const WorkSeconds seconds = estimate_work_seconds(work, rates);
 
   if (!pace_ || (!is_merging_ && members_.get_phase() >= pb::RoundProgress::merge)) {
     is_merging_ = members_.get_phase() >= pb::RoundProgress::merge;
-    pace_.emplace(later_time_factor_, !has_bottleneck(prediction.model, is_merging_ ? "merge" : "exchange", "cpu"),
-                  prediction.model.seconds());
+    pace_.emplace(later_time_factor_, !has_bottleneck(model.prediction, is_merging_ ? "merge" : "exchange", "cpu"),
+                  model.prediction.seconds());
     snapshot_.reset();
   }
-  measure_pace(work, seconds);
+  measure_pace(work, seconds, plan::get_phase(model.prediction, is_merging_ ? "merge" : "exchange"));
   // A scan's bytes have one price, but the disks rebuild the first ones far more slowly than they read the rest.
-  const bool is_rebuilding =
-      !is_merging_ && work.scan_cost.is_disk_bound && !progress_.round().rebuilt_shares().empty();
-  if (!is_rebuilding) later_time_factor_ = pace_->get_later_time_factor(work.merge_cost.is_disk_bound);
+  const bool is_rebuilding = !is_merging_ && has_bottleneck(model.prediction, "exchange", "disk") &&
+                             !progress_.round().rebuilt_shares().empty();
+  if (!is_rebuilding)
+    later_time_factor_ = pace_->get_later_time_factor(has_bottleneck(model.prediction, "merge", "disk"));
   const double time_factor = pace_->get_time_factor();
   return seconds.get_total(time_factor, is_merging_ ? time_factor : later_time_factor_) +
-         plan::get_phase(prediction.model, "commit").seconds();
+         plan::get_phase(model.prediction, "commit").seconds();
 }
 
-RoundForecast::Snapshot RoundForecast::create_snapshot(RoundWork work) const {
+RoundForecast::Snapshot RoundForecast::create_snapshot(RemainingWork work) const {
   const double now = context_.get_seconds();
   Snapshot snapshot{.work = std::move(work), .creation_seconds = now, .earliest_report_seconds = now};
   const auto member_count = static_cast<double>(snapshot.work.members.size());
@@ -89,12 +76,13 @@ RoundForecast::Snapshot RoundForecast::create_snapshot(RoundWork work) const {
 }
 
 // An interval ends when every member has reported again, so the stall before the detection of a loss is in none.
-void RoundForecast::measure_pace(const RoundWork& work, const WorkSeconds& seconds) {
+void RoundForecast::measure_pace(const RemainingWork& work, const WorkSeconds& seconds, const pb::PlanPhase& phase) {
   Snapshot end = create_snapshot(work);
   if (snapshot_ && end.earliest_report_seconds <= snapshot_->creation_seconds) return;
-  const std::optional<Snapshot> start = std::exchange(snapshot_, end);
-  // A new prediction changes the cost of the remaining work.
-  if (!start || start->work.scan_cost != work.scan_cost || start->work.merge_cost != work.merge_cost) return;
+  std::optional<Snapshot> start = std::exchange(snapshot_, end);
+  if (!start) return;
+  // A new prediction must not count as progress.
+  start->work.costs = work.costs;
   const double max_seconds = kReportTimeoutFraction * context_.get_options().failure_timeout_seconds;
   const bool has_paused_member = end.creation_seconds - start->creation_seconds > max_seconds;
   if (has_paused_member || seconds.has_laggard(later_time_factor_)) return;
@@ -105,8 +93,8 @@ void RoundForecast::measure_pace(const RoundWork& work, const WorkSeconds& secon
   pace_->add_interval({.elapsed_seconds = end.mean_report_seconds - start->mean_report_seconds,
                        .work_seconds = start_seconds - seconds.model.*pass,
                        .busy_seconds = std::max(0.0, end.busy_seconds - start->busy_seconds),
-                       .transfer_seconds = (end.transferred_bytes - start->transferred_bytes) *
-                                           (is_merging_ ? work.merge_cost : work.scan_cost).seconds_per_byte});
+                       .transfer_seconds = (end.transferred_bytes - start->transferred_bytes) * phase.seconds() /
+                                           std::max(1.0, static_cast<double>(phase.disk_bytes_per_node()))});
 }
 
 const WorkerInfo& RoundForecast::get_worker(std::uint32_t index) const {
@@ -148,7 +136,7 @@ RoundRates RoundForecast::update_disks(double elapsed_seconds) {
   return rates;
 }
 
-RoundWork RoundForecast::describe_work(const RoundPrediction& prediction) const {
+RemainingWork RoundForecast::describe_work(const plan::SortPlan& model) const {
   const pb::RoundPlan& plan = progress_.round();
   const std::vector<std::uint32_t> receiver_indexes = list_receiver_indexes(plan);
   const double sorted_bytes =
@@ -160,11 +148,13 @@ RoundWork RoundForecast::describe_work(const RoundPrediction& prediction) const 
   for (const std::uint32_t index : receiver_indexes) {
     received_bytes += get_bytes(members_.get_progress(index).received_record_count());
   }
-  const double mean_spill_bytes = get_spill_bytes(prediction.model, plan);
+  const auto mean_spill_bytes = static_cast<double>(model.prediction.spilled_bytes_per_node());
 
-  RoundWork work{.can_steal = parameters_.shape.input_replica_count > 1 && plan.lost_member_indexes().empty(),
-                 .scan_cost = get_pass_cost(prediction.model, "exchange"),
-                 .merge_cost = get_pass_cost(prediction.model, "merge")};
+  RemainingWork work{.reads_per_moved_byte = parameters_.shape.get_reads_per_moved_byte(),
+                     .costs = model.costs,
+                     .input_bytes = std::max(1.0, parameters_.shape.get_bytes() / members_.get_count()),
+                     .output_bytes = mean_range_bytes * model.output_factor,
+                     .early_fraction = model.early_fraction};
   for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
     if (!members_.is_active(index)) continue;
     double range_bytes = std::ranges::binary_search(receiver_indexes, index) ? mean_range_bytes : 0;
@@ -173,7 +163,9 @@ RoundWork RoundForecast::describe_work(const RoundPrediction& prediction) const 
           total_range_bytes * get_bytes(members_.get_progress(index).received_record_count()) / received_bytes;
     }
     const double spill_bytes = mean_spill_bytes > 0 ? mean_spill_bytes + range_bytes - mean_range_bytes : 0;
-    work.members.push_back(describe_member(index, range_bytes, spill_bytes, prediction.output_factor));
+    work.members.push_back(describe_member(index, range_bytes, spill_bytes, model.output_factor));
+    work.members.back().unreceived_fraction =
+        std::max(0.0, range_bytes - get_bytes(members_.get_progress(index).received_record_count())) / mean_range_bytes;
   }
   return work;
 }

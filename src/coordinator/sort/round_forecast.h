@@ -6,14 +6,9 @@
 #include "coordinator/sort/pace_estimator.h"
 #include "coordinator/sort/remaining_work.h"
 #include "coordinator/sort/round_members.h"
+#include "plan/cost_model.h"
 
 namespace pipesort::coordinator {
-
-struct RoundPrediction {
-  pb::Prediction model;
-  // The bytes of replicas and parity for each byte of the output.
-  double output_factor = 1;
-};
 
 // Follows the members of `progress.round` once it has ranges, and estimates the time for the rest of it.
 class RoundForecast {
@@ -27,8 +22,8 @@ class RoundForecast {
         members_(members),
         later_time_factor_(time_factor) {}
 
-  // Returns the remaining seconds. `prediction` is for the whole round. Takes time proportional to the number of disks.
-  double update_estimate(const RoundPrediction& prediction);
+  // Returns the remaining seconds. `model` is for the whole round. Takes time proportional to the number of disks.
+  double update_estimate(const plan::SortPlan& model);
   // Returns the seconds that one second of the model should take in later passes.
   double get_later_time_factor() const { return later_time_factor_; }
 
@@ -46,7 +41,7 @@ class RoundForecast {
 
   // The state of the active members, as they have reported it.
   struct Snapshot {
-    RoundWork work;
+    RemainingWork work;
     double creation_seconds = 0;
     // Of the members' latest reports.
     double earliest_report_seconds = 0;
@@ -59,12 +54,12 @@ class RoundForecast {
   const WorkerInfo& get_worker(std::uint32_t index) const;
   double get_bytes(std::uint64_t record_count) const;
   RoundRates update_disks(double elapsed_seconds);
-  RoundWork describe_work(const RoundPrediction& prediction) const;
+  RemainingWork describe_work(const plan::SortPlan& model) const;
   // The member's range has `range_bytes`, of which it is expected to spill `spill_bytes`.
   MemberWork describe_member(std::uint32_t index, double range_bytes, double spill_bytes, double output_factor) const;
-  Snapshot create_snapshot(RoundWork work) const;
+  Snapshot create_snapshot(RemainingWork work) const;
   // `seconds` is the estimate for `work`.
-  void measure_pace(const RoundWork& work, const WorkSeconds& seconds);
+  void measure_pace(const RemainingWork& work, const WorkSeconds& seconds, const pb::PlanPhase& phase);
 
   const JobContext& context_;
   const SortParameters& parameters_;
@@ -79,7 +74,7 @@ class RoundForecast {
   // The start of the pace's next interval.
   std::optional<Snapshot> snapshot_;
   // As of the last update.
-  std::optional<RoundWork> work_;
+  std::optional<RemainingWork> work_;
   double update_seconds_ = 0;
 };
 

@@ -35,11 +35,11 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
   spec.set_has_rebuilt_input(!plan.rebuilt_shares().empty());
   spec.set_min_memory_bytes(find_min_memory_bytes(plan, context.get_workers()));
   spec.set_max_output_record_count(admission.max_output_record_count);
-  if (admission.prediction.exchange_route() == pb::ExchangeRoute::two_hop) {
+  if (admission.model.prediction.exchange_route() == pb::ExchangeRoute::two_hop) {
     const std::vector<std::uint32_t> group_indexes = plan_relay_groups(plan);
     spec.mutable_relay_group_indexes()->Add(group_indexes.begin(), group_indexes.end());
   }
-  spec.set_may_reread(admission.prediction.exchange_route() == pb::ExchangeRoute::deferred);
+  spec.set_may_reread(admission.model.prediction.exchange_route() == pb::ExchangeRoute::deferred);
   for (const SortInput& input : parameters.inputs) {
     pb::InputDataset& dataset = *spec.add_inputs();
     dataset.set_dataset_id(input.manifest->header().dataset_id());

@@ -299,8 +299,8 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
     placed_bytes += std::reduce(disks.begin(), disks.end());
   // The rest is rebuilt from parity, or scanned by members without a range.
   if (placed_bytes < shape.get_bytes()) scenario.disk_input_bytes.clear();
-  admission.prediction = plan::predict_sort(nodes, shape, scenario);
-  admission.prediction.set_reserved_bytes_per_node(reservation.bytes);
+  admission.model = plan::plan_sort(nodes, shape, scenario);
+  admission.model.prediction.set_reserved_bytes_per_node(reservation.bytes);
   return admission;
 }
 
@@ -312,7 +312,7 @@ pb::Prediction check_and_predict_sort(const SortParameters& parameters, const Wo
   const SortAdmission admission =
       plan_admission(parameters, list_sort_candidates(parameters, workers, ledger, ""), ledger, "");
   ledger.check_space("", admission.requirement);
-  pb::Prediction prediction = admission.prediction;
+  pb::Prediction prediction = admission.model.prediction;
   if (std::string cause = describe_uneven_input(parameters, workers); !cause.empty())
     prediction.set_bottleneck(std::move(cause));
   return prediction;

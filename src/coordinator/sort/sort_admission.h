@@ -9,7 +9,7 @@
 #include "coordinator/core/space_ledger.h"
 #include "coordinator/sort/partition_control.h"
 #include "coordinator/sort/sort_inputs.h"
-#include "plan/sort_shape.h"
+#include "plan/cost_model.h"
 #include "proto/catalog.pb.h"
 #include "record/sort_key.h"
 
@@ -39,7 +39,7 @@ struct SortAdmission {
   SpaceRequirement requirement;
   // As large as the available space allows, so that a poor sample costs time rather than a round.
   std::uint64_t max_output_record_count = 0;
-  pb::Prediction prediction;
+  plan::SortPlan model;
 };
 
 using WorkerList = std::span<const WorkerInfo* const>;

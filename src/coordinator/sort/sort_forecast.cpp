@@ -29,11 +29,11 @@ double get_compression_ratio(const RoundMembers& members) {
 
 }  // namespace
 
-void SortForecast::start_round(const RoundMembers& members, std::optional<pb::Prediction> prediction) {
+void SortForecast::start_round(const RoundMembers& members, std::optional<plan::SortPlan> model) {
   // The admission assumes incompressible records.
-  if (compression_ratio_ > 1) prediction.reset();
+  if (compression_ratio_ > 1) model.reset();
   round_.emplace(Round{members, RoundForecast(context_, parameters_, progress_, members, time_factor_),
-                       context_.get_seconds(), std::move(prediction)});
+                       context_.get_seconds(), std::move(model)});
   next_round_key_.reset();
 }
 
@@ -69,62 +69,54 @@ void SortForecast::fill_status(pb::JobStatus& status) const {
   status.set_deadline_at_risk(lacks_input_);
 }
 
-pb::Prediction SortForecast::predict_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const {
+plan::SortPlan SortForecast::plan_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const {
+  if (receivers.empty()) return {};
   SortParameters parameters = parameters_;
   parameters.compression_ratio = compression_ratio_;
   parameters.shape.exchange_route = route;
-  return plan_admission(parameters, receivers, context_.get_space_ledger(), context_.get_job_id(),
-                        static_cast<std::uint64_t>(finished_count))
-      .prediction;
-}
-
-pb::Prediction SortForecast::try_predict_round(WorkerList receivers, double finished_count,
-                                               pb::ExchangeRoute route) const {
-  if (receivers.empty()) return {};
   try {
-    return predict_round(receivers, finished_count, route);
+    return plan_admission(parameters, receivers, context_.get_space_ledger(), context_.get_job_id(),
+                          static_cast<std::uint64_t>(finished_count))
+        .model;
   } catch (const Error&) {
     // The round itself fails the job with this error, unless the workers change until then.
     return {};
   }
 }
 
-RoundPrediction SortForecast::update_round_prediction(Round& round) {
+const plan::SortPlan& SortForecast::update_round_model(Round& round) {
   const pb::RoundPlan& plan = progress_.round();
   const double ratio = get_compression_ratio(round.members);
   if (ratio > (1 + kCompressionTolerance) * compression_ratio_) {
     compression_ratio_ = ratio;
-    round.prediction.reset();
+    round.model.reset();
     next_round_key_.reset();
   }
   // The planner also knows the samples, and may have decided against the rereading that the admission expected.
   const bool is_direct = !plan.ranges().empty() && plan.reread().step_count() == 0;
   const auto has_wrong_route = [&] {
-    return is_direct && round.prediction.value().exchange_route() == pb::ExchangeRoute::deferred;
+    return is_direct && round.model.value().prediction.exchange_route() == pb::ExchangeRoute::deferred;
   };
-  if (!round.prediction || !round.output_factor || has_wrong_route()) {
+  if (!round.model || has_wrong_route()) {
     std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
     std::erase_if(receivers, [](const WorkerInfo* worker) { return worker->list_writable_disks({}).empty(); });
     const auto finished_count = static_cast<double>(count_finished_records(progress_));
-    if (!round.prediction)
-      round.prediction = try_predict_round(receivers, finished_count, parameters_.shape.exchange_route);
-    if (has_wrong_route()) round.prediction = try_predict_round(receivers, finished_count, pb::ExchangeRoute::direct);
-    const plan::SortShape shape = receivers.empty() ? parameters_.shape : fit_protection(parameters_.shape, receivers);
-    round.output_factor = shape.output_replica_count + shape.output_parity_fraction;
+    if (!round.model) round.model = plan_round(receivers, finished_count, parameters_.shape.exchange_route);
+    if (has_wrong_route()) round.model = plan_round(receivers, finished_count, pb::ExchangeRoute::direct);
   }
-  return {round.prediction.value(), round.output_factor.value()};
+  return round.model.value();
 }
 
 double SortForecast::estimate_round_seconds(Round& round) {
   // The members of a truncated round have only their current step left.
   if (progress_.round().is_truncated() && round.members.count_unsealed_members() > 0) return 0;
-  const RoundPrediction prediction = update_round_prediction(round);
+  const plan::SortPlan& model = update_round_model(round);
   if (!progress_.round().ranges().empty() && round.members.get_phase() > pb::RoundProgress::sample) {
-    return round.forecast.update_estimate(prediction);
+    return round.forecast.update_estimate(model);
   }
-  const double sample_seconds = plan::get_phase(prediction.model, "sample").seconds();
+  const double sample_seconds = plan::get_phase(model.prediction, "sample").seconds();
   return time_factor_ *
-         (prediction.model.seconds() - std::min(sample_seconds, context_.get_seconds() - round.start_seconds));
+         (model.prediction.seconds() - std::min(sample_seconds, context_.get_seconds() - round.start_seconds));
 }
 
 double SortForecast::count_finished_records_after_round() const {
@@ -142,8 +134,6 @@ double SortForecast::count_finished_records_after_round() const {
     const double round_count = record_count - static_cast<double>(count_finished_records(progress_));
     return finished_count + round_count * static_cast<double>(receiver_indexes.size()) / range_count;
   }
-  // Truncated ranges are discarded unless the rest of each range gets a member.
-  if (std::ssize(list_writable_workers(context_.get_workers())) < range_count) return finished_count;
   for (const std::uint32_t index : receiver_indexes) {
     finished_count += static_cast<double>(round_->members.get_progress(index).output_record_count());
   }
@@ -175,9 +165,9 @@ void SortForecast::update_next_round() {
   const bool needs_round = finished_count < static_cast<double>(parameters_.shape.record_count);
   restoration_seconds_ = predict_restoration_seconds();
   lacks_input_ = needs_round && find_unmet_precondition(parameters_, context_.get_workers());
-  next_round_seconds_ = needs_round ? try_predict_round(list_writable_workers(context_.get_workers()), finished_count,
-                                                        parameters_.shape.exchange_route)
-                                          .seconds()
+  next_round_seconds_ = needs_round ? plan_round(list_writable_workers(context_.get_workers()), finished_count,
+                                                 parameters_.shape.exchange_route)
+                                          .prediction.seconds()
                                     : 0;
 }
 

@@ -16,12 +16,9 @@ class SortForecast {
   SortForecast(ResumableJobContext& context, const SortParameters& parameters, const pb::SortProgress& progress)
       : context_(context), parameters_(parameters), progress_(progress) {}
 
-  // `members` must live until end_round(). A round that an earlier leader has started has no `prediction`.
-  void start_round(const RoundMembers& members, std::optional<pb::Prediction> prediction);
+  // `members` must live until end_round(). A round that an earlier leader has started has no `model`.
+  void start_round(const RoundMembers& members, std::optional<plan::SortPlan> model);
   void end_round();
-
-  // Returns the model's prediction at the measured compression ratio. Throws as plan_admission() does.
-  pb::Prediction predict_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const;
 
   // Also advances the job's progress. Evaluates the cost model only if the workers, the losses or the compression ratio
   // have changed.
@@ -36,13 +33,12 @@ class SortForecast {
     const RoundMembers& members;
     RoundForecast forecast;
     double start_seconds = 0;
-    std::optional<pb::Prediction> prediction;
-    std::optional<double> output_factor;
+    std::optional<plan::SortPlan> model;
   };
 
-  // Returns an empty prediction if `receivers` cannot run the round.
-  pb::Prediction try_predict_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const;
-  RoundPrediction update_round_prediction(Round& round);
+  // Returns the plan at the measured compression ratio. It is empty if `receivers` cannot run the round.
+  plan::SortPlan plan_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const;
+  const plan::SortPlan& update_round_model(Round& round);
   double estimate_round_seconds(Round& round);
   // Returns the records whose output will be usable when the current round, if any, has ended.
   double count_finished_records_after_round() const;

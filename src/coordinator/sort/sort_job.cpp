@@ -48,7 +48,7 @@ pb::Prediction SortJob::predict_time() const {
   const std::vector<const WorkerInfo*> receivers =
       list_sort_candidates(parameters_, context_.get_workers(), context_.get_space_ledger(), context_.get_job_id());
   if (receivers.empty()) return {};
-  return plan_admission(parameters_, receivers, context_.get_space_ledger(), context_.get_job_id()).prediction;
+  return plan_admission(parameters_, receivers, context_.get_space_ledger(), context_.get_job_id()).model.prediction;
 }
 
 void SortJob::create_round() {
@@ -220,7 +220,7 @@ void SortJob::start_round() {
   *progress_.mutable_round() = std::move(plan);
   create_round();
   round_->start(unfinished_ranges, admission);
-  forecast_.start_round(round_->get_members(), admission.prediction);
+  forecast_.start_round(round_->get_members(), admission.model);
   forecast_.update_estimate();
   context_.record_progress();
   handle_round_change();

@@ -9,6 +9,12 @@ namespace {
 class RemainingWorkTest : public testing::Test {
  protected:
   RemainingWorkTest() {
+    pb::RoundCosts& costs = work_.costs;
+    for (pb::ResourceUse* use : {costs.mutable_first_read(), costs.mutable_second_read(), costs.mutable_spill(),
+                                 costs.mutable_run_read(), costs.mutable_output()}) {
+      use->set_disks(100);
+      use->set_disk_bytes(200);
+    }
     for (std::uint32_t index = 0; index < 4; ++index) {
       work_.members.push_back({.member_index = index,
                                .disks = {2, {.first_read_bytes = 100, .second_read_bytes = 50}},
@@ -21,7 +27,7 @@ class RemainingWorkTest : public testing::Test {
     return estimate_work_seconds(work_, rates_).get_total(time_factor, time_factor);
   }
 
-  RoundWork work_{.scan_cost = {0.5}, .merge_cost = {0.5}};
+  RemainingWork work_{.input_bytes = 200, .output_bytes = 200};
   RoundRates rates_{4, std::vector<DiskRate>(2, {1, 1})};
 };
 
@@ -29,7 +35,7 @@ TEST_F(RemainingWorkTest, EachPassTakesTheTimeOfTheModel) {
   EXPECT_DOUBLE_EQ(estimate_seconds(), 200);
   EXPECT_DOUBLE_EQ(estimate_seconds(/*time_factor=*/0.5), 100);
   EXPECT_FALSE(estimate_work_seconds(work_, rates_).has_laggard(1));
-  work_.merge_cost.seconds_per_byte = 2;
+  work_.costs.mutable_output()->set_link(800);
   EXPECT_DOUBLE_EQ(estimate_seconds(), 500);
   for (MemberWork& member : work_.members) member.disks.assign(2, {.second_read_bytes = 50});
   EXPECT_DOUBLE_EQ(estimate_seconds(), 400);
@@ -44,19 +50,19 @@ TEST_F(RemainingWorkTest, SlowDiskPacesBothPassesOfUnreplicatedInput) {
 
 TEST_F(RemainingWorkTest, SlowDiskOfReplicatedInputCostsItsShareOfTheBandwidth) {
   rates_[2][1].current = 0.25;
-  work_.can_steal = true;
+  work_.reads_per_moved_byte = 1;
   EXPECT_DOUBLE_EQ(estimate_seconds(), 200 * 8 / 7.25);
 }
 
 TEST_F(RemainingWorkTest, NoPeerReadsTheRunsOfASlowDisk) {
   for (MemberWork& member : work_.members) member.disks.assign(2, {.run_bytes = 50});
   rates_[2][1].current = 0.25;
-  work_.can_steal = true;
+  work_.reads_per_moved_byte = 1;
   EXPECT_DOUBLE_EQ(estimate_seconds(), 50 / 0.25);
 }
 
 TEST_F(RemainingWorkTest, SlowMemberWritesAndReadsItsOwnRuns) {
-  work_.can_steal = true;
+  work_.reads_per_moved_byte = 1;
   work_.members[2].spill_bytes = 200;
   rates_[2].assign(2, {1, 0.25});
   EXPECT_GT(estimate_seconds(), 2 * 200 / 0.5);
@@ -69,11 +75,11 @@ TEST_F(RemainingWorkTest, LowRatesAndThePaceThatTheyCauseCountOnce) {
 }
 
 TEST_F(RemainingWorkTest, SmallerExpectedSpillIsNoProgress) {
-  RoundWork end = work_;
+  RemainingWork end = work_;
   work_.members[0].spill_bytes = 400;
   end.members[0].spill_bytes = 100;
   end.members[0].spilled_bytes = 40;
-  EXPECT_DOUBLE_EQ(get_mean_scan_bytes(correct_spills(work_, end)) - get_mean_scan_bytes(end), 40.0 / 4);
+  EXPECT_NEAR(predict_mean_seconds(correct_spills(work_, end)).scan - predict_mean_seconds(end).scan, 40.0 / 8, 1e-9);
 }
 
 TEST_F(RemainingWorkTest, RoundWithoutUsableDisksHasNoEstimate) {
@@ -83,8 +89,8 @@ TEST_F(RemainingWorkTest, RoundWithoutUsableDisksHasNoEstimate) {
 
 TEST_F(RemainingWorkTest, DiskRatesScaleOnlyAPassThatTheDisksLimit) {
   rates_.assign(4, std::vector<DiskRate>(2, {100, 50}));
-  work_.merge_cost.is_disk_bound = false;
-  EXPECT_DOUBLE_EQ(estimate_seconds(), 2 * 100 + 100);
+  work_.costs.mutable_output()->set_link(800);
+  EXPECT_DOUBLE_EQ(estimate_seconds(), 2 * 100 + 400);
 }
 
 }  // namespace
