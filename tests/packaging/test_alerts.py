@@ -38,6 +38,8 @@ CASES = [
     ("NoLeader", {"pipesort_leader": 0}, 0, 1),
     ("NoLeader", {"pipesort_leader": None}, 0, 1),
     ("WorkerDown", {'pipesort_worker_up{worker="a"}': 0}, 4, 5),
+    ("WorkerSlow", {'pipesort_worker_slow{worker="a"}': 1}, 4, 5),
+    ("Straggler", {'pipesort_job_stragglers{job_id="a",kind="sort"}': 2}, 0, 1),
     ("DiskFailed", {"pipesort_disk_failed" + DISK: "0 1+0x20", "pipesort_disk_available_bytes" + DISK: 0}, 0, 20),
     ("DiskAlmostFull", {"pipesort_disk_available_bytes" + DISK: 9}, 14, 15),
     ("SlowCatalog", {COMMIT_BUCKET % "1": 0}, 15, 16),
