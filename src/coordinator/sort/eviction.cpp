@@ -6,6 +6,14 @@
 
 namespace pipesort::coordinator {
 
+bool is_tie(std::span<const BrokenLink> links) {
+  std::map<std::uint32_t, std::uint32_t> peers;
+  return std::ranges::all_of(links, [&](const BrokenLink& link) {
+    return peers.try_emplace(link.first, link.second).first->second == link.second &&
+           peers.try_emplace(link.second, link.first).first->second == link.first;
+  });
+}
+
 std::vector<std::uint32_t> choose_evictions(std::span<const BrokenLink> links,
                                             const std::function<int(std::uint32_t)>& get_cost) {
   struct Vertex {

@@ -1,6 +1,8 @@
 #include "coordinator/sort/fault_detector.h"
 
+#include "coordinator/core/slow_parts.h"
 #include "coordinator/jobs/task_group.h"
+#include "util/overload.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -8,6 +10,8 @@ namespace {
 // The part of the failure timeout for which reports of broken links are collected before an eviction, so that one
 // isolated member is evicted rather than each peer that happens to report it first.
 constexpr double kEvictionDelayFraction = 0.2;
+// The same if a single link is all the evidence against a member. TCP's next retransmission comes within that time.
+constexpr double kTieDelayFraction = 1;
 
 }  // namespace
 
@@ -37,12 +41,23 @@ void FaultDetector::handle_failure(std::uint32_t member_index, const pb::TaskRep
   }
 }
 
-void FaultDetector::check_links() {
+void FaultDetector::remove_slow_members() {
+  for (const auto& [index, slowness] : slow_detector_.choose_members_to_remove()) {
+    add_fault(index, "member_slow", "the job ends sooner without its " + describe_slowness(slowness));
+  }
+}
+
+std::vector<BrokenLink> FaultDetector::collect_broken_links() {
   const Membership& membership = context_.get_membership();
   const double timeout_seconds = context_.get_options().failure_timeout_seconds;
-  std::vector<BrokenLink> links = link_history_.confirm_links(
-      members_.list_broken_links(), context_.get_seconds(),
-      [&](std::uint32_t index) { return membership.get_timeout_seconds(members_.get_name(index)) - timeout_seconds; });
+  // Behind a congested link, single connections stall in TCP's exponential backoff.
+  const auto get_extension_seconds = [&](std::uint32_t index) {
+    return (slow_detector_.is_congested(index) ? kMaxTimeoutFactor * timeout_seconds
+                                               : membership.get_timeout_seconds(members_.get_name(index))) -
+           timeout_seconds;
+  };
+  std::vector<BrokenLink> links =
+      link_history_.confirm_links(members_.list_broken_links(), context_.get_seconds(), get_extension_seconds);
   // A member that neither a peer nor the coordinator can reach has crashed.
   std::set<std::uint32_t> excluded_indexes = faulty_indexes_;
   for (const auto& [reporter, peer] : links) {
@@ -53,15 +68,25 @@ void FaultDetector::check_links() {
   std::erase_if(links, [&](const BrokenLink& link) {
     return excluded_indexes.contains(link.first) || excluded_indexes.contains(link.second);
   });
+  return links;
+}
+
+void FaultDetector::check_links() {
+  remove_slow_members();
+  const std::vector<BrokenLink> links = collect_broken_links();
   if (links.empty()) {
     broken_link_seconds_.reset();
     return;
   }
   broken_link_seconds_ = broken_link_seconds_.value_or(context_.get_seconds());
-  if (context_.get_seconds() - *broken_link_seconds_ < kEvictionDelayFraction * timeout_seconds) return;
+  const double waited_fraction =
+      (context_.get_seconds() - *broken_link_seconds_) / context_.get_options().failure_timeout_seconds;
+  if (waited_fraction < (is_tie(links) ? kTieDelayFraction : kEvictionDelayFraction)) return;
   broken_link_seconds_.reset();
-  for (const std::uint32_t index :
-       choose_evictions(links, [this](std::uint32_t member) { return members_.get_departure_cost(member); })) {
+  const auto get_cost = [this](std::uint32_t index) {
+    return slow_detector_.is_suspect(index) ? -1 : members_.get_departure_cost(index);
+  };
+  for (const std::uint32_t index : choose_evictions(links, get_cost)) {
     get_worker_faults(index).set_evicted_incarnation(progress_.round().members(static_cast<int>(index)).incarnation());
     add_fault(index, "member_evicted", "it cannot exchange data with all other members");
   }

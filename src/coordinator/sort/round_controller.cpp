@@ -25,7 +25,7 @@ RoundController::RoundController(ResumableJobContext& context, const SortParamet
                on_change();
              }),
       range_selector_(parameters, plan_),
-      fault_detector_(context, progress, members_),
+      fault_detector_(context, parameters, progress, members_),
       parity_(context, progress, members_, on_change) {}
 
 void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission) {

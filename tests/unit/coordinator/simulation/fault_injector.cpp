@@ -63,7 +63,9 @@ void FaultInjector::inject_fault() {
       worker.is_merge_slow = true;
       return record_fault("slow_merge", [&worker] { worker.is_merge_slow = false; });
     default:
-      if (!only_faulty_index_ && world_.choose_percent(25)) inject_fatal_fault(index);
+      if (!only_faulty_index_ && world_.choose_percent(25)) return inject_fatal_fault(index);
+      worker.load.slow_part = index % 2 == 0 ? pb::Slowness::link : pb::Slowness::cpu;
+      return record_fault("slow_part", [&worker] { worker.load.slow_part.reset(); });
   }
 }
 

@@ -88,6 +88,7 @@ std::optional<pb::WorkerMessage> ModelWorker::make_heartbeat() {
   pb::WorkerMessage message;
   pb::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_delay_seconds(static_cast<float>(delay_seconds));
+  *heartbeat.mutable_load() = load.measure_load(world_.seconds, get_round_phase() ? world_.disk_bytes_per_second : 0);
   fill_disks(*heartbeat.mutable_disks());
   for (const std::uint64_t dataset_id : std::exchange(settled_dataset_ids_, {})) {
     heartbeat.add_settled_dataset_ids(dataset_id);
@@ -167,7 +168,7 @@ void ModelWorker::apply_command(const pb::DatasetCommand& command) {
 }
 
 void ModelWorker::run_rounds() {
-  if (!is_executing() || is_hung) return;
+  if (!is_executing() || is_hung || !load.take_turn()) return;
   for (auto& [task_id, task] : tasks_) {
     if (!task.round || task.report.state() == pb::TaskReport::failed) continue;
     try {
@@ -241,6 +242,7 @@ void ModelWorker::run_dataset_task(const pb::DatasetTaskSpec& spec, pb::DatasetT
     if (!has_succeeded) file.set_failure("the replica is unreadable or unwritable");
     return file;
   };
+  if (spec.has_probe()) *result.mutable_probe() = load.run_probe(2 * world_.disk_bytes_per_second);
   for (const pb::GenerateTask::File& file : spec.generate().files()) {
     Records records;
     while (records.size() < file.record_count()) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "coordinator/simulation/model_load.h"
 #include "coordinator/simulation/model_parity.h"
 #include "coordinator/simulation/model_round.h"
 #include "proto/control.pb.h"
@@ -69,6 +70,7 @@ class ModelWorker {
   // Heartbeats continue, but tasks do not advance.
   bool is_hung = false;
   bool is_merge_slow = false;
+  ModelLoad load;
   // Writes fail, although no disk reports a failure.
   bool are_writes_failing = false;
   // The next merge loses one record without noticing.
