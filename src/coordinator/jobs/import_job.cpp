@@ -1,8 +1,11 @@
 #include <algorithm>
+#include <utility>
 
 #include "coordinator/jobs/create_job.h"
+#include "coordinator/jobs/encoding_tasks.h"
 #include "coordinator/jobs/import_layout.h"
 #include "coordinator/jobs/import_listing.h"
+#include "coordinator/jobs/ingest.h"
 #include "coordinator/jobs/mirror_comparison.h"
 #include "coordinator/jobs/pre_commit.h"
 #include "coordinator/jobs/worker_selection.h"
@@ -13,13 +16,12 @@
 namespace pipesort::coordinator {
 namespace {
 
-// Lists the matching files on the addressed workers, and registers them in place.
+// Lists the matching files on the addressed workers, and registers them in place, or copies them with parity.
 class ImportJob final : public Job {
  public:
   ImportJob(pb::ImportRequest request, JobContext& context)
-      : request_(std::move(request)), context_(context), tasks_(context), pre_commit_(context) {
+      : request_(std::move(request)), context_(context), tasks_(context), pre_commit_(context), ingest_(context) {
     if (request_.record_size() == 0) request_.set_record_size(record::kDefaultRecordSize);
-    if (request_.replica_count() == 0) request_.set_replica_count(1);
     record::validate_record_size(request_.record_size());
     for (const std::string& glob : list_globs(request_)) validate_worker_path("glob", glob);
     if (!pb::ImportRequest::Mode_IsValid(request_.mode())) {
@@ -31,6 +33,8 @@ class ImportJob final : public Job {
   }
 
   void start() override {
+    if (request_.parity()) resolve_protection(request_.replica_count(), true, context_.get_workers(), protection_);
+    if (request_.replica_count() == 0) request_.set_replica_count(1);
     if (request_.replica_count() > 1) resolve_replica_count(request_.replica_count(), context_.get_workers());
     TaskSpecs specs = plan_import_listing(request_, context_.get_workers());
     context_.set_phase("list");
@@ -38,7 +42,8 @@ class ImportJob final : public Job {
   }
 
   void fill_status(pb::JobStatus& status) const override {
-    status.set_progress(pre_commit_.get_progress());
+    status.set_progress(request_.parity() ? ingest_.get_progress() : pre_commit_.get_progress());
+    fill_dataset_status(ingest_.get_header(), status);
     status.set_record_size(request_.record_size());
     status.set_record_count(record_count_);
     *status.mutable_skipped() = skipped_;
@@ -55,16 +60,16 @@ class ImportJob final : public Job {
         storage::merge_skipped_paths(skipped_, result.skipped(), worker + ":");
       }
     }
-    const std::vector<ImportSource> sources = resolve_import_sources(request_.mode(), listings, context_.get_workers());
-    validate_sources(sources, listings.size());
-    manifest_ = lay_out_import(request_, sources, listings.size(), context_.get_workers(),
+    sources_ = resolve_import_sources(request_.mode(), listings, context_.get_workers());
+    validate_sources(sources_, listings.size());
+    manifest_ = lay_out_import(request_, sources_, listings.size(), context_.get_workers(),
                                [this] { return context_.generate_id(); });
     for (const auto& [worker, outcome] : outcomes) {
       (*manifest_.mutable_header()->mutable_source_fingerprints())[worker] =
-          compute_listing_fingerprint(outcome.report.dataset_result());
+          (request_.parity() ? find_latest_change_time : compute_listing_fingerprint)(outcome.report.dataset_result());
     }
     record_count_ = manifest_.header().tally().record_count();
-    context_.add_event("files_listed", fmt::format("file_count={} record_count={}", sources.size(), record_count_));
+    context_.add_event("files_listed", fmt::format("file_count={} record_count={}", sources_.size(), record_count_));
     if (request_.mode() != pb::ImportRequest::mirrored) return start_commit();
     context_.set_phase("compare");
     tasks_.run(plan_mirror_scans(manifest_), [this](const TaskOutcomes& scans) {
@@ -75,6 +80,11 @@ class ImportJob final : public Job {
   }
 
   void start_commit() {
+    if (request_.parity()) {
+      manifest_.mutable_header()->MergeFrom(protection_);
+      return ingest_.start(std::exchange(manifest_, {}).header(), std::move(sources_));
+    }
+    sources_ = {};
     pre_commit_.start(std::move(manifest_),
                       [this](PreCommitResult result) { publish_or_fail(context_, std::move(result)); });
   }
@@ -108,7 +118,10 @@ class ImportJob final : public Job {
   JobContext& context_;
   TaskGroup tasks_;
   PreCommit pre_commit_;
+  Ingest ingest_;
+  pb::DatasetHeader protection_;
   // Until the commit starts.
+  std::vector<ImportSource> sources_;
   pb::Manifest manifest_;
   std::uint64_t record_count_ = 0;
   pb::SkippedPaths skipped_;

@@ -4,7 +4,7 @@
 
 #include "coordinator/jobs/job_support.h"
 #include "coordinator/jobs/worker_selection.h"
-#include "util/numeric.h"
+#include "record/tally.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -72,7 +72,9 @@ class HolderChooser {
   std::size_t call_count_ = 0;
 };
 
-void append_file(pb::Manifest& manifest, pb::DataFile file) {
+}  // namespace
+
+void append_imported_file(pb::Manifest& manifest, pb::DataFile file, Uint128 checksum) {
   const int partition_count = manifest.partitions_size();
   const bool is_continuation =
       partition_count > 0 &&
@@ -80,12 +82,12 @@ void append_file(pb::Manifest& manifest, pb::DataFile file) {
   pb::Partition& partition =
       is_continuation ? *manifest.mutable_partitions(partition_count - 1) : *manifest.add_partitions();
   for (pb::Tally* tally : {partition.mutable_tally(), manifest.mutable_header()->mutable_tally()}) {
-    tally->set_record_count(tally->record_count() + file.record_count());
+    record::Tally sum = record::Tally::from_message(*tally);
+    sum += {.record_count = file.record_count(), .checksum = checksum};
+    *tally = sum.to_message();
   }
   *partition.add_files() = std::move(file);
 }
-
-}  // namespace
 
 pb::Manifest lay_out_import(const pb::ImportRequest& request, const std::vector<ImportSource>& sources,
                             std::size_t worker_count, const WorkerMap& workers,
@@ -110,7 +112,7 @@ pb::Manifest lay_out_import(const pb::ImportRequest& request, const std::vector<
         *file.add_replicas() = std::move(holder);
       }
       first_record += file.record_count();
-      append_file(manifest, std::move(file));
+      append_imported_file(manifest, std::move(file));
     }
   }
   return manifest;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "coordinator/jobs/import_sources.h"
+#include "util/numeric.h"
 
 namespace pipesort::coordinator {
 
@@ -14,5 +15,9 @@ namespace pipesort::coordinator {
 pb::Manifest lay_out_import(const pb::ImportRequest& request, const std::vector<ImportSource>& sources,
                             std::size_t worker_count, const WorkerMap& workers,
                             const std::function<std::uint64_t()>& generate_id);
+
+// Adds `file`, whose records have `checksum`, to the last partition if that has the same first holder, or else to a new
+// one.
+void append_imported_file(pb::Manifest& manifest, pb::DataFile file, Uint128 checksum = 0);
 
 }  // namespace pipesort::coordinator

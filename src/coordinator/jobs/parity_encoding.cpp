@@ -118,21 +118,21 @@ SpaceRequirement plan_space(const std::vector<ParityNode>& nodes, const pb::Data
   return space;
 }
 
-std::uint64_t choose_unit_record_count(const pb::Manifest& manifest, const WorkerMap& workers) {
+}  // namespace
+
+std::uint64_t choose_unit_record_count(std::uint64_t record_count, std::size_t record_size, const WorkerMap& workers) {
   std::vector<pb::NodeHardware> nodes;
   for (const std::string& name : list_live_workers(workers)) nodes.push_back(workers.at(name).hardware);
-  std::uint64_t record_count = 0;
-  for (const pb::Partition& partition : manifest.partitions()) record_count += storage::count_records(partition);
-  return plan::choose_parity_unit_record_count(nodes, record_count, manifest.header().record_size());
+  return plan::choose_parity_unit_record_count(nodes, record_count, record_size);
 }
-
-}  // namespace
 
 void ParityEncoding::start(pb::Manifest manifest, int required_tolerance, DrainPolicy policy, Callback on_done,
                            SpaceRequirement other_space) {
   result_ = {.manifest = std::move(manifest)};
   if (pb::DatasetHeader& header = *result_.manifest.mutable_header(); header.parity_unit_record_count() == 0) {
-    header.set_parity_unit_record_count(choose_unit_record_count(result_.manifest, context_.get_workers()));
+    std::uint64_t count = 0;
+    for (const pb::Partition& partition : result_.manifest.partitions()) count += storage::count_records(partition);
+    header.set_parity_unit_record_count(choose_unit_record_count(count, header.record_size(), context_.get_workers()));
   }
   required_tolerance_ = required_tolerance;
   policy_ = policy;
@@ -181,7 +181,8 @@ void ParityEncoding::start_attempt() {
   byte_count_ = pending.byte_count;
   sent_byte_count_ = 0;
   context_.set_phase("encode");
-  run_attempt(plan, std::move(pending.specs));
+  for (auto& [worker, spec] : pending.specs) *spec.mutable_send_parity()->mutable_plan() = plan;
+  run_attempt(plan, producer_ ? producer_->plan_tasks(plan) : std::move(pending.specs));
 }
 
 void ParityEncoding::run_attempt(const pb::ParityPlan& plan, TaskSpecs send_specs) {
@@ -192,7 +193,6 @@ void ParityEncoding::run_attempt(const pb::ParityPlan& plan, TaskSpecs send_spec
     holders.push_back(member.worker());
     *open_specs[member.worker()].mutable_open_parity()->mutable_plan() = plan;
   }
-  for (auto& [worker, spec] : send_specs) *spec.mutable_send_parity()->mutable_plan() = plan;
 
   const auto handle_finish = [this](const TaskOutcomes& outcomes) {
     record_failures(outcomes, /*are_holders=*/true);
@@ -204,12 +204,13 @@ void ParityEncoding::run_attempt(const pb::ParityPlan& plan, TaskSpecs send_spec
     result_.new_groups.insert(result_.new_groups.end(), groups.begin() + previous_count, groups.end());
     context_.add_event("parity_encoded", fmt::format("group_count={} for data_bytes={}", group_count, byte_count_));
     holder_tasks_.reset();
-    start_attempt();
+    producer_ ? finish("") : start_attempt();
   };
   const auto handle_sends = [=, this, encoding_id = plan.encoding_id()](const TaskOutcomes& outcomes) {
     is_sending_ = false;
     sent_byte_count_ = byte_count_;
     record_failures(outcomes, /*are_holders=*/false);
+    if (producer_) producer_->on_outcomes(outcomes);
     tasks_.run(plan_parity_finish(encoding_id, holders, context_.get_workers()), handle_finish);
   };
   holder_tasks_.emplace(context_, TaskGroup::Release::kOnDestruction);

@@ -21,6 +21,9 @@ struct ParityEncodingResult {
   bool is_out_of_space = false;
 };
 
+// Returns the size of the parity units for a dataset that the live workers write.
+std::uint64_t choose_unit_record_count(std::uint64_t record_count, std::size_t record_size, const WorkerMap& workers);
+
 // Computes parity for stored files: for each unit that has a usable replica and is in no group of the required
 // tolerance. New groups have two parity files if three failure domains accept data. It removes the groups that they
 // replace, and records the event parity_encoded. Destruction releases its tasks.
@@ -28,7 +31,16 @@ class ParityEncoding {
  public:
   using Callback = std::function<void(ParityEncodingResult)>;
 
+  // Tasks that write the data files where the manifest lists them, and send their units on the way.
+  struct Producer {
+    std::function<TaskSpecs(const pb::ParityPlan&)> plan_tasks;
+    TaskGroup::Callback on_outcomes;
+  };
+
   explicit ParityEncoding(JobContext& context) : context_(context), tasks_(context) {}
+
+  // Makes start() run `producer` instead of reading stored files, in at most one attempt.
+  void set_producer(Producer producer) { producer_ = std::move(producer); }
 
   // `manifest` needs dataset_id and record_size, and gets parity_unit_record_count if that is zero. `on_done` may
   // destroy this object or call start() again, and is called from inside start() if no task is needed. The job's
@@ -49,6 +61,7 @@ class ParityEncoding {
   // The holders live as long as their tasks.
   std::optional<TaskGroup> holder_tasks_;
   TaskGroup tasks_;
+  std::optional<Producer> producer_;
   ParityEncodingResult result_;
   int required_tolerance_ = 0;
   DrainPolicy policy_ = DrainPolicy::kKeep;

@@ -24,7 +24,35 @@ Reason check_put(const pb::PutRequest& earlier, const pb::DatasetHeader& output,
   return has_other_records || request.expected_bytes() != earlier.expected_bytes() ? "its input has changed" : Reason();
 }
 
+// The copy stays valid without its files and their workers, so only a file that has been written since outdates it.
+Reason check_copied_import(const pb::ImportRequest& request, const pb::DatasetHeader& output,
+                           const TaskOutcomes& outcomes) {
+  for (const auto& [worker, outcome] : outcomes) {
+    if (request.mode() == pb::ImportRequest::shared && !output.source_fingerprints().contains(worker)) continue;
+    if (find_latest_change_time(outcome.report.dataset_result()) > get_source_fingerprint(output, worker)) {
+      return fmt::format("its input files have changed on worker {}", worker);
+    }
+    const pb::Error& error = outcome.report.failure().error();
+    if (static_cast<ErrorCode>(error.code()) == ErrorCode::kInvalidInput) {
+      return "its input has changed: " + attribute_error(worker, error.message());
+    }
+  }
+  return std::nullopt;
+}
+
+// Asks only the workers that can list all their files.
+TaskSpecs plan_copied_import_check(pb::ImportRequest request, const WorkerMap& workers) {
+  const auto addressed_workers = std::exchange(*request.mutable_workers(), {});
+  for (const auto& [name, worker] : workers) {
+    const bool is_addressed = addressed_workers.empty() || std::ranges::count(addressed_workers, name) > 0;
+    const bool has_all_disks = std::ranges::all_of(worker.disks, &std::string::empty, &pb::DiskStatus::failure);
+    if (is_addressed && worker.is_live && has_all_disks) request.add_workers(name);
+  }
+  return request.workers().empty() ? TaskSpecs() : plan_import_listing(request, workers);
+}
+
 Reason check_import(const pb::ImportRequest& request, const pb::DatasetHeader& output, const TaskOutcomes& outcomes) {
+  if (request.parity()) return check_copied_import(request, output, outcomes);
   // On a shared file system, any worker that took part can answer for all.
   const bool is_shared = request.mode() == pb::ImportRequest::shared;
   bool has_confirmation = false;
@@ -159,6 +187,7 @@ TaskSpecs ResultChecker::plan_tasks(const pb::JobRecord& job) const {
   const Membership& membership = cluster_.membership;
   const pb::JobRequest& request = job.status().request();
   TaskSpecs specs;
+  if (request.import().parity()) return plan_copied_import_check(request.import(), get_settled_workers(membership));
   if (request.has_import()) return plan_import_listing(request.import(), get_settled_workers(membership));
   if (request.has_export_()) return plan_export_check(job.status(), get_settled_workers(membership));
   for (const auto& [name, dataset_id] : job.input_dataset_ids()) {

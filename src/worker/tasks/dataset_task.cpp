@@ -53,6 +53,7 @@ class DatasetTask final : public Task {
       case pb::DatasetTaskSpec::kProbe:
         return run_probe_task(run_, stop);
       case pb::DatasetTaskSpec::kIngest:
+        return run_ingest_task(run_, stop);
       case pb::DatasetTaskSpec::kKeyIndex:
       case pb::DatasetTaskSpec::KIND_NOT_SET:
         break;

@@ -1,0 +1,177 @@
+#include "coordinator/jobs/ingest.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "coordinator/jobs/file_replicas.h"
+#include "coordinator/jobs/import_layout.h"
+#include "coordinator/jobs/worker_selection.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// Throws Error if no holder is up.
+pb::DataFile describe_range(const SourceRange& range, const std::string& reader, std::size_t record_size,
+                            const WorkerMap& workers) {
+  pb::DataFile file;
+  file.set_record_count(range.record_count);
+  for (const pb::Replica* holder : range.list_holders(reader)) {
+    if (!workers.contains(holder->worker()) || !workers.at(holder->worker()).is_live) continue;
+    pb::ImportedFile& imported = *(*file.add_replicas() = *holder).mutable_imported();
+    imported.set_offset(imported.offset() + range.first_record * record_size);
+  }
+  if (!file.replicas().empty()) return file;
+  const pb::Replica& holder = range.source->holders[range.holder_index];
+  throw Error(ErrorCode::kFailed, "worker {} went down before its file {} was copied; start it, and import again",
+              holder.worker(), holder.imported().path());
+}
+
+}  // namespace
+
+void Ingest::start(const pb::DatasetHeader& header, std::vector<ImportSource> sources) {
+  header_ = header;
+  header_.set_dataset_id(context_.get_output_dataset_id());
+  header_.set_parity_unit_record_count(
+      choose_unit_record_count(header.tally().record_count(), header.record_size(), context_.get_workers()));
+  sources_ = std::move(sources);
+  place_within_space([this](const ReplicaPlacement& placement) {
+    files_ = cut_ingest_files(sources_, header_, placement);
+    copies_.resize(files_.size());
+    std::vector<IngestFile*> files(files_.size());
+    std::iota(files.begin(), files.end(), files_.data());
+    place_ingest_files(files, placement, context_.get_workers());
+  });
+  if (files_.empty()) return commit();
+  for (std::size_t index = 0; index < files_.size(); ++index) {
+    copies_[index].file_id = context_.generate_id();
+    indexes_by_file_id_[copies_[index].file_id] = index;
+  }
+  encoding_.set_producer({.plan_tasks =
+                              [this](const pb::ParityPlan& plan) {
+                                context_.set_phase("copy");
+                                return plan_tasks(&plan);
+                              },
+                          .on_outcomes = std::bind_front(&Ingest::record_results, this)});
+  const auto on_done = [this](ParityEncodingResult result) {
+    if (result.is_out_of_space) throw InsufficientSpaceError("{}", result.failure);
+    groups_.Swap(result.manifest.mutable_parity_groups());
+    continue_copies();
+  };
+  encoding_.start(make_manifest(), static_cast<int>(header_.parity_count()), DrainPolicy::kKeep, on_done,
+                  compute_space());
+}
+
+void Ingest::place_within_space(const std::function<void(const ReplicaPlacement&)>& place_files) {
+  const auto plan_space = [&](const ReplicaPlacement& placement) {
+    place_files(placement);
+    return compute_space();
+  };
+  const DiskIdSet full_disks = find_full_disks(context_, header_.parity_count() + 1, plan_space, failed_workers_);
+  place_files(make_nonempty_placement(context_.get_workers(), failed_workers_, full_disks));
+}
+
+SpaceRequirement Ingest::compute_space() const {
+  SpaceRequirement space;
+  for (std::size_t index = 0; index < files_.size(); ++index) {
+    if (copies_[index].tally) continue;
+    add_required_space(space, files_[index].target, files_[index].record_count * header_.record_size());
+  }
+  return space;
+}
+
+pb::Manifest Ingest::make_manifest() const {
+  pb::Manifest manifest;
+  *manifest.mutable_header() = header_;
+  manifest.mutable_header()->mutable_tally()->Clear();
+  *manifest.mutable_parity_groups() = groups_;
+  for (std::size_t index = 0; index < files_.size(); ++index) {
+    pb::DataFile file;
+    file.set_id(copies_[index].file_id);
+    file.set_record_count(files_[index].record_count);
+    *file.add_replicas() = files_[index].target;
+    append_imported_file(manifest, std::move(file), copies_[index].tally.value_or(record::Tally()).checksum);
+  }
+  return manifest;
+}
+
+TaskSpecs Ingest::plan_tasks(const pb::ParityPlan* parity) const {
+  const WorkerMap& workers = context_.get_workers();
+  std::vector<std::size_t> indexes(files_.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::erase_if(indexes, [this](std::size_t index) { return copies_[index].tally.has_value(); });
+  std::ranges::stable_sort(indexes, {}, [this](std::size_t index) { return files_[index].rank; });
+  const std::uint32_t rank_count = files_[indexes.back()].rank + 1;
+  const std::uint32_t layout_count = parity != nullptr ? std::min(parity->layout_count(), rank_count) : 1;
+  TaskSpecs specs;
+  for (const std::size_t index : indexes) {
+    const IngestFile& file = files_[index];
+    pb::DatasetTaskSpec& spec = get_or_add_spec(specs, file.target.worker(), header_);
+    pb::IngestTask::File& entry = *spec.mutable_ingest()->add_files();
+    entry.set_file_id(copies_[index].file_id);
+    entry.set_disk_index(file.target.disk_index());
+    entry.set_layout_index(file.rank * layout_count / rank_count);
+    for (const SourceRange& range : file.ranges) {
+      pb::DataFile& source = *entry.mutable_source()->add_files() =
+          describe_range(range, file.target.worker(), header_.record_size(), workers);
+      source.set_id(context_.generate_id());
+      add_holder_addresses(spec, workers, source);
+    }
+  }
+  if (parity == nullptr) return specs;
+  const double seconds = estimate_bottleneck_seconds(files_, header_.record_size(), workers);
+  for (auto& [worker, spec] : specs) {
+    *spec.mutable_ingest()->mutable_parity() = *parity;
+    spec.mutable_ingest()->set_pace_seconds(seconds);
+  }
+  return specs;
+}
+
+void Ingest::record_results(const TaskOutcomes& outcomes) {
+  if (std::string failure = describe_first_failure(outcomes); !failure.empty()) failure_ = std::move(failure);
+  for (const auto& [worker, outcome] : outcomes) {
+    for (const pb::FileResult& result : outcome.report.dataset_result().files()) {
+      if (result.failure().empty()) {
+        copies_[indexes_by_file_id_.at(result.file_id())].tally = record::Tally::from_message(result.tally());
+        continue;
+      }
+      failure_ = attribute_error(worker, result.failure());
+      if (!result.is_source_unavailable()) failed_workers_.insert(worker);
+    }
+  }
+}
+
+void Ingest::continue_copies() {
+  const WorkerMap& workers = context_.get_workers();
+  std::vector<IngestFile*> moving_files;
+  for (std::size_t index = 0; index < files_.size(); ++index) {
+    const pb::Replica& target = files_[index].target;
+    Copy& copy = copies_[index];
+    const bool is_usable = is_replica_usable(workers, copy.file_id, target);
+    if (!is_usable) copy.tally.reset();
+    if (!copy.tally && (!is_usable || failed_workers_.contains(target.worker())))
+      moving_files.push_back(&files_[index]);
+  }
+  if (std::ranges::all_of(copies_, [](const Copy& copy) { return copy.tally.has_value(); })) return commit();
+  retries_.record_failure(failure_);
+  place_within_space([&](const ReplicaPlacement& placement) { place_ingest_files(moving_files, placement, workers); });
+  context_.reserve_space(compute_space());
+  context_.set_phase("copy");
+  tasks_.run(plan_tasks(nullptr), [this](const TaskOutcomes& outcomes) {
+    record_results(outcomes);
+    continue_copies();
+  });
+}
+
+void Ingest::commit() {
+  header_.set_has_checksum(true);
+  pb::Manifest manifest = make_manifest();
+  header_ = manifest.header();
+  pre_commit_.start(std::move(manifest), [this](PreCommitResult result) {
+    if (result.lost_file_ids.empty()) return context_.publish(std::move(result.manifest));
+    for (const std::uint64_t file_id : result.lost_file_ids) copies_[indexes_by_file_id_.at(file_id)].tally.reset();
+    failure_ = result.loss_description;
+    continue_copies();
+  });
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "coordinator/jobs/import_sources.h"
+#include "coordinator/jobs/placement.h"
+
+// Plans how `import --parity` divides users' files into managed files. See journal/import-with-parity.md.
+namespace pipesort::coordinator {
+
+// Consecutive records of one of the user's files.
+struct SourceRange {
+  const ImportSource* source = nullptr;
+  std::uint64_t first_record = 0;
+  std::uint64_t record_count = 0;
+  // In source->holders: the one to read, unless the target is a holder too.
+  std::size_t holder_index = 0;
+
+  // Returns the holders that `worker` should try, in order of preference.
+  std::vector<const pb::Replica*> list_holders(const std::string& worker) const;
+};
+
+// A managed file to create.
+struct IngestFile {
+  std::vector<SourceRange> ranges;
+  std::uint64_t record_count = 0;
+  pb::Replica target;
+  // Its position among the files of the target disk. All disks write the files of one rank at about the same time.
+  std::uint32_t rank = 0;
+};
+
+// Cuts the concatenation of `sources` into files of whole parity units and nearly equal size, as many for each disk of
+// `placement` as `generate` writes. `header` needs the record count and both sizes. `sources` must outlive the result.
+std::vector<IngestFile> cut_ingest_files(const std::vector<ImportSource>& sources, const pb::DatasetHeader& header,
+                                         const ReplicaPlacement& placement);
+
+// Sets the targets and ranks, so that no disk gets more files than its share, rounded up. A file stays on the disk of
+// most of its records if that has room, or else on their worker, or else in their rack. The files that leave a disk get
+// evenly spaced ranks, so that it has a constant load.
+void place_ingest_files(std::span<IngestFile* const> files, const ReplicaPlacement& placement,
+                        const WorkerMap& workers);
+
+// Returns the time of the busiest disk or link if it is clearly above that of the average disk, and otherwise 0.
+double estimate_bottleneck_seconds(std::span<const IngestFile> files, std::size_t record_size,
+                                   const WorkerMap& workers);
+
+}  // namespace pipesort::coordinator
