@@ -91,7 +91,7 @@ def check_content(cluster: LocalCluster, inputs: list[DiskInput]) -> None:
 def measure_layout(cluster: LocalCluster, total_bytes: float) -> Document:
     disks = [disk for worker_disks in cluster.list_disks() for disk in worker_disks]
     partitions = cluster.run_json("manifest", "input")["partitions"]
-    paths = [Path(file["replicas"][0]["path"]) for partition in partitions for file in partition["files"]]
+    paths = [Path(file["locations"][0]["path"]) for partition in partitions for file in partition["files"]]
     data_bytes = [sum(path.stat().st_size for path in paths if path.is_relative_to(disk)) for disk in disks]
     stored_bytes = sum(path.stat().st_size for disk in disks for path in disk.glob("data/*/*.dat"))
     return {

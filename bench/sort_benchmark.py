@@ -20,6 +20,7 @@ from pathlib import Path
 
 from benchmark_cluster import Client, Document, LocalCluster
 from faults import FaultInjector, describe_faults, draw_night, parse_fault, resolve_faults
+from import_files import GLOB, plan_inputs, write_inputs
 from profiles import MIB, PROFILES, RECORD_SIZE, Profile
 
 EMULATION_RELOAD_SECONDS = 1
@@ -47,6 +48,11 @@ def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--output-replicas", type=int, default=1)
     parser.add_argument("--parity", action="store_true", help="protect the output by parity instead of replicas")
     parser.add_argument("--input-parity", action="store_true", help="the same for the input")
+    parser.add_argument(
+        "--import-parity",
+        action="store_true",
+        help="load heavy-keys files by `import --parity`; with --cluster, run import_files.py on each host first",
+    )
     parser.add_argument("--exchange", choices=["direct", "two-hop", "deferred"], help="default: the planner's choice")
     parser.add_argument("--fault", type=parse_fault, action="append", default=[], help=describe_faults())
     parser.add_argument("--fault-seconds", type=float, default=0, help="for faults without a time; default: before")
@@ -65,7 +71,12 @@ def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
     return parser.parse_args(words)
 
 
-def generate_input(client: Client, profile: Profile, arguments: argparse.Namespace, seed: int) -> None:
+def generate_input(client: LocalCluster, profile: Profile, arguments: argparse.Namespace, seed: int) -> None:
+    if arguments.import_parity:
+        if not arguments.cluster:
+            write_inputs(plan_inputs(client, profile.input_bytes, seed))
+        client.run("import", "input", "--parity", "--glob", GLOB)
+        return
     record_count = int(profile.input_bytes * arguments.nodes) // arguments.record_size
     shape = ["--record-size", arguments.record_size]
     shape += ["--parity"] if arguments.input_parity else ["--replicas", arguments.input_replicas]

@@ -47,7 +47,7 @@ def count_records_by_disk(cluster):
     record_counts = Counter()
     for partition in cluster.run_json("manifest", "input")["partitions"]:
         for file in partition["files"]:
-            record_counts[Path(file["replicas"][0]["path"]).parents[2]] += file["record_count"]
+            record_counts[Path(file["locations"][0]["path"]).parents[2]] += file["record_count"]
     return record_counts
 
 

@@ -5,6 +5,7 @@ import shutil
 import signal
 
 import pytest
+from harness.mounts import mount_cluster, read_partitions, requires_fuse
 from harness.nightly_script import SCRIPT_TIMEOUT_SECONDS, NightlyScript
 from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_INVALID_INPUT
 from harness.records import assert_same_records, make_records_with_ties, sort_records
@@ -16,7 +17,7 @@ WORKER_COUNT = 3
 class Scheduler:
     def __init__(self, cluster, directory):
         self.cluster = cluster
-        self.script = NightlyScript(cluster, directory, WORKER_COUNT)
+        self.script = NightlyScript(cluster, directory, WORKER_COUNT, is_in_place=True, has_export=True)
 
     @staticmethod
     def make_part(night, node_index):
@@ -132,3 +133,23 @@ def test_week_of_nights(start_cluster, tmp_path):
     health = {name: dataset["health"] for name, dataset in cluster.list_datasets().items()}
     assert health == dict.fromkeys(["raw-2027-01-07", *(f"sorted-2027-01-0{day}" for day in (5, 6, 7))], "healthy")
     wait_until(lambda: len({path.parent.name for path in cluster.list_managed_files()}) == 3, "expired data is deleted")
+
+
+@requires_fuse
+def test_machine_that_dies_after_the_import_costs_neither_the_sort_nor_a_rerun_nor_the_mount(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=6, disks=1, disk_bandwidth="1MB/s", failure_timeout="2s")
+    script = NightlyScript(cluster, tmp_path, file_count=6)
+    night = "2027-01-08"
+    parts = [Scheduler.make_part(night, index) for index in range(6)]
+    paths = [cluster.write_import_file(index, 0, f"{night}/part-0", part) for index, part in enumerate(parts)]
+    process = script.start(night)
+    wait_until(lambda: f"raw-{night}" in cluster.list_datasets(), "the input is imported")
+    cluster.kill("worker", 2)
+    for path in paths:
+        path.unlink()
+    assert process.wait(SCRIPT_TIMEOUT_SECONDS) == 0
+    assert script.start(night).wait(SCRIPT_TIMEOUT_SECONDS) == 0
+    job_ids = {job["job_id"] for job in cluster.run_json("jobs")["jobs"] if night in job["job_id"]}
+    assert job_ids == {f"import-{night}", f"sort-{night}"}
+    with mount_cluster(cluster, tmp_path / "mount") as directory:
+        assert_same_records(read_partitions(directory / f"sorted-{night}"), sort_records(b"".join(parts)))

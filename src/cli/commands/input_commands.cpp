@@ -69,8 +69,9 @@ void add_put_command(Context& context, Command root) {
 
 void add_import_command(Context& context, Command root) {
   const Command command = context.add_client_command(
-      root, "import", "Register files that lie on the workers' disks, in place",
-      {"import input --glob 'tonight/part-*' --expect-files 1600", "import input --glob '/mnt/nfs/*.dat' --shared"});
+      root, "import", "Register files that lie on the workers' disks in place, or copy them with --parity",
+      {"import input --glob 'tonight/part-*' --expect-files 1600 --parity",
+       "import input --glob '/mnt/nfs/*.dat' --shared"});
   pb::ImportRequest& request = *declare_job(context, command)->request.mutable_import();
   add_new_dataset_options(command, request, "1");
   command

@@ -153,7 +153,7 @@ def choose_faults(night_count, random):
     return (all_faults + random.choices(all_faults, k=night_count))[:night_count]
 
 
-def run_nights(start_cluster, directory, seed, night_count):
+def run_nights(start_cluster, directory, seed, night_count, is_in_place):
     """Returns the number of nights by fault name and exit code."""
     options = {"disk_bandwidth": DISK_BANDWIDTH, "failure_timeout": "2s", "memory": "64MiB"}
     cluster = start_cluster(nodes=WORKER_COUNT, disks=DISK_COUNT, coordinators=2, **options)
@@ -162,7 +162,7 @@ def run_nights(start_cluster, directory, seed, night_count):
     add_shared_export_root(cluster)
     cluster.stop()
     cluster.start()
-    script = NightlyScript(cluster, directory, WORKER_COUNT * DISK_COUNT)
+    script = NightlyScript(cluster, directory, WORKER_COUNT * DISK_COUNT, is_in_place, has_export=True)
     outcomes, nights = Counter(), []
     for index, fault in enumerate(choose_faults(night_count, Random(seed))):
         night = Night(cluster, script, f"night-{index:03}", Random(f"{seed}-{index}"))

@@ -10,12 +10,20 @@ SCRIPT_TIMEOUT_SECONDS = 120
 
 
 class NightlyScript:
-    """Expects `file_count` files, and lets datasets expire at once. `directory` becomes its PATH."""
+    """Expects `file_count` files, and lets datasets expire at once. `directory` becomes its PATH.
 
-    def __init__(self, cluster, directory, file_count):
+    `is_in_place` and `has_export` apply the alternatives that the guide lists.
+    """
+
+    def __init__(self, cluster, directory, file_count, is_in_place=False, has_export=False):
         guide = (REPOSITORY / "docs" / "operations.md").read_text()
         text = re.search(r"## The nightly job.*?```sh\n(.*?)```", guide, re.DOTALL).group(1)
         text = text.replace("--expect-files 1600", f"--expect-files {file_count}")
+        if is_in_place:
+            text = text.replace(" --parity", "")
+        if has_export:
+            export_step = re.search(r"`(run_job export .*?)`", guide).group(1)
+            text = text.replace("pipesort expire", f"{export_step}\npipesort expire", 1)
         self.text = re.sub(r"--older-than \w+", "--older-than 0s", text)
         (directory / "pipesort").symlink_to(BINARY)
         self.environment = {**os.environ, "PIPESORT_CLUSTER": cluster.client_config, "PATH": directory}
