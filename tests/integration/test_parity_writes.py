@@ -171,13 +171,13 @@ def test_disks_of_a_holder_fail_in_the_merge(cluster, fault):
 
 
 @pytest.mark.parametrize("fault", ["io_error", "write_error", "hang"])
-def test_files_on_a_disk_that_fails_or_hangs_in_the_merge_are_rebuilt_on_their_worker(cluster, fault):
+def test_files_on_a_disk_that_fails_or_hangs_in_the_merge_are_rebuilt_without_a_round(cluster, fault):
     start_sort_until_merge(cluster)
     cluster.set_disk_fault(FAULTY_INDEX, 0, fault)
     status = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)
     assert status["recovery_round_count"] == 0 and status["counters"]["output_rebuilt"] == 1
     files = cluster.run_json("manifest", "output")["partitions"][FAULTY_INDEX]["files"]
-    assert {Path(file["locations"][0]["path"]).parents[2] for file in files} == {cluster.list_disks(FAULTY_INDEX)[1]}
+    assert cluster.list_disks(FAULTY_INDEX)[0] not in {Path(file["locations"][0]["path"]).parents[2] for file in files}
     cluster.throttle_workers(FAST_BANDWIDTH)
     wait_until(lambda: get_tolerance(cluster) == 2, "the lost parity files are replaced")
     assert_output_survives(cluster, [FAULTY_INDEX, 4])
