@@ -4,6 +4,7 @@
 #include "coordinator/jobs/fake_job_context.h"
 #include "coordinator/jobs/pre_commit.h"
 #include "coordinator/jobs/segments.h"
+#include "storage/manifest_layout.h"
 
 namespace pipesort::coordinator {
 namespace {
