@@ -139,7 +139,7 @@ void ParityEncoding::start(pb::Manifest manifest, int required_tolerance, DrainP
   on_done_ = std::move(on_done);
   other_space_ = std::move(other_space);
   attempt_count_ = 0;
-  avoided_workers_.clear();
+  avoided_workers_ = add_slow_workers(context_.get_workers(), {});
   last_failure_ = "no holder has accepted some units";
   start_attempt();
 }

@@ -71,8 +71,9 @@ storage::SkippedColumns RebuildReads::choose_skipped_columns() {
   for (int pass = 1; pass <= kPassCount; ++pass) {
     for (Row& row : rows_) {
       if (row.skipped_source) disk_bytes_[row.skipped_source->disk_number] += row.unit_bytes;
-      const Source busiest =
-          std::ranges::max(row.sources, {}, [&](const Source& source) { return disk_bytes_[source.disk_number]; });
+      const Source busiest = std::ranges::max(row.sources, {}, [&](const Source& source) {
+        return std::pair<bool, std::uint64_t>(is_worker_slow_[source.disk_number], disk_bytes_[source.disk_number]);
+      });
       disk_bytes_[busiest.disk_number] -= row.unit_bytes;
       row.skipped_source = busiest;
       if (pass < kPassCount) continue;
@@ -94,7 +95,10 @@ std::map<std::string, std::uint64_t> RebuildReads::get_worker_bytes() const {
 
 std::uint32_t RebuildReads::find_or_add_disk(const DiskId& disk) {
   const auto [entry, is_new] = disk_numbers_.try_emplace(disk, disk_bytes_.size());
-  if (is_new) disk_bytes_.push_back(0);
+  if (is_new) {
+    disk_bytes_.push_back(0);
+    is_worker_slow_.push_back(workers_.at(disk.first).slowness.has_value());
+  }
   return entry->second;
 }
 

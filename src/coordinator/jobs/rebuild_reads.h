@@ -11,7 +11,7 @@
 namespace pipesort::coordinator {
 
 // Balances the disk reads that rebuild lost files. A row with one erasure has one more column than its rebuild needs,
-// so it can skip the busiest disk. Not thread-safe.
+// so it can skip a slow worker, or else the busiest disk. Not thread-safe.
 class RebuildReads {
  public:
   // `workers` must outlive the object.
@@ -56,6 +56,7 @@ class RebuildReads {
   std::unordered_map<std::uint64_t, std::optional<std::uint32_t>> disk_numbers_by_file_;
   // By disk number.
   std::vector<std::uint64_t> disk_bytes_;
+  std::vector<bool> is_worker_slow_;
 };
 
 }  // namespace pipesort::coordinator

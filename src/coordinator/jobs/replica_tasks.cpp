@@ -150,7 +150,7 @@ CopyPlan plan_copies(const pb::Manifest& manifest, const WorkerMap& workers, Dra
   CopyPlan plan;
   if (files.empty()) return plan;
 
-  TargetChooser chooser(workers, avoided_workers);
+  TargetChooser chooser(workers, add_slow_workers(workers, avoided_workers));
   for (const PendingCopy& pending : schedule_copies(files, workers, header.record_size())) {
     std::vector<std::string> domains = list_holder_domains(pending.file, workers, policy);
     while (domains.size() < header.replica_count()) {

@@ -44,6 +44,13 @@ DiskIdSet find_full_disks(const JobContext& context, std::uint32_t replica_count
   return context.get_space_ledger().find_full_disks(context.get_job_id(), plan_without);
 }
 
+std::set<std::string> add_slow_workers(const WorkerMap& workers, std::set<std::string> names) {
+  for (const auto& [name, worker] : workers) {
+    if (worker.slowness) names.insert(name);
+  }
+  return names;
+}
+
 std::size_t count_known_failure_domains(const WorkerMap& workers) {
   std::set<std::string_view> domains;
   for (const auto& [name, worker] : workers) domains.insert(worker.failure_domain);

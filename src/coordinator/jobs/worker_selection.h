@@ -26,6 +26,9 @@ DiskIdSet find_full_disks(const JobContext& context, std::uint32_t replica_count
                           const std::function<SpaceRequirement(const ReplicaPlacement&)>& plan_space,
                           const std::set<std::string>& avoided_workers = {});
 
+// Returns `names` together with the workers whose link or processor is slow.
+std::set<std::string> add_slow_workers(const WorkerMap& workers, std::set<std::string> names);
+
 // Counts those of workers that are down too.
 std::size_t count_known_failure_domains(const WorkerMap& workers);
 

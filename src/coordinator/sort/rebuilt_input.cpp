@@ -19,7 +19,7 @@ std::uint64_t get_granularity(const SortParameters& parameters, const SortFile& 
   return file.stripe_first_ordinals.size() > 1 ? file.stripe_record_count : get_unit_record_count(parameters, file);
 }
 
-// Returns an empty share for each disk of each member. A member without a disk gets one too.
+// Returns an empty share for each disk of each member that is not slow. A member without a disk gets one too.
 std::vector<pb::RebuiltShare> list_rebuilders(const WorkerMap& workers, const pb::RoundPlan& plan) {
   std::vector<pb::RebuiltShare> rebuilders;
   for (int index = 0; index < plan.members_size(); ++index) {
@@ -31,6 +31,10 @@ std::vector<pb::RebuiltShare> list_rebuilders(const WorkerMap& workers, const pb
       rebuilder.set_disk_index(disk_index);
     }
   }
+  const auto is_slow_member = [&](const pb::RebuiltShare& share) {
+    return workers.at(plan.members(static_cast<int>(share.member_index())).worker()).slowness.has_value();
+  };
+  if (!std::ranges::all_of(rebuilders, is_slow_member)) std::erase_if(rebuilders, is_slow_member);
   return rebuilders;
 }
 
@@ -105,7 +109,9 @@ storage::SkippedColumns choose_skipped_columns(const SortParameters& parameters,
     reads.add_lost_file(*parameters.inputs[file.input_index].parity_index, file.file->id());
   }
   // One ring is balanced already, and reads less with data columns, which their owners scan as they serve them.
-  if (reads.get_worker_bytes().size() < storage::kMaxRingDomainCount) return {};
+  const std::map<std::string, std::uint64_t> sources = reads.get_worker_bytes();
+  const auto is_slow_source = [&](const auto& entry) { return workers.at(entry.first).slowness.has_value(); };
+  if (sources.size() < storage::kMaxRingDomainCount && std::ranges::none_of(sources, is_slow_source)) return {};
   return reads.choose_skipped_columns();
 }
 
