@@ -22,9 +22,9 @@ def test_job_with_a_deadline_preempts_a_sort_that_still_succeeds(start_cluster):
     cluster = start_cluster(nodes=2, disks=1)
     cluster.put_bytes("input", records)
     cluster.throttle_workers("20kB/s")
-    cluster.run("sort", "input", "adhoc", "--job-id", "adhoc", "--detach")
+    cluster.run("sort", "input", "adhoc", "--job-id", "adhoc", "--deadline", "1h", "--detach")
     cluster.wait_for_status("adhoc", lambda status: status["state"] == "running", "it runs")
-    cluster.run("sort", "input", "nightly", "--job-id", "nightly", "--priority", 1, "--deadline", "1h", "--detach")
+    cluster.run("sort", "input", "nightly", "--job-id", "nightly", "--priority", 1, "--deadline", "1ms", "--detach")
     cluster.wait_for_status("nightly", lambda status: status["state"] == "running", "it runs")
     jobs = {job["job_id"]: job for job in cluster.run_json("jobs")["jobs"]}
     assert jobs["adhoc"]["state"] == "queued"
@@ -35,7 +35,8 @@ def test_job_with_a_deadline_preempts_a_sort_that_still_succeeds(start_cluster):
     for name in ("adhoc", "nightly"):
         assert_same_records(cluster.get_bytes(name), sort_records(records))
     row = find_row(cluster.run("jobs").stdout, "nightly")
-    assert (row["DATASETS"], row["SIZE"], row["DEADLINE"]) == ("input -> nightly", "5 MB", "met")
+    assert (row["DATASETS"], row["SIZE"]) == ("input -> nightly", "5 MB")
+    assert find_row(cluster.run("jobs").stdout, "adhoc")["DEADLINE"] == "met"
 
 
 def test_preempted_export_is_completed(start_cluster):
@@ -45,7 +46,7 @@ def test_preempted_export_is_completed(start_cluster):
     cluster.throttle(1, 0, "20kB/s")
     cluster.run("export", "data", "night", "--job-id", "export", "--detach")
     cluster.wait_for_status("export", lambda status: status["phase"] == "write" and status["progress"] > 0, "it writes")
-    cluster.run("verify", "data", "--priority", 1, "--deadline", "1h", "--detach")
+    cluster.run("verify", "data", "--priority", 1, "--deadline", "1ms", "--detach")
     cluster.wait_for_status("export", lambda status: status["state"] == "queued", "it is preempted")
     cluster.throttle(1, 0, "1GB/s")
     assert cluster.run_json("wait", "export")["counters"]["job_preempted"] == 1

@@ -55,12 +55,9 @@ class JobContext {
   // while space is being reclaimed, the job is constructed and started again later, so reserve before starting tasks.
   virtual void reserve_space(const SpaceRequirement& requirement) = 0;
 
-  // Returns whether the job is the one data job that may run, and otherwise queues it for that. Only a put can be
-  // running without being that job. It has to ask before it starts tasks that wait for each other's memory.
-  virtual bool try_become_data_job() = 0;
-
   // Runs `spec` on the current incarnation of `worker`, and fills in its task_id and job_id. Delivery survives
-  // reconnects. If the worker is not live, the callback gets the loss. Tasks are released when the job ends.
+  // reconnects. If the worker is not live, the callback gets the loss. Tasks are released when the job ends. A task
+  // with buffers is sent once the job has a memory budget.
   virtual TaskId start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) = 0;
   // Cancels the task if it runs. Its callback is not called again. Ignores a released task.
   virtual void release_task(TaskId task_id) = 0;
@@ -106,6 +103,10 @@ class Job {
 
   // Called after start(), about every Coordinator::kTickSeconds.
   virtual void handle_tick() {}
+
+  // Makes the job end its tasks early and keep their results. It then asks for its budget again. Returns false if it
+  // cannot, and has to start again instead.
+  virtual bool suspend() { return false; }
 
   // Sets progress, and as far as known record_count, checksum and nodes[].output_record_count. On entry `status.nodes`
   // has an element, in name order and with usage, for each worker that ran a task. Called only after start(), also

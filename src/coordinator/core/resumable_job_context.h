@@ -12,6 +12,12 @@ class ResumableJobContext : public JobContext {
   // Sets WorkerInfo::slowness, which outlasts the job.
   virtual void mark_worker_slow(const std::string& worker, const pb::Slowness& slowness) = 0;
 
+  // For a job without tasks. Returns whether it has a memory budget, and otherwise queues it for one. A preempted job
+  // loses its budget here.
+  virtual bool try_acquire_budget() = 0;
+  // For a job without tasks. Gives up its memory budget, its place in the queue for one, and its reserved space.
+  virtual void release_budget() = 0;
+
   // Starts a task, or takes over one that an earlier leader has started.
   virtual void add_task(TaskDefinition definition) = 0;
   virtual void send_update(TaskId task_id) = 0;

@@ -3,6 +3,7 @@
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/encoding_tasks.h"
 #include "coordinator/jobs/file_replicas.h"
+#include "coordinator/jobs/needed_workers.h"
 #include "coordinator/jobs/pre_commit.h"
 #include "coordinator/jobs/retry_budget.h"
 #include "coordinator/jobs/worker_selection.h"
@@ -106,9 +107,13 @@ class GenerateJob final : public Job {
   // Calls `place_files` until its result fits, and generates the replicas of the last call.
   void generate_files(const std::function<Targets(const ReplicaPlacement&)>& place_files) {
     const auto plan_space = [&](const ReplicaPlacement& placement) { return compute_space(place_files(placement)); };
+    const std::set<std::string> avoided_workers =
+        failed_workers_.empty() ? list_unneeded_workers(context_.get_workers(), manifest_.header(),
+                                                        request_.record_count() * request_.record_size())
+                                : failed_workers_;
     const DiskIdSet full_disks =
-        find_full_disks(context_, manifest_.header().replica_count(), plan_space, failed_workers_);
-    const Targets targets = place_files(make_nonempty_placement(context_.get_workers(), failed_workers_, full_disks));
+        find_full_disks(context_, manifest_.header().replica_count(), plan_space, avoided_workers);
+    const Targets targets = place_files(make_nonempty_placement(context_.get_workers(), avoided_workers, full_disks));
     TaskSpecs specs;
     std::uint64_t ordinal = 0;
     total_bytes_ = 0;

@@ -3,6 +3,7 @@
 
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/encoding_tasks.h"
+#include "coordinator/jobs/needed_workers.h"
 #include "coordinator/jobs/pre_commit.h"
 #include "coordinator/jobs/worker_selection.h"
 #include "record/sort_key.h"
@@ -78,15 +79,19 @@ class PutJob final : public Job {
   void start() override {
     header_.set_record_size(request_.record_size());
     resolve_protection(request_.replica_count(), request_.parity(), context_.get_workers(), header_);
-    full_disks_ =
-        find_full_disks(context_, header_.replica_count(), std::bind_front(&PutJob::plan_expected_space, this));
-    context_.reserve_space(plan_expected_space(make_nonempty_placement(context_.get_workers(), {}, full_disks_)));
+    if (request_.expected_bytes() > 0) {
+      header_.set_dataset_id(context_.get_output_dataset_id());
+      unneeded_workers_ = list_unneeded_workers(context_.get_workers(), header_, request_.expected_bytes());
+    }
+    full_disks_ = find_full_disks(context_, header_.replica_count(),
+                                  std::bind_front(&PutJob::plan_expected_space, this), unneeded_workers_);
+    context_.reserve_space(
+        plan_expected_space(make_nonempty_placement(context_.get_workers(), unneeded_workers_, full_disks_)));
     context_.set_phase("upload");
     last_request_seconds_ = context_.get_seconds();
   }
 
   void handle_tick() override {
-    if (uploaded_manifest_) return commit_when_allowed();
     const double silent_seconds = context_.get_seconds() - last_request_seconds_;
     const double timeout_seconds = context_.get_options().lease_ttl_seconds;
     if (is_committing_ || silent_seconds <= timeout_seconds) return;
@@ -102,7 +107,7 @@ class PutJob final : public Job {
         return plan_stream_space(placement, request);
       });
     }
-    const ReplicaPlacement placement = make_nonempty_placement(context_.get_workers(), {}, full_disks_);
+    const ReplicaPlacement placement = make_nonempty_placement(context_.get_workers(), unneeded_workers_, full_disks_);
     pb::PutAllocation allocation;
     allocation.set_dataset_id(context_.get_output_dataset_id());
     for (const std::uint64_t record_count : request.record_counts()) {
@@ -128,7 +133,7 @@ class PutJob final : public Job {
     storage::merge_skipped_paths(skipped_, request.skipped(), "");
     *header_.mutable_tally() = request.tally();
     header_.set_has_checksum(true);
-    pb::Manifest& manifest = uploaded_manifest_.emplace();
+    pb::Manifest manifest;
     *manifest.mutable_header() = header_;
     for (const pb::DataFile& file : request.files()) {
       if (file.record_count() == 0) continue;
@@ -136,7 +141,8 @@ class PutJob final : public Job {
       *partition.add_files() = file;
       partition.mutable_tally()->set_record_count(file.record_count());
     }
-    commit_when_allowed();
+    pre_commit_.start(std::move(manifest),
+                      [this](PreCommitResult result) { publish_or_fail(context_, std::move(result)); });
   }
 
   void fill_status(pb::JobStatus& status) const override {
@@ -146,15 +152,6 @@ class PutJob final : public Job {
   }
 
  private:
-  void commit_when_allowed() {
-    if (header_.parity_count() > 0 && !context_.try_become_data_job()) {
-      context_.set_phase("waiting_to_encode");
-      return context_.record_progress();
-    }
-    pre_commit_.start(std::exchange(uploaded_manifest_, std::nullopt).value_or(pb::Manifest()),
-                      [this](PreCommitResult result) { publish_or_fail(context_, std::move(result)); });
-  }
-
   SpaceRequirement plan_expected_space(const ReplicaPlacement& placement) const {
     SpaceRequirement space;
     const std::uint64_t file_bytes = choose_record_count(placement) * request_.record_size();
@@ -245,6 +242,7 @@ class PutJob final : public Job {
   JobContext& context_;
   PreCommit pre_commit_;
   pb::DatasetHeader header_;
+  std::set<std::string> unneeded_workers_;
   DiskIdSet full_disks_;
   UnwrittenSpace unwritten_space_;
   pb::SkippedPaths skipped_;
@@ -252,8 +250,6 @@ class PutJob final : public Job {
   std::uint64_t allocated_bytes_ = 0;
   double last_request_seconds_ = 0;
   bool is_committing_ = false;
-  // Present until the commit starts.
-  std::optional<pb::Manifest> uploaded_manifest_;
 };
 
 }  // namespace

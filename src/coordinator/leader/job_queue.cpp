@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "coordinator/jobs/needed_workers.h"
 #include "coordinator/leader/name_order.h"
 #include "util/attempt_id.h"
 #include "util/fingerprint.h"
@@ -32,10 +33,6 @@ void check_arguments(const pb::JobRecord& earlier, const pb::JobRequest& request
 
 std::string get_base_job_id(const pb::JobRequest& request) { return request.retry_failed() ? request.job_id() : ""; }
 
-QueueWait get_wait_after(const pb::JobStatus& status) {
-  return {status.remaining_seconds(), status.remaining_is_lower_bound()};
-}
-
 bool has_running_job(const std::map<std::string, std::unique_ptr<JobRunner>>& jobs) {
   return std::ranges::any_of(jobs, [](const auto& entry) { return entry.second->is_running(); });
 }
@@ -51,7 +48,7 @@ JobQueue::JobQueue(ClusterState& cluster, catalog::CatalogEntries& entries) : cl
   }
   for (const auto& [job_id, job] : jobs_) {
     const auto entry = entries.find(make_catalog_key(kSortPrefix, job_id));
-    if (entry != entries.end()) job->start(parse_catalog_entry<pb::SortProgress>(*entry));
+    if (entry != entries.end()) job->resume(parse_catalog_entry<pb::SortProgress>(*entry));
   }
 }
 
@@ -64,7 +61,7 @@ void JobQueue::restore_job(pb::JobRecord record, catalog::CatalogEntries& entrie
     cluster_.history.restore_job(std::move(record), std::move(entries[make_catalog_key(kJobDetailPrefix, job_id)]));
     return;
   }
-  JobRunner& job = *(jobs_[job_id] = std::make_unique<JobRunner>(cluster_, std::move(record)));
+  JobRunner& job = *(jobs_[job_id] = std::make_unique<JobRunner>(cluster_, std::move(record), needs_scheduling_));
   job.add_event("coordinator_failover", "a new leader has taken over the job");
   const pb::JobRequest& request = job.get_request();
   if (job.get_output_dataset_id() != 0 && !request.has_put() && !request.has_sort()) {
@@ -172,7 +169,7 @@ void JobQueue::add_job(pb::JobRequest request, const std::string& job_id, const 
   *status.mutable_request() = std::move(request);
   bind_names(cluster_.datasets, update_names(), record);
 
-  auto job = std::make_unique<JobRunner>(cluster_, std::move(record));
+  auto job = std::make_unique<JobRunner>(cluster_, std::move(record), needs_scheduling_);
   job->validate_request();
   job->stage_record();
   term.catalog.commit();
@@ -187,25 +184,13 @@ JobRunner* JobQueue::find_job(const std::string& job_id) const {
 }
 
 pb::JobStatus JobQueue::get_status(const JobRunner& job) const {
-  if (job.is_data_job() || !job.is_data_job_candidate()) return job.get_status();
-  QueueWait wait;
-  for (const JobRunner* earlier : list_data_jobs()) {
-    if (earlier == &job) break;
-    wait = get_wait_after(earlier->get_status(wait));
-  }
-  return job.get_status(wait);
+  return job.get_status(job.is_waiting_for_budget() ? create_scheduler().estimate_waits().at(&job) : QueueWait());
 }
 
 std::map<std::uint64_t, pb::JobStatus> JobQueue::list_statuses() const {
   std::map<std::uint64_t, pb::JobStatus> statuses;
-  QueueWait wait;
-  for (const JobRunner* job : list_data_jobs()) {
-    wait = get_wait_after(statuses[job->get_record().sequence()] = job->get_status(wait));
-  }
-  for (const auto& [job_id, job] : jobs_) {
-    if (!job->is_finished() && !job->is_data_job_candidate())
-      statuses[job->get_record().sequence()] = job->get_status();
-  }
+  std::map<const JobRunner*, QueueWait> waits = create_scheduler().estimate_waits();
+  for (const JobRunner* job : list_by_sequence()) statuses[job->get_record().sequence()] = job->get_status(waits[job]);
   return statuses;
 }
 
@@ -234,32 +219,8 @@ std::set<std::string> JobQueue::update_names() {
   return written_names;
 }
 
-std::vector<JobRunner*> JobQueue::list_data_jobs() const {
-  std::vector<JobRunner*> data_jobs;
-  for (const auto& [job_id, job] : jobs_) {
-    if (!job->is_finished() && job->is_data_job_candidate()) data_jobs.push_back(job.get());
-  }
-  std::ranges::sort(data_jobs, {}, [](const JobRunner* job) {
-    return std::tuple(!job->is_data_job(), -std::int64_t{job->get_request().priority()}, job->get_record().sequence());
-  });
-  return data_jobs;
-}
-
-bool JobQueue::preempt_data_job() {
-  const std::vector<JobRunner*> data_jobs = list_data_jobs();
-  if (data_jobs.empty()) return false;
-  JobRunner& running = *data_jobs.front();
-  // A job that commits has done all of its work.
-  if (!running.is_data_job() || running.get_record().status().phase() == "commit") return false;
-  const auto urgent = std::ranges::find_if(data_jobs, [&](const JobRunner* job) {
-    return job->get_request().deadline_seconds() > 0 && !job->has_pending_names() &&
-           job->get_request().priority() > running.get_request().priority();
-  });
-  if (urgent == data_jobs.end()) return false;
-  running.preempt((*urgent)->get_job_id());
-  std::unique_ptr<JobRunner>& entry = jobs_.at(running.get_job_id());
-  entry = std::make_unique<JobRunner>(cluster_, running.get_record());
-  return true;
+JobScheduler JobQueue::create_scheduler() const {
+  return {list_by_sequence(), find_common_reserve_bytes(cluster_.membership.get_workers())};
 }
 
 bool JobQueue::schedule_jobs() {
@@ -269,23 +230,19 @@ bool JobQueue::schedule_jobs() {
   bool has_changed = std::erase_if(jobs_, [](const auto& entry) { return entry.second->is_finished(); }) > 0;
   needs_scheduling_ = false;
   update_names();
+  for (auto& [job_id, job] : jobs_) {
+    if (!job->needs_requeue()) continue;
+    job->requeue();
+    job = std::make_unique<JobRunner>(cluster_, job->get_record(), needs_scheduling_);
+  }
   if (cluster_.membership.is_awaiting_workers()) return has_changed;
 
-  has_changed |= preempt_data_job();
   // A job that was waiting for the space of a retired dataset gets it first.
   cluster_.datasets.stage_unpinned_deletions();
   cluster_.term.catalog.commit();
-  std::vector<JobRunner*> data_jobs = list_data_jobs();
-  std::erase_if(data_jobs, std::mem_fn(&JobRunner::has_pending_names));
-  JobRunner* data_job = data_jobs.empty() ? nullptr : data_jobs.front();
-  if (data_job != nullptr && data_job->get_request().has_put()) data_job->make_data_job();
-  for (const auto& [job_id, job] : jobs_) {
-    if (job->is_running() || !(job.get() == data_job || job->get_request().has_put())) continue;
-    if (!cluster_.network.try_admit_job(has_running_job(jobs_))) break;
-    job->start();
-    has_changed |= job->is_running() || job->is_finished();
-  }
-  return has_changed;
+  const bool has_queued_job = !std::ranges::all_of(jobs_, [](const auto& entry) { return entry.second->is_running(); });
+  if (has_queued_job && !cluster_.network.try_admit_job(has_running_job(jobs_))) return has_changed;
+  return create_scheduler().schedule_jobs() || has_changed;
 }
 
 }  // namespace pipesort::coordinator

@@ -5,13 +5,12 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/leader/job_runner.h"
+#include "coordinator/leader/job_scheduler.h"
 #include "coordinator/leader/result_checker.h"
 
 namespace pipesort::coordinator {
 
-// The unfinished jobs. Put jobs run as soon as they are submitted; the others run one at a time, by priority and then
-// in order of submission. A job with a deadline preempts one of lower priority.
+// The unfinished jobs. A JobScheduler decides which of them run.
 class JobQueue {
  public:
   static constexpr std::size_t kMaxJobCount = 1000;
@@ -48,9 +47,7 @@ class JobQueue {
   const pb::JobRecord* choose_attempt(const std::map<std::uint32_t, const pb::JobRecord*>& attempts,
                                       const pb::JobRequest& request);
   void add_job(pb::JobRequest request, const std::string& job_id, const std::string& client_name);
-  // Returns the jobs that run one at a time, in the order in which they do.
-  std::vector<JobRunner*> list_data_jobs() const;
-  bool preempt_data_job();
+  JobScheduler create_scheduler() const;
   std::vector<JobRunner*> list_by_sequence() const;
   // Binds the pending names whose writers have ended. Returns the names that unfinished jobs other than puts write.
   std::set<std::string> update_names();

@@ -6,6 +6,7 @@
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/export_job.h"
 #include "coordinator/leader/failure_advice.h"
+#include "coordinator/leader/memory_demand.h"
 #include "coordinator/leader/name_order.h"
 #include "coordinator/sort/sort_job.h"
 #include "storage/manifest_layout.h"
@@ -23,13 +24,21 @@ constexpr double kRecordIntervalFraction = 0.02;
 // Progress reaches 1 only with the commit.
 constexpr double kMaxProgress = 0.99;
 
+pb::MemoryBudget make_empty_budget() {
+  pb::MemoryBudget budget;
+  budget.set_pool(pb::MemoryBudget::none);
+  return budget;
+}
+
 }  // namespace
 
-JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record)
+JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record, bool& needs_scheduling)
     : cluster_(cluster),
       term_(cluster.term),
       record_(std::move(record)),
-      is_resumed_put_(get_request().has_put() && is_running()) {
+      is_resumed_put_(get_request().has_put() && is_running()),
+      needs_scheduling_(needs_scheduling),
+      budget_(make_empty_budget()) {
   record_.mutable_status()->set_state(pb::JobStatus::queued);
   record_.mutable_status()->clear_stragglers();
   pin_inputs();
@@ -47,6 +56,7 @@ JobRunner::~JobRunner() { cluster_.space.release_space(record_.status().job_id()
 void JobRunner::update_names(const std::set<std::string>& written_names) {
   if (!bind_pending_names(cluster_.datasets, written_names, record_)) return;
   pin_inputs();
+  reserve_demand_.reset();
   stage_record();
 }
 
@@ -77,7 +87,8 @@ void JobRunner::record_prediction(const Job& job) {
 }
 
 void JobRunner::stage_record() {
-  if (job_ && !get_request().has_put()) {
+  *record_.mutable_budget() = budget_;
+  if (job_ && has_chart()) {
     cluster_.utilization.fill_job_status(*record_.mutable_status());
     record_.mutable_status()->clear_bottleneck();
   }
@@ -102,12 +113,9 @@ std::optional<Error> JobRunner::run_guarded(const std::function<void()>& action)
   }
 }
 
-void JobRunner::start(pb::SortProgress progress) {
+void JobRunner::start(bool may_wait_for_space, pb::SortProgress progress) {
   record_progress();
   start_seconds_ = staged_seconds_ = get_seconds();
-  if (!get_request().has_put()) {
-    cluster_.utilization.start_job(record_.status(), get_seconds() - get_elapsed_seconds(), get_seconds());
-  }
   run_guarded([&] {
     check_output_generation(cluster_.datasets, record_);
     job_ = make_job(std::move(progress));
@@ -117,12 +125,13 @@ void JobRunner::start(pb::SortProgress progress) {
       job_->start();
       if (record_.has_put_commit()) job_->commit_put(record_.put_commit());
     } catch (const InsufficientSpaceError&) {
-      if (!cluster_.collector.is_reclaiming_space()) throw;
+      if (!cluster_.collector.is_reclaiming_space() && !(may_wait_for_space && fits_alone_)) throw;
       job_.reset();
+      budget_ = make_empty_budget();
       record_.mutable_status()->set_state(pb::JobStatus::queued);
       set_phase("queued");
     }
-    if (is_running() && record_.status().phase() == "queued") set_phase(record_.status().kind());
+    if (is_running() && !interrupted_phase_ && record_.status().phase() == "queued") set_phase(record_.status().kind());
     if (is_running() && get_request().has_put()) {
       // The next leader must know of the admission before the client writes.
       stage_record();
@@ -131,8 +140,74 @@ void JobRunner::start(pb::SortProgress progress) {
   });
 }
 
+void JobRunner::resume(pb::SortProgress progress) {
+  set_budget(record_.budget());
+  SpaceRequirement space;
+  for (const auto& [worker, disks] : record_.reserved_space())
+    space[worker].assign(disks.bytes().begin(), disks.bytes().end());
+  cluster_.space.restore_reservation(get_job_id(), space);
+  start(/*may_wait_for_space=*/false, std::move(progress));
+}
+
+bool JobRunner::is_waiting_for_budget() const {
+  return is_running() ? interrupted_phase_.has_value() : !is_finished() && !starts_without_budget(get_request());
+}
+
+std::optional<std::size_t> JobRunner::get_reserve_demand(std::size_t reserve_bytes) const {
+  if (reserve_bytes == 0 || record_.needs_main_pool()) return std::nullopt;
+  if (reserve_demand_ && reserve_demand_->reserve_bytes == reserve_bytes) return reserve_demand_->budget_bytes;
+  ReserveDemand& demand = reserve_demand_.emplace(ReserveDemand{reserve_bytes, std::nullopt});
+  try {
+    demand.budget_bytes = choose_reserve_budget(*this, get_status(), cluster_.datasets, reserve_bytes);
+  } catch (const Error& error) {
+    // The inputs have changed since the submission, and start() fails the job for the same reason.
+    term_.record_event(get_job_id(), "prediction_failed", error.what());
+  }
+  return demand.budget_bytes;
+}
+
+void JobRunner::set_budget(const pb::MemoryBudget& budget) {
+  budget_ = budget;
+  if (has_chart())
+    cluster_.utilization.start_job(record_.status(), get_seconds() - get_elapsed_seconds(), get_seconds());
+}
+
+void JobRunner::grant_budget(const pb::MemoryBudget& budget, bool may_wait_for_space) {
+  set_budget(budget);
+  if (!interrupted_phase_) return start(may_wait_for_space);
+  set_phase(*interrupted_phase_);
+  interrupted_phase_.reset();
+  for (auto& [task_id, definition] : std::exchange(deferred_tasks_, {})) add_task(std::move(definition));
+}
+
+void JobRunner::wait_for_budget(const std::string& phase) {
+  if (interrupted_phase_) return;
+  interrupted_phase_ = record_.status().phase();
+  set_phase(phase);
+  needs_scheduling_ = true;
+}
+
+bool JobRunner::try_acquire_budget() {
+  if (is_suspending_) release_budget();
+  if (!has_budget()) wait_for_budget("queued");
+  return has_budget();
+}
+
+void JobRunner::release_budget() {
+  interrupted_phase_.reset();
+  if (!has_budget()) return;
+  // The first call stores the chart.
+  stage_record();
+  budget_ = make_empty_budget();
+  is_suspending_ = false;
+  reserve_space({});
+  stage_record();
+  needs_scheduling_ = true;
+}
+
 void JobRunner::handle_tick() {
   if (!is_running()) return;
+  if (interrupted_phase_) record_progress();
   run_guarded([this] {
     if (get_seconds() - progress_seconds_ > term_.options.no_progress_timeout_seconds) {
       const std::string message = fmt::format("no task has advanced in phase={} for no_progress_timeout={} s",
@@ -145,13 +220,13 @@ void JobRunner::handle_tick() {
     job_->handle_tick();
   });
   if (!is_running()) return;
-  const bool has_chart = !get_request().has_put();
-  if (has_chart) record_slowdowns();
+  if (has_chart()) record_slowdowns();
   const double interval_seconds =
       std::max(kMinRecordIntervalSeconds, kRecordIntervalFraction * (get_seconds() - start_seconds_));
   // A new leader adds the time since the stored phase began to that phase. Storing it here, and not in set_phase(),
   // spares a short job most of these commits.
-  if (record_.status().phase() != staged_phase_ || (has_chart && get_seconds() - staged_seconds_ >= interval_seconds)) {
+  if (record_.status().phase() != staged_phase_ ||
+      (!get_request().has_put() && get_seconds() - staged_seconds_ >= interval_seconds)) {
     stage_record();
   }
 }
@@ -166,8 +241,14 @@ void JobRunner::record_slowdowns() {
 }
 
 void JobRunner::preempt(const std::string& preempting_job_id) {
-  add_event("job_preempted", fmt::format("job {} has a deadline and a higher priority, so this job starts again later",
+  add_event("job_preempted", fmt::format("job {} has a deadline and a higher priority, and would be late if it waited",
                                          preempting_job_id));
+  is_suspending_ = true;
+  run_guarded([this] { needs_requeue_ = !job_->suspend(); });
+  needs_scheduling_ = true;
+}
+
+void JobRunner::requeue() {
   stage_attempt_end();
   if (!get_request().has_put()) {
     record_.mutable_status()->set_state(pb::JobStatus::queued);
@@ -222,7 +303,13 @@ std::vector<ManifestPointer> JobRunner::pin_all_datasets() {
 
 void JobRunner::reserve_space(const SpaceRequirement& requirement) {
   if (std::exchange(is_resumed_put_, false)) return cluster_.space.restore_reservation(get_job_id(), requirement);
+  fits_alone_ = SpaceLedger(get_workers()).get_space_factor(get_job_id(), requirement) >= 1;
   cluster_.space.reserve_space(get_job_id(), requirement);
+  if (!get_request().has_sort()) return;
+  record_.clear_reserved_space();
+  for (const auto& [worker, bytes] : requirement) {
+    (*record_.mutable_reserved_space())[worker].mutable_bytes()->Assign(bytes.begin(), bytes.end());
+  }
 }
 
 TaskId JobRunner::start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) {
@@ -234,6 +321,20 @@ TaskId JobRunner::start_task(const std::string& worker, pb::TaskSpec spec, TaskC
 
 void JobRunner::add_task(TaskDefinition definition) {
   if (is_finished()) return;
+  if (definition.build_spec) {
+    if (!has_budget() && (record_.needs_main_pool() || needs_budget(definition.build_spec()))) {
+      wait_for_budget("waiting_to_" + record_.status().phase());
+      deferred_tasks_.emplace(TaskId{definition.task_id}, std::move(definition));
+      return;
+    }
+    definition.build_spec = [this, build_spec = std::move(definition.build_spec)]() -> pb::TaskSpec& {
+      pb::TaskSpec& spec = build_spec();
+      *spec.mutable_budget() = budget_;
+      spec.set_priority(get_request().priority());
+      spec.set_is_repair(get_request().has_repair());
+      return spec;
+    };
+  }
   definition.callback = [this, worker = definition.worker, callback = std::move(definition.callback)](
                             const pb::TaskReport& report) { handle_report(worker, callback, report); };
   usage_.add_task(definition.task_id, definition.worker);
@@ -242,6 +343,12 @@ void JobRunner::add_task(TaskDefinition definition) {
 
 void JobRunner::handle_report(const std::string& worker, const TaskCallback& callback, const pb::TaskReport& report) {
   if (usage_.apply_report(report)) record_progress();
+  if (report.failure().cause() == pb::TaskFailure::needs_main_pool && !needs_requeue_) {
+    add_event("main_pool_needed", fmt::format("worker {}: {}", worker, report.failure().error().message()));
+    record_.set_needs_main_pool(true);
+    needs_requeue_ = needs_scheduling_ = true;
+  }
+  if (needs_requeue_) return;
   if (report.state() == pb::TaskReport::failed && report.failure().cause() == pb::TaskFailure::bad_replica) {
     mark_replica_bad(worker, report.failure().file_id());
   }
@@ -249,6 +356,7 @@ void JobRunner::handle_report(const std::string& worker, const TaskCallback& cal
 }
 
 void JobRunner::release_task(TaskId task_id) {
+  deferred_tasks_.erase(task_id);
   usage_.remove_task(task_id);
   cluster_.tasks.release_task(task_id);
 }
@@ -302,8 +410,10 @@ pb::JobStatus JobRunner::get_status(const QueueWait& wait) const {
   if (job_) {
     usage_.fill_nodes(status);
     job_->fill_status(status);
-    if (!get_request().has_put()) cluster_.utilization.fill_job_status(status);
+    if (has_chart()) cluster_.utilization.fill_job_status(status);
   }
+  status.set_reserve_bytes(budget_.reserve_bytes());
+  if (is_running() && status.phase() == "queued") status.set_state(pb::JobStatus::queued);
   if (status.state() == pb::JobStatus::succeeded) status.set_progress(1);
   if (is_finished()) {
     status.clear_remaining_seconds();
@@ -360,6 +470,7 @@ void JobRunner::stage_end(pb::JobStatus::State state) {
   record_.mutable_status()->set_state(state);
   pb::JobRecord final_record = record_;
   final_record.clear_put_commit();
+  final_record.clear_reserved_space();
   *final_record.mutable_status() = get_status();
   cluster_.history.stage_job(std::move(final_record));
   cluster_.membership.stage_changed_records();

@@ -20,19 +20,24 @@ struct QueueWait {
 // Takes one job from the queue to its committed terminal state, and gives it its context.
 class JobRunner final : public ResumableJobContext {
  public:
-  // Pins the inputs of `record`.
-  JobRunner(ClusterState& cluster, pb::JobRecord record);
+  // Pins the inputs of `record`. Sets `needs_scheduling` whenever the job asks for a budget or gives one up.
+  JobRunner(ClusterState& cluster, pb::JobRecord record, bool& needs_scheduling);
   ~JobRunner() override;
 
   const pb::JobRecord& get_record() const { return record_; }
   const pb::JobRequest& get_request() const { return record_.status().request(); }
   bool is_running() const { return record_.status().state() == pb::JobStatus::running; }
   bool is_finished() const { return is_terminal_state(record_.status().state()); }
-  bool is_data_job_candidate() const { return !get_request().has_put() || put_role_ != PutRole::kUpload; }
-  bool is_data_job() const { return is_running() && (!get_request().has_put() || put_role_ == PutRole::kDataJob); }
-  // For a running put that is a candidate.
-  void make_data_job() { put_role_ = PutRole::kDataJob; }
   pb::JobStatus get_status(const QueueWait& wait = {}) const;
+
+  const pb::MemoryBudget& get_budget() const { return budget_; }
+  bool has_budget() const { return is_running() && budget_.pool() != pb::MemoryBudget::none; }
+  bool has_main_pool() const { return is_running() && budget_.pool() == pb::MemoryBudget::main; }
+  bool is_waiting_for_budget() const;
+  // Returns the result of choose_reserve_budget(), which is kept while `reserve_bytes` and the inputs stay the same.
+  std::optional<std::size_t> get_reserve_demand(std::size_t reserve_bytes) const;
+  // Starts or continues a job that is waiting for a budget. It gives the budget back if start() leaves it queued.
+  void grant_budget(const pb::MemoryBudget& budget, bool may_wait_for_space);
 
   // See bind_pending_names(). Stages the record if it has changed.
   void update_names(const std::set<std::string>& written_names);
@@ -44,13 +49,23 @@ class JobRunner final : public ResumableJobContext {
   // Stages the change from the previous leader's attempt, whose files are deleted, to a new output dataset ID.
   void stage_new_output_dataset();
 
-  // `progress` is what a sort has committed under an earlier leader. The job stays queued if it lacks space that may be
-  // about to become free.
-  void start(pb::SortProgress progress = {});
+  // The job stays queued if it lacks space while files are being deleted, or if `may_wait_for_space` and other jobs
+  // have reserved it.
+  void start(bool may_wait_for_space = false, pb::SortProgress progress = {});
+  // Starts a sort with the `progress`, the budget and the space that it had under an earlier leader.
+  void resume(pb::SortProgress progress);
   void handle_tick();
-  // Commits the job's return to the queue, and gives up its work so far, except for the upload of a put. The caller
-  // replaces this object by one that is constructed from get_record().
+
+  // Takes the job's budget away. A sort first ends its round, and keeps its finished output. Other jobs are requeued.
   void preempt(const std::string& preempting_job_id);
+  bool is_suspending() const { return is_suspending_ && has_budget(); }
+  // The job has preempted another, and still waits for that budget.
+  bool is_urgent() const { return is_urgent_ && is_waiting_for_budget(); }
+  void mark_urgent() { is_urgent_ = true; }
+  // The caller must call requeue(), and replace this object by one that is constructed from get_record().
+  bool needs_requeue() const { return needs_requeue_ && !is_finished(); }
+  // Commits the job's return to the queue, and gives up its work so far, except for the upload of a put.
+  void requeue();
   // The code of `error` is kCancelled or the reason of a failure.
   void abort(const Error& error);
   pb::PutAllocation allocate_put_files(const pb::PutAllocationRequest& request);
@@ -71,10 +86,8 @@ class JobRunner final : public ResumableJobContext {
   ManifestPointer find_replaced_dataset() const override;
   std::vector<ManifestPointer> pin_all_datasets() override;
   void reserve_space(const SpaceRequirement& requirement) override;
-  bool try_become_data_job() override {
-    put_role_ = std::max(put_role_, PutRole::kCandidate);
-    return is_data_job();
-  }
+  bool try_acquire_budget() override;
+  void release_budget() override;
   TaskId start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) override;
   void add_task(TaskDefinition definition) override;
   void send_update(TaskId task_id) override { cluster_.tasks.send_update(task_id); }
@@ -91,8 +104,15 @@ class JobRunner final : public ResumableJobContext {
   void succeed() override;
 
  private:
-  enum class PutRole : std::uint8_t { kUpload, kCandidate, kDataJob };
+  struct ReserveDemand {
+    std::size_t reserve_bytes = 0;
+    std::optional<std::size_t> budget_bytes;
+  };
 
+  // The cluster's utilization is attributed to the job that has the main pool.
+  bool has_chart() const { return budget_.pool() == pb::MemoryBudget::main && !get_request().has_put(); }
+  void set_budget(const pb::MemoryBudget& budget);
+  void wait_for_budget(const std::string& phase);
   void pin_inputs();
   std::unique_ptr<Job> make_job(pb::SortProgress progress);
   // Runs code of the job. An Error fails the job, and is returned.
@@ -116,7 +136,18 @@ class JobRunner final : public ResumableJobContext {
   // A put that an earlier leader has admitted. Its client may have written any part of its files, so its first
   // reservation is not checked.
   bool is_resumed_put_;
-  PutRole put_role_ = PutRole::kUpload;
+  bool& needs_scheduling_;
+  pb::MemoryBudget budget_;
+  mutable std::optional<ReserveDemand> reserve_demand_;
+  // Present while the running job waits for a budget: the phase in which it continues.
+  std::optional<std::string> interrupted_phase_;
+  // They start with the budget.
+  std::map<TaskId, TaskDefinition> deferred_tasks_;
+  // The latest reservation would have fitted without those of other jobs.
+  bool fits_alone_ = false;
+  bool is_suspending_ = false;
+  bool is_urgent_ = false;
+  bool needs_requeue_ = false;
   std::string staged_phase_;
   std::vector<DatasetPin> pins_;
   JobUsage usage_;

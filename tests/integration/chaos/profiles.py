@@ -19,6 +19,8 @@ class Profile:
     # What some sort of every run must do.
     must_spill: bool = False
     must_reread: bool = False
+    # Sorts get priorities and deadlines. Some must be preempted, and some must run in the memory reserve.
+    is_shared: bool = False
     # Keys of DIRECTED_FAULTS.
     directed_faults: tuple = ()
 
@@ -61,4 +63,7 @@ FAST_WORKERS = Profile(
     directed_faults=("lost_sampler",),
 )
 
-PROFILES = (SMALL_WORKERS, SLOW_NETWORK, REREADING, FAST_WORKERS)
+# Small sorts and repair run in the memory reserve, beside the large sorts.
+SHARED_WORKERS = Profile("shared_workers", (3072,) * 5, "20MB/s", {"threads": 2}, is_shared=True)
+
+PROFILES = (SHARED_WORKERS, SMALL_WORKERS, SLOW_NETWORK, REREADING, FAST_WORKERS)

@@ -127,7 +127,8 @@ def observe_final_state(workload, reruns):
 
     def have_jobs_ended():
         jobs = [job for job in cluster.run_json("jobs")["jobs"] if job["kind"] != "repair"]
-        history.final_jobs = {job["job_id"]: {key: job[key] for key in ("state", "counters")} for job in jobs}
+        keys = ("state", "counters", "reserve_bytes")
+        history.final_jobs = {job["job_id"]: {key: job[key] for key in keys} for job in jobs}
         return all(job["state"] not in ("queued", "running") for job in jobs)
 
     with suppress(AssertionError):

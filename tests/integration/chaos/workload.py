@@ -138,6 +138,8 @@ class Workload:
         options, fields = self.make_job(source, name, name[-1], key, replace=random.random() < 0.85)
         arguments = [source.name, name, *make_key_arguments(key), *options]
         arguments += ["--exchange", random.choice(self.profile.exchange_routes)]
+        if self.profile.is_shared:
+            arguments += ["--priority", random.randrange(10), "--deadline", random.choice(["1ms", "1ms", "1h"])]
         kill_delay_seconds, is_cancelled = random.choice([None, None, random.uniform(0.01, 3)]), random.random() < 0.4
         operation = self.run_command("sort", *arguments, kill_delay_seconds=kill_delay_seconds, **fields)
         if kill_delay_seconds and is_cancelled:

@@ -106,7 +106,7 @@ TEST_F(JobForecastTest, ProgressOfASortSurvivesAFailoverButNotAPreemption) {
   fail_over();
   EXPECT_GE(get_status("sort").progress(), stored_progress);
   cluster_.run_until("progress grows", [&] { return get_status("sort").progress() > stored_progress; });
-  get_leader().submit_job(make_urgent_sort(1, 1000));
+  get_leader().submit_job(make_urgent_sort(1, 0.001));
   EXPECT_EQ(get_status("sort").progress(), 0);
 }
 
@@ -157,7 +157,7 @@ class PreemptionTest : public JobForecastTest, public testing::WithParamInterfac
 TEST_P(PreemptionTest, PreemptedSortIsQueuedWithoutItsFilesAndSucceeds) {
   const std::size_t input_file_count = count_files();
   start_sort_until(GetParam());
-  EXPECT_EQ(get_leader().submit_job(make_urgent_sort(1, 1000)).state(), pb::JobStatus::running);
+  EXPECT_EQ(get_leader().submit_job(make_urgent_sort(1, 0.001)).state(), pb::JobStatus::running);
   EXPECT_EQ(get_status("sort").state(), pb::JobStatus::queued);
   fail_over();
   EXPECT_EQ(cluster_.wait_for_job("urgent").state(), pb::JobStatus::succeeded);
@@ -174,8 +174,8 @@ INSTANTIATE_TEST_SUITE_P(Phases, PreemptionTest,
                          testing::Values(pb::RoundProgress::exchange, pb::RoundProgress::merge,
                                          pb::RoundProgress::sync));
 
-TEST_F(JobForecastTest, PreemptionNeedsADeadlineAndAHigherPriority) {
-  for (const auto& [priority, deadline_seconds] : {std::pair(0, 1000.0), {1, 0}}) {
+TEST_F(JobForecastTest, PreemptionNeedsADeadlineAtRiskAndAHigherPriority) {
+  for (const auto& [priority, deadline_seconds] : {std::pair(0, 0.001), {1, 0}, {1, 1000}}) {
     pb::JobRequest request = make_urgent_sort(priority, deadline_seconds);
     request.set_job_id("");
     const std::string running_id = get_leader().submit_job(make_sort_request("", "input", "output")).job_id();
@@ -191,7 +191,7 @@ TEST_F(JobForecastTest, PreemptedRepairAndGenerateSucceed) {
   repair.mutable_repair()->set_scrub(true);
   for (const pb::JobRequest& request : {repair, make_generate_request("other", kRecordCount, 2)}) {
     const std::string job_id = get_leader().submit_job(request).job_id();
-    pb::JobRequest urgent = make_urgent_sort(1, 1000);
+    pb::JobRequest urgent = make_urgent_sort(1, 0.001);
     urgent.set_job_id("");
     urgent.mutable_sort()->set_replace(true);
     EXPECT_EQ(cluster_.run_job(urgent).state(), pb::JobStatus::succeeded);
@@ -211,7 +211,7 @@ TEST(PutPreemptionTest, PutKeepsItsUploadAndEncodesAfterTheJobWithADeadline) {
   const std::string job_id = cluster.get_leader().submit_job(request).job_id();
   cluster.get_leader().commit_put(job_id, cluster.upload_files(job_id, {4, 4, 4, 4, 4, 4}));
   cluster.run_until("the put encodes", [&] { return cluster.get_leader().get_job_status(job_id).phase() == "encode"; });
-  EXPECT_EQ(cluster.get_leader().submit_job(make_urgent_sort(1, 1000)).state(), pb::JobStatus::running);
+  EXPECT_EQ(cluster.get_leader().submit_job(make_urgent_sort(1, 0.001)).state(), pb::JobStatus::running);
   EXPECT_EQ(cluster.get_leader().get_job_status(job_id).phase(), "waiting_to_encode");
   EXPECT_EQ(cluster.wait_for_job(job_id).state(), pb::JobStatus::succeeded);
   EXPECT_EQ(cluster.get_leader().get_job_status("urgent").state(), pb::JobStatus::succeeded);

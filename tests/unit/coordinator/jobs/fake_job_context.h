@@ -103,7 +103,6 @@ class FakeJobContext final : public JobContext {
   void set_phase(const std::string& /*phase*/) override {}
   void add_event(const std::string& kind, const std::string& /*message*/) override { ++event_counts[kind]; }
   void record_progress() override {}
-  bool try_become_data_job() override { return true; }
   void update_placement(pb::Manifest manifest, const std::vector<ReplicaId>& rewritten_replicas) override {
     dataset = std::move(manifest);
     for (const auto& [worker, file_id] : rewritten_replicas) workers.at(worker).bad_file_ids.erase(file_id);

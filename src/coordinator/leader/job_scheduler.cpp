@@ -1,0 +1,194 @@
+#include "coordinator/leader/job_scheduler.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "coordinator/core/names.h"
+#include "util/numeric.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// A deadline counts as missed if it would be with forecasts that are too short by this factor.
+constexpr double kForecastMargin = 1.25;
+// A job whose wait or duration is unknown waits for this part of the time until its deadline.
+constexpr double kUnknownWaitFraction = 0.5;
+
+bool changes_exports(const pb::JobRequest& request) {
+  return request.has_export_() || (request.has_unexport() && !request.unexport().dry_run());
+}
+
+bool deletes_exports(const pb::JobRequest& request) {
+  return changes_exports(request) && (request.has_unexport() || request.export_().replace());
+}
+
+// Two repairs would change the same placements. Two export directories can be the same under different paths. A job
+// that deletes exported files first checks that no dataset has imported them.
+bool are_exclusive(const pb::JobRequest& first, const pb::JobRequest& second) {
+  return (first.has_repair() && second.has_repair()) || (changes_exports(first) && changes_exports(second)) ||
+         (first.has_import() && deletes_exports(second)) || (second.has_import() && deletes_exports(first));
+}
+
+bool would_miss_deadline(const pb::JobStatus& status) {
+  const double deadline_seconds = status.request().deadline_seconds();
+  return status.elapsed_seconds() + kForecastMargin * status.remaining_seconds() >
+         (status.remaining_is_lower_bound() ? kUnknownWaitFraction : 1) * deadline_seconds;
+}
+
+QueueWait get_wait_after(const pb::JobStatus& status) {
+  return {status.remaining_seconds(), status.remaining_is_lower_bound()};
+}
+
+}  // namespace
+
+JobScheduler::JobScheduler(std::vector<JobRunner*> jobs, std::size_t reserve_bytes)
+    : jobs_(std::move(jobs)), reserve_bytes_(reserve_bytes) {
+  sort_by_rank();
+}
+
+// A job inherits the rank of those that wait for its output. Data is at risk until a repair has run, so that comes
+// first, unless a job has preempted for its deadline.
+void JobScheduler::sort_by_rank() {
+  const bool has_urgent_job = std::ranges::any_of(jobs_, &JobRunner::is_urgent);
+  std::map<const JobRunner*, std::int64_t> ranks;
+  std::map<std::string, std::int64_t> waiting_ranks_by_name;
+  for (auto job = jobs_.rbegin(); job != jobs_.rend(); ++job) {
+    const pb::JobRequest& request = (*job)->get_request();
+    std::int64_t& rank = ranks[*job] = request.priority();
+    if (request.has_repair() && !request.repair().scrub() && !has_urgent_job)
+      rank = std::numeric_limits<std::int64_t>::max();
+    const auto waiting = waiting_ranks_by_name.find(get_request_names(request).output);
+    if (waiting != waiting_ranks_by_name.end()) rank = std::max(rank, waiting->second);
+    for (const std::string& name : (*job)->get_record().pending_names()) {
+      std::int64_t& waiting_rank = waiting_ranks_by_name.try_emplace(name, rank).first->second;
+      waiting_rank = std::max(waiting_rank, rank);
+    }
+  }
+  std::ranges::stable_sort(jobs_, std::greater(), [&](const JobRunner* job) { return ranks.at(job); });
+}
+
+bool JobScheduler::is_eligible(const JobRunner& job) const {
+  if (job.is_running()) return job.is_waiting_for_budget();
+  return !job.is_finished() && !job.has_pending_names() && std::ranges::none_of(jobs_, [&](const JobRunner* other) {
+    return other->is_running() && are_exclusive(job.get_request(), other->get_request());
+  });
+}
+
+std::size_t JobScheduler::get_free_reserve_bytes() const {
+  std::size_t granted_bytes = 0;
+  for (const JobRunner* job : jobs_) {
+    // A calibration would measure the other jobs.
+    if (job->has_budget())
+      granted_bytes += job->get_request().has_calibrate() ? reserve_bytes_ : job->get_budget().reserve_bytes();
+  }
+  return subtract_saturating(reserve_bytes_, granted_bytes);
+}
+
+JobRunner* JobScheduler::find_main_holder() const {
+  const auto holder = std::ranges::find_if(jobs_, &JobRunner::has_main_pool);
+  return holder == jobs_.end() ? nullptr : *holder;
+}
+
+std::optional<pb::MemoryBudget> JobScheduler::find_free_budget(const JobRunner& job,
+                                                               std::optional<std::size_t> demand_bytes) const {
+  pb::MemoryBudget budget;
+  if (demand_bytes && !is_reserve_blocked_ && *demand_bytes <= get_free_reserve_bytes()) {
+    budget.set_pool(pb::MemoryBudget::reserve);
+    budget.set_reserve_bytes(*demand_bytes);
+    return budget;
+  }
+  if (is_main_blocked_ || find_main_holder() != nullptr) return std::nullopt;
+  if (job.get_request().has_calibrate() && get_free_reserve_bytes() < reserve_bytes_) return std::nullopt;
+  const auto is_large_and_waiting = [this](const JobRunner* other) {
+    return other->is_waiting_for_budget() && is_eligible(*other) && !other->get_reserve_demand(reserve_bytes_);
+  };
+  // A repair would keep the next large job waiting for long.
+  if (demand_bytes && (job.get_request().has_repair() || std::ranges::any_of(jobs_, is_large_and_waiting)))
+    return std::nullopt;
+  budget.set_pool(pb::MemoryBudget::main);
+  return budget;
+}
+
+bool JobScheduler::schedule_jobs() {
+  bool has_changed = false;
+  for (JobRunner* job : jobs_) {
+    if (!is_eligible(*job)) continue;
+    if (job->is_waiting_for_budget()) {
+      const std::optional<std::size_t> demand_bytes = job->get_reserve_demand(reserve_bytes_);
+      const std::optional<pb::MemoryBudget> budget = find_free_budget(*job, demand_bytes);
+      // The jobs that have a budget will end, and their reservations count what they have written a second time.
+      if (budget) job->grant_budget(*budget, std::ranges::any_of(jobs_, &JobRunner::has_budget));
+      if (job->is_waiting_for_budget()) {
+        // A large job that finds the main pool free waits for the disk space or the memory of small jobs.
+        is_reserve_blocked_ |= demand_bytes || find_main_holder() == nullptr;
+        is_main_blocked_ |= !demand_bytes;
+        continue;
+      }
+    } else {
+      job->start();
+    }
+    has_changed |= job->is_running() || job->is_finished();
+  }
+  return has_changed || preempt_for_deadline();
+}
+
+JobRunner* JobScheduler::choose_victim(const JobRunner& job) const {
+  const std::optional<std::size_t> demand_bytes = job.get_reserve_demand(reserve_bytes_);
+  const std::size_t free_bytes = get_free_reserve_bytes();
+  JobRunner* victim = nullptr;
+  for (JobRunner* other : jobs_) {
+    // A job that commits has done all of its work.
+    if (!other->has_budget() || other->get_record().status().phase() == "commit") continue;
+    const bool makes_room =
+        demand_bytes ? free_bytes < *demand_bytes && *demand_bytes <= free_bytes + other->get_budget().reserve_bytes()
+                     : other->has_main_pool();
+    if (makes_room && other->get_request().priority() < (victim != nullptr ? *victim : job).get_request().priority())
+      victim = other;
+  }
+  return victim;
+}
+
+bool JobScheduler::preempt_for_deadline() {
+  if (std::ranges::any_of(jobs_, &JobRunner::is_suspending)) return false;
+  std::map<const JobRunner*, QueueWait> waits;
+  for (JobRunner* job : jobs_) {
+    if (job->get_request().deadline_seconds() == 0 || !job->is_waiting_for_budget() || !is_eligible(*job)) continue;
+    JobRunner* const victim = choose_victim(*job);
+    if (victim == nullptr) continue;
+    if (waits.empty()) waits = estimate_waits();
+    if (!would_miss_deadline(job->get_status(waits.at(job)))) continue;
+    job->mark_urgent();
+    victim->preempt(job->get_job_id());
+    return true;
+  }
+  return false;
+}
+
+std::map<const JobRunner*, QueueWait> JobScheduler::estimate_waits() const {
+  QueueWait main_wait;
+  std::optional<QueueWait> reserve_wait;
+  std::map<std::string, QueueWait> waits_by_output;
+  for (const JobRunner* job : jobs_) {
+    if (!job->has_budget()) continue;
+    const QueueWait wait = waits_by_output[get_request_names(job->get_request()).output] =
+        get_wait_after(job->get_status());
+    if (job->has_main_pool()) main_wait = wait;
+    if (!reserve_wait || wait.seconds < reserve_wait->seconds) reserve_wait = wait;
+  }
+  QueueWait small_job_wait = reserve_wait.value_or(QueueWait());
+  std::map<const JobRunner*, QueueWait> waits;
+  for (const JobRunner* job : jobs_) {
+    if (!job->is_waiting_for_budget()) continue;
+    QueueWait& pool_wait = job->get_reserve_demand(reserve_bytes_) ? small_job_wait : main_wait;
+    QueueWait& wait = waits[job] = pool_wait;
+    for (const std::string& name : job->get_record().pending_names()) {
+      wait = std::ranges::max(wait, waits_by_output[name], {}, &QueueWait::seconds);
+    }
+    const QueueWait end = waits_by_output[get_request_names(job->get_request()).output] =
+        get_wait_after(job->get_status(wait));
+    if (wait.seconds == pool_wait.seconds) pool_wait = end;
+  }
+  return waits;
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "coordinator/leader/job_runner.h"
+
+namespace pipesort::coordinator {
+
+// Decides which jobs run, and with which memory. It keeps no state between decisions, so construct it for each.
+//
+// A budget is granted on all workers at once, and a job that has one never waits for another, so there is no deadlock.
+// One job has the main pool. Small jobs and repair share the reserve, and take the main pool only if no large job waits
+// for it. Within a pool, no job overtakes one that waits for memory or disk space.
+class JobScheduler {
+ public:
+  // `jobs` are the unfinished ones in order of submission. `reserve_bytes` is the reserve of each worker.
+  JobScheduler(std::vector<JobRunner*> jobs, std::size_t reserve_bytes);
+
+  // Starts the jobs whose turn it is, grants budgets, and preempts for a deadline. Returns whether it has done any.
+  bool schedule_jobs();
+
+  // Returns how long each job that lacks a budget is expected to wait for it.
+  std::map<const JobRunner*, QueueWait> estimate_waits() const;
+
+ private:
+  void sort_by_rank();
+  bool is_eligible(const JobRunner& job) const;
+  std::optional<pb::MemoryBudget> find_free_budget(const JobRunner& job, std::optional<std::size_t> demand_bytes) const;
+  // Returns a job of lower priority without which `job` could run, or null.
+  JobRunner* choose_victim(const JobRunner& job) const;
+  bool preempt_for_deadline();
+  std::size_t get_free_reserve_bytes() const;
+  JobRunner* find_main_holder() const;
+
+  // In the order in which they get budgets.
+  std::vector<JobRunner*> jobs_;
+  const std::size_t reserve_bytes_;
+  // A job that is earlier in the order waits for this pool.
+  bool is_main_blocked_ = false;
+  bool is_reserve_blocked_ = false;
+};
+
+}  // namespace pipesort::coordinator
