@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/core/slow_parts.h"
+#include "coordinator/sort/small_sort.h"
 #include "coordinator/sort/sort_progress.h"
 #include "storage/parity/ring_assignment.h"
 
@@ -45,7 +46,9 @@ std::set<std::string> choose_avoided_workers(const SortParameters& parameters, c
 
 std::vector<const WorkerInfo*> list_sort_candidates(const SortParameters& parameters, const WorkerMap& workers,
                                                     const SpaceLedger& ledger, const std::string& job_id) {
-  return list_other_workers(workers, choose_avoided_workers(parameters, workers, ledger, job_id, {}));
+  return list_needed_members(
+      parameters, workers,
+      list_other_workers(workers, choose_avoided_workers(parameters, workers, ledger, job_id, {})));
 }
 
 void update_avoided_workers(JobContext& context, const SortParameters& parameters, pb::SortProgress& progress) {
