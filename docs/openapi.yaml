@@ -385,7 +385,7 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/JobNodeStatus"}}
         events: {type: array, items: {$ref: "#/components/schemas/JobEvent"}}
         counters: {type: object, additionalProperties: {type: integer, format: int64, minimum: 0}}
-        bottleneck: {type: string, description: "disk, link, cpu, or the disk that holds most of an uneven input. Empty while all are nearly idle."}
+        bottleneck: {type: string, description: "disk, link, uplink, cpu, or the disk that holds most of an uneven input. Empty while all are nearly idle."}
         stragglers:
           type: array
           items: {type: string}
@@ -436,6 +436,7 @@ components:
         runs_per_node: {type: integer, minimum: 0}
         spilled_bytes_per_node: {type: integer, format: int64, minimum: 0}
         reserved_bytes_per_node: {type: integer, format: int64, minimum: 0}
+        is_rack_local: {type: boolean, description: "The uplinks would delay the sort, so its parity stays inside the racks."}
         exchange_route: {type: string, enum: [automatic, direct, two_hop, deferred]}
     PutAllocationRequest:
       description: "An empty request keeps the put job alive."
@@ -545,6 +546,7 @@ components:
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         coordinator_version: {type: string}
+        is_measuring_network: {type: boolean, description: The links of workers that have just started are being measured.}
     Health:
       type: object
       additionalProperties: false
@@ -707,6 +709,7 @@ components:
         elapsed_seconds: {type: number}
         disk: {type: number}
         link: {type: number}
+        uplink: {type: number, description: Of the busiest rack.}
         cpu: {type: number}
     PlanPhase:
       type: object
@@ -714,7 +717,7 @@ components:
       properties:
         name: {type: string}
         seconds: {type: number}
-        bottleneck: {type: string, description: "disk, link, cpu, or the disk that holds most of an uneven input."}
+        bottleneck: {type: string, description: "disk, link, uplink, cpu, or the disk that holds most of an uneven input."}
         disk_bytes_per_node: {type: integer, format: int64, minimum: 0, description: "Of input, runs, output and its parity."}
     DataFile:
       description: "The unit of replication: whole raw records, identical in all replicas."
@@ -902,6 +905,7 @@ components:
         disks: {type: array, items: {$ref: "#/components/schemas/DiskRates"}}
         memory_bytes: {type: integer, format: int64, minimum: 0, description: "The limit for the whole process."}
         thread_count: {type: integer, minimum: 0}
+        uplink_bytes_per_second: {type: number, description: What the whole rack can send to other racks. Zero if not measured.}
         link_bytes_per_second: {type: number}
         uses_tls: {type: boolean, description: "Connections to this node are encrypted."}
     DiskStatus:
@@ -929,6 +933,8 @@ components:
         disks: {type: array, items: {$ref: "#/components/schemas/DiskUsage"}}
         link_bytes_sent: {type: integer, format: int64, minimum: 0}
         link_bytes_received: {type: integer, format: int64, minimum: 0}
+        uplink_bytes_sent: {type: integer, format: int64, minimum: 0}
+        uplink_bytes_received: {type: integer, format: int64, minimum: 0}
         cpu_seconds: {type: number}
         peak_rss_bytes: {type: integer, format: int64, minimum: 0}
     ImportedFile:
