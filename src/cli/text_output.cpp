@@ -238,12 +238,15 @@ std::string format_job_list(const pb::JobList& list) {
 std::string format_dataset_list(const pb::DatasetList& list) {
   std::vector<TableRow> rows = {
       {"NAME", "HEALTH", "RECORDS", "SIZE", "KEY", "REPLICAS", "PARITY", "SURVIVES", "PARTITIONS", "CREATED"}};
+  const bool has_racks = std::ranges::any_of(list.datasets(), &pb::DatasetStatus::has_survives_rack_loss);
+  if (has_racks) rows.back().emplace_back("SURVIVES_RACK");
   for (const pb::DatasetStatus& dataset : list.datasets()) {
     rows.push_back({dataset.name(), pb::DatasetStatus::Health_Name(dataset.health()),
                     std::to_string(dataset.record_count()), format_size(dataset.record_count() * dataset.record_size()),
                     format_key(dataset.key()), std::to_string(dataset.replica_count()),
                     std::to_string(dataset.parity_count()), std::to_string(dataset.tolerated_loss_count()),
                     std::to_string(dataset.partition_count()), format_time(dataset.created_unix_ms())});
+    if (has_racks) rows.back().emplace_back(dataset.survives_rack_loss() ? "yes" : "no");
   }
   return format_table(rows);
 }
@@ -284,8 +287,11 @@ std::string format_node_list(const pb::NodeList& list) {
 
 std::string format_hardware_list(const pb::NodeList& list) {
   std::vector<TableRow> rows = {{"NAME", "MEMORY", "THREADS", "LINK", "DISK", "READ", "WRITE", "SEEK"}};
+  std::map<std::string, double> uplink_rates;
   for (const pb::NodeStatus& node : list.nodes()) {
     const pb::NodeHardware& hardware = node.hardware();
+    if (hardware.uplink_bytes_per_second() > 0 && node.state() != pb::NodeStatus::down)
+      uplink_rates[node.rack()] = hardware.uplink_bytes_per_second();
     for (int index = 0; index < hardware.disks_size(); ++index) {
       const pb::DiskRates& disk = hardware.disks(index);
       rows.push_back({node.name(), format_size(hardware.memory_bytes()), std::to_string(hardware.thread_count()),
@@ -294,7 +300,9 @@ std::string format_hardware_list(const pb::NodeList& list) {
                       format_measured_rate(disk.write_bytes_per_second()), format_seconds(disk.seek_seconds())});
     }
   }
-  return format_table(rows);
+  std::vector<TableRow> rack_rows = {{"RACK", "UPLINK"}};
+  for (const auto& [rack, rate] : uplink_rates) rack_rows.push_back({rack, format_measured_rate(rate)});
+  return format_table(rows) + (uplink_rates.empty() ? "" : "\n" + format_table(rack_rows));
 }
 
 std::string format_prediction(const pb::Prediction& prediction) {
@@ -311,7 +319,9 @@ std::string format_prediction(const pb::Prediction& prediction) {
                                         : pb::ExchangeRoute_Name(prediction.exchange_route())},
                        {"runs per node", std::to_string(prediction.runs_per_node())},
                        {"spilled per node", format_size(prediction.spilled_bytes_per_node())},
-                       {"reserved per node", format_size(prediction.reserved_bytes_per_node())}});
+                       {"reserved per node", format_size(prediction.reserved_bytes_per_node())}}) +
+         (prediction.is_rack_local() ? "\nThe uplinks would delay the sort, so its parity stays inside the racks.\n"
+                                     : "");
 }
 
 }  // namespace pipesort::cli

@@ -13,6 +13,10 @@ namespace pipesort::plan {
 namespace {
 
 constexpr double kMinLocalNodeFraction = 7.0 / 8;
+// The steps of a sort load an uplink unevenly, so it delays the sort before its mean load is 100%.
+constexpr double kMaxUplinkLoad = 0.85;
+// Parity inside the racks has to be encoded again later, so it must gain something.
+constexpr double kMaxLocalTimeFraction = 0.99;
 
 // Node counts by rack and failure domain.
 using RackContents = std::map<std::string_view, std::map<std::string_view, std::size_t>>;
@@ -84,6 +88,19 @@ double estimate_parity_fraction(std::span<const NodeLocation> nodes, RackPolicy 
   for (pb::ParityMember& member : *plan.mutable_members()) member.add_disk_indexes(0);
   storage::assign_rings(/*layout_count=*/1, plan);
   return std::ranges::max(storage::ParityTopology(plan, 0).estimate_parity_bytes(std::vector(nodes.size(), 1.0)));
+}
+
+std::optional<SortShape> choose_rack_local_parity(std::span<const pb::NodeHardware> nodes,
+                                                  std::span<const NodeLocation> locations, const SortShape& shape,
+                                                  SortScenario scenario) {
+  if (!shape.has_output_parity || !can_stay_in_racks(locations)) return std::nullopt;
+  SortShape local_shape = shape;
+  local_shape.is_protection_inside_racks = true;
+  local_shape.output_parity_fraction = estimate_parity_fraction(locations, RackPolicy::kLocal);
+  for (Uplink& uplink : scenario.uplinks) uplink.bytes_per_second *= kMaxUplinkLoad;
+  const double local_seconds = predict_sort(nodes, local_shape, scenario).seconds();
+  if (local_seconds >= kMaxLocalTimeFraction * predict_sort(nodes, shape, scenario).seconds()) return std::nullopt;
+  return local_shape;
 }
 
 }  // namespace pipesort::plan

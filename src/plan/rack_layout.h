@@ -3,6 +3,7 @@
 #include <span>
 #include <string_view>
 
+#include "plan/cost_model.h"
 #include "proto/parity.pb.h"
 
 // How the parity groups of a set of nodes lie in their racks.
@@ -21,6 +22,10 @@ enum class RackPolicy : std::uint8_t {
   kLocal,
 };
 
+inline RackPolicy get_rack_policy(bool is_rack_local) {
+  return is_rack_local ? RackPolicy::kLocal : RackPolicy::kSpread;
+}
+
 // Returns whether groups of `nodes` can survive the loss of any rack in nearly the same space. That holds if no rack
 // has more than an eighth of the nodes, and still after one of those racks, or a tenth of the nodes, is lost.
 bool can_spread_over_racks(std::span<const NodeLocation> nodes);
@@ -33,5 +38,11 @@ pb::ParityPlan locate_parity_members(std::span<const NodeLocation> nodes, RackPo
 
 // Returns the parity bytes per data byte on the node that stores the most, if all have equal data.
 double estimate_parity_fraction(std::span<const NodeLocation> nodes, RackPolicy policy);
+
+// Returns `shape` with the output's parity inside the racks, if the uplinks would otherwise delay the sort. Throws as
+// plan_sort() does.
+std::optional<SortShape> choose_rack_local_parity(std::span<const pb::NodeHardware> nodes,
+                                                  std::span<const NodeLocation> locations, const SortShape& shape,
+                                                  SortScenario scenario);
 
 }  // namespace pipesort::plan

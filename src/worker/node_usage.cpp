@@ -21,6 +21,8 @@ pb::NodeUsage measure_usage(const io::DiskSet& disks, const net::Transport& tran
   const net::LinkUsage link = transport.get_link_usage();
   usage.set_link_bytes_sent(link.bytes_sent);
   usage.set_link_bytes_received(link.bytes_received);
+  usage.set_uplink_bytes_sent(link.uplink_bytes_sent);
+  usage.set_uplink_bytes_received(link.uplink_bytes_received);
   rusage process{};
   getrusage(RUSAGE_SELF, &process);
   usage.set_cpu_seconds(convert_to_seconds(process.ru_utime) + convert_to_seconds(process.ru_stime));
@@ -38,6 +40,8 @@ pb::NodeUsage subtract_usage(pb::NodeUsage usage, const pb::NodeUsage& start) {
   }
   usage.set_link_bytes_sent(usage.link_bytes_sent() - start.link_bytes_sent());
   usage.set_link_bytes_received(usage.link_bytes_received() - start.link_bytes_received());
+  usage.set_uplink_bytes_sent(usage.uplink_bytes_sent() - start.uplink_bytes_sent());
+  usage.set_uplink_bytes_received(usage.uplink_bytes_received() - start.uplink_bytes_received());
   usage.set_cpu_seconds(usage.cpu_seconds() - start.cpu_seconds());
   return usage;
 }

@@ -104,6 +104,7 @@ WorkerConfig load_worker_config(const std::filesystem::path& path) {
   config.link_bytes_per_second = emulation.get_rate("link_bandwidth", 0);
   if (emulation.contains("link_file")) config.link_file = emulation.get_path("link_file");
   if (emulation.contains("uplink_file")) config.uplink_file = emulation.get_path("uplink_file");
+  if (!config.uplink_file.empty() && config.rack.empty()) emulation.reject_value("uplink_file", "needs a rack");
   config.log_level = table.get_string("log_level", "info");
   table.reject_unknown_keys();
   return config;

@@ -30,6 +30,7 @@ WorkerNode::WorkerNode(WorkerConfig config, TaskFactory factory, const std::stop
                   .listen_address = config_.listen_address,
                   .force_tls = config_.force_tls,
                   .link_bytes_per_second = config_.link_bytes_per_second,
+                  .rack = config_.rack,
                   .uplink_state_file = config_.uplink_file.empty() ? "" : config_.uplink_file.string() + ".state",
                   .cpu_count = config_.thread_count}),
       disks_(config_.disks),

@@ -8,14 +8,18 @@
 #include "plan/cost_model.h"
 #include "plan/parity_settings.h"
 #include "plan/profiles.h"
+#include "plan/rack_layout.h"
 #include "record/sort_key.h"
 #include "util/error.h"
 #include "util/units.h"
+#include "util/wait.h"
 
 namespace pipesort::cli {
 namespace {
 
 constexpr std::uint32_t kMaxPlannedNodeCount = 100'000;
+constexpr std::chrono::milliseconds kMeasurementPollInterval{250};
+constexpr double kMaxMeasurementWaitSeconds = 10;
 
 struct PlanArguments {
   std::string input;
@@ -35,13 +39,20 @@ struct PlanArguments {
   std::optional<double> disk_bytes_per_second;
   std::optional<Seconds> seek_time;
   std::optional<double> link_bytes_per_second;
+  std::optional<std::uint32_t> rack_count;
+  std::optional<double> uplink_bytes_per_second;
 };
 
-std::vector<pb::NodeHardware> fetch_live_hardware(Context& context) {
-  const pb::NodeList list = context.get_api().list_nodes();
-  std::vector<pb::NodeHardware> nodes;
+std::vector<pb::NodeStatus> fetch_live_nodes(Context& context) {
+  const Stopwatch stopwatch;
+  pb::NodeList list = context.get_api().list_nodes();
+  while (list.is_measuring_network() && stopwatch.get_seconds() < kMaxMeasurementWaitSeconds) {
+    sleep_for(kMeasurementPollInterval, {});
+    list = context.get_api().list_nodes();
+  }
+  std::vector<pb::NodeStatus> nodes;
   for (const pb::NodeStatus& node : list.nodes()) {
-    if (node.state() == pb::NodeStatus::up) nodes.push_back(node.hardware());
+    if (node.state() == pb::NodeStatus::up) nodes.push_back(node);
   }
   if (nodes.empty()) throw UnavailableError("the cluster has no live worker");
   return nodes;
@@ -51,6 +62,7 @@ void override_hardware(const PlanArguments& arguments, pb::NodeHardware& node) {
   if (arguments.memory_bytes) node.set_memory_bytes(*arguments.memory_bytes);
   if (arguments.thread_count) node.set_thread_count(*arguments.thread_count);
   if (arguments.link_bytes_per_second) node.set_link_bytes_per_second(*arguments.link_bytes_per_second);
+  if (arguments.uplink_bytes_per_second) node.set_uplink_bytes_per_second(*arguments.uplink_bytes_per_second);
   if (arguments.disk_count && node.disks_size() > 0) {
     const std::vector<pb::DiskRates> disks(*arguments.disk_count, node.disks(0));
     node.mutable_disks()->Assign(disks.begin(), disks.end());
@@ -63,16 +75,22 @@ void override_hardware(const PlanArguments& arguments, pb::NodeHardware& node) {
   }
 }
 
-std::vector<pb::NodeHardware> select_hardware(Context& context, const PlanArguments& arguments) {
+std::vector<pb::NodeStatus> select_nodes(Context& context, const PlanArguments& arguments) {
   const plan::Profile* profile = arguments.profile;
   if (profile != nullptr && !arguments.node_count) throw InvalidInputError("--profile needs --nodes");
   if (profile == nullptr && arguments.node_count && arguments.disk_bytes_per_second)
     profile = &plan::find_profile("ledger");
-  const std::vector<pb::NodeHardware> base =
-      profile != nullptr ? std::vector{profile->to_hardware()} : fetch_live_hardware(context);
-  std::vector<pb::NodeHardware> nodes;
+  std::vector<pb::NodeStatus> base = profile != nullptr ? std::vector<pb::NodeStatus>(1) : fetch_live_nodes(context);
+  if (profile != nullptr) *base.front().mutable_hardware() = profile->to_hardware();
+  std::vector<pb::NodeStatus> nodes;
   for (std::size_t index = 0; index < arguments.node_count.value_or(base.size()); ++index) {
-    override_hardware(arguments, nodes.emplace_back(base[index % base.size()]));
+    pb::NodeStatus& node = nodes.emplace_back(base[index % base.size()]);
+    override_hardware(arguments, *node.mutable_hardware());
+    if (arguments.node_count || arguments.rack_count) node.set_failure_domain(std::to_string(index));
+    if (arguments.rack_count) node.set_rack(std::to_string(index % *arguments.rack_count));
+    if (arguments.uplink_bytes_per_second && node.rack().empty()) {
+      throw InvalidInputError("--uplink-bandwidth needs --racks, or a cluster whose workers have racks");
+    }
   }
   return nodes;
 }
@@ -115,10 +133,19 @@ void run_plan(Context& context, PlanArguments arguments) {
   if (shape.record_count > record::kMaxRecordCount) {
     throw InvalidInputError("record_count={} exceeds the limit of {}", shape.record_count, record::kMaxRecordCount);
   }
-  const std::vector<pb::NodeHardware> nodes = select_hardware(context, arguments);
+  const std::vector<pb::NodeStatus> statuses = select_nodes(context, arguments);
+  std::vector<pb::NodeHardware> nodes;
+  std::vector<plan::NodeLocation> locations;
+  for (const pb::NodeStatus& node : statuses) {
+    nodes.push_back(node.hardware());
+    locations.push_back({node.failure_domain(), node.rack()});
+    arguments.scenario.uplinks.push_back({node.rack(), node.hardware().uplink_bytes_per_second()});
+  }
   resolve_protection(arguments, nodes.size(), shape);
   if (arguments.has_input_parity) plan::assume_input_parity(nodes, shape);
-  const pb::Prediction prediction = plan::predict_sort(nodes, shape, arguments.scenario);
+  shape = plan::choose_rack_local_parity(nodes, locations, shape, arguments.scenario).value_or(shape);
+  pb::Prediction prediction = plan::predict_sort(nodes, shape, arguments.scenario);
+  prediction.set_is_rack_local(shape.is_protection_inside_racks);
   context.print_result(prediction, format_prediction(prediction));
 }
 
@@ -158,6 +185,9 @@ void add_hardware_options(Command command, PlanArguments& arguments) {
   command.add_option("--disk-bandwidth", "RATE", "Per disk", arguments.disk_bytes_per_second, parse_rate);
   command.add_option("--seek-time", "DURATION", "Per disk request", arguments.seek_time, parse_duration);
   command.add_option("--link-bandwidth", "RATE", "Per node", arguments.link_bytes_per_second, parse_rate);
+  command.add_option("--racks", "R", "Divides the nodes evenly into racks", arguments.rack_count,
+                     make_range_parser(1, kMaxPlannedNodeCount));
+  command.add_option("--uplink-bandwidth", "RATE", "Per rack", arguments.uplink_bytes_per_second, parse_rate);
 }
 
 void add_scenario_options(Command command, plan::SortScenario& scenario) {

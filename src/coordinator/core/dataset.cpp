@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/core/protection.h"
+#include "coordinator/core/racks.h"
 #include "record/tally.h"
 #include "storage/manifest_layout.h"
 
@@ -53,6 +54,10 @@ void add_parity_condition(const storage::ParityIndex& index, const Membership& m
     if (workers.at(replica.worker()).is_draining) draining_workers.insert(replica.worker());
     return !workers.at(replica.worker()).is_draining;
   });
+  if (condition.survives_rack_loss == false && can_parity_survive_rack_loss(workers)) {
+    condition.is_repairable = true;
+    condition.needs_encoding = !has_absent_replica;
+  }
   if (staying.get_dataset_tolerance() >= get_reachable_tolerance(header, workers)) return;
   condition.is_repairable |= count_writable_failure_domains(workers) > 0;
   condition.needs_encoding = condition.is_repairable && !has_absent_replica && draining_workers.empty();
@@ -101,6 +106,11 @@ const DatasetCondition& Dataset::get_condition(const Membership& membership) con
   const Protection protection(*parity_index_, membership.get_workers(),
                               std::bind_front(is_replica_present, std::cref(membership)));
   condition_.tolerance = protection.get_dataset_tolerance();
+  if (has_racks(membership.get_workers())) {
+    const Protection racks(*parity_index_, membership.get_workers(),
+                           std::bind_front(is_replica_present, std::cref(membership)), &WorkerInfo::rack);
+    condition_.survives_rack_loss = racks.get_dataset_tolerance() > 0;
+  }
   for (const pb::Partition& partition : manifest_->partitions()) {
     for (const pb::DataFile& file : partition.files()) {
       if (file.record_count() == 0) continue;
@@ -125,6 +135,7 @@ pb::DatasetStatus Dataset::get_status(const Membership& membership) const {
   status.set_replica_count(header.replica_count());
   status.set_parity_count(header.parity_count());
   status.set_tolerated_loss_count(std::max(0, get_condition(membership).tolerance));
+  if (const auto survives = get_condition(membership).survives_rack_loss) status.set_survives_rack_loss(*survives);
   status.set_partition_count(manifest_->partitions_size());
   status.set_created_unix_ms(header.created_unix_ms());
   return status;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -15,6 +16,8 @@ struct DatasetCondition {
   pb::DatasetStatus::Health health = pb::DatasetStatus::healthy;
   // The number of further failure domains that the dataset survives the loss of, or -1 if it is unavailable.
   int tolerance = 0;
+  // Absent unless the cluster has racks.
+  std::optional<bool> survives_rack_loss;
   // Some readable file has fewer replicas or less parity outside draining workers than the live workers could hold.
   bool is_repairable = false;
   // It is repairable although every listed replica is present, so no worker that returns would restore its parity.

@@ -6,8 +6,9 @@
 
 namespace pipesort::coordinator {
 
-Protection::Protection(const storage::ParityIndex& index, const WorkerMap& workers, ReplicaFilter is_counted)
-    : index_(index), workers_(workers), is_counted_(std::move(is_counted)) {
+Protection::Protection(const storage::ParityIndex& index, const WorkerMap& workers, ReplicaFilter is_counted,
+                       DomainField domain_field)
+    : index_(index), workers_(workers), is_counted_(std::move(is_counted)), domain_field_(domain_field) {
   struct Source {
     const std::string* domain = nullptr;
     const pb::DamagedFile* damage = nullptr;
@@ -21,7 +22,7 @@ Protection::Protection(const storage::ParityIndex& index, const WorkerMap& worke
       const pb::Replica& replica = file->replicas(rank);
       source.damage = find_counted_damage(file_id, replica);
       if (is_counted_(file_id, replica) || source.damage != nullptr) {
-        source.domain = &workers.at(replica.worker()).failure_domain;
+        source.domain = &(workers.at(replica.worker()).*domain_field);
       }
     }
     return source;
@@ -51,7 +52,7 @@ int Protection::get_replica_tolerance(const pb::DataFile& file) const {
     for (const pb::Replica& replica : file.replicas()) {
       const pb::DamagedFile* damage = find_counted_damage(file.id(), replica);
       if (damage != nullptr ? !storage::is_range_damaged(*damage, start, end) : is_counted_(file.id(), replica)) {
-        domains.insert(workers_.at(replica.worker()).failure_domain);
+        domains.insert(workers_.at(replica.worker()).*domain_field_);
       }
     }
     return static_cast<int>(domains.size());

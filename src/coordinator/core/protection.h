@@ -15,8 +15,12 @@ class Protection {
   // Selects the replicas that count. Their workers must be in the WorkerMap.
   using ReplicaFilter = std::function<bool(std::uint64_t file_id, const pb::Replica& replica)>;
 
+  // WorkerInfo::failure_domain, or WorkerInfo::rack to count lost racks instead.
+  using DomainField = std::string WorkerInfo::*;
+
   // `index` and `workers` must outlive the object, which does not follow their changes.
-  Protection(const storage::ParityIndex& index, const WorkerMap& workers, ReplicaFilter is_counted);
+  Protection(const storage::ParityIndex& index, const WorkerMap& workers, ReplicaFilter is_counted,
+             DomainField domain_field = &WorkerInfo::failure_domain);
   // Counts the usable replicas.
   Protection(const storage::ParityIndex& index, const WorkerMap& workers);
 
@@ -37,6 +41,7 @@ class Protection {
   const storage::ParityIndex& index_;
   const WorkerMap& workers_;
   const ReplicaFilter is_counted_;
+  const DomainField domain_field_;
   std::unordered_map<std::uint64_t, int> parity_tolerances_;
 };
 

@@ -20,9 +20,10 @@ void UtilizationTracker::Utilization::add(const Utilization& other, double weigh
 }
 
 void UtilizationTracker::add_heartbeat(const std::string& worker, double now, const pb::Heartbeat& heartbeat,
-                                       const pb::NodeHardware& hardware) {
+                                       const pb::NodeHardware& hardware, const std::string& rack) {
   if (!heartbeat.has_usage()) return;
   Node& node = nodes_[worker];
+  node.rack = rack;
   if (!node.window.empty() && now - node.window.back().time < kMinSnapshotIntervalSeconds) return;
   node.window.push_back({now, heartbeat.usage()});
   while (node.window.size() > 2 && now - node.window[1].time >= kRateWindowSeconds) node.window.pop_front();
@@ -56,6 +57,9 @@ void UtilizationTracker::update_utilization(Node& node, const pb::NodeHardware& 
   const std::uint64_t link_bytes = std::max(last.link_bytes_sent() - first.link_bytes_sent(),
                                             last.link_bytes_received() - first.link_bytes_received());
   node.utilization.link = get_fraction(static_cast<double>(link_bytes), seconds * hardware.link_bytes_per_second());
+  const std::uint64_t uplink_bytes = std::max(last.uplink_bytes_sent() - first.uplink_bytes_sent(),
+                                              last.uplink_bytes_received() - first.uplink_bytes_received());
+  node.uplink_fraction = get_fraction(static_cast<double>(uplink_bytes), seconds * hardware.uplink_bytes_per_second());
   node.utilization.cpu = get_fraction(last.cpu_seconds() - first.cpu_seconds(), seconds * hardware.thread_count());
 }
 
@@ -86,6 +90,10 @@ void UtilizationTracker::extend_history(double now) {
   sample.set_disk(get_fraction(utilization_sum_.disk, node_count));
   sample.set_link(get_fraction(utilization_sum_.link, node_count));
   sample.set_cpu(get_fraction(utilization_sum_.cpu, node_count));
+  std::map<std::string_view, double> uplink_fractions;
+  for (const auto& [worker, node] : nodes_) {
+    sample.set_uplink(std::clamp(uplink_fractions[node.rack] += node.uplink_fraction, sample.uplink(), 1.0));
+  }
 }
 
 void UtilizationTracker::fill_node_status(const std::string& worker, pb::NodeStatus& status) const {
@@ -102,11 +110,11 @@ void UtilizationTracker::fill_job_status(pb::JobStatus& status) const {
   if (history_.empty() || !status.bottleneck().empty()) return;
   const pb::UtilizationSample& sample = history_.back();
   // The job waits for something else, such as a lost worker or one slow disk.
-  if (std::max({sample.disk(), sample.link(), sample.cpu()}) < kMinBottleneckUtilization) return;
-  if (sample.disk() >= std::max(sample.link(), sample.cpu())) {
-    status.set_bottleneck("disk");
-  } else {
-    status.set_bottleneck(sample.link() >= sample.cpu() ? "link" : "cpu");
+  const double max_utilization = std::max({sample.disk(), sample.link(), sample.uplink(), sample.cpu()});
+  if (max_utilization < kMinBottleneckUtilization) return;
+  for (const auto& [name, utilization] : {std::pair("disk", sample.disk()), std::pair("link", sample.link()),
+                                          std::pair("uplink", sample.uplink()), std::pair("cpu", sample.cpu())}) {
+    if (utilization == max_utilization) return status.set_bottleneck(name);
   }
 }
 

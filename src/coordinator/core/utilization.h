@@ -19,7 +19,7 @@ class UtilizationTracker {
 
   // Takes time proportional to the worker's disk count. Ignores a heartbeat without usage.
   void add_heartbeat(const std::string& worker, double now, const pb::Heartbeat& heartbeat,
-                     const pb::NodeHardware& hardware);
+                     const pb::NodeHardware& hardware, const std::string& rack = "");
 
   // Forgets a worker that was lost or has restarted.
   void remove_worker(const std::string& worker);
@@ -54,6 +54,9 @@ class UtilizationTracker {
     // Oldest first.
     std::deque<Snapshot> window;
     Utilization utilization;
+    std::string rack;
+    // The part of its rack's uplink that the node uses.
+    double uplink_fraction = 0;
     std::vector<double> disk_utilization;
     // By disk index: the rates during the job.
     std::vector<DiskRateMeter> disk_rates;

@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "coordinator/core/racks.h"
 #include "storage/parity/index.h"
 #include "util/numeric.h"
 
@@ -23,11 +24,15 @@ void ParityCoverage::visit_units(Self& self, const pb::ParityGroup& group, Funct
 ParityCoverage::ParityCoverage(const pb::Manifest& manifest, const WorkerMap& workers, int required_tolerance,
                                DrainPolicy policy) {
   std::unordered_map<std::uint64_t, const std::string*> domains;
+  std::unordered_map<std::uint64_t, const std::string*> racks;
+  const bool covers_racks = policy == DrainPolicy::kVacate && can_parity_survive_rack_loss(workers);
   const auto add_domain = [&](const pb::DataFile& file, bool accepts_draining) {
     for (const pb::Replica& replica : file.replicas()) {
       if (!is_replica_usable(workers, file.id(), replica)) continue;
       const WorkerInfo& worker = workers.at(replica.worker());
-      if (accepts_draining || !worker.is_draining) domains.emplace(file.id(), &worker.failure_domain);
+      if (!accepts_draining && worker.is_draining) continue;
+      domains.emplace(file.id(), &worker.failure_domain);
+      racks.emplace(file.id(), &worker.rack);
     }
   };
   for (const pb::Partition& partition : manifest.partitions()) {
@@ -40,7 +45,9 @@ ParityCoverage::ParityCoverage(const pb::Manifest& manifest, const WorkerMap& wo
   for (const pb::ParityGroup& group : manifest.parity_groups()) {
     for (const pb::DataFile& file : group.files()) add_domain(file, policy == DrainPolicy::kKeep);
     const int tolerance = storage::get_group_tolerance(group, [&](std::uint64_t file_id) { return domains[file_id]; });
-    is_sufficient_.push_back(tolerance >= required_tolerance);
+    const auto find_rack = [&](std::uint64_t file_id) { return racks[file_id]; };
+    is_sufficient_.push_back(tolerance >= required_tolerance &&
+                             (!covers_racks || storage::get_group_tolerance(group, find_rack) > 0));
     if (!is_sufficient_.back()) continue;
     visit_units(*this, group, [](std::vector<bool>& is_covered, std::uint32_t index) { is_covered.at(index) = true; });
   }

@@ -5,9 +5,11 @@
 #include <tuple>
 
 #include "coordinator/core/protection.h"
+#include "coordinator/core/racks.h"
 #include "coordinator/jobs/file_replicas.h"
 #include "coordinator/jobs/rebuild_reads.h"
 #include "coordinator/jobs/worker_selection.h"
+#include "storage/parity/codec.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -67,14 +69,15 @@ class RebuildPlanner {
  private:
   // Where the files of a file's groups are, or will be.
   struct Neighbors {
-    // The most other columns of one group in each failure domain.
+    // The most other columns of one group in each failure domain, or rack.
     std::map<std::string_view, int> column_counts;
     // The holders of the other files of its own columns.
     std::set<const WorkerInfo*> column_holders;
     std::size_t max_column_count = 0;
   };
 
-  Neighbors find_neighbors(std::uint64_t file_id) const {
+  Neighbors find_neighbors(std::uint64_t file_id,
+                           Protection::DomainField domain_field = &WorkerInfo::failure_domain) const {
     Neighbors neighbors;
     for (const int group_index : index_.get_group_indexes(file_id)) {
       const pb::ParityGroup& group = index_.get_manifest().parity_groups(group_index);
@@ -87,7 +90,7 @@ class RebuildPlanner {
           const auto holder = holders_.find(other_id);
           if (holder == holders_.end()) continue;
           if (is_own_column) neighbors.column_holders.insert(holder->second);
-          if (!is_own_column) domains.insert(holder->second->failure_domain);
+          if (!is_own_column) domains.insert(holder->second->*domain_field);
         }
         for (const std::string_view domain : domains) {
           neighbors.column_counts[domain] = std::max(neighbors.column_counts[domain], ++counts[domain]);
@@ -123,17 +126,24 @@ class RebuildPlanner {
   std::optional<pb::Replica> choose_target(const pb::DataFile& file) {
     const std::uint64_t byte_count = file.record_count() * header_.record_size();
     Neighbors neighbors = find_neighbors(file.id());
+    Neighbors rack_neighbors = covers_racks_ ? find_neighbors(file.id(), &WorkerInfo::rack) : Neighbors();
+    // A third column in a rack also makes the group be encoded again, but weakens it less until then.
+    const auto count_conflicts = [&](const WorkerInfo& worker) {
+      const bool is_rack_full =
+          std::cmp_greater_equal(rack_neighbors.column_counts[worker.rack], storage::kMaxParityCount);
+      return 2 * neighbors.column_counts[worker.failure_domain] + (is_rack_full ? 1 : 0);
+    };
     if (neighbors.column_holders.empty()) neighbors.column_holders.insert(home_workers_[file.id()]);
     std::optional<std::pair<std::tuple<int, bool, bool, std::uint64_t, std::uint64_t, std::uint64_t>, DiskId>> best;
     for (const WorkerInfo* worker : list_writable_workers(workers_)) {
-      const int column_count = neighbors.column_counts[worker->failure_domain];
-      const bool is_apart = column_count > 0 || !neighbors.column_holders.contains(worker);
+      const int conflict_count = count_conflicts(*worker);
+      const bool is_apart = conflict_count > 0 || !neighbors.column_holders.contains(worker);
       // Groups with two columns in one domain are encoded again, which reads all data of all their disks.
-      const std::uint64_t load_bytes = column_count > 0 ? 0 : disk_bytes_[worker->name];
+      const std::uint64_t load_bytes = conflict_count > 0 ? 0 : disk_bytes_[worker->name];
       for (const std::uint32_t disk_index : worker->list_writable_disks({})) {
         const DiskId disk{worker->name, disk_index};
         if (!space_.has_room(disk, byte_count)) continue;
-        const std::tuple cost{column_count,      avoided_workers_.contains(worker->name),
+        const std::tuple cost{conflict_count,    avoided_workers_.contains(worker->name),
                               is_apart,          load_bytes,
                               data_bytes_[disk], received_bytes_[worker->name]};
         if (!best || cost < best->first) best.emplace(cost, disk);
@@ -144,7 +154,7 @@ class RebuildPlanner {
       return std::nullopt;
     }
     const DiskId& disk = best->second;
-    plan_.has_target_in_own_group |= neighbors.column_counts[workers_.at(disk.first).failure_domain] > 0;
+    plan_.has_target_in_own_group |= count_conflicts(workers_.at(disk.first)) > 0;
     space_.add_file(disk, byte_count);
     received_bytes_[disk.first] += byte_count;
     disk_bytes_[disk.first] += byte_count + byte_count / kWriteSurchargeDivisor;
@@ -193,6 +203,7 @@ class RebuildPlanner {
   const pb::DatasetHeader& header_;
   const WorkerMap& workers_;
   const std::set<std::string>& avoided_workers_;
+  const bool covers_racks_ = can_parity_survive_rack_loss(workers_);
   PlannedSpace space_{workers_};
   RebuildReads reads_{workers_};
   // By file ID: a worker that has a usable replica and is not draining, or the planned target.

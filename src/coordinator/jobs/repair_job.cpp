@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "coordinator/core/protection.h"
+#include "coordinator/core/racks.h"
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/file_replicas.h"
 #include "coordinator/jobs/job_support.h"
@@ -130,12 +131,12 @@ class RepairJob final : public Job {
   storage::ParityIndex make_index() const { return storage::ParityIndex(std::make_shared<pb::Manifest>(manifest_)); }
 
   // Counts no replica on a draining worker.
-  int get_tolerance() const {
+  int get_tolerance(Protection::DomainField domain_field = &WorkerInfo::failure_domain) const {
     const WorkerMap& workers = context_.get_workers();
     const auto is_staying = [&](std::uint64_t file_id, const pb::Replica& replica) {
       return is_replica_usable(workers, file_id, replica) && !workers.at(replica.worker()).is_draining;
     };
-    return Protection(make_index(), workers, is_staying).get_dataset_tolerance();
+    return Protection(make_index(), workers, is_staying, domain_field).get_dataset_tolerance();
   }
 
   void restore_parity() {
@@ -224,6 +225,9 @@ class RepairJob final : public Job {
     } else if (has_parity() && std::cmp_less(get_tolerance(), header.parity_count())) {
       add_problem(fmt::format("dataset {} has tolerated_loss_count={}, but parity_count={}: {}", header.name(),
                               get_tolerance(), header.parity_count(), cause));
+    } else if (has_parity() && can_parity_survive_rack_loss(context_.get_workers()) &&
+               get_tolerance(&WorkerInfo::rack) < 1) {
+      add_problem(fmt::format("dataset {} does not survive the loss of a rack: {}", header.name(), cause));
     }
   }
 

@@ -53,7 +53,8 @@ bool RepairTrigger::encode_new_datasets() {
     if (dataset->get_condition(cluster_.membership).needs_encoding) repair.add_datasets(dataset->get_header().name());
   }
   if (repair.datasets().empty()) return false;
-  submit_repair(repair, fmt::format("dataset_count={} were published with reduced parity", repair.datasets_size()));
+  submit_repair(
+      repair, fmt::format("dataset_count={} were published with reduced or rack-local parity", repair.datasets_size()));
   return true;
 }
 

@@ -74,7 +74,7 @@ void apply_heartbeat(ClusterState& cluster, ConnectionId connection, const Worke
     record_damaged_files(cluster, worker.name, heartbeat.inventory().damaged_files());
   }
   record_damaged_files(cluster, worker.name, heartbeat.damaged_files());
-  cluster.utilization.add_heartbeat(worker.name, cluster.term.get_seconds(), heartbeat, worker.hardware);
+  cluster.utilization.add_heartbeat(worker.name, cluster.term.get_seconds(), heartbeat, worker.hardware, worker.rack);
   for (const std::uint64_t dataset_id : heartbeat.settled_dataset_ids()) {
     cluster.collector.mark_settled(worker.name, dataset_id);
   }

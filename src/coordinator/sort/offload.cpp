@@ -21,6 +21,8 @@ constexpr double kClearRateFactor = 1.15;
 // compares queues would give away far more than evens out the load, because one of its peers nearly always has less.
 constexpr double kOffloadStepCount = 6;
 constexpr double kOffloadStepsPerMinLag = 3;
+// Fewer peers would lag in turn.
+constexpr std::size_t kMinRackPeerCount = 4;
 
 // Returns the disk time for reading or writing a whole range once, at the member's rate so far.
 double get_pass_seconds(const MergeProgress& member) {
@@ -68,6 +70,17 @@ std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, cons
                       .disk_bytes_per_second = rate});
   }
   return merges;
+}
+
+// Returns those of `peer_indexes` that the member reaches without an uplink, if they are enough, and otherwise all.
+std::vector<std::uint32_t> prefer_own_rack(const RoundMembers& members, const WorkerMap& workers,
+                                           std::uint32_t member_index, const std::vector<std::uint32_t>& peer_indexes) {
+  const auto get_rack = [&](std::uint32_t index) -> const std::string& {
+    return workers.at(members.get_name(index)).rack;
+  };
+  std::vector<std::uint32_t> indexes = peer_indexes;
+  std::erase_if(indexes, [&](std::uint32_t index) { return get_rack(index) != get_rack(member_index); });
+  return indexes.size() >= kMinRackPeerCount ? indexes : peer_indexes;
 }
 
 }  // namespace
@@ -118,10 +131,12 @@ std::vector<LaggingMember> raise_offloads(const RoundMembers& members, const Wor
   for (const LaggingMember& member : lagging_members) {
     (*plan.mutable_offloads())[member.member_index].set_fraction(member.offload_fraction);
   }
-  std::vector<std::uint32_t> target_indexes = list_receiver_indexes(plan);
-  std::erase_if(target_indexes,
+  std::vector<std::uint32_t> peer_indexes = list_receiver_indexes(plan);
+  std::erase_if(peer_indexes,
                 [&](std::uint32_t index) { return plan.offloads().contains(index) || candidates[index].empty(); });
   for (const LaggingMember& member : lagging_members) {
+    const std::vector<std::uint32_t> target_indexes =
+        prefer_own_rack(members, workers, member.member_index, peer_indexes);
     pb::Offload& offload = plan.mutable_offloads()->at(member.member_index);
     for (; std::cmp_less(offload.candidates_size(), std::min(target_indexes.size(), plan::kMaxReplicaPeerCount));
          ++rotation) {

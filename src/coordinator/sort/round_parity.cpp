@@ -24,7 +24,9 @@ void RoundParity::plan_parity(const plan::SortShape& shape, pb::RoundSpec& spec)
     progress_.set_parity_unit_record_count(
         plan::choose_parity_unit_record_count(hardware, shape.record_count, shape.record_size));
   }
-  pb::ParityPlan& plan = *spec.mutable_parity() = make_parity_plan(nodes);
+  const bool is_rack_local = progress_.round().is_rack_local();
+  if (is_rack_local) context_.add_event("parity_inside_racks", "the uplinks would delay the sort");
+  pb::ParityPlan& plan = *spec.mutable_parity() = make_parity_plan(nodes, plan::get_rack_policy(is_rack_local));
   for (int index = 0; index < plan.members_size(); ++index) {
     plan.mutable_members(index)->set_round_member_index(member_indexes[index]);
   }

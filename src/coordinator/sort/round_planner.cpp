@@ -256,7 +256,8 @@ std::vector<std::vector<pb::OutputCandidate>> plan_output_candidates(const pb::R
     const pb::RoundMember& member = plan.members(static_cast<int>(index));
     nodes[index] = {.name = member.worker(),
                     .failure_domain = workers.at(member.worker()).failure_domain,
-                    .disk_indexes = list_output_disks(member, workers)};
+                    .disk_indexes = list_output_disks(member, workers),
+                    .rack = workers.at(member.worker()).rack};
   }
   const ReplicaPlacement placement(std::move(nodes));
   std::vector<std::vector<pb::OutputCandidate>> candidates(plan.members_size());

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "coordinator/core/protection.h"
+#include "coordinator/core/racks.h"
 #include "coordinator/jobs/encoding_tasks.h"
 #include "coordinator/jobs/worker_selection.h"
 #include "coordinator/sort/avoided_workers.h"
@@ -205,9 +206,8 @@ plan::SortShape fit_protection(plan::SortShape shape, WorkerList receivers) {
   shape.input_replica_count = std::min(shape.input_replica_count, node_count);
   shape.output_replica_count = std::min(shape.output_replica_count, node_count);
   if (!shape.has_output_parity) return shape;
-  std::vector<ParityNode> nodes;
-  for (const WorkerInfo* worker : receivers) nodes.push_back({worker, worker->list_writable_disks({}), 1});
-  shape.output_parity_fraction = std::ranges::max(estimate_parity_bytes(nodes));
+  shape.output_parity_fraction = plan::estimate_parity_fraction(
+      list_locations(receivers), plan::get_rack_policy(shape.is_protection_inside_racks));
   return shape;
 }
 
@@ -280,15 +280,25 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
                             static_cast<double>(shape.record_count);
   }
   shape.rebuilt_fraction = find_rebuilt_fraction(parameters, candidates);
-  const plan::SpaceReservation reservation = compute_reservation(shape, receivers);
-  admission.requirement = spread_reservation(reservation, receivers, admission.full_disks);
 
   std::vector<pb::NodeHardware> nodes;
   plan::SortScenario scenario{.compression_ratio = parameters.compression_ratio};
+  const std::map<std::string, double> uplink_rates = find_uplink_rates(receivers);
   for (const WorkerInfo* worker : receivers) {
     scenario.hosts.push_back(net::parse_address(worker->address).host);
     nodes.push_back(get_usable_hardware(*worker));
+    scenario.uplinks.push_back({worker->rack, uplink_rates.at(worker->rack)});
   }
+  const auto get_requirement = [&](const plan::SortShape& candidate) {
+    return spread_reservation(compute_reservation(candidate, receivers), receivers, admission.full_disks);
+  };
+  // The groups of small racks are narrow, and take more space.
+  if (const auto local_shape = plan::choose_rack_local_parity(nodes, list_locations(receivers), shape, scenario);
+      local_shape && ledger.get_space_factor(job_id, get_requirement(*local_shape)) >= 1) {
+    shape = *local_shape;
+  }
+  const plan::SpaceReservation reservation = compute_reservation(shape, receivers);
+  admission.requirement = get_requirement(shape);
   const double factor = std::min(ledger.get_space_factor(job_id, admission.requirement), kMaxSpaceFactor);
   const auto usable_bytes = static_cast<std::uint64_t>(factor * static_cast<double>(reservation.bytes));
   admission.max_output_record_count =
@@ -300,6 +310,7 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
   // The rest is rebuilt from parity, or scanned by members without a range.
   if (placed_bytes < shape.get_bytes()) scenario.disk_input_bytes.clear();
   admission.model = plan::plan_sort(nodes, shape, scenario);
+  admission.model.prediction.set_is_rack_local(shape.is_protection_inside_racks);
   admission.model.prediction.set_reserved_bytes_per_node(reservation.bytes);
   return admission;
 }

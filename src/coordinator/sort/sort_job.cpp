@@ -217,6 +217,7 @@ void SortJob::start_round() {
                        fmt::format("round {} redoes range_count={} on member_count={}", progress_.round_count() + 1,
                                    unfinished_ranges.size(), plan.members_size()));
   }
+  plan.set_is_rack_local(admission.model.prediction.is_rack_local());
   *progress_.mutable_round() = std::move(plan);
   create_round();
   round_->start(unfinished_ranges, admission);

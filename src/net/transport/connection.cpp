@@ -25,7 +25,7 @@ ConnectionContext::ConnectionContext(EventLoop& event_loop, TransportOptions tra
       tls_context(create_tls_context(options.credentials)),
       send_link(loop, options.link_bytes_per_second),
       receive_link(loop, options.link_bytes_per_second),
-      uplink(options.uplink_state_file.empty() ? nullptr : std::make_unique<Uplink>(loop, options.uplink_state_file)),
+      uplink(options.rack.empty() ? nullptr : std::make_unique<Uplink>(loop, options.rack, options.uplink_state_file)),
       delay_monitor(loop),
       shard_selector(loop.get_shard_count(), options.max_shard_load,
                      std::bind_front(&EventLoop::get_cpu_seconds, &loop)) {}
@@ -180,7 +180,7 @@ void Connection::start_handshake(Role role, const tcp::endpoint& peer) {
     setup_->handshake.emplace(stream_.emplace(descriptor), role, context_.options.credentials,
                               context_.tls_context.get(),
                               is_tls_required(peer.address().to_string(), context_.options.force_tls), request_,
-                              context_.uplink ? context_.uplink->get_id() : 0);
+                              context_.uplink ? context_.uplink->get_rack_id() : 0);
     stream_->flush();
   } catch (const std::exception& error) {
     return fail(error.what());
@@ -196,7 +196,7 @@ bool Connection::advance_handshake() {
     return false;
   }
   request_ = setup_->handshake->get_request();
-  if (context_.uplink && context_.uplink->get_id() != setup_->handshake->get_peer_uplink_id()) {
+  if (context_.uplink && context_.uplink->get_rack_id() != setup_->handshake->get_peer_rack_id()) {
     send_route_.uplink = &context_.uplink->get_send_link();
     receive_route_.uplink = &context_.uplink->get_receive_link();
   }

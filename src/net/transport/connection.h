@@ -27,7 +27,7 @@ struct ConnectionContext {
   TlsContext tls_context;
   Link send_link;
   Link receive_link;
-  // Null unless an uplink is emulated.
+  // Null unless the process has a rack.
   const std::unique_ptr<Uplink> uplink;
   DelayMonitor delay_monitor;
   ShardSelector shard_selector;
@@ -103,7 +103,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // The links that one direction of the connection passes.
   struct Route {
     Link* link = nullptr;
-    // Null unless the peer lies outside the rack of an emulated uplink.
+    // Null unless the peer lies outside this process's rack.
     Link* uplink = nullptr;
 
     // Returns the one that allows fewer bytes now.

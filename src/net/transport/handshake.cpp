@@ -10,7 +10,7 @@ namespace pipesort::net {
 static_assert(sizeof(Greeting) == 56 && std::has_unique_object_representations_v<Greeting>);
 
 Handshake::Handshake(ByteStream& stream, Role role, const Credentials& credentials, SSL_CTX* tls_context,
-                     bool requires_tls, const ServiceRequest& request, std::uint32_t uplink_id)
+                     bool requires_tls, const ServiceRequest& request, std::uint32_t rack_id)
     : stream_(stream),
       role_(role),
       credentials_(credentials),
@@ -19,7 +19,7 @@ Handshake::Handshake(ByteStream& stream, Role role, const Credentials& credentia
                     .service = static_cast<std::uint8_t>(request.service),
                     .client_incarnation = request.client_incarnation,
                     .server_incarnation = request.server_incarnation,
-                    .uplink_id = uplink_id} {
+                    .rack_id = rack_id} {
   if (const std::string_view claims = get_claims(credentials.token); !claims.empty()) {
     own_greeting_.service |= kNamedClientFlag;
     claims.copy(claims_.data(), claims_.size());

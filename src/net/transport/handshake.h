@@ -36,8 +36,8 @@ struct Greeting {
   std::uint64_t client_incarnation = 0;
   std::uint64_t server_incarnation = 0;
   std::array<unsigned char, 28> nonce{};
-  // Of the sender's emulated uplink, or zero.
-  std::uint32_t uplink_id = 0;
+  // A hash of the name of the sender's rack, or zero.
+  std::uint32_t rack_id = 0;
 };
 
 // Authenticates both ends of a connection: greetings, then TLS if either end requires it, then from each end an HMAC of
@@ -46,7 +46,7 @@ class Handshake {
  public:
   // `request` is used by the client only. The references must outlive this object.
   Handshake(ByteStream& stream, Role role, const Credentials& credentials, SSL_CTX* tls_context, bool requires_tls,
-            const ServiceRequest& request, std::uint32_t uplink_id = 0);
+            const ServiceRequest& request, std::uint32_t rack_id = 0);
 
   // Consumes the available input and queues output on the stream, which the caller must flush. Returns true once the
   // peer is authenticated. Throws UnavailableError.
@@ -54,7 +54,7 @@ class Handshake {
 
   // Valid after advance() has returned true.
   ServiceRequest get_request() const;
-  std::uint32_t get_peer_uplink_id() const { return peer_greeting_.uplink_id; }
+  std::uint32_t get_peer_rack_id() const { return peer_greeting_.rack_id; }
 
  private:
   enum class Stage : std::uint8_t { kGreeting, kTls, kClaims, kAuthentication, kDone };

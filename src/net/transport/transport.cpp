@@ -76,8 +76,11 @@ void Transport::set_credentials(Credentials credentials) {
 }
 
 LinkUsage Transport::get_link_usage() const {
+  Uplink* const uplink = core_->context.uplink.get();
   return {.bytes_sent = core_->context.send_link.get_byte_count(),
-          .bytes_received = core_->context.receive_link.get_byte_count()};
+          .bytes_received = core_->context.receive_link.get_byte_count(),
+          .uplink_bytes_sent = uplink != nullptr ? uplink->get_send_link().get_byte_count() : 0,
+          .uplink_bytes_received = uplink != nullptr ? uplink->get_receive_link().get_byte_count() : 0};
 }
 
 }  // namespace pipesort::net

@@ -20,7 +20,9 @@ struct TransportOptions {
   bool force_tls = false;
   // Rate of the emulated link, for each direction of the whole process. Zero disables the emulation.
   double link_bytes_per_second = 0;
-  // Processes with the same file are in one rack. Their traffic with all others also passes one emulated uplink.
+  // Traffic with processes that have another rack, or none, passes this rack's uplink.
+  std::string rack;
+  // The same for all processes of the rack if its uplink is emulated, and otherwise empty.
   std::filesystem::path uplink_state_file;
   // Limit for name resolution, connection and authentication together.
   std::chrono::milliseconds handshake_timeout{10'000};
@@ -36,6 +38,8 @@ struct TransportOptions {
 struct LinkUsage {
   std::uint64_t bytes_sent = 0;
   std::uint64_t bytes_received = 0;
+  std::uint64_t uplink_bytes_sent = 0;
+  std::uint64_t uplink_bytes_received = 0;
 };
 
 class DelayMonitor;
@@ -64,7 +68,7 @@ class Transport {
 
   // Replaces TransportOptions::link_bytes_per_second, also for the open connections.
   void set_link_rate(double bytes_per_second);
-  // Sets the rate of each direction of the uplink, or removes its limit with zero. Requires an uplink_state_file.
+  // Sets the rate of each direction of the uplink, or removes its limit with zero. Requires a rack.
   void set_uplink_rate(double bytes_per_second);
 
   // Extends the timeouts of handshakes and calls under overload.

@@ -3,8 +3,8 @@
 #include <sys/mman.h>
 
 #include "io/file_system.h"
+#include "util/crc32.h"
 #include "util/error.h"
-#include "util/random_id.h"
 
 namespace pipesort::net {
 namespace {
@@ -14,8 +14,9 @@ constexpr std::chrono::seconds kMaxQueueTime{1};
 
 }  // namespace
 
-Uplink::Uplink(EventLoop& loop, const std::filesystem::path& state_file)
-    : state_(map_state(state_file)),
+Uplink::Uplink(EventLoop& loop, std::string_view rack, const std::filesystem::path& state_file)
+    : rack_id_(std::max(1U, compute_crc32(std::as_bytes(std::span(rack))))),
+      state_(state_file.empty() ? std::make_shared<State>() : map_state(state_file)),
       send_link_(loop, /*bytes_per_second=*/0, &state_->send_busy_until),
       receive_link_(loop, /*bytes_per_second=*/0, &state_->receive_busy_until) {}
 
@@ -28,8 +29,6 @@ std::shared_ptr<Uplink::State> Uplink::map_state(const std::filesystem::path& st
     throw InvalidInputError("cannot map the uplink's state_file={}: {}", state_file.string(), describe_errno());
   }
   std::shared_ptr<State> state(static_cast<State*>(address), [](State* mapped) { munmap(mapped, sizeof(State)); });
-  std::uint32_t unset_id = 0;
-  state->id.compare_exchange_strong(unset_id, static_cast<std::uint32_t>(generate_random_id()) | 1);
   for (Link::SharedTime* time : {&state->send_busy_until, &state->receive_busy_until}) {
     if (time->load() > Clock::now() + kMaxQueueTime) *time = Clock::now();
   }

@@ -11,7 +11,8 @@ using namespace std::chrono_literals;
 class UplinkTest : public NetworkTest {
  protected:
   std::unique_ptr<Transport> create_rack_member(double uplink_bytes_per_second) const {
-    std::unique_ptr<Transport> transport = create_transport({.uplink_state_file = directory.get_path() / "rack"});
+    std::unique_ptr<Transport> transport =
+        create_transport({.rack = "rack", .uplink_state_file = directory.get_path() / "rack"});
     transport->set_uplink_rate(uplink_bytes_per_second);
     return transport;
   }
