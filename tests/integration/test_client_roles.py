@@ -60,6 +60,7 @@ def test_writer_runs_the_nightly_commands_and_all_are_audited(cluster):
         ("submit_job", "export", "sorted"),
         ("submit_job", "unexport", ""),
         ("read_dataset", None, "imported"),
+        ("report_reads", None, "imported"),
         ("remove_dataset", None, "uploaded"),
         ("expire_datasets", None, "imported"),
     ]
@@ -162,7 +163,7 @@ def test_revocation_ends_a_transfer_and_survives_a_failover(start_cluster):
     assert standby.request("GET", "/metrics", token=other.token).status == 200
     cluster.send_signal("coordinator", leader_index, signal.SIGTERM)
     wait_until(lambda: standby.get_role() == "leader", "the standby leads")
-    assert "revoked" in revoked.run("ls", expected_exit_code=EXIT_INVALID_INPUT).stderr
+    assert "revoked" in revoked.run("ls", expected_exit_code=EXIT_REFUSED).stderr
     assert re.search(r"batch +writer +revoked", cluster.run("credentials", "token", "list").stdout.decode())
     for client in [other, NamedClient(cluster, "reader", "batch")]:
         assert_same_records(client.run("get", "input", "-").stdout, RECORDS)

@@ -6,7 +6,9 @@ import re
 import struct
 import subprocess
 from collections import Counter
+from contextlib import ExitStack
 
+import pytest
 from harness.mounts import mount_cluster, requires_fuse
 from harness.program import BINARY, REPOSITORY
 from harness.records import assert_same_records
@@ -22,46 +24,107 @@ def run_script(text, directory, **variables):
     subprocess.run(["sh", "-euc", script], cwd=directory, env=environment, check=True)
 
 
-@requires_fuse
-def test_history_is_merged_grouped_and_joined(cluster, tmp_path, monkeypatch):
-    generator = random.Random(1)
-    cards = [b"%016d" % generator.randrange(10**16) for _ in range(300)]
-    countries = {card: generator.choice([b"DE", b"FR", b"US"]) for card in cards[:250]}
-    table = b"".join(card + country for card, country in countries.items())
-    cluster.put_bytes("cards", table, "--record-size", 18)
-    cluster.put_bytes("history-0", b"", "--record-size", PAYMENT.size)
-    payments = []
-    for night in (1, 2):
-        for node_index in range(3):
-            # The first card has a sixth of the payments.
-            batch = [
-                (card, generator.randrange(-50, 50), generator.randrange(-(10**6), 10**9))
-                for card in generator.choices(cards, [60] + [1] * (len(cards) - 1), k=5000)
-            ]
-            cluster.write_import_file(node_index, 0, f"{night}/part", b"".join(PAYMENT.pack(*row) for row in batch))
-            payments += batch
-        variables = {"PIPESORT_CLUSTER": cluster.client_config, "night": str(night), "previous": str(night - 1)}
-        run_script(MERGE + PARTITION_LIKE, tmp_path, **variables)
-    expected_history = b"".join(PAYMENT.pack(*row) for row in sorted(payments, key=lambda row: row[:2]))
-    assert_same_records(cluster.get_bytes("history-2"), expected_history, PAYMENT.size)
+class Payments:
+    """Merges nights into a history as the cookbook does, and knows the expected results."""
 
-    monkeypatch.setenv("night", "2")
-    card_totals, country_totals = [], Counter()
-    for worker in cluster.list_nodes():
-        with mount_cluster(cluster, tmp_path / worker, "--worker", worker) as mount:
-            results = {}
-            # Small chunks, so that a card spans several.
-            exec((GROUP_BY + JOIN).replace("/mnt/pipesort", str(mount)).replace("32 << 20", "32 << 9"), results)
-            assert os.listdir(mount / ".local" / "cards-2") == [path.name for path in results["partitions"]]
-        card_totals += results["totals"].items()
-        country_totals.update(results["country_totals"])
-    expected_card_totals, expected_country_totals = Counter(), Counter()
-    for card, _, amount in payments:
-        expected_card_totals[card] += amount
-        if card in countries:
-            expected_country_totals[countries[card]] += amount
-    assert sorted(card_totals) == sorted(expected_card_totals.items())
-    assert country_totals == expected_country_totals
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.generator = random.Random(1)
+        self.cards = sorted(b"%016d" % self.generator.randrange(10**16) for _ in range(300))
+        self.countries = {card: self.generator.choice([b"DE", b"FR", b"US"]) for card in self.cards if card[-1] % 6}
+        table = b"".join(card + country for card, country in self.countries.items())
+        cluster.put_bytes("cards", table, "--record-size", 18)
+        cluster.put_bytes("history-0", b"", "--record-size", PAYMENT.size)
+        self.rows = []
+
+    def merge_night(self, night, cards):
+        for node_index in range(3):
+            # The first card has far more payments than the others.
+            batch = [
+                (card, self.generator.randrange(-50, 50), self.generator.randrange(-(10**6), 10**9))
+                for card in self.generator.choices(cards, [60] + [1] * (len(cards) - 1), k=5000)
+            ]
+            records = b"".join(PAYMENT.pack(*row) for row in batch)
+            self.cluster.write_import_file(node_index, 0, f"{night}/part", records)
+            self.rows += batch
+        variables = {"PIPESORT_CLUSTER": self.cluster.client_config, "night": str(night), "previous": str(night - 1)}
+        run_script(MERGE + PARTITION_LIKE, self.cluster.directory, **variables)
+
+    def sum_amounts(self, get_group):
+        totals = Counter()
+        for card, _, amount in self.rows:
+            totals[get_group(card)] += amount
+        del totals[None]
+        return totals
+
+
+class Consumer:
+    """The cookbook's functions on one node."""
+
+    def __init__(self, mount):
+        # Small chunks, so that a card spans several.
+        exec((GROUP_BY + JOIN).replace("/mnt/pipesort", str(mount)).replace("32 << 20", "32 << 9"), vars(self))
+
+
+@pytest.fixture
+def payments(start_cluster):
+    payments = Payments(start_cluster(nodes=3, disks=1, failure_timeout="2s"))
+    payments.merge_night(1, payments.cards)
+    return payments
+
+
+@pytest.fixture
+def consumers(payments, tmp_path):
+    with ExitStack() as teardown:
+        yield [
+            Consumer(teardown.enter_context(mount_cluster(payments.cluster, tmp_path / worker, "--worker", worker)))
+            for worker in payments.cluster.list_nodes()
+        ]
+
+
+def run_query(consumers, function, *names):
+    node_results = [consumer.process_local_partitions(function, *names) for consumer in consumers]
+    return consumers[0].combine_results(node_results, function, *names)
+
+
+@requires_fuse
+def test_history_is_merged_grouped_and_joined(payments, consumers):
+    # Only the highest cards, so that the bounds move.
+    payments.merge_night(2, payments.cards[250:])
+    expected_history = b"".join(PAYMENT.pack(*row) for row in sorted(payments.rows, key=lambda row: row[:2]))
+    assert_same_records(payments.cluster.get_bytes("history-2"), expected_history, PAYMENT.size)
+    assert run_query(consumers, consumers[0].sum_by_card, "history-2") == payments.sum_amounts(bytes)
+    for consumer in consumers:
+        table, history = (consumer.Dataset(f".local/{name}") for name in ("cards-2", "history-2"))
+        assert os.listdir(table.directory) == os.listdir(history.directory)
+    assert consumers[0].Dataset("cards-1").partitions != table.partitions
+    for table_name in ("cards-2", "cards-1"):
+        totals = run_query(consumers, consumers[0].sum_by_country, "history-2", table_name)
+        assert totals == payments.sum_amounts(payments.countries.get)
+
+
+@requires_fuse
+def test_results_of_two_generations_are_refused(payments, consumers):
+    function = consumers[0].sum_by_card
+
+    def replace_and_sum(partition, history):
+        payments.cluster.run("sort", "raw-1", "history-1", "--key", "0:16", "--unique", "last", "--replace")
+        return function(partition, history)
+
+    expected_result = consumers[0].process_local_partitions(function, "history-1")
+    node_results = [consumers[0].process_local_partitions(replace_and_sum, "history-1")]
+    assert node_results == [expected_result]
+    node_results += [consumer.process_local_partitions(function, "history-1") for consumer in consumers[1:]]
+    with pytest.raises(RuntimeError, match="has been replaced"):
+        consumers[0].combine_results(node_results, function, "history-1")
+
+
+@requires_fuse
+def test_each_partition_counts_exactly_once_without_a_worker(payments, consumers):
+    function = consumers[0].sum_by_card
+    payments.cluster.kill("worker", 2)
+    # One partition is local to no consumer. Another is processed twice, as after a repair has moved it.
+    assert run_query([*consumers[:2], consumers[0]], function, "history-1") == payments.sum_amounts(bytes)
 
 
 def decode_packed(field):

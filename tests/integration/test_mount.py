@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.api import Api
 from harness.clients import NamedClient
 from harness.corruption import corrupt_file
 from harness.mounts import mount_cluster, read_partitions, requires_fuse, start_mount
@@ -116,6 +117,18 @@ def test_open_directory_keeps_its_generation(cluster, mount):
     cluster.put_bytes("data", new_records)
     assert get_error_number(lambda: os.open("part-0000000.dat", os.O_RDONLY, dir_fd=unpinned_directory)) == errno.ESTALE
     os.close(unpinned_directory)
+
+
+def test_long_listing_resolves_the_name_once(cluster, mount):
+    cluster.put_bytes("input", RECORDS)
+    cluster.run("sort", "input", "output")
+
+    def count_requests():
+        return sum(value for series, value in Api(cluster).get_metrics().items() if '"/v1/datasets"' in series)
+
+    request_count = count_requests()
+    assert sum(os.stat(entry.path).st_size for entry in os.scandir(mount / "output")) == len(RECORDS)
+    assert count_requests() == request_count + 1
 
 
 def test_corrupt_replica_is_never_delivered(start_cluster, tmp_path):

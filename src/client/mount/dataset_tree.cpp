@@ -153,10 +153,11 @@ std::vector<TreeEntry> DatasetTree::list_partitions(Inode directory) {
   const bool is_local = get_slot(directory) == kLocalDirectorySlot;
   const std::set<std::string> workers = is_local ? find_local_workers() : std::set<std::string>();
   const std::shared_ptr<PinnedDataset> pin = pin_generation(directory);
+  const std::shared_ptr<const pb::Manifest> manifest = pin->get_latest_manifest();
   std::vector<TreeEntry> entries;
   const MutexLock lock(mutex_);
-  for (int index = 0; index < pin->get_manifest().partitions_size(); ++index) {
-    if (is_local && !workers.contains(storage::find_home_worker(pin->get_manifest().partitions(index)))) continue;
+  for (int index = 0; index < manifest->partitions_size(); ++index) {
+    if (is_local && !workers.contains(storage::find_home_worker(manifest->partitions(index)))) continue;
     entries.push_back(make_entry(make_inode(get_generation_index(directory), kFirstPartitionSlot + index)));
     entries.back().name = format_file_name(index);
     entries.back().is_permanent = !is_local;

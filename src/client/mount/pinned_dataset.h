@@ -23,6 +23,8 @@ class PinnedDataset {
 
   // The manifest of the first lease. Only its placement can be outdated.
   const pb::Manifest& get_manifest() const { return manifest_; }
+  // As of the latest renewal.
+  std::shared_ptr<const pb::Manifest> get_latest_manifest() const { return get_sources()->manifest; }
 
   // Throws like the constructor of PartitionReader.
   std::unique_ptr<storage::PartitionReader> create_reader(int partition_index, std::uint64_t first_record,

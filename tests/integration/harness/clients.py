@@ -10,9 +10,9 @@ from harness.program import Invocation, run_pipesort
 class NamedClient:
     """New credentials, and a client.toml that has them."""
 
-    def __init__(self, cluster, role, name):
+    def __init__(self, cluster, role, name, *limits):
         self.directory = Path(tempfile.mkdtemp(dir=cluster.directory, prefix="client-"))
-        arguments = ["--directory", cluster.directory / "credentials", "--role", role, "--name", name]
+        arguments = ["--directory", cluster.directory / "credentials", "--role", role, "--name", name, *limits]
         run_pipesort("credentials", "token", "create", *arguments, "--output", self.directory / "credentials")
         self.token = (self.directory / "credentials" / "token").read_text().strip()
         lines = [line for line in cluster.client_config.read_text().splitlines() if "credentials_directory" not in line]

@@ -54,6 +54,36 @@ TEST_F(FileStoreTest, UnfinishedFileLeavesNothing) {
   EXPECT_FALSE(fs::exists(dataset_directory));
 }
 
+// Requests a stop with the first rename.
+struct StoppingFileSystem : io::FileSystem {
+  int rename(const Path& old_path, const Path& new_path) override {
+    stop_source.request_stop();
+    return FileSystem::rename(old_path, new_path);
+  }
+
+  std::stop_source stop_source;
+  const io::ScopedFileSystem scope{*this};
+};
+
+TEST_F(FileStoreTest, CommitThatIsCancelledAfterItsRenameLeavesNoUnlistedFile) {
+  write_local_file(1);
+  {
+    ManagedDirectory& directory = node->store.get_directory(0);
+    StoppingFileSystem file_system;
+    for (const std::uint64_t file_id : {1, 2}) {
+      file_system.stop_source = {};
+      EXPECT_THROW(
+          directory.commit_file(kDatasetId, file_id, directory.get_disk().create_scratch_file(),
+                                directory.get_disk().create_scratch_file(), file_system.stop_source.get_token()),
+          CancelledError);
+    }
+    // Its threads must not outlive the file system.
+    node.reset();
+  }
+  restart_node();
+  EXPECT_THAT(node->list_file_ids(), ElementsAre(1));
+}
+
 TEST_F(FileStoreTest, FileFromAnInterruptedCommitIsNeitherListedNorServed) {
   const pb::DataFile file = write_local_file(1);
   const fs::path temporary_path = dataset_directory / "00000000000000ff.tmp";
