@@ -100,7 +100,7 @@ def test_outdated_catalog_keeps_later_files_and_refuses_revoked_tokens(cluster, 
     assert "newest" not in cluster.list_datasets()
     assert expected_files <= list_data_files(cluster)
     assert cluster.get_bytes("input") == RECORDS
-    assert "revoked by a restore" in revoked_client.run("ls", expected_exit_code=EXIT_INVALID_INPUT).stderr
+    assert "revoked by a restore" in revoked_client.run("ls", expected_exit_code=EXIT_REFUSED).stderr
     assert NamedClient(cluster, "reader", "revoked").run("get", "input", "-").stdout == RECORDS
 
 
