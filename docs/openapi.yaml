@@ -170,7 +170,9 @@ paths:
     post:
       operationId: renew_lease
       x-role: reader
-      summary: Extends a lease by its TTL, and returns it without the manifest.
+      summary: Extends a lease by its TTL, and returns it. The manifest is included only if the body asks for it.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/LeaseUpdate"}}}
       responses:
         "200":
           description: Success
@@ -182,6 +184,8 @@ paths:
       operationId: release_lease
       x-role: reader
       summary: Releases a lease. Ignores an unknown one.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/LeaseUpdate"}}}
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
@@ -261,6 +265,11 @@ paths:
       operationId: remove_node
       x-role: administrator
       summary: Forgets a worker that is down.
+      parameters:
+        - name: force
+          in: query
+          description: Even if it was draining and held a part of an export.
+          schema: {type: boolean, default: false}
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
@@ -397,6 +406,7 @@ components:
         lateness_seconds: {type: number, description: "How long after its deadline the job has ended, or is expected to end. Otherwise zero."}
         remaining_is_lower_bound: {type: boolean, description: "remaining_seconds lacks a wait or a job of unknown duration."}
         record_size: {type: integer, minimum: 0, description: "Zero if unknown."}
+        submitted_by: {type: string, description: "The client's name. Empty for an automatic repair, and for a job of release 0.3.0."}
         advice: {type: string, description: "Of a failed job: what to do next."}
         slowdowns: {type: array, items: {$ref: "#/components/schemas/Slowdown"}}
     Slowdown:
@@ -560,6 +570,28 @@ components:
         role: {type: string, description: "Of the newest token that has been used, or empty."}
         created_unix_ms: {type: integer}
         revoked_unix_ms: {type: integer, description: The tokens created until then are revoked.}
+        read_prefixes: {type: array, items: {type: string}}
+        write_prefixes: {type: array, items: {type: string}}
+        max_priority: {type: integer, description: Absent if the token may use any priority.}
+    LeaseUpdate:
+      type: object
+      additionalProperties: false
+      properties:
+        reads: {type: array, maxItems: 1024, items: {$ref: "#/components/schemas/ReadTotal"}}
+        placement_version:
+          type: integer
+          description: >-
+            Renewal: that of the reader's manifest. The answer has the manifest if files have moved since, and the lease
+            stops keeping them at their earlier locations.
+        needs_manifest: {type: boolean, description: "Renewal: the answer has the manifest in any case."}
+    ReadTotal:
+      type: object
+      additionalProperties: false
+      description: What the client has delivered since it acquired the lease, for the audit log.
+      properties:
+        local_user: {type: string}
+        record_count: {type: integer, minimum: 0}
+        byte_count: {type: integer, minimum: 0}
     ClientList:
       type: object
       additionalProperties: false
@@ -840,6 +872,9 @@ components:
       properties:
         name: {type: string}
         state: {type: string, enum: [up, down, draining, drained]}
+        remaining_datasets: {type: array, items: {type: string}, description: Those whose files a draining worker cannot delete yet.}
+        remaining_exports: {type: array, items: {type: string}, description: The export directories that a draining worker has files of.}
+        is_deleting: {type: boolean, description: A draining worker has not confirmed the latest deletion yet.}
         address: {type: string}
         host: {type: string}
         failure_domain: {type: string}
