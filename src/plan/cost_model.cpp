@@ -156,8 +156,9 @@ SortPlan plan_route(std::span<const pb::NodeHardware> nodes, const SortShape& sh
   const double coordination_seconds = kCoordinationSeconds + kCoordinationSecondsPerNode * node_count;
   const RoundPrediction round =
       shape.record_count > 0 ? predict_round(nodes, shape, scenario, route) : RoundPrediction{};
-  // A round that sends everything in its first pass should not reserve memory for an exchange beside the merge.
-  if (route == pb::ExchangeRoute::deferred && shape.exchange_route != route && round.work.exchange.exchange == 1) {
+  // If the first pass brings all records into memory, an exchange beside the merge would only take memory.
+  if (route == pb::ExchangeRoute::deferred && shape.exchange_route != route && round.work.exchange.exchange == 1 &&
+      round.work.exchange.spill == 0) {
     return plan_route(nodes, shape, scenario, pb::ExchangeRoute::direct);
   }
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <set>
 
+#include "net/rpc/rpc_client.h"
 #include "plan/pipeline_settings.h"
 #include "storage/manifest_layout.h"
 #include "storage/parity/codec.h"
@@ -119,10 +120,17 @@ std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_by
   return std::min(storage::count_holder_rows(unit_bytes, std::max(needed_bytes, spare_bytes)), kMaxHolderRowCount);
 }
 
-std::size_t count_parity_connections(std::size_t member_count, std::uint64_t member_bytes, std::uint64_t unit_bytes) {
+std::size_t count_parity_connections(std::size_t member_count, std::uint64_t member_bytes, std::uint64_t unit_bytes,
+                                     double max_bytes_per_second) {
   if (unit_bytes == 0) return 0;
-  const std::size_t layout_count =
+  std::size_t layout_count =
       count_parity_layouts(member_count, storage::kMinRingDomainCount, member_count * member_bytes, unit_bytes);
+  // The connections of a layout close when it has been over for the idle timeout.
+  const double recent_bytes = Seconds(net::kRpcIdleTimeout).count() * max_bytes_per_second;
+  if (recent_bytes > 0) {
+    layout_count =
+        std::min(layout_count, 2 + static_cast<std::size_t>(recent_bytes) * layout_count / (member_bytes + 1));
+  }
   return 2 * std::min<std::size_t>(member_count, layout_count * storage::kMaxRingDomainCount);
 }
 

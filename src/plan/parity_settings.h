@@ -32,7 +32,9 @@ void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan,
 std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes);
 
 // Returns a bound on the connections of one member, as a sender and as a holder. `unit_bytes` is 0 without parity.
-std::size_t count_parity_connections(std::size_t member_count, std::uint64_t member_bytes, std::uint64_t unit_bytes);
+// `max_bytes_per_second` limits its output, unless it is 0.
+std::size_t count_parity_connections(std::size_t member_count, std::uint64_t member_bytes, std::uint64_t unit_bytes,
+                                     double max_bytes_per_second);
 
 // Returns whether a sort's output gets parity unless the request says otherwise: where that takes less space than a
 // second replica, and the output is as safe as the input.

@@ -151,16 +151,35 @@ std::size_t choose_send_queue_bytes(std::size_t request_bytes, const RoundShape&
   return std::max({kMiB, request_bytes / 2, std::min(shape.member_count * 64 * kKiB, shape.min_memory_bytes / 64)});
 }
 
+// Returns the buffers of each disk for reading ahead during the sample, which takes seconds among many members. They
+// take the `idle_bytes` that only the merge needs, and some memory of the run store. The store waits for that memory,
+// so those chunks must fit in the send pages without any receiver, behind the chunks in all other buffers.
+std::size_t count_early_buffers(std::size_t disk_count, std::size_t idle_bytes, const RoundShape& shape,
+                                const PipelineSettings& settings) {
+  const std::size_t idle_count = idle_bytes / disk_count / storage::get_read_capacity(settings.chunk_bytes);
+  const std::size_t page_record_bytes =
+      settings.page_bytes / (shape.record_size + record::kOrdinalSize) * shape.record_size;
+  const std::size_t full_page_count =
+      subtract_saturating(settings.send_page_count, shape.member_count * settings.partition_thread_count);
+  const std::size_t absorbed_count =
+      subtract_saturating(full_page_count * page_record_bytes / settings.chunk_bytes,
+                          disk_count * settings.chunk_buffers_per_disk + settings.fetch_buffer_count);
+  // The running reads may end at any later time.
+  const std::size_t borrowed_count = idle_count >= settings.readers_per_disk ? absorbed_count / disk_count : 0;
+  return std::min(idle_count + borrowed_count,
+                  shape.bytes_per_member / kInputBytesPerEarlyByte / disk_count / settings.chunk_bytes);
+}
+
 std::size_t choose_thread_count(double disk_rate, double thread_rate, std::size_t max_count) {
   return std::clamp<std::size_t>(static_cast<std::size_t>(std::ceil(disk_rate / thread_rate)), 1,
                                  std::max<std::size_t>(1, max_count));
 }
 
-void choose_heap_bytes(const record::SortKeyFormat& format, const RoundShape& shape, std::size_t arena_bytes,
-                       PipelineSettings& settings) {
+void choose_heap_bytes(const record::SortKeyFormat& format, const DiskSummary& disks, const RoundShape& shape,
+                       std::size_t arena_bytes, PipelineSettings& settings) {
   const std::size_t connection_count =
       (shape.relay ? shape.relay->peer_count : shape.member_count) +
-      count_parity_connections(shape.member_count, shape.bytes_per_member, shape.parity_unit_bytes);
+      count_parity_connections(shape.member_count, shape.bytes_per_member, shape.parity_unit_bytes, disks.total_rate);
   settings.peer_heap_bytes =
       round_up(shape.member_count * kMemberOverheadBytes + connection_count * kPeerOverheadBytes, kIoAlignment);
   const std::size_t index_bytes = std::min(shape.bytes_per_member / kDataBytesPerIndexByte, arena_bytes / 3);
@@ -259,8 +278,6 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   // With uniform keys the open pages fill at about the same time.
   settings.send_page_count = open_page_count + std::max(open_page_count / 2, settings.held_page_count) +
                              count_pages(choose_send_queue_bytes(settings.request_bytes, shape));
-  settings.min_send_page_count = open_page_count / settings.partition_thread_count + settings.held_page_count +
-                                 count_pages(2 * kExchangeBatchBytes);
   settings.batch_page_count = count_pages(choose_batch_bytes(arena_bytes, settings.sort_thread_count, shape));
   settings.receive_page_count = settings.batch_page_count * (settings.sort_thread_count + 1);
   if (shape.relay) {
@@ -280,20 +297,17 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   const std::size_t replica_bytes = (shape.output_replica_count - 1) * disks.count * settings.request_bytes;
   const std::size_t output_bytes =
       settings.stripe_buffer_count * settings.stripe_buffer_bytes + std::min(replica_bytes, arena_bytes / 8);
-  const std::size_t merge_bytes =
-      output_bytes +
-      (shape.may_reread ? exchange_bytes : chunk_pool_bytes + settings.min_send_page_count * settings.page_bytes);
+  const std::size_t merge_bytes = output_bytes + (shape.may_reread ? exchange_bytes : 0);
   const std::size_t stage_bytes = std::max(exchange_bytes, merge_bytes);
-  settings.early_chunk_buffers_per_disk =
-      std::min(stage_bytes - exchange_bytes, shape.bytes_per_member / kInputBytesPerEarlyByte) / disks.count /
-      chunk_buffer_bytes;
   const record::SortKeyFormat format(shape.record_size, {{.offset = 0, .length = 1}});
-  choose_heap_bytes(format, shape, arena_bytes, settings);
+  const std::size_t fetch_bytes = choose_fetch_buffers(shape, arena_bytes, settings);
+  settings.early_chunk_buffers_per_disk =
+      count_early_buffers(disks.count, stage_bytes - exchange_bytes, shape, settings);
+  choose_heap_bytes(format, disks, shape, arena_bytes, settings);
   const std::size_t relay_bytes =
       (settings.relay_receive_page_count + settings.relay_held_page_count) * settings.page_bytes;
   const std::size_t rebuild_bytes =
-      choose_rebuild_settings(disks, shape, arena_bytes, stage_bytes - exchange_bytes,
-                              choose_fetch_buffers(shape, arena_bytes, settings), settings.rebuild);
+      choose_rebuild_settings(disks, shape, arena_bytes, stage_bytes - exchange_bytes, fetch_bytes, settings.rebuild);
   std::size_t reserved_bytes = stage_bytes + rebuild_bytes + relay_bytes + settings.peer_heap_bytes +
                                settings.sort_heap_bytes + kServiceReserveBytes;
   const std::size_t min_run_memory_bytes = sort::get_min_run_store_bytes(format);

@@ -63,7 +63,7 @@ struct PipelineSettings {
   std::size_t chunks_per_extent = 0;
   std::size_t readers_per_disk = 0;
   std::size_t chunk_buffers_per_disk = 0;
-  // Further buffers for reading ahead during the sample, in memory that only the merge needs.
+  // Further buffers for reading ahead during the sample, in memory that is needed only later.
   std::size_t early_chunk_buffers_per_disk = 0;
   // For chunks that come from other replicas or from parity. Their memory is left free in the arena.
   std::size_t fetch_buffer_count = 0;
@@ -74,8 +74,6 @@ struct PipelineSettings {
   // Includes the partitioners' open pages, and the pages that wait to be sent in batches.
   std::size_t send_page_count = 0;
   std::size_t held_page_count = 0;
-  // For a scan beside the merge of a round that does not reread. It has one partitioner and one disk's chunk buffers.
-  std::size_t min_send_page_count = 0;
   std::size_t receive_page_count = 0;
   // Zero in a direct exchange. The merge cannot use these pages, because the relay may serve an unsealed member.
   std::size_t relay_receive_page_count = 0;

@@ -14,6 +14,9 @@
 
 namespace pipesort::net {
 
+// A client closes a connection that has had no call for this long.
+inline constexpr std::chrono::seconds kRpcIdleTimeout{30};
+
 inline constexpr std::size_t kMaxRpcBodySize = 32 * kMiB;
 inline constexpr std::size_t kMaxRpcPayloadSize = 256 * kMiB;
 

@@ -7,8 +7,6 @@
 namespace pipesort::net {
 namespace {
 
-constexpr std::chrono::seconds kIdleTimeout{30};
-
 std::exception_ptr convert_error(const pb::Error& error) {
   switch (static_cast<ErrorCode>(error.code())) {
     case ErrorCode::kInvalidInput:
@@ -119,7 +117,7 @@ void RpcClientSession::finish_call(std::uint64_t call_id, const std::exception_p
 }
 
 void RpcClientSession::start_idle_timer() {
-  idle_timer_.start(Clock::now() + kIdleTimeout, [this] {
+  idle_timer_.start(Clock::now() + kRpcIdleTimeout, [this] {
     // Closing the connection releases its reference to this session.
     if (calls_.empty()) shared_from_this()->close(nullptr);
   });

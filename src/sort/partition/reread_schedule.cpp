@@ -2,16 +2,17 @@
 
 #include <algorithm>
 #include <cmath>
-#include <tuple>
 
 namespace pipesort::sort {
 namespace {
 
 // A spilled byte is written and read back, with its ordinal.
 constexpr double kDiskBytesPerSpilledByte = 2.06;
-// For each resend ratio, the search evaluates a grid of merged fractions, and then finer ones around the best.
-constexpr int kResendRatioCount = 8;
-constexpr int kGridSize = 24;
+// The search evaluates a grid of resend ratios, and for each a grid of merged fractions. It refines both around the
+// best.
+constexpr int kRatioGridSize = 4;
+constexpr int kRatioRefinementCount = 5;
+constexpr int kGridSize = 20;
 constexpr int kGridCount = 3;
 // Rounding errors must not decide for second reads.
 constexpr double kMaxCostFactor = 1 - 1e-9;
@@ -28,6 +29,29 @@ RereadSchedule make_schedule(const RereadLimits& limits, double merged_fraction,
       ratio_factor * std::min(1 / reread_fraction, limits.retained_fraction / (reread_fraction - merged_fraction));
   schedule.spilled_fraction = std::max(0.0, 1 - schedule.get_withheld_fraction() - limits.retained_fraction);
   return schedule;
+}
+
+struct Candidate {
+  RereadSchedule schedule;
+  double cost = HUGE_VAL;
+  double ratio_factor = 0;
+};
+
+Candidate search_merged_fraction(const RereadLimits& limits, double ratio_factor,
+                                 const std::function<double(const RereadSchedule&)>& get_cost) {
+  const double max_fraction =
+      std::min(limits.max_merged_fraction, get_first_withheld_fraction(2 * limits.step_fraction));
+  Candidate cheapest;
+  double spacing = max_fraction / kGridSize;
+  for (int grid_index = 0; grid_index < kGridCount; ++grid_index, spacing *= 2.0 / kGridSize) {
+    const double start = std::max(0.0, cheapest.schedule.merged_fraction - spacing * kGridSize / 2);
+    for (int index = 1; index <= kGridSize; ++index) {
+      const RereadSchedule schedule =
+          make_schedule(limits, std::min(max_fraction, start + index * spacing), ratio_factor);
+      if (const double cost = get_cost(schedule); cost < cheapest.cost) cheapest = {schedule, cost, ratio_factor};
+    }
+  }
+  return cheapest;
 }
 
 }  // namespace
@@ -49,25 +73,18 @@ std::uint32_t RereadSchedule::choose_step(double tail_fraction) const {
 
 RereadSchedule choose_reread_schedule(const RereadLimits& limits,
                                       const std::function<double(const RereadSchedule&)>& get_cost) {
-  RereadSchedule best = make_schedule(limits, 0, 0);
-  double best_cost = kMaxCostFactor * get_cost(best);
-  const double max_fraction =
-      std::min(limits.max_merged_fraction, get_first_withheld_fraction(2 * limits.step_fraction));
-  for (int ratio_index = 1; ratio_index <= kResendRatioCount; ++ratio_index) {
-    RereadSchedule center{.merged_fraction = max_fraction / 2};
-    double center_cost = HUGE_VAL;
-    double spacing = max_fraction / kGridSize;
-    for (int grid_index = 0; grid_index < kGridCount; ++grid_index, spacing *= 2.0 / kGridSize) {
-      const double first_fraction = std::max(0.0, center.merged_fraction - spacing * kGridSize / 2);
-      for (int index = 1; index <= kGridSize; ++index) {
-        const RereadSchedule schedule = make_schedule(limits, std::min(max_fraction, first_fraction + index * spacing),
-                                                      1.0 * ratio_index / kResendRatioCount);
-        if (const double cost = get_cost(schedule); cost < center_cost)
-          std::tie(center, center_cost) = std::tie(schedule, cost);
-      }
-    }
-    if (center_cost < best_cost) std::tie(best, best_cost) = std::tie(center, center_cost);
+  const RereadSchedule no_steps = make_schedule(limits, 0, 0);
+  Candidate cheapest{no_steps, kMaxCostFactor * get_cost(no_steps)};
+  const auto try_ratio = [&](double ratio_factor) {
+    if (ratio_factor <= 0 || ratio_factor > 1) return;
+    cheapest = std::ranges::min(cheapest, search_merged_fraction(limits, ratio_factor, get_cost), {}, &Candidate::cost);
+  };
+  for (int index = 1; index <= kRatioGridSize; ++index) try_ratio(1.0 * index / kRatioGridSize);
+  for (int level = 1; level <= kRatioRefinementCount; ++level) {
+    const double center = cheapest.ratio_factor;
+    for (const double sign : {-1, 1}) try_ratio(center + std::ldexp(sign / kRatioGridSize, -level));
   }
+  RereadSchedule best = cheapest.schedule;
   if (best.merged_fraction > 0) {
     const double spare_fraction = limits.retained_fraction - (1 - best.get_withheld_fraction());
     best.lookahead_step_count +=

@@ -226,10 +226,13 @@ TEST(CostModelTest, ChoosesTheFastestRouteAtEveryRatioOfDataToMemory) {
     if (random() % 2 == 0) cluster.shape.sorted_fraction = 1.0025 - draw_between(0.01, 1);
     const SortScenario scenario{.compression_ratio = random() % 4 == 0 ? 2.0 : 1.0,
                                 .network_oversubscription = random() % 4 == 0 ? draw_between(1, 8) : 1};
-    const double seconds = cluster.predict(scenario).seconds();
+    const pb::Prediction chosen = cluster.predict(scenario);
     for (const pb::ExchangeRoute route : {pb::ExchangeRoute::direct, pb::ExchangeRoute::deferred}) {
       cluster.shape.exchange_route = route;
-      EXPECT_LE(seconds, 1.002 * cluster.predict(scenario).seconds()) << "trial=" << trial << " route=" << route;
+      const pb::Prediction forced = cluster.predict(scenario);
+      EXPECT_LE(chosen.seconds(), 1.002 * forced.seconds()) << "trial=" << trial << "\n"
+                                                            << chosen.ShortDebugString() << "\n"
+                                                            << forced.ShortDebugString();
     }
   }
 }
