@@ -156,9 +156,8 @@ SortPlan plan_route(std::span<const pb::NodeHardware> nodes, const SortShape& sh
   const double coordination_seconds = kCoordinationSeconds + kCoordinationSecondsPerNode * node_count;
   const RoundPrediction round =
       shape.record_count > 0 ? predict_round(nodes, shape, scenario, route) : RoundPrediction{};
-  // If the first pass brings all records into memory, an exchange beside the merge would only take memory.
-  if (route == pb::ExchangeRoute::deferred && shape.exchange_route != route && round.work.exchange.exchange == 1 &&
-      round.work.exchange.spill == 0) {
+  // If the first pass sends all records, an exchange beside the merge would only take memory.
+  if (route == pb::ExchangeRoute::deferred && shape.exchange_route != route && round.work.exchange.exchange == 1) {
     return plan_route(nodes, shape, scenario, pb::ExchangeRoute::direct);
   }
 

@@ -78,17 +78,18 @@ std::size_t choose_request_bytes(const DiskSummary& disks, std::size_t usable_by
 }
 
 // Beside a merge, chunk buffers displace records, so an extent passes through a few small ones. A round that only
-// spills reuses their memory for its stripes.
+// spills reuses their memory for its stripes, which suffices unless its extents have several requests.
 void choose_chunks(std::size_t disk_count, std::size_t arena_bytes, const RoundShape& shape,
                    PipelineSettings& settings) {
+  const std::size_t extent_bytes =
+      std::max(settings.request_bytes, shape.bytes_per_member / disk_count / kMinExtentsPerDisk);
+  const bool is_streamed = shape.may_reread || 2 * extent_bytes >= 3 * settings.request_bytes;
   // A rebuilt chunk costs a seek in each of its sources.
-  std::size_t bytes = std::max({settings.request_bytes / (shape.may_reread ? kChunksPerRequest : 1),
+  std::size_t bytes = std::max({settings.request_bytes / (is_streamed ? kChunksPerRequest : 1),
                                 shape.has_rebuilt_input ? shape.input_unit_bytes : 0, kMinChunkBytes});
   // Reads cover whole checksum blocks, so an unaligned chunk does not continue the previous one.
   bytes = std::min(settings.request_bytes, round_up(bytes, std::lcm(shape.record_size, storage::kChecksumBlockSize)));
   settings.chunk_bytes = shape.record_size * storage::choose_aligned_record_count(shape.record_size, bytes);
-  const std::size_t extent_bytes =
-      std::max(settings.request_bytes, shape.bytes_per_member / disk_count / kMinExtentsPerDisk);
   settings.chunks_per_extent = (extent_bytes + settings.chunk_bytes / 2) / settings.chunk_bytes;
   // The second reader queues the continuation of the running read.
   settings.readers_per_disk = disk_count == 1 || settings.chunks_per_extent > 1 ? 2 : 1;
