@@ -53,11 +53,11 @@ void measure_balance(benchmark::State& state, const std::string& distribution) {
         generator, format, member_count, state.range(0) != 0 ? format.get_sort_key_size() : format.get_key_size());
     const sort::RangeTable table(format, {ranges.begin(), ranges.end()});
     std::vector<std::byte> records(kRecordsPerMember * kRecordSize);
-    std::vector<std::uint32_t> range_indexes(kRecordsPerMember);
+    std::vector<std::uint32_t> member_indexes(kRecordsPerMember);
     for (std::size_t member = 0; member < member_count; ++member) {
       generator.generate(member * kRecordsPerMember, records);
-      table.find_ranges(records.data(), member * kRecordsPerMember, range_indexes);
-      for (const std::uint32_t index : range_indexes) ++record_counts.at(index);
+      table.find_members(records.data(), member * kRecordsPerMember, member_indexes);
+      for (const std::uint32_t index : member_indexes) ++record_counts.at(index);
     }
   }
   state.counters["largest_to_mean"] = static_cast<double>(std::ranges::max(record_counts)) / kRecordsPerMember;

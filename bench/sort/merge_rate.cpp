@@ -78,7 +78,7 @@ void run_benchmark(const Options& options) {
   const MergeResult result = store.merge(sink, /*extra_memory_bytes=*/0, {});
   const double seconds = stopwatch.get_seconds();
   const double cpu_seconds = static_cast<double>(std::clock() - initial_cpu_time) / CLOCKS_PER_SEC;
-  if (result.output.tally != input_tally) throw ProofError("the output is not a permutation of the input");
+  if (result.outputs.front().tally != input_tally) throw ProofError("the output is not a permutation of the input");
 
   const double gigabytes = static_cast<double>(record_count * kRecordSize) / 1e9;
   fmt::print("verified: {} runs on disk, {:.2f} GB/s, {:.3f} CPU seconds per GB; busy seconds per GB:",

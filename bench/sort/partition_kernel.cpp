@@ -25,6 +25,7 @@ KeyRangeMessages make_equal_ranges(std::size_t range_count, std::size_t sent_per
   };
   for (std::size_t index = 0; index < range_count; ++index) {
     pb::KeyRange& range = *ranges.Add();
+    range.set_member_index(index);
     range.set_lower(make_bound(100 * index));
     range.set_upper(make_bound(100 * index + sent_percentage));
   }

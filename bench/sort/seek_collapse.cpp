@@ -64,7 +64,7 @@ void run_benchmark(const Options& options) {
   const MergeResult result = store.merge(sink, arena->get_free_bytes() / 100 * 99, {});
   const double seconds = stopwatch.get_seconds();
   std::filesystem::remove(emulation_file);
-  if (result.output.tally != input_tally) throw ProofError("the output is not a permutation of the input");
+  if (result.outputs.front().tally != input_tally) throw ProofError("the output is not a permutation of the input");
 
   const pb::DiskUsage usage = disks.get_disk(0).get_usage();
   const double read_mb = static_cast<double>(usage.bytes_read()) / 1e6;

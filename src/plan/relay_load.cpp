@@ -21,14 +21,13 @@ std::vector<double> estimate_relayed_records(const exchange::RelayTopology& topo
   for (std::uint32_t sender = 0; sender < summaries.size(); ++sender) {
     const pb::SampleSummary& summary = summaries[sender];
     std::string_view keys = summary.quantiles();
-    for (std::uint32_t receiver = 0; receiver < ranges.size() && !keys.empty(); ++receiver) {
-      if (sort::is_empty_range(ranges[receiver])) continue;
+    for (const pb::KeyRange& range : ranges) {
       double record_count = 0;
-      while (!keys.empty() && sort::is_below_upper_bound(keys.substr(0, summary.quantile_size()), ranges[receiver])) {
+      while (!keys.empty() && sort::is_below_upper_bound(keys.substr(0, summary.quantile_size()), range)) {
         record_count += summary.quantile_weight();
         keys.remove_prefix(summary.quantile_size());
       }
-      record_counts[topology.find_relay(sender, receiver)] += record_count;
+      record_counts[topology.find_relay(sender, range.member_index())] += record_count;
     }
   }
   return record_counts;

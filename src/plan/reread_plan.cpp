@@ -5,7 +5,7 @@
 #include <numeric>
 
 #include "plan/presorted_input.h"
-#include "plan/quantile_merger.h"
+#include "plan/range_cuts.h"
 #include "plan/splitters.h"
 #include "util/numeric.h"
 
@@ -24,28 +24,6 @@ constexpr double kMaxCoarseStepFraction = 1.0 / 6;
 constexpr double kMemoryMargin = 0.01;
 constexpr double kMaxClusteringMargin = 0.05;
 constexpr double kMinRetainedFraction = 1e-3;
-
-// Returns the shortest prefix of `key` that is above `previous_key`, plus two bytes for precision.
-std::string_view shorten_cut(std::string_view key, std::string_view previous_key) {
-  return key.substr(0, std::ranges::mismatch(key, previous_key).in1 - key.begin() + 3);
-}
-
-// Consumes the quantiles of `range`, which has `record_count` records.
-pb::RangeCuts cut_range(const pb::KeyRange& range, double record_count, const pb::RereadPlan& plan,
-                        QuantileMerger& merger) {
-  pb::RangeCuts cuts;
-  cuts.set_record_count(static_cast<std::uint64_t>(record_count));
-  std::string_view cut = range.lower();
-  double consumed_count = 0;
-  for (std::uint32_t step = 1; step <= plan.step_count(); ++step) {
-    consumed_count +=
-        merger.consume(range, record_count * sort::get_cut_fraction(step, plan.step_fraction()) - consumed_count);
-    if (merger.has_key_in(range)) cut = std::max(cut, shorten_cut(merger.get_key(), cut));
-    cuts.add_keys(std::string(cut));
-  }
-  merger.consume(range, HUGE_VAL);
-  return cuts;
-}
 
 // In multiples of the time to read the input.
 pb::RoundCosts get_costs(const pb::RereadPlan& plan) {
@@ -76,26 +54,12 @@ sort::RereadLimits make_reread_limits(const RangeComposition& range, double sort
                                                                                          kMinRetainedFraction))};
 }
 
-void set_cuts(std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> ranges,
-              std::span<const double> record_counts, pb::RereadPlan& plan) {
-  plan.clear_ranges();
-  QuantileMerger merger(summaries);
-  for (std::size_t index = 0; index < ranges.size(); ++index) {
-    if (sort::is_empty_range(ranges[index])) {
-      pb::RangeCuts& cuts = *plan.add_ranges();
-      while (cuts.keys_size() < static_cast<int>(plan.step_count())) cuts.add_keys(ranges[index].lower());
-    } else {
-      *plan.add_ranges() = cut_range(ranges[index], record_counts[index], plan, merger);
-    }
-  }
-}
-
 std::vector<double> estimate_presorted_counts(std::span<const pb::SampleSummary> summaries,
                                               std::span<const pb::KeyRange> ranges) {
   std::vector<pb::SampleSummary> parts;
   for (const pb::SampleSummary& summary : summaries)
     std::ranges::copy(summary.presorted_inputs(), std::back_inserter(parts));
-  return estimate_record_counts(parts, ranges);
+  return estimate_member_record_counts(parts, ranges, summaries.size());
 }
 
 // Returns the further part of memory that clustered input needs: the relative standard error of the size of a range.
@@ -131,19 +95,19 @@ sort::RereadSchedule predict_reread_schedule(const pb::RoundCosts& costs, const 
 
 pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> ranges,
                               const SortShape& shape) {
-  const std::vector<double> record_counts = estimate_record_counts(summaries, ranges);
+  const std::vector<double> record_counts = estimate_member_record_counts(summaries, ranges, summaries.size());
   const std::vector<double> presorted_counts = estimate_presorted_counts(summaries, ranges);
   std::vector<sort::RereadLimits> limits;
   std::vector<double> link_costs;
   const double total_count = std::reduce(record_counts.begin(), record_counts.end());
   double min_retained_fraction = HUGE_VAL;
-  for (std::size_t index = 0; index < ranges.size(); ++index) {
+  for (std::size_t index = 0; index < summaries.size(); ++index) {
     const double count = record_counts[index];
     const pb::MemberCapacity& capacity = summaries[index].capacity();
     const RangeComposition range{static_cast<double>(capacity.retained_bytes()) / (count * shape.record_size + 1),
                                  presorted_counts[index] / std::max(1.0, count)};
     if (range.presorted_fraction > 0) min_retained_fraction = std::min(min_retained_fraction, range.retained_fraction);
-    limits.push_back(make_reread_limits(range, total_count * shape.record_size, ranges.size()));
+    limits.push_back(make_reread_limits(range, total_count * shape.record_size, summaries.size()));
     const double link_rate = capacity.link_bytes_per_second();
     link_costs.push_back(link_rate > 0 ? capacity.disk_bytes_per_second() / link_rate : 0);
   }
@@ -178,7 +142,7 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
     for (int index = 0; index < plan.ranges_size(); ++index) {
       plan.mutable_ranges(index)->set_presorted_record_count(static_cast<std::uint64_t>(presorted_counts[index]));
     }
-    if (plan.ByteSizeLong() * ranges.size() <= kMaxTotalPlanBytes) return plan;
+    if (plan.ByteSizeLong() * summaries.size() <= kMaxTotalPlanBytes) return plan;
   }
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -19,19 +20,31 @@ inline constexpr std::uint64_t kMinStratumBytes = 256 * kKiB;
 // present summaries leave costs less time than more seeks would. `summaries` has one entry per member.
 std::uint32_t choose_sample_block_count(std::span<const pb::SampleSummary> summaries, std::size_t record_size);
 
-// Divides `unfinished_ranges` among the members, and returns one range per summary, for RoundUpdate.ranges.
-// `choose_sizes` gets the records in these ranges, and returns relative sizes for the members that are not scan-only.
-// Without it they are equal.
-// A member's range lies inside one unfinished range, and ranges that are not empty ascend with the member index.
-// `unfinished_ranges` must not be empty. If there are more unfinished ranges than members, the last ones are left for
-// another round. Unless `group_key_size` is zero, sort keys that are equal in so many bytes get one range.
-// Throws CorruptionError if a summary is malformed.
-std::vector<pb::KeyRange> select_ranges(
-    std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> unfinished_ranges,
-    const std::function<std::vector<double>(double record_count)>& choose_sizes = {}, std::size_t group_key_size = 0);
+struct RangeConstraints {
+  // Gets the records in all unfinished ranges, and returns relative sizes for the members that are not scan-only.
+  // Without it they are equal.
+  std::function<std::vector<double>(double record_count)> choose_sizes;
+  // Unless zero, sort keys that are equal in so many bytes get one range, and no continuation is divided.
+  std::size_t group_key_size = 0;
+  // By index of an unfinished range: the member whose partition it continues. That member keeps the range, or its
+  // start if it is far larger than the member's share.
+  std::map<std::size_t, std::uint32_t> continuing_member_indexes;
+  // The other records go to as few members as get about this many each, unless that needs more than there are.
+  double piece_record_count = 0;
+};
+
+// Divides the ascending `unfinished_ranges` among the members, which have one summary each, and returns
+// RoundUpdate.ranges. A member may get any number of them. Throws CorruptionError if a summary is malformed.
+std::vector<pb::KeyRange> select_ranges(std::span<const pb::SampleSummary> summaries,
+                                        std::span<const pb::KeyRange> unfinished_ranges,
+                                        const RangeConstraints& constraints = {});
 
 // Returns the number of records in each of `ranges`, which ascend unless they are empty, and cover the sample.
 std::vector<double> estimate_record_counts(std::span<const pb::SampleSummary> summaries,
                                            std::span<const pb::KeyRange> ranges);
+
+// Returns the sums of those for each of `member_count` members.
+std::vector<double> estimate_member_record_counts(std::span<const pb::SampleSummary> summaries,
+                                                  std::span<const pb::KeyRange> ranges, std::size_t member_count);
 
 }  // namespace pipesort::plan

@@ -26,9 +26,12 @@ std::vector<Extent> list_stripes(const pb::Partition& partition) {
   std::vector<Extent> extents;
   std::uint64_t remaining_count = count_records(partition);
   for (const std::uint32_t file_index : partition.stripe_file_indexes()) {
-    const std::uint64_t record_count = std::min(stripe_record_count, remaining_count);
-    if (file_index >= next_records.size() || record_count == 0 ||
-        record_count > partition.files(static_cast<int>(file_index)).record_count() - next_records[file_index]) {
+    const std::uint64_t file_record_count =
+        file_index < next_records.size()
+            ? partition.files(static_cast<int>(file_index)).record_count() - next_records[file_index]
+            : 0;
+    const std::uint64_t record_count = std::min(stripe_record_count, file_record_count);
+    if (record_count == 0) {
       throw CorruptionError("stripe index={} with stripe_record_count={} does not lie in file_index={}", extents.size(),
                             stripe_record_count, file_index);
     }
@@ -79,6 +82,25 @@ std::string find_home_worker(const pb::Partition& partition) {
 
 std::vector<Extent> list_extents(const pb::Partition& partition) {
   return partition.stripe_file_indexes().empty() ? list_whole_files(partition) : list_stripes(partition);
+}
+
+void append_partition(const pb::Partition& continuation, pb::Partition& partition) {
+  if (continuation.files().empty()) return;
+  if (partition.files().empty()) {
+    partition.set_stripe_record_count(continuation.stripe_record_count());
+    partition.set_first_key(continuation.first_key());
+  } else if (partition.stripe_record_count() != continuation.stripe_record_count()) {
+    throw CorruptionError("a partition with stripe_record_count={} cannot be continued with stripe_record_count={}",
+                          partition.stripe_record_count(), continuation.stripe_record_count());
+  }
+  for (auto key_index : continuation.key_indexes()) {
+    key_index.set_first_record(key_index.first_record() + count_records(partition));
+    partition.mutable_key_indexes()->Add(std::move(key_index));
+  }
+  for (const std::uint32_t file_index : continuation.stripe_file_indexes())
+    partition.add_stripe_file_indexes(partition.files_size() + file_index);
+  partition.mutable_files()->MergeFrom(continuation.files());
+  partition.set_last_key(continuation.last_key());
 }
 
 std::vector<FileOrdinals> list_file_ordinals(const pb::Manifest& manifest) {

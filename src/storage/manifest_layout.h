@@ -10,8 +10,8 @@
 
 namespace pipesort::storage {
 
-// Version 1 has no parity groups or key types, and is read as it is.
-inline constexpr std::uint32_t kManifestFormatVersion = 2;
+// Earlier versions are read as they are. docs/storage-format.md lists what each one lacks.
+inline constexpr std::uint32_t kManifestFormatVersion = 3;
 
 // Managed files have one checksum per block of this size.
 inline constexpr std::size_t kChecksumBlockSize = 16 * kKiB;
@@ -49,6 +49,10 @@ std::string find_home_worker(const pb::Partition& partition);
 
 // Returns the nonempty extents in order. Throws CorruptionError if the stripes do not tile the files.
 std::vector<Extent> list_extents(const pb::Partition& partition);
+
+// Continues the striped `partition` with the files, stripes and keys of `continuation`. Either may be empty. The tally
+// is left to the caller. Throws CorruptionError if their stripes differ in size.
+void append_partition(const pb::Partition& continuation, pb::Partition& partition);
 
 // Returns one entry per file, in the order of partitions and files. Throws like list_extents().
 std::vector<FileOrdinals> list_file_ordinals(const pb::Manifest& manifest);

@@ -49,6 +49,8 @@ struct WorkerContext {
   // Reports the task as succeeded, at once, while run() continues. A later exception turns the state into failed.
   // Thread-safe, and does not block.
   std::function<void()> report_success;
+  // Discards the unfinished files that peers have sent for a dataset. Thread-safe.
+  std::function<void(std::uint64_t dataset_id)> abort_incoming_writes;
   // Stores a new calibration, and reports it to the coordinator. Thread-safe.
   std::function<void(const pb::NodeHardware&)> store_hardware;
   // The same for only the rates of the link and the uplink, which it does not write to the disks.

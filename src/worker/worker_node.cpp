@@ -170,6 +170,7 @@ WorkerContext WorkerNode::create_context(Seconds failure_timeout) {
     has_new_hardware_ = true;
     link_.request_heartbeat();
   };
+  context.abort_incoming_writes = std::bind_front(&storage::PeerService::abort_writes, &peer_service_);
   context.store_hardware = std::bind_front(change_hardware, &HardwareStore::store_hardware);
   context.set_network_rates = std::bind_front(change_hardware, &HardwareStore::set_network_rates);
   return context;

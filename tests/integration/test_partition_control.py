@@ -133,4 +133,4 @@ def test_groups_and_bounds_hold_when_a_worker_is_lost(start_cluster):
     assert len(recovered_partitions) == 4
     status = cluster.run_json("sort", "input", "output", *GROUPED, "--partition-like", "recovered")
     assert list_partitions(cluster, "output") == recovered_partitions
-    assert status["recovery_round_count"] == 0 and "partitions_postponed" in status["counters"]
+    assert status["recovery_round_count"] == 0

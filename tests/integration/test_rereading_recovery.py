@@ -1,4 +1,4 @@
-"""A sort that reads its input again gives the fault-free output, by each of the three ways to recover a round."""
+"""A sort that reads its input again gives the fault-free output, wherever a loss ends its round."""
 
 from contextlib import ExitStack, closing
 
@@ -65,12 +65,11 @@ def count_partitions(cluster):
 
 
 def test_loss_early_in_the_first_pass_restarts_the_round(start_cluster):
-    # The choice follows the calibrated rates.
     cluster = start_small_cluster(start_cluster, disk_bandwidth=SLOW_BANDWIDTH)
     start_sort(cluster, pass_count=0)
     cluster.kill("worker", FAULTY_INDEX)
-    wait_for_event(cluster, "round_abandoned")
-    assert "files_adopted" not in finish_sort(cluster)
+    wait_for_event(cluster, "member_lost")
+    assert finish_sort(cluster)["round_truncated"] == 1
     assert count_partitions(cluster) == WORKER_COUNT - 1
 
 
@@ -85,11 +84,12 @@ def test_loss_early_in_the_first_pass_restarts_the_round(start_cluster):
 def test_loss_in_the_second_pass_costs_only_the_lost_range(cluster, fault, protection):
     start_sort(cluster, SECOND_PASS, protection=protection)
     getattr(cluster, fault)("worker", FAULTY_INDEX)
-    wait_for_event(cluster, "files_adopted")
+    wait_for_event(cluster, "round_truncated")
     counters = finish_sort(cluster)
-    assert counters["bytes_reread"] > 0 and counters["duplicates_dropped"] > 0
+    assert counters["bytes_reread"] > 0 and "finished_ranges_lost" not in counters
     assert "task_failed" not in counters
-    assert count_partitions(cluster) == 2 * (WORKER_COUNT - 1)
+    # Each survivor has its own partition and a piece of the lost range. Those of worker 0 adjoin, and form one.
+    assert count_partitions(cluster) == 2 * (WORKER_COUNT - 1) - 1
     assert_output_is_protected(cluster, protection)
 
 
@@ -102,8 +102,7 @@ def test_partition_in_the_second_pass_evicts_one_worker(cluster):
         with network.block((FAULTY_INDEX, 2), (2, FAULTY_INDEX)):
             counters = finish_sort(cluster)
     assert counters["member_evicted"] == 1
-    # After the time to find the broken link, going on and starting over are predicted to take about equally long.
-    assert counters.get("files_adopted", 0) + counters.get("round_abandoned", 0) == 1
+    assert counters["round_truncated"] == 1
 
 
 def test_replica_that_is_corrupted_after_its_first_read_is_not_used(cluster):
@@ -116,7 +115,7 @@ def test_replica_that_is_corrupted_after_its_first_read_is_not_used(cluster):
             assert corrupt_file(location["path"])
     cluster.throttle_workers(SLOW_BANDWIDTH)
     counters = finish_sort(cluster)
-    assert counters["bad_replica"] == 1 and counters["files_adopted"] == 1
+    assert counters["bad_replica"] == 1 and counters["round_truncated"] == 1
 
 
 def test_imported_file_that_changes_with_the_same_timestamps_after_its_first_read_fails_the_job(cluster):

@@ -71,17 +71,16 @@ def test_records_larger_than_a_batch(start_cluster):
     finish_sort(cluster, records, record_size)
 
 
-@pytest.mark.parametrize("phase, lost_range_count", [("exchange", 2), ("merge", 0)])
-def test_killed_relay_costs_only_the_unsealed_ranges_of_its_group(cluster, phase, lost_range_count):
+@pytest.mark.parametrize("phase, truncation_count", [("exchange", 1), ("merge", 0)])
+def test_killed_relay_truncates_only_unsealed_ranges(cluster, phase, truncation_count):
     start_sort(cluster, phase)
     cluster.kill("worker", FAULTY_INDEX)
     counters = finish_sort(cluster)
     assert counters["recovery_round"] == 1
-    assert counters.get("relay_lost", 0) == lost_range_count
-    assert "unsealed_members_removed" not in counters
+    assert counters.get("round_truncated", 0) == truncation_count
 
 
-def test_lost_group_costs_no_range_of_another_group(cluster):
+def test_lost_group_costs_one_round(cluster):
     for index in range(WORKER_COUNT):
         cluster.configure("worker", index, failure_domain=f"host-{index // 3}")
         cluster.kill("worker", index)
@@ -91,7 +90,7 @@ def test_lost_group_costs_no_range_of_another_group(cluster):
         cluster.kill("worker", index)
     counters = finish_sort(cluster)
     assert counters["recovery_round"] == 1
-    assert not {"relay_lost", "unsealed_members_removed"} & set(counters)
+    assert counters["round_truncated"] == 1
 
 
 def test_relay_that_resumes_after_its_timeout_adds_nothing(cluster):
@@ -100,7 +99,7 @@ def test_relay_that_resumes_after_its_timeout_adds_nothing(cluster):
     departures = {"member_lost", "member_evicted"}
     cluster.wait_for_status(JOB_ID, lambda status: departures & set(status["counters"]), "the worker leaves the round")
     cluster.resume("worker", FAULTY_INDEX)
-    assert finish_sort(cluster)["relay_lost"] == 2
+    assert finish_sort(cluster)["round_truncated"] == 1
 
 
 @pytest.mark.parametrize("phase", ["exchange", "merge"])
@@ -114,7 +113,7 @@ def test_every_group_loses_a_relay_and_the_leader_restarts(cluster):
     start_sort(cluster, "exchange", input_replica_count=3)
     for index in (FAULTY_INDEX, WORKER_COUNT - 1):
         cluster.kill("worker", index)
-    cluster.wait_for_status(JOB_ID, lambda status: "files_adopted" in status["counters"], "files are adopted")
+    cluster.wait_for_status(JOB_ID, lambda status: "round_truncated" in status["counters"], "the round ends")
     cluster.kill("coordinator", 0)
     cluster.start_process("coordinator", 0)
     assert finish_sort(cluster)["recovery_round"] >= 1

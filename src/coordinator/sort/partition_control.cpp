@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
+#include "coordinator/sort/finished_output.h"
 #include "record/order_checker.h"
 #include "sort/partition/key_range.h"
 #include "storage/manifest_layout.h"
@@ -129,38 +129,38 @@ PartitionControl resolve_partition_control(const pb::SortRequest& request, const
 
 PartitionAssignment assign_partitions(const PartitionControl& control, const pb::SortProgress& progress,
                                       const std::vector<const WorkerInfo*>& receivers) {
-  std::set<std::string_view> finished_bounds;
-  for (const pb::FinishedRange& finished : progress.finished_ranges()) finished_bounds.insert(finished.range().lower());
-  std::set<std::string> receiver_names;
-  for (const WorkerInfo* worker : receivers) receiver_names.insert(worker->name);
+  std::map<std::string_view, std::uint32_t> receiver_indexes;
+  for (const WorkerInfo* worker : receivers) receiver_indexes.emplace(worker->name, receiver_indexes.size());
+  const UnfinishedRanges unfinished = find_unfinished_ranges(progress);
 
   PartitionAssignment assignment;
-  std::set<std::string> idle_names = receiver_names;
-  std::map<std::size_t, std::string> workers_by_partition;
+  std::vector<std::size_t> partition_counts(receivers.size());
   std::vector<std::size_t> indexes_without_holder;
-  for (std::size_t index = 0; index < control.partitions.size(); ++index) {
-    const PrescribedPartition& partition = control.partitions[index];
-    if (sort::is_empty_range(partition.range) || finished_bounds.contains(partition.range.lower())) continue;
-    ++assignment.postponed_count;
+  std::size_t index = 0;
+  for (const PrescribedPartition& partition : control.partitions) {
+    while (index < unfinished.ranges.size() &&
+           !sort::is_below_upper_bound(partition.range.lower(), unfinished.ranges[index]))
+      ++index;
+    if (index == unfinished.ranges.size()) break;
+    const std::string& lower = std::max(partition.range.lower(), unfinished.ranges[index].lower());
+    if (!sort::is_below_upper_bound(lower, partition.range)) continue;
+    const std::vector<std::string> workers =
+        lower == partition.range.lower() ? partition.workers : std::vector{unfinished.continuing_workers.at(index)};
     const auto holder =
-        std::ranges::find_if(partition.workers, [&](const std::string& name) { return receiver_names.contains(name); });
-    if (holder == partition.workers.end()) {
-      indexes_without_holder.push_back(index);
-    } else if (idle_names.erase(*holder) > 0) {
-      workers_by_partition[index] = *holder;
+        std::ranges::find_if(workers, [&](const std::string& name) { return receiver_indexes.contains(name); });
+    if (holder != workers.begin()) ++assignment.moved_count;
+    pb::KeyRange& range = assignment.ranges.emplace_back(sort::make_key_range(lower, partition.range.upper()));
+    if (holder == workers.end()) {
+      indexes_without_holder.push_back(assignment.ranges.size() - 1);
+    } else {
+      range.set_member_index(receiver_indexes.at(*holder));
+      ++partition_counts[range.member_index()];
     }
   }
-  for (const std::size_t index : indexes_without_holder) {
-    if (idle_names.empty()) break;
-    const auto name = std::next(idle_names.begin(), static_cast<std::ptrdiff_t>(index % idle_names.size()));
-    workers_by_partition[index] = idle_names.extract(name).value();
-  }
-  for (const auto& [index, worker] : workers_by_partition) {
-    const PrescribedPartition& partition = control.partitions[index];
-    assignment.workers.push_back(worker);
-    assignment.ranges.push_back(partition.range);
-    if (!partition.workers.empty() && partition.workers.front() != worker) ++assignment.moved_count;
-    --assignment.postponed_count;
+  for (const std::size_t range_index : indexes_without_holder) {
+    const auto count = std::ranges::min_element(partition_counts);
+    assignment.ranges[range_index].set_member_index(count - partition_counts.begin());
+    ++*count;
   }
   return assignment;
 }

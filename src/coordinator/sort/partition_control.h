@@ -36,17 +36,16 @@ struct PartitionControl {
 PartitionControl resolve_partition_control(const pb::SortRequest& request, const record::SortKeyFormat& format,
                                            const ManifestLookup& get_manifest);
 
-// The prescribed partitions of one round, in key order. A member merges one at most.
+// The prescribed partitions of one round, in key order.
 struct PartitionAssignment {
-  std::vector<std::string> workers;
+  // Their member indexes are indexes in the receivers.
   std::vector<pb::KeyRange> ranges;
-  // Those whose first holder is not a receiver.
+  // Those that start on another worker than their first holder.
   std::size_t moved_count = 0;
-  // Those that are left for a later round.
-  std::size_t postponed_count = 0;
 };
 
-// Gives each unfinished partition to the first of its holders that is among `receivers`, or else to an idle receiver.
+// Gives the rest of a truncated partition to its worker, which must be among `receivers`. Each other unfinished
+// partition goes to the first of its holders that is among them, or else to a receiver with the fewest.
 PartitionAssignment assign_partitions(const PartitionControl& control, const pb::SortProgress& progress,
                                       const std::vector<const WorkerInfo*>& receivers);
 

@@ -3,13 +3,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/sort/finished_output.h"
+#include "coordinator/sort/round_planner.h"
 #include "coordinator/sort/unique_keys.h"
 #include "net/transport/address.h"
 #include "plan/presorted_input.h"
+#include "plan/quantile_merger.h"
 #include "plan/range_sizes.h"
 #include "plan/relay_load.h"
 #include "plan/reread_plan.h"
 #include "plan/splitters.h"
+#include "sort/partition/key_range.h"
 #include "util/units.h"
 
 namespace pipesort::coordinator {
@@ -17,6 +21,23 @@ namespace {
 
 // Planned sizes leave the rest of max_output_record_count for sampling error.
 constexpr double kPlannedSizeLimit = 0.9;
+// A lost range is divided among at most this many members, each of which then has 3% more to merge. More pieces would
+// only add small partitions.
+constexpr double kMaxPiecesPerRange = 33;
+
+// Unlike SortShape::presorted_fraction, it does not count the sorted records that are rebuilt from parity.
+double estimate_presorted_fraction(std::span<const pb::SampleSummary> summaries) {
+  const auto count_records = [](const pb::SampleSummary& summary) {
+    return static_cast<double>(plan::get_quantile_count(summary)) * summary.quantile_weight();
+  };
+  double presorted_count = 0;
+  double other_count = 0;
+  for (const pb::SampleSummary& summary : summaries) {
+    other_count += count_records(summary);
+    for (const pb::SampleSummary& part : summary.presorted_inputs()) presorted_count += count_records(part);
+  }
+  return presorted_count / std::max(1.0, presorted_count + other_count);
+}
 
 }  // namespace
 
@@ -38,7 +59,7 @@ RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec, c
   for (const std::uint32_t index : plan_.scan_only_member_indexes()) summaries[index].set_is_scan_only(true);
   const std::vector<pb::KeyRange> ranges = choose_ranges(summaries, spec, workers);
   if (control_.is_active()) {
-    const std::vector<double> record_counts = plan::estimate_record_counts(summaries, ranges);
+    const std::vector<double> record_counts = plan::estimate_member_record_counts(summaries, ranges, summaries.size());
     const auto largest = std::ranges::max_element(record_counts);
     if (const auto count = static_cast<std::uint64_t>(*largest); count > spec.max_output_record_count()) {
       refuse_range(largest - record_counts.begin(), count);
@@ -68,21 +89,36 @@ void RangeSelector::refuse_range(std::uint32_t member_index, std::optional<std::
 
 std::vector<pb::KeyRange> RangeSelector::choose_ranges(std::span<const pb::SampleSummary> summaries,
                                                        const pb::RoundSpec& spec, const WorkerMap& workers) const {
+  if (spec.unfinished_ranges().empty()) return {sort::make_key_range("\xff", "\xff")};
   if (!plan_.prescribed_ranges().empty()) return {plan_.prescribed_ranges().begin(), plan_.prescribed_ranges().end()};
   const std::vector<pb::KeyRange> unfinished_ranges(spec.unfinished_ranges().begin(), spec.unfinished_ranges().end());
+  const double mean_count =
+      static_cast<double>(shape_.record_count) / (plan_.members_size() - plan_.scan_only_member_indexes_size());
+  const double max_count = kPlannedSizeLimit * static_cast<double>(spec.max_output_record_count());
   std::vector<pb::SampleSummary> weighed_summaries;
   if (spec.may_reread() && shape_.presorted_fraction > 0) {
-    const double mean_count =
-        static_cast<double>(shape_.record_count) / (plan_.members_size() - plan_.scan_only_member_indexes_size());
     weighed_summaries =
-        plan::weigh_by_disk_time(summaries, shape_.presorted_fraction,
-                                 kPlannedSizeLimit * static_cast<double>(spec.max_output_record_count()) / mean_count);
+        plan::weigh_by_disk_time(summaries, estimate_presorted_fraction(summaries), max_count / mean_count);
     summaries = weighed_summaries;
   }
   return plan::select_ranges(
       summaries, unfinished_ranges,
-      [&](double record_count) { return choose_sizes(summaries, spec, workers, record_count); },
-      control_.group_key_size);
+      {.choose_sizes = [&](double record_count) { return choose_sizes(summaries, spec, workers, record_count); },
+       .group_key_size = control_.group_key_size,
+       .continuing_member_indexes = find_continuing_members(),
+       .piece_record_count = std::min(mean_count / kMaxPiecesPerRange, max_count / 2)});
+}
+
+std::map<std::size_t, std::uint32_t> RangeSelector::find_continuing_members() const {
+  std::map<std::string_view, std::uint32_t> receiver_indexes;
+  for (const std::uint32_t index : list_receiver_indexes(plan_))
+    receiver_indexes[plan_.members(static_cast<int>(index)).worker()] = index;
+  std::map<std::size_t, std::uint32_t> member_indexes;
+  for (const auto& [range_index, worker] : find_unfinished_ranges(progress_).continuing_workers) {
+    if (const auto entry = receiver_indexes.find(worker); entry != receiver_indexes.end())
+      member_indexes[range_index] = entry->second;
+  }
+  return member_indexes;
 }
 
 std::vector<double> RangeSelector::choose_sizes(std::span<const pb::SampleSummary> summaries, const pb::RoundSpec& spec,

@@ -23,8 +23,11 @@ class RangeSelector {
   };
 
   // The arguments must outlive the object.
-  RangeSelector(const SortParameters& parameters, pb::RoundPlan& plan)
-      : shape_(parameters.shape), control_(parameters.partition_control), plan_(plan) {}
+  RangeSelector(const SortParameters& parameters, pb::SortProgress& progress)
+      : shape_(parameters.shape),
+        control_(parameters.partition_control),
+        progress_(progress),
+        plan_(*progress.mutable_round()) {}
 
   // Ignores a summary of an earlier stage.
   void add_summary(std::uint32_t member_index, const pb::SampleSummary& summary);
@@ -42,11 +45,13 @@ class RangeSelector {
  private:
   std::vector<pb::KeyRange> choose_ranges(std::span<const pb::SampleSummary> summaries, const pb::RoundSpec& spec,
                                           const WorkerMap& workers) const;
+  std::map<std::size_t, std::uint32_t> find_continuing_members() const;
   std::vector<double> choose_sizes(std::span<const pb::SampleSummary> summaries, const pb::RoundSpec& spec,
                                    const WorkerMap& workers, double record_count) const;
 
   const plan::SortShape& shape_;
   const PartitionControl& control_;
+  const pb::SortProgress& progress_;
   pb::RoundPlan& plan_;
   std::map<std::uint32_t, pb::SampleSummary> summaries_;
   std::uint32_t stage_ = 0;

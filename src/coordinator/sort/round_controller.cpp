@@ -24,7 +24,7 @@ RoundController::RoundController(ResumableJobContext& context, const SortParamet
                handle_report(index, report);
                on_change();
              }),
-      range_selector_(parameters, plan_),
+      range_selector_(parameters, progress),
       fault_detector_(context, parameters, progress, members_),
       parity_(context, progress, members_, on_change) {}
 
@@ -40,7 +40,7 @@ void RoundController::start(const std::vector<pb::KeyRange>& unfinished_ranges, 
                                                        group_indexes.size(), std::ranges::max(group_indexes) + 1));
   }
   read_advisor_.update_advice();
-  tasks_.start(std::move(spec));
+  tasks_.start(std::move(spec), list_worker_outputs(progress_));
 }
 
 void RoundController::handle_report(std::uint32_t index, const pb::TaskReport& report) {
@@ -76,7 +76,7 @@ void RoundController::record_bypassed_replicas(std::uint32_t index, const pb::Ro
   }
 }
 
-// One overflow may come from a poor sample or from resent records.
+// One overflow may come from a poor sample.
 void RoundController::check_range_overflow(std::uint32_t index) {
   if (!parameters_.partition_control.is_active()) return;
   if (progress_.first_overflow_round() == 0) progress_.set_first_overflow_round(progress_.round_count());
@@ -152,6 +152,13 @@ void RoundController::offload_output() {
 
 void RoundController::remove_faulty_members() {
   for (const std::uint32_t index : fault_detector_.take_faulty_members()) members_.remove_member(index);
+  truncate();
+}
+
+void RoundController::suspend() {
+  is_suspended_ = !has_ranges();
+  if (!has_ranges() || plan_.is_truncated()) return;
+  progress_.set_suspended_round_count(progress_.suspended_round_count() + 1);
   truncate();
 }
 

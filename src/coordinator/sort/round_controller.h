@@ -27,11 +27,15 @@ class RoundController {
   void handle_tick();
   // Ends the exchange of a round that has ranges. Each member finishes what lies below its last complete cut.
   void truncate();
+  // Ends the round early for another job.
+  void suspend();
   // The owner releases these tasks. Destruction does not, because a new leader may continue them.
   std::vector<TaskId> list_task_ids() const { return tasks_.list_task_ids(); }
 
-  // The round ends before its ranges are chosen, because a member was lost or a relay would be overloaded.
-  bool is_aborted() const { return is_aborted_ || needs_direct_exchange_; }
+  // The round ends before its ranges are chosen, because a member was lost, a relay would be overloaded, or
+  // it is suspended.
+  bool is_aborted() const { return is_aborted_ || needs_direct_exchange_ || is_suspended_; }
+  bool is_suspended() const { return is_suspended_; }
   bool needs_direct_exchange() const { return needs_direct_exchange_; }
   // Every active member has reported its result, and its parity.
   bool is_finished() const { return has_ranges() && members_.has_all_results() && parity_.is_finished(); }
@@ -59,6 +63,7 @@ class RoundController {
   FaultDetector fault_detector_;
   RoundParity parity_;
   bool is_aborted_ = false;
+  bool is_suspended_ = false;
   bool needs_direct_exchange_ = false;
 };
 

@@ -145,15 +145,11 @@ pb::OutputCandidate make_candidate(std::span<const DiskLocation> locations) {
 
 }  // namespace
 
-pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults,
-                         std::span<const std::string> first_members) {
+pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults) {
   const MemberChooser chooser(parameters, membership, faults);
   pb::RoundPlan plan;
   std::map<std::string, std::uint32_t> member_indexes;
-  std::vector<std::string> names(first_members.begin(), first_members.end());
-  std::ranges::copy(chooser.choose_members(), std::back_inserter(names));
-  for (const std::string& name : names) {
-    if (member_indexes.contains(name)) continue;
+  for (const std::string& name : chooser.choose_members()) {
     const WorkerInfo& worker = membership.get_workers().at(name);
     member_indexes[name] = plan.members_size();
     pb::RoundMember& member = *plan.add_members();
@@ -227,7 +223,8 @@ std::vector<std::uint32_t> plan_relay_groups(const pb::RoundPlan& plan) {
 }
 
 const pb::Replica& get_replica_on(const pb::DataFile& file, const std::string& worker) {
-  return *std::ranges::find(file.replicas(), worker, &pb::Replica::worker);
+  const auto replica = std::ranges::find(file.replicas(), worker, &pb::Replica::worker);
+  return replica != file.replicas().end() ? *replica : pb::Replica::default_instance();
 }
 
 void assign_owners(const SortParameters& parameters, std::span<const std::size_t> file_indexes,

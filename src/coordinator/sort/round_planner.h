@@ -15,9 +15,8 @@ using WorkerFaultMap = google::protobuf::Map<std::string, pb::WorkerFaults>;
 //
 // A worker is left out, unless it holds the only usable replica of some file, if it is draining, has no control
 // connection, is slow, was evicted earlier in the job, or keeps crashing. One whose tasks keep failing scans its files
-// but gets no range. The members begin with `first_members`, which must be members of the plan without that argument.
-pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults,
-                         std::span<const std::string> first_members = {});
+// but gets no range.
+pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& membership, const WorkerFaultMap& faults);
 
 // Keeps output off `full_disks`. A receiver that has no other disk becomes scan-only; at least one must have.
 void exclude_full_disks(const DiskIdSet& full_disks, const WorkerMap& workers, pb::RoundPlan& plan);
@@ -32,7 +31,8 @@ std::vector<const WorkerInfo*> list_receivers(const pb::RoundPlan& plan, const W
 // Returns the group index of each member in a two-hop exchange.
 std::vector<std::uint32_t> plan_relay_groups(const pb::RoundPlan& plan);
 
-// Returns the replica of `file` on `worker`, which must have one.
+// Returns the replica of `file` on `worker`. It is empty if a repair has moved it since an earlier leader planned the
+// round.
 const pb::Replica& get_replica_on(const pb::DataFile& file, const std::string& worker);
 
 // Gives each file in `file_indexes` to one of its `candidates`, which are members and not empty, so that the disks have

@@ -17,7 +17,8 @@ RoundTasks::RoundTasks(ResumableJobContext& context, const SortParameters& param
       advisor_(advisor),
       on_report_(std::move(on_report)) {}
 
-void RoundTasks::start(pb::RoundSpec spec) {
+void RoundTasks::start(pb::RoundSpec spec, std::map<std::string, WorkerOutput> worker_outputs) {
+  worker_outputs_ = std::move(worker_outputs);
   spec_.set_job_id(context_.get_job_id());
   *spec_.mutable_round() = std::move(spec);
   *spec_.mutable_round()->mutable_read_advice() = advisor_.get_common_advice();
@@ -50,6 +51,9 @@ void RoundTasks::add_task(std::uint32_t index, std::function<pb::TaskSpec&()> bu
 pb::TaskSpec& RoundTasks::build_spec(std::uint32_t index) {
   pb::RoundSpec& spec = *spec_.mutable_round();
   spec.set_member_index(index);
+  const WorkerOutput& output = worker_outputs_[members_.get_name(index)];
+  spec.mutable_finished_file_ids()->Assign(output.finished_file_ids.begin(), output.finished_file_ids.end());
+  spec.set_stripe_record_count(output.stripe_record_count);
   spec.clear_input_files();
   for (const int file_index : members_.get_file_indexes(index)) {
     *spec.add_input_files() = make_input_file(parameters_.files[file_index], plan_.files(file_index), members_);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "coordinator/core/resumable_job_context.h"
+#include "coordinator/sort/finished_output.h"
 #include "coordinator/sort/read_advisor.h"
 #include "storage/parity/sources.h"
 
@@ -19,7 +20,7 @@ class RoundTasks {
              const RoundMembers& members, const ReadAdvisor& advisor, ReportCallback on_report);
 
   // `spec` has the fields that all members share.
-  void start(pb::RoundSpec spec);
+  void start(pb::RoundSpec spec, std::map<std::string, WorkerOutput> worker_outputs);
   // Takes over the tasks that an earlier leader has started.
   void resume();
   // Empty after resume().
@@ -47,6 +48,7 @@ class RoundTasks {
   const RoundMembers& members_;
   const ReadAdvisor& advisor_;
   const ReportCallback on_report_;
+  std::map<std::string, WorkerOutput> worker_outputs_;
   // By member index.
   std::vector<std::vector<pb::OutputCandidate>> output_candidates_;
   // Reused for all members, because copying the lists of members and ranges for each takes quadratic time.

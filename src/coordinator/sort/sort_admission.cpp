@@ -297,7 +297,7 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
       local_shape && ledger.get_space_factor(job_id, get_requirement(*local_shape)) >= 1) {
     shape = *local_shape;
   }
-  const plan::SpaceReservation reservation = compute_reservation(shape, receivers);
+  const plan::SpaceReservation reservation = compute_reservation(unfinished_shape, receivers);
   admission.requirement = get_requirement(shape);
   const double factor = std::min(ledger.get_space_factor(job_id, admission.requirement), kMaxSpaceFactor);
   const auto usable_bytes = static_cast<std::uint64_t>(factor * static_cast<double>(reservation.bytes));

@@ -21,6 +21,15 @@ SortParameters resolve_parameters(const pb::SortRequest& request, const JobConte
                                  progress);
 }
 
+// An admitted sort is not refused for lack of its margins.
+SpaceRequirement limit_to_available_space(SpaceRequirement requirement, const JobContext& context) {
+  const double factor = std::min(1.0, context.get_space_ledger().get_space_factor(context.get_job_id(), requirement));
+  for (auto& [worker, disk_bytes] : requirement) {
+    for (std::uint64_t& bytes : disk_bytes) bytes = static_cast<std::uint64_t>(factor * static_cast<double>(bytes));
+  }
+  return requirement;
+}
+
 }  // namespace
 
 SortJob::SortJob(const pb::SortRequest& request, ResumableJobContext& context, pb::SortProgress progress)
@@ -66,6 +75,13 @@ void SortJob::handle_tick() {
   forecast_.update_estimate();
 }
 
+bool SortJob::suspend() {
+  if (!round_) return true;
+  round_->suspend();
+  handle_round_change();
+  return true;
+}
+
 void SortJob::handle_round_change() {
   if (round_->is_aborted() || round_->is_finished()) {
     end_round();
@@ -77,7 +93,7 @@ void SortJob::handle_round_change() {
   const bool has_ranges = round_->has_ranges();
   const pb::RoundProgress::Phase phase =
       has_ranges ? std::max(pb::RoundProgress::exchange, round_->get_members().get_phase()) : pb::RoundProgress::sample;
-  const bool is_recovery = count_recovery_rounds(progress_.round_count() + (has_ranges ? 0 : 1)) > 0;
+  const bool is_recovery = progress_.round_count() > (has_ranges ? 1 : 0);
   context_.set_phase((is_recovery ? "recovery_" : "") + pb::RoundProgress::Phase_Name(phase));
 }
 
@@ -87,18 +103,15 @@ void SortJob::end_round() {
     context_.add_event("relay_overloaded", "the round starts again with a direct exchange");
     parameters_.shape.exchange_route = pb::ExchangeRoute::direct;
     progress_.clear_round();
+  } else if (round_->is_suspended()) {
+    progress_.clear_round();
   } else if (round_->is_aborted()) {
     context_.add_event("round_restarted", "a member left before the ranges were chosen");
     ++aborted_round_count_;
     progress_.clear_round();
   } else {
-    if (progress_.round().is_partial() && progress_.round().lost_member_indexes().empty()) {
-      progress_.set_partial_round_count(progress_.partial_round_count() + 1);
-    }
     add_round_results(round_->get_members(), parameters_, progress_);
     remove_ranges_with_lost_keys();
-    // A cut may lie inside a group.
-    if (parameters_.partition_control.is_active()) remove_finished_ranges(progress_, &pb::FinishedRange::is_truncated);
     // The workers keep the results for a new leader until this commit.
     context_.commit_progress(progress_);
   }
@@ -108,24 +121,25 @@ void SortJob::end_round() {
 }
 
 void SortJob::remove_ranges_with_lost_keys() {
-  if (!list_unfinished_ranges(progress_).empty()) return;
+  if (!find_unfinished_ranges(progress_).ranges.empty()) return;
   const std::vector<int> indexes =
       find_ranges_with_lost_keys(parameters_.key, parameters_.unique, progress_.finished_ranges());
   if (indexes.empty()) return;
   progress_.set_last_fault(
       fmt::format("range_count={} have not kept a record of a key that their bounds divide", indexes.size()));
   context_.add_event("divided_key_lost", progress_.last_fault());
-  for (auto index = indexes.rbegin(); index != indexes.rend(); ++index)
-    progress_.mutable_finished_ranges()->DeleteSubrange(*index, 1);
+  remove_finished_partitions(progress_, [&](const pb::FinishedRange& finished) {
+    return std::ranges::any_of(indexes, [&](int index) { return &progress_.finished_ranges(index) == &finished; });
+  });
 }
 
+// Unreachable output with parity is rebuilt before the commit, which is faster than a round and needs no input.
 bool SortJob::is_output_complete() const {
-  if (!progress_.has_input_tally() || !list_unfinished_ranges(progress_).empty()) return false;
-  // PreCommit rebuilds what parity covers.
-  return parameters_.shape.has_output_parity ||
-         std::ranges::none_of(progress_.finished_ranges(), [this](const pb::FinishedRange& finished) {
-           return is_range_unreachable(finished, context_.get_workers());
-         });
+  const auto is_unreachable = [this](const pb::FinishedRange& finished) {
+    return is_range_unreachable(finished, context_.get_workers());
+  };
+  return progress_.has_input_tally() && find_unfinished_ranges(progress_).ranges.empty() &&
+         (parameters_.shape.has_output_parity || std::ranges::none_of(progress_.finished_ranges(), is_unreachable));
 }
 
 void SortJob::choose_next_step() {
@@ -145,8 +159,7 @@ void SortJob::choose_next_step() {
     wait_for_workers(*precondition);
   } else {
     wait_start_seconds_.reset();
-    remove_ranges_to_redo();
-    start_round();
+    if (context_.try_acquire_budget()) start_round();
   }
 }
 
@@ -154,6 +167,7 @@ void SortJob::wait_for_workers(const UnmetPrecondition& precondition) {
   if (!precondition.is_transient) throw Error(ErrorCode::kFailed, "{}", precondition.description);
   if (!wait_start_seconds_) {
     wait_start_seconds_ = context_.get_seconds();
+    context_.release_budget();
     context_.set_phase("waiting_for_input");
     context_.add_event("input_wait", precondition.description);
     forecast_.update_estimate();
@@ -165,23 +179,19 @@ void SortJob::wait_for_workers(const UnmetPrecondition& precondition) {
   }
 }
 
-void SortJob::remove_ranges_to_redo() {
-  const int lost_count = remove_finished_ranges(progress_, [this](const pb::FinishedRange& finished) {
-    return is_range_unreachable(finished, context_.get_workers());
-  });
-  if (lost_count > 0) {
-    context_.add_event("finished_ranges_lost", fmt::format("range_count={} have no usable replica", lost_count));
-  }
-  if (!list_unfinished_ranges(progress_).empty()) return;
-  context_.add_event("tally_rescan", "no round has scanned each record exactly once, so the smallest range is redone");
-  FinishedRanges& ranges = *progress_.mutable_finished_ranges();
-  ranges.erase(std::ranges::min_element(
-      ranges, {}, [](const pb::FinishedRange& finished) { return finished.partition().tally().record_count(); }));
+// A cut may lie inside a group, so no other worker may continue it.
+void SortJob::discard_orphaned_prefixes(const pb::RoundPlan& plan) {
+  if (!parameters_.partition_control.is_active()) return;
+  const int range_count = remove_orphaned_prefixes(list_receivers(plan, context_.get_workers()), progress_);
+  if (range_count == 0) return;
+  context_.add_event(
+      "finished_ranges_lost",
+      fmt::format("range_count={} end inside a partition that their worker cannot continue", range_count));
 }
 
 void SortJob::start_round() {
   const std::uint32_t max_round_count = context_.get_options().max_round_count;
-  if (count_recovery_rounds(progress_.round_count() + 1) >= max_round_count + progress_.slow_round_count() ||
+  if (progress_.round_count() - progress_.suspended_round_count() >= max_round_count + progress_.slow_round_count() ||
       aborted_round_count_ >= kAbortedRoundsPerRound * max_round_count) {
     context_.add_event("round_limit_reached", fmt::format("max_round_count={}", max_round_count));
     throw Error(ErrorCode::kFailed,
@@ -189,13 +199,13 @@ void SortJob::start_round() {
                 progress_.round_count(), aborted_round_count_, progress_.last_fault());
   }
   update_avoided_workers(context_, parameters_, progress_);
+  const int finished_count = progress_.finished_ranges_size();
+  if (const int count = remove_lost_partitions(context_.get_workers(), parameters_.shape.record_size, progress_);
+      count > 0) {
+    context_.add_event("finished_ranges_lost", fmt::format("range_count={} have no usable replica", count));
+  }
   pb::RoundPlan plan = plan_round(parameters_, context_.get_membership(), progress_.worker_faults());
   const std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
-  if (const int range_count = remove_truncated_ranges(receivers.size(), progress_); range_count > 0) {
-    context_.add_event(
-        "truncated_ranges_discarded",
-        fmt::format("range_count={} would leave member_count={} unequal parts", range_count, receivers.size()));
-  }
   const SortAdmission admission = plan_admission(parameters_, receivers, context_.get_space_ledger(),
                                                  context_.get_job_id(), count_finished_records(progress_));
   exclude_full_disks(admission.full_disks, context_.get_workers(), plan);
@@ -204,15 +214,18 @@ void SortJob::start_round() {
     context_.add_event("full_disks_skipped", fmt::format("disk_count={} get no output, among them worker {} disk {}",
                                                          admission.full_disks.size(), worker, disk_index));
   }
-  const std::vector<pb::KeyRange> unfinished_ranges = parameters_.partition_control.partitions.empty()
-                                                          ? list_unfinished_ranges(progress_)
-                                                          : prescribe_ranges(admission.full_disks, plan);
-  // The first reservation includes a recovery round.
+  discard_orphaned_prefixes(plan);
+  // The members delete the files of the removed ranges, which a new leader therefore must not count on.
+  if (progress_.finished_ranges_size() < finished_count) context_.commit_progress(progress_);
+  prescribe_ranges(plan);
+  const std::vector<pb::KeyRange> unfinished_ranges = find_unfinished_ranges(progress_).ranges;
   if (progress_.round_count() == 0) {
     context_.reserve_space(admission.requirement);
     uneven_input_ = describe_uneven_input(parameters_, context_.get_workers());
     if (!uneven_input_.empty()) context_.add_event("uneven_input", uneven_input_);
-  } else if (count_recovery_rounds(progress_.round_count() + 1) > 0) {
+  } else {
+    context_.reserve_space(limit_to_available_space(admission.requirement, context_));
+    if (unfinished_ranges.empty()) context_.add_event("tally_rescan", "no round has scanned each record exactly once");
     context_.add_event("recovery_round",
                        fmt::format("round {} redoes range_count={} on member_count={}", progress_.round_count() + 1,
                                    unfinished_ranges.size(), plan.members_size()));
@@ -227,33 +240,17 @@ void SortJob::start_round() {
   handle_round_change();
 }
 
-std::vector<pb::KeyRange> SortJob::prescribe_ranges(const DiskIdSet& full_disks, pb::RoundPlan& plan) {
-  const WorkerMap& workers = context_.get_workers();
-  PartitionAssignment assignment =
-      assign_partitions(parameters_.partition_control, progress_, list_receivers(plan, workers));
-  if (assignment.moved_count > 0) {
-    context_.add_event("partitions_moved",
-                       fmt::format("partition_count={} go to other workers than in dataset {}, because those cannot "
-                                   "take output",
-                                   assignment.moved_count, request_.partition_like()));
-  }
-  if (assignment.postponed_count > 0) {
-    context_.add_event("partitions_postponed",
-                       fmt::format("partition_count={} need a further round, because a worker merges one in each",
-                                   assignment.postponed_count));
-  }
-  // Ranges have to ascend with the member index.
-  plan = plan_round(parameters_, context_.get_membership(), progress_.worker_faults(), assignment.workers);
-  exclude_full_disks(full_disks, workers, plan);
-  plan.set_is_partial(assignment.postponed_count > 0);
-  plan.mutable_prescribed_ranges()->Add(assignment.ranges.begin(), assignment.ranges.end());
-  while (plan.prescribed_ranges_size() < plan.members_size())
-    *plan.add_prescribed_ranges() = sort::make_key_range("\xff", "\xff");
-  return std::move(assignment.ranges);
-}
-
-std::uint32_t SortJob::count_recovery_rounds(std::uint32_t round_count) const {
-  return subtract_saturating(round_count, 1 + progress_.partial_round_count());
+void SortJob::prescribe_ranges(pb::RoundPlan& plan) {
+  const PartitionAssignment assignment =
+      assign_partitions(parameters_.partition_control, progress_, list_receivers(plan, context_.get_workers()));
+  const std::vector<std::uint32_t> receiver_indexes = list_receiver_indexes(plan);
+  for (const pb::KeyRange& range : assignment.ranges)
+    (*plan.add_prescribed_ranges() = range).set_member_index(receiver_indexes[range.member_index()]);
+  if (assignment.moved_count == 0) return;
+  context_.add_event(
+      "partitions_moved",
+      fmt::format("partition_count={} go to other workers than in dataset {}, because those cannot take output",
+                  assignment.moved_count, request_.partition_like()));
 }
 
 void SortJob::start_commit() {
@@ -284,7 +281,7 @@ void SortJob::handle_pre_commit(PreCommitResult result) {
     return;
   }
   std::ranges::sort(result.lost_file_ids);
-  const int lost_count = remove_finished_ranges(progress_, [&](const pb::FinishedRange& finished) {
+  const int lost_count = remove_finished_partitions(progress_, [&](const pb::FinishedRange& finished) {
     return std::ranges::any_of(finished.partition().files(), [&](const pb::DataFile& file) {
       return std::ranges::binary_search(result.lost_file_ids, file.id());
     });
@@ -304,7 +301,7 @@ void SortJob::fill_status(pb::JobStatus& status) const {
     status.set_checksum(record::Tally::from_message(progress_.input_tally()).format_checksum());
   }
   const std::uint32_t started_count = progress_.round_count() + (round_ && !round_->has_ranges() ? 1 : 0);
-  status.set_recovery_round_count(count_recovery_rounds(started_count));
+  status.set_recovery_round_count(subtract_saturating(started_count, 1U));
   fill_sort_progress(progress_, round_ ? &round_->get_members() : nullptr, status);
   for (const pb::ParityGroup& group : progress_.parity_groups()) {
     for (const pb::DataFile& file : group.files()) {

@@ -18,6 +18,7 @@ class SortJob final : public Job {
   void start() override;
   pb::Prediction predict_time() const override;
   void handle_tick() override;
+  bool suspend() override;
   void fill_status(pb::JobStatus& status) const override;
 
  private:
@@ -30,12 +31,9 @@ class SortJob final : public Job {
   void choose_next_step();
   bool is_output_complete() const;
   void wait_for_workers(const UnmetPrecondition& precondition);
-  void remove_ranges_to_redo();
+  void discard_orphaned_prefixes(const pb::RoundPlan& plan);
   void start_round();
-  // Replaces `plan` with one that has prescribed_ranges, and returns those that are not empty.
-  std::vector<pb::KeyRange> prescribe_ranges(const DiskIdSet& full_disks, pb::RoundPlan& plan);
-  // Returns the number of recovery rounds among the first `round_count` rounds.
-  std::uint32_t count_recovery_rounds(std::uint32_t round_count) const;
+  void prescribe_ranges(pb::RoundPlan& plan);
 
   void start_commit();
   void handle_pre_commit(PreCommitResult result);

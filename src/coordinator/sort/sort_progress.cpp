@@ -41,75 +41,20 @@ void update_input_tally(const RoundMembers& members, const SortParameters& param
 
 void add_round_results(const RoundMembers& members, const SortParameters& parameters, pb::SortProgress& progress) {
   update_input_tally(members, parameters, progress);
-  progress.clear_unfinished_member_count();
   for (std::uint32_t index = 0; index < members.get_count(); ++index) {
     const std::optional<pb::RoundResult>& result = members.get_result(index);
-    pb::KeyRange range = progress.round().ranges(static_cast<int>(index));
-    const bool is_whole = result && !result->is_range_incomplete() && result->range_upper_bound().empty();
-    if (!is_whole && !sort::is_empty_range(range)) {
-      progress.set_unfinished_member_count(progress.unfinished_member_count() + 1);
-    }
     if (!result) continue;
     add_statistics(*result, (*progress.mutable_node_statistics())[members.get_name(index)]);
     progress.set_fetched_bytes(progress.fetched_bytes() + result->fetched_bytes());
-    progress.set_duplicate_record_count(progress.duplicate_record_count() + result->duplicate_record_count());
     progress.set_reread_bytes(progress.reread_bytes() + result->reread_bytes());
     progress.set_shared_read_bytes(progress.shared_read_bytes() + result->shared_read_bytes());
-    if (!result->range_upper_bound().empty()) range.set_upper(result->range_upper_bound());
-    if (sort::is_empty_range(range) || result->is_range_incomplete()) continue;
-    pb::FinishedRange& finished = *progress.add_finished_ranges();
-    finished.set_worker(members.get_name(index));
-    *finished.mutable_range() = std::move(range);
-    finished.set_is_truncated(!is_whole);
-    *finished.mutable_partition() = result->partition();
-    finished.set_first_sort_key(result->first_sort_key());
-    finished.set_last_sort_key(result->last_sort_key());
-    *finished.mutable_dropped() = result->dropped();
+    for (const pb::FinishedRange& finished : result->finished_ranges())
+      (*progress.add_finished_ranges() = finished).set_worker(members.get_name(index));
   }
   FinishedRanges& ranges = *progress.mutable_finished_ranges();
   std::sort(ranges.pointer_begin(), ranges.pointer_end(),
             [](const auto* left, const auto* right) { return left->range().lower() < right->range().lower(); });
   progress.clear_round();
-}
-
-bool is_range_unreachable(const pb::FinishedRange& finished, const WorkerMap& workers) {
-  return std::ranges::any_of(finished.partition().files(), [&](const pb::DataFile& file) {
-    return std::ranges::none_of(
-        file.replicas(), [&](const pb::Replica& replica) { return is_replica_usable(workers, file.id(), replica); });
-  });
-}
-
-int remove_finished_ranges(pb::SortProgress& progress, const std::function<bool(const pb::FinishedRange&)>& is_lost) {
-  FinishedRanges& ranges = *progress.mutable_finished_ranges();
-  const int previous_count = ranges.size();
-  ranges.erase(std::remove_if(ranges.begin(), ranges.end(), is_lost), ranges.end());
-  return previous_count - ranges.size();
-}
-
-int remove_truncated_ranges(std::size_t receiver_count, pb::SortProgress& progress) {
-  if (receiver_count >= progress.unfinished_member_count()) return 0;
-  FinishedRanges& ranges = *progress.mutable_finished_ranges();
-  const int previous_count = ranges.size();
-  for (int index = previous_count - 1; index >= 0; --index) {
-    const bool is_rest_finished =
-        index + 1 < ranges.size() && ranges[index + 1].range().lower() == ranges[index].range().upper();
-    if (ranges[index].is_truncated() && !is_rest_finished) ranges.DeleteSubrange(index, 1);
-  }
-  return previous_count - ranges.size();
-}
-
-std::uint64_t count_finished_records(const pb::SortProgress& progress) {
-  std::uint64_t record_count = 0;
-  for (const pb::FinishedRange& finished : progress.finished_ranges()) {
-    record_count += finished.partition().tally().record_count() + finished.dropped().tally().record_count();
-  }
-  return record_count;
-}
-
-std::vector<pb::KeyRange> list_unfinished_ranges(const pb::SortProgress& progress) {
-  std::vector<pb::KeyRange> ranges;
-  for (const pb::FinishedRange& finished : progress.finished_ranges()) ranges.push_back(finished.range());
-  return find_missing_ranges(ranges);
 }
 
 void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* members, pb::JobStatus& status) {
@@ -125,9 +70,8 @@ void fill_sort_progress(const pb::SortProgress& progress, const RoundMembers* me
   }
 
   for (const auto& [kind, count] :
-       {std::pair("bytes_fetched", progress.fetched_bytes()),
-        std::pair("duplicates_dropped", progress.duplicate_record_count()),
-        std::pair("bytes_reread", progress.reread_bytes()), std::pair("bytes_shared", progress.shared_read_bytes())}) {
+       {std::pair("bytes_fetched", progress.fetched_bytes()), std::pair("bytes_reread", progress.reread_bytes()),
+        std::pair("bytes_shared", progress.shared_read_bytes())}) {
     if (count > 0) (*status.mutable_counters())[kind] = count;
   }
 

@@ -39,23 +39,23 @@ void check_order(const SortParameters& parameters, const pb::FinishedRange& prev
   throw ProofError("proof failed: the first record of range {} does not follow the previous record", index);
 }
 
-}  // namespace
-
-std::vector<pb::KeyRange> find_missing_ranges(std::span<const pb::KeyRange> ranges) {
-  std::vector<pb::KeyRange> missing_ranges;
-  std::string_view position;
-  bool has_reached_end = false;
-  for (const pb::KeyRange& range : ranges) {
-    if (has_reached_end || range.lower() < position || !sort::is_below_upper_bound(range.lower(), range)) {
-      throw ProofError("range {} of {} is empty or overlaps its predecessor", &range - ranges.data(), ranges.size());
-    }
-    if (position < range.lower()) missing_ranges.push_back(sort::make_key_range(position, range.lower()));
-    position = range.upper();
-    has_reached_end = position.empty();
+// Joins each range with its continuations, and leaves out the empty results.
+void add_partitions(const FinishedRanges& ranges, pb::Manifest& manifest) {
+  pb::Partition partition;
+  record::Tally tally;
+  for (int index = 0; index < ranges.size(); ++index) {
+    storage::append_partition(ranges[index].partition(), partition);
+    tally += record::Tally::from_message(ranges[index].partition().tally());
+    if (tally.record_count == 0 || (index + 1 < ranges.size() && is_continuation(ranges[index], ranges[index + 1])))
+      continue;
+    // The hash refers to the ordinals of the input, which the output does not keep.
+    tally.ordinal_hash = 0;
+    *partition.mutable_tally() = std::exchange(tally, {}).to_message();
+    *manifest.add_partitions() = std::exchange(partition, {});
   }
-  if (!has_reached_end) missing_ranges.push_back(sort::make_key_range(position, ""));
-  return missing_ranges;
 }
+
+}  // namespace
 
 std::optional<record::Tally> find_input_tally(std::span<const pb::RoundResult* const> results,
                                               std::uint64_t record_count) {
@@ -106,9 +106,6 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
     if (finished.partition().tally().record_count() == 0) continue;
     if (previous != nullptr) check_order(parameters, *previous, finished, ranges.size() - 1);
     previous = &finished;
-    pb::Partition& partition = *manifest.add_partitions() = finished.partition();
-    // The hash refers to the ordinals of the input, which the output does not keep.
-    partition.mutable_tally()->clear_ordinal_hash();
   }
   if (const std::size_t missing_count = find_missing_ranges(ranges).size(); missing_count > 0) {
     throw ProofError("proof failed: the output lacks range_count={} parts of the key space", missing_count);
@@ -120,6 +117,7 @@ pb::Manifest prove_output(const SortParameters& parameters, const FinishedRanges
   check_same_tally(dropped_tally.record_count > 0 ? "the output with the dropped records" : "the output",
                    record::Tally(output_tally) += dropped_tally, "the input", input_tally);
 
+  add_partitions(finished_ranges, manifest);
   pb::DatasetHeader& header = *manifest.mutable_header();
   header.set_record_size(parameters.shape.record_size);
   *header.mutable_tally() = output_tally.to_message();

@@ -4,16 +4,12 @@
 #include <span>
 #include <vector>
 
+#include "coordinator/sort/finished_output.h"
 #include "coordinator/sort/sort_admission.h"
 #include "proto/catalog.pb.h"
 #include "record/tally.h"
 
 namespace pipesort::coordinator {
-
-using FinishedRanges = google::protobuf::RepeatedPtrField<pb::FinishedRange>;
-
-// Returns the parts of the key space that `ranges` do not cover. Throws ProofError unless they ascend without overlap.
-std::vector<pb::KeyRange> find_missing_ranges(std::span<const pb::KeyRange> ranges);
 
 // Returns the sum of the scan tallies if `results` cover each of the `record_count` input records exactly once.
 std::optional<record::Tally> find_input_tally(std::span<const pb::RoundResult* const> results,

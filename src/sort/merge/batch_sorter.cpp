@@ -12,32 +12,25 @@ BatchReport BatchSorter::sort_batch(std::span<const Bytes> pages, const std::sto
     sorter_.add(page);
   }
   RecordPointers records = sorter_.sort();
-  BatchReport report{.duplicate_record_count = sorter_.take_duplicate_count()};
+  if (!records.empty() && limit_.get().admits(records.front())) {
+    throw ProofError("the record with ordinal={} has arrived after its step was complete",
+                     record::load_ordinal(records.front() + context_.format.get_record_size()));
+  }
+  BatchReport report;
   // A batch that is large relative to the pool becomes several runs.
-  while (!(records = drop_late_records(records, report)).empty()) {
+  while (!records.empty()) {
     const std::size_t count = std::min(records.size(), context_.batch_page_count * layout.records_per_page);
     const Stopwatch stopwatch;
     free_pages_ = spiller_.acquire_pages(count, stop);
     report.memory_wait_seconds += stopwatch.get_seconds();
-    if (free_pages_.empty()) {
-      drop_late_records(records, report);
-      break;
-    }
-    // The limit may have risen during the wait. The merge cannot pass its present value before add_run().
-    const RecordPointers run_records = drop_late_records(records.first(count), report);
-    builder_.append(run_records, *this);
+    if (free_pages_.empty()) break;
+    builder_.append(records.first(count), *this);
     builder_.flush(*this);
     free_pages_.clear();
-    spiller_.add_run(std::exchange(run_, {}), run_records.size());
+    spiller_.add_run(std::exchange(run_, {}), count);
     records = records.subspan(count);
   }
   return report;
-}
-
-RecordPointers BatchSorter::drop_late_records(RecordPointers records, BatchReport& report) const {
-  const std::size_t late_count = limit_.get().count_admitted(records);
-  report.duplicate_record_count += late_count;
-  return records.subspan(late_count);
 }
 
 Buffer BatchSorter::acquire_page(const std::byte* /*first_record*/) {

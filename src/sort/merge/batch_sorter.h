@@ -9,7 +9,6 @@
 namespace pipesort::sort {
 
 struct BatchReport {
-  std::uint64_t duplicate_record_count = 0;
   double memory_wait_seconds = 0;
 };
 
@@ -28,7 +27,6 @@ class BatchSorter final : private BlockSink {
   BatchReport sort_batch(std::span<const Bytes> pages, const std::stop_token& stop);
 
  private:
-  RecordPointers drop_late_records(RecordPointers records, BatchReport& report) const;
   Buffer acquire_page(const std::byte* first_record) override;
   void add_block(Block block) override;
 

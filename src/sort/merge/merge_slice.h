@@ -41,8 +41,6 @@ class MergeSlice {
   // Frees the pages that the slice has used up, as soon as all earlier slices have been released too.
   void release_pages() { used_pages_.reset(); }
 
-  std::uint64_t take_duplicate_count() { return sorter_.take_duplicate_count(); }
-
  private:
   friend class RunMerger;
 

@@ -18,7 +18,7 @@ class OutputSink {
  public:
   virtual ~OutputSink() = default;
 
-  // Returns the number of records in every stripe but the last. Positive and constant.
+  // Returns the number of records in every stripe but the last of a range. Positive and constant.
   virtual std::size_t get_stripe_record_count() const = 0;
 
   // Returns the size of the blocks whose CRC-32 the sink needs, or zero if it needs none. Constant.
@@ -30,6 +30,9 @@ class OutputSink {
   // Takes the next stripe in key order. Its size() is a positive multiple of the record size. `block_crcs` has
   // the CRC-32 of most of its blocks. Must not wait for a disk.
   virtual void submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& stop) = 0;
+
+  // The stripes of a key range have all been submitted.
+  virtual void end_range() {}
 
   // Reports merged records that no stripe will hold. Calls may run at once.
   virtual void count_dropped_records(std::uint64_t /*record_count*/) {}

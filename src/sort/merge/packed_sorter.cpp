@@ -91,7 +91,6 @@ std::optional<PackedOrder> PackedSorter::resolve_ties(const PackedOrder& order, 
   }
   tie_sorter_.add(free_bytes.first(tied_count * tagged_size));
   const RecordPointers tied_records = tie_sorter_.sort();
-  const std::size_t sorted_count = untied_count + tied_records.size();
   for (std::size_t remaining_count = tied_records.size(); remaining_count > 0; --remaining_count) {
     const std::uint64_t entry = scratch[(tied_records[remaining_count - 1] - free_bytes.data()) / tagged_size];
     for (; untied_count > 0 && entries[untied_count - 1] > entry; --untied_count) {
@@ -99,7 +98,7 @@ std::optional<PackedOrder> PackedSorter::resolve_ties(const PackedOrder& order, 
     }
     entries[untied_count - 1 + remaining_count] = entry;
   }
-  return PackedOrder{&packing_, order.records, entries.first(sorted_count), mask};
+  return order;
 }
 
 }  // namespace pipesort::sort

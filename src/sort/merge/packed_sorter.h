@@ -11,7 +11,7 @@ namespace pipesort::sort {
 class PackedSorter {
  public:
   // The arguments must outlive the sorter. It keeps all its data in `buffer`, which needs 8-byte alignment and
-  // kSliceBytesPerPackedRecord for each record. `tie_sorter` orders and deduplicates the records whose prefixes tie.
+  // kSliceBytesPerPackedRecord for each record. `tie_sorter` orders the records whose prefixes tie.
   PackedSorter(const RecordPacking& packing, MutableBytes buffer, RecordSorter& tie_sorter)
       : packing_(packing), buffer_(buffer), tie_sorter_(tie_sorter) {}
 

@@ -4,14 +4,13 @@
 
 namespace pipesort::sort {
 
-ParallelMerge::ParallelMerge(const SortContext& context, Spiller& spiller, OutputSink& sink,
-                             const UniqueOptions& unique)
-    : context_(context),
-      spiller_(spiller),
-      sink_(sink),
-      writer_(context.format, sink,
-              unique.mode == pb::keep_all ? record::EqualKeys::kAllowed : record::EqualKeys::kForbidden) {
-  if (unique.mode != pb::keep_all) unique_filter_.emplace(context.format, unique);
+void ParallelMerge::start_range(const UniqueOptions& unique) {
+  const bool keeps_all = unique.mode == pb::keep_all;
+  writer_ = std::make_unique<OutputWriter>(context_.format, sink_,
+                                           keeps_all ? record::EqualKeys::kAllowed : record::EqualKeys::kForbidden);
+  if (!keeps_all) unique_filter_.emplace(context_.format, unique);
+  const MutexLock lock(output_mutex_);
+  reserved_record_count_ = 0;
 }
 
 void ParallelMerge::merge_below(const MergeLimit& limit, const std::stop_token& stop) {
@@ -38,15 +37,16 @@ void ParallelMerge::merge_below(const MergeLimit& limit, const std::stop_token& 
   spiller_.return_runs(std::move(runs));
 }
 
-MergeReport ParallelMerge::finish(const MergeLimit& limit, const std::stop_token& stop) {
+OutputSummary ParallelMerge::finish_range(const MergeLimit& limit, const std::stop_token& stop) {
   if (unique_filter_) {
     const MutexLock lock(output_mutex_);
     OutputTimes times;
     write_selection(reserved_record_count_, unique_filter_->finish(limit), times, stop);
   }
-  report_.output = writer_.finish(stop);
-  if (unique_filter_) report_.output.dropped = unique_filter_->get_dropped_records();
-  return report_;
+  OutputSummary output = writer_->finish(stop);
+  if (unique_filter_) output.dropped = unique_filter_->get_dropped_records();
+  sink_.end_range();
+  return output;
 }
 
 void ParallelMerge::merge_slices(RunMerger& merger, const Prefetcher& prefetcher, std::size_t thread_index,
@@ -65,13 +65,12 @@ void ParallelMerge::merge_slices(RunMerger& merger, const Prefetcher& prefetcher
       const SortedRecords records = slice.sort();
       sort_seconds += stopwatch.get_seconds();
       const auto count_records = [&] { return records.size(); };
-      writer_.write(reserve_output(*slice_index, count_records, stop), records, times, stop);
+      writer_->write(reserve_output(*slice_index, count_records, stop), records, times, stop);
     }
     slice.release_pages();
     spiller_.report_merge_progress(prefetcher.get_held_page_count());
   }
   const MutexLock lock(cut_mutex_);
-  report_.duplicate_record_count += slice.take_duplicate_count();
   report_.merge_seconds += sort_seconds + times.copy_seconds;
   report_.check_seconds += times.check_seconds;
   report_.sink_wait_seconds += times.sink_wait_seconds;
@@ -89,7 +88,7 @@ std::optional<std::uint64_t> ParallelMerge::cut_slice(RunMerger& merger, MergeSl
   return cut_slice_count_++;
 }
 
-// Returns the output index of a slice's first record. It is known once all earlier slices have dropped their repeats.
+// Returns the output index of a slice's first record. It is known once all earlier slices have been filtered.
 // `count_records` is called in the order of the slices.
 std::uint64_t ParallelMerge::reserve_output(std::uint64_t slice_index,
                                             const std::function<std::size_t()>& count_records,
@@ -107,9 +106,9 @@ void ParallelMerge::write_selection(std::uint64_t first_index, const UniqueFilte
                                     OutputTimes& times, const std::stop_token& stop) {
   if (!selection.carried_record.empty()) {
     const std::byte* const record = selection.carried_record.data();
-    writer_.write(first_index++, SortedRecords(RecordPointers(&record, 1)), times, stop);
+    writer_->write(first_index++, SortedRecords(RecordPointers(&record, 1)), times, stop);
   }
-  writer_.write(first_index, SortedRecords(selection.records), times, stop);
+  writer_->write(first_index, SortedRecords(selection.records), times, stop);
   sink_.count_dropped_records(selection.dropped_tally.record_count);
 }
 

@@ -9,8 +9,6 @@ namespace pipesort::sort {
 
 // Times are sums over the threads.
 struct MergeReport {
-  OutputSummary output;
-  std::uint64_t duplicate_record_count = 0;
   // Without the two waits and check_seconds.
   double merge_seconds = 0;
   double check_seconds = 0;
@@ -25,13 +23,19 @@ struct MergeReport {
 class ParallelMerge {
  public:
   // The arguments must outlive the merge.
-  ParallelMerge(const SortContext& context, Spiller& spiller, OutputSink& sink, const UniqueOptions& unique);
+  ParallelMerge(const SortContext& context, Spiller& spiller, OutputSink& sink)
+      : context_(context), spiller_(spiller), sink_(sink) {}
+
+  // Starts the output of unique.range.
+  void start_range(const UniqueOptions& unique);
 
   // Borrows all runs, moves their records below `limit` to the output, and returns the rest to the spiller.
   void merge_below(const MergeLimit& limit, const std::stop_token& stop);
 
-  // Submits the last stripe. Call it once, with the highest limit that the merge has reached.
-  MergeReport finish(const MergeLimit& limit, const std::stop_token& stop);
+  // Submits the last stripe of the range. `limit` is the highest that the merge has reached.
+  OutputSummary finish_range(const MergeLimit& limit, const std::stop_token& stop);
+
+  const MergeReport& get_report() const { return report_; }
 
  private:
   void merge_slices(RunMerger& merger, const Prefetcher& prefetcher, std::size_t thread_index,
@@ -45,7 +49,7 @@ class ParallelMerge {
   const SortContext& context_;
   Spiller& spiller_;
   OutputSink& sink_;
-  OutputWriter writer_;
+  std::unique_ptr<OutputWriter> writer_;
   // It joins the slices under output_mutex_.
   std::optional<UniqueFilter> unique_filter_;
 

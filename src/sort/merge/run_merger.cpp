@@ -39,17 +39,9 @@ void RunMerger::cut_slice(MergeSlice& slice) {
   prefetch_cursors();
   std::optional<Pivot> bound;
   while (can_extend(slice)) {
-    const std::size_t index = tree_.get_winner_index();
-    const Cursor& cursor = cursors_[index];
-    // A pivot equal to the bound of the last slice was left for this one. Every record before it has been taken.
-    if (!bound && !last_bound_.empty() &&
-        context_.format.compare_tagged(get_pivot_record(index), last_bound_.data()) == 0) {
-      slice.sorter_.drop_duplicate(last_bound_.data(), get_pivot_record(index));
-      cursor.block->position = cursor.pivot_end;
-    } else {
-      bound = cursor.pivot;
-      take_records(*cursor.block, cursor.pivot_end, slice);
-    }
+    const Cursor& cursor = cursors_[tree_.get_winner_index()];
+    bound = cursor.pivot;
+    take_records(*cursor.block, cursor.pivot_end, slice);
     advance_winner(slice);
   }
   if (!is_winner_below_limit()) {

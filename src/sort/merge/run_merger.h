@@ -13,7 +13,7 @@ namespace pipesort::sort {
 
 // Merges runs in slices: consecutive key ranges that fit in the CPU cache. A loser tree over every n-th record of each
 // run, its pivot, finds the end of a slice, and the vectorized sorter orders its records; see journal/merge-kernel.md.
-// Repeated sort keys are dropped. The merger removes records from the runs, and what it leaves can be merged later.
+// The merger removes records from the runs, and what it leaves can be merged later.
 // Not thread-safe.
 //
 // The pool must have StoreGeometry::get_merge_reserve() free pages.

@@ -57,7 +57,6 @@ class RunStore::Implementation {
     const BatchReport report = sorter->sort_batch(pages, stop);
     const MutexLock lock(mutex_);
     idle_sorters_.push_back(std::move(sorter));
-    batch_totals_.duplicate_record_count += report.duplicate_record_count;
     batch_totals_.memory_wait_seconds += report.memory_wait_seconds;
     batch_seconds_ += stopwatch.get_seconds();
   }
@@ -76,23 +75,16 @@ class RunStore::Implementation {
   }
 
   MergeResult merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop,
-                    const UniqueOptions& unique) try {
+                    const MergeOptions& options) try {
     context_.pool->grow(extra_memory_bytes / context_.layout.page_size, stop);
-    ParallelMerge merge(context_, spiller_, sink, unique);
-    MergeLimit reached(context_.format, {});
-    while (std::optional<MergeLimit> limit = limit_.wait_until_above(reached, stop)) {
-      merge.merge_below(*limit, stop);
-      reached = std::move(*limit);
-    }
+    ParallelMerge merge(context_, spiller_, sink);
+    std::vector<OutputSummary> outputs = merge_ranges(merge, options, stop);
     const SpillStatistics spill = spiller_.finish();
-    const MergeReport report = merge.finish(reached, stop);
     const MutexLock lock(mutex_);
-    return {.output = report.output,
-            .duplicate_record_count =
-                batch_totals_.duplicate_record_count + spill.duplicate_record_count + report.duplicate_record_count,
+    return {.outputs = std::move(outputs),
             .run_count = spill.run_count,
             .spilled_bytes = get_progress_bytes(),
-            .stage_times = make_stage_times(spill, report)};
+            .stage_times = make_stage_times(spill, merge.get_report())};
   } catch (...) {
     spiller_.report_merge_error(std::current_exception());
     throw;
@@ -107,6 +99,26 @@ class RunStore::Implementation {
   }
 
  private:
+  std::vector<OutputSummary> merge_ranges(ParallelMerge& merge, const MergeOptions& options,
+                                          const std::stop_token& stop) {
+    std::vector<OutputSummary> outputs;
+    MergeLimit reached(context_.format, {});
+    for (const pb::KeyRange& range : options.ranges) {
+      const MergeLimit end = &range == &options.ranges.back() ? MergeLimit::make_infinite(context_.format)
+                                                              : MergeLimit(context_.format, range.upper());
+      merge.start_range({options.unique, range});
+      while (end.is_above(reached)) {
+        const std::optional<MergeLimit> limit = limit_.wait_until_above(reached, stop);
+        if (!limit) break;
+        reached = limit->is_above(end) ? end : *limit;
+        merge.merge_below(reached, stop);
+      }
+      outputs.push_back(merge.finish_range(reached, stop));
+      if (end.is_above(reached)) break;
+    }
+    return outputs;
+  }
+
   std::unique_ptr<BatchSorter> take_idle_sorter() {
     const MutexLock lock(mutex_);
     if (idle_sorters_.empty()) return std::make_unique<BatchSorter>(context_, spiller_, limit_);
@@ -146,8 +158,8 @@ void RunStore::add_batch(std::span<const Bytes> pages, const std::stop_token& st
 }
 
 MergeResult RunStore::merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop,
-                            const UniqueOptions& unique) {
-  return implementation_->merge(sink, extra_memory_bytes, stop, unique);
+                            const MergeOptions& options) {
+  return implementation_->merge(sink, extra_memory_bytes, stop, options);
 }
 
 void RunStore::set_expected_record_count(std::uint64_t record_count) {

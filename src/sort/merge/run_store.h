@@ -19,9 +19,15 @@ class DiskSet;
 
 namespace pipesort::sort {
 
+struct MergeOptions {
+  pb::UniqueMode unique = pb::keep_all;
+  // At least one. They ascend, and contain all records. Each starts a new stripe.
+  std::vector<pb::KeyRange> ranges{1};
+};
+
 struct MergeResult {
-  OutputSummary output;
-  std::uint64_t duplicate_record_count = 0;
+  // One for each range, up to the one in which the merge has ended.
+  std::vector<OutputSummary> outputs;
   // Runs written to disk, and their stored bytes. Both include intermediate merges.
   std::uint32_t run_count = 0;
   std::uint64_t spilled_bytes = 0;
@@ -53,8 +59,8 @@ class RunStore {
   ~RunStore();
 
   // Sorts and copies the records on the calling thread. Each page holds whole tagged records, and is not used after the
-  // call. Records below the merge limit are dropped as duplicates. Blocks only for memory. Throws CancelledError,
-  // ProofError, or the error of a failed spill or merge.
+  // call. Blocks only for memory. Throws CancelledError, ProofError for a record that is repeated or below the merge
+  // limit, or the error of a failed spill or merge.
   void add_batch(std::span<const Bytes> pages, const std::stop_token& stop);
 
   // Replaces the estimate of all records that are added before merge() starts, those already added included. It is
@@ -74,10 +80,10 @@ class RunStore {
 
   // Writes the records to `sink` in order, without their ordinals. It waits at the merge limit, and returns after
   // finish_input() or abandon_input(). Call it once. It first takes `extra_memory_bytes` more from the arena, waiting
-  // until they are free. A repeated sort key is dropped. Throws ProofError if its payload differs or the output is out
+  // until they are free. Throws ProofError if a sort key is repeated or the output is out
   // of order, CorruptionError if a run fails its checksum, IoError, and CancelledError.
   MergeResult merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop,
-                    const UniqueOptions& unique = {});
+                    const MergeOptions& options = {});
 
   // Like the free function, but for records that are as dense in memory as those added so far.
   std::uint64_t estimate_record_capacity() const;

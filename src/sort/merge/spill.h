@@ -45,7 +45,6 @@ class Spill {
     return std::move(inputs_);
   }
 
-  std::uint64_t take_duplicate_count() { return slice_.take_duplicate_count(); }
   double get_read_wait_seconds() const { return prefetcher_.get_wait_seconds(); }
 
  private:

@@ -226,7 +226,6 @@ void Spiller::end_spill(MutexLock& lock) {
   RunSet runs;
   run_unlocked(lock, [&] {
     runs = spill_->finish();
-    statistics_.duplicate_record_count += spill_->take_duplicate_count();
     statistics_.busy_seconds -= spill_->get_read_wait_seconds();
     spill_.reset();
     declared_writes_ = {};

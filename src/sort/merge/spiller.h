@@ -13,7 +13,6 @@ namespace pipesort::sort {
 
 struct SpillStatistics {
   std::uint32_t run_count = 0;
-  std::uint64_t duplicate_record_count = 0;
   double busy_seconds = 0;
 };
 

@@ -6,19 +6,18 @@ namespace pipesort::sort {
 
 enum class CutSide : std::uint8_t { kBelow, kAbove };
 
-// Returns the part of each range on one side of its cut for `step`, which is in [1, plan.step_count()]. The cut itself
-// counts as above.
+// Returns the parts of `ranges` on one side of their member's cut for `step`, which is in [1, plan.step_count()]. The
+// cut itself counts as above.
 inline KeyRangeMessages cut_ranges(const KeyRangeMessages& ranges, const pb::RereadPlan& plan, std::uint32_t step,
                                    CutSide side) {
-  KeyRangeMessages parts = ranges;
-  for (int index = 0; index < parts.size(); ++index) {
-    const std::string& cut = plan.ranges(index).keys(static_cast<int>(step) - 1);
-    if (side == CutSide::kAbove) {
-      parts[index].set_lower(cut);
-    } else if (cut.empty()) {
-      parts[index] = make_key_range("\xff", "\xff");
-    } else {
-      parts[index].set_upper(cut);
+  KeyRangeMessages parts;
+  for (const pb::KeyRange& range : ranges) {
+    const std::string& cut = plan.ranges(static_cast<int>(range.member_index())).keys(static_cast<int>(step) - 1);
+    if (side == CutSide::kAbove && is_below_upper_bound(cut, range)) {
+      *parts.Add() = make_key_range(std::max(range.lower(), cut), range.upper(), range.member_index());
+    } else if (side == CutSide::kBelow && range.lower() < cut) {
+      *parts.Add() =
+          make_key_range(range.lower(), is_below_upper_bound(cut, range) ? cut : range.upper(), range.member_index());
     }
   }
   return parts;

@@ -9,8 +9,9 @@ namespace pipesort::sort {
 
 using KeyRangeMessages = google::protobuf::RepeatedPtrField<pb::KeyRange>;
 
-inline pb::KeyRange make_key_range(std::string_view lower, std::string_view upper) {
+inline pb::KeyRange make_key_range(std::string_view lower, std::string_view upper, std::uint32_t member_index = 0) {
   pb::KeyRange range;
+  range.set_member_index(member_index);
   range.set_lower(std::string(lower));
   range.set_upper(std::string(upper));
   return range;

@@ -19,13 +19,13 @@ constexpr std::size_t kMaxLookaheadBytes = 4 * kKiB;
 
 }  // namespace
 
-Partitioner::Partitioner(std::size_t range_count, AcquirePage acquire_page, SendPage send_page)
+Partitioner::Partitioner(std::size_t member_count, AcquirePage acquire_page, SendPage send_page)
     : acquire_page_(std::move(acquire_page)),
       send_page_(std::move(send_page)),
-      lookahead_bytes_(std::clamp(kTotalLookaheadBytes / std::max<std::size_t>(range_count, 1), kMinLookaheadBytes,
+      lookahead_bytes_(std::clamp(kTotalLookaheadBytes / std::max<std::size_t>(member_count, 1), kMinLookaheadBytes,
                                   kMaxLookaheadBytes)),
-      cursors_(range_count),
-      pages_(range_count) {}
+      cursors_(member_count),
+      pages_(member_count) {}
 
 std::size_t Partitioner::add_records(const RangeTable& table, Bytes records, std::uint64_t first_ordinal,
                                      record::Tally* tally) {
@@ -38,23 +38,23 @@ std::size_t Partitioner::add_records(const RangeTable& table, Bytes records, std
   std::array<SelectedRecord, RangeTable::kMaxGroupRecordCount> selection;
   while (!records.empty()) {
     const Bytes group = records.first(std::min(group_bytes, records.size()));
-    const std::span range_indexes = std::span(storage).first(group.size() / record_size);
+    const std::span member_indexes = std::span(storage).first(group.size() / record_size);
     if (tally != nullptr) {
       tally->add_consecutive(group, record_size, first_ordinal);
       record::validate_keys(table.get_format().get_fields(), group, record_size, first_ordinal);
     }
-    table.find_ranges(group.data(), first_ordinal, range_indexes);
+    table.find_members(group.data(), first_ordinal, member_indexes);
     // A branch per record would be mispredicted often when a part of each range is withheld.
     std::size_t selected_count = 0;
-    for (std::uint32_t index = 0; index < range_indexes.size(); ++index) {
-      selection[selected_count] = {.record_index = index, .range_index = range_indexes[index]};
-      selected_count += static_cast<std::size_t>(range_indexes[index] != RangeTable::kNoRange);
+    for (std::uint32_t index = 0; index < member_indexes.size(); ++index) {
+      selection[selected_count] = {.record_index = index, .member_index = member_indexes[index]};
+      selected_count += static_cast<std::size_t>(member_indexes[index] != RangeTable::kNoMember);
     }
     record::run_with_record_copier(record_size, [&](auto copy_record) {
       scatter(group.data(), copy_record, first_ordinal, std::span(selection).first(selected_count));
     });
     added_count += selected_count;
-    first_ordinal += range_indexes.size();
+    first_ordinal += member_indexes.size();
     records = records.subspan(group.size());
   }
   return added_count;
@@ -72,10 +72,10 @@ void Partitioner::scatter(const std::byte* records, Copier copy_record, std::uin
   // Local copies, which the stores cannot alias.
   const std::span cursors = cursors_;
   const std::size_t lookahead_bytes = lookahead_bytes_;
-  for (const auto [record_index, range_index] : selection) {
-    Cursor& cursor = cursors[range_index];
+  for (const auto [record_index, member_index] : selection) {
+    Cursor& cursor = cursors[member_index];
     if (cursor.next == nullptr) [[unlikely]]
-      open_page(range_index);
+      open_page(member_index);
     std::byte* const destination = cursor.next;
     std::byte* const next = cursor.next = destination + copy_record.size + record::kOrdinalSize;
     const bool is_full = next == cursor.end;
@@ -83,19 +83,19 @@ void Partitioner::scatter(const std::byte* records, Copier copy_record, std::uin
     copy_record(destination, records + record_index * copy_record.size);
     record::store_ordinal(destination + copy_record.size, first_ordinal + record_index);
     if (is_full) [[unlikely]]
-      close_page(range_index);
+      close_page(member_index);
   }
 }
 
-void Partitioner::open_page(std::uint32_t range_index) {
-  const Buffer& page = pages_[range_index] = acquire_page_();
-  cursors_[range_index] = {page.data(), page.data() + round_down(page.size(), tagged_size_)};
+void Partitioner::open_page(std::uint32_t member_index) {
+  const Buffer& page = pages_[member_index] = acquire_page_();
+  cursors_[member_index] = {page.data(), page.data() + round_down(page.size(), tagged_size_)};
 }
 
-void Partitioner::close_page(std::uint32_t range_index) {
-  Buffer page = std::move(pages_[range_index]);
-  page.resize(std::exchange(cursors_[range_index], {}).next - page.data());
-  send_page_(range_index, std::move(page));
+void Partitioner::close_page(std::uint32_t member_index) {
+  Buffer page = std::move(pages_[member_index]);
+  page.resize(std::exchange(cursors_[member_index], {}).next - page.data());
+  send_page_(member_index, std::move(page));
 }
 
 }  // namespace pipesort::sort

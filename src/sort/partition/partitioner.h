@@ -9,18 +9,18 @@
 
 namespace pipesort::sort {
 
-// Tags records with their ordinals and packs them into one open page per range. Not thread-safe.
+// Tags records with their ordinals and packs them into one open page per member. Not thread-safe.
 class Partitioner {
  public:
   using AcquirePage = std::function<Buffer()>;
-  using SendPage = std::function<void(std::uint32_t range_index, Buffer page)>;
+  using SendPage = std::function<void(std::uint32_t member_index, Buffer page)>;
 
   // Pages must have room for one tagged record.
-  Partitioner(std::size_t range_count, AcquirePage acquire_page, SendPage send_page);
+  Partitioner(std::size_t member_count, AcquirePage acquire_page, SendPage send_page);
 
   // Adds the raw records that lie in a range of `table`, and returns their number. `records` have consecutive ordinals.
   // All of them are added to `tally` and checked by record::validate_keys(), unless it is null. Every call has the same
-  // record size and range count.
+  // record size.
   std::size_t add_records(const RangeTable& table, Bytes records, std::uint64_t first_ordinal, record::Tally* tally);
 
   // Sends the pages that are partly filled.
@@ -34,14 +34,14 @@ class Partitioner {
 
   struct SelectedRecord {
     std::uint32_t record_index;
-    std::uint32_t range_index;
+    std::uint32_t member_index;
   };
 
   template <typename Copier>
   void scatter(const std::byte* records, Copier copy_record, std::uint64_t first_ordinal,
                std::span<const SelectedRecord> selection);
-  [[gnu::noinline]] void open_page(std::uint32_t range_index);
-  [[gnu::noinline]] void close_page(std::uint32_t range_index);
+  [[gnu::noinline]] void open_page(std::uint32_t member_index);
+  [[gnu::noinline]] void close_page(std::uint32_t member_index);
 
   AcquirePage acquire_page_;
   SendPage send_page_;

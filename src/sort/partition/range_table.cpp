@@ -11,7 +11,7 @@ namespace {
 
 // Searches that run side by side, so that their loads overlap.
 constexpr std::size_t kLaneCount = 8;
-constexpr std::uint32_t kNeedsSearch = RangeTable::kNoRange - 1;
+constexpr std::uint32_t kNeedsSearch = RangeTable::kNoMember - 1;
 // Few evenly spread keys then share a cell with a bound, and the cells still fit in the CPU cache.
 constexpr std::size_t kCellsPerBound = 128;
 constexpr std::size_t kMaxCellCount = 32 * kKiB;
@@ -42,21 +42,21 @@ std::array<std::size_t, kLaneCount> find_buckets(const std::vector<Uint128>& bou
 }  // namespace
 
 RangeTable::RangeTable(record::SortKeyFormat format, const KeyRangeMessages& ranges)
-    : format_(std::move(format)), range_count_(ranges.size()), bucket_range_indexes_{kNoRange} {
-  for (std::uint32_t index = 0; index < range_count_; ++index) {
-    const pb::KeyRange& range = ranges[static_cast<int>(index)];
+    : format_(std::move(format)), bucket_member_indexes_{kNoMember} {
+  for (int index = 0; index < ranges.size(); ++index) {
+    const pb::KeyRange& range = ranges[index];
     if (is_empty_range(range)) continue;
     const std::string previous_upper = bounds_.empty() ? "" : bounds_.back();
-    if (bucket_range_indexes_.back() != kNoRange || range.lower() < previous_upper ||
+    if (bucket_member_indexes_.back() != kNoMember || range.lower() < previous_upper ||
         (!range.upper().empty() && range.upper() < range.lower())) {
       throw CorruptionError("key range with index={} is out of order", index);
     }
     if (range.lower() != previous_upper) bounds_.push_back(range.lower());
-    bucket_range_indexes_.resize(bounds_.size() + 1, kNoRange);
-    bucket_range_indexes_.back() = index;
+    bucket_member_indexes_.resize(bounds_.size() + 1, kNoMember);
+    bucket_member_indexes_.back() = range.member_index();
     if (range.upper().empty()) continue;
     bounds_.push_back(range.upper());
-    bucket_range_indexes_.push_back(kNoRange);
+    bucket_member_indexes_.push_back(kNoMember);
   }
   if (!bounds_.empty() && format_.get_sort_key_size() > sizeof(Uint128)) {
     shared_prefix_.assign(bounds_.front().begin(), std::ranges::mismatch(bounds_.front(), bounds_.back()).in1);
@@ -79,38 +79,38 @@ void RangeTable::build_cells() {
   grid_.last_value = (last_word >> grid_.shift) + 1;
   for (std::size_t bucket = 0; bucket < bounds_.size(); ++bucket) {
     const std::size_t cell_index = grid_.find_cell(load_bound_word(bounds_[bucket]));
-    cell_range_indexes_.resize(cell_index + 1, bucket_range_indexes_[bucket]);
-    cell_range_indexes_.back() = kNeedsSearch;
+    cell_member_indexes_.resize(cell_index + 1, bucket_member_indexes_[bucket]);
+    cell_member_indexes_.back() = kNeedsSearch;
   }
-  cell_range_indexes_.push_back(bucket_range_indexes_.back());
+  cell_member_indexes_.push_back(bucket_member_indexes_.back());
 }
 
-void RangeTable::find_ranges(const std::byte* records, std::uint64_t first_ordinal,
-                             std::span<std::uint32_t> range_indexes) const {
+void RangeTable::find_members(const std::byte* records, std::uint64_t first_ordinal,
+                              std::span<std::uint32_t> member_indexes) const {
   std::array<std::uint32_t, kMaxGroupRecordCount> searched_indexes;
   std::size_t search_count = 0;
-  if (cell_range_indexes_.empty()) {
-    search_count = range_indexes.size();
+  if (cell_member_indexes_.empty()) {
+    search_count = member_indexes.size();
     std::iota(searched_indexes.begin(), searched_indexes.begin() + search_count, 0);
   } else {
     // Local copies, which the stores cannot alias.
     const record::KeyField field = format_.get_fields().front();
     const CellGrid grid = grid_;
     const std::size_t record_size = format_.get_record_size();
-    for (std::size_t index = 0; index < range_indexes.size(); ++index) {
-      range_indexes[index] = cell_range_indexes_[grid.find_cell(field.load_word(records + index * record_size, 0))];
+    for (std::size_t index = 0; index < member_indexes.size(); ++index) {
+      member_indexes[index] = cell_member_indexes_[grid.find_cell(field.load_word(records + index * record_size, 0))];
     }
-    for (std::uint32_t index = 0; index < range_indexes.size(); ++index) {
+    for (std::uint32_t index = 0; index < member_indexes.size(); ++index) {
       searched_indexes[search_count] = index;
-      search_count += static_cast<std::size_t>(range_indexes[index] == kNeedsSearch);
+      search_count += static_cast<std::size_t>(member_indexes[index] == kNeedsSearch);
     }
   }
-  search_ranges(records, first_ordinal, std::span(searched_indexes).first(search_count), range_indexes);
+  search_members(records, first_ordinal, std::span(searched_indexes).first(search_count), member_indexes);
 }
 
-void RangeTable::search_ranges(const std::byte* records, std::uint64_t first_ordinal,
-                               std::span<const std::uint32_t> record_indexes,
-                               std::span<std::uint32_t> range_indexes) const {
+void RangeTable::search_members(const std::byte* records, std::uint64_t first_ordinal,
+                                std::span<const std::uint32_t> record_indexes,
+                                std::span<std::uint32_t> member_indexes) const {
   const std::size_t record_size = format_.get_record_size();
   const bool is_window_exact = shared_prefix_.empty() && max_bound_size_ <= sizeof(Uint128);
   std::string scratch;
@@ -129,7 +129,7 @@ void RangeTable::search_ranges(const std::byte* records, std::uint64_t first_ord
         bucket =
             find_long_key_bucket(records + index * record_size, first_ordinal + index, bucket, keys[lane], scratch);
       }
-      range_indexes[index] = bucket_range_indexes_[bucket];
+      member_indexes[index] = bucket_member_indexes_[bucket];
     }
   }
 }

@@ -9,21 +9,21 @@
 
 namespace pipesort::sort {
 
-// Finds the range that contains a record's sort key. Immutable.
+// Finds the member whose range contains a record's sort key. Immutable.
 class RangeTable {
  public:
   // The result for a record that lies in none of the ranges.
-  static constexpr std::uint32_t kNoRange = UINT32_MAX;
+  static constexpr std::uint32_t kNoMember = UINT32_MAX;
   static constexpr std::size_t kMaxGroupRecordCount = 256;
 
   // Ranges that are not empty must be ascending and disjoint; otherwise throws CorruptionError.
   RangeTable(record::SortKeyFormat format, const KeyRangeMessages& ranges);
 
-  // Stores the range index of each of at most kMaxGroupRecordCount records, which have consecutive ordinals.
-  void find_ranges(const std::byte* records, std::uint64_t first_ordinal, std::span<std::uint32_t> range_indexes) const;
+  // Stores the member index of each of at most kMaxGroupRecordCount records, which have consecutive ordinals.
+  void find_members(const std::byte* records, std::uint64_t first_ordinal,
+                    std::span<std::uint32_t> member_indexes) const;
 
   const record::SortKeyFormat& get_format() const { return format_; }
-  std::size_t get_range_count() const { return range_count_; }
 
  private:
   // Divides the values of the first 8 key bytes into equal cells, from below the first bound to above the last.
@@ -38,17 +38,16 @@ class RangeTable {
   };
 
   void build_cells();
-  // Stores the range indexes of the records at `record_indexes`, by binary search among the bounds.
-  void search_ranges(const std::byte* records, std::uint64_t first_ordinal,
-                     std::span<const std::uint32_t> record_indexes, std::span<std::uint32_t> range_indexes) const;
+  // Stores the member indexes of the records at `record_indexes`, by binary search among the bounds.
+  void search_members(const std::byte* records, std::uint64_t first_ordinal,
+                      std::span<const std::uint32_t> record_indexes, std::span<std::uint32_t> member_indexes) const;
   std::size_t find_long_key_bucket(const std::byte* record, std::uint64_t ordinal, std::size_t window_bucket,
                                    Uint128 window, std::string& scratch) const;
 
   record::SortKeyFormat format_;
-  std::size_t range_count_;
   // Ascending. Bucket i holds the sort keys from bounds_[i - 1] up to bounds_[i].
   std::vector<std::string> bounds_;
-  std::vector<std::uint32_t> bucket_range_indexes_;
+  std::vector<std::uint32_t> bucket_member_indexes_;
   // The prefix that all bounds share, and the length of the longest bound.
   std::string shared_prefix_;
   std::size_t max_bound_size_ = 0;
@@ -56,7 +55,7 @@ class RangeTable {
   std::vector<Uint128> windows_;
   CellGrid grid_;
   // The range that contains the whole cell, or kNeedsSearch. Empty if the first key field is shorter than 8 bytes.
-  std::vector<std::uint32_t> cell_range_indexes_;
+  std::vector<std::uint32_t> cell_member_indexes_;
 };
 
 }  // namespace pipesort::sort

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <string>
 
 #include "record/sort_key.h"
@@ -31,12 +30,6 @@ class MergeLimit {
   bool admits(const std::byte* tagged_record) const {
     const Uint128 window = format_->load_tagged_window(tagged_record);
     return window == window_ ? admits_by_whole_key(tagged_record) : window < window_;
-  }
-
-  // Returns the number of `sorted_records` that are below the limit.
-  std::size_t count_admitted(std::span<const std::byte* const> sorted_records) const {
-    return std::ranges::partition_point(sorted_records, std::bind_front(&MergeLimit::admits, this)) -
-           sorted_records.begin();
   }
 
   // Returns the first 16 bytes, as SortKeyFormat::load_window() does.

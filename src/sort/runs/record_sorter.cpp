@@ -33,28 +33,17 @@ std::span<const std::byte*> RecordSorter::sort() {
   entries_.resize(records_.size());
   sorted_records_.resize(records_.size());
   std::iota(entries_.begin(), entries_.end(), 0);
-  const std::uint64_t previous_duplicate_count = duplicate_count_;
   pending_groups_ = {{.entries = entries_}};
   while (!pending_groups_.empty()) {
     const Group group = pending_groups_.back();
     pending_groups_.pop_back();
     sort_group(group);
   }
-  if (duplicate_count_ != previous_duplicate_count) std::erase(entries_, index_mask_);
-  sorted_records_.resize(entries_.size());
   std::ranges::transform(
       entries_, sorted_records_.begin(),
       [records = records_.data(), mask = index_mask_](std::uint64_t entry) { return records[entry & mask]; });
   records_.clear();
   return sorted_records_;
-}
-
-void RecordSorter::drop_duplicate(const std::byte* original, const std::byte* duplicate) {
-  if (std::memcmp(original, duplicate, format_.get_record_size()) != 0) {
-    throw ProofError("two different records have the same key and ordinal={}",
-                     record::load_ordinal(original + format_.get_record_size()));
-  }
-  ++duplicate_count_;
 }
 
 inline Uint128 RecordSorter::load_window(std::uint64_t entry, std::size_t depth) const {
@@ -67,7 +56,7 @@ void RecordSorter::sort_group(const Group& group) {
   const int estimated_bit_count = std::min(estimate_common_bit_count(group), kWindowBitCount - 1);
   const int common_bit_count = encode_entries(group, estimated_bit_count);
   if (common_bit_count == kWindowBitCount) {
-    if (group.depth + sizeof(Uint128) >= format_.get_sort_key_size()) return drop_duplicates(group.entries);
+    if (group.depth + sizeof(Uint128) >= format_.get_sort_key_size()) return check_distinct(group.entries);
     pending_groups_.push_back({group.entries, std::max(group.depth + sizeof(Uint128), find_common_key_size(group))});
     return;
   }
@@ -81,20 +70,16 @@ void RecordSorter::sort_by_comparison(std::span<std::uint64_t> entries) {
   std::ranges::sort(entries, [&](std::uint64_t left, std::uint64_t right) {
     return format_.compare_tagged(get_record(left), get_record(right)) < 0;
   });
-  drop_duplicates(entries);
+  check_distinct(entries);
 }
 
-void RecordSorter::drop_duplicates(std::span<std::uint64_t> sorted_entries) {
-  const std::byte* original = nullptr;
-  for (std::uint64_t& entry : sorted_entries) {
-    const std::byte* record = get_record(entry);
-    if (original == nullptr || format_.compare_tagged(original, record) != 0) {
-      original = record;
-      continue;
-    }
-    drop_duplicate(original, record);
-    entry = index_mask_;
-  }
+void RecordSorter::check_distinct(std::span<const std::uint64_t> sorted_entries) const {
+  const auto repeated = std::ranges::adjacent_find(sorted_entries, [this](std::uint64_t left, std::uint64_t right) {
+    return format_.compare_tagged(get_record(left), get_record(right)) == 0;
+  });
+  if (repeated == sorted_entries.end()) return;
+  throw ProofError("two records have the same key and ordinal={}",
+                   record::load_ordinal(get_record(*repeated) + format_.get_record_size()));
 }
 
 int RecordSorter::estimate_common_bit_count(const Group& group) const {

@@ -24,14 +24,9 @@ class RecordSorter {
   // Adds whole tagged records, which must stay valid while the result of sort() is in use.
   void add(Bytes records);
 
-  // Returns the records added since the previous call in ascending order, one for each sort key. The result is valid,
-  // and may be overwritten, until the next call. Throws ProofError as drop_duplicate() does.
+  // Returns the records added since the previous call in ascending order. The result is valid,
+  // and may be overwritten, until the next call. Throws ProofError if two have the same sort key.
   std::span<const std::byte*> sort();
-
-  // Counts `duplicate`, which has the sort key of `original`. Throws ProofError if their payloads differ.
-  void drop_duplicate(const std::byte* original, const std::byte* duplicate);
-  // Returns the number of duplicates dropped since the previous call.
-  std::uint64_t take_duplicate_count() { return std::exchange(duplicate_count_, 0); }
 
  private:
   // Entries whose sort keys agree in the first `depth` bytes.
@@ -44,7 +39,7 @@ class RecordSorter {
   Uint128 load_window(std::uint64_t entry, std::size_t depth) const;
   void sort_group(const Group& group);
   void sort_by_comparison(std::span<std::uint64_t> entries);
-  void drop_duplicates(std::span<std::uint64_t> sorted_entries);
+  void check_distinct(std::span<const std::uint64_t> sorted_entries) const;
   int estimate_common_bit_count(const Group& group) const;
   int encode_entries(const Group& group, int skipped_bit_count);
   template <typename LoadWindow>
@@ -61,7 +56,6 @@ class RecordSorter {
   std::vector<Group> pending_groups_;
   // Exceeds every index, and so also serves as the entry of a dropped record.
   std::uint64_t index_mask_ = 0;
-  std::uint64_t duplicate_count_ = 0;
 };
 
 // Starts loading the first key field and the ordinal of a tagged record into the CPU cache.

@@ -87,6 +87,10 @@ void StripedPartitionWriter::start_segment_if_due() {
     return;
   }
   ++segment_index_;
+  start_new_files();
+}
+
+void StripedPartitionWriter::start_new_files() {
   for (FileWriter* file : files_) file->start_finish();
   const MutexLock lock(mutex_);
   for (auto& candidate : candidates_) {

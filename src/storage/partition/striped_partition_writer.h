@@ -55,6 +55,9 @@ class StripedPartitionWriter {
   // all its replicas. With parity such a file is an erasure instead, as long as another candidate is left.
   void submit(Buffer stripe, KnownCrcs block_crcs = {});
 
+  // Starts to sync the files. Further stripes go to new ones, so the latest stripe may have been short.
+  void start_new_files();
+
   // Adds the candidates that the writer does not have yet. Those without a local replica together get at most
   // `remote_fraction` of the further stripes.
   void add_candidates(const std::vector<StripeCandidate>& candidates, double remote_fraction = 1);

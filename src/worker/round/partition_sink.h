@@ -10,7 +10,7 @@
 
 namespace pipesort::worker {
 
-// Connects the merge to the files of the member's partition.
+// Connects the merge to the files of the member's partitions, one for each key range.
 class PartitionSink final : public sort::OutputSink {
  public:
   // Waits for the memory of the stripes. The references must outlive the sink.
@@ -24,7 +24,10 @@ class PartitionSink final : public sort::OutputSink {
   // Progress and offload follow the merged part of the range.
   void count_dropped_records(std::uint64_t record_count) override { output_record_count_ += record_count; }
 
-  pb::Partition finish(const std::stop_token& stop) { return writer_.finish(stop); }
+  void end_range() override;
+
+  // Syncs all files, and returns one partition for each end_range() call.
+  std::vector<pb::Partition> finish(const std::stop_token& stop);
 
  private:
   void follow_updates(const std::stop_token& stop);
@@ -34,6 +37,8 @@ class PartitionSink final : public sort::OutputSink {
   io::DeclaredBytes declared_writes_;
   const std::size_t stripe_record_count_;
   storage::StripedPartitionWriter writer_;
+  // By range. The last entry is that of the open one.
+  std::vector<int> stripe_counts_{0};
   ThreadGroup updater_;
 };
 

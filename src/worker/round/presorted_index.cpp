@@ -66,12 +66,11 @@ std::uint32_t PresortedIndex::find_step(const Chunk& chunk, const pb::RoundUpdat
   const std::uint64_t first_ordinal = input_.get_first_ordinal(chunk);
   const std::string& lowest_key = std::prev(sort_keys.upper_bound(first_ordinal))->second;
   const std::string& highest_key = sort_keys.lower_bound(first_ordinal + chunk.record_count - 1)->second;
-  for (int index = 0; index < update.ranges_size(); ++index) {
-    const pb::KeyRange& range = update.ranges(index);
+  for (const pb::KeyRange& range : update.ranges()) {
     // The whole key may continue with any bytes.
     const std::string_view upper = std::string_view(range.upper()).substr(0, highest_key.size());
     if (lowest_key < range.lower() || (!upper.empty() && highest_key >= upper)) continue;
-    const auto& cuts = update.reread().ranges(index).keys();
+    const auto& cuts = update.reread().ranges(static_cast<int>(range.member_index())).keys();
     return std::ranges::upper_bound(cuts, lowest_key) - cuts.begin();
   }
   return 0;

@@ -18,6 +18,18 @@ std::vector<double> list_busy_seconds(io::DiskSet& disks) {
   return seconds;
 }
 
+pb::FinishedRange make_finished_range(const sort::OutputSummary& output, pb::Partition partition) {
+  *partition.mutable_tally() = output.tally.to_message();
+  partition.set_first_key(output.first_key);
+  partition.set_last_key(output.last_key);
+  pb::FinishedRange finished;
+  *finished.mutable_partition() = std::move(partition);
+  finished.set_first_sort_key(output.first_sort_key);
+  finished.set_last_sort_key(output.last_sort_key);
+  *finished.mutable_dropped() = output.dropped;
+  return finished;
+}
+
 }  // namespace
 
 pb::RoundResult RangeBuilder::build(const std::stop_token& stop) {
@@ -170,25 +182,18 @@ pb::RoundResult RangeBuilder::merge_runs(sort::RunStore& store, const std::stop_
   const std::uint64_t declared_record_count =
       plan_.lead_step_count() > 0 ? 0 : std::max(received_record_count_.load(), get_planned_record_count());
   PartitionSink sink(round_, declared_record_count, output_record_count_, stop);
-  const pb::KeyRange range = round_.state.read([&](const RoundState& state) {
-    return state.machine.get_update().ranges(static_cast<int>(round_.spec.member_index()));
-  });
-  const sort::MergeResult merged =
-      store.merge(sink, round_.settings.merge_extra_bytes, stop, {round_.spec.unique(), range});
+  const sort::MergeOptions options{
+      round_.spec.unique(), round_.state.read([](const RoundState& state) { return state.machine.get_own_ranges(); })};
+  const sort::MergeResult merged = store.merge(sink, round_.settings.merge_extra_bytes, stop, options);
   round_.state.modify([](RoundState& state) { state.machine.start_sync(); });
   round_.context.notify();
 
   pb::RoundResult result;
-  pb::Partition& partition = *result.mutable_partition() = sink.finish(stop);
-  *partition.mutable_tally() = merged.output.tally.to_message();
-  partition.set_first_key(merged.output.first_key);
-  partition.set_last_key(merged.output.last_key);
-  result.set_first_sort_key(merged.output.first_sort_key);
-  result.set_last_sort_key(merged.output.last_sort_key);
-  *result.mutable_dropped() = merged.output.dropped;
+  std::vector<pb::Partition> partitions = sink.finish(stop);
+  for (std::size_t index = 0; index < partitions.size(); ++index)
+    *result.add_finished_ranges() = make_finished_range(merged.outputs.at(index), std::move(partitions[index]));
   result.set_run_count(merged.run_count);
   result.set_spilled_bytes(merged.spilled_bytes);
-  result.set_duplicate_record_count(merged.duplicate_record_count);
   result.mutable_stage_times()->Add(merged.stage_times.begin(), merged.stage_times.end());
   return result;
 }

@@ -9,7 +9,7 @@
 
 namespace pipesort::worker {
 
-// The threads of a member's receiving half: sorts its range into runs, and merges them into a synced partition.
+// The threads of a member's receiving half: sorts its ranges into runs, and merges them into synced partitions.
 class RangeBuilder {
  public:
   // The arguments must outlive the builder.

@@ -11,8 +11,10 @@ namespace pipesort::worker {
 namespace {
 
 void validate_update(const pb::RoundUpdate& update, const pb::RoundSpec& spec) {
-  if (!update.ranges().empty() && update.ranges().size() != spec.members().size()) {
-    throw CorruptionError("range_count={} differs from member_count={}", update.ranges().size(), spec.members().size());
+  for (const pb::KeyRange& range : update.ranges()) {
+    if (std::cmp_less(range.member_index(), spec.members().size())) continue;
+    throw CorruptionError("a range has member_index={}, but member_count={}", range.member_index(),
+                          spec.members().size());
   }
   const pb::RereadPlan& plan = update.reread();
   if (plan.step_count() == 0) return;
@@ -20,7 +22,7 @@ void validate_update(const pb::RoundUpdate& update, const pb::RoundSpec& spec) {
     return std::cmp_equal(cuts.keys().size(), plan.step_count());
   };
   if (!spec.may_reread() || plan.step_count() >= exchange::kAllSteps - 1 ||
-      plan.ranges().size() != update.ranges().size() || !std::ranges::all_of(plan.ranges(), has_all_cuts)) {
+      plan.ranges().size() != spec.members().size() || !std::ranges::all_of(plan.ranges(), has_all_cuts)) {
     throw CorruptionError("the cuts for step_count={} do not match the round", plan.step_count());
   }
 }
@@ -32,6 +34,11 @@ RoundMachine::RoundMachine(const InputLayout& input, std::size_t disk_count, con
 
 void RoundMachine::apply_update(const pb::RoundUpdate& update) {
   validate_update(update, spec_);
+  if (!has_ranges()) {
+    std::ranges::copy_if(update.ranges(), std::back_inserter(own_ranges_), [this](const pb::KeyRange& range) {
+      return range.member_index() == spec_.member_index() && !sort::is_empty_range(range);
+    });
+  }
   if (!has_ranges() && !update.ranges().empty()) sender_.set_ranges(update);
   pb::RoundUpdate previous = std::exchange(update_, update);
   if (update.ranges().empty()) {
@@ -93,11 +100,13 @@ MergeLimit RoundMachine::get_merge_limit() const {
   if (sorted_step_count_ == 0) return limit;
   const auto member_index = static_cast<int>(spec_.member_index());
   const std::string& cut = update_.reread().ranges(member_index).keys().at(static_cast<int>(sorted_step_count_) - 1);
-  if (cut != update_.ranges(member_index).lower()) limit.sort_key = cut;
+  if (!own_ranges_.empty() && cut > own_ranges_.front().lower()) limit.sort_key = cut;
   return limit;
 }
 
-bool RoundMachine::has_output() const { return get_merge_limit() != MergeLimit{.kind = MergeLimit::Kind::kTruncated}; }
+bool RoundMachine::has_output() const {
+  return !own_ranges_.empty() && get_merge_limit() != MergeLimit{.kind = MergeLimit::Kind::kTruncated};
+}
 
 bool RoundMachine::can_start_merge() const {
   return phase_ == pb::RoundProgress::exchange && (sorted_step_count_ > 0 || !has_output());
@@ -110,12 +119,18 @@ bool RoundMachine::start_merge() {
 }
 
 void RoundMachine::finish_merge(pb::RoundResult output) {
-  assert(get_merge_limit().kind != MergeLimit::Kind::kOpen);
-  if (!has_output()) {
-    output.Clear();
-    output.set_is_range_incomplete(true);
-  } else if (!status_.is_sealed()) {
-    output.set_range_upper_bound(get_merge_limit().sort_key);
+  const MergeLimit limit = get_merge_limit();
+  assert(limit.kind != MergeLimit::Kind::kOpen || own_ranges_.empty());
+  const bool is_truncated = limit.kind == MergeLimit::Kind::kTruncated;
+  auto& ranges = *output.mutable_finished_ranges();
+  while (is_truncated && !ranges.empty() && own_ranges_.at(ranges.size() - 1).lower() >= limit.sort_key)
+    ranges.RemoveLast();
+  for (int index = 0; index < ranges.size(); ++index) {
+    pb::KeyRange& range = *ranges[index].mutable_range() = own_ranges_.at(index);
+    if (!is_truncated || !sort::is_below_upper_bound(limit.sort_key, range)) continue;
+    ranges[index].set_is_truncated(true);
+    ranges[index].set_planned_upper(range.upper());
+    range.set_upper(limit.sort_key);
   }
   output_ = std::move(output);
 }

@@ -42,13 +42,15 @@ class RoundMachine {
 
   const pb::RoundUpdate& get_update() const { return update_; }
   bool has_ranges() const { return !update_.ranges().empty(); }
+  // The member's own ranges, ascending.
+  const std::vector<pb::KeyRange>& get_own_ranges() const { return own_ranges_; }
   bool is_lost(std::uint32_t member_index) const;
 
   // The scan lasts until the sender has taken its last marker, or the round is truncated.
   bool is_scanning() const { return !sender_.is_finished() && !update_.is_truncated(); }
   SendMachine& get_sender() { return sender_; }
   const SendMachine& get_sender() const { return sender_; }
-  // Returns the ranges to which `read` sends records, by member index.
+  // Returns the ranges to which `read` sends records.
   sort::KeyRangeMessages get_target_ranges(const ChunkRead& read) const;
 
   // The next `page_count` pages of the exchange are being sorted. Returns the argument for finish_batch().
@@ -57,10 +59,10 @@ class RoundMachine {
   MergeLimit get_merge_limit() const;
 
   bool can_start_merge() const;
-  // Returns false if the range gets no output in this round. Then finish_merge() follows at once.
+  // Returns false if the member has no output in this round. Then finish_merge() follows at once.
   bool start_merge();
   void start_sync() { phase_ = pb::RoundProgress::sync; }
-  // `output` has the fields that describe the synced partition.
+  // `output` has an entry, without bounds, for each own range up to the one in which the merge has ended.
   void finish_merge(pb::RoundResult output);
 
   // The result is due once the output is synced, and the other members have all that this one has to send.
@@ -75,6 +77,7 @@ class RoundMachine {
   const pb::RoundSpec& spec_;
   SendMachine sender_;
   pb::RoundUpdate update_;
+  std::vector<pb::KeyRange> own_ranges_;
   exchange::ExchangeStatus status_;
   pb::RoundProgress::Phase phase_ = pb::RoundProgress::sample;
 

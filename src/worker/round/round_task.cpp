@@ -1,5 +1,6 @@
 #include "worker/round/round_task.h"
 
+#include "storage/file_store.h"
 #include "storage/parity/holder.h"
 #include "util/thread_group.h"
 #include "util/work_class.h"
@@ -41,6 +42,30 @@ exchange::ExchangeOptions make_exchange_options(Round& round) {
   return options;
 }
 
+// Frees the space of what earlier rounds have left unfinished. No member writes before all have sent their sample.
+void discard_unfinished_output(const Round& round, const std::stop_token& stop) {
+  const std::uint64_t dataset_id = round.spec.output_dataset_id();
+  storage::FileStore& store = *round.context.storage.store;
+  if (store.is_published(dataset_id)) return;
+  round.context.abort_incoming_writes(dataset_id);
+  const std::set<std::uint64_t> finished_ids(round.spec.finished_file_ids().begin(),
+                                             round.spec.finished_file_ids().end());
+  const std::vector<pb::StoredDataset> datasets = store.list_datasets();
+  // A task that was released before this point may have listed the files of a later round.
+  throw_if_cancelled(stop);
+  for (const pb::StoredDataset& dataset : datasets) {
+    if (dataset.dataset_id() != dataset_id) continue;
+    pb::DatasetCommand command;
+    command.set_dataset_id(dataset_id);
+    command.set_action(pb::DatasetCommand::discard);
+    command.set_disk_index(dataset.disk_index());
+    for (const std::uint64_t file_id : dataset.file_ids()) {
+      if (!finished_ids.contains(file_id)) command.add_file_ids(file_id);
+    }
+    if (!command.file_ids().empty()) store.apply_command(command, Clock::now(), stop);
+  }
+}
+
 // The stages, which wait for memory when they are constructed.
 struct Pipeline {
   Pipeline(Round& round, const std::stop_token& stop)
@@ -63,6 +88,7 @@ class RoundTask final : public Task {
   RoundTask(const WorkerContext& context, pb::RoundSpec spec) : round_(context, std::move(spec)) {}
 
   void run(const std::stop_token& stop) override {
+    discard_unfinished_output(round_, stop);
     round_.context.peer_memory->resize(round_.settings.peer_heap_bytes, stop);
     if (round_.spec.input_unit_bytes() > 0) {
       round_.rebuilder.emplace(round_.context.storage, round_.input, round_.settings.rebuild, stop);

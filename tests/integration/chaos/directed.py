@@ -56,12 +56,12 @@ def make_fault(input_name, exchange_route, inject, *events, **options):
 IN_SECOND_PASS = {"pass_count": SECOND_PASS, "disk_bandwidth": "2MB/s"}
 DIRECTED_FAULTS = {
     "lost_sampler": make_fault("put-small", "direct", pause_worker, "round_restarted"),
-    "lost_relay": make_fault("put-small", "two-hop", cut_all_peer_links, "member_evicted", "relay_lost"),
-    "early_lost_input": make_fault("put-single", "direct", cut_all_peer_links, "unsealed_members_removed"),
+    "lost_relay": make_fault("put-small", "two-hop", cut_all_peer_links, "member_evicted", "round_truncated"),
+    "early_lost_input": make_fault("put-single", "direct", cut_all_peer_links, "round_truncated"),
     "full_receiver": make_fault("put-large", "direct", fill_disks, "task_failed", pass_count=0, disk_bandwidth="4MB/s"),
     # These need requests that are much smaller than the input.
-    "late_lost_sender": make_fault("put-large", "deferred", crash_worker, "files_adopted", **IN_SECOND_PASS),
-    "late_lost_parity": make_fault("put-parity", "deferred", crash_worker, "shares_adopted", **IN_SECOND_PASS),
+    "late_lost_sender": make_fault("put-large", "deferred", crash_worker, "round_truncated", **IN_SECOND_PASS),
+    "late_lost_parity": make_fault("put-parity", "deferred", crash_worker, "input_rebuilt", **IN_SECOND_PASS),
     "late_lost_input": make_fault("import-single", "deferred", crash_worker, "round_truncated", **IN_SECOND_PASS),
 }
 

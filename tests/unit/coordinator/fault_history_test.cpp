@@ -76,8 +76,7 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
 
   // Fewer histories need not reach the rare paths.
   if (seed_count < kDefaultSeedCount) return;
-  for (const char* kind : {"range_truncated", "second_read_fetched", "truncated_ranges_discarded", "presorted_read",
-                           "presorted_read_fetched"}) {
+  for (const char* kind : {"range_truncated", "second_read_fetched", "presorted_read", "presorted_read_fetched"}) {
     EXPECT_TRUE(counters[kind] > 0 || GetParam() != pb::ExchangeRoute::deferred) << kind;
   }
   for (const char* kind :
@@ -87,7 +86,7 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
         "job_cancelled",         "lease_expired",      "main_failed",          "main_succeeded",
         "member_evicted",        "member_lost",        "no_progress_timeout",  "one_faulty_worker_main_succeeded",
         "output_offloaded",      "parity_encoded",     "parity_file_failed",   "parity_published",
-        "parity_repair_checked", "parity_unit_resent", "partitions_moved",     "partitions_postponed",
+        "parity_repair_checked", "parity_unit_resent", "partitions_moved",     "several_ranges_merged",
         "proof_failed",          "range_overflow",     "recovery_round",       "repair_triggered",
         "replicas_copied",       "replicas_missing",   "replicas_restored",    "round_restarted",
         "round_resumed",         "sample_extended",    "fetch_failed",         "fetch_lost_race",

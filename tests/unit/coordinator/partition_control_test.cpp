@@ -54,13 +54,22 @@ class GroupedSortTest : public ClusterTest {
   }
 };
 
-TEST_F(GroupedSortTest, RangesThatEndAtACutAreRedone) {
+TEST_F(GroupedSortTest, RangesThatEndAtACutAreContinued) {
   run_until_step(4);
   cluster_.restart_worker(kFaultyIndex);
   const pb::JobStatus status = cluster_.wait_for_job("sort");
   EXPECT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
   EXPECT_GT(cluster_.world.path_counts["range_truncated"], 0);
-  EXPECT_LE(get_leader().get_manifest("output").partitions_size(), kWorkerCount);
+  EXPECT_EQ(get_counter(status, "finished_ranges_lost"), 0);
+}
+
+TEST_F(GroupedSortTest, RangeThatEndsAtACutIsRedoneIfItsWorkerCannotContinueIt) {
+  run_until_step(8);
+  get_leader().set_node_draining(cluster_.get_worker(1).name, true);
+  cluster_.restart_worker(kFaultyIndex);
+  const pb::JobStatus status = cluster_.wait_for_job("sort");
+  EXPECT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
+  EXPECT_EQ(get_counter(status, "finished_ranges_lost"), 1);
 }
 
 TEST_F(GroupedSortTest, SlowMemberKeepsItsPartition) {

@@ -83,7 +83,7 @@ TEST_P(ParityInputRecoveryTest, WorkerThatRestartsWithinTheFailureTimeoutScansIt
   cluster_.get_worker(kFaultyIndex).start_process();
   run_until_event("round_truncated");
   const pb::JobStatus status = expect_success(/*recovery_round_count=*/1);
-  for (const char* kind : {"input_rebuilt", "member_evicted", "truncated_ranges_discarded"}) {
+  for (const char* kind : {"input_rebuilt", "member_evicted", "finished_ranges_lost"}) {
     EXPECT_EQ(get_counter(status, kind), 0) << kind;
   }
 }
@@ -138,18 +138,19 @@ TEST_P(RoundRecoveryTest, LossOfTheOnlyHolderKeepsWhatIsMerged) {
   run_until_event("round_truncated");
   const pb::JobStatus status = expect_success(/*recovery_round_count=*/1);
   EXPECT_EQ(cluster_.world.path_counts["range_truncated"], kWorkerCount - 1);
-  EXPECT_EQ(get_counter(status, "truncated_ranges_discarded"), 0);
+  EXPECT_EQ(get_counter(status, "finished_ranges_lost"), 0);
   EXPECT_GT(count_partitions(), kWorkerCount);
 }
 
-TEST_P(RoundRecoveryTest, TruncatedRangesAreDiscardedIfTheirRestsLackMembers) {
+TEST_P(RoundRecoveryTest, TruncatedRangesAreKeptWithFewerMembers) {
   submit_sort(/*input_replica_count=*/1);
   run_until_second_pass();
   get_leader().set_node_draining(cluster_.get_worker(kFaultyIndex).name, true);
   cluster_.restart_worker(kFaultyIndex);
   run_until_event("round_truncated");
-  EXPECT_EQ(get_counter(expect_success(/*recovery_round_count=*/1), "truncated_ranges_discarded"), 1);
-  EXPECT_EQ(count_partitions(), kWorkerCount - 1);
+  EXPECT_EQ(get_counter(expect_success(/*recovery_round_count=*/1), "finished_ranges_lost"), 0);
+  // Each survivor has continued its partition, and may have one piece of the lost range.
+  EXPECT_THAT(count_partitions(), testing::AllOf(testing::Ge(kWorkerCount), testing::Le(2 * (kWorkerCount - 1))));
 }
 
 TEST_P(RoundRecoveryTest, OnlyTheSlowMemberOffloads) {

@@ -217,18 +217,20 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
   }
 
   void finish_round(ConnectionId connection, const pb::TaskUpdate& update) {
-    const std::string first_key =
-        std::max(update.round().ranges(static_cast<int>(connection - 1)).lower(), std::string(1, '\0'));
-    replies_.emplace_back(connection, [this, connection, first_key, task_id = update.task_id()] {
+    const pb::KeyRange& range = update.round().ranges(static_cast<int>(connection - 1));
+    const std::string first_key = std::max(range.lower(), std::string(1, '\0'));
+    replies_.emplace_back(connection, [this, connection, range, first_key, task_id = update.task_id()] {
       const MemberState& member = members_.at(connection);
       pb::TaskReport report = make_report(task_id, pb::TaskReport::succeeded);
       pb::RoundResult& result = *report.mutable_round_result();
-      *result.mutable_partition() = make_partition(member);
-      if (!topologies_.empty()) send_parity_units(connection - 1, result.partition());
-      result.set_first_sort_key(first_key);
-      result.set_last_sort_key(first_key);
-      result.mutable_partition()->mutable_first_key()->assign(first_key).resize(10);
-      result.mutable_partition()->set_last_key(result.partition().first_key());
+      pb::FinishedRange& finished = *result.add_finished_ranges();
+      *finished.mutable_range() = range;
+      *finished.mutable_partition() = make_partition(member);
+      if (!topologies_.empty()) send_parity_units(connection - 1, finished.partition());
+      finished.set_first_sort_key(first_key);
+      finished.set_last_sort_key(first_key);
+      finished.mutable_partition()->mutable_first_key()->assign(first_key).resize(10);
+      finished.mutable_partition()->set_last_key(finished.partition().first_key());
       *result.mutable_scan_tally() = make_tally(member.scanned_count);
       (*result.mutable_input_scan_tallies())[0] = result.scan_tally();
       result.set_scan_coverage(member.scan_coverage);

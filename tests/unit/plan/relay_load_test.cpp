@@ -23,7 +23,7 @@ class RelayLoadTest : public testing::Test {
     std::vector<pb::SampleSummary> summaries(kMemberCount);
     std::vector<pb::KeyRange> ranges;
     for (std::size_t sender = 0; sender < kMemberCount; ++sender) {
-      ranges.push_back(sort::make_key_range(make_key(sender), make_key(sender + 1)));
+      ranges.push_back(sort::make_key_range(make_key(sender), make_key(sender + 1), sender));
       pb::SampleSummary& summary = summaries[sender];
       for (std::size_t index = 0; index < kMemberCount; ++index) {
         summary.mutable_quantiles()->append(make_key(get_receiver(sender, index)));

@@ -90,19 +90,61 @@ TEST(SplittersTest, RereadingLeavesMoreMemoryFreeIfInputIsClustered) {
   EXPECT_NEAR(plan_retained_fraction([](std::uint64_t ordinal) { return mix_bits(ordinal / 10'000); }), 0.564, 0.003);
 }
 
-TEST(SplittersTest, DividesMembersAmongUnfinishedRangesByWeight) {
-  const std::vector unfinished = {sort::make_key_range("\x10", "\x20"), sort::make_key_range("\xd0", "")};
+std::vector<double> get_member_fractions(const std::vector<pb::KeyRange>& ranges, std::size_t member_count) {
+  const std::vector<double> range_fractions = get_key_space_fractions(ranges);
+  std::vector<double> fractions(member_count);
+  for (std::size_t index = 0; index < ranges.size(); ++index)
+    fractions.at(ranges[index].member_index()) += range_fractions[index];
+  return fractions;
+}
+
+TEST(SplittersTest, DividesSeveralUnfinishedRangesEvenly) {
+  const std::vector unfinished = {sort::make_key_range("\x10", "\x24"), sort::make_key_range("\xd4", "")};
   const auto ranges = select_ranges(sample_members(8, mix_bits, unfinished), unfinished);
-  EXPECT_THAT(get_key_space_fractions(ranges), Each(DoubleNear(1.0 / 32, 0.1 / 32)));
+  EXPECT_THAT(get_member_fractions(ranges, 8), Each(DoubleNear(1.0 / 32, 0.1 / 32)));
   EXPECT_EQ(ranges[0].lower(), "\x10");
-  EXPECT_EQ(ranges[1].upper(), "\x20");
-  EXPECT_EQ(ranges[2].lower(), "\xd0");
-  EXPECT_EQ(ranges[7].upper(), "");
+  EXPECT_EQ(ranges[2].upper(), "\x24");
+  EXPECT_EQ(ranges[3].lower(), "\xd4");
+  EXPECT_EQ(ranges[8].upper(), "");
+}
+
+// Four members had a quarter of the keys each. Member 1 was lost, and the others have merged half of theirs.
+class ContinuationTest : public testing::Test {
+ protected:
+  const std::vector<pb::KeyRange> unfinished_{sort::make_key_range("\x20", "\x40"),
+                                              sort::make_key_range("\x40", "\x80"),
+                                              sort::make_key_range("\xa0", "\xc0"), sort::make_key_range("\xe0", "")};
+  const std::vector<pb::SampleSummary> summaries_ = sample_members(3, mix_bits, unfinished_);
+  RangeConstraints constraints_{.continuing_member_indexes = {{0, 0}, {2, 1}, {3, 2}}};
+};
+
+TEST_F(ContinuationTest, SurvivorsKeepTheirRestsAndShareTheLostRange) {
+  const auto ranges = select_ranges(summaries_, unfinished_, constraints_);
+  EXPECT_THAT(get_member_fractions(ranges, 3), Each(DoubleNear(0.625 / 3, 0.01)));
+  std::vector<std::uint32_t> member_indexes(ranges.size());
+  std::ranges::transform(ranges, member_indexes.begin(), &pb::KeyRange::member_index);
+  EXPECT_THAT(member_indexes, testing::ElementsAre(0, 1, 2, 1, 2));
+  EXPECT_EQ(ranges[3].lower() + ranges[3].upper(), "\xa0\xc0");
+}
+
+TEST_F(ContinuationTest, SlowMemberKeepsOnlyTheStartOfItsRest) {
+  constraints_.choose_sizes = [](double /*record_count*/) { return std::vector<double>{12, 1, 12}; };
+  const auto ranges = select_ranges(summaries_, unfinished_, constraints_);
+  EXPECT_THAT(get_member_fractions(ranges, 3),
+              testing::ElementsAre(DoubleNear(0.3, 0.01), DoubleNear(0.025, 0.003), DoubleNear(0.3, 0.01)));
+  EXPECT_EQ(std::ranges::find(ranges, "\xa0", &pb::KeyRange::lower)->member_index(), 1);
+}
+
+TEST(SplittersTest, SmallRestGoesToFewMembers) {
+  const std::vector unfinished = {sort::make_key_range("\x10", "\x20")};
+  const auto ranges = select_ranges(sample_members(16, mix_bits, unfinished), unfinished,
+                                    {.piece_record_count = kRecordsPerMember / 4.5});
+  EXPECT_THAT(get_key_space_fractions(ranges), testing::AllOf(testing::SizeIs(5), Each(DoubleNear(1.0 / 80, 0.001))));
 }
 
 TEST(SplittersTest, GivesAllKeysToOneMemberIfTheSampleIsEmpty) {
   const auto ranges = select_ranges(std::vector<pb::SampleSummary>(3), std::vector<pb::KeyRange>(1));
-  EXPECT_THAT(get_key_space_fractions(ranges), testing::ElementsAre(1, 0, 0));
+  EXPECT_THAT(get_key_space_fractions(ranges), testing::ElementsAre(1));
 }
 
 TEST(GroupSplittersTest, FrequentGroupGetsItsOwnRangeAndTheRestIsBalanced) {
@@ -112,7 +154,7 @@ TEST(GroupSplittersTest, FrequentGroupGetsItsOwnRangeAndTheRestIsBalanced) {
   };
   const std::vector<pb::KeyRange> all_keys(1);
   const std::vector<pb::SampleSummary> summaries = sample_members(8, get_key, all_keys);
-  const std::vector<pb::KeyRange> ranges = select_ranges(summaries, all_keys, {}, /*group_key_size=*/1);
+  const std::vector<pb::KeyRange> ranges = select_ranges(summaries, all_keys, {.group_key_size = 1});
   EXPECT_EQ(ranges[1].lower(), "\x20");
   EXPECT_EQ(ranges[1].upper(), "\x21");
   const std::vector<double> record_counts = estimate_record_counts(summaries, ranges);

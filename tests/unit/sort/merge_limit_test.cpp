@@ -67,7 +67,7 @@ class MergeLimitTest : public RunStoreTest {
       expected_tally.add_consecutive(record, record.size(), get_ordinal(rank));
     }
     EXPECT_TRUE(sink_->get_records() == expected);
-    EXPECT_EQ(result.output.tally, expected_tally);
+    EXPECT_EQ(result.outputs.front().tally, expected_tally);
     return result;
   }
 
@@ -153,7 +153,7 @@ RunStoreSettings draw_settings(Random& random, const record::SortKeyFormat& form
 
 class SeededMergeLimitTest : public MergeLimitTest, public testing::WithParamInterface<std::uint64_t> {};
 
-TEST_P(SeededMergeLimitTest, MatchesStableSortForRandomLimitsRepeatsAndSettings) {
+TEST_P(SeededMergeLimitTest, MatchesStableSortForRandomLimitsAndSettings) {
   constexpr std::array<std::size_t, 6> kMaxRecordSizes = {1, 16, 130, 130, 2000, 40'000};
   const std::uint64_t seed = GetParam();
   Random random(seed);
@@ -178,12 +178,12 @@ TEST_P(SeededMergeLimitTest, MatchesStableSortForRandomLimitsRepeatsAndSettings)
   std::vector<bool> is_added(record_count);
   std::size_t added_count = 0;
   for (std::size_t step = 0; step < limits.size(); ++step) {
-    // Everything below the next limit, some records above it, and some repeats from anywhere.
+    // Everything below the next limit, and some records above it.
     const std::size_t end_rank = count_records_below(limits[step]);
     const std::size_t early_divisor = draw_between(random, 1, 20);
     added_count += add_selected(
         [&](std::size_t ordinal, std::size_t rank) {
-          if (is_added[ordinal]) return random() % 16 == 0;
+          if (is_added[ordinal]) return false;
           return static_cast<bool>(is_added[ordinal] = rank < end_rank || random() % early_divisor == 0);
         },
         draw_between(random, 1, 3));
@@ -197,39 +197,29 @@ TEST_P(SeededMergeLimitTest, MatchesStableSortForRandomLimitsRepeatsAndSettings)
   }
   added_count += add_selected([&](std::size_t ordinal, std::size_t /*rank*/) { return !is_added[ordinal]; });
   store_->finish_input();
-  EXPECT_EQ(finish_merge(record_count).duplicate_record_count, added_count - record_count);
+  finish_merge(added_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SeededMergeLimitTest, testing::Range<std::uint64_t>(0, 48));
 
-TEST_F(MergeLimitTest, DropsRepeatsThatRaceWithTheLimit) {
-  set_records(record::generate_records({.record_count = 60'000}));
+TEST_F(MergeLimitTest, RejectsARecordBelowTheLimit) {
+  set_records(record::generate_records({.record_count = 1000}));
   open_store(kSmallSettings);
-  add_records(tagged_);
-  constexpr std::size_t kStripeRecordCount = 500;
-  start_merge(kStripeRecordCount);
-  std::future<void> repeats = std::async(std::launch::async, [&] {
-    for (int count = 0; count < 3; ++count) add_records(tagged_, 2);
-  });
-  for (std::size_t rank = 0; rank < ranks_.size(); rank += kStripeRecordCount) {
-    store_->raise_merge_limit(get_sort_key(rank));
-    wait_for_stripes(rank / kStripeRecordCount);
-  }
-  repeats.get();
-  store_->finish_input();
-  EXPECT_EQ(finish_merge(ranks_.size()).duplicate_record_count, 3 * ranks_.size());
+  store_->raise_merge_limit(get_sort_key(1));
+  const Bytes page = tagged_;
+  EXPECT_THROW(store_->add_batch({&page, 1}, {}), ProofError);
 }
 
 TEST_F(MergeLimitTest, IgnoresLimitsAndRecordsAfterTheInputIsAbandoned) {
   set_records(record::generate_records({.record_count = 1000}));
   open_store(kSmallSettings);
-  add_records(tagged_);
+  add_selected([](std::size_t /*ordinal*/, std::size_t rank) { return rank < 350; });
   store_->raise_merge_limit(get_sort_key(300));
   store_->raise_merge_limit(get_sort_key(200));
   store_->abandon_input();
   store_->raise_merge_limit(get_sort_key(400));
   store_->finish_input();
-  add_records(tagged_);
+  add_selected([](std::size_t /*ordinal*/, std::size_t rank) { return rank >= 350; });
   start_merge(7);
   finish_merge(300);
 }

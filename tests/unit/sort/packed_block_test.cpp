@@ -85,7 +85,7 @@ std::vector<Block> pack_runs(const record::SortKeyFormat& format, const std::vec
   return blocks;
 }
 
-TEST(PackedSorterTest, MatchesStableSortWithFewTiesAndRepeats) {
+TEST(PackedSorterTest, MatchesStableSortWithFewTies) {
   std::size_t sorted_count = 0;
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
@@ -102,13 +102,10 @@ TEST(PackedSorterTest, MatchesStableSortWithFewTiesAndRepeats) {
                    &records[random() % 3 * record_size + offset], packing.prefix_size);
     }
     const ByteVector tagged = tag_records(records, record_size);
-    // The last run repeats the first records.
     const std::size_t run_size = 100 * format.get_tagged_size();
     std::vector<ByteVector> runs;
     for (std::size_t offset = 0; offset < tagged.size(); offset += run_size)
       runs.emplace_back(&tagged[offset], tagged.data() + std::min(offset + run_size, tagged.size()));
-    const std::size_t repeat_count = 1 + record_count / 50;
-    runs.emplace_back(tagged.data(), tagged.data() + repeat_count * format.get_tagged_size());
     const std::vector<Block> blocks = pack_runs(format, runs);
     std::vector<PackedRange> ranges;
     ranges.reserve(blocks.size());
@@ -116,12 +113,10 @@ TEST(PackedSorterTest, MatchesStableSortWithFewTiesAndRepeats) {
 
     ByteVector buffer(2 * record_count * (kSliceBytesPerPackedRecord + record_size));
     RecordSorter tie_sorter(format);
-    const std::optional<PackedOrder> order =
-        PackedSorter(packing, buffer, tie_sorter).try_sort(ranges, record_count + repeat_count);
+    const std::optional<PackedOrder> order = PackedSorter(packing, buffer, tie_sorter).try_sort(ranges, record_count);
     if (!order) continue;
     ++sorted_count;
     ASSERT_EQ(order->entries.size(), record_count);
-    EXPECT_EQ(tie_sorter.take_duplicate_count(), repeat_count);
     const std::byte sentinel{0x5a};
     ByteVector output(records.size() + 8, sentinel);
     std::vector<std::uint64_t> ordinals(record_count);

@@ -18,7 +18,7 @@ RangeTable make_table(const record::SortKeyFormat& format, const std::vector<pb:
   return {format, field};
 }
 
-// Returns ranges between random prefixes of `sort_keys`, with gaps and empty ranges.
+// Returns ranges between random prefixes of `sort_keys`, with gaps, empty ranges, and several for one member.
 std::vector<pb::KeyRange> generate_ranges(const std::vector<std::string>& sort_keys, std::mt19937_64& random) {
   std::vector<std::string> bounds(random() % 40);
   for (std::string& bound : bounds) {
@@ -31,6 +31,7 @@ std::vector<pb::KeyRange> generate_ranges(const std::vector<std::string>& sort_k
     if (random() % 5 == 0) continue;
     ranges.emplace_back().set_lower(index == 0 ? "" : bounds[index - 1]);
     ranges.back().set_upper(index == bounds.size() ? "" : bounds[index]);
+    ranges.back().set_member_index(mix_bits(index) % ranges.size());
   }
   return ranges;
 }
@@ -52,7 +53,7 @@ void check_partitioning(const record::SortKeyFormat& format, const std::vector<s
       return candidate.lower() <= sort_keys[index] &&
              (candidate.upper().empty() || sort_keys[index] < candidate.upper());
     });
-    if (range != ranges.end()) expected[first_ordinal + index] = range - ranges.begin();
+    if (range != ranges.end()) expected[first_ordinal + index] = range->member_index();
   }
 
   const auto pool = std::make_shared<BufferPool>(std::make_shared<MemoryArena>(kMiB), kIoAlignment, 64);

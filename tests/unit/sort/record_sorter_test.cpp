@@ -50,11 +50,10 @@ TEST(RecordSorterTest, MatchesStableSortForRandomFormatsAndKeys) {
     sorter.add(Bytes(tagged).subspan(half_size));
     sorter.add(Bytes(tagged).first(half_size));
     ASSERT_TRUE(gather(sorter.sort(), record_size) == sort_stably(records, format)) << "seed=" << seed;
-    ASSERT_EQ(sorter.take_duplicate_count(), 0);
   }
 }
 
-TEST(RecordSorterTest, KeepsOneOfManyCopies) {
+TEST(RecordSorterTest, RejectsCopies) {
   Random random(1);
   const record::SortKeyFormat format(40, {{.offset = 3, .length = 30}});
   const ByteVector records = draw_records(random, 40, 100, 2, 256);
@@ -62,8 +61,7 @@ TEST(RecordSorterTest, KeepsOneOfManyCopies) {
   for (const std::size_t copy_count : {2, 20}) {
     RecordSorter sorter(format);
     for (std::size_t copy = 0; copy < copy_count; ++copy) sorter.add(tagged);
-    EXPECT_EQ(gather(sorter.sort(), 40), sort_stably(records, format));
-    EXPECT_EQ(sorter.take_duplicate_count(), 100 * (copy_count - 1));
+    EXPECT_THROW(sorter.sort(), ProofError);
   }
 }
 

@@ -48,7 +48,7 @@ class RunStoreTest : public testing::Test {
     EXPECT_TRUE(sink.get_records() == sort_stably(records, format_));
     record::Tally expected_tally;
     expected_tally.add_consecutive(records, format_.get_record_size(), 0);
-    EXPECT_EQ(result.output.tally, expected_tally);
+    EXPECT_EQ(result.outputs.front().tally, expected_tally);
     return result;
   }
 

@@ -42,11 +42,8 @@ TEST_P(SeededRunStoreTest, MatchesStableSortForRandomFormatsAndSettings) {
               .compression = static_cast<CompressionMode>(draw_between(random, 0, 2)),
               .expected_bytes = tagged.size() * draw_between(random, 0, 4) / 2},
              draw_between(random, 1, 3));
-  const Bytes resent = Bytes(tagged).first(round_down(tagged.size() / (1 + seed % 7), format_.get_tagged_size()));
   add_records(tagged, draw_between(random, 1, 3));
-  add_records(resent);
-  const MergeResult result = merge_and_compare(records, draw_between(random, 0, 1) * kExtraMemoryBytes);
-  EXPECT_EQ(result.duplicate_record_count, resent.size() / format_.get_tagged_size());
+  merge_and_compare(records, draw_between(random, 0, 1) * kExtraMemoryBytes);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SeededRunStoreTest, testing::Range<std::uint64_t>(0, 32));
@@ -71,7 +68,7 @@ TEST_F(RunStoreTest, SortsRecordsOfTheMaximumSizeInTheMinimumMemory) {
 TEST_F(RunStoreTest, SortsNoRecords) {
   open_store(kSmallSettings);
   store_->add_batch({}, {});
-  EXPECT_EQ(merge_and_compare({}).output.first_sort_key, "");
+  EXPECT_EQ(merge_and_compare({}).outputs.front().first_sort_key, "");
 }
 
 TEST_F(RunStoreTest, SpillsOnlyWhatMemoryCannotRetain) {

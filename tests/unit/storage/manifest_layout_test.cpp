@@ -31,7 +31,15 @@ TEST(ManifestLayoutTest, RejectsStripesThatDoNotTileTheFiles) {
   EXPECT_THROW(list_extents(make_partition({20}, 10, {0})), CorruptionError);
   EXPECT_THROW(list_extents(make_partition({10}, 10, {0, 0})), CorruptionError);
   EXPECT_THROW(list_extents(make_partition({10}, 10, {1})), CorruptionError);
-  EXPECT_THROW(list_extents(make_partition({3, 10}, 10, {0, 1})), CorruptionError);
+  EXPECT_THROW(list_extents(make_partition({3, 10}, 10, {0, 1, 0})), CorruptionError);
+}
+
+TEST(ManifestLayoutTest, ContinuedPartitionHasAShortStripeInItsMiddle) {
+  pb::Partition partition = make_partition({13}, 10, {0, 0});
+  append_partition(make_partition({10, 2}, 10, {0, 1}), partition);
+  EXPECT_THAT(list_extents(partition),
+              ElementsAre(Extent{0, 0, 10}, Extent{0, 10, 3}, Extent{1, 0, 10}, Extent{2, 0, 2}));
+  EXPECT_THROW(append_partition(make_partition({4}, 5, {0}), partition), CorruptionError);
 }
 
 TEST(ManifestLayoutTest, OrdinalsContinueAcrossPartitions) {

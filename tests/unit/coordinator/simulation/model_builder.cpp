@@ -74,14 +74,15 @@ void ModelBuilder::start_merge() {
   }
   stage_ = Stage::kMerge;
   member_.has_running_merge = true;
-  const pb::KeyRange& range = member_.machine.get_update().ranges(static_cast<int>(member_.spec.member_index()));
   Records input;
   for (const pb::InputDataset& dataset : member_.spec.inputs()) {
     std::ranges::copy(member_.world.dataset_contents.at(dataset.dataset_id()), std::back_inserter(input));
   }
   for (std::uint64_t ordinal = 0; ordinal < input.size(); ++ordinal) {
     const std::uint64_t sort_key = get_sort_key(input[ordinal], ordinal);
-    if (contains_key(range, sort_key)) expected_output_.emplace_back(sort_key, input[ordinal]);
+    const auto has_key = [&](const pb::KeyRange& range) { return contains_key(range, sort_key); };
+    if (std::ranges::any_of(member_.machine.get_own_ranges(), has_key))
+      expected_output_.emplace_back(sort_key, input[ordinal]);
   }
   std::ranges::sort(expected_output_);
 }
@@ -112,18 +113,22 @@ void ModelBuilder::merge_records() {
   if (output_.size() < expected_output_.size() && is_below_limit(expected_output_[output_.size()].first)) {
     throw InvariantViolation("a merge has ended before all its records had arrived");
   }
-  result_ = write_output();
+  for (const pb::KeyRange& range : member_.machine.get_own_ranges()) {
+    TaggedRecords records = output_;
+    std::erase_if(records, [&](const auto& entry) { return !contains_key(range, entry.first); });
+    *result_.add_finished_ranges() = write_range(std::move(records));
+  }
   member_.machine.start_sync();
   stage_ = Stage::kSync;
 }
 
-pb::RoundResult ModelBuilder::write_output() {
-  pb::RoundResult result;
-  if (!output_.empty() && std::exchange(member_.worker.drops_record, false)) output_.erase(output_.begin());
+pb::FinishedRange ModelBuilder::write_range(TaggedRecords records) {
+  pb::FinishedRange result;
+  if (!records.empty() && std::exchange(member_.worker.drops_record, false)) records.erase(records.begin());
   if (std::exchange(member_.worker.loses_divided_key, false)) result.mutable_dropped()->set_divided_key("0123456789");
-  if (output_.empty()) return result;
-  result.set_first_sort_key(encode_sort_key(output_.front().first));
-  result.set_last_sort_key(encode_sort_key(output_.back().first));
+  if (records.empty()) return result;
+  result.set_first_sort_key(encode_sort_key(records.front().first));
+  result.set_last_sort_key(encode_sort_key(records.back().first));
 
   auto candidates = member_.machine.get_update().offload().candidates();
   candidates.MergeFrom(member_.spec.output_candidates());
@@ -134,7 +139,7 @@ pb::RoundResult ModelBuilder::write_output() {
   partition.set_last_key(std::string(key_size, result.last_sort_key().front()));
   partition.set_stripe_record_count(kStripeRecordCount);
   record::Tally tally;
-  for (const auto& [sort_key, record] : output_) {
+  for (const auto& [sort_key, record] : records) {
     const auto file_index = static_cast<int>(tally.record_count / kStripeRecordCount % candidates.size());
     if (file_index == partition.files_size()) partition.add_files()->set_id(member_.world.generate_id());
     if (tally.record_count % kStripeRecordCount == 0) partition.add_stripe_file_indexes(file_index);

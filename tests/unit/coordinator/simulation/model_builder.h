@@ -30,7 +30,7 @@ class ModelBuilder {
   bool is_merge_held() const;
   void merge_records();
   bool is_below_limit(std::uint64_t sort_key) const;
-  pb::RoundResult write_output();
+  pb::FinishedRange write_range(TaggedRecords records);
   void write_replicas(const pb::OutputCandidate& candidate, pb::DataFile& file) const;
 
   ModelMember& member_;

@@ -112,7 +112,9 @@ bool ModelRound::advance() {
   }
   if (result_ || !machine.has_result()) return has_changes;
   result_ = machine.get_result();
-  if (!result_->range_upper_bound().empty()) ++member_.world.path_counts["range_truncated"];
+  member_.world.path_counts["range_truncated"] +=
+      std::ranges::count(result_->finished_ranges(), true, &pb::FinishedRange::is_truncated);
+  if (result_->finished_ranges_size() > 1) ++member_.world.path_counts["several_ranges_merged"];
   return true;
 }
 

@@ -136,7 +136,7 @@ void ModelScanner::partition_chunk(const BufferedRead& chunk) {
     const auto range = std::ranges::find_if(
         ranges, [key = sort_key](const pb::KeyRange& target) { return contains_key(target, key); });
     if (range == ranges.end()) continue;
-    const auto receiver_index = static_cast<std::uint32_t>(range - ranges.begin());
+    const std::uint32_t receiver_index = range->member_index();
     open_pages_[receiver_index].emplace_back(sort_key, record);
     if (open_pages_[receiver_index].size() == kPageRecordCount) send_page(receiver_index);
     ++outcome.sent_record_count;

@@ -1,4 +1,4 @@
-"""A sort whose input has parity keeps its round when it loses a member, and reads its input about once per round."""
+"""A sort whose input has parity keeps what it has merged when it loses a member, and rebuilds the lost input."""
 
 import pytest
 from harness.records import assert_same_records, make_records_with_ties, sort_records
@@ -9,7 +9,7 @@ RECORDS = make_records_with_ties(600_000)
 SORTED_RECORDS = sort_records(RECORDS)
 JOB_ID = "nightly"
 WORKER_COUNT = 6
-# Each worker needs 5 s to read its input. The workers are calibrated with fast disks, so no restart seems faster.
+# Each worker needs 5 s to read its input.
 SLOW_BANDWIDTH = "1MB/s"
 FAST_BANDWIDTH = "1GB/s"
 FAST_DISKS = {"disk_bandwidth": FAST_BANDWIDTH, "seek_time": "0s"}
@@ -29,27 +29,27 @@ def start_sort(cluster, pass_count):
     wait_for_passes(cluster, JOB_ID, pass_count)
 
 
-def wait_for_adoptions(cluster, count):
+def wait_for_rebuilding_rounds(cluster, count):
     cluster.wait_for_status(
-        JOB_ID, lambda status: status["counters"].get("shares_adopted", 0) == count, f"{count} adoptions"
+        JOB_ID, lambda status: status["counters"].get("input_rebuilt", 0) == count, f"{count} rounds rebuild input"
     )
 
 
-def finish_sort(cluster):
+def finish_sort(cluster, recovery_round_count=1):
     """Checks the output, and returns the job's counters."""
     cluster.throttle_workers(FAST_BANDWIDTH)
     status = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)
     assert_same_records(cluster.get_bytes("output"), SORTED_RECORDS)
-    assert status["recovery_round_count"] == 1
-    assert not {"round_truncated", "unsealed_members_removed", "round_abandoned"} & set(status["counters"])
+    assert status["recovery_round_count"] == recovery_round_count
+    assert "finished_ranges_lost" not in status["counters"]
     return status["counters"]
 
 
 @pytest.mark.sanitizer
-def test_loss_in_the_second_pass_keeps_the_round_and_repair_restores_the_parity(cluster):
+def test_loss_in_the_second_pass_keeps_the_output_and_repair_restores_the_parity(cluster):
     start_sort(cluster, SECOND_PASS)
     cluster.kill("worker", 1)
-    wait_for_adoptions(cluster, 1)
+    wait_for_rebuilding_rounds(cluster, 1)
     counters = finish_sort(cluster)
     assert counters["bytes_shared"] > 0 and counters["parity_reduced"] == 1
     assert b"survives only one lost domain until repair" in cluster.run("wait", JOB_ID).stdout
@@ -62,10 +62,10 @@ def test_loss_in_the_second_pass_keeps_the_round_and_repair_restores_the_parity(
 def test_shares_of_a_second_lost_member_are_divided_again_under_a_new_leader(cluster):
     start_sort(cluster, pass_count=0)
     cluster.kill("worker", 1)
-    wait_for_adoptions(cluster, 1)
+    cluster.wait_for_status(JOB_ID, lambda status: status["phase"] == "recovery_exchange", "the members rebuild")
     cluster.throttle_workers("100kB/s")
     cluster.kill("coordinator", 0)
     cluster.kill("worker", 4)
     cluster.start_process("coordinator", 0)
-    wait_for_adoptions(cluster, 2)
-    assert finish_sort(cluster)["round_resumed"] == 1
+    wait_for_rebuilding_rounds(cluster, 2)
+    assert finish_sort(cluster, recovery_round_count=2)["round_resumed"] == 1
