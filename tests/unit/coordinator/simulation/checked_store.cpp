@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/core/job_history.h"
+#include "coordinator/core/stored_manifest.h"
 #include "coordinator/simulation/model_worker.h"
 #include "util/request_lists.h"
 
@@ -30,8 +31,8 @@ void CheckedStore::commit(const catalog::CatalogEntries& puts, const std::vector
   catalog::CatalogEntries changes = puts;
   const std::vector<pb::JobRecord> jobs = take_catalog_entries<pb::JobRecord>(changes, kJobPrefix);
   for (const pb::JobRecord& record : jobs) apply_job(record);
-  for (const pb::Manifest& manifest : take_catalog_entries<pb::Manifest>(changes, kDatasetPrefix)) {
-    apply_manifest(manifest);
+  for (const auto& entry : changes) {
+    if (entry.first.starts_with(kDatasetPrefix)) apply_manifest(unpack_manifest(entry));
   }
   for (const pb::JobRecord& record : jobs) {
     const bool has_published = record.status().state() == pb::JobStatus::succeeded && record.output_dataset_id() != 0;
@@ -59,6 +60,7 @@ void CheckedStore::apply_manifest(const pb::Manifest& manifest) {
     require(job.status().state() == pb::JobStatus::succeeded, "P3: a manifest appeared before its job succeeded");
     check_content(manifest, job);
     check_new_replicas(manifest);
+    check_replaced_generation(manifest, job);
     if (manifest.header().parity_count() > 0 && !job.status().counters().contains("dataset_degraded"))
       check_parity(manifest);
   }
@@ -80,6 +82,13 @@ void CheckedStore::check_content(const pb::Manifest& manifest, const pb::JobReco
   } else if (request.has_generate()) {
     require(content.size() == request.generate().record_count(), "a generated dataset is incomplete");
   }
+}
+
+void CheckedStore::check_replaced_generation(const pb::Manifest& manifest, const pb::JobRecord& job) {
+  const std::string& name = manifest.header().name();
+  const std::uint64_t replaced_id = std::exchange(latest_dataset_ids_[name], manifest.header().dataset_id());
+  require(!job.input_dataset_ids().contains(name) || job.input_dataset_ids().at(name) == replaced_id,
+          "a job has replaced a generation of its input that it has not read");
 }
 
 void CheckedStore::check_new_replicas(const pb::Manifest& manifest) const {

@@ -32,6 +32,7 @@ class CheckedStore final : public catalog::CatalogStore {
   void apply_job(const pb::JobRecord& record);
   void apply_manifest(const pb::Manifest& manifest);
   void check_parity(const pb::Manifest& manifest) const;
+  void check_replaced_generation(const pb::Manifest& manifest, const pb::JobRecord& job);
   void check_new_replicas(const pb::Manifest& manifest) const;
   void check_content(const pb::Manifest& manifest, const pb::JobRecord& job) const;
   void apply_deletion(std::uint64_t dataset_id);
@@ -40,6 +41,8 @@ class CheckedStore final : public catalog::CatalogStore {
   World& world_;
   std::function<bool(const ModelWorker&)> is_registered_;
   std::map<std::string, pb::JobRecord> jobs_;
+  // By name.
+  std::map<std::string, std::uint64_t> latest_dataset_ids_;
 };
 
 }  // namespace pipesort::coordinator::simulation

@@ -31,6 +31,8 @@ class FaultHistory {
         has_one_faulty_worker_(replica_count_ > 1 && world_.choose_percent(40)),
         injector_(cluster_,
                   has_one_faulty_worker_ ? std::optional(world_.choose(world_.workers.size())) : std::nullopt) {
+    // With the smaller reserve, the main job is often a large one.
+    if (seed % 4 >= 2) cluster_.set_worker_memory(kReserveMemoryBytes / (seed % 4 == 2 ? 1 : 3));
     main_request_.mutable_sort()->set_exchange_route(route);
     main_request_.mutable_sort()->set_parity(choose_parity());
     if (world_.workers.size() > kMinParityWorkerCount && world_.choose_percent(25)) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/simulation/budget_check.h"
 #include "storage/manifest_layout.h"
 
 namespace pipesort::coordinator::simulation {
@@ -59,7 +60,7 @@ pb::WorkerMessage ModelWorker::make_registration() {
   registration.set_address(name + ":7001");
   registration.set_host(name);
   registration.set_failure_domain(failure_domain);
-  registration.mutable_hardware()->set_memory_bytes(256 * kMiB);
+  registration.mutable_hardware()->set_memory_bytes(memory_bytes);
   registration.mutable_hardware()->set_thread_count(1);
   fill_disks(*registration.mutable_disks());
   for (std::uint32_t disk_index = 0; disk_index < disks.size(); ++disk_index) {
@@ -112,6 +113,10 @@ void ModelWorker::handle_message(const pb::CoordinatorMessage& message) {
     if (spec.has_round()) task.round = std::make_unique<ModelRound>(world_, *this, task.spec.round());
     if (spec.round().has_parity()) task.holder = ModelHolder::create(world_, *this, resolve_parity_plan(spec.round()));
   }
+  std::vector<const pb::TaskSpec*> specs;
+  std::ranges::transform(tasks_, std::back_inserter(specs), [](const auto& entry) { return &entry.second.spec; });
+  check_budgets(specs, memory_bytes);
+  if (std::ranges::count_if(specs, &pb::TaskSpec::has_round) > 1) world_.path_counts["concurrent_rounds"] = 1;
   for (const pb::TaskUpdate& update : message.update_tasks()) tasks_.at(update.task_id()).round->update(update.round());
   for (const pb::DatasetCommand& command : message.dataset_commands()) apply_command(command);
 }

@@ -64,6 +64,7 @@ class ModelWorker {
   std::vector<ModelDisk> disks;
   // Zero while no process runs.
   std::uint64_t incarnation = 0;
+  std::uint64_t memory_bytes = 256 * kMiB;
   bool is_paused = false;
   // What its heartbeats report as their delay.
   double delay_seconds = 0;

@@ -183,6 +183,14 @@ void SimulatedCluster::restart_worker(std::size_t index) {
   get_worker(index).start_process();
 }
 
+void SimulatedCluster::set_worker_memory(std::uint64_t memory_bytes) {
+  for (const auto& worker : world.workers) {
+    worker->memory_bytes = memory_bytes;
+    restart_worker(worker->index);
+  }
+  run_for(kFailureTimeoutSeconds);
+}
+
 void SimulatedCluster::break_connection(std::size_t index, bool is_reset) {
   Link& link = links_[index];
   if (is_reset && leader_ && link.connection != 0) leader_->handle_connection_closed(link.connection);

@@ -13,6 +13,9 @@ namespace pipesort::coordinator::simulation {
 inline constexpr double kFastDiskBytesPerSecond = 2e8;
 inline constexpr double kSlowDiskBytesPerSecond = 5e5;
 
+// A worker with this much memory has a reserve for a few sorts of a few records.
+inline constexpr std::uint64_t kReserveMemoryBytes = 10 * kGiB;
+
 // Timeouts of a few steps, which keep histories short.
 CoordinatorOptions make_short_timeouts();
 
@@ -51,6 +54,8 @@ class SimulatedCluster final : public CoordinatorEnvironment {
   ModelWorker& get_worker(std::size_t index) { return *world.workers.at(index); }
   void stop_worker(std::size_t index);
   void restart_worker(std::size_t index);
+  // Restarts all workers with this memory limit.
+  void set_worker_memory(std::uint64_t memory_bytes);
   // Loses the messages in flight. The leader notices only if `is_reset`.
   void break_connection(std::size_t index, bool is_reset);
   void set_control_partition(std::size_t index, bool is_partitioned);
