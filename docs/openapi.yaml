@@ -959,6 +959,8 @@ components:
         current_bytes_per_second: {type: number, description: "The scheduler's running estimate of the transfer rate."}
         total_bytes: {type: integer, format: int64, minimum: 0, description: "The size of the file system."}
         write_failure: {type: string, description: "Not empty if the disk is read-only because a write has failed."}
+        is_stalled: {type: boolean, description: "The disk hangs, or is far slower than the worker's others, and gets no new files."}
+        is_unresponsive: {type: boolean, description: "The disk is stalled, and a request has run on it for 10 s."}
     NodeUsage:
       description: >-
         Cumulative counters of one worker: since process start in a heartbeat, since task start in a task report.

@@ -1,0 +1,65 @@
+#include <list>
+#include <thread>
+
+#include "storage/peer_protocol.h"
+#include "storage/piece_read.h"
+#include "storage/storage_fixture.h"
+
+namespace pipesort::storage {
+namespace {
+
+// A job has all of the server's arena, and its disk 0 hangs.
+class BusyPeerServiceTest : public StorageTest {
+ protected:
+  BusyPeerServiceTest() {
+    for (std::uint32_t index = 0; index < StorageNode::kDiskCount; ++index) {
+      files.push_back(write_file(*server, index + 1, bytes, {server->get_target(index)}, /*record_size=*/1));
+    }
+    job_memory = server->arena->allocate(server->arena->get_free_bytes());
+    io::write_disk_emulation(server->disks.get_disk(0).get_directory() / "emulation.toml",
+                             {.fault = io::DiskFault::kHang});
+  }
+
+  ~BusyPeerServiceTest() override {
+    io::write_disk_emulation(server->disks.get_disk(0).get_directory() / "emulation.toml", {});
+  }
+
+  PieceRead& start_read(std::size_t disk_index, std::size_t size) {
+    const pb::DataFile& file = files[disk_index];
+    return reads.emplace_back(client->context, addresses.at("server"),
+                              make_read_request({kDatasetId, file.id(), 1, bytes.size()}, file.replicas(0), 0, size),
+                              client->arena->allocate(get_read_capacity(size)));
+  }
+
+  // Returns when the read is overdue.
+  void start_hanging_read(std::size_t size) {
+    start_read(0, size);
+    while (server->disks.get_disk(0).get_queued_bytes() < size || !server->disks.is_disk_slow(0)) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+  }
+
+  const std::string bytes = make_records(1, kMaxTransferSize);
+  const std::unique_ptr<StorageNode> server = start_node("server");
+  const std::unique_ptr<StorageNode> client = start_node("client");
+  std::vector<pb::DataFile> files;
+  Buffer job_memory;
+  std::list<PieceRead> reads;
+};
+
+TEST_F(BusyPeerServiceTest, LookupDoesNotWaitForTheMemoryOfTransfers) {
+  start_hanging_read(kMaxTransferSize);
+  start_read(1, kMiB);
+  EXPECT_EQ(net::convert_to_string(start_read(1, kMaxLookupSize).wait({})), bytes.substr(0, kMaxLookupSize));
+  EXPECT_TRUE(server->disks.get_disk(0).is_usable()) << "the read has waited for io_timeout";
+}
+
+TEST_F(BusyPeerServiceTest, ReadsOfAHungDiskLeaveMemoryForTheOtherDisks) {
+  start_hanging_read(kMiB);
+  for (int count = 0; count < 8; ++count) start_read(0, kMiB);
+  EXPECT_EQ(net::convert_to_string(start_read(1, kMiB).wait({})), bytes.substr(0, kMiB));
+  EXPECT_TRUE(server->disks.get_disk(0).is_usable()) << "the read has waited for io_timeout";
+}
+
+}  // namespace
+}  // namespace pipesort::storage
