@@ -36,6 +36,8 @@ def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--memory-mb", type=float, help="memory per node; default: the profile's")
     parser.add_argument("--disk-mb", type=float, help="rate of each disk in MB/s; default: the profile's")
     parser.add_argument("--link-mb", type=float, help="link rate in MB/s; default: the profile's")
+    parser.add_argument("--racks", type=int)
+    parser.add_argument("--uplink-mb", type=float, default=0, help="rate of each rack's uplink in MB/s")
     parser.add_argument("--distribution", default="uniform")
     parser.add_argument("--largest-file", type=float, help="import random input, with this fraction in a single file")
     parser.add_argument("--record-size", type=int, default=RECORD_SIZE)
@@ -169,6 +171,8 @@ def run_on_new_cluster(binary: Path, profile: Profile, arguments: argparse.Names
     options = ["--nodes", arguments.nodes, "--coordinators", coordinator_count]
     thread_count = arguments.threads or arguments.cores
     options += ["--tls"] * arguments.tls + (["--threads", thread_count] if thread_count else [])
+    if arguments.racks:
+        options += ["--racks", arguments.racks, "--uplink-bandwidth", f"{arguments.uplink_mb}MB/s"]
     cluster.start_with_profile(profile, *options)
     try:
         cluster.set_all_disk_rates(0)

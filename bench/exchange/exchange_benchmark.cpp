@@ -35,6 +35,8 @@ struct Settings {
   // Member 0 runs in the first network namespace and listens on the first host, and the others use the second.
   std::vector<std::string> namespaces;
   std::vector<std::string> hosts = {"127.0.0.1", "127.0.0.1"};
+  // The members run as this user once they are in their namespaces.
+  uid_t user_id = getuid();
   net::TransportOptions transport;
   ExchangeOptions exchange{.round_id = 1, .page_size = 256 * kKiB, .receive_page_count = 64};
 };
@@ -81,6 +83,7 @@ class Member {
 
   void run() {
     enter_namespace();
+    if (setuid(settings_.user_id) != 0) throw IoError("setuid user_id={}: {}", settings_.user_id, describe_errno());
     settings_.transport.listen_address = net::Address{.host = settings_.hosts[index_ != 0]};
     net::Transport transport(settings_.transport);
     result_.port = transport.get_listen_address().port;
@@ -270,12 +273,18 @@ int main(int argc, char** argv) {
   app.add_flag("--incast", settings.is_incast);
   app.add_option("--namespaces", settings.namespaces)->expected(2);
   app.add_option("--hosts", settings.hosts)->expected(2);
+  app.add_option("--user-id", settings.user_id);
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::warn);
 
   const std::filesystem::path directory = std::filesystem::temp_directory_path() /
                                           ("pipesort-bench-" + pipesort::format_id(pipesort::generate_random_id()));
+  const auto switch_user = [](uid_t id) {
+    if (seteuid(id) != 0) throw pipesort::IoError("seteuid user_id={}: {}", id, pipesort::describe_errno());
+  };
+  switch_user(settings.user_id);
   settings.transport.credentials = pipesort::net::create_credentials(directory);
+  switch_user(getuid());
   pipesort::exchange::SharedMemory& shared = pipesort::exchange::create_shared_memory(settings.member_count);
   pipesort::exchange::run_members(settings, shared);
   std::filesystem::remove_all(directory);

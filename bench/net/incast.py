@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import json
 import os
+import pwd
 import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -53,7 +54,9 @@ def read_tcp_counters(namespace: str) -> dict[str, int]:
 
 def measure_incast(arguments: argparse.Namespace, grant_options: str) -> dict[str, float]:
     bytes_per_second = arguments.megabits_per_second * 1e6 / 8
-    route_options = f"congctl {arguments.congestion_control} rto_min {arguments.min_timeout_ms}ms"
+    route_options = f"rto_min {arguments.min_timeout_ms}ms"
+    if arguments.congestion_control:
+        route_options += f" congctl {arguments.congestion_control}"
     with create_namespaces(route_options) as namespaces:
         # A switch that waits for a core bunches packets, and then drops them.
         switch_command = (
@@ -68,6 +71,7 @@ def measure_incast(arguments: argparse.Namespace, grant_options: str) -> dict[st
                 f"{arguments.build}/exchange_benchmark --incast --members {arguments.senders + 1} --cpus 1 "
                 f"--page-size {arguments.page_size} --bytes-per-sender {arguments.bytes_per_sender} "
                 f"--send-pages {arguments.send_pages} {grant_options} "
+                f"--user-id {pwd.getpwnam(arguments.user).pw_uid} "
                 f"--failure-timeout-ms {FAILURE_TIMEOUT_FACTOR * arguments.min_timeout_ms} "
                 f"--namespaces {namespaces.receiver} {namespaces.senders} --hosts {RECEIVER_HOST} {SENDER_HOST}"
             )
@@ -85,7 +89,8 @@ def main() -> None:
     parser.add_argument("--megabits-per-second", type=int, default=250, help="rate of the switch port")
     parser.add_argument("--round-trip-ms", type=float, default=0.4, help="round-trip time without queueing")
     parser.add_argument("--min-timeout-ms", type=int, default=200, help="lowest retransmission timeout of TCP")
-    parser.add_argument("--congestion-control", default="cubic", help="TCP algorithm of both ends")
+    parser.add_argument("--congestion-control", help="forces a TCP algorithm instead of the program's choice")
+    parser.add_argument("--user", default="nobody", help="runs the senders and the receiver, as a service user would")
     parser.add_argument("--buffer-bytes", type=int, default=128 * 1024, help="buffer of the switch port")
     parser.add_argument("--bytes-per-sender", type=int, default=1_500_000, help="bytes that each sender sends")
     parser.add_argument("--page-size", type=int, default=32 * 1024, help="bytes per page")
