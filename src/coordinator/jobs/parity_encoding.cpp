@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/core/racks.h"
 #include "coordinator/jobs/encoding_tasks.h"
 #include "coordinator/jobs/file_replicas.h"
 #include "coordinator/jobs/job_support.h"
@@ -53,10 +54,26 @@ PendingUnits list_pending_units(const pb::Manifest& manifest, const ParityCovera
   return pending;
 }
 
+// Adds holders from the racks that have the fewest of `nodes`, until the groups can survive the loss of a rack.
+void add_holders_of_other_racks(const ReplicaPlacement& placement, const WorkerMap& workers,
+                                std::map<std::string, ParityNode>& nodes) {
+  std::vector<const WorkerInfo*> members;
+  std::map<std::string_view, int> rack_sizes;
+  for (const auto& [name, node] : nodes) ++rack_sizes[members.emplace_back(node.worker)->rack];
+  std::multimap<int, const PlacementNode*> candidates;
+  for (const PlacementNode& node : placement.get_nodes()) {
+    if (!nodes.contains(node.name)) candidates.emplace(rack_sizes[node.rack]++, &node);
+  }
+  for (const auto& [rack_size, node] : candidates) {
+    if (plan::can_spread_over_racks(list_locations(members))) return;
+    nodes[node->name] = {members.emplace_back(&workers.at(node->name)), node->disk_indexes};
+  }
+}
+
 // Returns the senders, and as many further holders as give the rings enough failure domains. More would only spread
 // the units over more rows.
 std::vector<ParityNode> choose_nodes(const PendingUnits& pending, const ReplicaPlacement& placement,
-                                     const WorkerMap& workers) {
+                                     const WorkerMap& workers, DrainPolicy policy) {
   std::map<std::string, ParityNode> nodes;
   for (const auto& [name, bytes] : pending.bytes_by_worker) nodes[name] = {&workers.at(name), {}, bytes};
   std::set<std::string_view> holder_domains;
@@ -70,6 +87,9 @@ std::vector<ParityNode> choose_nodes(const PendingUnits& pending, const ReplicaP
       nodes[node.name].worker = &workers.at(node.name);
       nodes[node.name].disk_indexes = node.disk_indexes;
     }
+  }
+  if (policy == DrainPolicy::kVacate && can_parity_survive_rack_loss(workers)) {
+    add_holders_of_other_racks(placement, workers, nodes);
   }
   std::vector<ParityNode> list;
   list.reserve(nodes.size());
@@ -164,11 +184,11 @@ void ParityEncoding::start_attempt() {
     avoided_workers_.clear();
   const pb::DatasetHeader& header = result_.manifest.header();
   const auto plan_placement_space = [&](const ReplicaPlacement& placement) {
-    return plan_space(choose_nodes(pending, placement, workers), header, pending.byte_count, other_space_);
+    return plan_space(choose_nodes(pending, placement, workers, policy_), header, pending.byte_count, other_space_);
   };
   const DiskIdSet full_disks = find_full_disks(context_, tolerance + 1, plan_placement_space, avoided_workers_);
   const std::vector<ParityNode> nodes =
-      choose_nodes(pending, make_placement(workers, avoided_workers_, full_disks), workers);
+      choose_nodes(pending, make_placement(workers, avoided_workers_, full_disks), workers, policy_);
   try {
     context_.reserve_space(plan_space(nodes, header, pending.byte_count, other_space_));
   } catch (const InsufficientSpaceError& error) {

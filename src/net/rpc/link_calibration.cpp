@@ -4,12 +4,13 @@
 #include "util/blocking_queue.h"
 #include "util/clock.h"
 #include "util/memory_arena.h"
+#include "util/thread_group.h"
 
 namespace pipesort::net {
 namespace {
 
 constexpr std::size_t kLinkPayloadSize = 256 * kKiB;
-// The calls to many peers progress together, so they must be smaller for the same precision.
+// A call to each peer is a unit of error in a share of an uplink.
 constexpr std::size_t kUplinkPayloadSize = 64 * kKiB;
 constexpr std::size_t kWindowSize = 2 * kMiB;
 constexpr std::size_t kMinCallsPerPeer = 2;
@@ -66,9 +67,20 @@ double measure_uplink_share(Transport& transport, std::span<const std::string> a
                             std::chrono::milliseconds duration, const std::stop_token& stop) {
   if (addresses.empty()) return 0;
   FillerSender sender(transport, addresses, kUplinkPayloadSize);
-  sender.measure_rate(duration / 3, stop);
-  const double rate = sender.measure_rate(duration / 2, stop);
-  sender.measure_rate(duration / 6, stop);
+  // On a slow uplink no call may end within `duration`, so this counts the bytes that the transport sends meanwhile.
+  ThreadGroup threads(stop);
+  threads.spawn("filler",
+                [&](const std::stop_token& thread_stop) { sender.measure_rate(Seconds::max(), thread_stop); });
+  const auto send_for = [&](Seconds time) {
+    if (sleep_unless_stopped(time, threads.get_stop_token())) return transport.get_link_usage().bytes_sent;
+    threads.join();
+    throw CancelledError("the measurement of the uplink was cancelled");
+  };
+  const std::uint64_t first_byte_count = send_for(duration / 3);
+  const Stopwatch stopwatch;
+  const std::uint64_t byte_count = send_for(duration / 2) - first_byte_count;
+  const double rate = static_cast<double>(byte_count) / stopwatch.get_seconds();
+  send_for(duration / 6);
   return rate;
 }
 

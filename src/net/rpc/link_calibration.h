@@ -7,7 +7,7 @@
 
 #include "net/transport/transport.h"
 
-// These send filler bytes to other transports, and return the bytes per second that those have acknowledged. Every
+// These send filler bytes to other transports, and return their rate in bytes per second. Every
 // listening transport answers. They throw UnavailableError and CancelledError.
 namespace pipesort::net {
 

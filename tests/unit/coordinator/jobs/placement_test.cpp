@@ -42,6 +42,21 @@ TEST(ReplicaPlacementTest, ReplicasLieInDistinctFailureDomains) {
   }
 }
 
+TEST(ReplicaPlacementTest, SecondReplicasGoEvenlyToOtherRacks) {
+  std::vector<PlacementNode> nodes = make_nodes(120);
+  for (std::size_t index = 0; index < nodes.size(); ++index) nodes[index].rack = fmt::format("rack{}", index / 40);
+  const ReplicaPlacement placement(nodes);
+  std::map<std::uint32_t, int> replica_counts;
+  for (std::uint32_t node_index = 0; node_index < nodes.size(); ++node_index) {
+    for (std::size_t file_index = 0; file_index < 64; ++file_index) {
+      const std::uint32_t peer_index = placement.place_file(node_index, file_index, 2).at(1).node_index;
+      ASSERT_NE(peer_index / 40, node_index / 40);
+      ++replica_counts[peer_index];
+    }
+  }
+  EXPECT_EQ(get_distinct_counts(replica_counts), std::set{64});
+}
+
 TEST(ReplicaPlacementTest, NodeSpreadsEvenlyOverTheDisksOfBoundedPeers) {
   for (const std::size_t node_count : {2, 3, 8, 16, 17, 400}) {
     const ReplicaPlacement placement(make_nodes(node_count));
