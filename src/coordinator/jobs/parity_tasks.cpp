@@ -235,7 +235,7 @@ void add_source_addresses(storage::WorkerAddresses& addresses, const WorkerMap& 
 
 CopyPlan plan_rebuilds(const storage::ParityIndex& index, const WorkerMap& workers,
                        const std::set<std::string>& avoided_workers, DrainPolicy policy) {
-  return RebuildPlanner(index, workers, avoided_workers).plan(policy);
+  return RebuildPlanner(index, workers, add_slow_workers(workers, avoided_workers)).plan(policy);
 }
 
 pb::Manifest remove_lost_columns(const storage::ParityIndex& index, const WorkerMap& workers) {

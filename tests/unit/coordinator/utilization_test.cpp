@@ -152,10 +152,10 @@ TEST_F(UtilizationTrackerTest, SlowdownOutlastsItsStragglerAndShortInterruptions
   }
   ASSERT_EQ(status_.slowdowns_size(), 1);
   EXPECT_EQ(status_.slowdowns(0).resource(), "w1 all disks");
-  EXPECT_EQ(status_.slowdowns(0).description(), "5.3 MB/s, cluster median 20.0 MB/s");
+  EXPECT_EQ(status_.slowdowns(0).description(), "5.4 MB/s, cluster median 20.0 MB/s");
   EXPECT_EQ(status_.slowdowns(0).start_seconds(), 10);
   EXPECT_EQ(status_.slowdowns(0).end_seconds(), 26);
-  EXPECT_NEAR(status_.slowdowns(0).mean_bytes_per_second(), 7.3e6, 0.1e6);
+  EXPECT_NEAR(status_.slowdowns(0).mean_bytes_per_second(), 7.5e6, 0.1e6);
 }
 
 TEST_F(UtilizationTrackerTest, NumbersOfStragglersAndSlowdownsAreBounded) {

@@ -1,0 +1,144 @@
+#include "coordinator/simulation/cluster_test.h"
+#include "storage/manifest_layout.h"
+
+namespace pipesort::coordinator::simulation {
+namespace {
+
+CoordinatorOptions make_options_with_one_round() {
+  CoordinatorOptions options = make_short_timeouts();
+  options.max_round_count = 1;
+  options.no_progress_timeout_seconds = CoordinatorOptions().no_progress_timeout_seconds;
+  return options;
+}
+
+class SlowMemberTest : public ClusterTest, public testing::WithParamInterface<pb::Slowness::Part> {
+ protected:
+  SlowMemberTest() : ClusterTest(make_options_with_one_round(), kSlowDiskBytesPerSecond) {}
+
+  void slow_down_worker(std::size_t index) { cluster_.get_worker(index).load.slow_part = GetParam(); }
+  bool is_marked(int index) { return !get_leader().list_nodes().nodes(index).slowness().empty(); }
+
+  void submit_sort(const std::string& name, std::uint32_t replica_count) {
+    pb::JobRequest request = make_sort_request(name, "input", name);
+    request.mutable_sort()->set_replica_count(replica_count);
+    get_leader().submit_job(request);
+  }
+
+  pb::JobStatus expect_success(const std::string& name) {
+    pb::JobStatus status = cluster_.wait_for_job(name);
+    EXPECT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
+    EXPECT_EQ(get_counter(status, "member_evicted") + get_counter(status, "dataset_degraded"), 0);
+    return status;
+  }
+
+  pb::JobStatus run_sort(const std::string& name, std::uint32_t replica_count = 2) {
+    submit_sort(name, replica_count);
+    return expect_success(name);
+  }
+
+  bool has_output_on(const std::string& name, const std::string& worker) {
+    const pb::Manifest manifest = get_leader().get_manifest(name);
+    return std::ranges::any_of(storage::list_files(manifest), [&](const pb::DataFile* file) {
+      return std::ranges::count(file->replicas(), worker, &pb::Replica::worker) > 0;
+    });
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(SlowMember, SlowMemberTest, testing::Values(pb::Slowness::link, pb::Slowness::cpu),
+                         [](const auto& info) { return pb::Slowness::Part_Name(info.param); });
+
+TEST_P(SlowMemberTest, WorkerIsLeftOutRememberedThroughAFailoverAndTakenBack) {
+  generate_input(2);
+  slow_down_worker(1);
+  EXPECT_EQ(get_counter(run_sort("first"), "member_slow"), 1);
+  EXPECT_FALSE(has_output_on("first", "w1"));
+
+  cluster_.stop_leader(/*outage_seconds=*/1);
+  cluster_.run_for(60);
+  const pb::JobStatus status = run_sort("second");
+  EXPECT_EQ(get_counter(status, "slow_worker_avoided"), 1);
+  EXPECT_EQ(get_counter(status, "member_slow"), 0);
+  EXPECT_FALSE(has_output_on("second", "w1"));
+
+  cluster_.get_worker(1).load.slow_part.reset();
+  cluster_.run_until("the worker is taken back", [&] { return !is_marked(1); });
+  run_sort("third");
+  EXPECT_TRUE(has_output_on("third", "w1"));
+}
+
+TEST_P(SlowMemberTest, OnlyHolderStillSendsItsInput) {
+  generate_input(1);
+  slow_down_worker(1);
+  run_sort("first");
+  run_sort("second");
+  EXPECT_FALSE(has_output_on("second", "w1"));
+}
+
+TEST_P(SlowMemberTest, WorkerStaysIfTheReplicasNeedIt) {
+  generate_input(2);
+  slow_down_worker(1);
+  EXPECT_EQ(get_counter(run_sort("sort", kWorkerCount), "member_slow"), 0);
+  EXPECT_TRUE(is_marked(1));
+}
+
+TEST_P(SlowMemberTest, WorkerStaysIfTheOthersLackSpace) {
+  generate_input(2);
+  const pb::Prediction prediction = get_leader().predict_sort(make_sort_request("", "input", "sort").sort());
+  for (std::size_t index = 0; index < kWorkerCount; ++index) {
+    set_available_bytes(index, prediction.reserved_bytes_per_node() / cluster_.get_worker(index).disks.size() + 1);
+  }
+  cluster_.run_for(2);
+  slow_down_worker(1);
+  EXPECT_EQ(get_counter(run_sort("sort"), "member_slow"), 0);
+  EXPECT_TRUE(is_marked(1));
+}
+
+TEST_P(SlowMemberTest, JobEndsAtMostTwoRoundsForSlowMembers) {
+  generate_input(kWorkerCount);
+  submit_sort("sort", 1);
+  for (int index = 0; index < 3; ++index) {
+    slow_down_worker(index);
+    cluster_.run_until("the worker is marked", [&] { return is_marked(index); });
+  }
+  EXPECT_EQ(get_counter(expect_success("sort"), "member_slow"), 2);
+}
+
+TEST_P(SlowMemberTest, ShortSlowdownHasNoConsequence) {
+  generate_input(2);
+  slow_down_worker(1);
+  submit_sort("sort", 2);
+  cluster_.run_for(3);
+  cluster_.get_worker(1).load.slow_part.reset();
+  expect_success("sort");
+  EXPECT_EQ(cluster_.counters["worker_slow"], 0);
+}
+
+TEST_P(SlowMemberTest, StalledConnectionOfACongestedMemberEvictsNobody) {
+  generate_input(2);
+  slow_down_worker(1);
+  submit_sort("sort", kWorkerCount);
+  cluster_.world.broken_links = {{1, 3}};
+  cluster_.run_until("the stall is reported",
+                     [&] { return !cluster_.get_worker(3).get_round_progress().unreachable_member_indexes().empty(); });
+  cluster_.run_for(3 * make_short_timeouts().failure_timeout_seconds);
+  cluster_.world.broken_links.clear();
+  expect_success("sort");
+}
+
+class DefaultTimeoutTest : public ClusterTest {
+ protected:
+  DefaultTimeoutTest() : ClusterTest(CoordinatorOptions()) {}
+};
+
+TEST_F(DefaultTimeoutTest, OnlyHolderMayTakeLongerToRebootThanTheNoProgressTimeout) {
+  generate_input(1);
+  start_sort_until(pb::RoundProgress::exchange);
+  cluster_.stop_worker(2);
+  cluster_.run_for(CoordinatorOptions().no_progress_timeout_seconds + 60);
+  EXPECT_EQ(get_leader().get_job_status("sort").phase(), "waiting_for_input");
+  cluster_.restart_worker(2);
+  EXPECT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::succeeded);
+}
+
+}  // namespace
+}  // namespace pipesort::coordinator::simulation
