@@ -69,6 +69,7 @@ def test_guarantees_hold_under_random_faults(tmp_path, profile):
     violations = [violation for history in histories for violation in list_violations(history)]
     assert not violations, "\n".join(violations)
     assert {"export", "feed"} <= {operation.command for operation in operations if operation.exit_code == 0}
+    assert (event_counts["job_preempted"] > 0 and any(job["reserve_bytes"] for job in jobs)) or not profile.is_shared
     assert spilled_sort_count > 0 or not profile.must_spill
     assert rereading_sort_count > 0 or not profile.must_reread
     assert (LONG_RUN_EVENTS if is_long_run else SHORT_RUN_EVENTS) <= set(event_counts)

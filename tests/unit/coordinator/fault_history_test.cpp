@@ -79,20 +79,32 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
   for (const char* kind : {"range_truncated", "second_read_fetched", "presorted_read", "presorted_read_fetched"}) {
     EXPECT_TRUE(counters[kind] > 0 || GetParam() != pb::ExchangeRoute::deferred) << kind;
   }
-  for (const char* kind :
-       {"bad_replica",           "commit_interrupted", "coordinator_failover", "dataset_degraded",
-        "dataset_deleted",       "disk_failed",        "file_rebuilt",         "round_truncated",
-        "finished_ranges_lost",  "first_read_fetched", "input_rebuilt",        "input_wait",
-        "job_cancelled",         "lease_expired",      "main_failed",          "main_succeeded",
-        "member_evicted",        "member_lost",        "no_progress_timeout",  "one_faulty_worker_main_succeeded",
-        "output_offloaded",      "parity_encoded",     "parity_file_failed",   "parity_published",
-        "parity_repair_checked", "parity_unit_resent", "partitions_moved",     "several_ranges_merged",
-        "proof_failed",          "range_overflow",     "recovery_round",       "repair_triggered",
-        "replicas_copied",       "replicas_missing",   "replicas_restored",    "round_restarted",
-        "round_resumed",         "sample_extended",    "fetch_failed",         "fetch_lost_race",
-        "local_read_lost_race",  "damaged_read",       "parity_fetched",       "tally_rescan",
-        "task_failed",           "worker_lost",        "worker_reconnected",   "worker_restarted",
-        "parity_reduced",        "served_read_scanned"}) {
+  for (const char* kind : {"bad_replica",           "commit_interrupted",
+                           "coordinator_failover",  "dataset_degraded",
+                           "concurrent_rounds",     "job_preempted",
+                           "dataset_deleted",       "disk_failed",
+                           "file_rebuilt",          "round_truncated",
+                           "finished_ranges_lost",  "first_read_fetched",
+                           "input_rebuilt",         "input_wait",
+                           "job_cancelled",         "lease_expired",
+                           "main_failed",           "main_succeeded",
+                           "member_evicted",        "member_lost",
+                           "no_progress_timeout",   "one_faulty_worker_main_succeeded",
+                           "output_offloaded",      "parity_encoded",
+                           "parity_file_failed",    "parity_published",
+                           "parity_repair_checked", "parity_unit_resent",
+                           "partitions_moved",      "several_ranges_merged",
+                           "proof_failed",          "range_overflow",
+                           "recovery_round",        "repair_triggered",
+                           "replicas_copied",       "replicas_missing",
+                           "replicas_restored",     "round_restarted",
+                           "round_resumed",         "sample_extended",
+                           "fetch_failed",          "fetch_lost_race",
+                           "local_read_lost_race",  "damaged_read",
+                           "parity_fetched",        "tally_rescan",
+                           "task_failed",           "worker_lost",
+                           "worker_reconnected",    "worker_restarted",
+                           "parity_reduced",        "served_read_scanned"}) {
     EXPECT_GT(counters[kind], 0) << kind;
   }
 }

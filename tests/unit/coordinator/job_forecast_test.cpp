@@ -99,7 +99,7 @@ TEST_F(JobForecastTest, ProgressOfASortDoesNotFallAfterALossOrGrowDuringAWait) {
   EXPECT_LT(progress, 1);
 }
 
-TEST_F(JobForecastTest, ProgressOfASortSurvivesAFailoverButNotAPreemption) {
+TEST_F(JobForecastTest, ProgressOfASortSurvivesAFailoverAndAPreemption) {
   get_leader().submit_job(make_sort_request("sort", "input", "output"));
   cluster_.run_until("progress is stored", [&] { return cluster_.store.find_job("sort")->status().progress() > 0; });
   const double stored_progress = cluster_.store.find_job("sort")->status().progress();
@@ -107,7 +107,8 @@ TEST_F(JobForecastTest, ProgressOfASortSurvivesAFailoverButNotAPreemption) {
   EXPECT_GE(get_status("sort").progress(), stored_progress);
   cluster_.run_until("progress grows", [&] { return get_status("sort").progress() > stored_progress; });
   get_leader().submit_job(make_urgent_sort(1, 0.001));
-  EXPECT_EQ(get_status("sort").progress(), 0);
+  cluster_.run_until("the sort is preempted", [&] { return get_status("sort").state() == pb::JobStatus::queued; });
+  EXPECT_GT(get_status("sort").progress(), stored_progress);
 }
 
 TEST(GenerateProgressTest, EncodingOfParityIsMostOfTheProgress) {
@@ -154,14 +155,16 @@ TEST_F(JobForecastTest, LatenessAndPredictionSurviveFailovers) {
 
 class PreemptionTest : public JobForecastTest, public testing::WithParamInterface<pb::RoundProgress::Phase> {};
 
-TEST_P(PreemptionTest, PreemptedSortIsQueuedWithoutItsFilesAndSucceeds) {
+TEST_P(PreemptionTest, PreemptedSortIsQueuedUnlessItHasAllRecordsAndSucceeds) {
   const std::size_t input_file_count = count_files();
   start_sort_until(GetParam());
-  EXPECT_EQ(get_leader().submit_job(make_urgent_sort(1, 0.001)).state(), pb::JobStatus::running);
-  EXPECT_EQ(get_status("sort").state(), pb::JobStatus::queued);
+  get_leader().submit_job(make_urgent_sort(1, 0.001));
+  cluster_.run_until("the urgent job runs", [&] { return get_status("urgent").state() == pb::JobStatus::running; });
+  const bool was_sealed = GetParam() > pb::RoundProgress::exchange;
+  EXPECT_EQ(get_status("sort").state(), was_sealed ? pb::JobStatus::succeeded : pb::JobStatus::queued);
   fail_over();
   EXPECT_EQ(cluster_.wait_for_job("urgent").state(), pb::JobStatus::succeeded);
-  EXPECT_FALSE(get_leader().is_job_finished("sort"));
+  EXPECT_EQ(get_leader().is_job_finished("sort"), was_sealed);
   const pb::JobStatus status = cluster_.wait_for_job("sort");
   EXPECT_EQ(status.state(), pb::JobStatus::succeeded);
   EXPECT_EQ(get_counter(status, "job_preempted"), 1);

@@ -13,6 +13,7 @@ namespace {
 
 constexpr const char* kMainJobId = "main";
 constexpr double kMaxHistorySeconds = 600;
+constexpr std::size_t kSmallDatasetCount = 3;
 constexpr std::size_t kMinParityWorkerCount = 3;
 
 std::size_t choose_worker_count(std::uint64_t seed, ClusterSize size) {
@@ -23,6 +24,7 @@ class FaultHistory {
  public:
   FaultHistory(std::uint64_t seed, pb::ExchangeRoute route, ClusterSize size)
       : has_several_rings_(size == ClusterSize::kSeveralRings),
+        has_reserve_(seed % 4 >= 2),
         main_request_(make_sort_request(kMainJobId, "input", "output")),
         cluster_(seed, choose_worker_count(seed, size), make_short_timeouts(),
                  seed % 3 == 0 ? kSlowDiskBytesPerSecond : kFastDiskBytesPerSecond),
@@ -32,7 +34,7 @@ class FaultHistory {
         injector_(cluster_,
                   has_one_faulty_worker_ ? std::optional(world_.choose(world_.workers.size())) : std::nullopt) {
     // With the smaller reserve, the main job is often a large one.
-    if (seed % 4 >= 2) cluster_.set_worker_memory(kReserveMemoryBytes / (seed % 4 == 2 ? 1 : 3));
+    if (has_reserve_) cluster_.set_worker_memory(kReserveMemoryBytes / (seed % 4 == 2 ? 1 : 3));
     main_request_.mutable_sort()->set_exchange_route(route);
     main_request_.mutable_sort()->set_parity(choose_parity());
     if (world_.workers.size() > kMinParityWorkerCount && world_.choose_percent(25)) {
@@ -49,6 +51,10 @@ class FaultHistory {
     request.mutable_generate()->set_parity(has_parity);
     cluster_.run_job(request);
     if (world_.choose_percent(35)) add_history();
+    for (std::size_t index = 0; has_reserve_ && index < kSmallDatasetCount; ++index) {
+      cluster_.run_job(make_generate_request(fmt::format("small{}", index), 1 + world_.choose(8),
+                                             std::min(replica_count_, count_failure_domains())));
+    }
     run_main_job();
     injector_.heal_all();
     check_outcomes();
@@ -93,6 +99,7 @@ class FaultHistory {
       if (world_.seconds > kMaxHistorySeconds) throw InvariantViolation("the main job does not end");
       injector_.step(world_.seconds < fault_end_seconds ? fault_percent : 0);
       if (is_submitted_ && world_.seconds < fault_end_seconds && world_.choose_percent(request_percent)) send_request();
+      if (world_.seconds < fault_end_seconds && has_reserve_ && world_.choose_percent(20)) submit_small_sort();
       renew_lease();
       cluster_.call_leader([&](Coordinator& leader) {
         if (!is_submitted_) leader.submit_job(main_request_);
@@ -100,6 +107,16 @@ class FaultHistory {
         is_finished = leader.is_job_finished(kMainJobId);
       });
     }
+  }
+
+  // The sorts of one name wait for each other, and those of different names compete for the reserve.
+  void submit_small_sort() {
+    const std::string name = fmt::format("small{}", world_.choose(kSmallDatasetCount));
+    pb::JobRequest request = make_sort_request("", name, name);
+    request.mutable_sort()->set_replace(true);
+    request.set_priority(static_cast<int>(world_.choose(3)));
+    request.set_deadline_seconds(0.01 * static_cast<double>(world_.choose(2)));
+    cluster_.call_leader([&](Coordinator& leader) { leader.submit_job(request); });
   }
 
   void send_request() {
@@ -263,6 +280,7 @@ class FaultHistory {
   }
 
   const bool has_several_rings_;
+  const bool has_reserve_;
   pb::JobRequest main_request_;
   SimulatedCluster cluster_;
   World& world_;
