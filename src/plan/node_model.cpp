@@ -112,12 +112,14 @@ RoundShape make_round_shape(std::span<const pb::NodeHardware> nodes, const SortS
   RoundShape round{.record_size = shape.record_size,
                    .member_count = nodes.size(),
                    .bytes_per_member = static_cast<std::uint64_t>(shape.get_bytes()) / nodes.size(),
+                   .range_fraction = shape.sorted_fraction,
                    .output_replica_count = shape.output_replica_count,
                    .input_unit_bytes = shape.input_unit_bytes,
                    .has_rebuilt_input = shape.rebuilt_fraction > 0,
                    .has_input_replicas = shape.input_replica_count > 1,
-                   .min_memory_bytes = std::ranges::min(nodes, {}, &pb::NodeHardware::memory_bytes).memory_bytes(),
                    .may_reread = route == pb::ExchangeRoute::deferred};
+  round.page_bytes =
+      choose_page_bytes(round, std::ranges::min_element(nodes, {}, &pb::NodeHardware::memory_bytes)->memory_bytes());
   if (route == pb::ExchangeRoute::two_hop) round.relay = predict_relay_shape(scenario.hosts, nodes.size());
   if (shape.has_output_parity) {
     round.parity_unit_bytes =

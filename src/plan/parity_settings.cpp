@@ -38,13 +38,15 @@ constexpr std::uint64_t kLayoutsPerRing = 6;
 constexpr std::uint64_t kMaxSegmentsPerDataset = 6400;
 // Four open rows let the merges drift apart by about 40 units without a loss of space.
 constexpr std::size_t kHolderRowCount = 6;
+// The part of a range that a holder's rows span, if steps let the merges drift apart by about 3% of it.
+constexpr double kRowWindowFraction = 0.04;
 constexpr std::size_t kMaxHolderRowCount = 256;
 constexpr std::size_t kArenaBytesPerHolderByte = 6;
 
 double estimate_column_count(std::size_t node_count) {
   const double ring_size =
       static_cast<double>(node_count) / static_cast<double>(storage::count_rings(node_count, node_count));
-  return ring_size - storage::kMaxParityCount;
+  return std::max(1.0, ring_size - storage::kMaxParityCount);
 }
 
 std::uint64_t count_affordable_segments(std::uint64_t member_bytes, std::uint64_t unit_bytes) {
@@ -114,10 +116,19 @@ void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan, st
   plan.set_segment_record_count(record_count / member_count / segment_count);
 }
 
-std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes) {
+std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes,
+                                    std::size_t min_row_count) {
   const std::size_t needed_bytes =
-      std::min(storage::get_holder_memory_bytes(unit_bytes, kHolderRowCount), arena_bytes / kArenaBytesPerHolderByte);
+      std::min(storage::get_holder_memory_bytes(unit_bytes, std::max(kHolderRowCount, min_row_count)),
+               arena_bytes / kArenaBytesPerHolderByte);
   return std::min(storage::count_holder_rows(unit_bytes, std::max(needed_bytes, spare_bytes)), kMaxHolderRowCount);
+}
+
+std::size_t count_drifting_rows(std::size_t member_count, std::uint64_t range_bytes, std::uint64_t unit_bytes) {
+  // With one ring, and so one layout, a lag costs space only while it grows.
+  if (member_count <= storage::kMaxRingDomainCount) return 0;
+  return static_cast<std::size_t>(kRowWindowFraction * static_cast<double>(range_bytes) /
+                                  static_cast<double>(unit_bytes) / estimate_column_count(member_count));
 }
 
 std::size_t count_parity_connections(std::size_t member_count, std::uint64_t member_bytes, std::uint64_t unit_bytes,

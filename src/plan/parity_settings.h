@@ -29,7 +29,11 @@ void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan,
                             std::uint32_t max_layout_count = storage::kMaxLayoutCount);
 
 // Returns the rows of a holder in a round. `spare_bytes` is memory that the round has no other use for.
-std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes);
+std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes,
+                                    std::size_t min_row_count = 0);
+
+// Returns the rows of a holder whose senders are paced by steps, and so advance in bursts.
+std::size_t count_drifting_rows(std::size_t member_count, std::uint64_t range_bytes, std::uint64_t unit_bytes);
 
 // Returns a bound on the connections of one member, as a sender and as a holder. `unit_bytes` is 0 without parity.
 // `max_bytes_per_second` limits its output, unless it is 0.
@@ -43,7 +47,7 @@ bool is_parity_default(std::uint32_t input_replica_count, std::size_t failure_do
 // Throws InvalidInputError unless two lost domains would leave one.
 void validate_parity_domain_count(std::size_t failure_domain_count);
 
-// Returns the parity bytes per data byte on `node_count` nodes, at least 3, that are each their own failure domain.
+// Returns the parity bytes per data byte on `node_count` nodes that are each their own failure domain.
 double estimate_parity_fraction(std::size_t node_count);
 
 // Gives the input of `shape` the parity that it would have if such `nodes` had written it.

@@ -118,16 +118,6 @@ void choose_stripes(std::size_t arena_bytes, const RoundShape& shape, PipelineSe
                   : queued_count;
 }
 
-// A partitioner keeps one open page per member, so pages shrink as the cluster grows. Small pages cost more CPU time.
-std::size_t choose_page_bytes(const RoundShape& shape) {
-  const std::size_t tagged_size = shape.record_size + record::kOrdinalSize;
-  const std::size_t open_page_bytes =
-      shape.reserve_bytes > 0 ? shape.reserve_bytes / 64 : std::max(2 * kMiB, shape.min_memory_bytes / 256);
-  const std::size_t target_bytes =
-      std::clamp(round_down(open_page_bytes / shape.member_count, kIoAlignment), 8 * kKiB, kExchangeBatchBytes);
-  return round_up(std::max(tagged_size, round_down(target_bytes, tagged_size)), kIoAlignment);
-}
-
 // Every sort thread has a batch and a quarter as much heap, and one more batch is being received. With rereading, each
 // batch of the range also wastes a page of the run store. The sum is smallest where the two are equal.
 std::size_t choose_batch_bytes(std::size_t arena_bytes, std::size_t sort_thread_count, const RoundShape& shape) {
@@ -147,9 +137,9 @@ std::size_t choose_held_page_count(std::size_t queue_count, std::size_t page_byt
 }
 
 // Returns the room for pages that wait for grants. The more receivers there are, the more of them are slow at any time.
-std::size_t choose_send_queue_bytes(std::size_t request_bytes, const RoundShape& shape) {
+std::size_t choose_send_queue_bytes(std::size_t request_bytes, std::size_t arena_bytes, const RoundShape& shape) {
   if (!shape.may_reread) return 2 * request_bytes;
-  return std::max({kMiB, request_bytes / 2, std::min(shape.member_count * 64 * kKiB, shape.min_memory_bytes / 64)});
+  return std::max({kMiB, request_bytes / 2, std::min(shape.member_count * 32 * kKiB, arena_bytes / 64)});
 }
 
 // Returns the buffers of each disk for reading ahead during the sample, which takes seconds among many members. They
@@ -198,8 +188,10 @@ void choose_heap_bytes(const record::SortKeyFormat& format, const DiskSummary& d
 std::size_t choose_parity_rows(const RoundShape& shape, std::size_t arena_bytes, std::size_t free_bytes,
                                PipelineSettings& settings) {
   if (shape.parity_unit_bytes == 0) return 0;
-  const std::size_t spare_bytes = free_bytes - std::min(free_bytes, 2 * shape.bytes_per_member);
-  settings.parity_row_count = choose_holder_row_count(shape.parity_unit_bytes, arena_bytes, spare_bytes / 2);
+  const std::size_t spare_bytes = free_bytes - std::min(free_bytes, 2 * shape.get_range_bytes());
+  settings.parity_row_count = choose_holder_row_count(
+      shape.parity_unit_bytes, arena_bytes, spare_bytes / 2,
+      shape.may_reread ? count_drifting_rows(shape.member_count, shape.get_range_bytes(), shape.parity_unit_bytes) : 0);
   return storage::get_holder_memory_bytes(shape.parity_unit_bytes, settings.parity_row_count);
 }
 
@@ -257,6 +249,16 @@ std::size_t get_arena_bytes(std::size_t memory_bytes) {
                     kMiB);
 }
 
+// A partitioner keeps one open page per member, so pages shrink as the cluster grows. Small pages cost more CPU time.
+std::size_t choose_page_bytes(const RoundShape& shape, std::size_t min_memory_bytes) {
+  const std::size_t tagged_size = shape.record_size + record::kOrdinalSize;
+  const std::size_t open_page_bytes =
+      shape.reserve_bytes > 0 ? shape.reserve_bytes / 64 : std::max(2 * kMiB, min_memory_bytes / 256);
+  const std::size_t target_bytes =
+      std::clamp(round_down(open_page_bytes / shape.member_count, kIoAlignment), 8 * kKiB, kExchangeBatchBytes);
+  return round_up(std::max(tagged_size, round_down(target_bytes, tagged_size)), kIoAlignment);
+}
+
 PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, const RoundShape& shape) {
   const std::size_t arena_bytes =
       shape.reserve_bytes > 0 ? shape.reserve_bytes + kServiceReserveBytes : get_arena_bytes(hardware.memory_bytes());
@@ -265,7 +267,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   settings.request_bytes = choose_request_bytes(disks, shape.reserve_bytes > 0 ? arena_bytes / 2 : arena_bytes, shape);
   choose_chunks(disks.count, arena_bytes, shape, settings);
 
-  settings.page_bytes = choose_page_bytes(shape);
+  settings.page_bytes = shape.page_bytes;
   const auto count_pages = [&](std::size_t bytes) { return divide_rounding_up(bytes, settings.page_bytes); };
   // Each further thread takes memory from retained runs.
   const std::size_t max_thread_count = std::min<std::size_t>(hardware.thread_count(), arena_bytes / (64 * kMiB));
@@ -278,7 +280,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
                                                     settings.page_bytes, arena_bytes);
   // With uniform keys the open pages fill at about the same time.
   settings.send_page_count = open_page_count + std::max(open_page_count / 2, settings.held_page_count) +
-                             count_pages(choose_send_queue_bytes(settings.request_bytes, shape));
+                             count_pages(choose_send_queue_bytes(settings.request_bytes, arena_bytes, shape));
   settings.batch_page_count = count_pages(choose_batch_bytes(arena_bytes, settings.sort_thread_count, shape));
   settings.receive_page_count = settings.batch_page_count * (settings.sort_thread_count + 1);
   if (shape.relay) {
@@ -337,7 +339,7 @@ sort::RunStoreSettings make_run_store_settings(const PipelineSettings& settings,
           .spill_queue_bytes = settings.queued_write_count * settings.request_bytes,
           .read_request_bytes = 2 * settings.request_bytes,
           .seek_bytes = settings.seek_bytes,
-          .expected_bytes = shape.bytes_per_member / shape.record_size * (shape.record_size + record::kOrdinalSize),
+          .expected_bytes = shape.get_range_bytes() / shape.record_size * (shape.record_size + record::kOrdinalSize),
           .input_record_count = shape.bytes_per_member / shape.record_size * shape.member_count};
 }
 

@@ -27,6 +27,8 @@ struct RoundShape {
   std::size_t member_count = 0;
   // Input bytes divided by member_count.
   std::uint64_t bytes_per_member = 0;
+  // The size of a range, relative to bytes_per_member.
+  double range_fraction = 1;
   std::size_t output_replica_count = 1;
   // Zero if the output has no parity.
   std::size_t parity_unit_bytes = 0;
@@ -35,15 +37,23 @@ struct RoundShape {
   // The round starts with input that has to be rebuilt.
   bool has_rebuilt_input = false;
   bool has_input_replicas = false;
-  // Of the member with the least.
-  std::size_t min_memory_bytes = 0;
+  // From choose_page_bytes().
+  std::size_t page_bytes = 0;
   // Present in a two-hop exchange.
   std::optional<exchange::RelayShape> relay;
   // The exchange may continue during the merge.
   bool may_reread = false;
   // Unless zero, the round has this much of the memory reserve instead of the arena.
   std::size_t reserve_bytes = 0;
+
+  std::uint64_t get_range_bytes() const {
+    return static_cast<std::uint64_t>(range_fraction * static_cast<double>(bytes_per_member));
+  }
 };
+
+// Returns the size of the exchange's pages, which all members of a round must share. `min_memory_bytes` is the memory
+// of the member with the least, and does not matter for a round in the reserve.
+std::size_t choose_page_bytes(const RoundShape& shape, std::size_t min_memory_bytes);
 
 // The memory for rebuilding input from parity. All zero if the input has none.
 struct RebuildSettings {
@@ -68,7 +78,7 @@ struct PipelineSettings {
   // For chunks that come from other replicas or from parity. Their memory is left free in the arena.
   std::size_t fetch_buffer_count = 0;
 
-  // The same on all members.
+  // As in RoundShape.
   std::size_t page_bytes = 0;
   std::size_t partition_thread_count = 0;
   // Includes the partitioners' open pages, and the pages that wait to be sent in batches.

@@ -25,21 +25,6 @@ constexpr double kMemoryMargin = 0.01;
 constexpr double kMaxClusteringMargin = 0.05;
 constexpr double kMinRetainedFraction = 1e-3;
 
-// In multiples of the time to read the input.
-pb::RoundCosts get_costs(const pb::RereadPlan& plan) {
-  constexpr double kRunBytesPerByte = 1.06;
-  const auto set_writes = plan.has_duplex_disks() ? &pb::ResourceUse::set_duplex_writes : &pb::ResourceUse::set_disks;
-  pb::RoundCosts costs;
-  costs.mutable_first_read()->set_disks(1);
-  costs.mutable_second_read()->set_disks(1);
-  costs.mutable_exchange()->set_link(plan.link_cost());
-  (costs.mutable_spill()->*set_writes)(kRunBytesPerByte);
-  costs.mutable_run_read()->set_disks(kRunBytesPerByte);
-  (costs.mutable_output()->*set_writes)(plan.output_disk_factor());
-  costs.mutable_output()->set_link(plan.link_cost() * plan.output_link_factor());
-  return costs;
-}
-
 // With presorted input, the result refers to the records of the other inputs.
 sort::RereadLimits make_reread_limits(const RangeComposition& range, double sorted_bytes, std::size_t member_count) {
   const auto pair_count = static_cast<double>(member_count * member_count);
@@ -70,18 +55,12 @@ double estimate_clustering_margin(std::span<const pb::SampleSummary> summaries, 
                   std::sqrt(variance) * static_cast<double>(summaries.size()) / (total_count + 1));
 }
 
-// Returns whether the other members could spill while they wait for the slowest disk's first pass.
-bool has_time_to_spill(std::span<const pb::SampleSummary> summaries, double retained_fraction) {
-  double slowest_seconds = 0;
-  double total_bytes = 0;
-  double total_rate = 0;
+// The other members can spill while they wait for the first pass of a disk that has slowed since its calibration.
+void add_slow_disks(std::span<const pb::SampleSummary> summaries, pb::ResourceUse& first_read) {
   for (const pb::SampleSummary& summary : summaries) {
-    const pb::MemberCapacity& capacity = summary.capacity();
-    if (!capacity.has_other_sources()) slowest_seconds = std::max(slowest_seconds, capacity.scan_seconds());
-    total_bytes += static_cast<double>(capacity.scan_bytes());
-    total_rate += capacity.disk_bytes_per_second();
+    if (summary.capacity().has_other_sources()) continue;
+    first_read.set_slowest_disk(std::max(first_read.slowest_disk(), summary.capacity().scan_seconds()));
   }
-  return retained_fraction < 1 && slowest_seconds * total_rate > (2 - retained_fraction) * total_bytes;
 }
 
 }  // namespace
@@ -94,11 +73,10 @@ sort::RereadSchedule predict_reread_schedule(const pb::RoundCosts& costs, const 
 }
 
 pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> ranges,
-                              const SortShape& shape) {
+                              const SortShape& shape, const pb::RoundCosts& costs) {
   const std::vector<double> record_counts = estimate_member_record_counts(summaries, ranges, summaries.size());
   const std::vector<double> presorted_counts = estimate_presorted_counts(summaries, ranges);
   std::vector<sort::RereadLimits> limits;
-  std::vector<double> link_costs;
   const double total_count = std::reduce(record_counts.begin(), record_counts.end());
   double min_retained_fraction = HUGE_VAL;
   for (std::size_t index = 0; index < summaries.size(); ++index) {
@@ -108,10 +86,7 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
                                  presorted_counts[index] / std::max(1.0, count)};
     if (range.presorted_fraction > 0) min_retained_fraction = std::min(min_retained_fraction, range.retained_fraction);
     limits.push_back(make_reread_limits(range, total_count * shape.record_size, summaries.size()));
-    const double link_rate = capacity.link_bytes_per_second();
-    link_costs.push_back(link_rate > 0 ? capacity.disk_bytes_per_second() / link_rate : 0);
   }
-  if (2 * total_count < static_cast<double>(shape.record_count)) return {};
 
   pb::RereadPlan plan;
   plan.set_has_presorted_input(std::ranges::max(presorted_counts) > 0);
@@ -123,20 +98,17 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
   }
   plan.set_output_disk_factor(shape.output_replica_count + shape.output_parity_fraction);
   plan.set_is_forced(shape.exchange_route == pb::ExchangeRoute::deferred);
-  plan.set_output_link_factor(shape.get_output_link_factor());
+  *plan.mutable_costs() = costs;
+  add_slow_disks(summaries, *plan.mutable_costs()->mutable_first_read());
   plan.set_retained_fraction(std::ranges::min(limits, {}, &sort::RereadLimits::retained_fraction).retained_fraction *
                              (1 - estimate_clustering_margin(summaries, total_count)));
-  if (!plan.is_forced() && !plan.has_presorted_input() && has_time_to_spill(summaries, plan.retained_fraction()))
-    return {};
-  plan.set_link_cost(std::ranges::max(link_costs));
-  plan.set_has_duplex_disks(summaries.front().capacity().has_duplex_disks());
   for (; plan.step_fraction() <= kMaxCoarseStepFraction;
        plan.set_step_fraction(kCoarseningFactor * plan.step_fraction())) {
-    plan.set_step_count(plan.has_presorted_input()
-                            ? count_merge_steps(plan.step_fraction())
-                            : choose_fastest_schedule(get_costs(plan), {plan.step_fraction(), plan.retained_fraction()},
-                                                      plan.is_forced())
-                                  .get_step_count());
+    plan.set_step_count(
+        plan.has_presorted_input()
+            ? count_merge_steps(plan.step_fraction())
+            : choose_fastest_schedule(plan.costs(), {plan.step_fraction(), plan.retained_fraction()}, plan.is_forced())
+                  .get_step_count());
     if (plan.step_count() == 0) break;
     set_cuts(summaries, ranges, record_counts, plan);
     for (int index = 0; index < plan.ranges_size(); ++index) {
@@ -150,7 +122,7 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
 sort::RereadSchedule choose_reread_schedule(const pb::RereadPlan& plan, double capacity_factor) {
   if (plan.step_count() == 0) return {};
   sort::RereadSchedule schedule =
-      choose_fastest_schedule(compress_runs(get_costs(plan), std::max(1.0, capacity_factor)),
+      choose_fastest_schedule(compress_runs(plan.costs(), std::max(1.0, capacity_factor)),
                               {.step_fraction = plan.step_fraction(),
                                .retained_fraction = plan.retained_fraction() * capacity_factor,
                                .max_merged_fraction = (plan.step_count() - 1e-6) * plan.step_fraction()},

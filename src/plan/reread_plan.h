@@ -12,9 +12,10 @@ namespace pipesort::plan {
 sort::RereadSchedule predict_reread_schedule(const pb::RoundCosts& costs, const RangeComposition& range,
                                              const SortShape& shape, std::size_t member_count);
 
-// Returns the cuts of `ranges`, with as many steps as incompressible records need. There may be none.
+// Returns the cuts of `ranges`, with as many steps as incompressible records need. There may be none. `costs` are from
+// calibration.
 pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std::span<const pb::KeyRange> ranges,
-                              const SortShape& shape);
+                              const SortShape& shape, const pb::RoundCosts& costs);
 
 // Returns the schedule of a sender, if memory holds `capacity_factor` times as many records as `plan` assumes.
 sort::RereadSchedule choose_reread_schedule(const pb::RereadPlan& plan, double capacity_factor);

@@ -12,6 +12,7 @@ class ResumableJobContext : public JobContext {
   // Sets WorkerInfo::slowness, which outlasts the job.
   virtual void mark_worker_slow(const std::string& worker, const pb::Slowness& slowness) = 0;
 
+  virtual const pb::MemoryBudget& get_budget() const = 0;
   // For a job without tasks. Returns whether it has a memory budget, and otherwise queues it for one. A preempted job
   // loses its budget here.
   virtual bool try_acquire_budget() = 0;

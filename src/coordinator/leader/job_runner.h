@@ -30,7 +30,7 @@ class JobRunner final : public ResumableJobContext {
   bool is_finished() const { return is_terminal_state(record_.status().state()); }
   pb::JobStatus get_status(const QueueWait& wait = {}) const;
 
-  const pb::MemoryBudget& get_budget() const { return budget_; }
+  const pb::MemoryBudget& get_budget() const override { return budget_; }
   bool has_budget() const { return is_running() && budget_.pool() != pb::MemoryBudget::none; }
   bool has_main_pool() const { return is_running() && budget_.pool() == pb::MemoryBudget::main; }
   bool is_waiting_for_budget() const;

@@ -7,6 +7,7 @@
 #include "coordinator/sort/round_planner.h"
 #include "coordinator/sort/unique_keys.h"
 #include "net/transport/address.h"
+#include "plan/parity_settings.h"
 #include "plan/presorted_input.h"
 #include "plan/quantile_merger.h"
 #include "plan/range_sizes.h"
@@ -37,6 +38,11 @@ double estimate_presorted_fraction(std::span<const pb::SampleSummary> summaries)
     for (const pb::SampleSummary& part : summary.presorted_inputs()) presorted_count += count_records(part);
   }
   return presorted_count / std::max(1.0, presorted_count + other_count);
+}
+
+plan::SortShape add_parity_fraction(plan::SortShape shape, const pb::RoundPlan& plan) {
+  if (shape.has_output_parity) shape.output_parity_fraction = plan::estimate_parity_fraction(plan.members_size());
+  return shape;
 }
 
 }  // namespace
@@ -71,7 +77,9 @@ RangeSelector::Outcome RangeSelector::select_ranges(const pb::RoundSpec& spec, c
     return Outcome::kRelayOverloaded;
   }
   plan_.mutable_ranges()->Add(ranges.begin(), ranges.end());
-  if (spec.may_reread()) *plan_.mutable_reread() = plan::plan_rereading(summaries, ranges, shape_);
+  if (spec.may_reread())
+    *plan_.mutable_reread() =
+        plan::plan_rereading(summaries, ranges, add_parity_fraction(shape_, plan_), plan_.costs());
   return Outcome::kSelected;
 }
 
@@ -134,10 +142,10 @@ std::vector<double> RangeSelector::choose_sizes(std::span<const pb::SampleSummar
     receivers.add_member(std::move(hardware), summaries[index].capacity());
     scenario.hosts.push_back(net::parse_address(worker.address).host);
   }
-  const pb::ExchangeRoute route =
-      spec.relay_group_indexes().empty() ? pb::ExchangeRoute::direct : pb::ExchangeRoute::two_hop;
+  pb::ExchangeRoute route = spec.may_reread() ? pb::ExchangeRoute::deferred : pb::ExchangeRoute::direct;
+  if (!spec.relay_group_indexes().empty()) route = pb::ExchangeRoute::two_hop;
   return plan::choose_range_sizes(
-      receivers, shape_, scenario, route, record_count * shape_.record_size,
+      receivers, add_parity_fraction(shape_, plan_), scenario, route, record_count * shape_.record_size,
       kPlannedSizeLimit * static_cast<double>(spec.max_output_record_count()) * shape_.record_size);
 }
 

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "coordinator/sort/finished_output.h"
 #include "coordinator/sort/round_planner.h"
+#include "plan/pipeline_settings.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -16,6 +18,14 @@ std::uint64_t find_min_memory_bytes(const pb::RoundPlan& plan, const WorkerMap& 
     bytes = std::min(bytes, workers.at(member.worker()).hardware.memory_bytes());
   }
   return bytes;
+}
+
+double estimate_range_fraction(const SortParameters& parameters, const pb::SortProgress& progress) {
+  // A member may get a whole lost partition, and otherwise gets a piece of one besides the rest of its own range.
+  constexpr double kPieceFraction = 0.03;
+  const auto finished_count = static_cast<double>(count_finished_records(progress));
+  if (finished_count == 0 || parameters.partition_control.is_active()) return 1;
+  return std::min(1.0, 1 - finished_count / static_cast<double>(parameters.shape.record_count) + kPieceFraction);
 }
 
 }  // namespace
@@ -33,7 +43,11 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
   *spec.mutable_members() = plan.members();
   spec.set_input_unit_bytes(parameters.shape.input_unit_bytes);
   spec.set_has_rebuilt_input(!plan.rebuilt_shares().empty());
-  spec.set_min_memory_bytes(find_min_memory_bytes(plan, context.get_workers()));
+  spec.set_page_bytes(plan::choose_page_bytes({.record_size = spec.record_size(),
+                                               .member_count = static_cast<std::size_t>(plan.members_size()),
+                                               .reserve_bytes = context.get_budget().reserve_bytes()},
+                                              find_min_memory_bytes(plan, context.get_workers())));
+  spec.set_range_fraction(estimate_range_fraction(parameters, progress));
   spec.set_max_output_record_count(admission.max_output_record_count);
   if (admission.model.prediction.exchange_route() == pb::ExchangeRoute::two_hop) {
     const std::vector<std::uint32_t> group_indexes = plan_relay_groups(plan);

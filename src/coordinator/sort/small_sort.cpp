@@ -69,6 +69,7 @@ std::optional<std::size_t> choose_sort_budget(const SortParameters& parameters, 
   shape.member_count = std::max(shape.member_count, list_input_holders(parameters).size());
   for (shape.reserve_bytes = plan::kMinBudgetBytes;;
        shape.reserve_bytes = std::min(2 * shape.reserve_bytes, reserve_bytes)) {
+    shape.page_bytes = plan::choose_page_bytes(shape, /*min_memory_bytes=*/0);
     if (std::ranges::all_of(members, [&](const pb::NodeHardware& member) { return fits_in_budget(member, shape); })) {
       return shape.reserve_bytes;
     }

@@ -231,6 +231,7 @@ void SortJob::start_round() {
                                    unfinished_ranges.size(), plan.members_size()));
   }
   plan.set_is_rack_local(admission.model.prediction.is_rack_local());
+  *plan.mutable_costs() = admission.model.costs;
   *progress_.mutable_round() = std::move(plan);
   create_round();
   round_->start(unfinished_ranges, admission);

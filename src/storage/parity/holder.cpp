@@ -7,6 +7,7 @@
 #include "storage/parity/codec.h"
 #include "storage/parity/group_writer.h"
 #include "storage/parity/row_window.h"
+#include "storage/parity/segment_schedule.h"
 #include "storage/parity/service.h"
 #include "storage/parity/topology.h"
 #include "util/buffer_pool.h"
@@ -192,6 +193,7 @@ class ParityHolder::Encoder {
         alternates_groups_(needs_alternation(plan)),
         layouts_(create_layouts(context, plan, member_index)),
         window_(list_column_counts(layouts_), count_open_rows(row_count), kMaxRowWait),
+        positions_(count_open_rows(row_count), std::ranges::max(list_column_counts(layouts_))),
         row_pool_(create_pool(context, kMaxParityCount * row_count, stop)),
         receive_pool_(create_pool(context, count_receive_buffers(row_count), stop)) {
     thread_.spawn("parity", [this](const std::stop_token& thread_stop) { run(thread_stop); });
@@ -300,7 +302,7 @@ class ParityHolder::Encoder {
                           unit.request.unit_index(), format_id(unit.request.file_id()))));
     }
     row.units[unit.column_index] = UnitId{unit.request.file_id(), unit.request.unit_index()};
-    unit.call->reply(pb::EmptyReply());
+    unit.call->reply(positions_.add_position(unit.request.position()));
   }
 
   void write_closed_rows() {
@@ -346,6 +348,7 @@ class ParityHolder::Encoder {
   const bool alternates_groups_;
   std::vector<Layout> layouts_;
   RowWindow window_;
+  SenderPositions positions_;
   const std::shared_ptr<BufferPool> row_pool_;
   const std::shared_ptr<BufferPool> receive_pool_;
   // Taken from the pools for the next row and the next unit.

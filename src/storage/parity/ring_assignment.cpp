@@ -32,6 +32,14 @@ const pb::ParityMember& get_member(const pb::ParityPlan& plan, std::uint32_t mem
   return plan.members(static_cast<int>(member_index));
 }
 
+// Keeps the members of a domain adjacent. Each layout has another order, so that a holder has different partners.
+void shuffle_domains(const pb::ParityPlan& plan, std::uint32_t layout_index, std::span<std::uint32_t> member_indexes) {
+  const std::uint64_t seed = mix_bits(layout_index + 1);
+  std::ranges::sort(member_indexes, {}, [&](std::uint32_t index) {
+    return std::pair(mix_bits(seed + get_member(plan, index).domain_index()), mix_bits(seed + index));
+  });
+}
+
 bool is_holder(const pb::ParityMember& member) { return !member.disk_indexes().empty(); }
 
 std::size_t count_domains(const pb::ParityPlan& plan, std::span<const std::uint32_t> member_indexes,
@@ -113,13 +121,10 @@ Pools form_pools(const pb::ParityPlan& plan, std::span<const std::uint32_t> memb
 }
 
 std::vector<Ring> divide_members(const pb::ParityPlan& plan, std::uint32_t layout_index) {
-  // The members of a domain are adjacent, so that they go to different rings. Each layout has another order.
+  // The members of a domain are adjacent, so that they go to different rings.
   std::vector<std::uint32_t> member_indexes(plan.members_size());
   std::iota(member_indexes.begin(), member_indexes.end(), 0);
-  const std::uint64_t seed = mix_bits(layout_index + 1);
-  std::ranges::sort(member_indexes, {}, [&](std::uint32_t index) {
-    return std::pair(mix_bits(seed + get_member(plan, index).domain_index()), mix_bits(seed + index));
-  });
+  shuffle_domains(plan, layout_index, member_indexes);
   std::vector<Ring> rings;
   for (const auto& [pool_index, pool] : form_pools(plan, member_indexes)) {
     std::ranges::move(divide_pool(plan, pool), std::back_inserter(rings));
@@ -249,15 +254,21 @@ std::size_t count_affordable_rings(std::size_t member_count, std::size_t domain_
 
 void assign_rings(std::uint32_t layout_count, pb::ParityPlan& plan) {
   plan.set_layout_count(layout_count);
-  for (pb::ParityMember& member : *plan.mutable_members()) member.clear_ring_indexes();
+  for (pb::ParityMember& member : *plan.mutable_members()) {
+    member.clear_ring_indexes();
+    member.clear_ring_positions();
+  }
   PairCounts pairs(plan.members_size());
   for (std::uint32_t layout_index = 0; layout_index < layout_count; ++layout_index) {
     std::vector<Ring> rings = divide_members(plan, layout_index);
     if (layout_index > 0) RingOptimizer(plan, pairs, rings).optimize_rings();
     for (std::uint32_t ring_index = 0; ring_index < rings.size(); ++ring_index) {
       pairs.add_ring(rings[ring_index]);
-      for (const std::uint32_t index : rings[ring_index]) {
-        plan.mutable_members(static_cast<int>(index))->add_ring_indexes(ring_index);
+      shuffle_domains(plan, layout_index, rings[ring_index]);
+      for (std::uint32_t position = 0; const std::uint32_t index : rings[ring_index]) {
+        pb::ParityMember& member = *plan.mutable_members(static_cast<int>(index));
+        member.add_ring_indexes(ring_index);
+        member.add_ring_positions(position++);
       }
     }
   }

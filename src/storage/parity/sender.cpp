@@ -45,6 +45,7 @@ void ParitySender::send_units(const Source& source, std::uint32_t first_unit_ind
   request.set_layout_index(source.layout_index);
   request.set_domain_index(rotation.domain_index);
   request.set_file_id(source.file_id);
+  request.set_position(source.position);
   for (std::size_t offset = 0; offset < bytes.size(); offset += unit_bytes) {
     request.set_unit_index(first_unit_index + offset / unit_bytes);
     const MutableBytes unit = bytes.subspan(offset, std::min(unit_bytes, bytes.size() - offset));
@@ -103,10 +104,11 @@ void ParitySender::send_unit(Rotation& rotation, const std::string& request,
   lock.unlock();
   if (holder == nullptr) return finish_unit();
   auto on_response = [this, &rotation, holder, request, unit](const std::exception_ptr& error,
-                                                              const net::RpcResponse&) {
+                                                              const net::RpcResponse& response) {
     {
       const MutexLock response_lock(mutex_);
       --holder->pending_count;
+      if (!error && !position_window_.ParseFromString(response.body)) position_window_.Clear();
     }
     if (!error) return finish_unit();
     if (holder->failure.request_stop()) log_failure(holder->workers.front(), error);
@@ -119,6 +121,11 @@ void ParitySender::send_unit(Rotation& rotation, const std::string& request,
 void ParitySender::finish_unit() {
   const MutexLock lock(mutex_);
   if (--pending_unit_count_ == 0) sent_.notify_all();
+}
+
+pb::PositionWindow ParitySender::get_position_window() {
+  const MutexLock lock(mutex_);
+  return position_window_;
 }
 
 void ParitySender::drop_worker(const std::string& worker) {

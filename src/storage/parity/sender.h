@@ -28,6 +28,8 @@ class ParitySender {
     std::uint32_t layout_index = 0;
     // All units of that member in that layout, or 0 if unknown. A wrong count costs only space.
     std::uint64_t expected_unit_count = 0;
+    // See SegmentSchedule.
+    std::uint64_t position = 0;
   };
 
   // The members of `plan` need names and addresses. Does not block.
@@ -43,6 +45,9 @@ class ParitySender {
   // `block_crcs`, as far as they are given, and otherwise against the bytes as they are now.
   void send_units(const Source& source, std::uint32_t first_unit_index, const std::shared_ptr<const Buffer>& owner,
                   MutableBytes bytes, KnownCrcs block_crcs = {});
+
+  // Returns the latest reply of a holder.
+  pb::PositionWindow get_position_window();
 
   // Stops using the holders that have a parity file on `worker` at once, instead of after the failure timeout.
   void drop_worker(const std::string& worker);
@@ -84,6 +89,7 @@ class ParitySender {
   std::map<std::pair<std::uint32_t, std::uint32_t>, Holder> holders_ GUARDED_BY(mutex_);
   std::map<std::pair<std::uint32_t, std::string>, Rotation> rotations_ GUARDED_BY(mutex_);
   std::vector<std::string> dropped_workers_ GUARDED_BY(mutex_);
+  pb::PositionWindow position_window_ GUARDED_BY(mutex_);
   std::size_t pending_unit_count_ GUARDED_BY(mutex_) = 0;
 };
 

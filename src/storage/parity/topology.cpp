@@ -23,7 +23,7 @@ std::uint32_t choose_parity_disk(std::span<const std::uint32_t> disk_indexes, st
 
 ParityTopology::ParityTopology(const pb::ParityPlan& plan, std::uint32_t layout_index) {
   for (const pb::ParityMember& member : plan.members()) {
-    if (std::cmp_greater_equal(layout_index, member.ring_indexes_size())) {
+    if (std::cmp_greater_equal(layout_index, std::min(member.ring_indexes_size(), member.ring_positions_size()))) {
       throw InvalidInputError("parity member_index={} has no ring for layout_index={}", members_.size(), layout_index);
     }
     const std::size_t ring_index = member.ring_indexes(static_cast<int>(layout_index));
@@ -31,11 +31,9 @@ ParityTopology::ParityTopology(const pb::ParityPlan& plan, std::uint32_t layout_
     members_.push_back(
         {.domain_index = member.domain_index(), .is_holder = !member.disk_indexes().empty(), .ring_index = ring_index});
   }
-  // Each layout has another order, so that a holder has different partners.
-  const std::uint64_t seed = mix_bits(layout_index + 1);
   for (auto& [ring_index, ring] : rings_) {
     std::ranges::sort(ring, {}, [&](std::uint32_t index) {
-      return std::pair(mix_bits(seed + members_[index].domain_index), mix_bits(seed + index));
+      return plan.members(static_cast<int>(index)).ring_positions(static_cast<int>(layout_index));
     });
     if (count_holder_domains(ring) < kMinDomainCountForPartner) continue;
     for (const std::uint32_t index : ring) members_[index].partner_index = list_successors(index).front();

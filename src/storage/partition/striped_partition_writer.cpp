@@ -55,7 +55,10 @@ StripedPartitionWriter::StripedPartitionWriter(const StorageContext& context, co
                                                const std::vector<StripeCandidate>& candidates)
     : context_(context), options_(options), pool_(std::move(pool)) {
   partition_.set_stripe_record_count(options.stripe_record_count);
-  if (options.parity) parity_sender_.emplace(context, *options.parity);
+  if (options.parity) {
+    parity_sender_.emplace(context, *options.parity);
+    segments_.emplace(*options.parity, options.stripe_record_count);
+  }
   add_candidates(candidates);
 }
 
@@ -68,7 +71,7 @@ Buffer StripedPartitionWriter::acquire(const std::stop_token& stop) {
 }
 
 void StripedPartitionWriter::submit(Buffer stripe, KnownCrcs block_crcs) {
-  if (parity_sender_) start_segment_if_due();
+  if (segments_ && segments_->add_stripe(parity_sender_->get_position_window())) start_new_files();
   Candidate& candidate = choose_candidate(stripe.size());
   candidate.writer->check_replicas();
   if (parity_sender_) stripe = send_parity_units(candidate, std::move(stripe), block_crcs);
@@ -80,16 +83,6 @@ void StripedPartitionWriter::submit(Buffer stripe, KnownCrcs block_crcs) {
   candidate.writer->append(std::move(stripe), block_crcs);
 }
 
-void StripedPartitionWriter::start_segment_if_due() {
-  const pb::ParityPlan& plan = parity_sender_->get_plan();
-  const std::uint64_t record_count = partition_.stripe_file_indexes_size() * options_.stripe_record_count;
-  if (segment_index_ + 1 >= plan.segment_count() || record_count < (segment_index_ + 1) * plan.segment_record_count()) {
-    return;
-  }
-  ++segment_index_;
-  start_new_files();
-}
-
 void StripedPartitionWriter::start_new_files() {
   for (FileWriter* file : files_) file->start_finish();
   const MutexLock lock(mutex_);
@@ -98,17 +91,6 @@ void StripedPartitionWriter::start_new_files() {
     if (!candidate->local_disk_index && candidate->writer->has_failed_replica()) continue;
     retired_candidates_.push_back(std::exchange(candidate, create_candidate(candidate->targets)));
   }
-}
-
-// Returns the units of the current layout, or 0 if it lasts until the end of the partition.
-std::uint64_t StripedPartitionWriter::count_layout_units() const {
-  const pb::ParityPlan& plan = parity_sender_->get_plan();
-  if (plan.layout_count() < plan.segment_count() || segment_index_ + 1 >= plan.segment_count()) return 0;
-  const auto count_units_before = [&](std::uint64_t segment_index) {
-    return round_up(segment_index * plan.segment_record_count(), options_.stripe_record_count) /
-           plan.unit_record_count();
-  };
-  return count_units_before(segment_index_ + 1) - count_units_before(segment_index_);
 }
 
 // Returns the stripe for the file. Its buffer is released when both the file and the holders have the bytes.
@@ -123,9 +105,10 @@ Buffer StripedPartitionWriter::send_parity_units(const Candidate& candidate, Buf
     units = {owner->data() + capacity, size};
     std::ranges::copy(owner->get_bytes(), units.begin());
   }
-  parity_sender_->send_units(
-      {candidate.file_id, candidate.targets.front().worker, segment_index_ % plan.layout_count(), count_layout_units()},
-      candidate.stripe_count * options_.stripe_record_count / unit_record_count, owner, units, block_crcs);
+  parity_sender_->send_units({candidate.file_id, candidate.targets.front().worker, segments_->get_layout_index(),
+                              segments_->count_layout_units(), segments_->get_position()},
+                             candidate.stripe_count * options_.stripe_record_count / unit_record_count, owner, units,
+                             block_crcs);
   Buffer file_bytes = slice_buffer(owner, {owner->data(), capacity});
   file_bytes.resize(size);
   return file_bytes;

@@ -8,6 +8,7 @@
 
 #include "proto/sort_round.pb.h"
 #include "storage/file_writer.h"
+#include "storage/parity/segment_schedule.h"
 #include "storage/parity/sender.h"
 #include "util/buffer_pool.h"
 #include "util/mutex.h"
@@ -75,8 +76,6 @@ class StripedPartitionWriter {
 
   std::unique_ptr<Candidate> create_candidate(const StripeCandidate& targets) const REQUIRES(mutex_);
   Candidate& choose_candidate(std::size_t stripe_size);
-  void start_segment_if_due();
-  std::uint64_t count_layout_units() const;
   Buffer send_parity_units(const Candidate& candidate, Buffer stripe, KnownCrcs block_crcs);
 
   const StorageContext context_;
@@ -91,7 +90,7 @@ class StripedPartitionWriter {
   // The stripes that may go to candidates without a local replica now.
   double remote_credit_ GUARDED_BY(mutex_) = 0;
   std::optional<ParitySender> parity_sender_;
-  std::uint32_t segment_index_ = 0;
+  std::optional<SegmentSchedule> segments_;
   // The candidates that have stripes, in the order of Partition.files.
   std::vector<FileWriter*> files_;
   pb::Partition partition_;

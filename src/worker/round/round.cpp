@@ -20,6 +20,9 @@ pb::RoundSpec resolve_spec(pb::RoundSpec spec) {
     throw CorruptionError("relay_group_index_count={} differs from member_count={}", spec.relay_group_indexes().size(),
                           spec.members().size());
   }
+  if (spec.page_bytes() < spec.record_size() + record::kOrdinalSize) {
+    throw CorruptionError("page_bytes={} is too small for record_size={}", spec.page_bytes(), spec.record_size());
+  }
   if (!spec.has_parity()) return spec;
   for (pb::ParityMember& member : *spec.mutable_parity()->mutable_members()) {
     const pb::RoundMember& round_member = spec.members().at(static_cast<int>(member.round_member_index()));
@@ -47,12 +50,13 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
       shape{.record_size = spec.record_size(),
             .member_count = static_cast<std::size_t>(spec.members().size()),
             .bytes_per_member = get_bytes_per_member(),
+            .range_fraction = spec.range_fraction(),
             .output_replica_count = get_output_replica_count(spec),
             .parity_unit_bytes = spec.parity().unit_record_count() * spec.record_size(),
             .input_unit_bytes = spec.input_unit_bytes(),
             .has_rebuilt_input = spec.has_rebuilt_input(),
             .has_input_replicas = has_input_replicas(spec),
-            .min_memory_bytes = spec.min_memory_bytes(),
+            .page_bytes = spec.page_bytes(),
             .relay = relay_topology ? std::optional(relay_topology->get_shape(spec.member_index())) : std::nullopt,
             .may_reread = spec.may_reread(),
             .reserve_bytes = context.reserve_bytes},

@@ -183,7 +183,6 @@ class Sampler {
     pb::MemberCapacity capacity;
     capacity.set_disk_bytes_per_second(estimate_node_rate());
     capacity.set_link_bytes_per_second(round_.context.hardware.link_bytes_per_second());
-    capacity.set_has_duplex_disks(plan::has_duplex_disks(round_.context.hardware));
     capacity.set_retained_bytes(plan::estimate_retained_bytes(round_.format, round_.settings, round_.shape));
     capacity.set_has_other_sources(round_.input.has_other_sources());
     capacity.set_scan_bytes(scan_record_count_ * round_.spec.record_size());

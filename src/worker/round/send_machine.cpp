@@ -9,8 +9,8 @@ namespace pipesort::worker {
 namespace {
 
 // The part of the input that withholds nothing and is read first, so that receivers learn how well the records
-// compress. A link that is slower than the disks would make them wait meanwhile, so it gets none.
-constexpr double kProbeFraction = 0.1;
+// compress. It loads the links about twice as much as the rest of the pass.
+constexpr double kProbeFraction = 0.03;
 
 }  // namespace
 
@@ -27,8 +27,7 @@ void SendMachine::set_ranges(const pb::RoundUpdate& update) {
   lead_step_count_ = update.reread().lead_step_count();
   schedule_ = plan::choose_reread_schedule(update.reread(), /*capacity_factor=*/1);
   // What is spilled has to come from chunks without a step, and receivers spill the oldest.
-  const double probe_fraction = update.reread().link_cost() > 1 ? 0 : kProbeFraction;
-  if (last_step_ > 0) queue_.interleave_steps(std::max(schedule_.spilled_fraction, probe_fraction));
+  if (last_step_ > 0) queue_.interleave_steps(std::max(schedule_.spilled_fraction, kProbeFraction));
   if (presorted_index_) queue_.add_presorted_files(*presorted_index_, update);
   presorted_index_.reset();
   queue_.move_shares_to_front();

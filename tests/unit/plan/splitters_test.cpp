@@ -84,7 +84,7 @@ TEST(SplittersTest, RereadingLeavesMoreMemoryFreeIfInputIsClustered) {
     for (pb::SampleSummary& summary : summaries)
       summary.mutable_capacity()->set_retained_bytes(kRecordsPerMember * kRecordSize * 6 / 10);
     const SortShape shape{.record_count = kMemberCount * kRecordsPerMember, .record_size = kRecordSize};
-    return plan_rereading(summaries, select_ranges(summaries, all_keys), shape).retained_fraction();
+    return plan_rereading(summaries, select_ranges(summaries, all_keys), shape, {}).retained_fraction();
   };
   EXPECT_NEAR(plan_retained_fraction(mix_bits), 0.592, 0.003);
   EXPECT_NEAR(plan_retained_fraction([](std::uint64_t ordinal) { return mix_bits(ordinal / 10'000); }), 0.564, 0.003);

@@ -21,30 +21,26 @@ pb::RoundSpec make_spec() {
   return spec;
 }
 
-TEST(SendMachineTest, WithholdingStartsAtOnceOnlyIfTheLinkIsSlowerThanTheDisks) {
+TEST(SendMachineTest, WithholdingStartsAfterAShortProbeOfTheCompression) {
   constexpr std::uint64_t kChunkCount = 1000;
   pb::RoundSpec spec = make_spec();
   pb::InputFile& file = *spec.mutable_input_files(0);
   file.set_record_count(kChunkCount);
   file.set_stripe_record_count(kChunkCount);
   const InputLayout input(spec);
-  const auto count_leading_whole_reads = [&](double link_cost) {
-    SendMachine machine(input, /*disk_count=*/1, {.record_count = 1});
-    pb::RoundUpdate update;
-    update.add_ranges();
-    pb::RereadPlan& plan = *update.mutable_reread();
-    plan.set_step_count(40);
-    plan.set_step_fraction(1.0 / 64);
-    plan.set_retained_fraction(0.6);
-    plan.set_output_disk_factor(1);
-    plan.set_link_cost(link_cost);
-    machine.set_ranges(update);
-    std::uint64_t count = 0;
-    while (machine.take_read(0).cut_step == 0) ++count;
-    return count;
-  };
-  EXPECT_GE(count_leading_whole_reads(/*link_cost=*/0.6), kChunkCount / 10);
-  EXPECT_LE(count_leading_whole_reads(/*link_cost=*/2.4), 2);
+  SendMachine machine(input, /*disk_count=*/1, {.record_count = 1});
+  pb::RoundUpdate update;
+  update.add_ranges();
+  pb::RereadPlan& plan = *update.mutable_reread();
+  plan.set_step_count(40);
+  plan.set_step_fraction(1.0 / 64);
+  plan.set_retained_fraction(0.6);
+  plan.set_is_forced(true);
+  machine.set_ranges(update);
+  std::uint64_t whole_read_count = 0;
+  while (machine.take_read(0).cut_step == 0) ++whole_read_count;
+  EXPECT_GE(whole_read_count, kChunkCount / 50);
+  EXPECT_LE(whole_read_count, kChunkCount / 25);
 }
 
 TEST(SendMachineTest, SecondReadsWaitForTheMergeToFreeMemory) {
