@@ -123,21 +123,19 @@ def verify_output(client: Client, arguments: argparse.Namespace) -> None:
     client.run("verify", "output", *(f"--input={name}" for name in list_inputs(arguments)))
 
 
-def sort_input(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace, seed: int) -> Document:
-    options = ["--key", arguments.key, "--json"] + (["--unique", arguments.unique] if arguments.unique else [])
-    options += ["--parity"] if arguments.parity else ["--replicas", arguments.output_replicas]
-    options += ["--exchange", arguments.exchange] if arguments.exchange else []
-    options += ["--group-prefix", arguments.group_prefix] if arguments.group_prefix else []
-    options += ["--partition-like", "history"] if arguments.partition_like else []
-    command = ["sort", *list_inputs(arguments), "output", *options]
-    faults = resolve_faults(arguments.fault, arguments.nodes, arguments.fault_seconds)
-    faults += draw_night(seed, profile, arguments.nodes) if arguments.night else []
-    injector = FaultInjector(cluster, profile, arguments.nodes, seed)
+def run_with_faults(
+    injector: FaultInjector, faults: list[Fault], command: list[str], calibrates: bool = False
+) -> Document:
+    """Returns the status of the sort `command`. If it `calibrates`, the planner knows the faults that precede it."""
+    cluster = injector.cluster
     has_ended = threading.Event()
     if early_faults := [fault for fault in faults if not fault.seconds]:
         injector.inject_on_schedule(early_faults, has_ended)
         time.sleep(EMULATION_RELOAD_SECONDS)
-    if arguments.calibrate:
+    killed_count = sum(fault.name == "kill" for fault in early_faults)
+    while sum(node["state"] == "down" for node in cluster.run_json("nodes")["nodes"]) < killed_count:
+        time.sleep(EMULATION_RELOAD_SECONDS)
+    if calibrates:
         cluster.run("calibrate")
     prediction = json.loads(cluster.run(*command, "--dry-run"))
     sort = cluster.spawn(*command)
@@ -148,9 +146,23 @@ def sort_input(cluster: LocalCluster, profile: Profile, arguments: argparse.Name
         finally:
             has_ended.set()
         injection.result()
+    return {**status, "predicted_seconds": prediction["seconds"], "faults": [str(fault) for fault in faults]}
+
+
+def sort_input(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace, seed: int) -> Document:
+    options = ["--key", arguments.key, "--json"] + (["--unique", arguments.unique] if arguments.unique else [])
+    options += ["--parity"] if arguments.parity else ["--replicas", arguments.output_replicas]
+    options += ["--exchange", arguments.exchange] if arguments.exchange else []
+    options += ["--group-prefix", arguments.group_prefix] if arguments.group_prefix else []
+    options += ["--partition-like", "history"] if arguments.partition_like else []
+    command = ["sort", *list_inputs(arguments), "output", *options]
+    faults = resolve_faults(arguments.fault, arguments.nodes, arguments.fault_seconds)
+    faults += draw_night(seed, profile, arguments.nodes) if arguments.night else []
+    injector = FaultInjector(cluster, profile, arguments.nodes, seed)
+    status = run_with_faults(injector, faults, command, arguments.calibrate)
     if "parity_reduced" in status["counters"]:
         status["repair_seconds"] = time_output_repair(cluster)
-    return {**status, "predicted_seconds": prediction["seconds"], "faults": [str(fault) for fault in faults]}
+    return status
 
 
 def run_on_existing_cluster(binary: Path, profile: Profile, arguments: argparse.Namespace, seed: int) -> Document:
