@@ -19,7 +19,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from benchmark_cluster import Client, Document, LocalCluster
-from faults import FaultInjector, describe_faults, draw_night, parse_fault, resolve_faults
+from faults import Fault, FaultInjector, describe_faults, draw_night, parse_fault, resolve_faults
 from import_files import GLOB, plan_inputs, write_inputs
 from profiles import MIB, PROFILES, RECORD_SIZE, Profile
 
