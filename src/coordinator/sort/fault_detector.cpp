@@ -10,8 +10,9 @@ namespace {
 // The part of the failure timeout for which reports of broken links are collected before an eviction, so that one
 // isolated member is evicted rather than each peer that happens to report it first.
 constexpr double kEvictionDelayFraction = 0.2;
-// The same if a single link is all the evidence against a member. TCP's next retransmission comes within that time.
-constexpr double kTieDelayFraction = 1;
+// The further part for which a link must stay broken if it is all the evidence against either end. A fault of one
+// member shows on other links meanwhile, and a stalled connection gets another retransmission.
+constexpr double kTieDelayFraction = 0.8;
 
 }  // namespace
 
@@ -50,14 +51,16 @@ void FaultDetector::remove_slow_members() {
 std::vector<BrokenLink> FaultDetector::collect_broken_links() {
   const Membership& membership = context_.get_membership();
   const double timeout_seconds = context_.get_options().failure_timeout_seconds;
-  // Behind a congested link, single connections stall in TCP's exponential backoff.
-  const auto get_extension_seconds = [&](std::uint32_t index) {
-    return (slow_detector_.is_congested(index) ? kMaxTimeoutFactor * timeout_seconds
-                                               : membership.get_timeout_seconds(members_.get_name(index))) -
-           timeout_seconds;
-  };
-  std::vector<BrokenLink> links =
-      link_history_.confirm_links(members_.list_broken_links(), context_.get_seconds(), get_extension_seconds);
+  std::vector<BrokenLink> links = members_.list_broken_links();
+  const bool needs_evidence = is_tie(links) && std::ranges::all_of(links, [&](const BrokenLink& link) {
+                                return membership.is_connected(members_.get_name(link.second));
+                              });
+  links = link_history_.confirm_links(links, context_.get_seconds(), [&](std::uint32_t index) {
+    // Behind a congested link, single connections stall in TCP's exponential backoff.
+    if (slow_detector_.is_congested(index)) return (kMaxTimeoutFactor - 1) * timeout_seconds;
+    return std::max(membership.get_timeout_seconds(members_.get_name(index)) - timeout_seconds,
+                    needs_evidence ? kTieDelayFraction * timeout_seconds : 0);
+  });
   // A member that neither a peer nor the coordinator can reach has crashed.
   std::set<std::uint32_t> excluded_indexes = faulty_indexes_;
   for (const auto& [reporter, peer] : links) {
@@ -79,9 +82,8 @@ void FaultDetector::check_links() {
     return;
   }
   broken_link_seconds_ = broken_link_seconds_.value_or(context_.get_seconds());
-  const double waited_fraction =
-      (context_.get_seconds() - *broken_link_seconds_) / context_.get_options().failure_timeout_seconds;
-  if (waited_fraction < (is_tie(links) ? kTieDelayFraction : kEvictionDelayFraction)) return;
+  const double delay_seconds = kEvictionDelayFraction * context_.get_options().failure_timeout_seconds;
+  if (context_.get_seconds() - *broken_link_seconds_ < delay_seconds) return;
   broken_link_seconds_.reset();
   const auto get_cost = [this](std::uint32_t index) {
     return slow_detector_.is_suspect(index) ? -1 : members_.get_departure_cost(index);

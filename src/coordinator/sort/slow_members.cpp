@@ -14,7 +14,7 @@ namespace {
 constexpr double kCheckIntervalSeconds = 0.5;
 // Ending a round wastes its scan, so a slowdown must have lasted for this part of that time. Short ones pass.
 constexpr double kEvidenceFraction = 0.1;
-// Below this, a member is cut off rather than congested.
+// Below this, a link is cut off rather than congested.
 constexpr double kMinCongestedPace = 0.02;
 
 // Returns whether some input file can be neither read nor rebuilt without `worker`.
@@ -57,7 +57,9 @@ std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remo
 }
 
 bool SlowMemberDetector::is_congested(std::uint32_t index) const {
-  return is_suspect(index) && get_pace(suspects_.at(index).slowness) >= kMinCongestedPace;
+  if (!is_suspect(index)) return false;
+  const pb::Slowness& slowness = suspects_.at(index).slowness;
+  return slowness.part() == pb::Slowness::cpu || get_pace(slowness) >= kMinCongestedPace;
 }
 
 void SlowMemberDetector::update_suspects(double elapsed_seconds) {

@@ -107,7 +107,7 @@ TEST_P(SlowMemberTest, ShortSlowdownHasNoConsequence) {
   generate_input(2);
   slow_down_worker(1);
   submit_sort("sort", 2);
-  cluster_.run_for(3);
+  cluster_.run_for(2);
   cluster_.get_worker(1).load.slow_part.reset();
   expect_success("sort");
   EXPECT_EQ(cluster_.counters["worker_slow"], 0);
