@@ -83,7 +83,9 @@ TEST(SplittersTest, RereadingLeavesMoreMemoryFreeIfInputIsClustered) {
     std::vector<pb::SampleSummary> summaries = sample_members(kMemberCount, get_key, all_keys);
     for (pb::SampleSummary& summary : summaries)
       summary.mutable_capacity()->set_retained_bytes(kRecordsPerMember * kRecordSize * 6 / 10);
-    const SortShape shape{.record_count = kMemberCount * kRecordsPerMember, .record_size = kRecordSize};
+    const SortShape shape{.record_count = kMemberCount * kRecordsPerMember,
+                          .record_size = kRecordSize,
+                          .exchange_route = pb::ExchangeRoute::deferred};
     return plan_rereading(summaries, select_ranges(summaries, all_keys), shape, {}).retained_fraction();
   };
   EXPECT_NEAR(plan_retained_fraction(mix_bits), 0.592, 0.003);
