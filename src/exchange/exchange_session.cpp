@@ -125,6 +125,7 @@ bool ExchangeSession::on_header(std::uint64_t remote, const pb::ExchangeHeader& 
   const std::optional<std::uint32_t> index = find_peer_index(remote);
   if (!index) return false;
   peers_[*index].is_connection_inherited = false;
+  peers_[*index].frame_tick_count = 0;
   const std::uint64_t page_bytes =
       std::accumulate(header.page_sizes().begin(), header.page_sizes().end(), std::uint64_t{0});
   if (page_bytes != payload_size) {
@@ -318,6 +319,11 @@ void ExchangeSession::check_peer(std::uint32_t index) {
   Peer& peer = peers_[index];
   const std::uint64_t byte_count = peer.connection ? peer.connection->get_received_byte_count() : peer.tick_byte_count;
   const bool is_idle = std::exchange(peer.tick_byte_count, byte_count) == byte_count;
+  // The peer's probes wait behind a frame that arrives slowly, so it gets an answer without one.
+  if (++peer.frame_tick_count > SilenceDetector::kTicksPerTimeout / 4 && !is_idle) {
+    peer.frame_tick_count = 0;
+    request_header(index);
+  }
   if (is_idle && peer.had_grant_at_tick) receiver_.expire_grant(index);
   peer.had_grant_at_tick = receiver_.has_open_grant(index);
   // Time in the queue of connection attempts is not silence, but it must not erase that of an earlier attempt.

@@ -62,6 +62,8 @@ class ExchangeSession final : public RoundHandler {
     ExchangeSender sender;
     // The connection's received byte count at the previous tick.
     std::uint64_t tick_byte_count = 0;
+    // Since its latest header, or the latest answer to the bytes that follow that.
+    std::uint32_t frame_tick_count = 0;
     // The page sizes of a frame that arrived after its grant had expired, and waits for free pages.
     std::vector<std::uint32_t> blocked_page_sizes;
     // Of the frame that is arriving.

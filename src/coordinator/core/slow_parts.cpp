@@ -6,6 +6,8 @@
 #include <limits>
 #include <optional>
 
+#include "coordinator/core/racks.h"
+
 namespace pipesort::coordinator {
 namespace {
 
@@ -46,6 +48,17 @@ double get_link_capacity(const WorkerInfo& worker) {
   return worker.hardware.link_bytes_per_second() > 0 ? worker.hardware.link_bytes_per_second() : kUnlimited;
 }
 
+// Returns the rate at which the slowest measured uplink lets each worker send to all others.
+double find_uplink_limit(Workers workers) {
+  double limit = kUnlimited;
+  for (const auto& [rack, rate] : find_uplink_rates(workers)) {
+    const auto rack_size = static_cast<double>(std::ranges::count(workers, rack, &WorkerInfo::rack));
+    const double sender_count = rack_size * (1 - rack_size / static_cast<double>(workers.size()));
+    if (rate > 0 && sender_count > 0) limit = std::min(limit, rate / sender_count);
+  }
+  return limit;
+}
+
 // A link counts with its bytes, because it is also busy while it waits for one slow peer.
 double get_utilization(const WorkerInfo& worker) {
   const WorkerLoad& load = worker.load;
@@ -66,7 +79,7 @@ class PartJudge {
   explicit PartJudge(Workers workers)
       : typical_(find_typical_parts(workers)),
         utilization_(find_median_of(workers, get_utilization)),
-        link_capacity_(find_median_of(workers, get_link_capacity)),
+        link_capacity_(std::min(find_median_of(workers, get_link_capacity), find_uplink_limit(workers))),
         used_core_count_(find_median_of(workers, [](const auto& worker) { return worker.load.get_used_core_count(); })),
         disk_rate_(find_median_of(workers, [](const WorkerInfo& worker) {
           double rate = 0;

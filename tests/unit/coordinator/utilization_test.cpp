@@ -24,6 +24,8 @@ struct Load {
   bool has_hard_disks = false;
   // The ratio of the worker's running estimate to disk_bytes_per_second.
   double estimate_factor = 1;
+  // Of an uplink of 40 MB/s, which every second worker shares.
+  double uplink_bytes_per_second = 0;
 };
 
 class UtilizationTrackerTest : public testing::Test {
@@ -50,6 +52,7 @@ class UtilizationTrackerTest : public testing::Test {
       heartbeat.add_disks()->set_current_bytes_per_second(load.estimate_factor * load.disk_bytes_per_second[disk]);
     }
     usage.set_link_bytes_received(static_cast<std::uint64_t>(now_ * load.link_bytes_per_second));
+    usage.set_uplink_bytes_sent(static_cast<std::uint64_t>(now_ * load.uplink_bytes_per_second));
     usage.set_cpu_seconds(now_ * load.cpu_utilization);
     pb::NodeHardware hardware;
     hardware.set_thread_count(1);
@@ -60,11 +63,12 @@ class UtilizationTrackerTest : public testing::Test {
       rates.set_is_hard_disk(load.has_hard_disks);
     }
     hardware.set_link_bytes_per_second(load.link_capacity);
+    hardware.set_uplink_bytes_per_second(40e6);
     const std::string name = fmt::format("w{}", index);
     workers_[name] = {
         .name = name, .hardware = hardware, .disks = {heartbeat.disks().begin(), heartbeat.disks().end()}};
     workers_[name].disks[0].set_is_unresponsive(load.is_first_disk_hung);
-    tracker_.add_heartbeat(name, now_, heartbeat, hardware);
+    tracker_.add_heartbeat(name, now_, heartbeat, hardware, fmt::format("rack{}", index % 2));
   }
 
   WorkerMap workers_;
@@ -78,6 +82,15 @@ class UtilizationTrackerTest : public testing::Test {
 TEST_F(UtilizationTrackerTest, IdleClusterHasNoBottleneck) {
   loads_.assign(loads_.size(), {.disk_utilization = {0, 0}, .link_bytes_per_second = 0, .cpu_utilization = 0.01});
   EXPECT_EQ(run_for(10).bottleneck(), "");
+}
+
+TEST_F(UtilizationTrackerTest, OneSaturatedUplinkIsTheBottleneck) {
+  for (std::size_t index = 0; index < loads_.size(); ++index) {
+    loads_[index].uplink_bytes_per_second = index % 2 == 0 ? 9.5e6 : 4e6;
+  }
+  const pb::JobStatus status = run_for(10);
+  EXPECT_EQ(status.bottleneck(), "uplink");
+  EXPECT_NEAR(status.utilization().rbegin()->uplink(), 0.95, 1e-6);
 }
 
 TEST_F(UtilizationTrackerTest, ReportsUtilizationAndBottleneckOfUniformCluster) {

@@ -23,6 +23,20 @@ TEST_F(ExchangeTest, DeliversEveryPageOverEmulatedLinks) {
   check_all_to_all(/*page_count=*/60);
 }
 
+TEST_F(ExchangeTest, ReceiverOfAFrameThatOutlastsTheFailureTimeoutIsNotReported) {
+  add_members(2, {.link_bytes_per_second = 50e3});
+  options.page_size = 128 * kKiB;
+  options.receive_page_count = 1;
+  options.failure_timeout = std::chrono::milliseconds(1500);
+  start_round();
+  send_pages(1, 0, 1);
+  finish_sending();
+  const std::future<Pages> pages = start_receiving(0);
+  while (pages.wait_for(std::chrono::milliseconds(100)) == std::future_status::timeout) {
+    EXPECT_TRUE(exchanges[1]->get_status().unreachable_member_indexes.empty());
+  }
+}
+
 TEST_F(ExchangeTest, SingleMemberSendsToItself) {
   add_members(1);
   start_round();
