@@ -98,6 +98,7 @@ RoundPrediction predict_round(std::span<const pb::NodeHardware> hardware, const 
   for (std::size_t index = 0; index < node_count; ++index) {
     range_sizes[index] = std::min(sorted_bytes, range_sizes[index] * kRangeImbalance);
     costs.push_back(nodes[index].get_costs(range_sizes[index]));
+    costs.back().mutable_exchange()->set_slow_sender(scenario.slow_sender_seconds * shape.sorted_fraction);
     ranges.push_back(nodes[index].describe_range(range_sizes[index]));
   }
 

@@ -36,6 +36,8 @@ struct SortScenario {
   std::vector<Uplink> uplinks;
   // Slow nodes get as large a range as the others, as in a round that began before they were known to be slow.
   bool has_equal_ranges = false;
+  // The longest time that a slow worker without a range would need to send all input that only it can read.
+  double slow_sender_seconds = 0;
   // For each node, the input bytes that each of its disks has to read. Empty if they are equal, or replicated.
   std::vector<std::vector<double>> disk_input_bytes;
 };

@@ -23,6 +23,7 @@ constexpr Resource kResources[] = {{&ResourceUse::disks, &ResourceUse::set_disks
                                    {&ResourceUse::duplex_writes, &ResourceUse::set_duplex_writes, "disk"},
                                    {&ResourceUse::slowest_disk, &ResourceUse::set_slowest_disk, "disk"},
                                    {&ResourceUse::link, &ResourceUse::set_link, "link"},
+                                   {&ResourceUse::slow_sender, &ResourceUse::set_slow_sender, "link"},
                                    {&ResourceUse::uplink, &ResourceUse::set_uplink, "uplink"},
                                    {&ResourceUse::cores, &ResourceUse::set_cores, "cpu"},
                                    {&ResourceUse::network_threads, &ResourceUse::set_network_threads, "cpu"},

@@ -14,6 +14,8 @@ class SpaceLedger {
  public:
   explicit SpaceLedger(const WorkerMap& workers) : workers_(workers) {}
 
+  const WorkerMap& get_workers() const { return workers_; }
+
   // Throws InsufficientSpaceError, which lists each short disk, unless `requirement` fits beside the reservations of
   // the jobs other than `job_id`.
   void check_space(const std::string& job_id, const SpaceRequirement& requirement) const;

@@ -115,6 +115,24 @@ double find_rebuilt_fraction(const SortParameters& parameters, WorkerList worker
   return record_count / static_cast<double>(std::max<std::uint64_t>(1, parameters.shape.record_count));
 }
 
+// Returns SortScenario::slow_sender_seconds.
+double find_slow_sender_seconds(const SortParameters& parameters, const WorkerMap& workers) {
+  double seconds = 0;
+  for (const auto& [name, worker] : workers) {
+    if (!worker.slowness || worker.slowness->part() != pb::Slowness::link) continue;
+    double bytes = 0;
+    for (const SortFile& entry : parameters.files) {
+      if (entry.file->replicas_size() == 1 && entry.file->replicas(0).worker() == name &&
+          parameters.inputs[entry.input_index].parity_index->get_group_indexes(entry.file->id()).empty()) {
+        bytes +=
+            static_cast<double>(entry.file->record_count() * (parameters.shape.record_size + record::kOrdinalSize));
+      }
+    }
+    seconds = std::max(seconds, bytes / std::max(1.0, worker.slowness->bytes_per_second()));
+  }
+  return seconds;
+}
+
 using DiskInputBytes = std::map<std::pair<std::string_view, std::uint32_t>, double>;
 
 // Counts each file on the disk of its first replica.
@@ -283,6 +301,7 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
 
   std::vector<pb::NodeHardware> nodes;
   plan::SortScenario scenario{.compression_ratio = parameters.compression_ratio};
+  scenario.slow_sender_seconds = find_slow_sender_seconds(parameters, ledger.get_workers());
   const std::map<std::string, double> uplink_rates = find_uplink_rates(receivers);
   for (const WorkerInfo* worker : receivers) {
     scenario.hosts.push_back(net::parse_address(worker->address).host);
