@@ -20,10 +20,11 @@ struct WorkClass {
   bool operator==(const WorkClass&) const = default;
 };
 
+inline constexpr std::int32_t kPrioritiesPerDoubling = 5;
+inline constexpr std::int32_t kMaxWeightedPriority = 10;
+
 // Returns 1 at priority 0, and between 1/4 and 4 otherwise, so that no job starves another.
 inline double get_job_weight(std::int32_t priority) {
-  constexpr double kPrioritiesPerDoubling = 5;
-  constexpr double kMaxWeightedPriority = 10;
   return std::exp2(std::clamp<double>(priority, -kMaxWeightedPriority, kMaxWeightedPriority) / kPrioritiesPerDoubling);
 }
 

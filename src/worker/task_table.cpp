@@ -62,6 +62,17 @@ std::size_t subtract_heap_share(std::size_t memory_bytes, std::size_t heap_bytes
   return bytes - (plan::get_reserve_bytes(memory_bytes) - plan::get_reserve_bytes(bytes));
 }
 
+// The small jobs of one priority share a class, so that their number does not reduce the share of the large job. It has
+// twice the weight, because their latency is mostly the wait after each of many short requests.
+WorkClass choose_work_class(const pb::TaskSpec& spec) {
+  constexpr std::uint64_t kSmallJobKey = 1;
+  const std::uint64_t job_key = std::hash<std::string>()(spec.job_id());
+  if (spec.is_repair()) return {WorkClass::Kind::kRepair, job_key, spec.priority()};
+  if (spec.budget().pool() != pb::MemoryBudget::reserve) return {WorkClass::Kind::kJob, job_key, spec.priority()};
+  return {WorkClass::Kind::kJob, kSmallJobKey,
+          std::min(spec.priority(), kMaxWeightedPriority) + kPrioritiesPerDoubling};
+}
+
 void wait_for_stop(const std::stop_token& stop) {
   Mutex mutex;
   MutexLock lock(mutex);
@@ -137,8 +148,7 @@ std::unique_ptr<TaskTable::Entry> TaskTable::create_entry(const pb::TaskSpec& sp
   auto entry = std::make_unique<Entry>();
   entry->task_id = spec.task_id();
   entry->job_id = spec.job_id();
-  entry->work_class = {spec.is_repair() ? WorkClass::Kind::kRepair : WorkClass::Kind::kJob,
-                       std::hash<std::string>()(spec.job_id()), spec.priority()};
+  entry->work_class = choose_work_class(spec);
   const pb::MemoryBudget::Pool pool = spec.budget().pool();
   entry->heap.emplace(pool == pb::MemoryBudget::main ? context.storage.arena : nullptr,
                       context.hardware.memory_bytes());

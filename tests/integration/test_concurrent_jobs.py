@@ -14,14 +14,14 @@ SMALL = make_records_with_ties(10_000)
 
 
 def start_shared_cluster(start_cluster, **options):
-    cluster = start_cluster(**{"nodes": 7, "disks": 2, "memory": MEMORY, "disk_bandwidth": FAST_BANDWIDTH, **options})
-    cluster.put_bytes("large", LARGE, "--replicas", 3)
+    cluster = start_cluster(**{"nodes": 7, "disks": 2, "memory": MEMORY, "disk_bandwidth": "1MB/s", **options})
+    cluster.write_import_file(0, 0, "large.dat", LARGE)
+    cluster.run("import", "large", "--glob", "large.dat")
     return cluster
 
 
 def start_nightly_sort(cluster):
-    """It would take minutes."""
-    cluster.throttle_workers("150kB/s")
+    """Reading its one file would take more than a minute."""
     cluster.run("sort", "large", "nightly", "--job-id", "nightly", "--detach")
     cluster.wait_for_status("nightly", lambda status: status["phase"] == "exchange", "it exchanges records")
 
@@ -69,7 +69,8 @@ def test_import_needs_no_memory_reserve(start_cluster):
 def test_repair_runs_beside_a_large_sort(start_cluster):
     cluster = start_shared_cluster(start_cluster, failure_timeout="3s")
     cluster.put_bytes("small", SMALL, "--parity")
-    holder = cluster.run_json("manifest", "small")["partitions"][0]["files"][0]["locations"][0]["worker"]
+    partitions = cluster.run_json("manifest", "small")["partitions"]
+    holder = max(partition["files"][0]["locations"][0]["worker"] for partition in partitions)
     cluster.kill("worker", int(holder.removeprefix("worker-")))
     wait_until(lambda: cluster.list_datasets()["small"]["health"] == "degraded", "the loss is detected")
     start_nightly_sort(cluster)

@@ -152,7 +152,7 @@ History record_sort_file() {
   RecordingFileSystem file_system({{"output", "old"}, {"other/", ""}});
   for (const fs::path path : {"output", "other/output"}) {
     record_replacement(file_system, path, [&] {
-      run_command({"sort-file", records.get_path(), file_system.get_root() / path, "--threads=1"});
+      run_command({"sort-file", records.get_path(), file_system.get_root() / path, "--threads=1", "--replace"});
     });
     EXPECT_TRUE(io::read_small_file(file_system.get_root() / path) == records.get_sorted_bytes());
   }
