@@ -120,3 +120,38 @@ We therefore forced two layouts on 32 nodes with 281 MB each, and gave their str
 
 Groups now also alternate in segments of 1 GiB or more, where the second pair of files costs no time that matters. The last column is the
 imbalance of whole partitions in that small setup, which spills; we did not find its cause.
+
+## Listings
+
+`ls -lR` resolves the dataset's name three times for each file, and each time was a request on a new TLS connection. A cache with any timeout
+would again give last night's data to a script that replaces and then reads. Instead, a thread that is between the first and the last `readdir` of
+a directory gets that directory's generation. That also keeps a listing consistent across `--replace`.
+
+`bench/mount_listing_benchmark.py ratio --tls`: 25 datasets of 16 partitions, on a 32-core machine with a load of 55 to 110.
+
+| Version | Seconds |
+| --- | --- |
+| 0.3.0 | 13.7, 13.2, 11.8 |
+| Lookups from the listing in progress | 0.88, 1.04, 1.17; 0.89, 0.77, 0.90 |
+| Also reusing the API connection | 0.39, 0.34, 0.33; 0.38, 0.40, 0.45 |
+
+We had expected the 25 commits of leases to be the rest. `perf` gave half of the mount's time to libcrypto instead. An idle connection occupies one of
+the coordinator's 512 threads, and there is a mount on each of 400 machines, so it is closed within 0.1 s, and only mounts reuse connections.
+
+## Faults
+
+- **Killing a reader.** The kernel waits for the answer to a request that the mount has taken. The usual cure, `EINTR` after any signal, is
+  dangerous here: `os.path.exists` and `glob` take the error for a missing file, so a timer during a failover would give a partial result. The mount reads
+  the pending signals from `/proc`, and answers only for `SIGKILL`, `SIGINT` and `SIGTERM`. One limit remains, by reading of the kernel's locking: a process
+  that waits in the kernel behind another process's first lookup of a name has no request of its own, and dies only once that lookup ends.
+- **A killed mount.** `auto_unmount` needs `fusermount3` to survive, and killing a process group or a unit ends it too. The old test killed only the mount.
+  A new mount now detaches a directory that gives `ENOTCONN`.
+- **Rotation.** The mount compares its credential files twice per second. A change also closes its connections to workers, because a connection keeps
+  the identity that it began with, and signatures are specific to one token.
+
+## The cookbook
+
+Its per-node programs opened files by path, so they could mix generations. Nothing noticed a node that had not run. And the join paired files by name,
+which is wrong after the next merge. `.manifest.json` now gives the generation and all partitions through the open directory, so the combining step can
+count each partition once. We considered a hash of the bounds, to refuse a stale join. Choosing the table's partitions by their key ranges is as short, and
+gives the right answer instead of an error.

@@ -31,6 +31,10 @@ ApiClient::~ApiClient() = default;
 
 void ApiClient::set_token(std::string token) { connection_->set_token(std::move(token)); }
 
+void ApiClient::enable_connection_reuse() { connection_->enable_connection_reuse(); }
+
+void ApiClient::close_idle_connection() { connection_->close_idle_connection(); }
+
 pb::JobStatus ApiClient::submit_job(pb::JobRequest request, const std::stop_token& stop) {
   if (request.job_id().empty()) request.set_job_id(generate_job_id(request));
   return fetch_message<pb::JobStatus>(*connection_, {"POST", "/v1/jobs", format_json(request)}, stop);

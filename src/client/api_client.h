@@ -28,6 +28,11 @@ class ApiClient {
   // Later requests present `token`. They read the trusted CAs from the credentials directory anyway.
   void set_token(std::string token);
 
+  // Lets a request use the connection of the previous one, which saves a TLS handshake. An idle connection occupies a
+  // thread of the coordinator, so the caller must then call close_idle_connection() several times per second.
+  void enable_connection_reuse();
+  void close_idle_connection();
+
   // Generates job_id if it is empty, so that a retry attaches to the job instead of starting another.
   pb::JobStatus submit_job(pb::JobRequest request, const std::stop_token& stop = {});
   pb::JobStatus get_job(const std::string& job_id, const std::stop_token& stop = {});

@@ -73,32 +73,42 @@ struct LeaderConnection::Response {
 LeaderConnection::LeaderConnection(ClientConfig config)
     : config_(std::move(config)), credentials_(net::load_client_credentials(config_.credentials_directory)) {}
 
+LeaderConnection::~LeaderConnection() = default;
+
 void LeaderConnection::set_token(std::string token) {
   const MutexLock lock(mutex_);
   credentials_.token = std::move(token);
 }
 
-net::Credentials LeaderConnection::get_credentials() {
+void LeaderConnection::close_idle_connection() {
   const MutexLock lock(mutex_);
-  return credentials_;
+  idle_connection_.reset();
+}
+
+std::unique_ptr<httplib::ClientImpl> LeaderConnection::take_connection(const net::Address& address) {
+  const MutexLock lock(mutex_);
+  std::unique_ptr<httplib::ClientImpl> client;
+  if (idle_connection_ && idle_address_ == address) {
+    client = std::move(idle_connection_);
+  } else if (net::is_tls_required(address.host, config_.tls)) {
+    client = std::make_unique<httplib::SSLClient>(address.host, address.port);
+    client->set_ca_cert_path(credentials_.ca_path.string());
+  } else {
+    client = std::make_unique<httplib::ClientImpl>(address.host, address.port);
+  }
+  client->set_keep_alive(reuses_connections_);
+  client->set_tcp_nodelay(true);
+  client->set_url_encode(false);
+  client->set_bearer_token_auth(credentials_.token);
+  return client;
 }
 
 LeaderConnection::Response LeaderConnection::send_once(const net::Address& address, const ApiRequest& request,
                                                        Seconds timeout) {
-  const net::Credentials credentials = get_credentials();
-  std::unique_ptr<httplib::ClientImpl> client;
-  if (net::is_tls_required(address.host, config_.tls)) {
-    client = std::make_unique<httplib::SSLClient>(address.host, address.port);
-    client->set_ca_cert_path(credentials.ca_path.string());
-  } else {
-    client = std::make_unique<httplib::ClientImpl>(address.host, address.port);
-  }
+  std::unique_ptr<httplib::ClientImpl> client = take_connection(address);
   client->set_connection_timeout(timeout);
   client->set_read_timeout(timeout);
   client->set_write_timeout(timeout);
-  client->set_tcp_nodelay(true);
-  client->set_url_encode(false);
-  client->set_bearer_token_auth(credentials.token);
 
   httplib::Request http_request;
   http_request.method = request.method;
@@ -113,6 +123,11 @@ LeaderConnection::Response LeaderConnection::send_once(const net::Address& addre
   }
   if (!result) return {.failure = describe_transport_error(result.error())};
   has_reached_coordinator_ = true;
+  if (reuses_connections_) {
+    const MutexLock lock(mutex_);
+    idle_connection_.swap(client);
+    idle_address_ = address;
+  }
   if (result->status == kHttpUnavailable) {
     const std::string message = parse_error_body(result->status, result->body).message();
     return {.status = result->status, .failure = message.empty() ? "not the leader" : message};

@@ -1,12 +1,17 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <stop_token>
 #include <string>
 
 #include "client/client_config.h"
 #include "net/security/credentials.h"
 #include "util/mutex.h"
+
+namespace httplib {
+class ClientImpl;
+}
 
 namespace pipesort::client {
 
@@ -21,21 +26,29 @@ struct ApiRequest {
 class LeaderConnection {
  public:
   explicit LeaderConnection(ClientConfig config);
+  ~LeaderConnection();
 
   // Returns the body of the leader's successful response. Throws as described for ApiClient.
   std::string send(const ApiRequest& request, const std::stop_token& stop);
 
+  // As in ApiClient.
   void set_token(std::string token);
+  void enable_connection_reuse() { reuses_connections_ = true; }
+  void close_idle_connection();
 
  private:
   struct Response;
 
-  net::Credentials get_credentials();
+  // Returns the idle connection if it leads to `address`, and otherwise a new one.
+  std::unique_ptr<httplib::ClientImpl> take_connection(const net::Address& address);
   Response send_once(const net::Address& address, const ApiRequest& request, Seconds timeout);
 
   const ClientConfig config_;
   Mutex mutex_;
   net::Credentials credentials_ GUARDED_BY(mutex_);
+  std::atomic<bool> reuses_connections_ = false;
+  std::unique_ptr<httplib::ClientImpl> idle_connection_ GUARDED_BY(mutex_);
+  net::Address idle_address_ GUARDED_BY(mutex_);
   // Index in config_.coordinators of the last known leader, or -1.
   std::atomic<int> leader_index_ = -1;
   std::atomic<bool> has_reached_coordinator_ = false;

@@ -25,6 +25,7 @@ static_assert(kRootInode == FUSE_ROOT_ID);
 // The most requests that are served at once.
 constexpr int kThreadCount = 32;
 constexpr Seconds kTickInterval{0.5};
+constexpr Seconds kMaxConnectionIdleTime{0.1};
 // Attributes never change.
 constexpr double kCacheSeconds = 86400;
 // Programs take it as the size of their reads.
@@ -252,14 +253,16 @@ void run_mount(ApiClient& api, net::Transport& transport, const MountOptions& op
     end_source.request_stop();
   });
   // Each has a thread, because a renewal blocks while the cluster is unreachable.
-  const auto spawn_periodic = [&](const char* name, const std::function<void()>& function) {
-    threads.spawn(name, [function](const std::stop_token& thread_stop) {
-      while (sleep_unless_stopped(kTickInterval, thread_stop)) function();
+  const auto spawn_periodic = [&](const char* name, Seconds interval, const std::function<void()>& function) {
+    threads.spawn(name, [interval, function](const std::stop_token& thread_stop) {
+      while (sleep_unless_stopped(interval, thread_stop)) function();
     });
   };
-  spawn_periodic("mount-leases", [&] { tree.handle_tick(); });
-  spawn_periodic("mount-signals", [&] { state.requests.interrupt_terminated_callers(); });
-  spawn_periodic("mount-reload", [&] { credentials.reload_if_changed(); });
+  spawn_periodic("mount-leases", kTickInterval, [&] { tree.handle_tick(); });
+  spawn_periodic("mount-signals", kTickInterval, [&] { state.requests.interrupt_terminated_callers(); });
+  spawn_periodic("mount-reload", kTickInterval, [&] { credentials.reload_if_changed(); });
+  api.enable_connection_reuse();
+  spawn_periodic("mount-idle", kMaxConnectionIdleTime, [&] { api.close_idle_connection(); });
   options.on_mounted();
   threads.join();
 }
