@@ -1,5 +1,6 @@
 """Partitions, hung disks, corruption, a wrong sample, and the loss of a worker that helps or is helped by another."""
 
+import shutil
 import subprocess
 from contextlib import ExitStack, closing
 
@@ -207,3 +208,36 @@ def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_smal
         cluster.resume("worker", index)
     counters = finish_sort(cluster, records)
     assert counters["range_overflow"] == 1 and "task_failed" not in counters
+
+
+@pytest.mark.parametrize("merged_fraction", [0, 0.6])
+def test_merge_on_nearly_full_disks_survives_a_loss(mount_small_disk, start_cluster, tmp_path, merged_fraction):
+    cluster = start_cluster(nodes=8, disks=1, memory="64MiB", failure_timeout="3s")
+    disks = [tmp_path / f"disk-{index}" for index in range(8)]
+    for index, disk in enumerate(disks):
+        mount_small_disk(disk, 10**9)
+        cluster.configure("worker", index, disks=[str(disk)], import_roots=[], export_roots=[])
+        cluster.kill("worker", index)
+        (disk / "emulation.toml").write_text('bytes_per_second = 2e7\n')
+    cluster.start()
+    cluster.run("generate", "history", "--records", 4_000_000, "--parity")
+    cluster.run("generate", "tonight", "--records", 40_000, "--parity", "--seed", 1)
+    cluster.run("sort", "history", "history", "--replace")
+    wait_until(lambda: all(len(list(disk.glob("data/*"))) == 2 for disk in disks), "the old generation is deleted")
+    arguments = ["sort", "history", "tonight", "output", "--exchange", "deferred"]
+    reserved_bytes = cluster.run_json(*arguments, "--dry-run")["reserved_bytes_per_node"]
+    for disk in disks:
+        size_bytes = shutil.disk_usage(disk).used + int(1.05 * reserved_bytes)
+        subprocess.run(["mount", "-o", f"remount,size={size_bytes}", disk], check=True)
+    if merged_fraction == 0:
+        cluster.pause("worker", 3)
+    cluster.run(*arguments, "--job-id", JOB_ID, "--detach")
+    if merged_fraction > 0:
+        # A sorted input is scanned while it is merged.
+        wait_for_passes(cluster, JOB_ID, 2 * merged_fraction)
+    cluster.kill("worker", 3)
+    status = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)
+    assert status["recovery_round_count"] == int(merged_fraction > 0) and "task_failed" not in status["counters"]
+    cluster.run("verify", "output", "--input", "history", "--input", "tonight")
+    record_counts = [node["output_record_count"] for node in status["nodes"] if node["name"] != "worker-3"]
+    assert max(record_counts) < 4 * min(record_counts)

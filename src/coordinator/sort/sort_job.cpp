@@ -219,12 +219,13 @@ void SortJob::start_round() {
   if (progress_.finished_ranges_size() < finished_count) context_.commit_progress(progress_);
   prescribe_ranges(plan);
   const std::vector<pb::KeyRange> unfinished_ranges = find_unfinished_ranges(progress_).ranges;
+  const bool is_admitted = progress_.round_count() + aborted_round_count_ > 0;
+  context_.reserve_space(is_admitted ? limit_to_available_space(admission.requirement, context_)
+                                     : admission.requirement);
   if (progress_.round_count() == 0) {
-    context_.reserve_space(admission.requirement);
     uneven_input_ = describe_uneven_input(parameters_, context_.get_workers());
     if (!uneven_input_.empty()) context_.add_event("uneven_input", uneven_input_);
   } else {
-    context_.reserve_space(limit_to_available_space(admission.requirement, context_));
     if (unfinished_ranges.empty()) context_.add_event("tally_rescan", "no round has scanned each record exactly once");
     context_.add_event("recovery_round",
                        fmt::format("round {} redoes range_count={} on member_count={}", progress_.round_count() + 1,

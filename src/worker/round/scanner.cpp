@@ -54,7 +54,7 @@ void Scanner::partition_chunks(PartitionLane& lane, const std::stop_token& stop)
   std::optional<std::pair<std::uint32_t, std::uint32_t>> table_steps;
   while (true) {
     Stopwatch stopwatch;
-    sort::KeyRangeMessages new_ranges;
+    std::optional<sort::KeyRangeMessages> new_ranges;
     const LoadedChunk chunk = round_.state.wait_and_modify(
         stop, [&](const RoundState& state) { return state.machine.is_scanning() && loader_.has_sendable_chunk(state); },
         [&](const RoundState& state) {
@@ -64,7 +64,7 @@ void Scanner::partition_chunks(PartitionLane& lane, const std::stop_token& stop)
           return taken;
         });
     chunk_wait_seconds_ += stopwatch.restart();
-    if (!new_ranges.empty()) table.emplace(round_.format, new_ranges);
+    if (new_ranges) table.emplace(round_.format, *new_ranges);
     ChunkOutcome outcome;
     try {
       partition_chunk(chunk, table.value(), lane, outcome);

@@ -153,6 +153,20 @@ TEST_P(RoundRecoveryTest, TruncatedRangesAreKeptWithFewerMembers) {
   EXPECT_THAT(count_partitions(), testing::AllOf(testing::Ge(kWorkerCount), testing::Le(2 * (kWorkerCount - 1))));
 }
 
+TEST_P(RoundRecoveryTest, FinishedOutputIsRebuiltAlthoughTheOnlyCopyOfTheInputIsLost) {
+  generate_input(/*replica_count=*/1);
+  pb::JobRequest request = make_grouped_sort_request("sort", "input", "output");
+  request.mutable_sort()->set_parity(true);
+  cluster_.get_worker(0).is_merge_slow = true;
+  get_leader().submit_job(request);
+  cluster_.run_until("one member syncs",
+                     [&] { return cluster_.get_worker(kFaultyIndex).get_round_phase() == pb::RoundProgress::sync; });
+  cluster_.run_for(1);
+  cluster_.stop_worker(kFaultyIndex);
+  run_until_event("worker_lost");
+  EXPECT_EQ(get_counter(expect_success(/*recovery_round_count=*/0), "input_wait"), 0);
+}
+
 TEST_P(RoundRecoveryTest, OnlyTheSlowMemberOffloads) {
   submit_sort(/*input_replica_count=*/1);
   cluster_.get_worker(kFaultyIndex).is_merge_slow = true;
