@@ -105,6 +105,8 @@ class PartJudge {
   std::optional<pb::Slowness> judge_cpu(const PartMeans& cpu) const {
     const PartMeans& typical = typical_[WorkerLoad::kCpu];
     if (kCongestionFactor * cpu.bytes_per_busy_second >= typical.bytes_per_busy_second) return std::nullopt;
+    // A congested link lowers the processor's rate too, because it delivers single packets.
+    if (cpu.queue_length <= kCongestionFactor * typical.queue_length) return std::nullopt;
     const double max_rate = std::min(typical.bytes_per_busy_second, (1 + 2 * kLinkBytesPerDiskByte) * disk_rate_);
     std::optional<pb::Slowness> slowness = judge_part(cpu, typical, max_rate);
     if (!slowness) return std::nullopt;

@@ -113,6 +113,12 @@ TEST(SlowPartsTest, StarvedProcessorIsBlamedInsteadOfItsLateLink) {
   EXPECT_NEAR(parts.workers.at("w7").needed_core_count(), 0.46, 0.01);
 }
 
+TEST(SlowPartsTest, CongestedLinkIsBlamedInsteadOfItsBusyProcessor) {
+  std::vector<SteadyLoad> loads(32, {.cpu_busy_fraction = 0.9});
+  loads[7] = {3e6, 20, 0.2, 0.8};
+  EXPECT_EQ(find_slow_parts_of(loads).workers.at("w7").part(), pb::Slowness::link);
+}
+
 TEST(SlowPartsTest, BusyProcessorOfHalfTheSpeedIsNotBlamedForAnotherDelay) {
   std::vector<SteadyLoad> loads(400, {7e6, 1, 0.5, 0.4});
   loads[7] = {7e6, 1, 0.5, 0.8, 3};
