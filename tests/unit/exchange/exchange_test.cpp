@@ -29,7 +29,7 @@ TEST_F(ExchangeTest, ReceiverOfAFrameThatOutlastsTheFailureTimeoutIsNotReported)
   options.receive_page_count = 1;
   options.failure_timeout = std::chrono::milliseconds(1500);
   start_round();
-  send_pages(1, 0, 1);
+  exchanges[1]->send(0, create_random_buffer(options.page_size, /*seed=*/1));
   finish_sending();
   const std::future<Pages> pages = start_receiving(0);
   while (pages.wait_for(std::chrono::milliseconds(100)) == std::future_status::timeout) {
