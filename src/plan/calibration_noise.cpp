@@ -4,12 +4,11 @@
 
 #include "io/disk_limits.h"
 #include "plan/node_model.h"
+#include "util/slowness.h"
 
 namespace pipesort::plan {
 namespace {
 
-// Equal disks under a token-bucket limit gave first rates of 0.7 to 12 times their calibration.
-constexpr double kFirstReadsTolerance = 1.7;
 // Rates differ by this factor through measurement noise alone. Output offload covers smaller differences that are real.
 constexpr double kDiskRateTolerance = 1.15;
 // A link is measured against two peers, whose speed and load enter the result.
@@ -36,7 +35,7 @@ double remove_noise(double rate, double median, double tolerance) {
 
 double estimate_sustained_rate(double live_rate, const pb::DiskRates& calibration) {
   const double rate = calibration.read_bytes_per_second();
-  const double tolerance = calibration.is_hard_disk() ? io::kZoneRateFactor : kFirstReadsTolerance;
+  const double tolerance = calibration.is_hard_disk() ? io::kZoneRateFactor : kSlowFactor;
   return rate > 0 && live_rate * tolerance >= rate ? rate : live_rate;
 }
 

@@ -191,7 +191,9 @@ std::size_t choose_parity_rows(const RoundShape& shape, std::size_t arena_bytes,
   const std::size_t spare_bytes = free_bytes - std::min(free_bytes, 2 * shape.get_range_bytes());
   settings.parity_row_count = choose_holder_row_count(
       shape.parity_unit_bytes, arena_bytes, spare_bytes / 2,
-      shape.may_reread ? count_drifting_rows(shape.member_count, shape.get_range_bytes(), shape.parity_unit_bytes) : 0);
+      shape.may_reread ? count_drifting_rows(shape.member_count, std::min(shape.get_range_bytes(), 2 * arena_bytes),
+                                             shape.parity_unit_bytes)
+                       : 0);
   return storage::get_holder_memory_bytes(shape.parity_unit_bytes, settings.parity_row_count);
 }
 

@@ -4,12 +4,11 @@
 #include <numeric>
 
 #include "sort/partition/key_range.h"
+#include "util/slowness.h"
 
 namespace pipesort::plan {
 namespace {
 
-// A relay below this multiple of the mean load is slow for another reason, such as a wrong link measurement.
-constexpr double kMinOverloadFactor = 1.5;
 // For sampling again and connecting all pairs. It took about 25 s at 1,000 members on separate machines.
 constexpr double kRestartSecondsPerMember = 0.025;
 
@@ -44,7 +43,8 @@ bool has_overloaded_relay(const exchange::RelayTopology& topology, std::span<con
   for (std::size_t index = 0; index < summaries.size(); ++index) {
     const pb::MemberCapacity& capacity = summaries[index].capacity();
     const double relayed_bytes = record_counts[index] * bytes_per_record;
-    if (relayed_bytes <= kMinOverloadFactor * mean_bytes || capacity.link_bytes_per_second() == 0) continue;
+    // A relay near the mean load is slow for another reason, such as a wrong link measurement.
+    if (relayed_bytes <= kSlowFactor * mean_bytes || capacity.link_bytes_per_second() == 0) continue;
     const double relay_seconds = (mean_bytes + relayed_bytes) / capacity.link_bytes_per_second();
     if (relay_seconds > exchange_seconds + kRestartSecondsPerMember * member_count) return true;
   }

@@ -5,9 +5,6 @@
 namespace pipesort::plan {
 namespace {
 
-// The rate of a slow part is known only roughly, and near the break-even point either choice is right. So this counts
-// in scans instead of evaluating the time model.
-constexpr double kScansPerMerge = 2;
 // Of a member's processor time, the part for scanning and sending.
 constexpr double kSenderCpuFraction = 0.4;
 
@@ -17,7 +14,7 @@ bool is_removal_faster(const SortShape& shape, const SlowMemberRound& round) {
   if (round.member_count < 2) return false;
   const double rate = std::max(1.0, round.slowness.bytes_per_second());
   const double share_bytes = shape.get_bytes() / round.member_count;
-  const double merge_seconds = kScansPerMerge * round.scan_seconds * round.unmerged_fraction;
+  const double merge_seconds = round.merge_seconds * round.unmerged_fraction;
   const double rest_seconds = round.scan_seconds * (1 - round.scanned_fraction) + merge_seconds;
   const double next_round_seconds = round.scan_seconds + merge_seconds;
 
@@ -36,8 +33,9 @@ bool is_removal_faster(const SortShape& shape, const SlowMemberRound& round) {
 
   // The others sort its range. Each byte of its input that they rebuild reads a row, half of which they scan anyway.
   const bool rebuilds = !round.has_irreplaceable_input && shape.input_replica_count == 1;
-  const double added_scan_count = 1 + kScansPerMerge + (rebuilds ? shape.input_column_count / 2.0 : 0);
-  const double removal_seconds = next_round_seconds + added_scan_count * round.scan_seconds / (round.member_count - 1);
+  const double added_scan_count = 1 + (rebuilds ? shape.input_column_count / 2.0 : 0);
+  const double removal_seconds =
+      next_round_seconds + (added_scan_count * round.scan_seconds + round.merge_seconds) / (round.member_count - 1);
   return std::max(removal_seconds, round.has_irreplaceable_input ? sender_seconds : 0) < member_seconds;
 }
 

@@ -9,8 +9,9 @@ namespace pipesort::plan {
 struct SlowMemberRound {
   pb::Slowness slowness;
   double member_count = 0;
-  // The time of the first pass with healthy members, and the part of it that is done.
+  // The time model's passes for the whole input with healthy members, and the part of the first that is done.
   double scan_seconds = 0;
+  double merge_seconds = 0;
   double scanned_fraction = 0;
   // The parts of the member's range that are left, relative to its share of the whole input.
   double unreceived_fraction = 1;

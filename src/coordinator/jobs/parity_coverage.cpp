@@ -66,10 +66,15 @@ int ParityCoverage::remove_replaced_groups(pb::Manifest& manifest) const {
   google::protobuf::RepeatedPtrField<pb::ParityGroup> groups;
   groups.Swap(manifest.mutable_parity_groups());
   for (int group_index = 0; group_index < groups.size(); ++group_index) {
-    bool is_needed = false;
-    visit_units(*this, groups[group_index], [&](const std::vector<bool>& is_covered, std::uint32_t index) {
-      is_needed |= is_sufficient_[group_index] || !is_covered.at(index);
-    });
+    const auto has_listed_file = [this](const pb::ParityColumn& column) {
+      return std::ranges::any_of(column.file_ids(), [this](std::uint64_t id) { return is_covered_.contains(id); });
+    };
+    bool is_needed = is_sufficient_[group_index] && std::ranges::any_of(groups[group_index].columns(), has_listed_file);
+    if (!is_sufficient_[group_index]) {
+      visit_units(*this, groups[group_index], [&](const std::vector<bool>& is_covered, std::uint32_t index) {
+        is_needed |= !is_covered.at(index);
+      });
+    }
     if (is_needed) *manifest.add_parity_groups() = std::move(groups[group_index]);
   }
   return groups.size() - manifest.parity_groups_size();

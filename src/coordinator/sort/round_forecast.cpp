@@ -32,6 +32,10 @@ bool has_bottleneck(const pb::Prediction& prediction, std::string_view phase_nam
 
 }  // namespace
 
+double get_spilled_bytes(const pb::RoundProgress& progress, std::uint32_t record_size) {
+  return static_cast<double>(subtract_saturating(progress.work_bytes(), progress.reread_record_count() * record_size));
+}
+
 double RoundForecast::update_estimate(const plan::SortPlan& model) {
   const double elapsed_seconds = context_.get_seconds() - std::exchange(update_seconds_, context_.get_seconds());
   const RoundRates rates = update_disks(elapsed_seconds);
@@ -181,8 +185,7 @@ MemberWork RoundForecast::describe_member(std::uint32_t index, double range_byte
   const double output_bytes = range_bytes * output_factor;
   MemberWork member{.member_index = index, .output_bytes = unmerged_fraction * output_bytes};
 
-  const double spilled_bytes =
-      std::max(0.0, static_cast<double>(progress.work_bytes()) - get_bytes(progress.reread_record_count()));
+  const double spilled_bytes = get_spilled_bytes(progress, parameters_.shape.record_size);
   member.spilled_bytes = spilled_bytes;
   if (progress.phase() < pb::RoundProgress::merge) {
     member.spill_bytes =

@@ -5,8 +5,10 @@
 #include "coordinator/core/protection.h"
 #include "coordinator/core/slow_parts.h"
 #include "coordinator/sort/avoided_workers.h"
+#include "coordinator/sort/round_forecast.h"
 #include "coordinator/sort/sort_progress.h"
 #include "plan/slow_member_choice.h"
+#include "plan/time_model.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -114,10 +116,17 @@ bool SlowMemberDetector::is_removal_faster(std::uint32_t index, const pb::Slowne
   const auto get_rest = [&](std::uint64_t done_count) {
     return std::max(0.0, range_count - static_cast<double>(done_count)) / share_count;
   };
+  const pb::RoundCosts& costs = progress_.round().costs();
+  const plan::Work merge{
+      .second_read = progress.scheduled_reread_fraction(),
+      .exchange = progress.scheduled_merged_fraction(),
+      .run_read = get_spilled_bytes(progress, shape.record_size) / std::max(1.0, costs.spill().disk_bytes()),
+      .output = 1};
   return plan::is_removal_faster(
       shape, {.slowness = slowness,
               .member_count = member_count,
               .scan_seconds = progress_.round().predicted_scan_seconds(),
+              .merge_seconds = plan::predict_time(costs, merge).seconds * share_count / std::max(1.0, range_count),
               .scanned_fraction = get_scanned_fraction(),
               .unreceived_fraction = get_rest(progress.received_record_count()),
               .unmerged_fraction = get_rest(progress.output_record_count()),

@@ -95,8 +95,12 @@ std::string_view Sample::get_key(std::uint32_t key_index) const {
 // clustered input.
 double Sample::estimate_block_variance(std::span<const std::uint32_t> key_indexes, std::size_t bin_count) const {
   std::vector<float> counts(block_count_ * bin_count);
-  for (std::size_t rank = 0; rank < key_indexes.size(); ++rank) {
-    ++counts[key_indexes[rank] / records_per_block_ * bin_count + rank * bin_count / key_indexes.size()];
+  const std::size_t field_size = format_.get_sort_key_size() - record::kOrdinalSize;
+  const auto get_fields = [&](std::size_t rank) { return get_key(key_indexes[rank]).substr(0, field_size); };
+  for (std::size_t rank = 0, bin_index = 0; rank < key_indexes.size(); ++rank) {
+    // A bound inside a frequent key divides the records of only one member, so a bin does not divide them either.
+    if (rank > 0 && get_fields(rank) != get_fields(rank - 1)) bin_index = rank * bin_count / key_indexes.size();
+    ++counts[key_indexes[rank] / records_per_block_ * bin_count + bin_index];
   }
   double sum = 0;
   for (std::size_t index = bin_count; index < counts.size(); ++index) {

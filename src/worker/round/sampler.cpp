@@ -99,7 +99,7 @@ class Sampler {
       sample.emplace(read_sample(block_count, std::min(sort_key_size, max_key_size), stop));
     }
     // The quantiles' rounding adds a relative error of sqrt(member_count / 6) / quantile_count to a range.
-    const auto useful_count = static_cast<std::size_t>(std::max(2048.0, 128 * std::sqrt(member_count_)));
+    const auto useful_count = static_cast<std::size_t>(std::max(2048.0, 256 * std::sqrt(member_count_)));
     const std::size_t affordable_count = kClusterQuantileBytes / member_count_ / sample->get_key_size();
     pb::SampleSummary summary = sample->summarize(round_.spec.unfinished_ranges(), record_count_, member_count_,
                                                   std::min(useful_count, affordable_count), random_);
@@ -113,7 +113,7 @@ class Sampler {
   sort::Sample read_sample(std::uint64_t block_count, std::size_t key_size, const std::stop_token& stop) {
     const std::size_t record_size = round_.spec.record_size();
     const std::size_t key_count =
-        std::min(std::clamp(round_.settings.run_memory_bytes / (16 * kKiB), kMinKeyCount, kMaxKeyCount),
+        std::min(std::clamp(round_.settings.run_memory_bytes / (8 * kKiB), kMinKeyCount, kMaxKeyCount),
                  get_sample_memory_bytes(round_) / key_size);
     block_count = std::min(block_count, key_count);
     const std::uint64_t records_per_block =

@@ -25,7 +25,7 @@ class SlowMemberChoiceTest : public testing::Test {
   }
 
   SortShape shape_;
-  SlowMemberRound round_{.member_count = 32, .scan_seconds = 21};
+  SlowMemberRound round_{.member_count = 32, .scan_seconds = 21, .merge_seconds = 42};
 };
 
 TEST_F(SlowMemberChoiceTest, MemberStaysOnlyNearTheEnd) {

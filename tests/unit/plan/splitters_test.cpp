@@ -90,6 +90,10 @@ TEST(SplittersTest, RereadingLeavesMoreMemoryFreeIfInputIsClustered) {
   };
   EXPECT_NEAR(plan_retained_fraction(mix_bits), 0.592, 0.003);
   EXPECT_NEAR(plan_retained_fraction([](std::uint64_t ordinal) { return mix_bits(ordinal / 10'000); }), 0.564, 0.003);
+  const KeyFunction get_frequent_key = [](std::uint64_t ordinal) {
+    return mix_bits(ordinal) % 10 < 3 ? mix_bits(mix_bits(ordinal) % 10) : mix_bits(ordinal);
+  };
+  EXPECT_NEAR(plan_retained_fraction(get_frequent_key), plan_retained_fraction(mix_bits), 0.001);
 }
 
 std::vector<double> get_member_fractions(const std::vector<pb::KeyRange>& ranges, std::size_t member_count) {
