@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/buffers.h"
 #include "storage/manifest_layout.h"
 #include "util/error.h"
 #include "util/random_id.h"
@@ -33,6 +34,12 @@ void extend_checksums(pb::ChecksumFile& checksums, Bytes bytes, KnownCrcs block_
     checksums.set_size(checksums.size() + size);
     bytes = bytes.subspan(size);
   }
+}
+
+Buffer serialize_checksums(const pb::ChecksumFile& checksums) {
+  Buffer serialized = allocate_heap_buffer(checksums.ByteSizeLong());
+  checksums.SerializeToArray(serialized.data(), static_cast<int>(serialized.size()));
+  return serialized;
 }
 
 pb::ChecksumFile parse_checksums(Bytes serialized, std::uint64_t file_id) {

@@ -11,9 +11,9 @@
 namespace pipesort::storage {
 
 FileWriter::FileWriter(const StorageContext& context, const DataFileInfo& file,
-                       const std::vector<ReplicaTarget>& targets, Redundancy redundancy)
+                       const std::vector<ReplicaTarget>& targets, Redundancy redundancy, const pb::FilePart& part)
     : file_(file),
-      replicas_(std::make_shared<ReplicaSet>(context, file, targets, redundancy)),
+      replicas_(std::make_shared<ReplicaSet>(context, file, targets, redundancy, part)),
       checksums_(create_checksums(file.file_id)) {}
 
 FileWriter::~FileWriter() { replicas_->cancel(); }
@@ -51,9 +51,7 @@ void FileWriter::start_finish() {
     std::ranges::copy(tail_, last_block.data());
     write_aligned(std::move(last_block));
   }
-  Buffer serialized = allocate_heap_buffer(checksums_.ByteSizeLong());
-  checksums_.SerializeToArray(serialized.data(), static_cast<int>(serialized.size()));
-  replicas_->start_finish(std::make_shared<const Buffer>(std::move(serialized)));
+  replicas_->start_finish(std::make_shared<const Buffer>(serialize_checksums(checksums_)));
 }
 
 pb::DataFile FileWriter::finish(const std::stop_token& stop) {

@@ -18,8 +18,10 @@ class ReplicaSet;
 class FileWriter {
  public:
   // Does not block. The record count of `file` is the expected one, for preallocation, or 0 if unknown.
+  // A `part` needs the exact count and remote targets, and finish() syncs the file only if its other parts have
+  // arrived.
   FileWriter(const StorageContext& context, const DataFileInfo& file, const std::vector<ReplicaTarget>& targets,
-             Redundancy redundancy = Redundancy::kNone);
+             Redundancy redundancy = Redundancy::kNone, const pb::FilePart& part = {});
   ~FileWriter();
 
   // Checksums buffer.size() bytes and queues them for all replicas, without waiting: the caller's buffer pool bounds

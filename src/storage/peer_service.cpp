@@ -7,6 +7,7 @@
 
 #include "record/input_validation.h"
 #include "record/sort_key.h"
+#include "storage/block_checksums.h"
 #include "storage/buffers.h"
 #include "storage/peer_protocol.h"
 #include "storage/read_permissions.h"
@@ -68,7 +69,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     }
     io::Disk& disk = store_.get_disks().get_disk(request.write().disk_index());
     auto write = [call, &disk, writer = find_or_create_writer(call->get_client(), request.write()),
-                  offset = request.offset()](const std::shared_ptr<Buffer>& bytes) {
+                  offset = request.write().part_offset() + request.offset()](const std::shared_ptr<Buffer>& bytes) {
       writer->write(offset, bytes, [call, &disk](const std::exception_ptr& error) {
         if (error) return call->fail(error);
         pb::WriteFileReply reply;
@@ -95,12 +96,16 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
                               kMaxPayloadSize);
     }
     const std::shared_ptr<ReplicaWriter> writer = find_or_create_writer(call->get_client(), request.write());
-    remove_writes([&](const pb::ReplicaWrite& write) { return write.write_id() == request.write().write_id(); });
-    call->receive_payload(allocate_heap_buffer(call->get_payload_size()), [call, writer](Buffer checksums) {
-      writer->finish(std::make_shared<Buffer>(std::move(checksums)), [call](const std::exception_ptr& error) {
-        error ? call->fail(error) : call->reply(pb::EmptyReply());
-      });
-    });
+    call->receive_payload(
+        allocate_heap_buffer(call->get_payload_size()),
+        [self = shared_from_this(), call, writer, finished = request.write()](Buffer checksums) {
+          if (finished.has_part_offset()) checksums = self->add_part(finished, checksums.get_bytes());
+          if (!checksums) return call->reply(pb::EmptyReply());
+          self->remove_writes([&](const pb::ReplicaWrite& write) { return write.write_id() == finished.write_id(); });
+          writer->finish(std::make_shared<Buffer>(std::move(checksums)), [call](const std::exception_ptr& error) {
+            error ? call->fail(error) : call->reply(pb::EmptyReply());
+          });
+        });
   }
 
   void handle_abort(const Call& call) {
@@ -161,6 +166,8 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     std::shared_ptr<ReplicaWriter> writer;
     Clock::time_point last_request_time;
     std::string client_name;
+    // The finished parts by offset, if several workers write the file.
+    std::map<std::uint64_t, pb::ChecksumFile> parts = {};
   };
 
   // Runs `function` on a thread of the disk. An exception fails the call.
@@ -228,6 +235,21 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     }
   }
 
+  // Returns the checksums of the whole file if this was its last part, and otherwise an empty buffer.
+  Buffer add_part(const pb::ReplicaWrite& write, Bytes part_checksums) {
+    const MutexLock lock(mutex_);
+    const auto file = unfinished_files_.find(write.write_id());
+    if (file == unfinished_files_.end()) throw IoError("write_id={} has been aborted", format_id(write.write_id()));
+    file->second.parts[write.part_offset()] = parse_checksums(part_checksums, write.file_id());
+    pb::ChecksumFile checksums = create_checksums(write.file_id());
+    for (const auto& [offset, part] : file->second.parts) {
+      if (offset != checksums.size()) return {};
+      checksums.mutable_block_crcs()->MergeFrom(part.block_crcs());
+      checksums.set_size(offset + part.size());
+    }
+    return checksums.size() == write.expected_size() ? serialize_checksums(checksums) : Buffer();
+  }
+
   // Only the event loop adds files, so the result holds until the calling handler returns.
   void check_write_owner(const net::ClientIdentity& client, std::uint64_t write_id) {
     const MutexLock lock(mutex_);
@@ -239,6 +261,9 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
     check_write_signature(client, write);
     check_write_owner(client, write.write_id());
     if (!client.is_administrator()) write.clear_work_class();
+    if (!client.is_administrator() && write.has_part_offset()) {
+      throw net::PermissionError("client {} cannot write a file in parts", client.name);
+    }
     if (!client.is_administrator() && store_.is_published(write.dataset_id())) {
       throw net::PermissionError("client {} cannot write to dataset_id={}, which is published", client.name,
                                  format_id(write.dataset_id()));

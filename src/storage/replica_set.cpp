@@ -12,12 +12,13 @@
 namespace pipesort::storage {
 
 ReplicaSet::ReplicaSet(const StorageContext& context, const DataFileInfo& file,
-                       const std::vector<ReplicaTarget>& targets, Redundancy redundancy)
+                       const std::vector<ReplicaTarget>& targets, Redundancy redundancy, const pb::FilePart& part)
     : file_id_(file.file_id), redundancy_(redundancy) {
   if (targets.empty()) throw UnavailableError("file_id={} has no target on a live worker", format_id(file_id_));
   for (const ReplicaTarget& target : targets) {
     pb::ReplicaWrite write;
-    write.set_write_id(generate_random_id());
+    write.set_write_id(part.size() > 0 ? part.write_id() : generate_random_id());
+    if (part.size() > 0) write.set_part_offset(part.offset());
     write.set_dataset_id(file.dataset_id);
     write.set_file_id(file.file_id);
     write.set_disk_index(target.disk_index);

@@ -14,7 +14,7 @@ class ReplicaSet final : public std::enable_shared_from_this<ReplicaSet> {
  public:
   // Use std::make_shared. Throws UnavailableError if `targets` is empty.
   ReplicaSet(const StorageContext& context, const DataFileInfo& file, const std::vector<ReplicaTarget>& targets,
-             Redundancy redundancy);
+             Redundancy redundancy, const pb::FilePart& part);
 
   // Like ReplicaWriter::write(). Throws IoError if all replicas have failed.
   void write(std::uint64_t offset, const std::shared_ptr<const Buffer>& bytes);

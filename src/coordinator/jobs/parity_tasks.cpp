@@ -4,6 +4,7 @@
 #include <optional>
 #include <tuple>
 
+#include <numeric>
 #include "coordinator/core/protection.h"
 #include "coordinator/core/racks.h"
 #include "coordinator/jobs/file_replicas.h"
@@ -16,6 +17,8 @@ namespace {
 
 // Writes start only after the first rows, and end with syncs, so a worker that only writes must get fewer bytes.
 constexpr std::uint64_t kWriteSurchargeDivisor = 5;
+// A link that is six times as fast as a disk rebuilds at 6/14 of the disk's rate, so this many keep the target busy.
+constexpr std::size_t kMaxPartCount = 4;
 
 // The file IDs of each data column and each parity file.
 std::vector<std::vector<std::uint64_t>> list_columns(const pb::ParityGroup& group) {
@@ -33,7 +36,7 @@ class RebuildPlanner {
                  const std::set<std::string>& avoided_workers)
       : index_(index), header_(index.get_manifest().header()), workers_(workers), avoided_workers_(avoided_workers) {}
 
-  CopyPlan plan(DrainPolicy policy) && {
+  CopyPlan plan(DrainPolicy policy, const std::function<std::uint64_t()>& generate_write_id) && {
     const Protection protection(index_, workers_);
     std::vector<const pb::DataFile*> files;
     for (const pb::DataFile* file : list_files(index_.get_manifest())) {
@@ -52,7 +55,18 @@ class RebuildPlanner {
     for (const pb::DataFile* file : files) {
       if (const std::optional<pb::Replica> target = choose_target(*file)) targets.emplace_back(file, *target);
     }
-    for (const auto& [file, target] : targets) add_copy(*file, target);
+    const std::size_t workers_per_file = list_writable_workers(workers_).size() / (targets.size() + 1);
+    for (const auto& [file, target] : targets) {
+      const std::uint64_t file_size = file->record_count() * header_.record_size();
+      const std::uint64_t part_size = generate_write_id ? choose_part_size(file_size, workers_per_file) : file_size;
+      if (part_size >= file_size) {
+        add_copy(*file, target);
+      } else {
+        add_parts(*file, target, part_size, generate_write_id());
+      }
+      add_required_space(plan_.space, target, file_size);
+      plan_.byte_count += file_size;
+    }
     const storage::SkippedColumns skipped_columns = reads_.choose_skipped_columns();
     for (const auto& [worker, file_ids] : rebuilt_file_ids_) {
       pb::DatasetTaskSpec& spec = plan_.specs.at(worker);
@@ -170,11 +184,12 @@ class RebuildPlanner {
   // Rebuilding a byte means receiving one of each column, so the links of the rebuilding workers are the limit. A
   // worker writes its files for one disk index one after another, and the last ones would leave the target's other
   // disks idle.
-  const std::string& choose_rebuilder(const pb::DataFile& file, const pb::Replica& target) {
-    const std::uint64_t byte_count = std::max<std::uint64_t>(
-        1, file.record_count() * header_.record_size() * find_neighbors(file.id()).max_column_count);
+  const std::string& choose_rebuilder(const pb::DataFile& file, const pb::Replica& target, std::uint64_t size,
+                                      const std::set<std::string>& excluded_workers = {}) {
+    const std::uint64_t byte_count = std::max<std::uint64_t>(1, size * find_neighbors(file.id()).max_column_count);
     const WorkerInfo* worker = std::ranges::min(list_writable_workers(workers_), {}, [&](const WorkerInfo* candidate) {
-      return std::tuple(avoided_workers_.contains(candidate->name), received_bytes_[candidate->name] / byte_count,
+      return std::tuple(excluded_workers.contains(candidate->name), avoided_workers_.contains(candidate->name),
+                        received_bytes_[candidate->name] / byte_count,
                         queued_file_counts_[{candidate->name, target.disk_index()}],
                         candidate->name != target.worker());
     });
@@ -185,8 +200,34 @@ class RebuildPlanner {
   }
 
   void add_copy(const pb::DataFile& file, const pb::Replica& target) {
+    const bool is_lost = list_usable_replicas(workers_, file).empty();
+    const std::uint64_t size = file.record_count() * header_.record_size();
+    add_task_file(is_lost ? choose_rebuilder(file, target, size) : target.worker(), file, target);
+  }
+
+  // Parts are whole units and whole checksum blocks.
+  std::uint64_t choose_part_size(std::uint64_t file_size, std::size_t worker_count) const {
+    return round_up(divide_rounding_up(file_size, std::clamp<std::size_t>(worker_count, 1, kMaxPartCount)),
+                    std::lcm(index_.get_unit_size(), storage::kChecksumBlockSize));
+  }
+
+  // Each part needs a worker of its own, because results are reported by file.
+  void add_parts(const pb::DataFile& file, const pb::Replica& target, std::uint64_t part_size, std::uint64_t write_id) {
+    const std::uint64_t file_size = file.record_count() * header_.record_size();
+    std::set<std::string> excluded_workers{target.worker()};
+    for (std::uint64_t offset = 0; offset < file_size; offset += part_size) {
+      const std::uint64_t size = std::min(part_size, file_size - offset);
+      const std::string& worker = choose_rebuilder(file, target, size, excluded_workers);
+      excluded_workers.insert(worker);
+      pb::FilePart& part = *add_task_file(worker, file, target).mutable_part();
+      part.set_write_id(write_id);
+      part.set_offset(offset);
+      part.set_size(size);
+    }
+  }
+
+  pb::CopyTask::File& add_task_file(const std::string& worker, const pb::DataFile& file, const pb::Replica& target) {
     const std::vector<pb::Replica> replicas = list_usable_replicas(workers_, file);
-    const std::string& worker = replicas.empty() ? choose_rebuilder(file, target) : target.worker();
     pb::DatasetTaskSpec& spec = get_or_add_spec(plan_.specs, worker, header_);
     pb::CopyTask::File& copy = *spec.mutable_copy()->add_files();
     *copy.mutable_source() = file;
@@ -195,8 +236,7 @@ class RebuildPlanner {
     if (worker != target.worker()) copy.set_target_worker(target.worker());
     add_holder_addresses(spec, workers_, copy.source());
     (*spec.mutable_worker_addresses())[target.worker()] = workers_.at(target.worker()).address;
-    add_required_space(plan_.space, target, file.record_count() * header_.record_size());
-    plan_.byte_count += file.record_count() * header_.record_size();
+    return copy;
   }
 
   const storage::ParityIndex& index_;
@@ -234,8 +274,9 @@ void add_source_addresses(storage::WorkerAddresses& addresses, const WorkerMap& 
 }
 
 CopyPlan plan_rebuilds(const storage::ParityIndex& index, const WorkerMap& workers,
-                       const std::set<std::string>& avoided_workers, DrainPolicy policy) {
-  return RebuildPlanner(index, workers, add_slow_workers(workers, avoided_workers)).plan(policy);
+                       const std::set<std::string>& avoided_workers, DrainPolicy policy,
+                       const std::function<std::uint64_t()>& generate_write_id) {
+  return RebuildPlanner(index, workers, add_slow_workers(workers, avoided_workers)).plan(policy, generate_write_id);
 }
 
 pb::Manifest remove_lost_columns(const storage::ParityIndex& index, const WorkerMap& workers) {

@@ -36,10 +36,17 @@ void copy_files(TaskRun& run, const storage::PartitionReader::Options& options, 
   ReplicaWriteQueue writes(run, stop);
   for (const pb::CopyTask::File* file : files) {
     const pb::DataFile& source = file->source();
-    writes.write_file(run.get_file_info(source.id(), source.record_count()), file->target_worker(), file->disk_index(),
-                      [&](storage::FileWriter& writer, pb::FileResult&) {
-                        copy_records(run, options, source, addresses, writer, stop);
-                      });
+    storage::PartitionReader::Options range = options;
+    if (file->has_part()) {
+      range.first_record = file->part().offset() / options.record_size;
+      range.record_count = file->part().size() / options.record_size;
+    }
+    writes.write_file(
+        run.get_file_info(source.id(), source.record_count()), file->target_worker(), file->disk_index(),
+        [&](storage::FileWriter& writer, pb::FileResult&) {
+          copy_records(run, range, source, addresses, writer, stop);
+        },
+        file->part());
   }
   writes.finish();
 }

@@ -12,14 +12,15 @@ constexpr std::size_t kMaxSyncingFileCount = 4;
 }  // namespace
 
 void ReplicaWriteQueue::write_file(const storage::DataFileInfo& file, const std::string& worker,
-                                   std::uint32_t disk_index, const Producer& produce) {
+                                   std::uint32_t disk_index, const Producer& produce, const pb::FilePart& part) {
   if (syncing_files_.size() == kMaxSyncingFileCount) finish_oldest_file();
   const WorkerContext& context = run_.get_context();
   try {
     const std::vector<storage::ReplicaTarget> targets = {
         worker.empty() ? storage::ReplicaTarget{.worker = context.name, .disk_index = disk_index}
                        : storage::ReplicaTarget{worker, run_.get_spec().worker_addresses().at(worker), disk_index}};
-    SyncingFile entry{.writer = std::make_unique<storage::FileWriter>(context.storage, file, targets)};
+    SyncingFile entry{.writer = std::make_unique<storage::FileWriter>(context.storage, file, targets,
+                                                                      storage::Redundancy::kNone, part)};
     entry.result.set_file_id(file.file_id);
     produce(*entry.writer, entry.result);
     entry.writer->start_finish();

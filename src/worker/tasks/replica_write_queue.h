@@ -20,7 +20,7 @@ class ReplicaWriteQueue {
 
   // `worker` is empty for this one. Throws CancelledError.
   void write_file(const storage::DataFileInfo& file, const std::string& worker, std::uint32_t disk_index,
-                  const Producer& produce);
+                  const Producer& produce, const pb::FilePart& part = {});
 
   // Waits for all syncs. Throws CancelledError.
   void finish();

@@ -61,5 +61,38 @@ TEST_F(BusyPeerServiceTest, ReadsOfAHungDiskLeaveMemoryForTheOtherDisks) {
   EXPECT_TRUE(server->disks.get_disk(0).is_usable()) << "the read has waited for io_timeout";
 }
 
+class FilePartTest : public StorageTest {
+ protected:
+  void write_part(std::size_t part_index) const {
+    const std::string bytes = records.substr(part_index * kPartSize, kPartSize);
+    pb::FilePart part;
+    part.set_write_id(7);
+    part.set_offset(part_index * kPartSize);
+    part.set_size(bytes.size());
+    FileWriter writer(client->context, {kDatasetId, kFileId, 100, records.size() / 100}, {server->get_target(0)},
+                      Redundancy::kNone, part);
+    writer.append(copy_to_buffer(bytes));
+    writer.finish({});
+  }
+
+  static constexpr std::uint64_t kFileId = 1;
+  static constexpr std::size_t kPartSize = 25 * kChecksumBlockSize;
+  const std::string records = make_records(100, 10'001);
+  const std::unique_ptr<StorageNode> server = start_node("server");
+  const std::unique_ptr<StorageNode> client = start_node("client");
+};
+
+TEST_F(FilePartTest, FileIsCompleteOnceAllPartsHaveArrivedInAnyOrder) {
+  write_part(2);
+  write_part(0);
+  EXPECT_TRUE(server->list_file_ids().empty());
+  write_part(1);
+  pb::DataFile file;
+  file.set_id(kFileId);
+  file.set_record_count(records.size() / 100);
+  file.add_replicas()->set_worker("server");
+  EXPECT_EQ(read_file(*client, file), records);
+}
+
 }  // namespace
 }  // namespace pipesort::storage
