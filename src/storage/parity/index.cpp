@@ -1,8 +1,9 @@
 #include "storage/parity/index.h"
 
 #include <algorithm>
-#include <map>
+#include <optional>
 #include <set>
+#include <utility>
 
 #include "storage/parity/codec.h"
 #include "util/error.h"
@@ -39,18 +40,42 @@ std::vector<int> list_rows(const pb::ParityColumn& column, const UnitRange& rang
   return row_indexes;
 }
 
-// Returns the tolerance of each row of `group`.
-std::vector<std::int8_t> list_row_tolerances(const pb::ParityGroup& group, std::uint64_t unit_size,
-                                             const DomainLookup& find_domain, const DamageLookup& find_damage) {
-  const int row_count = group.columns(0).file_numbers_size();
-  std::vector tolerances(row_count, static_cast<std::int8_t>(get_group_tolerance(group, find_domain)));
-  const auto has_damaged_file = [&](const pb::ParityColumn& column) {
-    return std::ranges::any_of(column.file_ids(), find_damage);
+// Like get_group_tolerance(). `domains` has those of the files of all columns, and then those of the parity files.
+int count_tolerated_losses(const pb::ParityGroup& group, std::span<const std::string* const> domains) {
+  int erasure_count = 0;
+  // Each domain of each column that is no erasure.
+  std::vector<std::string_view> column_domains;
+  const auto add_column = [&](std::size_t file_count) {
+    const std::span file_domains = std::exchange(domains, domains.subspan(file_count)).first(file_count);
+    if (std::ranges::count(file_domains, nullptr) > 0) {
+      ++erasure_count;
+      return;
+    }
+    const std::size_t start = column_domains.size();
+    for (const std::string* domain : file_domains) {
+      if (std::ranges::count(std::span(column_domains).subspan(start), *domain) == 0) column_domains.push_back(*domain);
+    }
   };
-  if (!find_damage || (std::ranges::none_of(group.columns(), has_damaged_file) &&
-                       std::ranges::none_of(group.files(), find_damage, &pb::DataFile::id))) {
-    return tolerances;
+  for (const pb::ParityColumn& column : group.columns()) add_column(column.file_ids_size());
+  while (!domains.empty()) add_column(1);
+
+  // The domains with the most columns are lost first.
+  std::vector<int> counts(group.files_size() + 1, 1);
+  std::ranges::sort(column_domains);
+  for (std::size_t index = 0; index < column_domains.size(); ++index) {
+    if (index == 0 || column_domains[index] != column_domains[index - 1]) counts.push_back(0);
+    ++counts.back();
   }
+  std::ranges::sort(counts, std::greater());
+  int tolerance = -1;
+  while (erasure_count <= group.files_size()) erasure_count += counts[++tolerance];
+  return tolerance;
+}
+
+// Lowers the `tolerances` of the rows of `group` that have bad blocks.
+void apply_row_damage(const pb::ParityGroup& group, std::uint64_t unit_size, const DomainLookup& find_domain,
+                      const DamageLookup& find_damage, std::vector<std::int8_t>& tolerances) {
+  const int row_count = group.columns(0).file_numbers_size();
   for (int row_index = 0; row_index < row_count; ++row_index) {
     std::set<std::uint64_t> erased_ids;
     const auto check_unit = [&](std::uint64_t file_id, std::uint64_t index, std::uint64_t size) {
@@ -66,7 +91,6 @@ std::vector<std::int8_t> list_row_tolerances(const pb::ParityGroup& group, std::
     tolerances[row_index] = static_cast<std::int8_t>(get_group_tolerance(
         group, [&](std::uint64_t file_id) { return erased_ids.contains(file_id) ? nullptr : find_domain(file_id); }));
   }
-  return tolerances;
 }
 
 }  // namespace
@@ -74,28 +98,58 @@ std::vector<std::int8_t> list_row_tolerances(const pb::ParityGroup& group, std::
 ParityIndex::ParityIndex(std::shared_ptr<const pb::Manifest> manifest) : manifest_(std::move(manifest)) {
   if (manifest_->parity_groups().empty()) return;
   if (get_unit_size() == 0) throw CorruptionError("the manifest has parity groups, but unit_size=0");
+  std::vector<std::vector<std::uint32_t>> row_counts(1);
   for (const pb::Partition& partition : manifest_->partitions()) {
-    for (const pb::DataFile& file : partition.files()) files_[file.id()].file = &file;
+    for (const pb::DataFile& file : partition.files()) {
+      const std::uint32_t number = add_file(file).number;
+      row_counts.resize(files_.size() + 1);
+      row_counts[number].resize(count_units(file));
+    }
   }
+  group_file_numbers_.resize(manifest_->parity_groups_size());
   for (int group_index = 0; group_index < manifest_->parity_groups_size(); ++group_index) {
     const pb::ParityGroup& group = manifest_->parity_groups(group_index);
     validate_group(group, group_index);
-    for (const pb::ParityColumn& column : group.columns()) add_column(group_index, column);
-    for (const pb::DataFile& file : group.files()) files_[file.id()] = {&file, {group_index}};
+    for (const pb::ParityColumn& column : group.columns()) add_column(group_index, column, row_counts);
+    for (const pb::DataFile& file : group.files()) {
+      FileEntry& entry = add_file(file);
+      entry.group_indexes = {group_index};
+      group_file_numbers_[group_index].push_back(entry.number);
+    }
+  }
+  for (auto& [file_id, entry] : files_) {
+    entry.is_covered_once =
+        entry.number < row_counts.size() &&
+        std::ranges::all_of(row_counts[entry.number], [](std::uint32_t count) { return count == 1; });
   }
 }
 
-void ParityIndex::add_column(int group_index, const pb::ParityColumn& column) {
-  // By file number.
-  std::vector<std::uint64_t> unit_counts{UINT64_MAX};
+ParityIndex::FileEntry& ParityIndex::add_file(const pb::DataFile& file) {
+  FileEntry& entry = files_[file.id()];
+  if (entry.number == 0) entry.number = files_.size();
+  entry.file = &file;
+  return entry;
+}
+
+void ParityIndex::add_column(int group_index, const pb::ParityColumn& column,
+                             std::vector<std::vector<std::uint32_t>>& row_counts) {
+  std::vector<std::uint32_t>& numbers = group_file_numbers_[group_index];
+  const std::size_t start = numbers.size();
   for (const std::uint64_t file_id : column.file_ids()) {
     const auto entry = files_.find(file_id);
-    unit_counts.push_back(entry == files_.end() ? UINT64_MAX : count_units(*entry->second.file));
-    if (entry != files_.end()) entry->second.group_indexes.push_back(group_index);
+    const bool is_data_file = entry != files_.end() && entry->second.number < row_counts.size();
+    numbers.push_back(is_data_file ? entry->second.number : 0);
+    if (is_data_file) entry->second.group_indexes.push_back(group_index);
   }
   for (int row_index = 0; row_index < column.file_numbers_size(); ++row_index) {
-    const std::uint64_t unit_count = unit_counts[column.file_numbers(row_index)];
-    if (column.unit_indexes(row_index) < unit_count) continue;
+    const std::uint32_t number =
+        column.file_numbers(row_index) == 0 ? 0 : numbers[start + column.file_numbers(row_index) - 1];
+    if (number == 0) continue;
+    const std::size_t unit_count = row_counts[number].size();
+    if (column.unit_indexes(row_index) < unit_count) {
+      ++row_counts[number][column.unit_indexes(row_index)];
+      continue;
+    }
     throw CorruptionError("parity group_index={} has unit_index={} of a file with unit_count={}", group_index,
                           column.unit_indexes(row_index), unit_count);
   }
@@ -123,40 +177,59 @@ std::span<const int> ParityIndex::get_group_indexes(std::uint64_t file_id) const
 std::unordered_map<std::uint64_t, int> ParityIndex::get_file_tolerances(const DomainLookup& find_domain,
                                                                         const DamageLookup& find_damage) const {
   if (files_.empty()) return {};
-  std::unordered_map<std::uint64_t, std::vector<std::int8_t>> unit_tolerances;
+  // By entry number.
+  std::vector<const std::string*> domains(files_.size() + 1);
+  std::vector<const pb::DamagedFile*> damages(domains.size());
+  for (const auto& [file_id, entry] : files_) {
+    domains[entry.number] = find_domain(file_id);
+    if (find_damage) damages[entry.number] = find_damage(file_id);
+  }
+  // By group index.
+  std::vector<std::vector<std::int8_t>> row_tolerances;
+  std::vector<std::optional<std::int8_t>> undamaged_tolerances;
+  std::vector<const std::string*> group_domains;
+  for (const pb::ParityGroup& group : manifest_->parity_groups()) {
+    const std::vector<std::uint32_t>& numbers = group_file_numbers_[row_tolerances.size()];
+    group_domains.resize(numbers.size());
+    std::ranges::transform(numbers, group_domains.begin(), [&](std::uint32_t number) { return domains[number]; });
+    const auto tolerance = static_cast<std::int8_t>(count_tolerated_losses(group, group_domains));
+    row_tolerances.emplace_back(group.columns(0).file_numbers_size(), tolerance);
+    const bool is_damaged =
+        std::ranges::any_of(numbers, [&](std::uint32_t number) { return damages[number] != nullptr; });
+    if (is_damaged) apply_row_damage(group, get_unit_size(), find_domain, find_damage, row_tolerances.back());
+    undamaged_tolerances.push_back(is_damaged ? std::nullopt : std::optional(tolerance));
+  }
+  std::unordered_map<std::uint64_t, int> tolerances(files_.size());
   for (const pb::Partition& partition : manifest_->partitions()) {
     for (const pb::DataFile& file : partition.files()) {
-      std::vector<std::int8_t>& units = unit_tolerances[file.id()];
-      units.resize(count_units(file), -1);
-      // The intact units of a damaged file need no rebuilding.
-      const pb::DamagedFile* damage = find_damage ? find_damage(file.id()) : nullptr;
-      for (std::size_t index = 0; damage != nullptr && index < units.size(); ++index) {
-        if (!is_range_damaged(*damage, index * get_unit_size(), (index + 1) * get_unit_size())) units[index] = 0;
-      }
+      const FileEntry& entry = files_.at(file.id());
+      // The usual file has the tolerance of its worst group. An absent value is the least.
+      std::optional<std::int8_t> tolerance;
+      if (entry.is_covered_once) tolerance = kMaxParityCount;
+      for (const int index : entry.group_indexes) tolerance = std::min(tolerance, undamaged_tolerances[index]);
+      tolerances[file.id()] =
+          tolerance ? *tolerance : compute_file_tolerance(entry, damages[entry.number], row_tolerances);
     }
-  }
-  for (const pb::ParityGroup& group : manifest_->parity_groups()) {
-    const std::vector<std::int8_t> row_tolerances =
-        list_row_tolerances(group, get_unit_size(), find_domain, find_damage);
-    for (const pb::ParityColumn& column : group.columns()) {
-      // By file number.
-      std::vector<std::int8_t*> units{nullptr};
-      for (const std::uint64_t file_id : column.file_ids()) {
-        units.push_back(unit_tolerances.contains(file_id) ? unit_tolerances.at(file_id).data() : nullptr);
-      }
-      for (int row_index = 0; row_index < column.file_numbers_size(); ++row_index) {
-        if (std::int8_t* file_units = units[column.file_numbers(row_index)]) {
-          file_units[column.unit_indexes(row_index)] =
-              std::max(file_units[column.unit_indexes(row_index)], row_tolerances[row_index]);
-        }
-      }
-    }
-  }
-  std::unordered_map<std::uint64_t, int> tolerances;
-  for (const auto& [file_id, units] : unit_tolerances) {
-    tolerances[file_id] = units.empty() ? int{kMaxParityCount} : std::ranges::min(units);
   }
   return tolerances;
+}
+
+int ParityIndex::compute_file_tolerance(const FileEntry& entry, const pb::DamagedFile* damage,
+                                        const std::vector<std::vector<std::int8_t>>& row_tolerances) const {
+  std::vector<std::int8_t> units(count_units(*entry.file), -1);
+  // The intact units of a damaged file need no rebuilding.
+  for (std::size_t index = 0; damage != nullptr && index < units.size(); ++index) {
+    if (!is_range_damaged(*damage, index * get_unit_size(), (index + 1) * get_unit_size())) units[index] = 0;
+  }
+  for (const int group_index : entry.group_indexes) {
+    for (const pb::ParityColumn& column : manifest_->parity_groups(group_index).columns()) {
+      for (const int row_index : list_rows(column, {entry.file->id(), 0, units.size()})) {
+        std::int8_t& tolerance = units[column.unit_indexes(row_index)];
+        tolerance = std::max(tolerance, row_tolerances[group_index][row_index]);
+      }
+    }
+  }
+  return units.empty() ? int{kMaxParityCount} : std::ranges::min(units);
 }
 
 std::vector<UnitPosition> ParityIndex::find_unit(std::uint64_t file_id, std::uint64_t unit_index) const {
@@ -209,30 +282,12 @@ pb::Manifest ParityIndex::extract_groups(const std::set<int>& group_indexes) con
 }
 
 int get_group_tolerance(const pb::ParityGroup& group, const DomainLookup& find_domain) {
-  int erasure_count = 0;
-  std::map<std::string_view, int> column_counts;
-  const auto add_column = [&](const auto& file_ids) {
-    std::set<std::string_view> domains;
-    for (const std::uint64_t file_id : file_ids) {
-      const std::string* domain = find_domain(file_id);
-      if (domain == nullptr) {
-        ++erasure_count;
-        return;
-      }
-      domains.insert(*domain);
-    }
-    for (const std::string_view domain : domains) ++column_counts[domain];
-  };
-  for (const pb::ParityColumn& column : group.columns()) add_column(column.file_ids());
-  for (const pb::DataFile& file : group.files()) add_column(std::array{file.id()});
-
-  // The domains with the most columns are lost first.
-  std::vector<int> counts(group.files_size() + 1, 1);
-  for (const auto& [domain, count] : column_counts) counts.push_back(count);
-  std::ranges::sort(counts, std::greater());
-  int tolerance = -1;
-  while (erasure_count <= group.files_size()) erasure_count += counts[++tolerance];
-  return tolerance;
+  std::vector<const std::string*> domains;
+  for (const pb::ParityColumn& column : group.columns()) {
+    for (const std::uint64_t file_id : column.file_ids()) domains.push_back(find_domain(file_id));
+  }
+  for (const pb::DataFile& file : group.files()) domains.push_back(find_domain(file.id()));
+  return count_tolerated_losses(group, domains);
 }
 
 }  // namespace pipesort::storage

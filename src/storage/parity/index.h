@@ -51,7 +51,7 @@ class ParityIndex {
 
   // Returns, by data file, the least tolerance among its units, each of which has that of its best group. It is -1 if
   // some unit cannot be rebuilt. Empty if the manifest has no group. A bad block is an erasure only in its own row.
-  // Takes time linear in the number of units.
+  // Calls the lookups once for each file, unless some are damaged.
   std::unordered_map<std::uint64_t, int> get_file_tolerances(const DomainLookup& find_domain,
                                                              const DamageLookup& find_damage = {}) const;
 
@@ -64,14 +64,26 @@ class ParityIndex {
   struct FileEntry {
     const pb::DataFile* file = nullptr;
     std::vector<int> group_indexes;
+    // Numbers the entries from 1 on.
+    std::uint32_t number = 0;
+    // It is a data file, and each of its units is in exactly one row.
+    bool is_covered_once = false;
   };
 
   pb::Manifest extract_groups(const std::set<int>& group_indexes) const;
-  void add_column(int group_index, const pb::ParityColumn& column);
+  FileEntry& add_file(const pb::DataFile& file);
+  // `row_counts` has the rows of each unit, by entry number.
+  void add_column(int group_index, const pb::ParityColumn& column, std::vector<std::vector<std::uint32_t>>& row_counts);
+  // Returns the tolerance of one data file, unit by unit.
+  int compute_file_tolerance(const FileEntry& entry, const pb::DamagedFile* damage,
+                             const std::vector<std::vector<std::int8_t>>& row_tolerances) const;
   std::uint64_t count_units(const pb::DataFile& file) const;
 
   std::shared_ptr<const pb::Manifest> manifest_;
   std::unordered_map<std::uint64_t, FileEntry> files_;
+  // For each group, the entry numbers of the files of its columns, and then of its parity files. 0 is an abandoned
+  // file.
+  std::vector<std::vector<std::uint32_t>> group_file_numbers_;
 };
 
 // Returns the number of further failure domains that the group survives the loss of, whichever they are, or -1 if it

@@ -2,6 +2,7 @@
 #include "net/rpc/channel.h"
 #include "record/input_validation.h"
 #include "storage/file_store.h"
+#include "util/parallel.h"
 #include "util/wait.h"
 #include "worker/heap_allowance.h"
 #include "worker/tasks/root_paths.h"
@@ -14,6 +15,8 @@ namespace {
 constexpr std::size_t kMaxListingBytes = net::kMaxChannelMessageSize * 3 / 4;
 // The result, the report and its frame.
 constexpr std::size_t kListingCopyCount = 3;
+// Inspecting a file takes a seek, so all disks work at once.
+constexpr std::size_t kThreadsPerDisk = 2;
 
 pb::ListedFile describe_match(const storage::FileStore& store, const GlobMatch& match,
                               const record::InputLayout& layout) {
@@ -45,30 +48,42 @@ void run_list_task(TaskRun& run, const std::stop_token& stop) {
   const pb::ListTask& task = run.get_spec().list();
   const record::InputLayout layout{run.get_spec().record_size(), task.header_bytes(), task.trailer_bytes(),
                                    task.record_format()};
+  Mutex mutex;
   const auto reserve_memory = [&](std::size_t size) { run.get_context().heap->add_bytes(size, stop); };
   pb::DatasetTaskResult result;
-  std::string& listing = *result.mutable_serialized_listing();
   std::size_t file_count = 0;
-  const auto add_match = [&](int glob_index, const GlobMatch& match) {
-    throw_if_cancelled(stop);
+  std::size_t listing_size = 0;
+  const auto serialize_match = [&](int glob_index, const GlobMatch& match) {
     pb::DatasetTaskResult entry;
     *entry.add_listed_files() = describe_match(*run.get_context().storage.store, match, layout);
     entry.mutable_listed_files(0)->set_glob_index(glob_index);
-    const std::string bytes = entry.SerializeAsString();
+    std::string bytes = entry.SerializeAsString();
+    const MutexLock lock(mutex);
     ++file_count;
-    if (listing.size() + bytes.size() > kMaxListingBytes) {
+    listing_size += bytes.size();
+    if (listing_size > kMaxListingBytes) {
       throw InvalidInputError("the paths of the first file_count={} matches of glob={} exceed max_listing_bytes={}",
                               file_count, task.globs(glob_index), kMaxListingBytes);
     }
     reserve_memory(kListingCopyCount * bytes.size());
-    listing += bytes;
     run.add_processed_bytes(bytes.size());
+    return bytes;
   };
   for (int index = 0; index < task.globs_size(); ++index) {
-    for (const GlobMatch& match : match_glob(task.globs(index), run.get_context().import_roots,
-                                             *result.mutable_skipped(), stop, reserve_memory)) {
-      add_match(index, match);
-    }
+    const std::vector<GlobMatch> matches =
+        match_glob(task.globs(index), run.get_context().import_roots, *result.mutable_skipped(), stop, reserve_memory);
+    // Each thread takes consecutive matches, which lie on one disk.
+    std::vector<std::string> parts(
+        std::min(matches.size(), kThreadsPerDisk * run.get_context().disks->get_disk_count()));
+    const auto list_part = [&](std::size_t part, const std::stop_token& thread_stop) {
+      for (std::size_t rank = part * matches.size() / parts.size(); rank < (part + 1) * matches.size() / parts.size();
+           ++rank) {
+        throw_if_cancelled(thread_stop);
+        parts[part] += serialize_match(index, matches[rank]);
+      }
+    };
+    run_in_parallel(parts.size(), parts.size(), list_part, stop);
+    for (std::string& part : parts) *result.mutable_serialized_listing() += std::string(std::move(part));
   }
   run.add_result(result);
 }

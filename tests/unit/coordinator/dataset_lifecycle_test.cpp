@@ -170,7 +170,7 @@ TEST_F(DatasetLifecycleTest, DrainedWorkerKeepsItsFilesUntilTheLastReaderEnds) {
   EXPECT_EQ(cluster_.get_worker(0).count_files(), 0);
 }
 
-TEST_F(DatasetLifecycleTest, OldCatalogKeepsUnlistedReplicasWhileTheListedOnesAreMissing) {
+TEST_F(DatasetLifecycleTest, OldCatalogListsTheReplicasThatHaveReplacedItsOwn) {
   const catalog::CatalogEntries backup = cluster_.store.entries;
   const std::size_t file_count = count_files();
   for (const char* worker : {"w0", "w1"}) get_leader().set_node_draining(worker, true);
@@ -179,7 +179,7 @@ TEST_F(DatasetLifecycleTest, OldCatalogKeepsUnlistedReplicasWhileTheListedOnesAr
   cluster_.stop_leader(0);
   cluster_.store.entries = prepare_restored_catalog(backup, /*new_catalog_id=*/7, /*unix_ms=*/1);
   cluster_.run_for(kFailureTimeoutSeconds);
-  EXPECT_EQ(get_health(), pb::DatasetStatus::unavailable);
+  EXPECT_EQ(get_health(), pb::DatasetStatus::healthy);
   EXPECT_EQ(count_files(), file_count);
 }
 

@@ -6,6 +6,7 @@
 #include "catalog/catalog_format.h"
 #include "cli/commands/commands.h"
 #include "coordinator/core/catalog.h"
+#include "coordinator/core/stored_manifest.h"
 #include "coordinator/server/run_coordinator.h"
 #include "io/paths.h"
 #include "io/small_file.h"
@@ -109,7 +110,10 @@ std::vector<pb::Manifest> TestCluster::read_manifests() {
   catalog::CatalogEntries entries =
       catalog::read_catalog_snapshot(etcd_, catalog::CatalogCipher(catalog_.etcd.credentials), catalog_.prefix).entries;
   catalog::apply_pending_change(entries);
-  auto manifests = coordinator::take_catalog_entries<pb::Manifest>(entries, coordinator::kDatasetPrefix);
+  std::vector<pb::Manifest> manifests;
+  for (const auto& entry : entries) {
+    if (entry.first.starts_with(coordinator::kDatasetPrefix)) manifests.push_back(coordinator::unpack_manifest(entry));
+  }
   for (const auto& job : coordinator::take_catalog_entries<pb::JobRecord>(entries, coordinator::kJobPrefix)) {
     const auto entry = entries.find(coordinator::make_catalog_key(coordinator::kSortPrefix, job.status().job_id()));
     if (entry == entries.end()) continue;
