@@ -117,11 +117,13 @@ def run_benchmark(cluster: LocalCluster, profile: Profile, arguments: argparse.N
         write_inputs(inputs)
         status = cluster.run_json("import", "input", "--parity", "--glob", GLOB)
     bottleneck, bound = max(compute_bounds(inputs, profile, arguments).items(), key=lambda entry: entry[1])
+    disks = [disk for node in status["nodes"] for disk in node["disks"]]
     result = {
         "seconds": round(status["elapsed_seconds"], 1),
         f"{bottleneck}_bound": round(bound, 1),
         "over_bound": round(status["elapsed_seconds"] / bound, 3),
         "phases": {name: round(seconds, 1) for name, seconds in status["phases"].items()},
+        "busiest_disk": max(disks, key=lambda disk: float(disk["busy_seconds"])),
         **measure_layout(cluster, total_bytes),
     }
     if arguments.repair:

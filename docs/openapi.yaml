@@ -663,6 +663,7 @@ components:
         replace: {type: boolean}
         expected_record_count: {type: integer, format: int64, minimum: 0}
         expected_file_count: {type: integer, format: int64, minimum: 0}
+        parity: {type: boolean, description: "Copies the records into a dataset with Reed-Solomon parity. Excludes replica_count."}
         mode: {type: string, enum: [local, shared, mirrored]}
         header_bytes: {type: integer, format: int64, minimum: 0}
         trailer_bytes: {type: integer, format: int64, minimum: 0}
@@ -818,11 +819,22 @@ components:
         source_fingerprints: {type: object, additionalProperties: {$ref: "#/components/schemas/Id"}}
         parity_count: {type: integer, minimum: 0}
         parity_unit_record_count: {type: integer, format: int64, minimum: 0}
+    KeyIndex:
+      description: "Every stride_record_count-th key of consecutive records of a sorted partition."
+      type: object
+      additionalProperties: false
+      properties:
+        first_record: {type: integer, format: int64, minimum: 0}
+        record_count: {type: integer, format: int64, minimum: 0}
+        stride_record_count: {type: integer, format: int64, minimum: 0}
+        first_key: {type: string, description: "Key fields of the first record, concatenated."}
+        file: {$ref: "#/components/schemas/DataFile"}
     Partition:
       description: "An ordered list of extents. In a sorted dataset it is one sort-key range."
       type: object
       additionalProperties: false
       properties:
+        key_indexes: {type: array, items: {$ref: "#/components/schemas/KeyIndex"}}
         files:
           type: array
           items: {$ref: "#/components/schemas/DataFile"}

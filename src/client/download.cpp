@@ -9,6 +9,7 @@
 #include "client/dataset_reading.h"
 #include "client/download_output.h"
 #include "client/read_schedule.h"
+#include "client/record_selection.h"
 #include "client/reorder_buffer.h"
 #include "client/transfer.h"
 #include "io/file.h"
@@ -17,6 +18,7 @@
 #include "storage/partition/partition_reader.h"
 #include "storage/piece_read.h"
 #include "util/mutex.h"
+#include "util/parallel.h"
 
 namespace pipesort::client {
 namespace {
@@ -58,7 +60,7 @@ class Downloader {
     transfer_.set_total_bytes(output_offsets_.back());
     if (!ranges_.empty()) output_.is_seekable() ? download_to_file(stop) : download_to_stream(stop);
     const pb::DatasetHeader& header = manifest_.header();
-    const bool is_whole = !options.partition_index && options.query == KeyQuery();
+    const bool is_whole = !options.partition_index && !options.key_lines && options.query == KeyQuery();
     if (is_whole && header.has_checksum()) {
       verify_checksum("dataset " + header.name(), transfer_.get_tally(), header.tally());
     }
@@ -80,24 +82,17 @@ class Downloader {
   };
 
   void select_ranges(const DownloadOptions& options, const std::stop_token& stop) {
-    if (options.partition_index && std::cmp_greater_equal(*options.partition_index, manifest_.partitions_size())) {
-      throw InvalidInputError("partition={} does not exist: dataset {} has partition_count={}",
-                              *options.partition_index, options.name, manifest_.partitions_size());
-    }
-    const KeyRange key_range(manifest_.header(), options.query);
-    const auto fetch_records = [&](const RecordRange& range) {
-      const auto reader = create_reader(manifest_.partitions(range.partition_index), range.first_record,
-                                        range.record_count, kLookupReaderBytes, stop);
+    const auto fetch_records = [this](const pb::Partition& partition, std::uint64_t first_record,
+                                      std::uint64_t record_count, const std::stop_token& fetch_stop) {
+      const auto reader = create_reader(partition, first_record, record_count, kLookupReaderBytes, fetch_stop);
       std::string records;
-      while (const Buffer buffer = reader->read_next(stop))
+      while (const Buffer buffer = reader->read_next(fetch_stop))
         records.append(reinterpret_cast<const char*>(buffer.data()), buffer.size());
       return records;
     };
-    for (int index = 0; index < manifest_.partitions_size(); ++index) {
-      if (options.partition_index && std::cmp_not_equal(index, *options.partition_index)) continue;
-      const RecordRange range = key_range.find_records(manifest_, index, fetch_records);
-      if (range.record_count == 0) continue;
+    for (auto& [range, content] : select_records(manifest_, options, fetch_records, stop)) {
       ranges_.push_back(range);
+      range_contents_.push_back(std::move(content));
       output_offsets_.push_back(output_offsets_.back() + range.record_count * manifest_.header().record_size());
     }
   }
@@ -158,19 +153,23 @@ class Downloader {
     const auto copy_segment = [&](std::size_t index, const std::stop_token& stream_stop) {
       const Segment& segment = segments[index];
       const RecordRange& range = segment.records;
+      std::uint64_t offset = segment.output_offset;
+      const auto copy_records = [&](Bytes records) {
+        const record::Tally tally = transfer_.add_records(records);
+        write(index, std::exchange(offset, offset + records.size()), records, stream_stop);
+        const MutexLock lock(tally_mutex);
+        range_tallies[segment.range_index] += tally;
+      };
+      const std::string& content = range_contents_[segment.range_index];
+      if (!content.empty()) return copy_records(std::as_bytes(std::span(content)));
       // A reader copies the replicas of all files of its partition, which for each file would take quadratic time.
       const pb::Partition partition = segment.file != nullptr ? storage::make_single_file_partition(*segment.file)
                                                               : manifest_.partitions(range.partition_index);
       const auto reader = create_reader(partition, range.first_record, range.record_count, reader_bytes, stream_stop);
-      std::uint64_t offset = segment.output_offset;
-      while (const Buffer records = reader->read_next(stream_stop)) {
-        const record::Tally tally = transfer_.add_records(records.get_bytes());
-        write(index, std::exchange(offset, offset + records.size()), records.get_bytes(), stream_stop);
-        const MutexLock lock(tally_mutex);
-        range_tallies[segment.range_index] += tally;
-      }
+      while (const Buffer records = reader->read_next(stream_stop)) copy_records(records.get_bytes());
     };
-    run_streams(segments.size(), stream_count, copy_segment, stop);
+    const bool needs_reads = std::ranges::any_of(range_contents_, &std::string::empty);
+    run_in_parallel(segments.size(), needs_reads ? stream_count : 1, copy_segment, stop);
     for (std::size_t index = 0; index < ranges_.size(); ++index) {
       const RecordRange& range = ranges_[index];
       if (range.record_count < storage::count_records(manifest_.partitions(range.partition_index))) continue;
@@ -185,7 +184,7 @@ class Downloader {
     for (std::size_t index = 0; index < ranges_.size(); ++index) {
       const RecordRange& range = ranges_[index];
       const pb::Partition& partition = manifest_.partitions(range.partition_index);
-      if (!partition.stripe_file_indexes().empty()) {
+      if (!partition.stripe_file_indexes().empty() || !range_contents_[index].empty()) {
         segments.push_back({index, 0, range, output_offsets_[index]});
         continue;
       }
@@ -228,6 +227,8 @@ class Downloader {
   const std::shared_ptr<storage::ParitySources> parity_ =
       storage::create_parity_sources(transfer_.get_context(), manifest_, lease_.worker_addresses());
   std::vector<RecordRange> ranges_;
+  // For each range: its records if the search has read them, and otherwise nothing.
+  std::vector<std::string> range_contents_;
   // Where each range starts in the output, and then the output's size.
   std::vector<std::uint64_t> output_offsets_{0};
 };

@@ -23,6 +23,8 @@ struct DownloadOptions {
   std::string output_path;
   std::optional<std::uint32_t> partition_index;
   KeyQuery query;
+  // Instead of the values of `query`: one key on each line, with tabs between its fields.
+  std::optional<std::string> key_lines;
   // If set, it is called on one thread at a time.
   std::function<void(std::uint64_t done_bytes, std::uint64_t total_bytes)> on_progress;
 };

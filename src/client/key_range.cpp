@@ -1,7 +1,6 @@
 #include "client/key_range.h"
 
 #include <algorithm>
-#include <map>
 
 #include "record/key_values.h"
 #include "storage/manifest_layout.h"
@@ -124,41 +123,9 @@ int KeyRange::compare_key(std::string_view key, const Bound& bound) const {
   return 0;
 }
 
-RecordRange KeyRange::find_records(const pb::Manifest& manifest, int partition_index,
-                                   const RecordFetcher& fetch_records) const {
-  const pb::Partition& partition = manifest.partitions(partition_index);
-  const std::size_t record_size = manifest.header().record_size();
-  const std::uint64_t record_count = storage::count_records(partition);
-  if (record_count == 0) return {partition_index};
-  // The two searches probe the same records until they part.
-  std::map<std::uint64_t, std::string> keys = {{0, partition.first_key()}, {record_count - 1, partition.last_key()}};
-  const auto fetch_keys = [&](std::uint64_t first, std::uint64_t count) {
-    const std::string records = fetch_records({partition_index, first, count});
-    for (std::uint64_t index = 0; index < count; ++index)
-      keys[first + index] =
-          record::extract_key(fields_, reinterpret_cast<const std::byte*>(&records.at(index * record_size)));
-  };
-  const auto count_preceding_records = [&](const Bound& bound, bool includes_bound) {
-    const auto precedes = [&](std::uint64_t index) {
-      return compare_key(keys.at(index), bound) < (includes_bound ? 1 : 0);
-    };
-    std::uint64_t lower = precedes(record_count - 1) ? record_count : 0;
-    std::uint64_t upper = precedes(0) ? record_count : 0;
-    while (lower < upper) {
-      const std::uint64_t middle = lower + (upper - lower) / 2;
-      if (!keys.contains(middle)) {
-        (upper - lower) * record_size <= kMaxFetchBytes ? fetch_keys(lower, upper - lower) : fetch_keys(middle, 1);
-      }
-      if (precedes(middle)) {
-        lower = middle + 1;
-      } else {
-        upper = middle;
-      }
-    }
-    return lower;
-  };
-  const std::uint64_t first = count_preceding_records(start_, /*includes_bound=*/false);
-  return {partition_index, first, subtract_saturating(count_preceding_records(end_, includes_end_), first)};
+bool KeyRange::overlaps(const pb::Partition& partition) const {
+  if (partition.first_key().empty() && storage::count_records(partition) == 0) return false;
+  return precedes_end(partition.first_key()) && !precedes_start(partition.last_key());
 }
 
 }  // namespace pipesort::client

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -38,12 +37,6 @@ struct KeyQuery {
   bool operator==(const KeyQuery&) const = default;
 };
 
-// A search ends with one fetch of at most this size, which takes about as long as that of one record.
-inline constexpr std::size_t kMaxFetchBytes = 128 * kKiB;
-
-// Returns the bytes of the records.
-using RecordFetcher = std::function<std::string(const RecordRange& range)>;
-
 // A query, resolved against the key of one dataset. Immutable.
 class KeyRange {
  public:
@@ -51,9 +44,12 @@ class KeyRange {
   // field, or if the end precedes the start. The message has no values.
   KeyRange(const pb::DatasetHeader& header, const KeyQuery& query);
 
-  // Returns the selected records of a partition, by binary search. Fetches no record of a partition that lies entirely
-  // inside or outside the range.
-  RecordRange find_records(const pb::Manifest& manifest, int partition_index, const RecordFetcher& fetch_records) const;
+  // `key` is concatenated. The range holds the keys that precede its end, but not its start.
+  bool precedes_start(std::string_view key) const { return compare_key(key, start_) < 0; }
+  bool precedes_end(std::string_view key) const { return compare_key(key, end_) < (includes_end_ ? 1 : 0); }
+
+  // Returns false if the partition is empty, or its first and last key show that it has no record of the range.
+  bool overlaps(const pb::Partition& partition) const;
 
  private:
   struct Value {

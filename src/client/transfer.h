@@ -46,10 +46,4 @@ using StoppableFunction = std::function<void(const std::stop_token& stop)>;
 void run_with_keep_alive(const StoppableFunction& work, Seconds interval, const StoppableFunction& keep_alive,
                          const std::stop_token& stop);
 
-// Calls `function` for each index below `count`, in ascending order of start, on up to `thread_count` threads. The
-// first exception stops the others, and is rethrown.
-void run_streams(std::size_t count, std::size_t thread_count,
-                 const std::function<void(std::size_t index, const std::stop_token&)>& function,
-                 const std::stop_token& stop);
-
 }  // namespace pipesort::client

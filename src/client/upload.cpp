@@ -15,6 +15,7 @@
 #include "util/crc32.h"
 #include "util/logging.h"
 #include "util/mutex.h"
+#include "util/parallel.h"
 #include "util/random_id.h"
 #include "util/utf8.h"
 
@@ -128,7 +129,7 @@ class Uploader {
       copy_records(cursor, *pool, files_[file_index].record_count(), *writer, stream_stop);
       start_finish(file_index, std::move(writer), stream_stop);
     };
-    run_streams(files_.size(), stream_count_, upload_file, stop);
+    run_in_parallel(files_.size(), stream_count_, upload_file, stop);
   }
 
   // A stream is read in order, but earlier files are still being written while later ones are read.

@@ -1,7 +1,7 @@
 #include "storage/replica_signature.h"
 
 #include "net/transport/message.h"
-#include "storage/manifest_layout.h"
+#include "storage/stored_files.h"
 #include "util/numeric.h"
 #include "util/random_id.h"
 
@@ -28,7 +28,7 @@ void sign_readable_replicas(const net::ClientIdentity& client, const pb::LeaseGr
   if (client.is_administrator()) return;
   const pb::DatasetHeader& header = manifest.header();
   const std::string serialized_grant = grant.SerializeAsString();
-  for (pb::DataFile* file : list_files(manifest)) {
+  for (pb::DataFile* file : list_stored_files(manifest)) {
     const std::uint64_t file_size = file->record_count() * header.record_size();
     for (pb::Replica& replica : *file->mutable_replicas()) {
       replica.set_signature(serialized_grant +

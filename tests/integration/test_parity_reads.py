@@ -148,7 +148,13 @@ def test_replaced_machine_gets_the_rebuilt_files_and_no_other_file_stays(start_c
     locations = [location for file in partition["files"] for location in file["locations"]]
     assert {location["worker"] for location in locations} == {"worker-2"}
     assert {Path(location["path"]).name for location in locations} <= file_names
-    wait_until(lambda: list_stored_files(cluster) == list_manifest_paths(cluster), "replaced parity is deleted")
+    partitions = Api(cluster).get_stored_manifest("data")["partitions"]
+    index_ids = {index["file"]["id"] for partition in partitions for index in partition["key_indexes"]}
+    wait_until(
+        lambda: [path for path in list_stored_files(cluster) if path.stem not in index_ids]
+        == list_manifest_paths(cluster),
+        "replaced parity is deleted",
+    )
 
     paths = list_stored_files(cluster)
     cluster.run("rm", "data")

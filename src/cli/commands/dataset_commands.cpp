@@ -5,6 +5,7 @@
 #include "cli/progress_line.h"
 #include "cli/text_output.h"
 #include "client/download.h"
+#include "io/small_file.h"
 #include "util/error.h"
 #include "util/json.h"
 #include "util/units.h"
@@ -49,17 +50,28 @@ void add_lookup_options(Command command, client::KeyQuery& query) {
   command.add_option("--to-key", "HEX", "First key, or key prefix, to exclude", query.to_key, parse_hex_bytes);
 }
 
+std::string read_key_lines(const std::string& path) {
+  try {
+    return io::read_small_file(path == "-" ? "/dev/stdin" : path);
+  } catch (const IoError& error) {
+    throw InvalidInputError("{}", error.what());
+  }
+}
+
 void add_get_command(Context& context, Command root) {
-  const Command command =
-      context.add_client_command(root, "get", "Download a dataset, a partition or a key range, verifying checksums",
-                                 {"get output sorted.dat", "get output - --partition 3 | head -c 1000",
-                                  "get output - --equals 4111111111111111 --from -12.50 --to 100"});
+  const Command command = context.add_client_command(
+      root, "get", "Download a dataset, a partition or a key range, verifying checksums",
+      {"get output sorted.dat", "get output - --partition 3 | head -c 1000",
+       "get output - --equals 4111111111111111 --from -12.50 --to 100", "get output cards.dat --keys-from cards.txt"});
   const auto options = std::make_shared<client::DownloadOptions>();
   command.add_string("NAME", "", "Dataset to read", options->name).require();
   command.add_path("FILE", "", "Appears atomically; - is stdout", options->output_path).require();
   command.add_option("--partition", "K", "Only this partition, counted from 0", options->partition_index,
                      make_range_parser(0, kMaxUint32));
   add_lookup_options(command, options->query);
+  command.add_option("--keys-from", "KEYS",
+                     "Only the keys in this file, or - for stdin: one on each line, with tabs between fields",
+                     options->key_lines, read_key_lines);
   command.set_action([&context, options] { run_get(context, *options); });
 }
 

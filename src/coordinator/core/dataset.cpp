@@ -5,7 +5,7 @@
 #include "coordinator/core/protection.h"
 #include "coordinator/core/racks.h"
 #include "record/tally.h"
-#include "storage/manifest_layout.h"
+#include "storage/stored_files.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -64,6 +64,19 @@ void add_parity_condition(const storage::ParityIndex& index, const Membership& m
   condition.needed_draining_workers.merge(draining_workers);
 }
 
+bool has_lost_key_index(const pb::Manifest& manifest, const Membership& membership) {
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const pb::KeyIndex& index : partition.key_indexes()) {
+      const auto is_staying = [&](const pb::Replica& replica) {
+        return is_replica_present(membership, index.file().id(), replica) &&
+               !membership.get_workers().at(replica.worker()).is_draining;
+      };
+      if (std::ranges::none_of(index.file().replicas(), is_staying)) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void Dataset::set_manifest(pb::Manifest manifest) {
@@ -75,20 +88,26 @@ void Dataset::set_manifest(pb::Manifest manifest) {
   auto pointer = std::make_shared<const pb::Manifest>(std::move(manifest));
   parity_index_ = std::make_shared<const storage::ParityIndex>(pointer);
   manifest_ = std::move(pointer);
-  files_ = storage::list_files(*manifest_);
+  files_.clear();
   replicas_by_worker_.clear();
   condition_version_ = 0;
-  for (const pb::DataFile* file : files_) {
+  const std::size_t protected_file_count = storage::list_files(*manifest_).size();
+  for (const pb::DataFile* file : storage::list_stored_files(*manifest_)) {
+    files_.push_back({file->id(), file, /*is_key_index=*/files_.size() >= protected_file_count});
     for (const pb::Replica& replica : file->replicas()) {
       replicas_by_worker_[replica.worker()].push_back({file->id(), &replica});
     }
   }
-  std::ranges::sort(files_, {}, &pb::DataFile::id);
+  std::ranges::sort(files_, {}, &FileEntry::id);
 }
 
 const pb::DataFile* Dataset::find_file(std::uint64_t file_id) const {
-  const auto entry = std::ranges::lower_bound(files_, file_id, {}, &pb::DataFile::id);
-  return entry != files_.end() && (*entry)->id() == file_id ? *entry : nullptr;
+  const auto entry = std::ranges::lower_bound(files_, file_id, {}, &FileEntry::id);
+  return entry != files_.end() && entry->id == file_id ? entry->file : nullptr;
+}
+
+std::uint32_t Dataset::get_replica_count(std::uint64_t file_id) const {
+  return std::ranges::lower_bound(files_, file_id, {}, &FileEntry::id)->is_key_index ? 1 : get_header().replica_count();
 }
 
 std::span<const Dataset::HeldReplica> Dataset::get_replicas(const std::string& worker) const {
@@ -98,7 +117,7 @@ std::span<const Dataset::HeldReplica> Dataset::get_replicas(const std::string& w
 }
 
 const DatasetCondition& Dataset::get_condition(const Membership& membership) const {
-  if (condition_version_ == membership.get_version()) return condition_;
+  if (has_current_condition(membership)) return condition_;
   condition_version_ = membership.get_version();
   condition_ = {};
   const std::uint32_t domain_count = count_writable_failure_domains(membership.get_workers());
@@ -119,6 +138,9 @@ const DatasetCondition& Dataset::get_condition(const Membership& membership) con
   }
   if (get_header().parity_count() > 0 && condition_.tolerance >= 0)
     add_parity_condition(*parity_index_, membership, condition_);
+  if (condition_.health == pb::DatasetStatus::healthy && domain_count > 0) {
+    condition_.is_repairable |= has_lost_key_index(*manifest_, membership);
+  }
   return condition_;
 }
 

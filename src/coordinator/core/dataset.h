@@ -18,7 +18,8 @@ struct DatasetCondition {
   int tolerance = 0;
   // Absent unless the cluster has racks.
   std::optional<bool> survives_rack_loss;
-  // Some readable file has fewer replicas or less parity outside draining workers than the live workers could hold.
+  // Some readable file has fewer replicas or less parity outside draining workers than the live workers could hold,
+  // or a key index is lost.
   bool is_repairable = false;
   // It is repairable although every listed replica is present, so no worker that returns would restore its parity.
   bool needs_encoding = false;
@@ -44,10 +45,16 @@ class Dataset {
 
   // Returns null if the manifest has no such file.
   const pb::DataFile* find_file(std::uint64_t file_id) const;
+  // Returns the number of replicas that one of the manifest's files should have.
+  std::uint32_t get_replica_count(std::uint64_t file_id) const;
+  std::size_t get_file_count() const { return files_.size(); }
   std::span<const HeldReplica> get_replicas(const std::string& worker) const;
 
   // Takes time linear in the number of files, once per version of `membership`.
   const DatasetCondition& get_condition(const Membership& membership) const;
+  bool has_current_condition(const Membership& membership) const {
+    return condition_version_ == membership.get_version();
+  }
   pb::DatasetStatus get_status(const Membership& membership) const;
 
   // A reader holds the result beside its DatasetPin once it has the current manifest, and needs no earlier placement.
@@ -62,10 +69,16 @@ class Dataset {
   }
 
  private:
+  struct FileEntry {
+    std::uint64_t id = 0;
+    const pb::DataFile* file = nullptr;
+    bool is_key_index = false;
+  };
+
   ManifestPointer manifest_;
   std::shared_ptr<const storage::ParityIndex> parity_index_;
   // By ascending ID.
-  std::vector<const pb::DataFile*> files_;
+  std::vector<FileEntry> files_;
   std::map<std::string, std::vector<HeldReplica>> replicas_by_worker_;
   mutable std::shared_ptr<const std::uint64_t> acknowledged_version_;
   mutable DatasetCondition condition_;

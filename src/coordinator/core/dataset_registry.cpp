@@ -4,6 +4,8 @@
 
 #include "coordinator/core/stored_manifest.h"
 #include "storage/stored_files.h"
+#include "util/cpu_count.h"
+#include "util/parallel.h"
 #include "util/random_id.h"
 
 namespace pipesort::coordinator {
@@ -14,9 +16,16 @@ DatasetRegistry::DatasetRegistry(TermState& term, Membership& membership, Garbag
   for (const pb::RetiredDataset& retired : take_catalog_entries<pb::RetiredDataset>(entries, kRetiredPrefix)) {
     retired_ids_.insert(retired.dataset_id());
   }
+  std::vector<catalog::CatalogEntries::value_type> manifests;
   for (auto entry = entries.lower_bound(std::string(kDatasetPrefix));
        entry != entries.end() && entry->first.starts_with(kDatasetPrefix); entry = entries.erase(entry)) {
-    const auto dataset = std::make_shared<Dataset>(unpack_manifest(*entry));
+    manifests.push_back(std::move(*entry));
+  }
+  std::vector<std::shared_ptr<Dataset>> datasets(manifests.size());
+  run_in_parallel(manifests.size(), get_cpu_count(), [&](std::size_t index, const std::stop_token&) {
+    datasets[index] = std::make_shared<Dataset>(unpack_manifest(manifests[index]));
+  });
+  for (const std::shared_ptr<Dataset>& dataset : datasets) {
     datasets_[dataset->get_id()] = dataset;
     if (!retired_ids_.contains(dataset->get_id())) ids_by_name_[dataset->get_header().name()] = dataset->get_id();
   }
@@ -38,6 +47,18 @@ std::vector<DatasetPin> DatasetRegistry::list_named() const {
   datasets.reserve(ids_by_name_.size());
   for (const auto& [name, dataset_id] : ids_by_name_) datasets.push_back(datasets_.at(dataset_id));
   return datasets;
+}
+
+void DatasetRegistry::update_conditions() const {
+  constexpr std::size_t kMinFileCount = 1000;
+  std::vector<const Dataset*> outdated;
+  for (const auto& [dataset_id, dataset] : datasets_) {
+    if (dataset->get_file_count() >= kMinFileCount && !dataset->has_current_condition(membership_)) {
+      outdated.push_back(dataset.get());
+    }
+  }
+  run_in_parallel(outdated.size(), get_cpu_count(),
+                  [&](std::size_t index, const std::stop_token&) { outdated[index]->get_condition(membership_); });
 }
 
 std::vector<DatasetPin> DatasetRegistry::list_all() const {

@@ -31,6 +31,8 @@ class DatasetRegistry {
   std::vector<DatasetPin> list_all() const;
   // Returns whether the worker holds files of the dataset that its manifest no longer lists.
   bool has_surplus_files(std::uint64_t dataset_id, const std::string& worker) const;
+  // Computes the outdated conditions of large datasets on all cores. Call it before asking all datasets for theirs.
+  void update_conditions() const;
   // Counts the publications of this term.
   std::uint64_t get_publication_count() const { return publication_count_; }
 

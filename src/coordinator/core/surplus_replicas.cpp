@@ -57,7 +57,7 @@ SurplusReplicas::FileIdsByDisk SurplusReplicas::take_deletable_files(const Datas
   std::erase_if(file_ids_by_disk_,
                 [&](const auto& entry) { return entry.second.empty() || !membership.is_connected(entry.first.first); });
   const auto is_superfluous = [&](const pb::DataFile* file) {
-    if (file != nullptr) return has_enough_replicas(*file, dataset.get_header().replica_count(), membership);
+    if (file != nullptr) return has_enough_replicas(*file, dataset.get_replica_count(file->id()), membership);
     return !membership.is_awaiting_workers() && dataset.get_condition(membership).health == pb::DatasetStatus::healthy;
   };
   FileIdsByDisk deletable_files;
@@ -84,7 +84,7 @@ std::optional<pb::Manifest> SurplusReplicas::list_needed_replicas(const Dataset&
     for (const auto& [file_id, evidence] : files) {
       const pb::DataFile* file = changed_files.contains(file_id) ? &changed_files[file_id] : dataset.find_file(file_id);
       if (file == nullptr || evidence != Evidence::kWorkerReport ||
-          !needs_replica(*file, replica, dataset.get_header().replica_count(), membership.get_workers())) {
+          !needs_replica(*file, replica, dataset.get_replica_count(file->id()), membership.get_workers())) {
         continue;
       }
       *changed_files.try_emplace(file_id, *file).first->second.add_replicas() = replica;

@@ -8,6 +8,7 @@
 #include "coordinator/jobs/file_replicas.h"
 #include "coordinator/jobs/parity_tasks.h"
 #include "coordinator/jobs/replica_tasks.h"
+#include "storage/stored_files.h"
 #include "util/random_id.h"
 
 namespace pipesort::coordinator {
@@ -138,14 +139,14 @@ void PreCommit::handle_confirmations(const TaskOutcomes& outcomes) {
   if (failure.empty() && partitioned_attempt_count_ < kMaxPartitionedAttemptCount) failure = copy_failure_;
 
   std::unordered_map<std::uint64_t, pb::DataFile*> files_by_id;
-  for (pb::DataFile* file : list_files(result_.manifest)) files_by_id[file->id()] = file;
+  for (pb::DataFile* file : storage::list_stored_files(result_.manifest)) files_by_id[file->id()] = file;
   for (const ReplicaFailure& replica : list_replica_failures(outcomes)) {
     remove_replica(*files_by_id.at(replica.file_id), replica.worker, replica.message);
     failure = replica.message;
   }
   if (remove_unusable_replicas() && failure.empty()) failure = "a holder was lost before the commit";
   // A holder that was down when the confirmation started has no entry.
-  for (const pb::DataFile* file : list_files(result_.manifest)) {
+  for (const pb::DataFile* file : storage::list_stored_files(result_.manifest)) {
     for (const pb::Replica& replica : file->replicas()) {
       if (incarnations_[replica.worker()] == context_.get_workers().at(replica.worker()).incarnation) continue;
       if (failure.empty()) failure = fmt::format("worker {} restarted before the commit", replica.worker());
@@ -160,7 +161,7 @@ void PreCommit::handle_confirmations(const TaskOutcomes& outcomes) {
 
 bool PreCommit::remove_unusable_replicas() {
   bool has_removed = false;
-  for (pb::DataFile* file : list_files(result_.manifest)) {
+  for (pb::DataFile* file : storage::list_stored_files(result_.manifest)) {
     for (int index = file->replicas_size() - 1; index >= 0; --index) {
       if (is_replica_usable(context_.get_workers(), file->id(), file->replicas(index))) continue;
       const std::string worker = file->replicas(index).worker();
@@ -184,7 +185,7 @@ void PreCommit::remove_unresponsive_replicas() {
   };
   if (std::ranges::none_of(workers, has_such_disk)) return;
   pb::Manifest manifest = result_.manifest;
-  for (pb::DataFile* file : list_files(manifest)) {
+  for (pb::DataFile* file : storage::list_stored_files(manifest)) {
     remove_replicas(*file, [&](const pb::Replica& replica) {
       return !replica.has_imported() && workers.at(replica.worker()).disks[replica.disk_index()].is_unresponsive();
     });

@@ -7,6 +7,7 @@
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/file_replicas.h"
 #include "coordinator/jobs/job_support.h"
+#include "coordinator/jobs/key_index_tasks.h"
 #include "coordinator/jobs/parity_encoding.h"
 #include "coordinator/jobs/parity_tasks.h"
 #include "coordinator/jobs/retry_budget.h"
@@ -203,8 +204,22 @@ class RepairJob final : public Job {
     if (remove_superseded_replicas(manifest_) > 0) context_.update_placement(manifest_);
     record_remaining_damage();
     copy_byte_count_ = 0;
-    ++dataset_index_;
-    continue_repair();
+    restore_key_indexes();
+  }
+
+  // Lookups also work without an index, so one that cannot be written does not fail the job.
+  void restore_key_indexes() {
+    TaskSpecs specs = plan_key_indexes(manifest_, context_.get_workers());
+    if (!specs.empty()) context_.set_phase("index");
+    tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) {
+      if (const auto replicas = apply_key_indexes(manifest_, outcomes); !replicas.empty()) {
+        context_.update_placement(manifest_, replicas);
+        context_.add_event("key_indexes_restored",
+                           fmt::format("dataset {}: index_count={}", manifest_.header().name(), replicas.size()));
+      }
+      ++dataset_index_;
+      continue_repair();
+    });
   }
 
   void record_remaining_damage() {

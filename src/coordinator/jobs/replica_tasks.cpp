@@ -6,6 +6,7 @@
 #include "coordinator/jobs/file_replicas.h"
 #include "coordinator/jobs/job_support.h"
 #include "coordinator/jobs/worker_selection.h"
+#include "storage/stored_files.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -104,7 +105,7 @@ std::uint64_t& PlannedSpace::get_planned_bytes(const DiskId& disk) {
 
 TaskSpecs plan_confirmations(const pb::Manifest& manifest, const WorkerMap& workers, bool scrub) {
   TaskSpecs specs;
-  for (const pb::DataFile* file : list_files(manifest)) {
+  for (const pb::DataFile* file : storage::list_stored_files(manifest)) {
     for (const pb::Replica& replica : list_usable_replicas(workers, *file)) {
       pb::ConfirmTask& task = *get_or_add_spec(specs, replica.worker(), manifest.header()).mutable_confirm();
       task.set_scrub(scrub);

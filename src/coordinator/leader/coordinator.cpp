@@ -219,6 +219,7 @@ bool Coordinator::are_imports_checked(std::uint64_t request_number) const {
 }
 
 pb::DatasetList Coordinator::list_datasets() const {
+  state_->cluster.datasets.update_conditions();
   pb::DatasetList list;
   for (const DatasetPin& dataset : state_->cluster.datasets.list_named()) {
     *list.add_datasets() = dataset->get_status(state_->cluster.membership);

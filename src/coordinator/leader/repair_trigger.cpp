@@ -17,6 +17,7 @@ constexpr int kMaxDoublingCount = 6;
 }  // namespace
 
 bool RepairTrigger::has_repairable_dataset() const {
+  cluster_.datasets.update_conditions();
   return std::ranges::any_of(cluster_.datasets.list_named(), [this](const DatasetPin& dataset) {
     return dataset->get_condition(cluster_.membership).is_repairable;
   });
@@ -48,6 +49,7 @@ void RepairTrigger::handle_tick() {
 bool RepairTrigger::encode_new_datasets() {
   const std::uint64_t count = cluster_.datasets.get_publication_count();
   if (std::exchange(publication_count_, count) == count) return false;
+  cluster_.datasets.update_conditions();
   pb::RepairRequest repair;
   for (const DatasetPin& dataset : cluster_.datasets.list_named()) {
     if (dataset->get_condition(cluster_.membership).needs_encoding) repair.add_datasets(dataset->get_header().name());

@@ -5,6 +5,7 @@
 #include "coordinator/core/protection.h"
 #include "sort/partition/key_range.h"
 #include "storage/manifest_layout.h"
+#include "storage/stored_files.h"
 #include "util/error.h"
 
 namespace pipesort::coordinator {
@@ -133,7 +134,7 @@ std::uint64_t count_finished_records(const pb::SortProgress& progress) {
 std::map<std::string, WorkerOutput> list_worker_outputs(const pb::SortProgress& progress) {
   std::map<std::string, WorkerOutput> outputs;
   const pb::Manifest manifest = make_partial_manifest(progress);
-  for (const pb::DataFile* file : storage::list_files(manifest)) {
+  for (const pb::DataFile* file : storage::list_stored_files(manifest)) {
     for (const pb::Replica& replica : file->replicas())
       outputs[replica.worker()].finished_file_ids.push_back(file->id());
   }

@@ -49,6 +49,11 @@ PartitionSink::PartitionSink(Round& round, std::uint64_t expected_record_count,
                .parity = round.settings.parity_row_count > 0 ? std::optional(round.spec.parity()) : std::nullopt},
               create_stripe_pool(round, stripe_record_count_, stop),
               storage::get_stripe_candidates(round.spec.output_candidates(), round.spec.members())),
+      index_writer_(round.context.storage,
+                    {.dataset_id = round.spec.output_dataset_id(),
+                     .record_size = round.spec.record_size(),
+                     .record_count = expected_record_count},
+                    round.format.get_fields()),
       updater_(stop) {
   updater_.spawn("output-targets", [this](const std::stop_token& thread_stop) { follow_updates(thread_stop); });
 }
@@ -63,12 +68,14 @@ void PartitionSink::submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_
   output_record_count_ += stripe.size() / round_.spec.record_size();
   ++stripe_counts_.back();
   declared_writes_.subtract(stripe.size());
+  index_writer_.add_records(stripe.get_bytes());
   writer_.submit(std::move(stripe), block_crcs);
 }
 
 void PartitionSink::end_range() {
   stripe_counts_.push_back(0);
   writer_.start_new_files();
+  index_writer_.end_partition();
 }
 
 // No file has stripes of two ranges, and the files are numbered in the order of their first stripes.
@@ -88,6 +95,7 @@ std::vector<pb::Partition> PartitionSink::finish(const std::stop_token& stop) {
     }
     first_file_index += partition.files_size();
   }
+  index_writer_.finish(partitions, stop);
   return partitions;
 }
 

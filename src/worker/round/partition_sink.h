@@ -4,6 +4,7 @@
 
 #include "io/declared_bytes.h"
 #include "sort/merge/output_sink.h"
+#include "storage/partition/key_index_writer.h"
 #include "storage/partition/striped_partition_writer.h"
 #include "util/thread_group.h"
 #include "worker/round/round.h"
@@ -37,6 +38,7 @@ class PartitionSink final : public sort::OutputSink {
   io::DeclaredBytes declared_writes_;
   const std::size_t stripe_record_count_;
   storage::StripedPartitionWriter writer_;
+  storage::KeyIndexWriter index_writer_;
   // By range. The last entry is that of the open one.
   std::vector<int> stripe_counts_{0};
   ThreadGroup updater_;

@@ -55,6 +55,7 @@ class DatasetTask final : public Task {
       case pb::DatasetTaskSpec::kIngest:
         return run_ingest_task(run_, stop);
       case pb::DatasetTaskSpec::kKeyIndex:
+        return run_key_index_task(run_, stop);
       case pb::DatasetTaskSpec::KIND_NOT_SET:
         break;
     }

@@ -67,6 +67,7 @@ void process_disk_queues(const DiskQueues<Item>& queues, const std::stop_token& 
 // Each of these carries out the corresponding field of run.get_spec().
 void run_generate_task(TaskRun& run, const std::stop_token& stop);
 void run_ingest_task(TaskRun& run, const std::stop_token& stop);
+void run_key_index_task(TaskRun& run, const std::stop_token& stop);
 void run_copy_task(TaskRun& run, const std::stop_token& stop);
 void run_confirm_task(TaskRun& run, const std::stop_token& stop);
 void run_open_parity_task(TaskRun& run, const std::stop_token& stop);

@@ -127,7 +127,8 @@ def mistype_commands(night):
     name, run = f"sorted-{night.name}", night.cluster.run
     run("put", name, "-", "--replace", expected_exit_code=EXIT_INVALID_INPUT)
     run("expire", "--prefix", "", "--older-than", "1ms", expected_exit_code=EXIT_INVALID_INPUT)
-    run("get", name, get_part_path(night), expected_exit_code=EXIT_REFUSED)
+    if night.script.is_in_place:
+        run("get", name, get_part_path(night), expected_exit_code=EXIT_REFUSED)
     yield
 
 

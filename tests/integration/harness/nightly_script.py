@@ -19,6 +19,7 @@ class NightlyScript:
         guide = (REPOSITORY / "docs" / "operations.md").read_text()
         text = re.search(r"## The nightly job.*?```sh\n(.*?)```", guide, re.DOTALL).group(1)
         text = text.replace("--expect-files 1600", f"--expect-files {file_count}")
+        self.is_in_place = is_in_place
         if is_in_place:
             text = text.replace(" --parity", "")
         if has_export:

@@ -2,6 +2,7 @@
 
 #include "client/download_output.h"
 #include "client/key_range.h"
+#include "client/key_search.h"
 #include "io/small_file.h"
 #include "temporary_directory.h"
 #include "util/error.h"
@@ -34,10 +35,12 @@ class KeyRangeTest : public testing::Test {
   }
 
   RecordRange find_range(const KeyQuery& query) {
-    return KeyRange(manifest.header(), query).find_records(manifest, 0, [&](const RecordRange& range) {
-      ++fetch_count;
-      return fmt::format("{}", fmt::join(std::span(records).subspan(range.first_record, range.record_count), ""));
-    });
+    KeySearch search(manifest,
+                     [&](const pb::Partition&, std::uint64_t first, std::uint64_t count, const std::stop_token&) {
+                       ++fetch_count;
+                       return fmt::format("{}", fmt::join(std::span(records).subspan(first, count), ""));
+                     });
+    return search.find_records(KeyRange(manifest.header(), query), 0, {}).range;
   }
 
   pb::Manifest manifest;

@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "client/transfer.h"
 #include "record/generator.h"
 #include "util/error.h"
+#include "util/parallel.h"
 
 namespace pipesort::client {
 namespace {
@@ -32,7 +32,7 @@ TEST_F(ReorderBufferTest, OrdersThePiecesOfConcurrentThreads) {
     std::size_t offset = index * kSegmentSize;
     for (const std::size_t size : {7, 0, 792, 9001, 200}) write_piece(std::exchange(offset, offset + size), size, stop);
   };
-  run_streams(input_.size() / kSegmentSize, /*thread_count=*/4, write_segment, {});
+  run_in_parallel(input_.size() / kSegmentSize, /*thread_count=*/4, write_segment, {});
   EXPECT_TRUE(output_ == input_);
 }
 
@@ -51,7 +51,7 @@ TEST_F(ReorderBufferTest, WaitEndsOnceTheSizeIsConsumed) {
     EXPECT_EQ(output_.size(), index * 100);
     write_piece(index * 100, 100, stop);
   };
-  run_streams(/*count=*/200, /*thread_count=*/4, write_segment, {});
+  run_in_parallel(/*count=*/200, /*thread_count=*/4, write_segment, {});
   std::stop_source cancellation;
   cancellation.request_stop();
   EXPECT_THROW(buffer_.wait_until_consumed(output_.size() + 1, cancellation.get_token()), CancelledError);

@@ -1,0 +1,164 @@
+#include "client/key_search.h"
+
+#include <algorithm>
+
+#include "storage/manifest_layout.h"
+#include "storage/partition/key_index.h"
+#include "storage/partition/partition_reader.h"
+#include "util/logging.h"
+
+namespace pipesort::client {
+namespace {
+
+constexpr std::size_t kMaxCachedReadCount = 16'384;
+
+}  // namespace
+
+// What is known about the number of records that precede the start or the end of a key range.
+struct KeySearch::Bound {
+  std::function<bool(std::string_view key)> is_preceded_by;
+  std::uint64_t min_count = 0;
+  std::uint64_t max_count = 0;
+
+  void add_key(std::uint64_t record_index, std::string_view key) {
+    if (is_preceded_by(key)) {
+      min_count = std::max(min_count, record_index + 1);
+    } else {
+      max_count = std::min(max_count, record_index);
+    }
+  }
+
+  // Key i, below `key_count`, is that of record first_record + i * stride. Returns the indexes [begin, end) of the keys
+  // that would narrow the bound.
+  std::pair<std::uint64_t, std::uint64_t> find_useful_keys(std::uint64_t first_record, std::uint64_t stride,
+                                                           std::uint64_t key_count) const {
+    const auto count_keys_below = [&](std::uint64_t record_index) {
+      return std::min(key_count, divide_rounding_up(subtract_saturating(record_index, first_record), stride));
+    };
+    return {count_keys_below(min_count), count_keys_below(max_count)};
+  }
+
+  // Adds such keys by binary search.
+  template <typename GetKey>
+  void search_keys(std::uint64_t first_record, std::uint64_t stride, std::uint64_t key_count, GetKey get_key) {
+    while (true) {
+      const auto [begin, end] = find_useful_keys(first_record, stride, key_count);
+      if (begin >= end) return;
+      const std::uint64_t middle = begin + (end - begin) / 2;
+      add_key(first_record + middle * stride, get_key(middle));
+    }
+  }
+};
+
+KeySearch::KeySearch(const pb::Manifest& manifest, RecordFetcher fetch_records)
+    : manifest_(manifest),
+      record_size_(manifest.header().record_size()),
+      fields_(record::convert_key_fields(manifest.header().key())),
+      fetch_records_(std::move(fetch_records)) {}
+
+FoundRecords KeySearch::find_records(const KeyRange& range, int partition_index, const std::stop_token& stop) {
+  const pb::Partition& partition = manifest_.partitions(partition_index);
+  if (!range.overlaps(partition)) return {{partition_index}};
+  const std::uint64_t record_count = storage::count_records(partition);
+  Bounds bounds = {Bound{std::bind_front(&KeyRange::precedes_start, &range), 0, record_count},
+                   Bound{std::bind_front(&KeyRange::precedes_end, &range), 0, record_count}};
+  for (Bound& bound : bounds) {
+    bound.add_key(0, partition.first_key());
+    bound.add_key(record_count - 1, partition.last_key());
+    for (const pb::KeyIndex& index : partition.key_indexes()) bound.add_key(index.first_record(), index.first_key());
+  }
+  for (const pb::KeyIndex& index : partition.key_indexes()) narrow_by_index(index, bounds, stop);
+
+  const auto is_short = [&](const Bound& first, const Bound& last) {
+    return (last.max_count - first.min_count) * record_size_ <= kMaxFetchBytes;
+  };
+  auto& [start, end] = bounds;
+  for (const Bound& open_bound : bounds) {
+    while (!is_short(open_bound, open_bound)) {
+      const std::uint64_t middle = open_bound.min_count + (open_bound.max_count - open_bound.min_count) / 2;
+      const std::string key = extract_key(fetch_records_(partition, middle, 1, stop), 0);
+      for (Bound& bound : bounds) bound.add_key(middle, key);
+    }
+  }
+  FoundRecords found;
+  const bool is_whole_partition = start.max_count == 0 && end.min_count == record_count;
+  if (is_short(start, end) && !is_whole_partition) found.content = resolve_bounds(partition, bounds, stop);
+  for (Bound& bound : bounds) {
+    if (bound.min_count < bound.max_count) resolve_bounds(partition, {&bound, 1}, stop);
+  }
+  found.range = {partition_index, start.min_count, subtract_saturating(end.min_count, start.min_count)};
+  return found;
+}
+
+void KeySearch::narrow_by_index(const pb::KeyIndex& index, Bounds& bounds, const std::stop_token& stop) {
+  const storage::KeyIndexLayout layout(fields_, index);
+  const std::uint64_t stride = index.stride_record_count();
+  // Reads `count` keys from position `first` of the file on. They belong to every `step`-th record from `first_record`
+  // on.
+  const auto search_file = [&](std::uint64_t first, std::uint64_t count, std::uint64_t first_record,
+                               std::uint64_t step) {
+    const auto bytes = fetch_index_bytes(index.file(), first * layout.key_size, count * layout.key_size, stop);
+    const auto get_key = [&](std::uint64_t rank) {
+      return std::string_view(bytes.get()).substr(rank * layout.key_size, layout.key_size);
+    };
+    for (Bound& bound : bounds) bound.search_keys(first_record, step, count, get_key);
+  };
+  const auto find_leaf = [&](const Bound& bound) {
+    const auto [begin, end] = bound.find_useful_keys(index.first_record(), stride, layout.key_count);
+    return begin < end ? std::optional(begin / layout.keys_per_leaf) : std::nullopt;
+  };
+  if (!find_leaf(bounds[0]) && !find_leaf(bounds[1])) return;
+  try {
+    if (layout.leaf_count > 1)
+      search_file(layout.key_count, layout.leaf_count, index.first_record(), stride * layout.keys_per_leaf);
+    for (const Bound& bound : bounds) {
+      const std::optional<std::uint64_t> leaf_index = find_leaf(bound);
+      if (!leaf_index) continue;
+      const std::uint64_t leaf_count = find_leaf(bounds[1]) == *leaf_index + 1 ? 2 : 1;
+      const std::uint64_t first = *leaf_index * layout.keys_per_leaf;
+      search_file(first, std::min(leaf_count * layout.keys_per_leaf, layout.key_count - first),
+                  index.first_record() + first * stride, stride);
+    }
+  } catch (const UnavailableError& error) {
+    spdlog::debug("key_index_unreadable error={}", quote_log_value(error.what()));
+  }
+}
+
+std::shared_future<std::string> KeySearch::fetch_index_bytes(const pb::DataFile& file, std::uint64_t offset,
+                                                             std::size_t size, const std::stop_token& stop) {
+  const MutexLock lock(mutex_);
+  if (index_cache_.size() == kMaxCachedReadCount) index_cache_.clear();
+  std::shared_future<std::string>& bytes = index_cache_[{file.id(), offset, size}];
+  if (bytes.valid()) return bytes;
+  return bytes = std::async(std::launch::deferred, [=, this, &file] {
+           const std::uint64_t first_record = offset / record_size_;
+           const std::uint64_t record_count = divide_rounding_up(offset + size, record_size_) - first_record;
+           return fetch_records_(storage::make_single_file_partition(file), first_record, record_count, stop)
+               .substr(offset % record_size_, size);
+         });
+}
+
+std::string KeySearch::resolve_bounds(const pb::Partition& partition, std::span<Bound> bounds,
+                                      const std::stop_token& stop) const {
+  // With one more record on each side, the result follows from the records alone.
+  const std::uint64_t partition_record_count = storage::count_records(partition);
+  const std::uint64_t first = subtract_saturating(bounds.front().min_count, 1);
+  const std::uint64_t count = std::min(bounds.back().max_count + 1, partition_record_count) - first;
+  const std::string records = fetch_records_(partition, first, count, stop);
+  for (Bound& bound : bounds) {
+    bound.min_count = 0;
+    bound.max_count = partition_record_count;
+    bound.search_keys(first, /*stride=*/1, count, [&](std::uint64_t index) { return extract_key(records, index); });
+    if (bound.min_count == bound.max_count) continue;
+    throw CorruptionError("a key index of dataset {} contradicts the records at record_index={} of its partition",
+                          manifest_.header().name(), first);
+  }
+  return records.substr((bounds.front().min_count - first) * record_size_,
+                        subtract_saturating(bounds.back().min_count, bounds.front().min_count) * record_size_);
+}
+
+std::string KeySearch::extract_key(const std::string& records, std::uint64_t index) const {
+  return record::extract_key(fields_, reinterpret_cast<const std::byte*>(&records.at(index * record_size_)));
+}
+
+}  // namespace pipesort::client

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <future>
+#include <map>
+#include <stop_token>
+
+#include "client/key_range.h"
+#include "util/mutex.h"
+
+namespace pipesort::client {
+
+// A search ends with one read of at most this size, which takes about as long as that of one record.
+inline constexpr std::size_t kMaxFetchBytes = 128 * kKiB;
+
+struct FoundRecords {
+  RecordRange range;
+  // Their bytes if the search has read them all, and otherwise empty.
+  std::string content;
+};
+
+// Finds key ranges in the partitions of one dataset: through their key indexes, and by binary search where one is
+// missing or unreadable. Thread-safe.
+class KeySearch {
+ public:
+  // Returns the bytes of consecutive records. It must be thread-safe.
+  using RecordFetcher = std::function<std::string(const pb::Partition& partition, std::uint64_t first_record,
+                                                  std::uint64_t record_count, const std::stop_token& stop)>;
+
+  // `manifest` must outlive the object.
+  KeySearch(const pb::Manifest& manifest, RecordFetcher fetch_records);
+
+  // Takes three reads if the range is short and lies within one index, and none if the partition lies entirely inside
+  // or outside it. Throws CorruptionError if the records contradict an index, and the errors of the fetcher.
+  FoundRecords find_records(const KeyRange& range, int partition_index, const std::stop_token& stop);
+
+ private:
+  struct Bound;
+  using Bounds = std::array<Bound, 2>;
+
+  void narrow_by_index(const pb::KeyIndex& index, Bounds& bounds, const std::stop_token& stop);
+  // Returns a byte range of an index file from the cache. Throws UnavailableError, also on later calls.
+  std::shared_future<std::string> fetch_index_bytes(const pb::DataFile& file, std::uint64_t offset, std::size_t size,
+                                                    const std::stop_token& stop);
+  // Reads the records that `bounds` leave open, and returns those between the first bound and the last.
+  std::string resolve_bounds(const pb::Partition& partition, std::span<Bound> bounds,
+                             const std::stop_token& stop) const;
+  std::string extract_key(const std::string& records, std::uint64_t index) const;
+
+  const pb::Manifest& manifest_;
+  const std::size_t record_size_;
+  const std::vector<record::KeyField> fields_;
+  const RecordFetcher fetch_records_;
+  Mutex mutex_;
+  // By file ID, offset and size.
+  std::map<std::array<std::uint64_t, 3>, std::shared_future<std::string>> index_cache_ GUARDED_BY(mutex_);
+};
+
+}  // namespace pipesort::client
