@@ -45,6 +45,8 @@ class JobContext {
   virtual ManifestPointer find_replaced_dataset() const = 0;
   // Returns all named datasets, and pins them until the job ends.
   virtual std::vector<ManifestPointer> pin_all_datasets() = 0;
+  // Replaces those pins by one, and returns the current manifest. Returns null if the dataset has lost its name.
+  virtual ManifestPointer pin_only_dataset(const pb::DatasetHeader& header) = 0;
 
   // The ID under which the job writes its output. Committed before start(); its files are deleted unless it is
   // published.

@@ -77,8 +77,9 @@ void PreCommit::rebuild_files() {
   const std::string failure = std::exchange(copy_failure_, {});
   if (list_files_without_replica(result_.manifest).empty()) return encode_parity();
   if (failed_rebuild_count_ == kMaxFailedRebuildCount) return give_up_rebuilding(failure);
-  CopyPlan plan = plan_rebuilds(storage::ParityIndex(std::make_shared<pb::Manifest>(result_.manifest)),
-                                context_.get_workers(), avoided_workers_, DrainPolicy::kKeep);
+  CopyPlan plan =
+      plan_rebuilds(storage::ParityIndex(std::make_shared<pb::Manifest>(result_.manifest)), context_.get_workers(),
+                    avoided_workers_, DrainPolicy::kKeep, std::bind_front(&JobContext::generate_id, &context_));
   if (!plan.space_shortage.empty()) return give_up_rebuilding(plan.space_shortage);
   if (plan.specs.empty()) return give_up_rebuilding("no worker accepts data");
   try {

@@ -48,7 +48,10 @@ class RepairJob final : public Job {
   // Starts the next dataset that has a usable replica, or ends the job.
   void continue_repair() {
     for (; dataset_index_ < datasets_.size(); ++dataset_index_) {
-      manifest_ = *datasets_[dataset_index_];
+      // Jobs that run meanwhile replace datasets, whose space a pin would keep.
+      const ManifestPointer current = context_.pin_only_dataset(datasets_[dataset_index_]->header());
+      if (!current) continue;
+      manifest_ = *current;
       attempt_count_ = 0;
       is_parity_scrub_due_ = should_scrub_;
       avoided_workers_.clear();

@@ -175,6 +175,7 @@ CopyResult apply_copies(pb::Manifest& manifest, const TaskOutcomes& outcomes) {
   for (pb::DataFile* file : list_files(manifest)) files_by_id[file->id()] = file;
 
   CopyResult result{.failure = describe_first_failure(outcomes)};
+  std::unordered_map<std::uint64_t, std::uint64_t> part_bytes_by_file;
   for (const auto& entry : outcomes) {
     const std::string& worker = entry.first;
     const TaskOutcome& outcome = entry.second;
@@ -195,6 +196,8 @@ CopyResult apply_copies(pb::Manifest& manifest, const TaskOutcomes& outcomes) {
         continue;
       }
       pb::DataFile& file = *files_by_id.at(copy.source().id());
+      const std::uint64_t file_size = file.record_count() * outcome.spec.record_size();
+      if (copy.has_part() && (part_bytes_by_file[file.id()] += copy.part().size()) < file_size) continue;
       remove_replicas(file, [&](const pb::Replica& replica) { return replica.worker() == target; });
       pb::Replica& replica = *file.add_replicas();
       replica.set_worker(target);

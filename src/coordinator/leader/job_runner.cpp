@@ -301,6 +301,15 @@ std::vector<ManifestPointer> JobRunner::pin_all_datasets() {
   return manifests;
 }
 
+ManifestPointer JobRunner::pin_only_dataset(const pb::DatasetHeader& header) {
+  pins_.clear();
+  const DatasetRegistry& datasets = cluster_.datasets;
+  if (!datasets.has_name(header.name()) || datasets.get_by_name(header.name())->get_id() != header.dataset_id()) {
+    return nullptr;
+  }
+  return pins_.emplace_back(datasets.get_by_name(header.name()))->get_manifest();
+}
+
 void JobRunner::reserve_space(const SpaceRequirement& requirement) {
   if (std::exchange(is_resumed_put_, false)) return cluster_.space.restore_reservation(get_job_id(), requirement);
   fits_alone_ = SpaceLedger(get_workers()).get_space_factor(get_job_id(), requirement) >= 1;

@@ -85,6 +85,7 @@ class JobRunner final : public ResumableJobContext {
   ManifestPointer get_input(const std::string& name) const override;
   ManifestPointer find_replaced_dataset() const override;
   std::vector<ManifestPointer> pin_all_datasets() override;
+  ManifestPointer pin_only_dataset(const pb::DatasetHeader& header) override;
   void reserve_space(const SpaceRequirement& requirement) override;
   bool try_acquire_budget() override;
   void release_budget() override;

@@ -89,6 +89,7 @@ class FakeJobContext final : public JobContext {
   }
   ManifestPointer find_replaced_dataset() const override { return replaced_dataset; }
   std::vector<ManifestPointer> pin_all_datasets() override { return {get_input("data")}; }
+  ManifestPointer pin_only_dataset(const pb::DatasetHeader& /*header*/) override { return get_input("data"); }
   std::uint64_t get_output_dataset_id() const override { return 1; }
   const SpaceLedger& get_space_ledger() const override { return ledger_; }
   void reserve_space(const SpaceRequirement& requirement) override { reservation = requirement; }

@@ -107,6 +107,24 @@ TEST_F(ParityTasksTest, NothingIsRebuiltAfterThreeLossesOrWithoutSpace) {
   EXPECT_EQ(plan_rebuilds(make_index(), workers_, {}).space_shortage, "");
 }
 
+TEST_F(ParityTasksTest, SingleFileIsRebuiltInPartsAndCountsOnlyIfAllSucceed) {
+  create_dataset(18);
+  manifest_.mutable_header()->set_record_size(2048);
+  manifest_.mutable_partitions(3)->mutable_files(0)->clear_replicas();
+  TaskOutcomes outcomes;
+  for (const auto& [worker, spec] :
+       plan_rebuilds(make_index(), workers_, {}, DrainPolicy::kKeep, [] { return 7; }).specs) {
+    outcomes[worker].spec = spec;
+    outcomes[worker].report.mutable_dataset_result()->add_files()->set_file_id(spec.copy().files(0).source().id());
+  }
+  ASSERT_EQ(outcomes.size(), 4);
+  EXPECT_FALSE(outcomes.contains("w3"));
+  TaskOutcomes incomplete_outcomes = outcomes;
+  incomplete_outcomes.begin()->second.report.clear_dataset_result();
+  EXPECT_THAT(apply_copies(manifest_, incomplete_outcomes).new_replicas, testing::IsEmpty());
+  EXPECT_THAT(apply_copies(manifest_, outcomes).new_replicas, testing::ElementsAre(testing::Key("w3")));
+}
+
 // The workers carry out confirmations and rebuilds, but no encoding yields a group.
 class ParityPreCommitTest : public ParityTasksTest {
  protected:
