@@ -294,7 +294,11 @@ ManifestPointer JobRunner::find_replaced_dataset() const {
 
 std::vector<ManifestPointer> JobRunner::pin_all_datasets() {
   std::vector<ManifestPointer> manifests;
-  for (const DatasetPin& dataset : cluster_.datasets.list_named()) {
+  for (const DatasetPin& dataset : cluster_.datasets.list_all()) {
+    const std::string& name = dataset->get_header().name();
+    const bool is_named = cluster_.datasets.has_name(name) && cluster_.datasets.get_by_name(name) == dataset;
+    // The readers of a replaced generation must outlast a draining worker.
+    if (!is_named && dataset->get_condition(cluster_.membership).needed_draining_workers.empty()) continue;
     pins_.push_back(dataset);
     manifests.push_back(dataset->get_manifest());
   }
