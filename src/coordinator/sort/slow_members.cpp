@@ -81,17 +81,22 @@ void SlowMemberDetector::update_suspects(double elapsed_seconds) {
     const auto own_part = parts.workers.find(workers[position]->name);
     const auto uplink = parts.uplinks.find(workers[position]->rack);
     Suspect& suspect = suspects_[indexes[position]];
-    if (own_part == parts.workers.end() && uplink == parts.uplinks.end()) {
-      suspect.slow_seconds -= elapsed_seconds;
-    } else if (own_part == parts.workers.end()) {
+    suspect.is_slow_now = own_part != parts.workers.end();
+    if (suspect.is_slow_now) {
+      // The needed rate seems low while the other members only fill their buffers.
+      const pb::Slowness previous = std::exchange(suspect.slowness, own_part->second);
+      if (previous.part() == suspect.slowness.part() &&
+          previous.needed_bytes_per_second() > suspect.slowness.needed_bytes_per_second()) {
+        suspect.slowness = previous;
+        suspect.slowness.set_bytes_per_second(own_part->second.bytes_per_second());
+      }
+      suspect.slow_seconds += elapsed_seconds;
+    } else if (uplink != parts.uplinks.end()) {
       // This never adds up to enough evidence against the member itself.
-      suspect = {.slowness = uplink->second, .slow_seconds = kCheckIntervalSeconds};
+      suspect = {.slowness = uplink->second, .slow_seconds = kRateWindowSeconds / 2};
     } else {
-      suspect = {
-          .slowness = own_part->second, .is_slow_now = true, .slow_seconds = suspect.slow_seconds + elapsed_seconds};
-      continue;
+      suspect.slow_seconds -= elapsed_seconds;
     }
-    suspect.is_slow_now = false;
   }
   std::erase_if(suspects_, [](const auto& entry) { return entry.second.slow_seconds <= 0; });
 }
