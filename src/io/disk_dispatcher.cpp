@@ -17,6 +17,7 @@ namespace {
 constexpr Seconds kThreadIdleTimeout{2};
 // A request is overdue if it takes this much longer than its transfer should.
 constexpr double kOverdueSeconds = 0.05;
+constexpr double kMaxLatencySeconds = 1;
 // A disk with slower seeks has a head. Concurrent requests would make the kernel interleave streams on it.
 constexpr double kRotationalSeekSeconds = 0.002;
 constexpr std::size_t kRotationalQueueDepth = 2;
@@ -328,9 +329,12 @@ DiskBacklog DiskDispatcher::get_backlog() const {
 double DiskDispatcher::get_current_rate() const {
   const double rate = rate_estimator_.get_bytes_per_second();
   if (running_.empty()) return rate;
-  double due_seconds = kOverdueSeconds;
-  for (const RunningOperation& running : running_) due_seconds += static_cast<double>(running.operation.size) / rate;
-  return rate * due_seconds / std::max(due_seconds, Seconds(Clock::now() - running_.front().start_time).count());
+  double bytes = kIoAlignment;
+  for (const RunningOperation& running : running_) bytes += static_cast<double>(running.operation.size);
+  const double due_seconds = kOverdueSeconds + bytes / rate;
+  const double seconds = std::max(due_seconds, Seconds(Clock::now() - running_.front().start_time).count());
+  // The allowance for latency would keep a fast disk that hangs above its slower neighbours for a long time.
+  return (seconds > kMaxLatencySeconds ? bytes : rate * due_seconds) / seconds;
 }
 
 void DiskDispatcher::set_stalled(bool is_stalled) {

@@ -210,8 +210,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
       });
     };
     readers_.get_reader(request).read(request.first_record(), request.record_count(), std::move(buffer),
-                                      request.is_urgent() ? ReadMode::kVerifiedUrgent : ReadMode::kVerified,
-                                      on_complete);
+                                      request.is_urgent() ? ReadMode::kSubstitute : ReadMode::kVerified, on_complete);
   }
 
   void finish_read(const Call& call, const pb::ReadFileRequest& request, PendingRead read,

@@ -43,6 +43,14 @@ PieceRead::PieceRead(const StorageContext& context, net::RpcRequest request, std
                             });
 }
 
+bool PieceRead::wait_for(Seconds timeout, const std::stop_token& stop) {
+  if (!remote_response_.valid()) return local_read_.wait_for(timeout, stop);
+  const std::stop_callback cancel(stop, [this] { stop_source_.request_stop(); });
+  const bool has_ended = remote_response_.wait_for(timeout) == std::future_status::ready;
+  throw_if_cancelled(stop);
+  return has_ended;
+}
+
 Buffer PieceRead::wait_local(const std::stop_token& stop) {
   RecordBlock block = local_read_.wait(stop);
   if (block.records.data() != block.buffer.data()) {

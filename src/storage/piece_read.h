@@ -35,6 +35,9 @@ class PieceRead {
   // UnavailableError for a remote one, InvalidRecordError and CancelledError.
   Buffer wait(const std::stop_token& stop) { return remote_response_.valid() ? wait_remote(stop) : wait_local(stop); }
 
+  // Returns whether the read has ended within `timeout`. Throws CancelledError.
+  bool wait_for(Seconds timeout, const std::stop_token& stop);
+
   // Empty for a local replica.
   const std::string& get_address() const { return address_; }
 

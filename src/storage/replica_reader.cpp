@@ -233,6 +233,7 @@ PendingRead ReplicaReader::read(std::uint64_t first_record, std::uint64_t record
     if (state->has_checksums) source_->request_checksums();
     io::DiskRequest request = make_read_request(state->file, state->read_offset, state->read_size, state->buffer);
     request.is_urgent = mode != ReadMode::kVerified;
+    if (mode == ReadMode::kSubstitute) request.stall_policy = io::StallPolicy::kFail;
     request.stop = state->stop_source.get_token();
     source_->get_directory().get_disk().submit(std::move(request), callback);
   } catch (const Error&) {

@@ -22,6 +22,8 @@ enum class ReadMode : std::uint8_t {
   kVerified,
   // The same, but before the disk's other requests.
   kVerifiedUrgent,
+  // The same, in place of a read of another disk. It fails if its own disk is stalled.
+  kSubstitute,
   // Overtakes other requests, and is not checked against checksums.
   kSample,
 };

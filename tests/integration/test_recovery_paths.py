@@ -140,8 +140,8 @@ def test_corrupt_run_is_detected_and_its_range_redone(cluster):
     assert "scratch file" in str(cluster.run_json("status", JOB_ID)["events"])
 
 
-@pytest.mark.parametrize("lost_index", [FAULTY_INDEX, PEER_INDEX], ids=["owner", "thief"])
-def test_worker_is_lost_while_chunks_are_stolen(cluster, lost_index):
+@pytest.mark.parametrize("lost_index", [FAULTY_INDEX, PEER_INDEX], ids=["owner", "source"])
+def test_worker_is_lost_while_chunks_are_fetched(cluster, lost_index):
     load_input(cluster)
     cluster.throttle_workers("200kB/s", [FAULTY_INDEX])
     submit_sort(cluster)
@@ -150,7 +150,7 @@ def test_worker_is_lost_while_chunks_are_stolen(cluster, lost_index):
     cluster.kill("worker", lost_index)
     cluster.throttle_workers(DISK_BANDWIDTH)
     counters = finish_sort(cluster)
-    assert counters["chunks_stolen"] > 0 and counters["files_adopted"] == 1 and counters["duplicates_dropped"] > 0
+    assert counters["member_lost"] == 1 and (lost_index == FAULTY_INDEX or counters["bytes_fetched"] > 0)
 
 
 @pytest.mark.parametrize("output_replica_count", [1, 2])

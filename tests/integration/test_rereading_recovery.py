@@ -114,8 +114,8 @@ def test_replica_that_is_corrupted_after_its_first_read_is_not_used(cluster):
         if location["worker"] == f"worker-{FAULTY_INDEX}":
             assert corrupt_file(location["path"])
     cluster.throttle_workers(SLOW_BANDWIDTH)
-    counters = finish_sort(cluster)
-    assert counters["bad_replica"] == 1 and counters["round_truncated"] == 1
+    counters = finish_sort(cluster, recovery_round_count=0)
+    assert counters["bad_replica"] == 1 and counters["bytes_fetched"] > 0
 
 
 def test_imported_file_that_changes_with_the_same_timestamps_after_its_first_read_fails_the_job(cluster):

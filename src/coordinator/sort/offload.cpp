@@ -3,31 +3,30 @@
 #include <algorithm>
 #include <cmath>
 
-#include "util/median.h"
+#include "coordinator/sort/read_advisor.h"
+#include "util/slowness.h"
 
 namespace pipesort::coordinator {
 namespace {
 
 // An offloaded partition depends on more machines, so the lag must exceed this time and this part of the whole merge.
 constexpr double kMinLagSeconds = 1;
-constexpr double kMinLagFraction = 0.05;
+constexpr double kMinLagFraction = 0.025;
 // A member whose disks are less busy is limited by something else.
 constexpr double kMinBusyFraction = 0.5;
-// Progress is counted in whole requests, so equal members seem to lag by two or three of them now and then.
-constexpr double kMinLoadFactor = 1.04;
-// Disks that are this much slower than the median member's confirm a lag, so half of it is enough.
-constexpr double kClearRateFactor = 1.15;
-// The offload starts with one step, and grows by another for each further third of the minimum lag. A writer that only
-// compares queues would give away far more than evens out the load, because one of its peers nearly always has less.
-constexpr double kOffloadStepCount = 6;
-constexpr double kOffloadStepsPerMinLag = 3;
+// Progress is counted in whole requests, so the disk time says little before this part of the merge.
+constexpr double kMinMeasuredFraction = 0.25;
+// An offload grows in steps, because each change costs a commit.
+constexpr double kOffloadStepCount = 24;
 // Fewer peers would lag in turn.
 constexpr std::size_t kMinRackPeerCount = 4;
 
-// Returns the disk time for reading or writing a whole range once, at the member's rate so far.
-double get_pass_seconds(const MergeProgress& member) {
+// Returns the disk time of the whole merge, at the member's rate so far. Unlike a ratio of time to output, it does not
+// depend on how the cuts divide the member's range. Elapsed time would include the waits for a lagging member.
+double project_disk_seconds(const MergeProgress& member) {
   const double fraction = member.merged_fraction + member.reread_fraction;
-  return fraction > 0 ? member.disk_seconds / fraction : HUGE_VAL;
+  if (fraction == 0) return HUGE_VAL;
+  return member.disk_seconds / fraction * (1 + member.reread_fraction + member.pending_reread_fraction);
 }
 
 template <typename Projection>
@@ -37,16 +36,36 @@ double find_member_median(std::span<const MergeProgress> members, Projection get
   return find_median(std::move(values));
 }
 
-double sum_disk_rates(const WorkerInfo& worker) {
-  double rate = 0;
-  for (std::size_t index = 0; index < worker.disks.size(); ++index) {
-    if (worker.is_disk_usable(index)) rate += worker.disks[index].current_bytes_per_second();
+double find_typical_disk_rate(const RoundMembers& members, const WorkerMap& workers) {
+  std::vector<double> rates;
+  for (std::uint32_t index = 0; index < members.get_count(); ++index)
+    std::ranges::copy(list_disk_rates(members, index, workers), std::back_inserter(rates));
+  return find_typical_rate(std::move(rates));
+}
+
+// A slow disk that has reads left writes nothing, and what it cannot read in time is fetched.
+void predict_remaining_work(const pb::RoundProgress& progress, std::span<const double> rates, double typical_rate,
+                            double range_bytes, const plan::SortShape& shape, MergeProgress& merge) {
+  const auto spilled_bytes = static_cast<double>(
+      subtract_saturating(progress.work_bytes(), progress.reread_record_count() * shape.record_size));
+  double bytes = (1 - merge.merged_fraction) *
+                 (spilled_bytes + range_bytes * (shape.output_replica_count + shape.output_parity_fraction));
+  double total_rate = 1;
+  for (int index = 0; index < std::ssize(rates) && index < progress.backlogs_size(); ++index) {
+    const auto read_bytes = static_cast<double>(progress.backlogs(index).second_read_bytes());
+    const bool is_disk_slow = is_slow(rates[index], typical_rate);
+    merge.has_slow_disk |= is_disk_slow;
+    if (is_disk_slow && read_bytes > 0) continue;
+    bytes += read_bytes;
+    total_rate += rates[index];
   }
-  return rate;
+  merge.remaining_seconds = bytes / total_rate;
+  merge.remaining_output_seconds = (1 - merge.merged_fraction) * range_bytes / total_rate;
 }
 
 std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, const WorkerMap& workers,
-                                               const pb::RoundPlan& plan) {
+                                               const pb::RoundPlan& plan, const plan::SortShape& shape) {
+  const double typical_rate = find_typical_disk_rate(members, workers);
   std::vector<MergeProgress> merges;
   for (const std::uint32_t index : list_receiver_indexes(plan)) {
     const pb::RoundProgress& progress = members.get_progress(index);
@@ -58,16 +77,15 @@ std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, cons
       return static_cast<double>(count) / static_cast<double>(range_count);
     };
     const bool has_merged = progress.phase() > pb::RoundProgress::merge;
-    const double rate = sum_disk_rates(workers.at(members.get_name(index)));
-    const std::uint64_t work_count =
-        range_count + progress.reread_record_count() + progress.pending_reread_record_count();
+    const std::vector<double> rates = list_disk_rates(members, index, workers);
     merges.push_back({.member_index = index,
                       .merged_fraction = has_merged ? 1 : std::min(1.0, get_fraction(progress.output_record_count())),
                       .elapsed_seconds = progress.merge_seconds(),
                       .disk_seconds = progress.merge_disk_seconds(),
                       .reread_fraction = get_fraction(progress.reread_record_count()),
-                      .load = rate > 0 ? static_cast<double>(work_count) / rate : 0,
-                      .disk_bytes_per_second = rate});
+                      .pending_reread_fraction = get_fraction(progress.pending_reread_record_count())});
+    predict_remaining_work(progress, rates, typical_rate, static_cast<double>(range_count * shape.record_size), shape,
+                           merges.back());
   }
   return merges;
 }
@@ -86,52 +104,47 @@ std::vector<std::uint32_t> prefer_own_rack(const RoundMembers& members, const Wo
 }  // namespace
 
 std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> members) {
-  if (members.empty()) return {};
-  const double pass_seconds = find_member_median(members, get_pass_seconds);
-  // Elapsed time would include the waits for a lagging member.
-  const double merge_seconds = find_member_median(members, [](const MergeProgress& member) {
-    return member.merged_fraction > 0 ? member.disk_seconds / member.merged_fraction : HUGE_VAL;
-  });
-  if (std::isinf(merge_seconds)) return {};
-  // Unlike a ratio of time to output, this does not depend on how the cuts divide a member's range.
-  const auto project_disk_seconds = [&](const MergeProgress& member) {
-    return member.disk_seconds + (1 - member.merged_fraction) * pass_seconds;
-  };
-  const double median_seconds = find_member_median(members, project_disk_seconds);
-  const double median_rate = find_member_median(members, &MergeProgress::disk_bytes_per_second);
-  const double min_load = kMinLoadFactor * find_member_median(members, &MergeProgress::load);
-
+  const double merge_seconds = find_member_median(members, project_disk_seconds);
+  const double remaining_seconds = find_member_median(members, &MergeProgress::remaining_seconds);
+  const double min_seconds = std::max(kMinLagSeconds, kMinLagFraction * merge_seconds);
   std::vector<LaggingMember> lagging_members;
   for (const MergeProgress& member : members) {
-    const bool has_slow_disks = kClearRateFactor * member.disk_bytes_per_second < median_rate;
-    const double min_seconds = std::max(kMinLagSeconds, kMinLagFraction * merge_seconds) / (has_slow_disks ? 2 : 1);
-    const double lag_seconds = project_disk_seconds(member) - median_seconds;
-    const double remaining_seconds = (1 - member.merged_fraction) * get_pass_seconds(member);
-    if (std::min(lag_seconds, remaining_seconds) > min_seconds && member.load >= min_load &&
-        member.disk_seconds > kMinBusyFraction * member.elapsed_seconds) {
-      const double step_count = 1 + std::floor(kOffloadStepsPerMinLag * (lag_seconds / min_seconds - 1));
-      lagging_members.push_back({member.member_index, lag_seconds, std::min(1.0, step_count / kOffloadStepCount)});
+    double lag_seconds = member.remaining_seconds - remaining_seconds;
+    if (!member.has_slow_disk) {
+      if (member.disk_seconds <
+          std::max(kMinMeasuredFraction * merge_seconds, kMinBusyFraction * member.elapsed_seconds))
+        continue;
+      lag_seconds = std::min(lag_seconds, project_disk_seconds(member) - merge_seconds);
     }
+    if (lag_seconds <= min_seconds) continue;
+    const double step_count = std::ceil(kOffloadStepCount * lag_seconds / member.remaining_output_seconds);
+    lagging_members.push_back({member.member_index, lag_seconds, std::min(1.0, step_count / kOffloadStepCount)});
   }
   return lagging_members;
 }
 
 std::vector<LaggingMember> raise_offloads(const RoundMembers& members, const WorkerMap& workers,
-                                          std::uint32_t replica_count, pb::RoundPlan& plan) {
+                                          const plan::SortShape& shape, pb::RoundPlan& plan) {
   if (members.get_phase() != pb::RoundProgress::merge || plan.is_truncated()) return {};
-  std::vector<LaggingMember> lagging_members = find_lagging_members(list_merge_progress(members, workers, plan));
+  const std::vector<MergeProgress> merges = list_merge_progress(members, workers, plan, shape);
+  std::vector<LaggingMember> lagging_members = find_lagging_members(merges);
   std::erase_if(lagging_members, [&](const LaggingMember& member) {
     const auto offload = plan.offloads().find(member.member_index);
     return offload != plan.offloads().end() && offload->second.fraction() >= member.offload_fraction;
   });
   if (lagging_members.empty()) return {};
 
-  const std::vector<std::vector<pb::OutputCandidate>> candidates = plan_output_candidates(plan, workers, replica_count);
+  const std::vector<std::vector<pb::OutputCandidate>> candidates =
+      plan_output_candidates(plan, workers, shape.output_replica_count);
   std::size_t rotation = plan.offloads().size() * plan::kMaxReplicaPeerCount;
   for (const LaggingMember& member : lagging_members) {
     (*plan.mutable_offloads())[member.member_index].set_fraction(member.offload_fraction);
   }
   std::vector<std::uint32_t> peer_indexes = list_receiver_indexes(plan);
+  const double max_seconds = (1 + kMinLagFraction) * find_member_median(merges, &MergeProgress::remaining_seconds);
+  for (const MergeProgress& merge : merges) {
+    if (merge.has_slow_disk || merge.remaining_seconds > max_seconds) std::erase(peer_indexes, merge.member_index);
+  }
   std::erase_if(peer_indexes,
                 [&](std::uint32_t index) { return plan.offloads().contains(index) || candidates[index].empty(); });
   for (const LaggingMember& member : lagging_members) {

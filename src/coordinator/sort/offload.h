@@ -5,8 +5,8 @@
 
 #include "coordinator/sort/round_members.h"
 
-// Lets a member whose disks delay the merge write output to its peers' disks. Rate estimates can only rule a
-// member out.
+// Lets a member whose disks delay the merge write output to its peers' disks. Unless one of its disks is slow, rate
+// estimates can only rule a member out.
 namespace pipesort::coordinator {
 
 struct MergeProgress {
@@ -18,28 +18,29 @@ struct MergeProgress {
   // The part of that for which its average disk has been busy. Steps keep all merges at one position, so only this
   // shows which member the others wait for.
   double disk_seconds = 0;
-  // What it has read a second time, as a part of its range.
+  // What it has read a second time, and has still to, as parts of its range.
   double reread_fraction = 0;
-  // The records of its range and all its second reads, divided by the current rate of its disks. Zero if unknown.
-  double load = 0;
-  // Sum of the current rates of its usable disks.
-  double disk_bytes_per_second = 0;
+  double pending_reread_fraction = 0;
+  // What its disks need at their current rates for all their remaining work, and for only the remaining output.
+  double remaining_seconds = 0;
+  double remaining_output_seconds = 0;
+  bool has_slow_disk = false;
 };
 
 struct LaggingMember {
   std::uint32_t member_index = 0;
-  // How much more disk time than the median member it will have needed, if it writes the rest at the usual rate.
+  // How much more disk time than the median member it still needs.
   double lag_seconds = 0;
-  // The part of its output that it should offload. It grows with the lag, until that stops growing.
+  // The part of its remaining output that it has to offload to make up for that.
   double offload_fraction = 0;
 };
 
-// Returns the members that their disks limit, and whose lag and remaining work are both significant, and
-// whose load explains the lag.
+// Returns the members that their disks limit, and for which the current rates predict a significant lag. Unless a
+// member has a slow disk, the disk time that it has needed so far must predict the lag too.
 std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> members);
 
 // Adds or raises the offload in `plan` of each lagging member that needs more, and returns those members.
 std::vector<LaggingMember> raise_offloads(const RoundMembers& members, const WorkerMap& workers,
-                                          std::uint32_t replica_count, pb::RoundPlan& plan);
+                                          const plan::SortShape& shape, pb::RoundPlan& plan);
 
 }  // namespace pipesort::coordinator

@@ -16,6 +16,8 @@ constexpr double kMaxRereadFraction = 0.95;
 // All members get a message, at most this often, when a rate or a weight has changed by this much.
 constexpr double kMinAdviceIntervalSeconds = 1;
 constexpr double kNotableChange = 0.1;
+// For other members, the disks behind a slow link or processor count as this much slower.
+constexpr double kSlowWorkerFactor = 5;
 
 struct MemberDisk {
   std::uint32_t member_index = 0;
@@ -99,6 +101,10 @@ void ReadAdvisor::compare_disks() {
   // Rebuilding all slower disks at most doubles the reads of the others.
   const std::size_t max_rebuilt_count = disks.size() / std::max(2U, parameters_.shape.input_column_count);
   advice.set_column_bytes_per_second(disks[max_rebuilt_count].bytes_per_second);
+  for (MemberDisk& disk : disks) {
+    if (workers_.at(members_.get_name(disk.member_index)).slowness) disk.bytes_per_second /= kSlowWorkerFactor;
+  }
+  std::ranges::stable_sort(disks, {}, &MemberDisk::bytes_per_second);
   for (const MemberDisk& disk : disks) {
     if (!is_slow(disk.bytes_per_second, advice.typical_bytes_per_second()) ||
         advice.slow_disks_size() == storage::kMaxSlowDiskCount) {

@@ -124,8 +124,9 @@ void RoundController::handle_tick() {
 }
 
 void RoundController::advise_members() {
-  const pb::RoundProgress::Phase phase = members_.get_phase();
-  if (phase == pb::RoundProgress::sample || plan_.is_truncated() || members_.count_unsealed_members() == 0) return;
+  // An update would repeat the ranges for the members that have not confirmed them.
+  const bool are_ranges_under_way = has_ranges() && members_.get_phase() == pb::RoundProgress::sample;
+  if (are_ranges_under_way || plan_.is_truncated() || members_.get_phase() > pb::RoundProgress::merge) return;
   read_advisor_.update_advice();
   if (!read_advisor_.is_update_due(context_.get_seconds())) return;
   read_advisor_.mark_sent(context_.get_seconds());
@@ -137,7 +138,7 @@ void RoundController::offload_output() {
   if (parameters_.partition_control.is_active()) return;
   const google::protobuf::Map<std::uint32_t, pb::Offload> previous_offloads = plan_.offloads();
   const std::vector<LaggingMember> lagging_members =
-      raise_offloads(members_, context_.get_workers(), parameters_.shape.output_replica_count, plan_);
+      raise_offloads(members_, context_.get_workers(), parameters_.shape, plan_);
   if (lagging_members.empty()) return;
   for (const LaggingMember& member : lagging_members) {
     if (previous_offloads.contains(member.member_index)) continue;

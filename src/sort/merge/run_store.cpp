@@ -94,6 +94,10 @@ class RunStore::Implementation {
     return sort::estimate_record_capacity(context_, spiller_.measure_density());
   }
 
+  std::uint64_t get_run_bytes(std::size_t disk_index) {
+    return spiller_.get_scratch_space().get_stored_bytes(disk_index);
+  }
+
   std::uint64_t get_progress_bytes() {
     return spiller_.get_scratch_space().get_written_page_count() * context_.layout.page_size;
   }
@@ -175,5 +179,9 @@ void RunStore::abandon_input() { implementation_->abandon_input(); }
 std::uint64_t RunStore::estimate_record_capacity() const { return implementation_->estimate_record_capacity(); }
 
 std::uint64_t RunStore::get_progress_bytes() const { return implementation_->get_progress_bytes(); }
+
+std::uint64_t RunStore::get_run_bytes(std::size_t disk_index) const {
+  return implementation_->get_run_bytes(disk_index);
+}
 
 }  // namespace pipesort::sort

@@ -90,6 +90,8 @@ class RunStore {
 
   // Returns the bytes written by spills and intermediate merges so far.
   std::uint64_t get_progress_bytes() const;
+  // Returns the bytes of the runs on a disk that have not been merged yet.
+  std::uint64_t get_run_bytes(std::size_t disk_index) const;
 
  private:
   class Implementation;

@@ -5,7 +5,11 @@
 namespace pipesort::sort {
 
 ScratchSpace::ScratchSpace(io::DiskSet& disks, std::size_t page_size, WriteCallback on_write_end)
-    : disks_(disks), page_size_(page_size), on_write_end_(std::move(on_write_end)), files_(disks) {}
+    : disks_(disks),
+      page_size_(page_size),
+      on_write_end_(std::move(on_write_end)),
+      files_(disks),
+      stored_page_counts_(disks.get_disk_count()) {}
 
 ScratchExtent ScratchSpace::write(std::vector<Block> blocks, bool is_urgent) {
   const auto [disk_index, offset] = files_.append(blocks.size() * page_size_);
@@ -15,6 +19,7 @@ ScratchExtent ScratchSpace::write(std::vector<Block> blocks, bool is_urgent) {
   }
   const ScratchExtent extent{disk_index, offset / page_size_, blocks.size()};
   written_page_count_ += extent.page_count;
+  stored_page_counts_[disk_index] += extent.page_count;
 
   auto pages = std::make_shared<std::vector<Buffer>>();
   for (Block& block : blocks) {
@@ -53,6 +58,7 @@ Block ScratchSpace::take_block(const PendingScratchRead& read, std::size_t index
 void ScratchSpace::release(const ScratchExtent& extent) {
   // Only an error of the thread stops its group.
   if (hole_puncher_.get_stop_token().stop_requested()) hole_puncher_.join();
+  stored_page_counts_[extent.disk_index] -= extent.page_count;
   holes_.push({files_.get_file(extent.disk_index), extent});
 }
 

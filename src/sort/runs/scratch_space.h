@@ -47,6 +47,8 @@ class ScratchSpace {
   void release(const ScratchExtent& extent);
 
   std::uint64_t get_written_page_count() const { return written_page_count_; }
+  // Returns the bytes on a disk that are written and not released. Thread-safe.
+  std::uint64_t get_stored_bytes(std::size_t disk_index) const { return stored_page_counts_[disk_index] * page_size_; }
 
  private:
   struct Hole {
@@ -64,6 +66,7 @@ class ScratchSpace {
   const WriteCallback on_write_end_;
   ScratchFiles files_;
   std::atomic<std::uint64_t> written_page_count_ = 0;
+  std::vector<std::atomic<std::uint64_t>> stored_page_counts_;
   BlockingQueue<Hole> holes_;
   // Its stop token also cancels the queued requests on destruction.
   ThreadGroup hole_puncher_;

@@ -113,6 +113,16 @@ bool PieceRebuild::start_reads(BufferPool& pool) {
   return true;
 }
 
+bool PieceRebuild::wait_or_replace_column(Seconds timeout, const std::stop_token& stop) {
+  if (reads_.empty()) return true;
+  const Source& source = plan_->sources[added_count_];
+  // A suspect column is in the plan only for want of another.
+  if (source.cost >= kSuspectCost || reads_.front()->wait_for(timeout, stop)) return true;
+  sources_.set_suspect(*source.replica, true);
+  choose_plan();
+  return false;
+}
+
 Buffer PieceRebuild::advance(BufferPool& pool, const std::stop_token& stop) {
   if (!plan_) {
     throw UnavailableError("cannot rebuild offset={} of file_id={} from parity: {}", piece_.offset,

@@ -42,6 +42,10 @@ class PieceRebuild {
   void start_next_read(Buffer buffer);
   bool has_pending_read() const { return !reads_.empty(); }
 
+  // Waits for the oldest read, if any. If that exceeds `timeout`, its replica becomes suspect, and the rebuild starts
+  // over with the cheapest columns. Returns false in that case. Throws CancelledError.
+  bool wait_or_replace_column(Seconds timeout, const std::stop_token& stop);
+
   // Waits for one read. Returns an empty buffer until the piece is complete, and then `output` with the piece at its
   // start. A column that fails, or parity that does not give the cells' checksums, is replaced by another. The last
   // resort is the piece's own replica, which may be damaged elsewhere. Throws UnavailableError if none is left, and

@@ -90,7 +90,7 @@ std::unique_ptr<PieceRead> ParitySources::start_read(const FileRange& range, con
   const DataFileInfo file{header.dataset_id(), range.file->id(), 1, range.file->record_count() * header.record_size()};
   if (!context_.is_local(replica.worker())) {
     pb::ReadFileRequest request = make_read_request(file, replica, range.offset, range.size);
-    request.set_is_urgent(read_mode_ == ReadMode::kVerifiedUrgent);
+    request.set_is_urgent(read_mode_ == ReadMode::kSubstitute);
     return std::make_unique<PieceRead>(context_, addresses_.at(replica.worker()), request, std::move(buffer));
   }
   const ReplicaReader reader = [&] {

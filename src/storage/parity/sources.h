@@ -52,8 +52,8 @@ class ParitySources {
   void set_slow_disks(const SlowDisks& disks);
   int get_slowness_rank(const pb::Replica& replica) const;
 
-  // Reads then go before the other requests of their disks. Call it before the first read.
-  void make_reads_urgent() { read_mode_ = ReadMode::kVerifiedUrgent; }
+  // Reads then have ReadMode::kSubstitute. Call it before the first read.
+  void make_reads_urgent() { read_mode_ = ReadMode::kSubstitute; }
 
   // `replica` is from list_replicas(), and `buffer` needs get_read_capacity(range.size).
   std::unique_ptr<PieceRead> start_read(const FileRange& range, const pb::Replica& replica, Buffer buffer);

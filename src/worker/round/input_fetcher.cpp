@@ -9,6 +9,21 @@
 #include "worker/round_service.h"
 
 namespace pipesort::worker {
+namespace {
+
+constexpr Seconds kGiveUpInterval{0.1};
+
+// Unlike a failure, this does not lead to the next source.
+struct GiveUp : std::exception {};
+
+void wait_for_piece(storage::PieceRead& read, const InputFetcher::Options& options, const std::stop_token& stop) {
+  while (!read.wait_for(kGiveUpInterval, stop)) {
+    if (options.should_give_up()) throw GiveUp();
+  }
+  read.wait(stop);
+}
+
+}  // namespace
 
 InputFetcher::InputFetcher(storage::StorageContext context, const InputLayout& input, const InputRebuilder* rebuilder)
     : context_(std::move(context)), input_(input), rebuilder_(rebuilder) {
@@ -25,28 +40,34 @@ void InputFetcher::set_parity_groups(const pb::RebuildSources& sources) {
   parity_groups_ = std::make_shared<ParityGroups>(std::move(groups));
 }
 
-Buffer InputFetcher::fetch_chunk(const Chunk& chunk, Buffer buffer, const storage::SlowDisks& slow_disks,
+Buffer InputFetcher::fetch_chunk(const Chunk& chunk, Buffer buffer, const Options& options,
                                  const std::stop_token& stop) {
   buffer.resize(input_.get_size(chunk));
   const auto records = std::make_shared<const Buffer>(std::move(buffer));
-  if (input_.is_fetched_from_parity(chunk.file_index)) {
-    rebuild_on_peers(chunk, records, slow_disks, stop);
-  } else {
-    read_any_replica(chunk, records, slow_disks, stop);
+  try {
+    if (input_.is_fetched_from_parity(chunk.file_index)) {
+      rebuild_on_peers(chunk, records, options, stop);
+    } else {
+      read_any_replica(chunk, records, options, stop);
+    }
+  } catch (const GiveUp&) {
+    throw UnavailableError("the other sources of file {} are too slow",
+                           format_id(input_.get_file(chunk.file_index).file_id()));
   }
   return storage::slice_buffer(records, records->get_bytes());
 }
 
-void InputFetcher::read_any_replica(const Chunk& chunk, const SharedBuffer& records,
-                                    const storage::SlowDisks& slow_disks, const std::stop_token& stop) {
+void InputFetcher::read_any_replica(const Chunk& chunk, const SharedBuffer& records, const Options& options,
+                                    const std::stop_token& stop) {
   const auto& messages = input_.get_file(chunk.file_index).other_replicas();
   std::vector<const pb::Replica*> replicas(messages.pointer_begin(), messages.pointer_end());
   std::ranges::rotate(replicas, replicas.begin() + static_cast<std::ptrdiff_t>(request_count_++ % replicas.size()));
-  std::ranges::stable_sort(
-      replicas, {}, [&](const pb::Replica* replica) { return storage::get_slowness_rank(slow_disks, *replica); });
+  std::ranges::stable_sort(replicas, {}, [&](const pb::Replica* replica) {
+    return storage::get_slowness_rank(options.slow_disks, *replica);
+  });
   for (const pb::Replica* replica : replicas) {
     try {
-      return read_replica(chunk, *replica, records, stop);
+      return read_replica(chunk, *replica, records, options, stop);
     } catch (const UnavailableError&) {
       if (replica == replicas.back()) throw;
     }
@@ -55,7 +76,7 @@ void InputFetcher::read_any_replica(const Chunk& chunk, const SharedBuffer& reco
 
 // Waits for all pieces even after a failure, because the next attempt uses the same memory.
 void InputFetcher::read_replica(const Chunk& chunk, const pb::Replica& replica, const SharedBuffer& records,
-                                const std::stop_token& stop) const {
+                                const Options& options, const std::stop_token& stop) const {
   const storage::DataFileInfo file = input_.get_file_info(chunk.file_index);
   const std::uint64_t max_count = storage::kMaxTransferSize / file.record_size;
   const std::uint64_t piece_count = divide_rounding_up(chunk.record_count, max_count);
@@ -72,7 +93,7 @@ void InputFetcher::read_replica(const Chunk& chunk, const pb::Replica& replica, 
   std::exception_ptr error;
   for (storage::PieceRead& read : reads) {
     try {
-      read.wait(stop);
+      wait_for_piece(read, options, stop);
     } catch (const UnavailableError&) {
       error = std::current_exception();
     }
@@ -80,18 +101,17 @@ void InputFetcher::read_replica(const Chunk& chunk, const pb::Replica& replica, 
   if (error) std::rethrow_exception(error);
 }
 
-void InputFetcher::rebuild_on_peers(const Chunk& chunk, const SharedBuffer& records,
-                                    const storage::SlowDisks& slow_disks, const std::stop_token& stop) {
+void InputFetcher::rebuild_on_peers(const Chunk& chunk, const SharedBuffer& records, const Options& options,
+                                    const std::stop_token& stop) {
   std::vector<pb::RebuildRequest> requests;
   std::deque<storage::PieceRead> reads;
   const auto get_destination = [&](const pb::RebuildRequest& request) {
     return records->get_bytes().subspan(request.offset() - requests.front().offset(), request.size());
   };
   for (const InputPiece& piece : rebuilder_->list_pieces(chunk)) {
-    pb::RebuildRequest& request = requests.emplace_back(make_rebuild_request(chunk.file_index, piece));
-    *request.mutable_slow_disks() = slow_disks;
+    const pb::RebuildRequest& request = requests.emplace_back(make_rebuild_request(chunk.file_index, piece));
     reads.emplace_back(context_,
-                       net::RpcRequest{.address = choose_rebuilder_address(request),
+                       net::RpcRequest{.address = choose_rebuilder_address(request, options.slow_disks),
                                        .method_id = kRebuildMethodId,
                                        .body = request.SerializeAsString(),
                                        .response_buffer = storage::slice_buffer(records, get_destination(request))},
@@ -99,10 +119,10 @@ void InputFetcher::rebuild_on_peers(const Chunk& chunk, const SharedBuffer& reco
   }
   for (std::size_t index = 0; index < requests.size(); ++index) {
     try {
-      reads[index].wait(stop);
+      wait_for_piece(reads[index], options, stop);
     } catch (const UnavailableError&) {
       // The peer may not have started the round yet, or have smaller buffers.
-      const Buffer piece = rebuilder_->rebuild_requested_piece(requests[index], stop);
+      const Buffer piece = rebuilder_->rebuild_requested_piece(requests[index], options.slow_disks, stop);
       std::ranges::copy(piece.get_bytes(), get_destination(requests[index]).begin());
     }
   }
@@ -139,13 +159,14 @@ pb::RebuildRequest InputFetcher::make_rebuild_request(std::size_t file_index, co
 }
 
 // A member with a slow disk needs its memory for its own fetches.
-const std::string& InputFetcher::choose_rebuilder_address(const pb::RebuildRequest& request) {
+const std::string& InputFetcher::choose_rebuilder_address(const pb::RebuildRequest& request,
+                                                          const storage::SlowDisks& slow_disks) {
   std::map<std::string_view, const std::string*> addresses;
   for (const auto& [worker, address] : request.addresses()) {
     if (member_addresses_.contains(worker) && !context_.is_local(worker) && !context_.peers->is_unreachable(address))
       addresses.emplace(worker, &address);
   }
-  for (const pb::SlowDisk& disk : request.slow_disks()) addresses.erase(disk.worker());
+  for (const pb::SlowDisk& disk : slow_disks) addresses.erase(disk.worker());
   const pb::RoundSpec& spec = input_.get_spec();
   if (addresses.empty()) return spec.members(static_cast<int>(spec.member_index())).address();
   return *std::next(addresses.begin(), static_cast<std::ptrdiff_t>(request_count_++ % addresses.size()))->second;

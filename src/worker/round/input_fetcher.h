@@ -19,10 +19,15 @@ class InputFetcher {
   // Supplies the parity groups of the member's files. Only the first call has an effect. Throws CorruptionError.
   void set_parity_groups(const pb::RebuildSources& sources);
 
+  struct Options {
+    storage::SlowDisks slow_disks;
+    // Called several times per second while the fetch waits.
+    std::function<bool()> should_give_up;
+  };
+
   // Returns `buffer`, which needs room for them, with the verified records. Throws UnavailableError if no source has
-  // them, InvalidRecordError and CancelledError.
-  Buffer fetch_chunk(const Chunk& chunk, Buffer buffer, const storage::SlowDisks& slow_disks,
-                     const std::stop_token& stop);
+  // them or the caller gives up, InvalidRecordError and CancelledError.
+  Buffer fetch_chunk(const Chunk& chunk, Buffer buffer, const Options& options, const std::stop_token& stop);
 
  private:
   struct ParityGroups {
@@ -32,14 +37,14 @@ class InputFetcher {
   };
   using SharedBuffer = std::shared_ptr<const Buffer>;
 
-  void read_any_replica(const Chunk& chunk, const SharedBuffer& records, const storage::SlowDisks& slow_disks,
+  void read_any_replica(const Chunk& chunk, const SharedBuffer& records, const Options& options,
                         const std::stop_token& stop);
-  void read_replica(const Chunk& chunk, const pb::Replica& replica, const SharedBuffer& records,
+  void read_replica(const Chunk& chunk, const pb::Replica& replica, const SharedBuffer& records, const Options& options,
                     const std::stop_token& stop) const;
-  void rebuild_on_peers(const Chunk& chunk, const SharedBuffer& records, const storage::SlowDisks& slow_disks,
+  void rebuild_on_peers(const Chunk& chunk, const SharedBuffer& records, const Options& options,
                         const std::stop_token& stop);
   pb::RebuildRequest make_rebuild_request(std::size_t file_index, const InputPiece& piece) const;
-  const std::string& choose_rebuilder_address(const pb::RebuildRequest& request);
+  const std::string& choose_rebuilder_address(const pb::RebuildRequest& request, const storage::SlowDisks& slow_disks);
 
   const storage::StorageContext context_;
   const InputLayout& input_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/stall_detector.h"
 #include "storage/parity/piece_rebuild.h"
 #include "util/random_id.h"
 
@@ -46,7 +47,8 @@ std::shared_ptr<storage::ParitySources> InputRebuilder::find_sources(const pb::I
   return entry->second;
 }
 
-Buffer InputRebuilder::rebuild_requested_piece(const pb::RebuildRequest& request, const std::stop_token& stop) const {
+Buffer InputRebuilder::rebuild_requested_piece(const pb::RebuildRequest& request, const storage::SlowDisks& slow_disks,
+                                               const std::stop_token& stop) const {
   storage::ParitySources sources(context_, std::make_shared<pb::Manifest>(request.manifest()), request.addresses());
   const pb::DataFile* file = sources.get_index().find_file(request.file_id());
   if (file == nullptr) throw UnavailableError("input file {} is in no parity group", format_id(request.file_id()));
@@ -55,7 +57,7 @@ Buffer InputRebuilder::rebuild_requested_piece(const pb::RebuildRequest& request
   if (request.size() == 0 || request.size() > max_size) {
     throw InvalidInputError("size={} at offset={} is not in [1, {}]", request.size(), request.offset(), max_size);
   }
-  sources.set_slow_disks(request.slow_disks());
+  sources.set_slow_disks(slow_disks);
   sources.make_reads_urgent();
   return rebuild_piece(sources, {file, request.offset(), request.size()}, stop);
 }
@@ -99,6 +101,10 @@ Buffer InputRebuilder::rebuild_piece(storage::ParitySources& sources, const stor
       if (!buffer) break;
       rebuild.start_next_read(std::move(buffer));
     }
+    if (!rebuild.start_reads(*column_pool_) && !rebuild.has_pending_read())
+      rebuild.start_next_read(column_pool_->acquire(stop));
+    // A disk may hang after the advice that the plan was made with.
+    if (!rebuild.wait_or_replace_column(Seconds(io::kStallSeconds), stop)) continue;
     if (Buffer output = rebuild.advance(*column_pool_, stop)) return output;
   }
 }

@@ -30,7 +30,8 @@ class InputRebuilder {
   storage::PendingRead read(const Chunk& chunk, Buffer buffer, storage::SlowDisks slow_disks) const;
 
   // Throws UnavailableError, InvalidInputError or CorruptionError for a bad request, and CancelledError.
-  Buffer rebuild_requested_piece(const pb::RebuildRequest& request, const std::stop_token& stop) const;
+  Buffer rebuild_requested_piece(const pb::RebuildRequest& request, const storage::SlowDisks& slow_disks,
+                                 const std::stop_token& stop) const;
 
   // Divides a chunk of a dataset with parity into pieces that fit the buffers.
   std::vector<InputPiece> list_pieces(const Chunk& chunk) const;

@@ -3,6 +3,7 @@
 #include "io/disk_set.h"
 #include "plan/presorted_input.h"
 #include "util/logging.h"
+#include "worker/round/slow_run_detector.h"
 
 namespace pipesort::worker {
 namespace {
@@ -28,6 +29,21 @@ pb::FinishedRange make_finished_range(const sort::OutputSummary& output, pb::Par
   finished.set_last_sort_key(output.last_sort_key);
   *finished.mutable_dropped() = output.dropped;
   return finished;
+}
+
+// With one source, the next round would have to scan that disk.
+void check_run_disks(const Round& round, const sort::RunStore& store, double merge_seconds,
+                     std::uint64_t remaining_record_count, SlowRunDetector& detector) {
+  if (!round.input.has_other_sources()) return;
+  std::vector<std::uint64_t> run_bytes(round.context.disks->get_disk_count());
+  for (std::size_t index = 0; index < run_bytes.size(); ++index) run_bytes[index] = store.get_run_bytes(index);
+  const std::optional<std::size_t> disk_index = round.state.read([&](const RoundState& state) {
+    return detector.find_slow_disk(merge_seconds, state.machine.get_sender().get_policy(), run_bytes,
+                                   remaining_record_count * round.spec.record_size());
+  });
+  if (!disk_index) return;
+  throw IoError("disk {} would need longer for run_bytes={} than another round",
+                round.context.disks->get_disk(*disk_index).get_directory().string(), run_bytes[*disk_index]);
 }
 
 }  // namespace
@@ -71,6 +87,7 @@ void RangeBuilder::fill_progress(pb::RoundProgress& progress) const {
 
 // The store exists only during build(), so the control thread gets a copy of its counters.
 void RangeBuilder::follow_progress(const sort::RunStore& store, const std::stop_token& stop) {
+  SlowRunDetector detector(round_.get_bytes_per_member());
   while (sleep_unless_stopped(kProgressInterval, stop)) {
     const MutexLock lock(mutex_);
     store_progress_.set_work_bytes(store.get_progress_bytes());
@@ -84,6 +101,9 @@ void RangeBuilder::follow_progress(const sort::RunStore& store, const std::stop_
     // Unlike the mean, this is not lowered by a disk that is failed, or so slow that it gets little work.
     std::ranges::sort(busy_seconds);
     store_progress_.set_merge_disk_seconds(busy_seconds[busy_seconds.size() / 2]);
+    const std::uint64_t record_count = std::max(received_record_count_.load(), get_planned_record_count());
+    check_run_disks(round_, store, store_progress_.merge_seconds(),
+                    subtract_saturating(record_count, output_record_count_.load()), detector);
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "util/thread_pool.h"
-#include "worker/round/input_rebuilder.h"
+#include "worker/round/round.h"
 #include "worker/round_service.h"
 
 namespace pipesort::worker {
@@ -9,9 +9,8 @@ namespace pipesort::worker {
 // Rebuilds pieces of input for the other members of a round, while it exists.
 class RebuildServer {
  public:
-  // `service` and `rebuilder` must outlive the server.
-  RebuildServer(RoundService& service, std::uint64_t round_id, const InputRebuilder& rebuilder,
-                std::size_t thread_count);
+  // `round` must have a rebuilder, and outlive the server.
+  explicit RebuildServer(const Round& round);
 
  private:
   ThreadPool threads_;

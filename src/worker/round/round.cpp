@@ -75,13 +75,18 @@ storage::PendingRead Round::read_chunk(const Chunk& chunk, Buffer buffer, storag
 Buffer Round::fetch_chunk(const Chunk& chunk, const std::stop_token& stop) {
   const std::size_t capacity = storage::get_read_capacity(input.get_size(chunk));
   if (input.has_other_source(chunk.file_index)) {
+    const Stopwatch stopwatch;
+    // A source may hang, or turn out to be as slow as the disk.
+    const auto is_own_disk_faster = [&](const RoundState& locked) {
+      const SourcePolicy& policy = locked.machine.get_sender().get_policy();
+      return stopwatch.get_seconds() > 2 * policy.estimate_fetch_seconds() &&
+             !policy.has_faster_source(chunk.file_index) && !locked.bad_file_indexes.contains(chunk.file_index);
+    };
     try {
-      return fetcher.value().fetch_chunk(chunk, context.storage.arena->allocate(capacity, stop), list_slow_disks(),
-                                         stop);
+      return fetcher.value().fetch_chunk(chunk, context.storage.arena->allocate(capacity, stop),
+                                         {list_slow_disks(), [&] { return state.read(is_own_disk_faster); }}, stop);
     } catch (const UnavailableError& error) {
-      spdlog::warn("fetch_failed error={}", quote_log_value(error.what()));
-      state.modify(
-          [&](RoundState& locked) { locked.machine.get_sender().get_policy().avoid_fetching(chunk.file_index); });
+      spdlog::debug("fetch_failed error={}", quote_log_value(error.what()));
     }
   }
   storage::RecordBlock block =
@@ -93,10 +98,7 @@ void Round::bypass_bad_replica(std::size_t file_index, const storage::BadReplica
   if (!input.has_other_source(file_index)) throw error;
   state.modify([&](RoundState& locked) {
     std::vector<pb::BypassedReplica>& replicas = locked.bypassed_replicas;
-    if (replicas.size() == kMaxReportedReplicaCount ||
-        std::ranges::count(replicas, error.get_file_id(), &pb::BypassedReplica::file_id) > 0) {
-      return;
-    }
+    if (!locked.bad_file_indexes.insert(file_index).second || replicas.size() == kMaxReportedReplicaCount) return;
     replicas.emplace_back().set_file_id(error.get_file_id());
     replicas.back().set_error(error.what());
   });

@@ -3,6 +3,7 @@
 #include <functional>
 #include <list>
 #include <optional>
+#include <set>
 
 #include "util/mutex.h"
 #include "util/wait.h"
@@ -18,6 +19,8 @@ struct RoundState {
   bool is_sample_reported = false;
   // By disk index: the chunks that it has read, or failed to read.
   std::vector<std::size_t> read_counts;
+  // The input files whose replica has failed, and the first few of their errors.
+  std::set<std::size_t> bad_file_indexes;
   std::vector<pb::BypassedReplica> bypassed_replicas;
   std::optional<pb::RoundResult> result;
 };

@@ -92,8 +92,7 @@ class RoundTask final : public Task {
     round_.context.peer_memory->resize(round_.settings.peer_heap_bytes, stop);
     if (round_.spec.input_unit_bytes() > 0) {
       round_.rebuilder.emplace(round_.context.storage, round_.input, round_.settings.rebuild, stop);
-      rebuild_server_.emplace(*round_.context.round_service, round_.spec.round_id(), *round_.rebuilder,
-                              round_.settings.rebuild.output_buffer_count);
+      rebuild_server_.emplace(round_);
     }
     round_.fetcher.emplace(round_.context.storage, round_.input, round_.rebuilder ? &*round_.rebuilder : nullptr);
     pipeline_.emplace(round_, stop);

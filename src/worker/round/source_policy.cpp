@@ -44,9 +44,9 @@ bool SourcePolicy::has_faster_source(std::size_t file_index) const {
   if (!is_disk_slow(disk_index)) return false;
   // A share needs only the threads of its disk.
   if (input_.is_share(file_index)) return true;
-  if (!input_.is_fetched_from_parity(file_index)) return has_healthy_replica(file_index);
-  return is_slow(get_disk_rate(disk_index), advice_.column_bytes_per_second()) &&
-         !unfetchable_file_indexes_.contains(file_index);
+  if (!input_.is_fetched_from_parity(file_index))
+    return has_healthy_replica(file_index) || (input_.has_other_source(file_index) && is_stalled(disk_index));
+  return is_slow(get_disk_rate(disk_index), advice_.column_bytes_per_second());
 }
 
 // A replica costs no more than the read that it replaces, so it also shortens the last first reads of a healthy disk.
@@ -78,8 +78,7 @@ bool SourcePolicy::has_healthy_replica(std::size_t file_index) const {
   const auto is_healthy = [&](const pb::Replica& replica) {
     return storage::get_slowness_rank(advice_.slow_disks(), replica) == 0;
   };
-  return std::ranges::any_of(input_.get_file(file_index).other_replicas(), is_healthy) &&
-         !unfetchable_file_indexes_.contains(file_index);
+  return std::ranges::any_of(input_.get_file(file_index).other_replicas(), is_healthy);
 }
 
 bool SourcePolicy::is_late(std::size_t disk_index, std::uint32_t step, std::uint64_t bytes) const {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <span>
 #include <vector>
 
@@ -30,8 +29,6 @@ class SourcePolicy {
   // A read is pending between these calls, even if its chunk has been fetched meanwhile.
   void add_pending_read(const ChunkRead& read);
   void remove_pending_read(const ChunkRead& read);
-  // The file's other sources have failed, so it is fetched only if its own replica fails too.
-  void avoid_fetching(std::size_t file_index) { unfetchable_file_indexes_.insert(file_index); }
 
   // Returns whether the disk is slow, and has a read that should have ended long ago.
   bool is_stalled(std::size_t disk_index) const;
@@ -43,6 +40,7 @@ class SourcePolicy {
   bool should_duplicate(const ChunkRead& read) const;
   // Returns the disk's part of the second reads, as a multiple of the schedule's. It has `unread_bytes` of first reads.
   double get_reread_weight(std::size_t disk_index, std::uint64_t unread_bytes) const;
+  double estimate_fetch_seconds() const;
 
  private:
   struct PendingRead {
@@ -64,13 +62,11 @@ class SourcePolicy {
   bool is_late(std::size_t disk_index, std::uint32_t step, std::uint64_t bytes) const;
   // Returns the time for the disk's pending reads and `bytes` more.
   double estimate_read_seconds(std::size_t disk_index, std::uint64_t bytes) const;
-  double estimate_fetch_seconds() const;
 
   const InputLayout& input_;
   const std::uint64_t extent_bytes_;
   pb::ReadAdvice advice_;
   std::vector<DiskState> disks_;
-  std::set<std::size_t> unfetchable_file_indexes_;
   double seconds_ = 0;
 };
 

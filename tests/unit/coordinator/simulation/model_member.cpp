@@ -107,7 +107,6 @@ TaggedRecords ModelMember::fetch_chunk(const worker::Chunk& chunk) {
     return get_records(chunk);
   }
   ++world.path_counts["fetch_failed"];
-  machine.get_sender().get_policy().avoid_fetching(chunk.file_index);
   return read_chunk(chunk);
 }
 

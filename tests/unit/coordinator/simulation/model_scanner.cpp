@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/simulation/model_worker.h"
+
 namespace pipesort::coordinator::simulation {
 namespace {
 
@@ -55,7 +57,8 @@ void ModelScanner::measure_disks() {
   World& world = member_.world;
   std::vector<double> rates;
   for (const std::size_t percentage : member_.disk_percentages) {
-    const std::size_t estimate = world.choose_percent(20) ? world.choose(200) : percentage;
+    std::size_t estimate = world.choose_percent(20) ? world.choose(200) : percentage;
+    if (!member_.machine.is_scanning()) estimate = member_.worker.is_merge_slow ? 3 : 100;
     rates.push_back(static_cast<double>(estimate) / 100 * kRecordSize / kSubstepSeconds);
   }
   sender_.advance_time(kSubstepSeconds, rates);

@@ -1,0 +1,41 @@
+#include "worker/round/slow_run_detector.h"
+
+#include <numeric>
+
+#include "util/slowness.h"
+
+namespace pipesort::worker {
+namespace {
+
+// Another round takes a scan, and about this much more for its sample, merge and parity.
+constexpr double kRoundTimeFactor = 1.3;
+constexpr double kMinRoundSeconds = 10;
+// A slowdown must have lasted for this part of that time. Short ones pass.
+constexpr double kEvidenceFraction = 0.2;
+
+}  // namespace
+
+std::optional<std::size_t> SlowRunDetector::find_slow_disk(double seconds, const SourcePolicy& policy,
+                                                           std::span<const std::uint64_t> run_bytes,
+                                                           std::uint64_t remaining_output_bytes) {
+  // Unlike the typical rate, this one falls if many disks are slow.
+  const double peer_rate = policy.get_advice().column_bytes_per_second();
+  if (peer_rate == 0) return std::nullopt;
+  const double member_rate = peer_rate * static_cast<double>(run_bytes.size());
+  const double round_seconds =
+      std::max(kMinRoundSeconds, kRoundTimeFactor * static_cast<double>(input_bytes_) / member_rate);
+  const double merge_seconds =
+      static_cast<double>(std::reduce(run_bytes.begin(), run_bytes.end(), remaining_output_bytes)) / member_rate;
+  for (std::size_t index = 0; index < run_bytes.size(); ++index) {
+    const double rate = policy.get_disk_rate(index);
+    if (!is_slow(rate, peer_rate) || static_cast<double>(run_bytes[index]) <= rate * (merge_seconds + round_seconds))
+      continue;
+    const bool has_lasted =
+        seconds - healthy_seconds_ > std::max(kRateWindowSeconds, kEvidenceFraction * round_seconds);
+    return has_lasted ? std::optional(index) : std::nullopt;
+  }
+  healthy_seconds_ = seconds;
+  return std::nullopt;
+}
+
+}  // namespace pipesort::worker

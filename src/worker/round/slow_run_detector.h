@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "worker/round/source_policy.h"
+
+namespace pipesort::worker {
+
+// A spilled run has one source. This finds out whether a disk that has slowed would need longer for its runs than
+// another round needs to sort the member's ranges again. It does no I/O. Not thread-safe.
+class SlowRunDetector {
+ public:
+  // A member's share of the round's input, which another round would scan again.
+  explicit SlowRunDetector(std::uint64_t input_bytes) : input_bytes_(input_bytes) {}
+
+  // Call it periodically with the time of the merge. `run_bytes` are the unread ones of each disk. Returns such a disk
+  // once its slowdown has lasted.
+  std::optional<std::size_t> find_slow_disk(double seconds, const SourcePolicy& policy,
+                                            std::span<const std::uint64_t> run_bytes,
+                                            std::uint64_t remaining_output_bytes);
+
+ private:
+  const std::uint64_t input_bytes_;
+  // The latest time at which going on was faster.
+  double healthy_seconds_ = 0;
+};
+
+}  // namespace pipesort::worker
