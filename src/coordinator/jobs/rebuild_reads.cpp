@@ -18,7 +18,7 @@ std::uint64_t get_file_id(const pb::ParityColumn& column, int row_index) {
 
 }  // namespace
 
-void RebuildReads::add_lost_file(const storage::ParityIndex& index, std::uint64_t file_id) {
+void RebuildReads::add_lost_file(const storage::ParityIndex& index, std::uint64_t file_id, bool is_data_scanned) {
   for (const int group_index : index.get_group_indexes(file_id)) {
     const pb::ParityGroup& group = index.get_manifest().parity_groups(group_index);
     const auto column = std::ranges::find_if(
@@ -26,7 +26,10 @@ void RebuildReads::add_lost_file(const storage::ParityIndex& index, std::uint64_
     for (int row_index = 0; row_index < column->file_numbers_size(); ++row_index) {
       if (get_file_id(*column, row_index) != file_id) continue;
       add_row(index, group, row_index,
-              {.file_id = file_id, .unit_index = column->unit_indexes(row_index), .unit_bytes = index.get_unit_size()});
+              {.file_id = file_id,
+               .unit_index = column->unit_indexes(row_index),
+               .unit_bytes = index.get_unit_size(),
+               .is_data_scanned = is_data_scanned});
     }
   }
 }
@@ -42,6 +45,10 @@ void RebuildReads::add_row(const storage::ParityIndex& index, const pb::ParityGr
         file_id == row.file_id ? std::nullopt : find_disk_number(index, file_id);
     erasure_count += disk_number ? 0 : 1;
     if (!disk_number) continue;
+    if (column_index < group.columns_size()) {
+      source_file_ids_.insert(file_id);
+      if (row.is_data_scanned && !is_worker_slow_[*disk_number]) continue;
+    }
     row.sources.push_back({*disk_number, static_cast<std::uint32_t>(column_index)});
     disk_bytes_[*disk_number] += row.unit_bytes;
   }

@@ -17,8 +17,9 @@ class RebuildReads {
   // `workers` must outlive the object.
   explicit RebuildReads(const WorkerMap& workers) : workers_(workers) {}
 
-  // Adds the other columns of the rows that have a unit of the data file `file_id`.
-  void add_lost_file(const storage::ParityIndex& index, std::uint64_t file_id);
+  // Adds the other columns of the rows that have a unit of the data file `file_id`. With `is_data_scanned`, the owners
+  // of the data columns scan them as they serve them, so only parity is a further read.
+  void add_lost_file(const storage::ParityIndex& index, std::uint64_t file_id, bool is_data_scanned = false);
   // Adds the units of the groups that have lost a parity file, which are read to be encoded again.
   void add_lost_parity(const storage::ParityIndex& index);
   // Adds other work of a disk.
@@ -29,6 +30,9 @@ class RebuildReads {
 
   // Returns the bytes of each worker that has any, without the columns that have been skipped.
   std::map<std::string, std::uint64_t> get_worker_bytes() const;
+
+  // Returns the data files that have columns beside a lost unit.
+  const std::set<std::uint64_t>& get_source_file_ids() const { return source_file_ids_; }
 
  private:
   struct Source {
@@ -41,6 +45,7 @@ class RebuildReads {
     std::uint64_t file_id = 0;
     std::uint32_t unit_index = 0;
     std::uint64_t unit_bytes = 0;
+    bool is_data_scanned = false;
     std::vector<Source> sources;
     std::optional<Source> skipped_source;
   };
@@ -52,6 +57,7 @@ class RebuildReads {
 
   const WorkerMap& workers_;
   std::vector<Row> rows_;
+  std::set<std::uint64_t> source_file_ids_;
   std::map<DiskId, std::uint32_t> disk_numbers_;
   std::unordered_map<std::uint64_t, std::optional<std::uint32_t>> disk_numbers_by_file_;
   // By disk number.

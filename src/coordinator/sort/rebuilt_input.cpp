@@ -99,20 +99,16 @@ pb::InputFile make_share_file(const SortParameters& parameters, const pb::Rebuil
   return file;
 }
 
-storage::SkippedColumns choose_skipped_columns(const SortParameters& parameters, const pb::RoundPlan& plan,
-                                               const WorkerMap& workers) {
+ShareReads plan_share_reads(const SortParameters& parameters, const pb::RoundPlan& plan, const WorkerMap& workers) {
   std::set<std::uint32_t> file_indexes;
   for (const pb::RebuiltShare& share : plan.rebuilt_shares()) file_indexes.insert(share.file_index());
   RebuildReads reads(workers);
   for (const std::uint32_t file_index : file_indexes) {
     const SortFile& file = parameters.files[file_index];
-    reads.add_lost_file(*parameters.inputs[file.input_index].parity_index, file.file->id());
+    const SortInput& input = parameters.inputs[file.input_index];
+    reads.add_lost_file(*input.parity_index, file.file->id(), /*is_data_scanned=*/!input.is_presorted);
   }
-  // One ring is balanced already, and reads less with data columns, which their owners scan as they serve them.
-  const std::map<std::string, std::uint64_t> sources = reads.get_worker_bytes();
-  const auto is_slow_source = [&](const auto& entry) { return workers.at(entry.first).slowness.has_value(); };
-  if (sources.size() < storage::kMaxRingDomainCount && std::ranges::none_of(sources, is_slow_source)) return {};
-  return reads.choose_skipped_columns();
+  return {reads.choose_skipped_columns(), reads.get_source_file_ids()};
 }
 
 pb::RebuildSources make_rebuild_sources(const SortParameters& parameters, const WorkerMap& workers,

@@ -22,9 +22,14 @@ std::vector<pb::RebuiltShare> list_member_shares(const pb::RoundPlan& plan, std:
 
 pb::InputFile make_share_file(const SortParameters& parameters, const pb::RebuiltShare& share);
 
+struct ShareReads {
+  storage::SkippedColumns skipped_columns;
+  // The input files that are read.
+  std::set<std::uint64_t> source_file_ids;
+};
+
 // Balances the reads for all shares of `plan`.
-storage::SkippedColumns choose_skipped_columns(const SortParameters& parameters, const pb::RoundPlan& plan,
-                                               const WorkerMap& workers);
+ShareReads plan_share_reads(const SortParameters& parameters, const pb::RoundPlan& plan, const WorkerMap& workers);
 
 // Returns the parity groups with rows of `shares`, and the addresses of their live holders.
 pb::RebuildSources make_rebuild_sources(const SortParameters& parameters, const WorkerMap& workers,

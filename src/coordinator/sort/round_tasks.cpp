@@ -23,7 +23,7 @@ void RoundTasks::start(pb::RoundSpec spec, std::map<std::string, WorkerOutput> w
   *spec_.mutable_round() = std::move(spec);
   *spec_.mutable_round()->mutable_read_advice() = advisor_.get_common_advice();
   output_candidates_ = plan_output_candidates(plan_, context_.get_workers(), parameters_.shape.output_replica_count);
-  skipped_columns_ = choose_skipped_columns(parameters_, plan_, context_.get_workers());
+  share_reads_ = plan_share_reads(parameters_, plan_, context_.get_workers());
   if (const auto count = std::ranges::count(plan_.files(), 0, &pb::FilePlan::holder_indexes_size); count > 0) {
     context_.add_event("input_rebuilt",
                        fmt::format("the members rebuild file_count={} input files from parity", count));
@@ -56,11 +56,14 @@ pb::TaskSpec& RoundTasks::build_spec(std::uint32_t index) {
   spec.set_stripe_record_count(output.stripe_record_count);
   spec.clear_input_files();
   for (const int file_index : members_.get_file_indexes(index)) {
-    *spec.add_input_files() = make_input_file(parameters_.files[file_index], plan_.files(file_index), members_);
+    pb::InputFile& file = *spec.add_input_files() =
+        make_input_file(parameters_.files[file_index], plan_.files(file_index), members_);
+    file.set_is_rebuild_source(share_reads_.source_file_ids.contains(file.file_id()));
   }
   const std::vector<pb::RebuiltShare> shares = list_member_shares(plan_, index);
   for (const pb::RebuiltShare& share : shares) *spec.add_input_files() = make_share_file(parameters_, share);
-  *spec.mutable_rebuild_sources() = make_rebuild_sources(parameters_, context_.get_workers(), shares, skipped_columns_);
+  *spec.mutable_rebuild_sources() =
+      make_rebuild_sources(parameters_, context_.get_workers(), shares, share_reads_.skipped_columns);
   spec.mutable_output_candidates()->Assign(output_candidates_[index].begin(), output_candidates_[index].end());
   // A member without a range writes nothing, but its writer needs a candidate.
   if (spec.output_candidates().empty()) spec.add_output_candidates()->add_targets()->set_member_index(index);

@@ -6,7 +6,7 @@
 #include "coordinator/core/resumable_job_context.h"
 #include "coordinator/sort/finished_output.h"
 #include "coordinator/sort/read_advisor.h"
-#include "storage/parity/sources.h"
+#include "coordinator/sort/rebuilt_input.h"
 
 namespace pipesort::coordinator {
 
@@ -56,7 +56,7 @@ class RoundTasks {
   pb::RoundUpdate update_;
   // For a member that has the ranges.
   pb::RoundUpdate short_update_;
-  storage::SkippedColumns skipped_columns_;
+  ShareReads share_reads_;
 };
 
 }  // namespace pipesort::coordinator

@@ -142,19 +142,25 @@ void ChunkQueue::add_presorted_files(const PresortedIndex& index, const pb::Roun
   }
 }
 
-// All members rebuild at the same time, and each scans its own files from the reads that it serves meanwhile.
-void ChunkQueue::move_shares_to_front() {
+// A member scans those files from the reads that it serves. Its disks read the other files meanwhile.
+void ChunkQueue::postpone_rebuild_sources() {
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     if (find_first_step(index) != 0U) continue;
     std::deque<ChunkRead>& reads = queues_[index].at(0).reads;
     std::stable_partition(reads.begin(), reads.end(), [&](const ChunkRead& read) {
-      return input_.get_file(read.chunk.file_index).has_first_rebuilt_record();
+      return !input_.get_file(read.chunk.file_index).is_rebuild_source();
     });
   }
 }
 
 void ChunkQueue::add_file(std::size_t file_index) {
-  for (const Chunk& chunk : list_chunks(file_index)) add({.chunk = chunk});
+  for (const Chunk& chunk : list_chunks(file_index)) {
+    if (input_.is_share(file_index)) {
+      share_reads_.push_back({.chunk = chunk});
+    } else {
+      add({.chunk = chunk});
+    }
+  }
 }
 
 std::vector<Chunk> ChunkQueue::list_chunks(std::size_t file_index) const {
@@ -183,25 +189,17 @@ void ChunkQueue::order_first_reads(std::size_t disk_index) {
   // The point of an extent that selects its step differs for each disk, so that the disks' rounding errors cancel.
   const double point =
       std::fmod(static_cast<double>(spec.member_index() * queues_.size() + disk_index + 1) * std::numbers::phi, 1);
-  const auto is_stored = [&](const ChunkRead& read) {
-    return !input_.get_file(read.chunk.file_index).has_first_rebuilt_record();
-  };
-  const auto get_stored_size = [&](const ChunkRead& read) {
-    return is_stored(read) ? static_cast<double>(input_.get_size(read.chunk)) : 0;
-  };
-  double tail_bytes = 0;
-  for (const ChunkRead& read : queue.reads) tail_bytes += get_stored_size(read);
+  auto tail_bytes = static_cast<double>(queue.bytes);
   std::deque<ChunkRead> reads;
   const auto add_extent = [&](std::size_t first_index) {
     std::vector<ChunkRead> extent;
     for (std::size_t index = first_index; index < std::min(chunk_count, first_index + chunks_per_extent_); ++index)
       extent.push_back(queue.reads[index]);
     double size = 0;
-    for (const ChunkRead& read : extent) size += get_stored_size(read);
+    for (const ChunkRead& read : extent) size += static_cast<double>(input_.get_size(read.chunk));
     tail_bytes -= size;
     for (ChunkRead& read : extent) {
-      // Rebuilding a chunk twice costs far more than spilling it.
-      if (is_stored(read)) read.tail_fraction = (tail_bytes + point * size) / static_cast<double>(queue.bytes);
+      read.tail_fraction = (tail_bytes + point * size) / static_cast<double>(queue.bytes);
       reads.push_back(read);
     }
   };
@@ -209,8 +207,6 @@ void ChunkQueue::order_first_reads(std::size_t disk_index) {
     const std::size_t first_index = (offset + count * stride) % sequence_count * sequence_size;
     for (std::size_t index = 0; index < sequence_size; index += chunks_per_extent_) add_extent(first_index + index);
   }
-  // Shares wait for the ranges, without which the members cannot scan the reads that they serve.
-  std::stable_partition(reads.begin(), reads.end(), is_stored);
   queue.reads.swap(reads);
 }
 

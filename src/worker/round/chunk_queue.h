@@ -66,8 +66,11 @@ class ChunkQueue {
   // Queues the presorted files that the member owns. `update` has the ranges.
   void add_presorted_files(const PresortedIndex& index, const pb::RoundUpdate& update);
 
+  // The chunks of shares need no disk, and are all in step 0. peek_share() returns null if there is none.
+  const ChunkRead* peek_share() const { return share_reads_.empty() ? nullptr : &share_reads_.front(); }
+  void remove_share() { share_reads_.pop_front(); }
   // Call it when the ranges arrive.
-  void move_shares_to_front();
+  void postpone_rebuild_sources();
 
  private:
   struct StepQueue {
@@ -85,6 +88,7 @@ class ChunkQueue {
   const std::uint64_t chunk_record_count_;
   const std::size_t chunks_per_extent_;
   std::vector<DiskQueue> queues_;
+  std::deque<ChunkRead> share_reads_;
 };
 
 }  // namespace pipesort::worker

@@ -30,7 +30,7 @@ void SendMachine::set_ranges(const pb::RoundUpdate& update) {
   if (last_step_ > 0) queue_.interleave_steps(std::max(schedule_.spilled_fraction, kProbeFraction));
   if (presorted_index_) queue_.add_presorted_files(*presorted_index_, update);
   presorted_index_.reset();
-  queue_.move_shares_to_front();
+  queue_.postpone_rebuild_sources();
   advance_steps();
 }
 
@@ -77,8 +77,11 @@ bool SendMachine::end_local_read(const ChunkRead& read, bool has_succeeded) {
 
 ChunkRead SendMachine::take_fetch() {
   ChunkRead read = *find_fetch(has_parity_groups_);
-  // A chunk whose disk is slow or has failed would have to be fetched twice if it withheld anything.
-  if (read.id == 0) {
+  // A share, or a chunk whose disk is slow or has failed, would have to be fetched twice if it withheld anything.
+  if (input_.is_share(read.chunk.file_index)) {
+    queue_.remove_share();
+    start_read(read, /*may_withhold=*/false);
+  } else if (read.id == 0) {
     queue_.take(input_.get_disk_index(read.chunk.file_index));
     start_read(read, /*may_withhold=*/!policy_.has_faster_source(read.chunk.file_index));
     advance_steps();
@@ -120,7 +123,7 @@ const ChunkRead* SendMachine::find_fetch(bool may_use_parity) const {
     const std::uint64_t bytes = queue_.get_queued_bytes(index, read.step);
     if (policy_.should_fetch(read, bytes - input_.get_size(read.chunk) / 2)) consider(read, bytes);
   }
-  return best;
+  return best == nullptr || (best->step > 0 && queue_.peek_share() != nullptr) ? queue_.peek_share() : best;
 }
 
 // The records wait in memory that also receives peers' output. No merge can need that before this member's first
@@ -240,6 +243,7 @@ void SendMachine::advance_steps() {
 }
 
 exchange::Marker SendMachine::find_marker() const {
+  if (queue_.peek_share() != nullptr) return 0;
   std::uint32_t step_count = exchange::kAllSteps;
   for (const DiskState& disk : disks_) {
     step_count =

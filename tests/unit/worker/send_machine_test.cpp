@@ -64,7 +64,7 @@ TEST(SendMachineTest, SecondReadsWaitForTheMergeToFreeMemory) {
   EXPECT_FALSE(machine.may_send({.step = 3}));
 }
 
-TEST(SendMachineTest, RebuiltChunksFollowTheStoredOnes) {
+TEST(SendMachineTest, SharesDoNotOccupyADisk) {
   constexpr std::uint64_t kChunkCount = 8;
   pb::RoundSpec spec = make_spec();
   pb::InputFile& share = *spec.mutable_input_files(0);
@@ -76,8 +76,10 @@ TEST(SendMachineTest, RebuiltChunksFollowTheStoredOnes) {
   share.set_first_rebuilt_record(0);
   const InputLayout input(spec);
   ChunkQueue queue(input, /*disk_count=*/1, {.record_count = 1});
-  for (std::uint64_t index = 0; index < 2 * kChunkCount; ++index) {
-    EXPECT_EQ(input.get_file(queue.take(0).chunk.file_index).has_first_rebuilt_record(), index >= kChunkCount);
+  for (std::uint64_t index = 0; index < kChunkCount; ++index) {
+    EXPECT_FALSE(input.is_share(queue.take(0).chunk.file_index));
+    ASSERT_NE(queue.peek_share(), nullptr);
+    queue.remove_share();
   }
 }
 
