@@ -43,9 +43,9 @@ class JobContext {
   virtual ManifestPointer get_input(const std::string& name) const = 0;
   // Returns the dataset that publish() would replace now, or null.
   virtual ManifestPointer find_replaced_dataset() const = 0;
-  // Returns all named datasets, and pins them until the job ends.
+  // Returns all named datasets and the retired ones that need a draining worker, and pins them until the job ends.
   virtual std::vector<ManifestPointer> pin_all_datasets() = 0;
-  // Replaces those pins by one, and returns the current manifest. Returns null if the dataset has lost its name.
+  // Replaces those pins by one, and returns the current manifest. Returns null if it is no longer one of those.
   virtual ManifestPointer pin_only_dataset(const pb::DatasetHeader& header) = 0;
 
   // The ID under which the job writes its output. Committed before start(); its files are deleted unless it is

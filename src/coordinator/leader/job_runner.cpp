@@ -30,6 +30,13 @@ pb::MemoryBudget make_empty_budget() {
   return budget;
 }
 
+// The readers of a generation that has lost its name must still outlast a draining worker.
+bool is_maintained(const ClusterState& cluster, const DatasetPin& dataset) {
+  const std::string& name = dataset->get_header().name();
+  return (cluster.datasets.has_name(name) && cluster.datasets.get_by_name(name) == dataset) ||
+         !dataset->get_condition(cluster.membership).needed_draining_workers.empty();
+}
+
 }  // namespace
 
 JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record, bool& needs_scheduling)
@@ -295,10 +302,7 @@ ManifestPointer JobRunner::find_replaced_dataset() const {
 std::vector<ManifestPointer> JobRunner::pin_all_datasets() {
   std::vector<ManifestPointer> manifests;
   for (const DatasetPin& dataset : cluster_.datasets.list_all()) {
-    const std::string& name = dataset->get_header().name();
-    const bool is_named = cluster_.datasets.has_name(name) && cluster_.datasets.get_by_name(name) == dataset;
-    // The readers of a replaced generation must outlast a draining worker.
-    if (!is_named && dataset->get_condition(cluster_.membership).needed_draining_workers.empty()) continue;
+    if (!is_maintained(cluster_, dataset)) continue;
     pins_.push_back(dataset);
     manifests.push_back(dataset->get_manifest());
   }
@@ -307,11 +311,8 @@ std::vector<ManifestPointer> JobRunner::pin_all_datasets() {
 
 ManifestPointer JobRunner::pin_only_dataset(const pb::DatasetHeader& header) {
   pins_.clear();
-  const DatasetRegistry& datasets = cluster_.datasets;
-  if (!datasets.has_name(header.name()) || datasets.get_by_name(header.name())->get_id() != header.dataset_id()) {
-    return nullptr;
-  }
-  return pins_.emplace_back(datasets.get_by_name(header.name()))->get_manifest();
+  const DatasetPin dataset = cluster_.datasets.find_by_id(header.dataset_id());
+  return dataset && is_maintained(cluster_, dataset) ? pins_.emplace_back(dataset)->get_manifest() : nullptr;
 }
 
 void JobRunner::reserve_space(const SpaceRequirement& requirement) {
