@@ -117,7 +117,7 @@ RotationStage find_rotation_stage(const fs::path& directory) {
                                                                              : RotationStage::kPrepared;
 }
 
-// In each stage the last change marks it as complete, so a stage that was interrupted is repeated.
+// In each stage the last write marks it as complete, so a stage that was interrupted is repeated.
 void prepare_rotation(const fs::path& directory, const std::vector<std::string>& added_hosts) {
   std::vector<std::string> hosts = parse_certificate_hosts(io::read_small_file(directory / kCertificateFile));
   hosts.insert(hosts.end(), added_hosts.begin(), added_hosts.end());
@@ -142,7 +142,6 @@ void activate_rotation(const fs::path& directory) {
 void finish_rotation(const fs::path& directory) {
   copy_private_file(directory / kNextDirectory / kCaFile, directory / kCaFile);
   io::remove_tree(directory / kNextDirectory);
-  io::sync_directory(directory);
 }
 
 }  // namespace
