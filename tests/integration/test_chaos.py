@@ -19,6 +19,7 @@ LONG_RUN_JOB_COUNT = 200
 SHORT_RUN_FAULTS = ("lost_relay",)
 LONG_RUN_FAULTS = (*SHORT_RUN_FAULTS, "early_lost_input", "full_receiver", "lost_sampler")
 SHORT_RUN_EVENTS = {"finished_ranges_lost", "parity_encoded", "recovery_round", "two_hop_exchange"}
+SHARED_RUN_EVENTS = {"coordinator_failover", "job_preempted", "recovery_round"}
 LONG_RUN_EVENTS = SHORT_RUN_EVENTS | {
     "bad_replica",
     "coordinator_failover",
@@ -52,7 +53,7 @@ def test_guarantees_hold_under_random_faults(tmp_path, profile):
     job_counts = [-(-JOB_COUNT // CLUSTER_COUNT)] * CLUSTER_COUNT
     is_long_run = JOB_COUNT >= LONG_RUN_JOB_COUNT
     directed_faults = sorted({*profile.directed_faults, *(LONG_RUN_FAULTS if is_long_run else SHORT_RUN_FAULTS)})
-    record = partial(record_history, directed_faults=directed_faults)
+    record = partial(record_history, directed_faults=[] if profile.is_shared else directed_faults)
     with ProcessPoolExecutor(min(CLUSTER_COUNT, PARALLEL_CLUSTER_COUNT)) as executor:
         histories = list(executor.map(record, directories, [profile] * CLUSTER_COUNT, seeds, job_counts))
 
@@ -69,7 +70,8 @@ def test_guarantees_hold_under_random_faults(tmp_path, profile):
     violations = [violation for history in histories for violation in list_violations(history)]
     assert not violations, "\n".join(violations)
     assert {"export", "feed"} <= {operation.command for operation in operations if operation.exit_code == 0}
-    assert (event_counts["job_preempted"] > 0 and any(job["reserve_bytes"] for job in jobs)) or not profile.is_shared
+    assert any(job["reserve_bytes"] for job in jobs) or not profile.is_shared
     assert spilled_sort_count > 0 or not profile.must_spill
     assert rereading_sort_count > 0 or not profile.must_reread
-    assert (LONG_RUN_EVENTS if is_long_run else SHORT_RUN_EVENTS) <= set(event_counts)
+    expected_events = LONG_RUN_EVENTS if is_long_run else SHORT_RUN_EVENTS
+    assert (SHARED_RUN_EVENTS if profile.is_shared else expected_events) <= set(event_counts)

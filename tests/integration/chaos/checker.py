@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 
 from chaos.linearizability import ABSENT, ANY, PRESENT, Transition, find_impossible_transition
+from chaos.merges import MERGED
 from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_NOT_FOUND, EXIT_REFUSED, EXIT_UNAVAILABLE
 
 WRITE_COMMANDS = ("sort", "put", "import")
@@ -103,6 +104,15 @@ def check_reruns(history):
             yield f"exit_code=0 with a stale or missing result: {operation}"
 
 
+def check_merges(history):
+    """Each acknowledged feed is in the merged dataset exactly once. Any other is there once, or not at all."""
+    merges = select_operations(history, "merge")
+    acknowledged_names = {MERGED, *(operation.name for operation in merges if operation.exit_code == 0)}
+    for name, counts in history.merged_record_counts.items():
+        if counts != [1] and (counts != [0] or name in acknowledged_names):
+            yield f"the records of feed {name} have counts={counts} in the merged dataset"
+
+
 def check_exports(history):
     """A confirmed export is complete, and stays as it is until another attempt is admitted."""
     confirmed_digests = {}
@@ -193,6 +203,7 @@ CHECKS = (
     check_job_outcomes,
     check_atomic_publication,
     check_reruns,
+    check_merges,
     check_exports,
     check_durability,
     check_availability,

@@ -53,6 +53,8 @@ class History:
     leftover_files: list = field(default_factory=list)
     # What is wrong with the exports that have a marker at the end.
     export_errors: list = field(default_factory=list)
+    # By feed: how often its records are in the merged dataset at the end, as distinct counts.
+    merged_record_counts: dict = field(default_factory=dict)
     crashed_processes: list = field(default_factory=list)
     # The number of events in the coordinators' logs, by kind.
     event_counts: dict = field(default_factory=dict)

@@ -19,7 +19,8 @@ class Profile:
     # What some sort of every run must do.
     must_spill: bool = False
     must_reread: bool = False
-    # Sorts get priorities and deadlines. Some must be preempted, and some must run in the memory reserve.
+    # Sorts get priorities and deadlines. Some must be preempted, and some must run in the memory reserve. Clients
+    # also merge feeds into one dataset. There is no directed fault, since a small sort may leave the faulty worker out.
     is_shared: bool = False
     # Keys of DIRECTED_FAULTS.
     directed_faults: tuple = ()

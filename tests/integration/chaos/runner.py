@@ -10,6 +10,7 @@ from random import Random
 from chaos.directed import DIRECTED_FAULTS, sort_with_directed_fault
 from chaos.faults import FaultInjector
 from chaos.history import History, get_time
+from chaos.merges import MergeClients
 from chaos.reruns import RerunClients
 from chaos.workload import INPUTS, OUTPUT_NAMES, Workload, compute_digest
 from harness.cluster import Cluster, use_memory_directory
@@ -22,6 +23,7 @@ WORKER_COUNT = 5
 SLOW_DISK_BANDWIDTH = "300kB/s"
 SORT_CLIENT_COUNT = 3
 READER_COUNT = 2
+MERGE_CLIENT_COUNT = 3
 CLEANUP_TIMEOUT_SECONDS = 90
 STALL_SECONDS = 10
 COORDINATOR_OPTIONS = {
@@ -61,14 +63,15 @@ def sort_with_lost_range(workload, injector):
         sort.result()
 
 
-def run_actors(workload, reruns, injector, job_count):
+def run_actors(workload, reruns, merges, injector, job_count):
     """Runs clients and faults until `job_count` sorts have ended and each kind of worker fault has occurred."""
     history, stop = workload.history, injector.stop
+    required_faults = {*injector.worker_faults, *(["coordinator_crash"] if workload.profile.is_shared else [])}
 
     def repeat_action(action, random, max_gap_seconds):
         while not stop.wait(random.uniform(0, max_gap_seconds)):
             action(random)
-            has_all_faults = set(injector.worker_faults) <= {fault.kind for fault in history.faults}
+            has_all_faults = required_faults <= {fault.kind for fault in history.faults}
             if (workload.sort_count >= job_count and has_all_faults) or workload.has_hung:
                 stop.set()
 
@@ -89,6 +92,7 @@ def run_actors(workload, reruns, injector, job_count):
         actors.append((make_fault_action(injector.inject_worker_faults), 2 * fault_thread_count))
         actors.append((make_fault_action(injector.inject_control_faults), 10 * fault_thread_count))
     actors += [(workload.stream_output, 3), (reruns.export_output, 3), (reruns.rerun_feed, 2)]
+    actors += [(merges.merge_feed, 2)] * MERGE_CLIENT_COUNT if merges else []
     with ThreadPoolExecutor(len(actors)) as executor:
         futures = [executor.submit(repeat_action, action, Random(seeds.random()), gap) for action, gap in actors]
         for future in futures:
@@ -116,7 +120,7 @@ def count_events(cluster):
     return Counter(json.loads(line)["event"] for log in logs for line in log.read_text().splitlines())
 
 
-def observe_final_state(workload, reruns):
+def observe_final_state(workload, reruns, merges):
     """Reads and removes every dataset after the faults. The checker reports what a timeout here leaves behind."""
     cluster, history = workload.cluster, workload.history
     for process in cluster.list_processes():
@@ -136,6 +140,8 @@ def observe_final_state(workload, reruns):
     with suppress(AssertionError):
         wait_until(lambda: not reruns.list_export_errors(), "all exports are cleaned up", CLEANUP_TIMEOUT_SECONDS)
     reruns.observe_final_exports()
+    if merges:
+        merges.observe_merged_feeds()
     for name in [source.name for source in INPUTS] + list(OUTPUT_NAMES):
         workload.read_dataset(name)
         workload.remove_dataset(name)
@@ -162,12 +168,14 @@ def record_history(directory, profile, seed, job_count, directed_faults):
             assert workload.load_input(source).exit_code == 0
         faulty_index = seed % WORKER_COUNT
         injector = FaultInjector(cluster, network, history, faulty_index, threading.Event(), profile.disk_bandwidth)
-        sort_with_lost_range(workload, injector)
+        if not profile.is_shared:
+            sort_with_lost_range(workload, injector)
         for kind in directed_faults:
             source = next(source for source in INPUTS if source.name == DIRECTED_FAULTS[kind].input_name)
             sort_with_directed_fault(workload, injector, kind, source, OUTPUT_NAMES[0])
         workload.last_sort_time = get_time()
         reruns = RerunClients(workload)
-        run_actors(workload, reruns, injector, job_count)
-        observe_final_state(workload, reruns)
+        merges = MergeClients(workload) if profile.is_shared else None
+        run_actors(workload, reruns, merges, injector, job_count)
+        observe_final_state(workload, reruns, merges)
     return history
