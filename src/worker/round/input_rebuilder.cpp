@@ -19,9 +19,11 @@ std::size_t choose_piece_bytes(std::uint64_t unit_record_count, std::size_t reco
 }  // namespace
 
 InputRebuilder::InputRebuilder(const storage::StorageContext& context, const InputLayout& input,
-                               const plan::RebuildSettings& settings, const std::stop_token& stop)
+                               const plan::RebuildSettings& settings, const std::atomic<bool>& may_borrow,
+                               const std::stop_token& stop)
     : context_(context),
       input_(input),
+      may_borrow_(may_borrow),
       max_piece_bytes_(settings.piece_bytes),
       output_pool_(std::make_shared<BufferPool>(context.arena, storage::get_rebuild_capacity(settings.piece_bytes),
                                                 settings.output_buffer_count, stop)),
@@ -95,7 +97,7 @@ Buffer InputRebuilder::rebuild_piece(storage::ParitySources& sources, const stor
                                      const std::stop_token& stop) const {
   storage::PieceRebuild rebuild(sources, piece, output_pool_->acquire(stop));
   while (true) {
-    while (!rebuild.start_reads(*column_pool_)) {
+    while (!rebuild.start_reads(*column_pool_) && may_borrow_) {
       // The memory for fetches is usually idle, and before the merge so is that for the output.
       Buffer buffer = context_.arena->try_borrow(storage::get_rebuild_capacity(max_piece_bytes_));
       if (!buffer) break;

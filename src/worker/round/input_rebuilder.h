@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 
@@ -23,7 +24,8 @@ class InputRebuilder {
   // Waits until the arena of `context` has room for the buffers, and borrows more where it can. `input` must outlive
   // the object.
   InputRebuilder(const storage::StorageContext& context, const InputLayout& input,
-                 const plan::RebuildSettings& settings, const std::stop_token& stop);
+                 const plan::RebuildSettings& settings, const std::atomic<bool>& may_borrow,
+                 const std::stop_token& stop);
 
   // The chunk of a share is rebuilt when the caller waits for it. That throws UnavailableError if too many columns are
   // lost. `buffer` needs room for the records.
@@ -45,6 +47,8 @@ class InputRebuilder {
 
   const storage::StorageContext context_;
   const InputLayout& input_;
+  // See Round::has_run_store.
+  const std::atomic<bool>& may_borrow_;
   const std::size_t max_piece_bytes_;
   // Separate pools, so that a piece that has its output never waits for one that has none.
   const std::shared_ptr<BufferPool> output_pool_;

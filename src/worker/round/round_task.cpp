@@ -91,7 +91,8 @@ class RoundTask final : public Task {
     discard_unfinished_output(round_, stop);
     round_.context.peer_memory->resize(round_.settings.peer_heap_bytes, stop);
     if (round_.spec.input_unit_bytes() > 0) {
-      round_.rebuilder.emplace(round_.context.storage, round_.input, round_.settings.rebuild, stop);
+      round_.rebuilder.emplace(round_.context.storage, round_.input, round_.settings.rebuild, round_.has_run_store,
+                               stop);
       rebuild_server_.emplace(round_);
     }
     round_.fetcher.emplace(round_.context.storage, round_.input, round_.rebuilder ? &*round_.rebuilder : nullptr);
