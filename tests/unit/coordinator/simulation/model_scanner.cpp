@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "coordinator/simulation/model_worker.h"
+#include "util/slowness.h"
 
 namespace pipesort::coordinator::simulation {
 namespace {
@@ -52,13 +53,15 @@ void ModelScanner::advance() {
   if (sender_.has_marker() && world.choose_percent(70)) send_marker();
 }
 
-// Estimates are sometimes far off.
+// Estimates are sometimes far off, and follow a slowdown only after their window.
 void ModelScanner::measure_disks() {
   World& world = member_.world;
+  const bool is_merge_slow = member_.worker.is_merge_slow && member_.has_running_merge;
+  slow_merge_seconds_ = is_merge_slow ? slow_merge_seconds_ + kSubstepSeconds : 0;
   std::vector<double> rates;
   for (const std::size_t percentage : member_.disk_percentages) {
     std::size_t estimate = world.choose_percent(20) ? world.choose(200) : percentage;
-    if (!member_.machine.is_scanning()) estimate = member_.worker.is_merge_slow ? 3 : 100;
+    if (!member_.machine.is_scanning()) estimate = slow_merge_seconds_ > kRateWindowSeconds ? 3 : 100;
     rates.push_back(static_cast<double>(estimate) / 100 * kRecordSize / kSubstepSeconds);
   }
   sender_.advance_time(kSubstepSeconds, rates);

@@ -40,6 +40,7 @@ class ModelScanner {
   std::vector<std::list<BufferedRead>> local_reads_;
   std::list<BufferedRead> fetches_;
   std::list<BufferedRead> chunks_;
+  double slow_merge_seconds_ = 0;
   // By receiver.
   std::vector<TaggedRecords> open_pages_;
 };
