@@ -31,10 +31,13 @@ std::vector<std::uint64_t> list_files_without_replica(const pb::Manifest& manife
   return file_ids;
 }
 
+// The result does not own `manifest`. A copy would delay the commit of a large sort by tenths of a second.
+ManifestPointer borrow_manifest(const pb::Manifest& manifest) { return {ManifestPointer(), &manifest}; }
+
 std::vector<std::uint64_t> list_lost_files(const pb::Manifest& manifest, const WorkerMap& workers) {
   std::vector<std::uint64_t> file_ids = list_files_without_replica(manifest);
   if (file_ids.empty()) return {};
-  const storage::ParityIndex index(std::make_shared<pb::Manifest>(manifest));
+  const storage::ParityIndex index(borrow_manifest(manifest));
   const Protection protection(index, workers);
   std::erase_if(file_ids, std::bind_front(&Protection::can_rebuild, &protection));
   return file_ids;
@@ -78,8 +81,8 @@ void PreCommit::rebuild_files() {
   if (list_files_without_replica(result_.manifest).empty()) return encode_parity();
   if (failed_rebuild_count_ == kMaxFailedRebuildCount) return give_up_rebuilding(failure);
   CopyPlan plan =
-      plan_rebuilds(storage::ParityIndex(std::make_shared<pb::Manifest>(result_.manifest)), context_.get_workers(),
-                    avoided_workers_, DrainPolicy::kKeep, std::bind_front(&JobContext::generate_id, &context_));
+      plan_rebuilds(storage::ParityIndex(borrow_manifest(result_.manifest)), context_.get_workers(), avoided_workers_,
+                    DrainPolicy::kKeep, std::bind_front(&JobContext::generate_id, &context_));
   if (!plan.space_shortage.empty()) return give_up_rebuilding(plan.space_shortage);
   if (plan.specs.empty()) return give_up_rebuilding("no worker accepts data");
   try {
@@ -216,7 +219,7 @@ std::string PreCommit::check_protection() {
   const pb::DatasetHeader& header = result_.manifest.header();
   const ManifestPointer replaced = context_.find_replaced_dataset();
   if (!has_parity() && !replaced) return {};
-  tolerance_ = get_tolerance(std::make_shared<pb::Manifest>(result_.manifest), workers);
+  tolerance_ = get_tolerance(borrow_manifest(result_.manifest), workers);
   if (tolerance_ >= get_requested_tolerance(header)) return {};
 
   std::string failure;
