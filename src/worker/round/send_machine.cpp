@@ -185,6 +185,7 @@ exchange::Marker SendMachine::take_marker() {
 }
 
 std::uint64_t SendMachine::get_upcoming_read_bytes(std::size_t disk_index) const {
+  if (completed_step_count_ == 0) return queue_.get_first_read_bytes(disk_index);
   return queue_.get_queued_bytes(disk_index, lead_step_count_ > 0 ? open_step_ + lead_step_count_ + 1 : UINT32_MAX);
 }
 

@@ -75,8 +75,9 @@ class SendMachine {
   bool is_finished() const { return marker_ == exchange::kAllSteps; }
 
   const ChunkQueue& get_queue() const { return queue_; }
-  // Returns the bytes that writes should be placed around. With lead steps that is only the reads in those, because the
-  // disks with the most to read change every few steps.
+  // Returns the bytes that writes should be placed around. Before the merge those are only the first reads, which all
+  // disks should finish together. With lead steps they are only the reads in those, because the disks with the most to
+  // read change every few steps.
   std::uint64_t get_upcoming_read_bytes(std::size_t disk_index) const;
   void fill_progress(pb::RoundProgress& progress) const;
   void fill_result(pb::RoundResult& result) const;
