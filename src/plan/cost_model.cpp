@@ -204,10 +204,11 @@ pb::ExchangeRoute choose_exchange_route(std::span<const pb::NodeHardware> nodes,
   const double direct_seconds =
       request == pb::ExchangeRoute::deferred ? HUGE_VAL : predict_seconds(pb::ExchangeRoute::direct);
   const double deferred_seconds = predict_seconds(pb::ExchangeRoute::deferred);
-  if (request == pb::ExchangeRoute::automatic && lacks_batch_memory(nodes) &&
+  const double one_hop_seconds =
+      lacks_batch_memory(nodes, kMinRereadBatchBytes) ? direct_seconds : std::min(direct_seconds, deferred_seconds);
+  if (request == pb::ExchangeRoute::automatic && lacks_batch_memory(nodes, kExchangeBatchBytes) &&
       predict_seconds(pb::ExchangeRoute::two_hop) <=
-          kMaxTwoHopTimeFactor * std::min(direct_seconds, deferred_seconds) +
-              kCoordinationSecondsPerNode * static_cast<double>(nodes.size())) {
+          kMaxTwoHopTimeFactor * one_hop_seconds + kCoordinationSecondsPerNode * static_cast<double>(nodes.size())) {
     return pb::ExchangeRoute::two_hop;
   }
   return deferred_seconds < direct_seconds ? pb::ExchangeRoute::deferred : pb::ExchangeRoute::direct;

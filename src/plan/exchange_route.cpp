@@ -15,9 +15,9 @@ constexpr std::size_t kMinHostGroupSize = 3;
 
 }  // namespace
 
-bool lacks_batch_memory(std::span<const pb::NodeHardware> nodes) {
+bool lacks_batch_memory(std::span<const pb::NodeHardware> nodes, std::size_t batch_bytes) {
   return nodes.size() >= kMinTwoHopMemberCount && std::ranges::any_of(nodes, [&](const pb::NodeHardware& node) {
-           return nodes.size() * kExchangeBatchBytes / 2 > get_max_held_bytes(get_arena_bytes(node.memory_bytes()));
+           return nodes.size() * batch_bytes / 2 > get_max_held_bytes(get_arena_bytes(node.memory_bytes()));
          });
 }
 

@@ -11,7 +11,7 @@ namespace pipesort::plan {
 
 // Returns whether the connections and batches of a direct exchange would take a large part of some node's memory.
 // journal/two-hop-exchange.md has the measurements.
-bool lacks_batch_memory(std::span<const pb::NodeHardware> nodes);
+bool lacks_batch_memory(std::span<const pb::NodeHardware> nodes, std::size_t batch_bytes);
 
 // Returns the group index of each member of a two-hop exchange, given the host of its address. The members of one host
 // form a group, so that the second hop stays inside it. The members of hosts with fewer than three are pooled. A host

@@ -131,9 +131,15 @@ std::size_t choose_batch_bytes(std::size_t arena_bytes, std::size_t sort_thread_
                     shape.reserve_bytes > 0 ? kExchangeBatchBytes : kMiB, 32 * kMiB);
 }
 
-std::size_t choose_held_page_count(std::size_t queue_count, std::size_t page_bytes, std::size_t arena_bytes) {
-  const std::size_t missing_batch_bytes = kExchangeBatchBytes - std::min(kExchangeBatchBytes, 2 * page_bytes);
-  return std::min(queue_count * missing_batch_bytes / 2, get_max_held_bytes(arena_bytes)) / page_bytes;
+// Pages that are held beside a merge displace records, and delay the end of every step. Such a round therefore accepts
+// smaller frames, unless its memory is so large that full batches do not matter.
+std::size_t choose_held_page_count(std::size_t queue_count, const RoundShape& shape, std::size_t arena_bytes) {
+  const auto get_held_bytes = [&](std::size_t batch_bytes) {
+    return queue_count * subtract_saturating(batch_bytes, 2 * shape.page_bytes) / 2;
+  };
+  const std::size_t max_bytes =
+      shape.may_reread ? std::max(get_held_bytes(kMinRereadBatchBytes), arena_bytes / 256) : SIZE_MAX;
+  return std::min({get_held_bytes(kExchangeBatchBytes), max_bytes, get_max_held_bytes(arena_bytes)}) / shape.page_bytes;
 }
 
 // Returns the room for pages that wait for grants. The more receivers there are, the more of them are slow at any time.
@@ -144,7 +150,7 @@ std::size_t choose_send_queue_bytes(std::size_t request_bytes, std::size_t arena
 
 // Returns the buffers of each disk for reading ahead during the sample, which takes seconds among many members. They
 // take the `idle_bytes` that only the merge needs, and some memory of the run store. The store waits for that memory,
-// so those chunks must fit in the send pages without any receiver, behind the chunks in all other buffers.
+// so those chunks must fit in the send pages without any receiver, behind those in the disks' own buffers.
 std::size_t count_early_buffers(std::size_t disk_count, std::size_t idle_bytes, const RoundShape& shape,
                                 const PipelineSettings& settings) {
   const std::size_t idle_count = idle_bytes / disk_count / storage::get_read_capacity(settings.chunk_bytes);
@@ -152,9 +158,8 @@ std::size_t count_early_buffers(std::size_t disk_count, std::size_t idle_bytes, 
       settings.page_bytes / (shape.record_size + record::kOrdinalSize) * shape.record_size;
   const std::size_t full_page_count =
       subtract_saturating(settings.send_page_count, shape.member_count * settings.partition_thread_count);
-  const std::size_t absorbed_count =
-      subtract_saturating(full_page_count * page_record_bytes / settings.chunk_bytes,
-                          disk_count * settings.chunk_buffers_per_disk + settings.fetch_buffer_count);
+  const std::size_t absorbed_count = subtract_saturating(full_page_count * page_record_bytes / settings.chunk_bytes,
+                                                         disk_count * settings.chunk_buffers_per_disk);
   // The running reads may end at any later time.
   const std::size_t borrowed_count = idle_count >= settings.readers_per_disk ? absorbed_count / disk_count : 0;
   return std::min(idle_count + borrowed_count,
@@ -278,8 +283,8 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   settings.merge_thread_count = choose_thread_count(disks.total_rate, kMergeRate, max_thread_count / 2);
   const bool has_open_pages = settings.page_bytes >= 2 * (shape.record_size + record::kOrdinalSize);
   const std::size_t open_page_count = has_open_pages ? shape.member_count * settings.partition_thread_count : 0;
-  settings.held_page_count = choose_held_page_count(shape.relay ? shape.relay->group_count : shape.member_count,
-                                                    settings.page_bytes, arena_bytes);
+  settings.held_page_count =
+      choose_held_page_count(shape.relay ? shape.relay->group_count : shape.member_count, shape, arena_bytes);
   // With uniform keys the open pages fill at about the same time.
   settings.send_page_count = open_page_count + std::max(open_page_count / 2, settings.held_page_count) +
                              count_pages(choose_send_queue_bytes(settings.request_bytes, arena_bytes, shape));
@@ -287,8 +292,7 @@ PipelineSettings choose_pipeline_settings(const pb::NodeHardware& hardware, cons
   settings.receive_page_count = settings.batch_page_count * (settings.sort_thread_count + 1);
   if (shape.relay) {
     settings.relay_receive_page_count = settings.batch_page_count;
-    settings.relay_held_page_count =
-        choose_held_page_count(shape.relay->group_size, settings.page_bytes, arena_bytes / 4);
+    settings.relay_held_page_count = choose_held_page_count(shape.relay->group_size, shape, arena_bytes / 4);
   }
 
   settings.seek_bytes = static_cast<std::size_t>(disks.seek_bytes);

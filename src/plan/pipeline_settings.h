@@ -14,6 +14,9 @@ namespace pipesort::plan {
 inline constexpr std::size_t kMinWorkerMemoryBytes = 48 * kMiB;
 // A frame of this size amortizes its announcement and grant. A sender holds back half of it for each next hop.
 inline constexpr std::size_t kExchangeBatchBytes = 256 * kKiB;
+// The smallest frame of a round that rereads. A frame costs about 0.25 ms of CPU time on a virtual machine, or 3% of a
+// core for each 10 MB/s at this size.
+inline constexpr std::size_t kMinRereadBatchBytes = 96 * kKiB;
 
 // Returns the part of a process's `memory_bytes` that may hold the records of one job. The rest is for code, stacks,
 // the heap and get_reserve_bytes(). Throws InvalidInputError below kMinWorkerMemoryBytes.

@@ -25,8 +25,8 @@ struct RoutedSort {
 TEST(ExchangeRouteTest, OnlyLargeClustersOfSmallNodesUseTwoHops) {
   EXPECT_EQ(RoutedSort("ledger", 400).choose_route(), ExchangeRoute::deferred);
   EXPECT_EQ(RoutedSort("ledger", 1000).choose_route(), ExchangeRoute::deferred);
-  EXPECT_EQ(RoutedSort("ratio", 100).choose_route(), ExchangeRoute::deferred);
-  EXPECT_EQ(RoutedSort("ratio", 400).choose_route(), ExchangeRoute::two_hop);
+  EXPECT_EQ(RoutedSort("ratio", 400).choose_route(), ExchangeRoute::deferred);
+  EXPECT_EQ(RoutedSort("ratio", 1000).choose_route(), ExchangeRoute::two_hop);
   EXPECT_EQ(RoutedSort("thousand", 1000).choose_route(), ExchangeRoute::two_hop);
 }
 
@@ -45,7 +45,7 @@ TEST(ExchangeRouteTest, RequestOverridesThePlanner) {
 }
 
 TEST(ExchangeRouteTest, PredictionNamesTheRouteAndRetainsMoreWithTwoHops) {
-  RoutedSort sort("ratio", 400);
+  RoutedSort sort("ratio", 1000);
   const pb::Prediction relayed = predict_sort(sort.nodes, sort.shape);
   sort.shape.exchange_route = ExchangeRoute::direct;
   const pb::Prediction direct = predict_sort(sort.nodes, sort.shape);
