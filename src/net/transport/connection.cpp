@@ -196,6 +196,7 @@ bool Connection::advance_handshake() {
     return false;
   }
   request_ = setup_->handshake->get_request();
+  if (request_.service == Service::kExchange) limit_retransmission_timeout(socket_.native_handle());
   if (context_.uplink && context_.uplink->get_rack_id() != setup_->handshake->get_peer_rack_id()) {
     send_route_.uplink = &context_.uplink->get_send_link();
     receive_route_.uplink = &context_.uplink->get_receive_link();

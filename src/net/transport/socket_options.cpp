@@ -21,6 +21,11 @@ constexpr int kMaxUnsentSize = 256 * kKiB;
 constexpr int kKeepaliveIdleSeconds = 600;
 // Ends a channel whose server's kernel acknowledges nothing. An overloaded server process does not cause that.
 constexpr int kChannelAcknowledgementTimeoutMs = 5000;
+// About that of the kernel's defaults.
+constexpr int kDefaultAcknowledgementTimeoutMs = 900'000;
+// TCP_RTO_MAX_MS, which older headers lack, and the lowest value that it accepts.
+constexpr int kTcpRtoMaxMs = 44;
+constexpr int kMaxRetransmissionTimeoutMs = 1000;
 // A few retransmissions are usually the loss probes of an overloaded machine.
 constexpr std::uint32_t kMinPacedRetransmissionCount = 8;
 // Any finite limit turns pacing on. TCP then derives the rate from its window and round-trip time.
@@ -39,6 +44,9 @@ void set_socket_options(int descriptor, bool is_channel_client) {
   set_socket_option(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSize);
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+  // Behind a full queue, a connection with a small window loses several retransmissions in a row. With this, the first
+  // six do not double the wait for the next.
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   if (is_channel_client) {
     set_socket_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, kChannelAcknowledgementTimeoutMs);
   }
@@ -57,6 +65,12 @@ void avoid_bbr(int descriptor) {
   if (has_warned.test_and_set()) return;
   spdlog::warn("bbr_not_replaced error={} advice={}", quote_log_value(describe_errno()),
                quote_log_value("add cubic to net.ipv4.tcp_allowed_congestion_control"));
+}
+
+void limit_retransmission_timeout(int descriptor) {
+  if (setsockopt(descriptor, IPPROTO_TCP, kTcpRtoMaxMs, &kMaxRetransmissionTimeoutMs, sizeof(int)) != 0) return;
+  // The kernel would now give up after 15 short timeouts.
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, kDefaultAcknowledgementTimeoutMs);
 }
 
 bool try_start_pacing(int descriptor) {
