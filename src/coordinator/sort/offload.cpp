@@ -16,7 +16,7 @@ constexpr double kMinLagFraction = 0.025;
 constexpr double kMinBusyFraction = 0.5;
 // Progress is counted in whole requests, so the disk time says little before this part of the merge.
 constexpr double kMinMeasuredFraction = 0.25;
-// An offload grows in steps, because each change costs a commit.
+// An offload changes in steps, because each change costs a message.
 constexpr double kOffloadStepCount = 24;
 // Fewer peers would lag in turn.
 constexpr std::size_t kMinRackPeerCount = 4;
@@ -83,7 +83,8 @@ std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, cons
                       .elapsed_seconds = progress.merge_seconds(),
                       .disk_seconds = progress.merge_disk_seconds(),
                       .reread_fraction = get_fraction(progress.reread_record_count()),
-                      .pending_reread_fraction = get_fraction(progress.pending_reread_record_count())});
+                      .pending_reread_fraction = get_fraction(progress.pending_reread_record_count()),
+                      .is_offloading = plan.offloads().contains(index) && plan.offloads().at(index).fraction() > 0});
     predict_remaining_work(progress, rates, typical_rate, static_cast<double>(range_count * shape.record_size), shape,
                            merges.back());
   }
@@ -101,45 +102,12 @@ std::vector<std::uint32_t> prefer_own_rack(const RoundMembers& members, const Wo
   return indexes.size() >= kMinRackPeerCount ? indexes : peer_indexes;
 }
 
-}  // namespace
-
-std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> members) {
-  const double merge_seconds = find_member_median(members, project_disk_seconds);
-  const double remaining_seconds = find_member_median(members, &MergeProgress::remaining_seconds);
-  const double min_seconds = std::max(kMinLagSeconds, kMinLagFraction * merge_seconds);
-  std::vector<LaggingMember> lagging_members;
-  for (const MergeProgress& member : members) {
-    double lag_seconds = member.remaining_seconds - remaining_seconds;
-    if (!member.has_slow_disk) {
-      if (member.disk_seconds <
-          std::max(kMinMeasuredFraction * merge_seconds, kMinBusyFraction * member.elapsed_seconds))
-        continue;
-      lag_seconds = std::min(lag_seconds, project_disk_seconds(member) - merge_seconds);
-    }
-    if (lag_seconds <= min_seconds) continue;
-    const double step_count = std::ceil(kOffloadStepCount * lag_seconds / member.remaining_output_seconds);
-    lagging_members.push_back({member.member_index, lag_seconds, std::min(1.0, step_count / kOffloadStepCount)});
-  }
-  return lagging_members;
-}
-
-std::vector<LaggingMember> raise_offloads(const RoundMembers& members, const WorkerMap& workers,
-                                          const plan::SortShape& shape, pb::RoundPlan& plan) {
-  if (members.get_phase() != pb::RoundProgress::merge || plan.is_truncated()) return {};
-  const std::vector<MergeProgress> merges = list_merge_progress(members, workers, plan, shape);
-  std::vector<LaggingMember> lagging_members = find_lagging_members(merges);
-  std::erase_if(lagging_members, [&](const LaggingMember& member) {
-    const auto offload = plan.offloads().find(member.member_index);
-    return offload != plan.offloads().end() && offload->second.fraction() >= member.offload_fraction;
-  });
-  if (lagging_members.empty()) return {};
-
+void choose_targets(const RoundMembers& members, const WorkerMap& workers, const plan::SortShape& shape,
+                    std::span<const MergeProgress> merges, std::span<const LaggingMember> lagging_members,
+                    pb::RoundPlan& plan) {
   const std::vector<std::vector<pb::OutputCandidate>> candidates =
       plan_output_candidates(plan, workers, shape.output_replica_count);
   std::size_t rotation = plan.offloads().size() * plan::kMaxReplicaPeerCount;
-  for (const LaggingMember& member : lagging_members) {
-    (*plan.mutable_offloads())[member.member_index].set_fraction(member.offload_fraction);
-  }
   std::vector<std::uint32_t> peer_indexes = list_receiver_indexes(plan);
   const double max_seconds = (1 + kMinLagFraction) * find_member_median(merges, &MergeProgress::remaining_seconds);
   for (const MergeProgress& merge : merges) {
@@ -157,7 +125,54 @@ std::vector<LaggingMember> raise_offloads(const RoundMembers& members, const Wor
       *offload.add_candidates() = target[rotation / target_indexes.size() % target.size()];
     }
   }
+}
+
+}  // namespace
+
+std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> members) {
+  const double merge_seconds = find_member_median(members, project_disk_seconds);
+  const double remaining_seconds = find_member_median(members, &MergeProgress::remaining_seconds);
+  const double min_seconds = std::max(kMinLagSeconds, kMinLagFraction * merge_seconds);
+  std::vector<LaggingMember> lagging_members;
+  for (const MergeProgress& member : members) {
+    double lag_seconds = member.remaining_seconds - remaining_seconds;
+    if (!member.has_slow_disk && !member.is_offloading) {
+      if (member.disk_seconds <
+          std::max(kMinMeasuredFraction * merge_seconds, kMinBusyFraction * member.elapsed_seconds))
+        continue;
+      lag_seconds = std::min(lag_seconds, project_disk_seconds(member) - merge_seconds);
+    }
+    if (lag_seconds <= min_seconds && !member.is_offloading) continue;
+    const double fraction = lag_seconds > 0 ? std::min(1.0, lag_seconds / member.remaining_output_seconds) : 0;
+    lagging_members.push_back(
+        {member.member_index, lag_seconds, std::round(kOffloadStepCount * fraction) / kOffloadStepCount});
+  }
   return lagging_members;
+}
+
+std::vector<LaggingMember> OffloadController::adjust_offloads(const RoundMembers& members, const WorkerMap& workers,
+                                                              const plan::SortShape& shape, double seconds,
+                                                              pb::RoundPlan& plan) {
+  if (members.get_phase() != pb::RoundProgress::merge || plan.is_truncated()) return {};
+  const std::vector<MergeProgress> merges = list_merge_progress(members, workers, plan, shape);
+  // Among a thousand disks, one is nearly always slow for a moment.
+  const double min_lasting_seconds = kMinLagFraction * find_member_median(merges, &MergeProgress::remaining_seconds);
+  std::map<std::uint32_t, double> previous_starts = std::exchange(lag_start_seconds_, {});
+  std::vector<LaggingMember> changed_members;
+  std::vector<LaggingMember> members_without_targets;
+  for (LaggingMember& member : find_lagging_members(merges)) {
+    const double start_seconds = previous_starts.try_emplace(member.member_index, seconds).first->second;
+    lag_start_seconds_[member.member_index] = start_seconds;
+    if (seconds - start_seconds < min_lasting_seconds) continue;
+    member.is_new = !plan.offloads().contains(member.member_index);
+    pb::Offload& offload = (*plan.mutable_offloads())[member.member_index];
+    if (offload.fraction() == member.offload_fraction) continue;
+    offload.set_fraction(member.offload_fraction);
+    changed_members.push_back(member);
+    if (offload.candidates().empty()) members_without_targets.push_back(member);
+  }
+  if (!members_without_targets.empty()) choose_targets(members, workers, shape, merges, members_without_targets, plan);
+  return changed_members;
 }
 
 }  // namespace pipesort::coordinator

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,7 @@ struct MergeProgress {
   double remaining_seconds = 0;
   double remaining_output_seconds = 0;
   bool has_slow_disk = false;
+  bool is_offloading = false;
 };
 
 struct LaggingMember {
@@ -33,14 +35,25 @@ struct LaggingMember {
   double lag_seconds = 0;
   // The part of its remaining output that it has to offload to make up for that.
   double offload_fraction = 0;
+  // Set by OffloadController: the member has had no offload in this round before.
+  bool is_new = false;
 };
 
 // Returns the members that their disks limit, and for which the current rates predict a significant lag. Unless a
 // member has a slow disk, the disk time that it has needed so far must predict the lag too.
+// A member that is offloading is always returned, with what it still needs, which may be nothing.
 std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> members);
 
-// Adds or raises the offload in `plan` of each lagging member that needs more, and returns those members.
-std::vector<LaggingMember> raise_offloads(const RoundMembers& members, const WorkerMap& workers,
-                                          const plan::SortShape& shape, pb::RoundPlan& plan);
+// Keeps the offloads of a round's plan in step with the members' lags.
+class OffloadController {
+ public:
+  // Call it on each tick. Returns the members whose offload has changed.
+  std::vector<LaggingMember> adjust_offloads(const RoundMembers& members, const WorkerMap& workers,
+                                             const plan::SortShape& shape, double seconds, pb::RoundPlan& plan);
+
+ private:
+  // By member index: since when it has lagged without interruption.
+  std::map<std::uint32_t, double> lag_start_seconds_;
+};
 
 }  // namespace pipesort::coordinator

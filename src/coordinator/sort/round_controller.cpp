@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/sort/offload.h"
 #include "coordinator/sort/round_spec.h"
 #include "plan/cost_model.h"
 
@@ -136,19 +135,16 @@ void RoundController::advise_members() {
 void RoundController::offload_output() {
   // Consumers expect such a partition on one worker.
   if (parameters_.partition_control.is_active()) return;
-  const google::protobuf::Map<std::uint32_t, pb::Offload> previous_offloads = plan_.offloads();
-  const std::vector<LaggingMember> lagging_members =
-      raise_offloads(members_, context_.get_workers(), parameters_.shape, plan_);
-  if (lagging_members.empty()) return;
-  for (const LaggingMember& member : lagging_members) {
-    if (previous_offloads.contains(member.member_index)) continue;
+  // An offload affects only the speed, so its changes are not committed.
+  for (const LaggingMember& member : offload_controller_.adjust_offloads(
+           members_, context_.get_workers(), parameters_.shape, context_.get_seconds(), plan_)) {
+    tasks_.send_update(member.member_index);
+    if (!member.is_new) continue;
     context_.add_event(
         "output_offloaded",
         fmt::format("worker {} needs {:.1f} s more disk time than the median, so it may write to its peers' disks",
                     members_.get_name(member.member_index), member.lag_seconds));
   }
-  context_.commit_progress(progress_);
-  for (const LaggingMember& member : lagging_members) tasks_.send_update(member.member_index);
 }
 
 void RoundController::remove_faulty_members() {

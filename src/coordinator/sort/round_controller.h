@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "coordinator/sort/fault_detector.h"
+#include "coordinator/sort/offload.h"
 #include "coordinator/sort/range_selector.h"
 #include "coordinator/sort/round_parity.h"
 #include "coordinator/sort/round_tasks.h"
@@ -62,6 +63,7 @@ class RoundController {
   RangeSelector range_selector_;
   FaultDetector fault_detector_;
   RoundParity parity_;
+  OffloadController offload_controller_;
   bool is_aborted_ = false;
   bool is_suspended_ = false;
   bool needs_direct_exchange_ = false;

@@ -71,6 +71,12 @@ TEST(OffloadTest, OffloadMakesUpForTheLag) {
   EXPECT_DOUBLE_EQ(get_fraction(0.1), 1);
 }
 
+TEST(OffloadTest, OffloadEndsWhenTheDiskRecovers) {
+  std::vector<MergeProgress> members = make_merges(10, {{0.25, 10}, {0.25, 10}, {0.25, 10}});
+  members[0].is_offloading = true;
+  EXPECT_THAT(find_lagging_members(members), ElementsAre(testing::Field(&LaggingMember::offload_fraction, 0)));
+}
+
 TEST(OffloadTest, MemberWhoseCutsLieLowerDoesNotLag) {
   std::vector<MergeProgress> members = make_merges(19, {{0.3, 17}, {0.4, 19}, {0.4, 19}});
   for (MergeProgress& member : members) member.reread_fraction = 0.55;

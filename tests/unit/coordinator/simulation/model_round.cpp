@@ -23,8 +23,7 @@ void ModelRound::update(const pb::RoundUpdate& update) {
       (std::ranges::equal(previous.ranges(), update.ranges(), {}, &pb::KeyRange::upper, &pb::KeyRange::upper) &&
        previous.reread().step_count() == update.reread().step_count());
   if (!keeps_ranges || !is_prefix(previous.lost_member_indexes(), update.lost_member_indexes()) ||
-      (previous.is_truncated() && !update.is_truncated()) ||
-      previous.offload().fraction() > update.offload().fraction()) {
+      (previous.is_truncated() && !update.is_truncated())) {
     throw InvariantViolation("an update contradicts an earlier one");
   }
   if (update.has_parity_groups()) member_.parity_groups = update.parity_groups();
