@@ -195,7 +195,8 @@ def draw_night(seed: int, profile: Profile, node_count: int) -> list[Fault]:
     first_disk, second_disk = (
         {"worker": worker, "disk": generator.randrange(profile.disk_count)} for worker in slow_workers
     )
-    merge_seconds = round(generator.uniform(0.3, 0.6) * profile.compute_two_pass_seconds())
+    # The slow parts prolong the first pass to as much as half of T2.
+    merge_seconds = round(generator.uniform(0.55, 0.75) * profile.compute_two_pass_seconds())
     return [
         Fault("spread-disks", {"percent": 15}, 0),
         Fault("kill", {"worker": dead_worker}, 0),

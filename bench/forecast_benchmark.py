@@ -15,19 +15,16 @@ import tempfile
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import replace
 from pathlib import Path
 
 import sort_benchmark
 from benchmark_cluster import Client, Document
-from profiles import MIB, PROFILES, Profile
+from profiles import PROFILES, scale_profile
 
 MAX_ERROR = 0.1
 WARM_UP_FRACTION = 0.1
 SETTLING_SECONDS = 15
 POLL_SECONDS = 1
-# The process and the pools of the pipeline, which do not shrink with the data.
-FIXED_MEMORY_BYTES = 45 * MIB
 
 REPLICATED = "ratio --input-replicas 2"
 PARITY = "ratio --input-parity --parity"
@@ -80,19 +77,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, help="parent of the clusters' directories")
     parser.add_argument("--trace-directory", type=Path, help="receives the samples and final status of each scenario")
     return parser.parse_args()
-
-
-def scale_profile(profile: Profile, input_bytes: float) -> Profile:
-    """Keeps the profile's times, and its ratio of data to the memory that retains records."""
-    factor = input_bytes / profile.input_bytes
-    memory_bytes = FIXED_MEMORY_BYTES + int(factor * (profile.memory_bytes - FIXED_MEMORY_BYTES))
-    return replace(
-        profile,
-        input_bytes=input_bytes,
-        memory_bytes=memory_bytes,
-        disk_rate=factor * profile.disk_rate,
-        link_rate=factor * profile.link_rate,
-    )
 
 
 def poll_sort(binary: Path, directory: Path, run: Future[Document]) -> list[Document]:

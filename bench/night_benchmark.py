@@ -3,7 +3,8 @@
 
 A night has 8 racks whose uplinks carry a third of their links, disk rates spread over +-15%, one disk 3 times slower,
 one that turns 10 times slower in the merge, one link at a tenth, and one machine that is down since the import. The
-input is `heavy-keys`, loaded by `import --parity`. The sort has default settings, and its output is verified.
+input is `heavy-keys`, loaded by `import --parity`, and has been repaired since that machine went down. The sort has
+default settings, and its output is verified.
 
 A version without racks gets neither uplinks nor the slow link, and generates its input with parity.
 Prints one line of JSON for each night, and then the median and the worst time of each binary. Exits with 1 if a night
@@ -17,25 +18,24 @@ import random
 import statistics
 import sys
 import tempfile
-import time
+from dataclasses import replace
 from pathlib import Path
 
 from benchmark_cluster import Client, Document, LocalCluster
 from faults import Fault, FaultInjector, draw_night
-from profiles import PROFILES, RECORD_SIZE, Profile
-from sort_benchmark import apply_overrides, run_with_faults, summarize
+from import_files import GLOB, plan_inputs, write_inputs
+from profiles import PROFILES, RECORD_SIZE, Profile, scale_profile
+from sort_benchmark import inject_early_faults, run_with_faults, summarize
 
 RACK_COUNT = 8
 OVERSUBSCRIPTION = 3
-POLL_SECONDS = 0.5
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--profile", choices=PROFILES, default="ratio")
-    parser.add_argument("--nodes", type=int, default=32)
-    for name in ("input", "memory", "disk", "link"):
-        parser.add_argument(f"--{name}-mb", type=float, help="as in sort_benchmark.py")
+    parser.add_argument("--nodes", type=int, default=64)
+    parser.add_argument("--input-mb", type=float, default=105, help="scales the profile's sizes and rates to this")
     parser.add_argument("--seed", type=int, default=1, help="of the first night")
     parser.add_argument("--nights", type=int, default=1, help="number of consecutive seeds")
     parser.add_argument("--destroy", action="store_true", help="another machine is destroyed in the merge")
@@ -53,62 +53,64 @@ def draw_faults(seed: int, profile: Profile, arguments: argparse.Namespace) -> l
         generator = random.Random(f"destroy-{seed}")
         faulty_workers = {fault.parameters.get("worker") for fault in faults}
         worker = generator.choice([index for index in range(arguments.nodes) if index not in faulty_workers])
-        seconds = round(generator.uniform(0.6, 0.8) * profile.compute_two_pass_seconds())
+        seconds = round(generator.uniform(0.6, 0.85) * profile.compute_two_pass_seconds())
         faults.append(Fault("destroy", {"worker": worker}, seconds))
     return [fault for fault in faults if fault.name not in arguments.without]
 
 
-def import_generated_files(cluster: LocalCluster, generate_options: list[object]) -> None:
-    """The data files of a dataset hold raw records, so they serve as the user's files."""
-    cluster.run("generate", "source", *generate_options, "--replicas", 1)
-    links = {
-        path: disk / "import" / path.name
-        for disks in cluster.list_disks()
-        for disk in disks
-        for path in disk.rglob("*.dat")
-    }
-    for path, link in links.items():
-        link.hardlink_to(path)
-    cluster.run("rm", "source")
-    while any(path.exists() for path in links):
-        time.sleep(POLL_SECONDS)
-    cluster.run("import", "input", "--glob", "*.dat", "--parity", "--expect-files", len(links))
-    for link in links.values():
-        link.unlink()
+def format_uplink_rate(profile: Profile, node_count: int) -> str:
+    return f"{profile.link_rate * node_count / RACK_COUNT / OVERSUBSCRIPTION:.0f}B/s"
+
+
+def set_rates(cluster: LocalCluster, profile: Profile, has_racks: bool) -> None:
+    """Only the sort runs at the profile's rates. Rates of zero remove the limits."""
+    node_count = len(cluster.list_disks())
+    cluster.set_all_disk_rates(profile.disk_rate)
+    for worker_index in range(node_count):
+        cluster.set_link(worker_index, profile.link_rate)
+    for rack_index in range(RACK_COUNT if has_racks else 0):
+        options = ["--rack", rack_index, "--uplink-bandwidth", format_uplink_rate(profile, node_count)]
+        cluster.run("cluster", "throttle", "--directory", cluster.directory, *options)
 
 
 def run_night(binary: Path, seed: int, profile: Profile, arguments: argparse.Namespace) -> Document:
     """Returns the status of the sort."""
     supports_racks = "--racks" in Client(binary, Path()).run("cluster", "start", "--help")
+    has_racks = supports_racks and "racks" not in arguments.without
     faults = [fault for fault in draw_faults(seed, profile, arguments) if supports_racks or fault.name != "slow-link"]
+    kills = [fault for fault in faults if fault.name == "kill"]
     options: list[object] = ["--nodes", arguments.nodes, "--tls", "--threads", 1]
-    if supports_racks and "racks" not in arguments.without:
-        uplink_rate = profile.link_rate * arguments.nodes / RACK_COUNT / OVERSUBSCRIPTION
-        options += ["--racks", RACK_COUNT, "--uplink-bandwidth", f"{uplink_rate:.0f}B/s"]
-    record_count = int(profile.input_bytes * arguments.nodes) // RECORD_SIZE
-    generate_options = ["--records", record_count, "--distribution", arguments.distribution, "--seed", seed]
+    if has_racks:
+        options += ["--racks", RACK_COUNT, "--uplink-bandwidth", format_uplink_rate(profile, arguments.nodes)]
+    unthrottled = replace(profile, disk_rate=0, link_rate=0)
 
     cluster = LocalCluster(binary, Path(tempfile.mkdtemp(prefix="pipesort-night-", dir=arguments.directory)))
     cluster.start_with_profile(profile, *options)
     try:
-        cluster.set_all_disk_rates(0)
+        set_rates(cluster, unthrottled, has_racks)
         if supports_racks:
-            import_generated_files(cluster, generate_options)
+            write_inputs(plan_inputs(cluster, profile.input_bytes, seed))
+            cluster.run("import", "input", "--parity", "--glob", GLOB)
+            write_inputs(plan_inputs(cluster, 0, seed))
         else:
-            cluster.run("generate", "input", *generate_options, "--parity")
-        cluster.set_all_disk_rates(profile.disk_rate)
+            shape = ["--records", int(profile.input_bytes * arguments.nodes) // RECORD_SIZE, "--parity"]
+            cluster.run("generate", "input", *shape, "--distribution", arguments.distribution, "--seed", seed)
         injector = FaultInjector(cluster, profile, arguments.nodes, seed)
-        status = run_with_faults(injector, faults, ["sort", "input", "output", "--json"])
-        cluster.set_all_disk_rates(0)
+        inject_early_faults(injector, kills)
+        cluster.run("repair")
+        set_rates(cluster, profile, has_racks)
+        later_faults = [fault for fault in faults if fault not in kills]
+        status = run_with_faults(injector, later_faults, ["sort", "input", "output", "--json"])
+        set_rates(cluster, unthrottled, has_racks)
         cluster.run("verify", "output", "--input", "input")
-        return status
+        return {**status, "faults": [str(fault) for fault in faults]}
     finally:
         cluster.destroy()
 
 
 def main() -> None:
     arguments = parse_arguments()
-    profile = apply_overrides(PROFILES[arguments.profile], arguments)
+    profile = scale_profile(PROFILES[arguments.profile], arguments.input_mb * 1e6)
     binaries = arguments.binary or [Path(__file__).resolve().parents[1] / "build" / "pipesort"]
     times: dict[Path, list[float]] = {binary: [] for binary in binaries}
     for seed in range(arguments.seed, arguments.seed + arguments.nights):

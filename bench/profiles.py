@@ -1,11 +1,13 @@
 """The named hardware profiles, and lower bounds that do not depend on the product's planner."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 RECORD_SIZE = 100
 ORDINAL_SIZE = 6
 MIB = 1 << 20
 SEEK_SECONDS = 0.008
+# The process and the pools of the pipeline, which do not shrink with the data.
+FIXED_MEMORY_BYTES = 45 * MIB
 
 
 @dataclass(frozen=True)
@@ -36,6 +38,19 @@ class Profile:
         """Returns the time to read a file of that multiple of input_bytes, and then to merge into one output copy."""
         merge_bytes = self.input_bytes + max(0.0, self.input_bytes - self.memory_bytes)
         return (file_to_input_ratio * self.input_bytes + merge_bytes / self.disk_count) / self.disk_rate
+
+
+def scale_profile(profile: Profile, input_bytes: float) -> Profile:
+    """Keeps the profile's times, and its ratio of data to the memory that retains records."""
+    factor = input_bytes / profile.input_bytes
+    memory_bytes = FIXED_MEMORY_BYTES + int(factor * (profile.memory_bytes - FIXED_MEMORY_BYTES))
+    return replace(
+        profile,
+        input_bytes=input_bytes,
+        memory_bytes=memory_bytes,
+        disk_rate=factor * profile.disk_rate,
+        link_rate=factor * profile.link_rate,
+    )
 
 
 PROFILES = {

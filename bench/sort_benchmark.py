@@ -123,18 +123,23 @@ def verify_output(client: Client, arguments: argparse.Namespace) -> None:
     client.run("verify", "output", *(f"--input={name}" for name in list_inputs(arguments)))
 
 
+def inject_early_faults(injector: FaultInjector, faults: list[Fault]) -> None:
+    """Returns when the workers have reloaded their emulation, and the coordinator has noticed the killed ones."""
+    for fault in faults:
+        injector.inject_fault(fault)
+    time.sleep(EMULATION_RELOAD_SECONDS)
+    killed_count = sum(fault.name == "kill" for fault in faults)
+    while sum(node["state"] == "down" for node in injector.cluster.run_json("nodes")["nodes"]) < killed_count:
+        time.sleep(EMULATION_RELOAD_SECONDS)
+
+
 def run_with_faults(
     injector: FaultInjector, faults: list[Fault], command: list[str], calibrates: bool = False
 ) -> Document:
     """Returns the status of the sort `command`. If it `calibrates`, the planner knows the faults that precede it."""
     cluster = injector.cluster
     has_ended = threading.Event()
-    if early_faults := [fault for fault in faults if not fault.seconds]:
-        injector.inject_on_schedule(early_faults, has_ended)
-        time.sleep(EMULATION_RELOAD_SECONDS)
-    killed_count = sum(fault.name == "kill" for fault in early_faults)
-    while sum(node["state"] == "down" for node in cluster.run_json("nodes")["nodes"]) < killed_count:
-        time.sleep(EMULATION_RELOAD_SECONDS)
+    inject_early_faults(injector, [fault for fault in faults if not fault.seconds])
     if calibrates:
         cluster.run("calibrate")
     prediction = json.loads(cluster.run(*command, "--dry-run"))
