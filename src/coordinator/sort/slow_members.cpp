@@ -59,9 +59,15 @@ std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remo
 }
 
 bool SlowMemberDetector::is_congested(std::uint32_t index) const {
-  if (!is_suspect(index)) return false;
-  const pb::Slowness& slowness = suspects_.at(index).slowness;
-  return slowness.part() == pb::Slowness::cpu || get_pace(slowness) >= kMinCongestedPace;
+  const pb::Slowness* slowness = find_slowness(index);
+  return slowness != nullptr && (slowness->part() == pb::Slowness::cpu || get_pace(*slowness) >= kMinCongestedPace);
+}
+
+const pb::Slowness* SlowMemberDetector::find_slowness(std::uint32_t index) const {
+  const auto worker = context_.get_workers().find(members_.get_name(index));
+  if (worker != context_.get_workers().end() && worker->second.slowness) return &worker->second.slowness.value();
+  const auto suspect = suspects_.find(index);
+  return suspect != suspects_.end() ? &suspect->second.slowness : nullptr;
 }
 
 void SlowMemberDetector::update_suspects(double elapsed_seconds) {

@@ -22,8 +22,8 @@ class SlowMemberDetector {
   // should leave the round, and records that in `progress`.
   std::map<std::uint32_t, pb::Slowness> choose_members_to_remove();
 
-  // Returns whether the member or its rack has recently been slow.
-  bool is_suspect(std::uint32_t index) const { return suspects_.contains(index); }
+  // Returns whether the member is marked as slow, or it or its rack has recently been slow.
+  bool is_suspect(std::uint32_t index) const { return find_slowness(index) != nullptr; }
   // Returns whether it is a suspect that still moves data, so that a silent connection is no sign of a partition.
   bool is_congested(std::uint32_t index) const;
 
@@ -35,6 +35,8 @@ class SlowMemberDetector {
     double slow_seconds = 0;
   };
 
+  // Returns null unless the member is a suspect.
+  const pb::Slowness* find_slowness(std::uint32_t index) const;
   void update_suspects(double elapsed_seconds);
   double get_scanned_fraction() const;
   bool is_removal_faster(std::uint32_t index, const pb::Slowness& slowness) const;

@@ -196,7 +196,9 @@ bool Connection::advance_handshake() {
     return false;
   }
   request_ = setup_->handshake->get_request();
-  if (request_.service == Service::kExchange) limit_retransmission_timeout(socket_.native_handle());
+  if (request_.service == Service::kExchange || request_.service == Service::kChannel) {
+    limit_retransmission_timeout(socket_.native_handle(), request_.service == Service::kChannel);
+  }
   if (context_.uplink && context_.uplink->get_rack_id() != setup_->handshake->get_peer_rack_id()) {
     send_route_.uplink = &context_.uplink->get_send_link();
     receive_route_.uplink = &context_.uplink->get_receive_link();

@@ -67,10 +67,11 @@ void avoid_bbr(int descriptor) {
                quote_log_value("add cubic to net.ipv4.tcp_allowed_congestion_control"));
 }
 
-void limit_retransmission_timeout(int descriptor) {
+void limit_retransmission_timeout(int descriptor, bool is_channel) {
   if (setsockopt(descriptor, IPPROTO_TCP, kTcpRtoMaxMs, &kMaxRetransmissionTimeoutMs, sizeof(int)) != 0) return;
-  // The kernel would now give up after 15 short timeouts.
-  set_socket_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, kDefaultAcknowledgementTimeoutMs);
+  // The kernel now gives up after 15 short timeouts. A channel is simply opened again, but an exchange would lose
+  // pages.
+  if (!is_channel) set_socket_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, kDefaultAcknowledgementTimeoutMs);
 }
 
 bool try_start_pacing(int descriptor) {
