@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures what the nightly sort, lookups, small sorts and repair cost each other, and checks every answer.
 
-It uses the running cluster in DIRECTORY, of `cluster start` or start_host.py, and prints one line of JSON for each STEP:
+It uses the running cluster in DIRECTORY, of `cluster start` or start_host.py, and prints a line of JSON per STEP:
   load           creates the input of the nightly sort, with parity, and the datasets of the side load
   alone          runs the nightly sort
   side-load      runs it beside one lookup per second, and one 1 MB sort every 10 s
@@ -166,14 +166,15 @@ class Benchmark:
         self.cluster.wait_for_workers(arguments.nodes)
         injector = FaultInjector(self.cluster, self.profile, arguments.nodes, arguments.seed)
         stop = threading.Event()
+        faults = resolve_faults(arguments.fault, arguments.nodes)
         with ThreadPoolExecutor() as executor:
-            faults = executor.submit(injector.inject_on_schedule, resolve_faults(arguments.fault, arguments.nodes), stop)
+            injection = executor.submit(injector.inject_on_schedule, faults, stop)
             try:
                 for step in arguments.steps:
                     print(json.dumps({"step": step, **STEPS[step](self)}), flush=True)
             finally:
                 stop.set()
-        faults.result()
+        injection.result()
 
 
 STEPS: dict[str, Callable[[Benchmark], Document]] = {
