@@ -45,7 +45,7 @@ void partition_records(benchmark::State& state) {
     if (pool->get_free_count() == 0) sent_pages.pop_front();
     return pool->acquire();
   };
-  Partitioner partitioner(table.get_range_count(), acquire_page,
+  Partitioner partitioner(state.range(1), acquire_page,
                           [&](std::uint32_t /*range_index*/, Buffer page) { sent_pages.push_back(std::move(page)); });
   record::Tally tally;
   for ([[maybe_unused]] auto iteration : state) partitioner.add_records(table, records, 0, &tally);
