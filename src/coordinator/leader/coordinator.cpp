@@ -192,7 +192,9 @@ pb::Prediction Coordinator::predict_sort(const pb::SortRequest& request) const {
   state_->queue.check_names(job_request);
   const auto get_manifest = [&](const std::string& name) { return cluster.datasets.get_by_name(name)->get_manifest(); };
   const SortParameters parameters = resolve_sort_parameters(request, get_manifest, cluster.membership.get_workers());
-  return check_and_predict_sort(parameters, cluster.membership.get_workers(), cluster.space);
+  const WorkerMap& workers = cluster.membership.get_workers();
+  return check_and_predict_sort(parameters, workers,
+                                state_->queue.has_budget_holder() ? SpaceLedger(workers) : cluster.space);
 }
 
 pb::PutAllocation Coordinator::allocate_put_files(const std::string& job_id, const pb::PutAllocationRequest& request) {

@@ -26,6 +26,10 @@ class JobQueue {
   void check_names(const pb::JobRequest& request) const;
 
   bool is_full() const { return jobs_.size() >= kMaxJobCount; }
+  // Whether a job that fits only without the reservations of others would wait for them.
+  bool has_budget_holder() const {
+    return std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second->has_budget(); });
+  }
   // Returns null unless the job is unfinished.
   JobRunner* find_job(const std::string& job_id) const;
   const std::map<std::string, std::unique_ptr<JobRunner>>& get_jobs() const { return jobs_; }

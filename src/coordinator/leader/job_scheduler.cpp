@@ -1,7 +1,6 @@
 #include "coordinator/leader/job_scheduler.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "coordinator/core/names.h"
 #include "util/numeric.h"
@@ -46,25 +45,25 @@ JobScheduler::JobScheduler(std::vector<JobRunner*> jobs, std::size_t reserve_byt
   sort_by_rank();
 }
 
-// A job inherits the rank of those that wait for its output. Data is at risk until a repair has run, so that comes
+// Data is at risk until a repair has run, so that comes
 // first, unless a job has preempted for its deadline.
 void JobScheduler::sort_by_rank() {
   const bool has_urgent_job = std::ranges::any_of(jobs_, &JobRunner::is_urgent);
-  std::map<const JobRunner*, std::int64_t> ranks;
-  std::map<std::string, std::int64_t> waiting_ranks_by_name;
+  std::map<std::string, std::int32_t> waiting_ranks_by_name;
   for (auto job = jobs_.rbegin(); job != jobs_.rend(); ++job) {
     const pb::JobRequest& request = (*job)->get_request();
-    std::int64_t& rank = ranks[*job] = request.priority();
-    if (request.has_repair() && !request.repair().scrub() && !has_urgent_job)
-      rank = std::numeric_limits<std::int64_t>::max();
+    std::int32_t& rank = ranks_[*job] = request.priority();
     const auto waiting = waiting_ranks_by_name.find(get_request_names(request).output);
     if (waiting != waiting_ranks_by_name.end()) rank = std::max(rank, waiting->second);
     for (const std::string& name : (*job)->get_record().pending_names()) {
-      std::int64_t& waiting_rank = waiting_ranks_by_name.try_emplace(name, rank).first->second;
+      std::int32_t& waiting_rank = waiting_ranks_by_name.try_emplace(name, rank).first->second;
       waiting_rank = std::max(waiting_rank, rank);
     }
   }
-  std::ranges::stable_sort(jobs_, std::greater(), [&](const JobRunner* job) { return ranks.at(job); });
+  std::ranges::stable_sort(jobs_, std::greater(), [&](const JobRunner* job) {
+    const pb::JobRequest& request = job->get_request();
+    return std::pair(request.has_repair() && !request.repair().scrub() && !has_urgent_job, ranks_.at(job));
+  });
 }
 
 bool JobScheduler::is_eligible(const JobRunner& job) const {
@@ -142,8 +141,7 @@ JobRunner* JobScheduler::choose_victim(const JobRunner& job) const {
     const bool makes_room =
         demand_bytes ? free_bytes < *demand_bytes && *demand_bytes <= free_bytes + other->get_budget().reserve_bytes()
                      : other->has_main_pool();
-    if (makes_room && other->get_request().priority() < (victim != nullptr ? *victim : job).get_request().priority())
-      victim = other;
+    if (makes_room && ranks_.at(other) < ranks_.at(victim != nullptr ? victim : &job)) victim = other;
   }
   return victim;
 }

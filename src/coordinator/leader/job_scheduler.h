@@ -28,7 +28,7 @@ class JobScheduler {
   void sort_by_rank();
   bool is_eligible(const JobRunner& job) const;
   std::optional<pb::MemoryBudget> find_free_budget(const JobRunner& job, std::optional<std::size_t> demand_bytes) const;
-  // Returns a job of lower priority without which `job` could run, or null.
+  // Returns a job of lower rank without which `job` could run, or null.
   JobRunner* choose_victim(const JobRunner& job) const;
   bool preempt_for_deadline();
   std::size_t get_free_reserve_bytes() const;
@@ -36,6 +36,8 @@ class JobScheduler {
 
   // In the order in which they get budgets.
   std::vector<JobRunner*> jobs_;
+  // The highest priority among each job and those that wait for its output.
+  std::map<const JobRunner*, std::int32_t> ranks_;
   const std::size_t reserve_bytes_;
   // A job that is earlier in the order waits for this pool.
   bool is_main_blocked_ = false;

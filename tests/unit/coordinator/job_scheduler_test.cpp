@@ -100,6 +100,7 @@ TEST_F(JobSchedulerTest, JobWaitsForTheSpaceOfASortThatANewLeaderHasResumed) {
   cluster_.run_for(2);
   start_sort_until(pb::RoundProgress::exchange);
   fail_over();
+  EXPECT_GT(get_leader().predict_sort(make_sort_request("", "small", "other").sort()).seconds(), 0);
   EXPECT_EQ(submit_sort("other", "small").state(), pb::JobStatus::queued);
   expect_success("sort");
   expect_success("other");
@@ -113,8 +114,10 @@ TEST_F(JobSchedulerTest, WriterInheritsThePriorityOfAJobThatWaitsForItsOutput) {
   merge.mutable_sort()->set_replace(true);
   get_leader().submit_job(merge);
   submit_sort("nightly", "history", 2);
+  cluster_.run_until("the merge runs", [this] { return get_state("merge") == pb::JobStatus::running; });
+  submit_sort("late", "input", 1, /*deadline_seconds=*/0.1);
   expect_success("nightly");
-  EXPECT_EQ(get_state("merge"), pb::JobStatus::succeeded);
+  expect_success("merge");
   EXPECT_FALSE(get_leader().is_job_finished("unrelated"));
 }
 
