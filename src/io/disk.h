@@ -49,8 +49,7 @@ class Disk {
   DiskFuture submit(DiskRequest request);
 
   // Queues File::sync() of a file or directory. It covers only the writes that have completed before this call.
-  DiskFuture submit_sync(std::shared_ptr<File> file, StallPolicy stall_policy = StallPolicy::kWait,
-                         SyncSite site = SyncSite::get_caller());
+  DiskFuture submit_sync(std::shared_ptr<File> file, StallPolicy stall_policy, SyncSite site = SyncSite::get_caller());
 
   // Blocking calls, which throw the request's error or CancelledError. Both transfer buffer.size() rounded up to
   // kIoAlignment, and return the buffer. read() shrinks it if the file ends earlier; write() pads with zeros.
