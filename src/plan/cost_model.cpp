@@ -18,6 +18,8 @@ namespace {
 // A step that waits for all workers and for one catalog transaction.
 constexpr double kCoordinationSeconds = 0.03;
 constexpr double kCoordinationSecondsPerNode = 0.001;
+// The markers of one step of rereading. They make it a loss for a sort that takes a fraction of a second.
+constexpr double kMarkerSeconds = 0.005;
 // The model does not know what the small frames of a direct exchange without batches cost.
 constexpr double kMaxTwoHopTimeFactor = 1.02;
 // The largest range relative to its planned size.
@@ -118,6 +120,7 @@ RoundPrediction predict_round(std::span<const pb::NodeHardware> hardware, const 
     round.work = work;
     round.spill = nodes[index].estimate_spill(work.exchange.spill * range_sizes[index]);
   }
+  round.merge.seconds += kMarkerSeconds * schedule.get_step_count();
   return round;
 }
 
