@@ -31,7 +31,7 @@ class PresortedIndexTest : public testing::Test {
   }
 
   void add_range(const std::string& lower, const std::string& upper, const std::vector<std::string>& cuts) {
-    *update_.add_ranges() = sort::make_key_range(lower, upper);
+    *update_.add_ranges() = sort::make_key_range(lower, upper, update_.reread().ranges_size());
     update_.mutable_reread()->add_ranges()->mutable_keys()->Add(cuts.begin(), cuts.end());
   }
 
