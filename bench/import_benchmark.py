@@ -15,13 +15,11 @@ from import_files import GLOB, RECORD_SIZE, DiskInput, plan_inputs, write_inputs
 from profiles import PROFILES, SEEK_SECONDS, Profile
 
 SHAPES = {
-    "equal": "one file on each disk",
+    "equal": "the same size on each disk",
     "unequal": "sizes drawn from 0 to twice the mean",
     "one-worker": "the first worker has a quarter of the input",
-    "small": "files of 100 kB",
     "generated": "no import, but `generate --parity` of as many records",
 }
-SMALL_FILE_BYTES = 100_000
 MAX_RING_SIZE = 16
 
 
@@ -29,6 +27,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("profile", choices=PROFILES)
     parser.add_argument("--shape", choices=SHAPES, default="equal", help=str(SHAPES))
+    parser.add_argument("--file-kb", type=float, help="the size of the files; default: one file on each disk")
+    parser.add_argument("--record-format", default="auto", help="as for import")
     parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--racks", type=int, help="needs --uplink-mb")
     parser.add_argument("--uplink-mb", type=float, help="the rate of each rack's uplink in MB/s")
@@ -46,8 +46,8 @@ def apply_shape(inputs: list[DiskInput], profile: Profile, arguments: argparse.N
         weights[:profile.disk_count] = [(arguments.nodes - 1) / 3] * profile.disk_count
     for disk_input, weight in zip(inputs, weights):
         disk_input.byte_count *= weight * len(weights) / sum(weights)
-        if arguments.shape == "small":
-            disk_input.file_count = round(disk_input.byte_count / SMALL_FILE_BYTES)
+        if arguments.file_kb:
+            disk_input.file_count = max(1, round(disk_input.byte_count / arguments.file_kb / 1000))
 
 
 def compute_bounds(inputs: list[DiskInput], profile: Profile, arguments: argparse.Namespace) -> dict[str, float]:
@@ -115,7 +115,8 @@ def run_benchmark(cluster: LocalCluster, profile: Profile, arguments: argparse.N
         status = cluster.run_json("generate", "input", "--parity", "--records", int(total_bytes) // RECORD_SIZE)
     else:
         write_inputs(inputs)
-        status = cluster.run_json("import", "input", "--parity", "--glob", GLOB)
+        options = ["--parity", "--glob", GLOB, "--record-format", arguments.record_format]
+        status = cluster.run_json("import", "input", *options)
     bottleneck, bound = max(compute_bounds(inputs, profile, arguments).items(), key=lambda entry: entry[1])
     disks = [disk for node in status["nodes"] for disk in node["disks"]]
     result = {
@@ -132,6 +133,9 @@ def run_benchmark(cluster: LocalCluster, profile: Profile, arguments: argparse.N
         cluster.set_all_disk_rates(0)
         for index in range(arguments.nodes):
             cluster.set_link(index, 0)
+        for index in range(arguments.racks or 0):
+            options = ["--directory", cluster.directory, "--rack", index]
+            cluster.run("cluster", "throttle", *options, "--uplink-bandwidth", "0B/s")
         check_content(cluster, inputs)
     return result
 
@@ -143,7 +147,7 @@ def main() -> None:
     racks = ["--racks", arguments.racks, "--uplink-bandwidth", f"{arguments.uplink_mb}MB/s"] if arguments.racks else []
     try:
         cluster.start_with_profile(profile, "--nodes", arguments.nodes, *racks)
-        settings = {name: vars(arguments)[name] for name in ("profile", "shape", "nodes", "seed")}
+        settings = {name: vars(arguments)[name] for name in ("profile", "shape", "file_kb", "nodes", "seed")}
         print(json.dumps({**settings, **run_benchmark(cluster, profile, arguments)}))
     finally:
         cluster.destroy()

@@ -30,7 +30,7 @@ class ExampleDeployment:
     def write_config(self, host_name, file_name, extra_text=""):
         host_directory = self.directory / host_name
         text = (REPOSITORY / "packaging" / "config" / file_name).read_text() + extra_text
-        text = text.replace("quota-backend-bytes: 2147483648", f"quota-backend-bytes: {ETCD_QUOTA_BYTES}")
+        text = text.replace("quota-backend-bytes: 8589934592", f"quota-backend-bytes: {ETCD_QUOTA_BYTES}")
         text = re.sub(r"(?m)^((?:name|\S*advertise\S*):.*)sort1", rf"\1{host_name}", text)
         text = re.sub(r"(\w+)\.example\.com", lambda match: self.addresses[match.group(1)], text)
         text = text.replace("0.0.0.0", self.addresses[host_name]).replace("56GB", "256MiB")

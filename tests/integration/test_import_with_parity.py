@@ -9,14 +9,14 @@ from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT
 from harness.records import assert_same_records, make_records, sort_records
 from harness.waiting import wait_until
 
-NODE_COUNT = 5
+WORKER_COUNT = 5
 DISK_COUNT = 2
 IMPORT = ["import", "input", "--glob", "part-*", "--parity", "--job-id", "import", "--retry-failed"]
 
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(nodes=NODE_COUNT, disks=DISK_COUNT, failure_timeout="2s")
+    return start_cluster(nodes=WORKER_COUNT, disks=DISK_COUNT, failure_timeout="2s")
 
 
 def write_files(cluster, record_counts_by_disk, record_size=100):
@@ -67,7 +67,7 @@ def test_copy_is_even_and_survives_its_files_and_two_workers(cluster, record_cou
     assert "task_retried" not in status["counters"]
     assert bytes_read < 1.5 * len(expected_records), "the parity is computed without reading the copy"
     record_counts = count_records_by_disk(cluster).values()
-    assert len(record_counts) == NODE_COUNT * DISK_COUNT and max(record_counts) < 1.05 * min(record_counts)
+    assert len(record_counts) == WORKER_COUNT * DISK_COUNT and max(record_counts) < 1.05 * min(record_counts)
     for path in paths:
         path.unlink()
     assert cluster.list_datasets()["input"]["tolerated_loss_count"] == 2

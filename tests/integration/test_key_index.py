@@ -10,7 +10,7 @@ from harness.program import EXIT_INVALID_INPUT
 from harness.records import assert_same_records
 from harness.waiting import wait_until
 
-NODE_COUNT = 6
+WORKER_COUNT = 6
 KEY_PREFIX = b"47Q"
 
 
@@ -30,7 +30,7 @@ RECORDS_BY_KEY = make_records_by_key(300_000)
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster(nodes=NODE_COUNT, disks=2, failure_timeout="2s")
+    cluster = start_cluster(nodes=WORKER_COUNT, disks=2, failure_timeout="2s")
     cluster.put_bytes("input", b"".join(RECORDS_BY_KEY.values()))
     cluster.run("sort", "input", "output")
     cluster.run("rm", "input")
@@ -83,7 +83,7 @@ def test_named_reader_finds_keys_through_the_index(cluster):
     check_lookups(reader, seed=1, key_count=3000)
     assert_lookups_use_indexes(cluster, reader)
     paths = list_index_files(cluster)
-    assert len(paths) == NODE_COUNT and all(path.stat().st_mode & 0o077 == 0 for path in paths)
+    assert len(paths) == WORKER_COUNT and all(path.stat().st_mode & 0o077 == 0 for path in paths)
     assert not any(KEY_PREFIX in path.read_bytes() for path in cluster.list_logs())
     cluster.run("rm", "output")
     wait_until(lambda: cluster.list_managed_files() == [], "the indexes are deleted with the dataset")

@@ -1,6 +1,7 @@
 #include "coordinator/jobs/ingest_layout.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "plan/parity_settings.h"
 #include "storage/parity/codec.h"
@@ -80,6 +81,32 @@ std::uint64_t choose_file_count(const pb::DatasetHeader& header, const ReplicaPl
       node_disk_count);
 }
 
+// Returns the ordinal after each file. A file has whole units, unless it can end where the input changes disks: a few
+// records from another disk would wait in that disk's queue, while their target disk is idle.
+std::vector<std::uint64_t> choose_end_ordinals(const std::vector<ImportSource>& sources,
+                                               std::uint64_t unit_record_count, std::uint64_t file_count) {
+  std::set<std::uint64_t> disk_changes;
+  std::uint64_t record_count = 0;
+  DiskId disk;
+  for (const ImportSource& source : sources) {
+    const DiskId next_disk(source.holders.front().worker(), source.holders.front().disk_index());
+    if (std::exchange(disk, next_disk) != next_disk) disk_changes.insert(record_count);
+    record_count += source.record_count;
+  }
+  disk_changes.insert(record_count);
+  std::vector<std::uint64_t> ordinals;
+  for (std::uint64_t index = 1, start = 0; index <= file_count; ++index) {
+    const auto even_end = static_cast<std::uint64_t>(Uint128{record_count} * index / file_count);
+    std::uint64_t end = *disk_changes.lower_bound(subtract_saturating(even_end, unit_record_count / 2));
+    if (end > even_end + unit_record_count / 2) {
+      end = start + round_down(subtract_saturating(even_end + unit_record_count / 2, start), unit_record_count);
+    }
+    if (index == file_count) end = record_count;
+    if (end > start) ordinals.push_back(start = end);
+  }
+  return ordinals;
+}
+
 double divide_or_zero(double bytes, double rate) { return rate > 0 ? bytes / rate : 0; }
 
 }  // namespace
@@ -96,15 +123,14 @@ std::vector<const pb::Replica*> SourceRange::list_holders(const std::string& wor
 
 std::vector<IngestFile> cut_ingest_files(const std::vector<ImportSource>& sources, const pb::DatasetHeader& header,
                                          const ReplicaPlacement& placement) {
-  const std::uint64_t record_count = header.tally().record_count();
-  const std::uint64_t unit_count = divide_rounding_up(record_count, header.parity_unit_record_count());
-  std::vector<IngestFile> files(std::min(choose_file_count(header, placement), unit_count));
+  const std::vector<std::uint64_t> end_ordinals =
+      choose_end_ordinals(sources, header.parity_unit_record_count(), choose_file_count(header, placement));
+  std::vector<IngestFile> files(end_ordinals.size());
   auto source = sources.begin();
   std::uint64_t first_record = 0;
   std::uint64_t ordinal = 0;
   for (std::size_t index = 0; index < files.size(); ++index) {
-    const auto end_unit_index = static_cast<std::uint64_t>(Uint128{unit_count} * (index + 1) / files.size());
-    const std::uint64_t end_ordinal = std::min(end_unit_index * header.parity_unit_record_count(), record_count);
+    const std::uint64_t end_ordinal = end_ordinals[index];
     files[index].record_count = end_ordinal - ordinal;
     while (ordinal < end_ordinal) {
       for (; first_record == source->record_count; ++source) first_record = 0;

@@ -30,8 +30,9 @@ struct IngestFile {
   std::uint32_t rank = 0;
 };
 
-// Cuts the concatenation of `sources` into files of whole parity units and nearly equal size, as many for each disk of
-// `placement` as `generate` writes. `header` needs the record count and both sizes. `sources` must outlive the result.
+// Cuts the concatenation of `sources` into files of nearly equal size, and mostly of whole parity units, as many for
+// each disk of `placement` as `generate` writes. `header` needs the record count and both sizes. `sources` must outlive
+// the result.
 std::vector<IngestFile> cut_ingest_files(const std::vector<ImportSource>& sources, const pb::DatasetHeader& header,
                                          const ReplicaPlacement& placement);
 
