@@ -1,10 +1,11 @@
 """Tests a History against the guarantees in docs/guarantees.md. Each check yields one message per violation."""
 
+import itertools
 import math
 from collections import defaultdict
 
 from chaos.linearizability import ABSENT, ANY, PRESENT, Transition, find_impossible_transition
-from chaos.merges import MERGED
+from chaos.merges import MERGED, REFERENCE
 from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_NOT_FOUND, EXIT_REFUSED, EXIT_UNAVAILABLE
 
 WRITE_COMMANDS = ("sort", "put", "import")
@@ -111,6 +112,44 @@ def check_merges(history):
     for name, counts in history.merged_record_counts.items():
         if counts != [1] and (counts != [0] or name in acknowledged_names):
             yield f"the records of feed {name} have counts={counts} in the merged dataset"
+    for name in acknowledged_names | set(history.merge_order) if merges else ():
+        if (job_count := history.merge_order.count(name)) != 1 or name not in history.merged_record_counts:
+            yield f"feed {name} was merged by job_count={job_count}, or its records were not counted"
+
+
+def check_lookups(history):
+    """Each read of the merged dataset has the exact records of a generation that was current while it ran."""
+    submission_times, acknowledgement_times = defaultdict(lambda: math.inf), defaultdict(lambda: math.inf)
+    for merge in select_operations(history, "merge"):
+        submission_times[merge.name] = min(submission_times[merge.name], merge.start)
+        if merge.exit_code == 0:
+            acknowledgement_times[merge.name] = min(acknowledgement_times[merge.name], merge.end)
+    submission_times[MERGED] = acknowledgement_times[MERGED] = -math.inf
+    # By generation: the time from which some client knew that it had been published.
+    known_times = [acknowledgement_times[name] for name in history.merge_order]
+    for lookup in sorted(select_operations(history, "lookup"), key=lambda operation: operation.start):
+        if lookup.exit_code != 0:
+            continue
+        min_generation = max(generation for generation, time in enumerate(known_times) if time < lookup.start)
+        digest = lookup.response["digest"]
+        matches = [generation for generation, expected in enumerate(lookup.request["digests"]) if expected == digest]
+        generation = next((generation for generation in matches if generation >= min_generation), None)
+        if generation is None or submission_times[history.merge_order[generation]] > lookup.end:
+            yield f"the result is that of generations={matches}, with min_generation={min_generation}: {lookup}"
+        else:
+            known_times[generation] = min(known_times[generation], lookup.end)
+
+
+def check_partitions(history):
+    """No group spans partitions. With a reference, each group has the same partition index in all generations."""
+    manifests = [operation for operation in select_operations(history, "manifest") if operation.exit_code == 0]
+    references = [operation.response["groups"] for operation in manifests if operation.name == REFERENCE]
+    for operation in manifests:
+        layouts = [operation.response["groups"], *references]
+        partitions = [groups for bounds in zip(*layouts) if (groups := sum(bounds, []))]
+        has_overlap = any(max(first) >= min(second) for first, second in itertools.pairwise(partitions))
+        if has_overlap or len(set(map(len, layouts))) > 1:
+            yield f"a group lies in two partitions, with references={references}: {operation}"
 
 
 def check_exports(history):
@@ -167,9 +206,34 @@ def check_availability(history):
             yield f"one faulty worker caused a failure: {operation}"
 
 
+def check_tolerated_faults(history):
+    """Faults that parity tolerates fail no merge, sort or read, and repair then restores all protection."""
+    if not history.has_tolerable_faults:
+        return
+    double_faults = [fault for fault in history.faults if fault.kind == "two_losses"]
+    load_times = {operation.name: operation.start for operation in select_operations(history, "load")}
+    for operation in select_operations(history, "merge", "lookup", "sort", "get"):
+        may_lack_feed = (
+            "--replicas" in operation.request.get("method", "")
+            and f"of dataset {operation.name} have no usable replica" in operation.error
+            and any(fault.start < operation.end and load_times[operation.name] < fault.end for fault in double_faults)
+        )
+        if operation.exit_code in (EXIT_FAILED, EXIT_UNAVAILABLE) and not may_lack_feed:
+            yield f"a tolerable fault caused a failure: {operation}"
+    for error in history.repair_errors:
+        yield f"repair failed without a fault: {error}"
+
+
+def check_evictions(history):
+    """Only a worker that a fault involves is evicted from a round, or lost."""
+    for time, name in history.departures if history.has_tolerable_faults else ():
+        if not any(name in fault.target.split() and fault.start <= time <= fault.end for fault in history.faults):
+            yield f"the healthy worker {name} had to leave a round at time={time}"
+
+
 def check_refusals(history):
-    """Most disks always have room, so a sort that was admitted does not run out of space."""
-    for operation in select_operations(history, "sort"):
+    """A sort that was admitted does not run out of space."""
+    for operation in select_operations(history, "sort", "merge"):
         if operation.response.get("has_started") and "not enough disk space" in operation.error:
             yield f"the sort was refused after it had started: {operation}"
 
@@ -204,9 +268,13 @@ CHECKS = (
     check_atomic_publication,
     check_reruns,
     check_merges,
+    check_lookups,
+    check_partitions,
     check_exports,
     check_durability,
     check_availability,
+    check_tolerated_faults,
+    check_evictions,
     check_refusals,
     check_termination,
     check_imported_files,

@@ -24,6 +24,7 @@ class FaultInjector:
     def __init__(self, cluster, network, history, faulty_index, stop, disk_bandwidth):
         self.cluster = cluster
         self.network = network
+        self.node_count = len(cluster.list_processes("worker"))
         self.history = history
         self.faulty_index = faulty_index
         self.stop = stop
@@ -50,7 +51,7 @@ class FaultInjector:
         """Injects each kind once, in random order."""
         for kind in random.sample(sorted(self.worker_faults), len(self.worker_faults)):
             uses_faulty_index = self.history.has_one_faulty_worker or kind in DESTRUCTIVE_KINDS
-            index = self.faulty_index if uses_faulty_index else random.randrange(self.network.node_count)
+            index = self.faulty_index if uses_faulty_index else random.randrange(self.node_count)
             self.inject(kind, f"worker-{index}", self.worker_faults[kind](index, random), random)
             yield
 
@@ -162,7 +163,7 @@ class FaultInjector:
         self.history.faults.append(Fault("lost_output", prefix.name, start, get_time(), True))
 
     def choose_peer(self, index, random):
-        return random.choice([peer for peer in range(self.network.node_count) if peer != index])
+        return random.choice([peer for peer in range(self.node_count) if peer != index])
 
     @contextmanager
     def corrupt_frames(self, index, random):
@@ -181,5 +182,5 @@ class FaultInjector:
         return self.cut_link(index, COORDINATORS, random)
 
     def isolate_worker(self, index, random):
-        others = [*range(self.network.node_count), COORDINATORS, CLIENTS]
+        others = [*range(self.node_count), COORDINATORS, CLIENTS]
         return self.network.block(*[link for other in others for link in ((index, other), (other, index))])

@@ -18,10 +18,12 @@ class Operation:
     name: str = ""
     job_id: str = ""
     # For a job: replace, protection, input, input_protection, and the expected digest, checksum and record_count.
+    # For `lookup`: the expected digest in each generation of the merged dataset.
     request: dict = field(default_factory=dict)
     # For a job: state, checksum, record_count, has_started and has_spilled.
     # For `get`: the digest of the output file, if one exists.
-    # For `export`, `feed` and `read_export`: that of the result.
+    # For `export`, `feed`, `lookup` and `read_export`: that of the result.
+    # For `manifest`: the first and last group of each partition, or nothing for an empty one.
     response: dict = field(default_factory=dict)
     error: str = ""
 
@@ -29,6 +31,7 @@ class Operation:
 @dataclass
 class Fault:
     kind: str
+    # The names of the processes, separated by spaces.
     target: str
     start: float
     end: float
@@ -40,6 +43,8 @@ class History:
     seed: int
     # Whether all faults of workers, disks and links involve the same worker.
     has_one_faulty_worker: bool
+    # Whether each fault is one that parity tolerates, and lasts until protection has been restored.
+    has_tolerable_faults: bool = False
     operations: list = field(default_factory=list)
     faults: list = field(default_factory=list)
     # Operations that start after this time meet no fault.
@@ -55,6 +60,12 @@ class History:
     export_errors: list = field(default_factory=list)
     # By feed: how often its records are in the merged dataset at the end, as distinct counts.
     merged_record_counts: dict = field(default_factory=dict)
+    # The feeds whose merges have succeeded, in the order of their submission.
+    merge_order: list = field(default_factory=list)
+    # The errors of repairs that kept failing after a fault had ended.
+    repair_errors: list = field(default_factory=list)
+    # The time and the worker's name of each eviction or loss of a member of a round.
+    departures: list = field(default_factory=list)
     crashed_processes: list = field(default_factory=list)
     # The number of events in the coordinators' logs, by kind.
     event_counts: dict = field(default_factory=dict)

@@ -6,6 +6,19 @@ KEYS = (("0:10",), ("0:10:desc",), ("0:1",), ("5:5", "50:1:desc"))
 
 
 @dataclass(frozen=True)
+class MergeSettings:
+    initial_record_count: int = 500
+    feed_record_count: int = 500
+    # The commands that load a feed, with their protection.
+    load_methods: tuple = ("put",)
+    # The value of --unique.
+    unique: str | None = None
+    # Whether the merges have --group-prefix, and --partition-like.
+    has_groups: bool = False
+    has_reference: bool = False
+
+
+@dataclass(frozen=True)
 class Profile:
     name: str
     # One value for each worker.
@@ -13,15 +26,20 @@ class Profile:
     disk_bandwidth: str
     # Further options of `cluster start`.
     options: dict = field(default_factory=dict)
+    # Whether connections pass a Network. Its one process cannot carry those of many workers.
+    has_proxies: bool = True
+    io_timeout: str = "3s"
     record_size: int = 100
     keys: tuple = KEYS
     exchange_routes: tuple = ("deferred", "direct", "two-hop")
     # What some sort of every run must do.
     must_spill: bool = False
     must_reread: bool = False
-    # Sorts get priorities and deadlines. Some must be preempted, and some must run in the memory reserve. Clients
-    # also merge feeds into one dataset. There is no directed fault, since a small sort may leave the faulty worker out.
+    # Sorts get priorities and deadlines. Some must be preempted, and some must run in the memory reserve.
+    # There is no directed fault, since a small sort may leave the faulty worker out.
     is_shared: bool = False
+    # Clients also merge feeds into one dataset.
+    merges: MergeSettings | None = None
     # Keys of DIRECTED_FAULTS.
     directed_faults: tuple = ()
 
@@ -65,6 +83,8 @@ FAST_WORKERS = Profile(
 )
 
 # Small sorts and repair run in the memory reserve, beside the large sorts.
-SHARED_WORKERS = Profile("shared_workers", (3072,) * 5, "20MB/s", {"threads": 2}, is_shared=True)
+SHARED_WORKERS = Profile(
+    "shared_workers", (3072,) * 5, "20MB/s", {"threads": 2}, is_shared=True, merges=MergeSettings()
+)
 
 PROFILES = (SHARED_WORKERS, SMALL_WORKERS, SLOW_NETWORK, REREADING, FAST_WORKERS)

@@ -2,9 +2,11 @@
 
 import json
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
+from datetime import datetime
 from random import Random
 
 from chaos.directed import DIRECTED_FAULTS, sort_with_directed_fault
@@ -31,23 +33,34 @@ COORDINATOR_OPTIONS = {
     "input_wait_timeout": "3s",
     "repair_delay": "3s",
     "read_lease_ttl": "20s",
+    "max_finished_job_count": 10_000,
 }
 
 
 def start_cluster(cluster, profile):
-    """Returns the Network that carries the cluster's connections."""
+    """The processes need a restart, after which they have the settings of `profile`."""
     options = {"disks": 2, "disk_bandwidth": profile.disk_bandwidth, "failure_timeout": "2s", **profile.options}
-    cluster.start(nodes=WORKER_COUNT, coordinators=2, etcd_members=3, **options)
+    cluster.start(nodes=len(profile.memory_mebibytes), coordinators=2, etcd_members=3, **options)
     for index in range(2):
         cluster.configure("coordinator", index, **COORDINATOR_OPTIONS)
     for index, memory_mebibytes in enumerate(profile.memory_mebibytes):
-        cluster.configure("worker", index, io_timeout="3s", memory=f"{memory_mebibytes}MiB")
+        cluster.configure("worker", index, io_timeout=profile.io_timeout, memory=f"{memory_mebibytes}MiB")
     add_shared_export_root(cluster)
-    network = Network(cluster)
-    for process in cluster.list_processes("coordinator") + cluster.list_processes("worker"):
-        cluster.kill(process["role"], process["index"])
-    cluster.start()
-    return network
+
+
+@contextmanager
+def provide_cluster(directory, profile, history):
+    """Yields a started Cluster and its Network. Finally saves the logs and `history` in `directory`."""
+    with ExitStack() as teardown:
+        cluster = Cluster(teardown.enter_context(use_memory_directory(directory)))
+        teardown.callback(cluster.destroy)
+        start_cluster(cluster, profile)
+        network = teardown.enter_context(closing(Network(cluster))) if profile.has_proxies else None
+        for process in cluster.list_processes("coordinator") + cluster.list_processes("worker"):
+            cluster.kill(process["role"], process["index"])
+        cluster.start()
+        teardown.callback(history.save, cluster.directory / "history.json")
+        yield cluster, network
 
 
 def sort_with_lost_range(workload, injector):
@@ -63,17 +76,31 @@ def sort_with_lost_range(workload, injector):
         sort.result()
 
 
-def run_actors(workload, reruns, merges, injector, job_count):
-    """Runs clients and faults until `job_count` sorts have ended and each kind of worker fault has occurred."""
-    history, stop = workload.history, injector.stop
-    required_faults = {*injector.worker_faults, *(["coordinator_crash"] if workload.profile.is_shared else [])}
+def repeat_actions(actors, seeds, stop, is_finished):
+    """Each actor is an action that takes a Random, and its longest pause in seconds. Each gets a thread."""
 
     def repeat_action(action, random, max_gap_seconds):
         while not stop.wait(random.uniform(0, max_gap_seconds)):
             action(random)
-            has_all_faults = required_faults <= {fault.kind for fault in history.faults}
-            if (workload.sort_count >= job_count and has_all_faults) or workload.has_hung:
+            if is_finished():
                 stop.set()
+
+    with ThreadPoolExecutor(len(actors)) as executor:
+        futures = [executor.submit(repeat_action, action, Random(seeds.random()), gap) for action, gap in actors]
+        for future in futures:
+            future.add_done_callback(lambda _: stop.set())
+    for future in futures:
+        future.result()
+
+
+def run_actors(workload, reruns, merges, injector, job_count):
+    """Runs clients and faults until `job_count` sorts have ended and each kind of worker fault has occurred."""
+    history = workload.history
+    required_faults = {*injector.worker_faults, *(["coordinator_crash"] if workload.profile.is_shared else [])}
+
+    def is_finished():
+        has_all_faults = required_faults <= {fault.kind for fault in history.faults}
+        return (workload.sort_count >= job_count and has_all_faults) or workload.has_hung
 
     def make_fault_action(inject_faults):
         def generate_faults(random):
@@ -93,12 +120,7 @@ def run_actors(workload, reruns, merges, injector, job_count):
         actors.append((make_fault_action(injector.inject_control_faults), 10 * fault_thread_count))
     actors += [(workload.stream_output, 3), (reruns.export_output, 3), (reruns.rerun_feed, 2)]
     actors += [(merges.merge_feed, 2)] * MERGE_CLIENT_COUNT if merges else []
-    with ThreadPoolExecutor(len(actors)) as executor:
-        futures = [executor.submit(repeat_action, action, Random(seeds.random()), gap) for action, gap in actors]
-        for future in futures:
-            future.add_done_callback(lambda _: stop.set())
-    for future in futures:
-        future.result()
+    repeat_actions(actors, seeds, injector.stop, is_finished)
 
 
 def compute_file_digests(cluster):
@@ -108,20 +130,27 @@ def compute_file_digests(cluster):
 def list_leftover_files(cluster):
     open_files = [
         target
-        for index in range(WORKER_COUNT)
+        for index in range(len(cluster.list_processes("worker")))
         for target in cluster.list_descriptors("worker", index).values()
         if target.endswith("(deleted)")
     ]
     return [str(path) for path in cluster.list_managed_files()] + open_files
 
 
-def count_events(cluster):
+def observe_events(cluster, history):
     logs = cluster.directory.glob("coordinator-*/*.log")
-    return Counter(json.loads(line)["event"] for log in logs for line in log.read_text().splitlines())
+    events = [json.loads(line) for log in logs for line in log.read_text().splitlines()]
+    history.event_counts = dict(Counter(event["event"] for event in events))
+    clock_offset = get_time() - time.time()
+    history.departures = [
+        (datetime.fromisoformat(event["time"]).timestamp() + clock_offset, event["message"].split()[1])
+        for event in events
+        if event["event"] in ("member_evicted", "member_lost")
+    ]
 
 
-def observe_final_state(workload, reruns, merges):
-    """Reads and removes every dataset after the faults. The checker reports what a timeout here leaves behind."""
+def observe_final_jobs(workload):
+    """Waits for the jobs after the faults. The checker reports what a timeout leaves behind, here and below."""
     cluster, history = workload.cluster, workload.history
     for process in cluster.list_processes():
         if not cluster.is_running(process["role"], process["index"]):
@@ -137,30 +166,36 @@ def observe_final_state(workload, reruns, merges):
 
     with suppress(AssertionError):
         wait_until(have_jobs_ended, "all jobs have ended", CLEANUP_TIMEOUT_SECONDS)
-    with suppress(AssertionError):
-        wait_until(lambda: not reruns.list_export_errors(), "all exports are cleaned up", CLEANUP_TIMEOUT_SECONDS)
-    reruns.observe_final_exports()
-    if merges:
-        merges.observe_merged_feeds()
-    for name in [source.name for source in INPUTS] + list(OUTPUT_NAMES):
+
+
+def observe_cleanup(workload):
+    """Reads and removes the inputs and outputs of `workload`, after which no file may be left."""
+    cluster, history = workload.cluster, workload.history
+    for name in [source.name for source in workload.inputs] + list(workload.output_names):
         workload.read_dataset(name)
         workload.remove_dataset(name)
     with suppress(AssertionError):
         wait_until(lambda: not list_leftover_files(cluster), "all files are deleted", CLEANUP_TIMEOUT_SECONDS)
     history.leftover_files = list_leftover_files(cluster)
     history.final_file_digests = compute_file_digests(cluster)
-    history.event_counts = dict(count_events(cluster))
+    observe_events(cluster, history)
+
+
+def observe_final_state(workload, reruns, merges):
+    observe_final_jobs(workload)
+    with suppress(AssertionError):
+        wait_until(lambda: not reruns.list_export_errors(), "all exports are cleaned up", CLEANUP_TIMEOUT_SECONDS)
+    reruns.observe_final_exports()
+    if merges:
+        merges.observe_merged_feeds()
+    observe_cleanup(workload)
 
 
 def record_history(directory, profile, seed, job_count, directed_faults):
     """Returns the History of one run, and saves it in `directory`. An even `seed` has one faulty worker."""
     history = History(seed, has_one_faulty_worker=seed % 2 == 0)
     with ExitStack() as teardown:
-        cluster = Cluster(teardown.enter_context(use_memory_directory(directory)))
-        teardown.callback(cluster.destroy)
-        network = start_cluster(cluster, profile)
-        teardown.callback(network.close)
-        teardown.callback(history.save, cluster.directory / "history.json")
+        cluster, network = teardown.enter_context(provide_cluster(directory, profile, history))
         workload = Workload(cluster, profile, history)
         history.initial_file_digests = compute_file_digests(cluster)
         for source in INPUTS:
@@ -175,7 +210,7 @@ def record_history(directory, profile, seed, job_count, directed_faults):
             sort_with_directed_fault(workload, injector, kind, source, OUTPUT_NAMES[0])
         workload.last_sort_time = get_time()
         reruns = RerunClients(workload)
-        merges = MergeClients(workload) if profile.is_shared else None
+        merges = MergeClients(workload) if profile.merges else None
         run_actors(workload, reruns, merges, injector, job_count)
         observe_final_state(workload, reruns, merges)
     return history

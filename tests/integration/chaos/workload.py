@@ -45,10 +45,12 @@ def compute_digest(data):
 class Workload:
     """Runs client commands, and records them in `history`. Its methods are thread-safe."""
 
-    def __init__(self, cluster, profile, history):
+    def __init__(self, cluster, profile, history, inputs=INPUTS, output_names=OUTPUT_NAMES):
         self.cluster = cluster
         self.profile = profile
         self.history = history
+        self.inputs = inputs
+        self.output_names = output_names
         self.sequence = itertools.count()
         self.sort_count = 0
         self.last_sort_time = get_time()
@@ -56,7 +58,7 @@ class Workload:
         self.checksums = {}
         # By input name and key. The key None stands for the input order.
         self.digests = {}
-        for index, source in enumerate(INPUTS):
+        for index, source in enumerate(inputs):
             data = make_records_with_ties(
                 self.get_record_count(source), profile.record_size, seed=[history.seed, index], key_count=1000
             )
@@ -134,7 +136,8 @@ class Workload:
 
     def sort_input(self, random):
         """Repeats one sort until it has an outcome. Its first client may be killed, and the job then cancelled."""
-        source, name, key = random.choice(INPUTS), random.choice(OUTPUT_NAMES), random.choice(self.profile.keys)
+        source, name = random.choice(self.inputs), random.choice(self.output_names)
+        key = random.choice(self.profile.keys)
         options, fields = self.make_job(source, name, name[-1], key, replace=random.random() < 0.85)
         arguments = [source.name, name, *make_key_arguments(key), *options]
         arguments += ["--exchange", random.choice(self.profile.exchange_routes)]
@@ -160,10 +163,10 @@ class Workload:
 
     def change_dataset(self, random):
         """Removes an output or an input, or replaces an output with an upload whose client may be killed."""
-        source, name = random.choice(INPUTS), random.choice(OUTPUT_NAMES)
+        source, name = random.choice(self.inputs), random.choice(self.output_names)
         action = random.choice(["remove_output", "remove_input", "upload", "upload"])
         if action == "upload":
-            source = random.choice([candidate for candidate in INPUTS if candidate.command == "put"])
+            source = random.choice([candidate for candidate in self.inputs if candidate.command == "put"])
             self.load_input(source, name, random.choice([None, random.uniform(0.01, 0.5)]))
         else:
             self.remove_dataset(name if action == "remove_output" else source.name)
@@ -180,7 +183,7 @@ class Workload:
 
     def stream_output(self, random):
         """Unlike a file, a stream has partial output after a failure."""
-        name = random.choice(OUTPUT_NAMES)
+        name = random.choice(self.output_names)
         with tempfile.TemporaryFile(dir=self.cluster.directory) as file:
             operation = self.run_command("get", name, "-", output_file=file, name=name)
             if operation.exit_code == 0:
@@ -188,4 +191,4 @@ class Workload:
                 operation.response["digest"] = compute_digest(file.read())
 
     def read_output(self, random):
-        self.read_dataset(random.choice(OUTPUT_NAMES))
+        self.read_dataset(random.choice(self.output_names))

@@ -215,6 +215,10 @@ class Cluster(ClusterDirectory):
         options = {"directory": self.directory, "node": node_index, "disk": disk_index}
         run_pipesort("cluster", "throttle", *format_options(options), "--disk-bandwidth", disk_bandwidth)
 
+    def throttle_link(self, node_index, link_bandwidth):
+        options = {"directory": self.directory, "node": node_index, "link_bandwidth": link_bandwidth}
+        run_pipesort("cluster", "throttle", *format_options(options))
+
     def throttle_workers(self, disk_bandwidth, node_indexes=None):
         """Throttles every disk of the given workers, by default of all."""
         for node_index in range(len(self.list_processes("worker"))) if node_indexes is None else node_indexes:

@@ -1,0 +1,47 @@
+"""Disks of a limited size. Each is a tmpfs, so a test that uses them is skipped without the privilege to mount one."""
+
+import shutil
+import subprocess
+from contextlib import ExitStack, contextmanager, suppress
+
+import pytest
+
+INITIAL_DISK_BYTES = 10**9
+
+
+@contextmanager
+def mount_tmpfs(directory, size_bytes):
+    directory.mkdir(parents=True)
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_bytes}", "tmpfs", directory]).returncode != 0:
+        pytest.skip("mounting a tmpfs needs privileges")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", directory], check=True)
+
+
+def sum_file_sizes(directory):
+    size_bytes = 0
+    # A worker may delete the files meanwhile.
+    with suppress(FileNotFoundError):
+        for path in directory.iterdir():
+            size_bytes += path.stat().st_blocks * 512
+    return size_bytes
+
+
+def resize_disk(directory, size_bytes):
+    subprocess.run(["mount", "-o", f"remount,size={size_bytes}", directory], check=True)
+
+
+@contextmanager
+def use_small_disks(cluster):
+    """Restarts `cluster` with a tmpfs for each disk, and stops it on exit."""
+    with ExitStack() as teardown:
+        cluster.stop()
+        for disk in list(cluster.directory.glob("worker-*/disk-*")):
+            old_disk = disk.rename(disk.with_name("old-disk"))
+            teardown.enter_context(mount_tmpfs(disk, INITIAL_DISK_BYTES))
+            shutil.copytree(old_disk, disk, dirs_exist_ok=True)
+            shutil.rmtree(old_disk)
+        teardown.callback(cluster.stop)
+        yield cluster.start()

@@ -1,0 +1,21 @@
+"""A history keeps every acknowledged record exactly once while features and lasting faults combine."""
+
+import os
+
+import pytest
+from chaos.checker import list_violations
+from chaos.combinations import COMBINATIONS, record_combination
+
+SEED = int(os.environ.get("PIPESORT_CHAOS_FIRST_SEED", 0))
+FAULT_COUNT = int(os.environ.get("PIPESORT_CHAOS_FAULT_COUNT", 2))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("combination", COMBINATIONS, ids=lambda combination: combination.name)
+def test_history_is_exact_under_lasting_faults(tmp_path, combination):
+    history = record_combination(tmp_path, combination, SEED, FAULT_COUNT)
+    print(f"seed={SEED} in {tmp_path}: {history.event_counts}")
+    violations = list_violations(history)
+    assert not violations, "\n".join(violations)
+    assert set(combination.first_faults) <= {fault.kind for fault in history.faults}
+    assert {"merge", "lookup"} <= {operation.command for operation in history.operations if operation.exit_code == 0}
