@@ -95,6 +95,7 @@ def test_slow_uplinks_keep_parity_in_the_racks_until_a_background_repair(start_c
     cluster.run("generate", "input", "--records", 200_000, "--replicas", 1)
     for prediction in (cluster.run_json("sort", "input", "output", "--dry-run"), cluster.run_json("plan", "input")):
         assert prediction["is_rack_local"] and prediction["bottleneck"] == "uplink"
+    assert not cluster.run_json("sort", "input", "input", "--replace", "--dry-run")["is_rack_local"]
     status = cluster.run_json("sort", "input", "output", timeout_seconds=WAIT_TIMEOUT_SECONDS)
     assert "parity_inside_racks" in status["counters"]
     assert "member_evicted" not in status["counters"]

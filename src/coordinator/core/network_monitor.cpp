@@ -18,10 +18,10 @@ constexpr double kStepTimeoutSecondsPerWorker = 0.01;
 
 }  // namespace
 
-void NetworkMonitor::handle_tick(bool has_running_job) {
+void NetworkMonitor::handle_tick(bool has_job) {
   const double now = term_.get_seconds();
   const WorkerMap& workers = membership_.get_workers();
-  has_running_job_ = has_running_job;
+  has_job_ = has_job;
   if (!task_ids_.empty()) {
     if (now >= step_deadline_seconds_) finish_step();
     return;
@@ -32,7 +32,7 @@ void NetworkMonitor::handle_tick(bool has_running_job) {
     is_due |= now >= get_attempts(*worker).due_seconds;
   }
   previous_tick_seconds_ = now;
-  if (is_due && now >= quiet_until_seconds_ && !has_running_job && !membership_.is_awaiting_workers()) {
+  if (is_due && now >= quiet_until_seconds_ && !has_job && !membership_.is_awaiting_workers()) {
     start_measurement();
   }
 }
@@ -41,12 +41,12 @@ bool NetworkMonitor::try_admit_job(bool has_running_job) {
   if (task_ids_.empty() && !has_running_job && lacks_most_rates()) start_measurement();
   if (!task_ids_.empty() && delays_jobs_) return false;
   release_tasks();
-  has_running_job_ = true;
+  has_job_ = true;
   return true;
 }
 
 bool NetworkMonitor::is_pending() const {
-  return !task_ids_.empty() || (!has_running_job_ && !list_unmeasured_workers(/*max_attempt_count=*/1).empty());
+  return !task_ids_.empty() || (!has_job_ && !list_unmeasured_workers(/*max_attempt_count=*/1).empty());
 }
 
 bool NetworkMonitor::lacks_most_rates() const {

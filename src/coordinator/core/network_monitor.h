@@ -12,7 +12,8 @@ class NetworkMonitor {
   NetworkMonitor(TermState& term, const Membership& membership, TaskDispatcher& tasks)
       : term_(term), membership_(membership), tasks_(tasks) {}
 
-  void handle_tick(bool has_running_job);
+  // `has_job` also counts queued jobs.
+  void handle_tick(bool has_job);
 
   // Returns whether a job may start. It has to wait only while most workers have no rates, and no other job runs.
   // Otherwise this cancels the running measurement.
@@ -44,7 +45,7 @@ class NetworkMonitor {
   const Membership& membership_;
   TaskDispatcher& tasks_;
   std::map<std::string, Attempts> attempts_;
-  bool has_running_job_ = false;
+  bool has_job_ = false;
   double previous_tick_seconds_ = 0;
   double quiet_until_seconds_ = 0;
 

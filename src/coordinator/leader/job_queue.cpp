@@ -197,7 +197,7 @@ std::map<std::uint64_t, pb::JobStatus> JobQueue::list_statuses() const {
 void JobQueue::handle_tick() {
   for (const auto& [job_id, job] : jobs_) job->handle_tick();
   result_checker_.handle_tick();
-  cluster_.network.handle_tick(has_running_job(jobs_));
+  cluster_.network.handle_tick(/*has_job=*/!jobs_.empty());
   needs_scheduling_ = true;
 }
 

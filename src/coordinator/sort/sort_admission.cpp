@@ -267,6 +267,7 @@ SortParameters resolve_sort_parameters(const pb::SortRequest& submitted, const M
   std::set<std::uint32_t> replica_counts;
   for (const SortInput& input : parameters.inputs) {
     record_count += input.manifest->header().tally().record_count();
+    parameters.replaces_input |= input.manifest->header().name() == request.output();
     replica_counts.insert(std::max(1U, input.manifest->header().replica_count()));
   }
   const std::uint32_t max_replica_count = *replica_counts.rbegin();
@@ -308,15 +309,21 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
     nodes.push_back(get_usable_hardware(*worker));
     scenario.uplinks.push_back({worker->rack, uplink_rates.at(worker->rack)});
   }
-  const auto get_requirement = [&](const plan::SortShape& candidate) {
-    return spread_reservation(compute_reservation(candidate, receivers), receivers, admission.full_disks);
+  const auto get_reservation = [&](plan::SortShape candidate) {
+    candidate.record_count = unfinished_shape.record_count;
+    return compute_reservation(candidate, receivers);
   };
+  const auto get_requirement = [&](const plan::SortShape& candidate) {
+    return spread_reservation(get_reservation(candidate), receivers, admission.full_disks);
+  };
+  const std::vector<plan::NodeLocation> locations = list_locations(receivers);
+  const bool must_cross_racks = parameters.replaces_input && plan::can_spread_over_racks(locations);
   // The groups of small racks are narrow, and take more space.
-  if (const auto local_shape = plan::choose_rack_local_parity(nodes, list_locations(receivers), shape, scenario);
-      local_shape && ledger.get_space_factor(job_id, get_requirement(*local_shape)) >= 1) {
+  if (const auto local_shape = plan::choose_rack_local_parity(nodes, locations, shape, scenario);
+      local_shape && !must_cross_racks && ledger.get_space_factor(job_id, get_requirement(*local_shape)) >= 1) {
     shape = *local_shape;
   }
-  const plan::SpaceReservation reservation = compute_reservation(unfinished_shape, receivers);
+  const plan::SpaceReservation reservation = get_reservation(shape);
   admission.requirement = get_requirement(shape);
   const double factor = std::min(ledger.get_space_factor(job_id, admission.requirement), kMaxSpaceFactor);
   const auto usable_bytes = static_cast<std::uint64_t>(factor * static_cast<double>(reservation.bytes));
