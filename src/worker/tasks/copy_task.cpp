@@ -70,8 +70,10 @@ void run_copy_task(TaskRun& run, const std::stop_token& stop) {
   DiskQueues<const pb::CopyTask::File*> queues;
   for (const pb::CopyTask::File& file : task.files()) queues[file.disk_index()].push_back(&file);
   process_disk_queues(queues, stop, [&](const FileList& files, const std::stop_token& queue_stop) {
-    // A file's last buffers are still being written when the next file's reader starts.
-    auto options = run.get_reader_options(2 * queues.size(), task.parity_sources(), task.skipped_columns());
+    // A file's last buffers are still being written when the next file's reader starts. In the reserve, they have
+    // the half of the arena that otherwise serves peers and clients.
+    const std::size_t stream_count = (run.get_context().reserve_bytes > 0 ? 1 : 2) * queues.size();
+    auto options = run.get_reader_options(stream_count, task.parity_sources(), task.skipped_columns());
     if (options.parity) {
       options.memory_bytes = std::min(options.memory_bytes, choose_rebuild_bytes(options.parity->get_index(), files));
     }
