@@ -16,6 +16,10 @@ constexpr double kMinLagFraction = 0.025;
 constexpr double kMinBusyFraction = 0.5;
 // Progress is counted in whole requests, so the disk time says little before this part of the merge.
 constexpr double kMinMeasuredFraction = 0.25;
+// Equal members differ by less than this part of their work, through sampling errors.
+constexpr double kMinExcessFraction = 0.04;
+// A late offload takes at most this multiple of what would have sufficed from the start.
+constexpr double kMaxCatchUpFactor = 2;
 // An offload changes in steps, because each change costs a message.
 constexpr double kOffloadStepCount = 24;
 // Fewer peers would lag in turn.
@@ -48,8 +52,8 @@ void predict_remaining_work(const pb::RoundProgress& progress, std::span<const d
                             double range_bytes, const plan::SortShape& shape, MergeProgress& merge) {
   const auto spilled_bytes = static_cast<double>(
       subtract_saturating(progress.work_bytes(), progress.reread_record_count() * shape.record_size));
-  double bytes = (1 - merge.merged_fraction) *
-                 (spilled_bytes + range_bytes * (shape.output_replica_count + shape.output_parity_fraction));
+  const double merge_bytes = spilled_bytes + range_bytes * (shape.output_replica_count + shape.output_parity_fraction);
+  double bytes = (1 - merge.merged_fraction) * merge_bytes;
   double total_rate = 1;
   for (int index = 0; index < std::ssize(rates) && index < progress.backlogs_size(); ++index) {
     const auto read_bytes = static_cast<double>(progress.backlogs(index).second_read_bytes());
@@ -60,7 +64,9 @@ void predict_remaining_work(const pb::RoundProgress& progress, std::span<const d
     total_rate += rates[index];
   }
   merge.remaining_seconds = bytes / total_rate;
-  merge.remaining_output_seconds = (1 - merge.merged_fraction) * range_bytes / total_rate;
+  const auto reread_bytes = static_cast<double>(progress.reread_record_count() * shape.record_size);
+  merge.total_seconds = (bytes + merge.merged_fraction * merge_bytes + reread_bytes) / total_rate;
+  merge.output_seconds = range_bytes / total_rate;
 }
 
 std::vector<MergeProgress> list_merge_progress(const RoundMembers& members, const WorkerMap& workers,
@@ -132,10 +138,14 @@ void choose_targets(const RoundMembers& members, const WorkerMap& workers, const
 std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> members) {
   const double merge_seconds = find_member_median(members, project_disk_seconds);
   const double remaining_seconds = find_member_median(members, &MergeProgress::remaining_seconds);
+  const double total_seconds = find_member_median(members, &MergeProgress::total_seconds);
   const double min_seconds = std::max(kMinLagSeconds, kMinLagFraction * merge_seconds);
   std::vector<LaggingMember> lagging_members;
   for (const MergeProgress& member : members) {
-    double lag_seconds = member.remaining_seconds - remaining_seconds;
+    // Members with equal work and rates drift apart by seconds too, and an offload would move that to its targets.
+    const double excess_seconds = member.total_seconds - total_seconds;
+    if (excess_seconds < kMinExcessFraction * total_seconds && !member.is_offloading) continue;
+    double lag_seconds = std::min(excess_seconds, member.remaining_seconds - remaining_seconds);
     if (!member.has_slow_disk && !member.is_offloading) {
       if (member.disk_seconds <
           std::max(kMinMeasuredFraction * merge_seconds, kMinBusyFraction * member.elapsed_seconds))
@@ -143,7 +153,9 @@ std::vector<LaggingMember> find_lagging_members(std::span<const MergeProgress> m
       lag_seconds = std::min(lag_seconds, project_disk_seconds(member) - merge_seconds);
     }
     if (lag_seconds <= min_seconds && !member.is_offloading) continue;
-    const double fraction = lag_seconds > 0 ? std::min(1.0, lag_seconds / member.remaining_output_seconds) : 0;
+    const double needed_seconds =
+        std::min(lag_seconds / (1 - member.merged_fraction), kMaxCatchUpFactor * excess_seconds);
+    const double fraction = lag_seconds > 0 ? std::min(1.0, needed_seconds / member.output_seconds) : 0;
     lagging_members.push_back(
         {member.member_index, lag_seconds, std::round(kOffloadStepCount * fraction) / kOffloadStepCount});
   }

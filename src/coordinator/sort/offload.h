@@ -22,9 +22,11 @@ struct MergeProgress {
   // What it has read a second time, and has still to, as parts of its range.
   double reread_fraction = 0;
   double pending_reread_fraction = 0;
-  // What its disks need at their current rates for all their remaining work, and for only the remaining output.
+  // What its disks need at their current rates for all their remaining work, for the whole merge, and for writing the
+  // whole range once.
   double remaining_seconds = 0;
-  double remaining_output_seconds = 0;
+  double total_seconds = 0;
+  double output_seconds = 0;
   bool has_slow_disk = false;
   bool is_offloading = false;
 };

@@ -15,7 +15,8 @@ std::vector<MergeProgress> make_merges(double elapsed_seconds, const std::vector
   merges.reserve(members.size());
   for (const auto& [fraction, disk_seconds] : members) {
     merges.push_back({static_cast<std::uint32_t>(merges.size()), fraction, elapsed_seconds, disk_seconds});
-    merges.back().remaining_seconds = merges.back().remaining_output_seconds = disk_seconds / fraction - disk_seconds;
+    merges.back().remaining_seconds = disk_seconds / fraction - disk_seconds;
+    merges.back().total_seconds = merges.back().output_seconds = disk_seconds / fraction;
   }
   return merges;
 }
@@ -44,6 +45,12 @@ TEST(OffloadTest, MemberWithIdleDisksDoesNotLag) {
   EXPECT_THAT(list_lagging_indexes(10, {{0.2, 4.9}, {0.2, 1}, {0.2, 1}}), IsEmpty());
 }
 
+TEST(OffloadTest, MemberWithTheLoadOfItsPeersDoesNotLag) {
+  std::vector<MergeProgress> members = make_merges(10, {{0.2, 10}, {0.2, 5}, {0.2, 5}});
+  members[0].total_seconds = 1.01 * members[1].total_seconds;
+  EXPECT_THAT(find_lagging_members(members), IsEmpty());
+}
+
 TEST(OffloadTest, MemberWhoseDisksHaveRecoveredDoesNotLag) {
   std::vector<MergeProgress> members = make_merges(10, {{0.2, 10}, {0.2, 5}, {0.2, 5}});
   EXPECT_EQ(find_lagging_members(members).size(), 1);
@@ -54,6 +61,7 @@ TEST(OffloadTest, MemberWhoseDisksHaveRecoveredDoesNotLag) {
 TEST(OffloadTest, OnlyASlowDiskMakesRatesAloneCount) {
   std::vector<MergeProgress> members = make_merges(1, {{0.025, 1}, {0.025, 1}, {0.025, 1}});
   members[0].remaining_seconds += 5;
+  members[0].total_seconds += 5;
   EXPECT_THAT(find_lagging_members(members), IsEmpty());
   members[0].has_slow_disk = true;
   EXPECT_EQ(find_lagging_members(members).size(), 1);
