@@ -120,6 +120,24 @@ def test_sorted_history_on_a_hung_disk_is_merged(cluster, protection):
     assert counters["sorted_input_merged"] == 1 and counters["bytes_fetched"] > 0
 
 
+@pytest.mark.parametrize("fault", ["slow", "io_error"])
+def test_worker_whose_runs_are_on_a_bad_disk_gives_up_only_its_range(start_cluster, fault):
+    cluster = start_cluster(nodes=4, disks=DISK_COUNT, memory="48MiB")
+    cluster.run("generate", "input", "--records", 1_600_000, "--replicas", 2, "--seed", 1)
+    cluster.throttle_workers("8MB/s")
+    submit_sort(cluster)
+    wait_for_passes(cluster, JOB_ID, SECOND_PASS)
+    if fault == "slow":
+        cluster.throttle(FAULTY_INDEX, 0, "100kB/s")
+    else:
+        cluster.set_disk_fault(FAULTY_INDEX, 0, fault)
+    cluster.wait_for_status(JOB_ID, lambda status: "ranges_abandoned" in status["counters"], "the range is abandoned")
+    cluster.throttle_workers("1GB/s")
+    counters = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)["counters"]
+    assert counters["recovery_round"] == 1 and not {"round_truncated", "task_failed"} & set(counters)
+    cluster.run("verify", "output", "--input=input")
+
+
 def test_worker_without_input_merges_during_the_second_reads_and_survives_a_restart(start_cluster):
     """Its unused read buffers must not hold the memory of its merge."""
     cluster = start_cluster(nodes=3, disks=2, memory="96MiB", failure_timeout="3s")

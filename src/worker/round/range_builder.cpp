@@ -1,6 +1,7 @@
 #include "worker/round/range_builder.h"
 
 #include "io/disk_set.h"
+#include "io/io_error.h"
 #include "plan/presorted_input.h"
 #include "util/logging.h"
 #include "worker/round/slow_run_detector.h"
@@ -42,13 +43,34 @@ void check_run_disks(const Round& round, const sort::RunStore& store, double mer
                                    remaining_record_count * round.spec.record_size());
   });
   if (!disk_index) return;
-  throw IoError("disk {} would need longer for run_bytes={} than another round",
-                round.context.disks->get_disk(*disk_index).get_directory().string(), run_bytes[*disk_index]);
+  throw io::DiskFailedError("disk {} would need longer for run_bytes={} than another round",
+                            round.context.disks->get_disk(*disk_index).get_directory().string(),
+                            run_bytes[*disk_index]);
 }
 
 }  // namespace
 
+// A failure of the task would truncate the round, and the other members would lose their spilled runs too.
 pb::RoundResult RangeBuilder::build(const std::stop_token& stop) {
+  try {
+    return sort_ranges(stop);
+  } catch (const io::DiskFailedError& error) {
+    if (const MutexLock lock(mutex_); !merge_stopwatch_) throw;
+    round_.state.modify([&](RoundState& state) { state.machine.abandon_ranges(error.what()); });
+  }
+  discard_records(stop);
+  return {};
+}
+
+void RangeBuilder::discard_records(const std::stop_token& stop) {
+  ThreadGroup threads(stop);
+  threads.spawn("discard", [this](const std::stop_token& thread_stop) {
+    while (!exchange_.receive(round_.settings.batch_page_count, thread_stop).empty()) continue;
+  });
+  round_.state.wait(threads.get_stop_token(), [](const RoundState& state) { return !state.machine.expects_records(); });
+}
+
+pb::RoundResult RangeBuilder::sort_ranges(const std::stop_token& stop) {
   const sort::RunStoreSettings settings = plan::make_run_store_settings(round_.settings, round_.shape);
   sort::RunStore store(round_.format, round_.context.storage.arena, *round_.context.disks, settings, stop);
   round_.has_run_store = true;

@@ -16,6 +16,7 @@ class RangeBuilder {
   RangeBuilder(Round& round, exchange::Exchange& exchange) : round_(round), exchange_(exchange) {}
 
   // Returns the argument of RoundMachine::finish_merge(). Call it once, after the ranges have arrived.
+  // If a disk with runs fails or becomes too slow during the merge, the result has no ranges.
   // Throws TaskError if the range outgrows its reserved space, and the errors of RunStore and of the output's writer.
   pb::RoundResult build(const std::stop_token& stop);
 
@@ -23,6 +24,8 @@ class RangeBuilder {
   void fill_progress(pb::RoundProgress& progress) const;
 
  private:
+  pb::RoundResult sort_ranges(const std::stop_token& stop);
+  void discard_records(const std::stop_token& stop);
   void receive_batches(sort::RunStore& store, const std::stop_token& stop);
   void count_received_records(std::uint64_t record_count);
   double get_capacity_factor(const sort::RunStore& store) const;

@@ -118,9 +118,14 @@ bool RoundMachine::start_merge() {
   return has_output();
 }
 
+void RoundMachine::abandon_ranges(std::string reason) {
+  abandonment_reason_ = std::move(reason);
+  start_sync();
+}
+
 void RoundMachine::finish_merge(pb::RoundResult output) {
   const MergeLimit limit = get_merge_limit();
-  assert(limit.kind != MergeLimit::Kind::kOpen || own_ranges_.empty());
+  assert(limit.kind != MergeLimit::Kind::kOpen || output.finished_ranges().empty());
   const bool is_truncated = limit.kind == MergeLimit::Kind::kTruncated;
   auto& ranges = *output.mutable_finished_ranges();
   while (is_truncated && !ranges.empty() && own_ranges_.at(ranges.size() - 1).lower() >= limit.sort_key)
@@ -147,6 +152,7 @@ void RoundMachine::fill_progress(pb::RoundProgress& progress) const {
   progress.set_phase(phase_);
   progress.set_is_sealed(status_.is_sealed());
   progress.set_completed_step_count(std::min(status_.completed_step_count, update_.reread().step_count() + 1));
+  progress.set_abandonment_reason(abandonment_reason_);
   sender_.fill_progress(progress);
   if (update_.is_truncated()) return;
   const auto& member_indexes = status_.unreachable_member_indexes;

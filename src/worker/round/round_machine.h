@@ -61,6 +61,9 @@ class RoundMachine {
   bool can_start_merge() const;
   // Returns false if the member has no output in this round. Then finish_merge() follows at once.
   bool start_merge();
+  // The merge cannot go on. finish_merge() follows without output, once expects_records() is false.
+  void abandon_ranges(std::string reason);
+  bool expects_records() const { return !update_.is_truncated() && !status_.is_sealed(); }
   void start_sync() { phase_ = pb::RoundProgress::sync; }
   // `output` has an entry, without bounds, for each own range up to the one in which the merge has ended.
   void finish_merge(pb::RoundResult output);
@@ -87,6 +90,7 @@ class RoundMachine {
   std::uint64_t taken_page_count_ = 0;
   // The first page index of each batch that is being sorted.
   std::set<std::uint64_t> running_batches_;
+  std::string abandonment_reason_;
   std::optional<pb::RoundResult> output_;
 };
 

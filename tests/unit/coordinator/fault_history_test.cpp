@@ -127,6 +127,7 @@ TEST_P(FaultHistoryTest, PromisesHoldAndEveryRecoveryPathRuns) {
                            "local_read_lost_race",
                            "damaged_read",
                            "parity_fetched",
+                           "ranges_abandoned",
                            "tally_rescan",
                            "task_failed",
                            "worker_lost",

@@ -20,6 +20,8 @@ ModelBuilder::ModelBuilder(ModelMember& member) : member_(member), is_slowest_(m
 bool ModelBuilder::advance() {
   const Stage previous_stage = stage_;
   World& world = member_.world;
+  const bool is_discarding = stage_ == Stage::kSync && member_.machine.expects_records();
+  if (is_discarding) member_.exchange.receive(1 + world.choose(8));
   if (stage_ <= Stage::kMerge) sort_batches();
   if (limit_.kind == LimitKind::kOpen && world.choose_percent(70)) {
     const std::string previous_key = std::exchange(limit_, member_.machine.get_merge_limit()).sort_key;
@@ -31,7 +33,8 @@ bool ModelBuilder::advance() {
     start_merge();
   } else if (stage_ == Stage::kMerge) {
     merge_records();
-  } else if (stage_ == Stage::kSync && ++sync_substep_count_ > kSubstepCount && world.choose_percent(30)) {
+  } else if (stage_ == Stage::kSync && !is_discarding && ++sync_substep_count_ > kSubstepCount &&
+             world.choose_percent(30)) {
     member_.machine.finish_merge(std::move(result_));
     member_.has_running_merge = false;
     stage_ = Stage::kFinished;
@@ -101,6 +104,11 @@ void ModelBuilder::merge_records() {
   const auto can_output = [this] { return !store_.empty() && is_below_limit(store_.begin()->first); };
   merge_seconds_ += kSubstepSeconds;
   if (!can_output() && limit_.kind == LimitKind::kOpen) step_wait_seconds_ += kSubstepSeconds;
+  if (std::ranges::any_of(member_.worker.disks, &ModelDisk::has_failed) && member_.world.choose_percent(1)) {
+    member_.machine.abandon_ranges("a disk with runs has failed");
+    stage_ = Stage::kSync;
+    return;
+  }
   if (is_merge_held()) return;
   for (std::size_t count = member_.world.choose(4); count > 0 && can_output(); --count) {
     const auto& [sort_key, record] = output_.emplace_back(*store_.begin());
