@@ -14,6 +14,8 @@
 #include "plan/parity_settings.h"
 #include "storage/parity/topology.h"
 #include "util/clock.h"
+#include "util/mutex.h"
+#include "util/parallel.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -23,6 +25,7 @@ constexpr std::uint32_t kDiskCount = 4;
 constexpr std::uint64_t kRecordCount = 400'000'000'000;
 constexpr std::uint64_t kUnitRecordCount = 331'776;
 constexpr int kKeyIndexesPerPartition = 8;
+constexpr std::size_t kThreadCount = 6;
 
 std::string format_worker_name(std::uint32_t index) { return fmt::format("sort{:03}.ledger.example.com", index); }
 
@@ -30,7 +33,7 @@ std::string format_worker_name(std::uint32_t index) { return fmt::format("sort{:
 // an undisturbed sort.
 class NightBuilder {
  public:
-  NightBuilder(const pb::ParityPlan& plan, int night_index) : plan_(plan), random_(night_index) {
+  NightBuilder(const pb::ParityPlan& plan, std::size_t night_index) : plan_(plan), random_(night_index) {
     pb::DatasetHeader& header = *manifest_.mutable_header();
     header.set_name(fmt::format("sorted-{}", night_index));
     header.set_dataset_id(random_());
@@ -152,13 +155,22 @@ void run_benchmark(std::span<char*> arguments) {
   WorkerMap workers;
   const pb::ParityPlan plan = add_workers(workers);
   catalog::CatalogEntries entries;
-  for (int index = 0; index < std::max(1, std::atoi(arguments[0])); ++index) {
+  Mutex mutex;
+  run_in_parallel(std::max(1, std::atoi(arguments[0])), kThreadCount, [&](std::size_t index, const std::stop_token&) {
     const pb::Manifest manifest = NightBuilder(plan, index).build();
-    entries[make_catalog_key(kDatasetPrefix, manifest.header().dataset_id())] =
-        pack_manifest(manifest).SerializeAsString();
-  }
+    std::string value = pack_manifest(manifest).SerializeAsString();
+    const MutexLock lock(mutex);
+    entries[make_catalog_key(kDatasetPrefix, manifest.header().dataset_id())] = std::move(value);
+  });
   print_costs(*entries.begin(), workers);
   if (arguments.size() == 1) return;
+  for (const auto& [name, worker] : workers) {
+    pb::WorkerRecord record;
+    record.set_name(name);
+    record.set_failure_domain(name);
+    record.set_is_live(true);
+    entries[make_catalog_key(kWorkerPrefix, name)] = record.SerializeAsString();
+  }
   entries[kCatalogHeaderKey] = make_catalog_header(/*catalog_id=*/1).SerializeAsString();
   catalog::write_backup_file(arguments[2], catalog::CatalogCipher(net::load_credentials(arguments[1])), entries);
 }
