@@ -36,6 +36,9 @@ def measure_leader(cluster: LocalCluster, config: Path, name: str) -> None:
                     time.sleep(0.1)
             with print_duration("ls"):
                 print(f"dataset_count={len(cluster.run_json('ls')['datasets'])}")
+            with print_duration("check"):
+                while any(dataset["is_checking"] for dataset in cluster.run_json("ls")["datasets"]):
+                    time.sleep(1)
             print(*re.findall(r"VmHWM.*", Path(f"/proc/{process.pid}/status").read_text()))
         finally:
             process.kill()

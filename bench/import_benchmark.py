@@ -62,8 +62,11 @@ def compute_bounds(inputs: list[DiskInput], profile: Profile, arguments: argpars
     }
     if arguments.racks:
         # With rings across the racks, one in rack_count of the holders is in the sender's rack.
-        rack_bytes = written_bytes * arguments.nodes / arguments.racks
-        bounds["uplink"] = rack_bytes * (1 - 1 / arguments.racks) / (arguments.uplink_mb * 1e6)
+        parity_bytes = written_bytes * arguments.nodes / arguments.racks * (1 - 1 / arguments.racks)
+        excess_bytes = [-profile.input_bytes * arguments.nodes / arguments.racks] * arguments.racks
+        for index, entry in enumerate(inputs):
+            excess_bytes[index // profile.disk_count % arguments.racks] += entry.byte_count
+        bounds["uplink"] = (parity_bytes + max(max(excess_bytes), -min(excess_bytes))) / (arguments.uplink_mb * 1e6)
     return bounds
 
 

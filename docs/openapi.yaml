@@ -791,6 +791,7 @@ components:
         survives_rack_loss:
           type: boolean
           description: Whether any one rack can be lost without losing a record. Absent with fewer than two racks.
+        is_checking: {type: boolean, description: "The health and the tolerated losses are the last known ones, and are being updated."}
         tolerated_loss_count:
           type: integer
           minimum: 0

@@ -241,7 +241,8 @@ std::string format_dataset_list(const pb::DatasetList& list) {
   const bool has_racks = std::ranges::any_of(list.datasets(), &pb::DatasetStatus::has_survives_rack_loss);
   if (has_racks) rows.back().emplace_back("SURVIVES_RACK");
   for (const pb::DatasetStatus& dataset : list.datasets()) {
-    rows.push_back({dataset.name(), pb::DatasetStatus::Health_Name(dataset.health()),
+    rows.push_back({dataset.name(),
+                    dataset.is_checking() ? "checking" : pb::DatasetStatus::Health_Name(dataset.health()),
                     std::to_string(dataset.record_count()), format_size(dataset.record_count() * dataset.record_size()),
                     format_key(dataset.key()), std::to_string(dataset.replica_count()),
                     std::to_string(dataset.parity_count()), std::to_string(dataset.tolerated_loss_count()),

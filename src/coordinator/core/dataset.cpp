@@ -2,79 +2,18 @@
 
 #include <algorithm>
 
-#include "coordinator/core/protection.h"
-#include "coordinator/core/racks.h"
 #include "record/tally.h"
 #include "storage/stored_files.h"
 
 namespace pipesort::coordinator {
 namespace {
 
-// A failover alone must not make datasets look unavailable.
-bool is_replica_present(const Membership& membership, std::uint64_t file_id, const pb::Replica& replica) {
-  return is_replica_usable(membership.get_workers(), file_id, replica) || membership.is_awaited(replica.worker());
-}
-
-void add_file_condition(const pb::DataFile& file, std::uint32_t replica_count, std::uint32_t domain_count,
-                        const Membership& membership, const Protection& protection, DatasetCondition& condition) {
-  const WorkerMap& workers = membership.get_workers();
-  std::uint32_t staying_count = 0;
-  std::vector<std::string> draining_workers;
-  for (const pb::Replica& replica : file.replicas()) {
-    if (!is_replica_present(membership, file.id(), replica)) continue;
-    if (workers.at(replica.worker()).is_draining) {
-      draining_workers.push_back(replica.worker());
-    } else {
-      ++staying_count;
-    }
+std::set<std::string> list_awaited_workers(const Membership& membership) {
+  std::set<std::string> names;
+  for (const auto& entry : membership.get_workers()) {
+    if (membership.is_awaited(entry.first)) names.insert(entry.first);
   }
-  if (staying_count >= replica_count) return;
-  condition.needed_draining_workers.insert(draining_workers.begin(), draining_workers.end());
-  const std::size_t usable_count = staying_count + draining_workers.size();
-  if (usable_count == 0 && protection.get_file_tolerance(file) < 0) {
-    condition.health = pb::DatasetStatus::unavailable;
-    return;
-  }
-  if (usable_count < replica_count) condition.health = std::max(condition.health, pb::DatasetStatus::degraded);
-  if (staying_count < domain_count) condition.is_repairable = true;
-}
-
-void add_parity_condition(const storage::ParityIndex& index, const Membership& membership,
-                          DatasetCondition& condition) {
-  const pb::DatasetHeader& header = index.get_manifest().header();
-  const WorkerMap& workers = membership.get_workers();
-  if (std::cmp_less(condition.tolerance, header.parity_count())) condition.health = pb::DatasetStatus::degraded;
-  std::set<std::string> draining_workers;
-  bool has_absent_replica = false;
-  const Protection staying(index, workers, [&](std::uint64_t file_id, const pb::Replica& replica) {
-    if (!is_replica_present(membership, file_id, replica)) {
-      has_absent_replica = true;
-      return false;
-    }
-    if (workers.at(replica.worker()).is_draining) draining_workers.insert(replica.worker());
-    return !workers.at(replica.worker()).is_draining;
-  });
-  if (condition.survives_rack_loss == false && can_parity_survive_rack_loss(workers)) {
-    condition.is_repairable = true;
-    condition.needs_encoding = !has_absent_replica;
-  }
-  if (staying.get_dataset_tolerance() >= get_reachable_tolerance(header, workers)) return;
-  condition.is_repairable |= count_writable_failure_domains(workers) > 0;
-  condition.needs_encoding = condition.is_repairable && !has_absent_replica && draining_workers.empty();
-  condition.needed_draining_workers.merge(draining_workers);
-}
-
-bool has_lost_key_index(const pb::Manifest& manifest, const Membership& membership) {
-  for (const pb::Partition& partition : manifest.partitions()) {
-    for (const pb::KeyIndex& index : partition.key_indexes()) {
-      const auto is_staying = [&](const pb::Replica& replica) {
-        return is_replica_present(membership, index.file().id(), replica) &&
-               !membership.get_workers().at(replica.worker()).is_draining;
-      };
-      if (std::ranges::none_of(index.file().replicas(), is_staying)) return true;
-    }
-  }
-  return false;
+  return names;
 }
 
 }  // namespace
@@ -90,7 +29,7 @@ void Dataset::set_manifest(pb::Manifest manifest) {
   manifest_ = std::move(pointer);
   files_.clear();
   replicas_by_worker_.clear();
-  condition_version_ = 0;
+  condition_version_ = update_version_ = 0;
   const std::size_t protected_file_count = storage::list_files(*manifest_).size();
   for (const pb::DataFile* file : storage::list_stored_files(*manifest_)) {
     files_.push_back({file->id(), file, /*is_key_index=*/files_.size() >= protected_file_count});
@@ -119,45 +58,45 @@ std::span<const Dataset::HeldReplica> Dataset::get_replicas(const std::string& w
 const DatasetCondition& Dataset::get_condition(const Membership& membership) const {
   if (has_current_condition(membership)) return condition_;
   condition_version_ = membership.get_version();
-  condition_ = {};
-  const std::uint32_t domain_count = count_writable_failure_domains(membership.get_workers());
-  const std::uint32_t replica_count = std::max(1U, get_header().replica_count());
-  const Protection protection(*parity_index_, membership.get_workers(),
-                              std::bind_front(is_replica_present, std::cref(membership)));
-  condition_.tolerance = protection.get_dataset_tolerance();
-  if (has_racks(membership.get_workers())) {
-    const Protection racks(*parity_index_, membership.get_workers(),
-                           std::bind_front(is_replica_present, std::cref(membership)), &WorkerInfo::rack);
-    condition_.survives_rack_loss = racks.get_dataset_tolerance() > 0;
-  }
-  for (const pb::Partition& partition : manifest_->partitions()) {
-    for (const pb::DataFile& file : partition.files()) {
-      if (file.record_count() == 0) continue;
-      add_file_condition(file, replica_count, domain_count, membership, protection, condition_);
-    }
-  }
-  if (get_header().parity_count() > 0 && condition_.tolerance >= 0)
-    add_parity_condition(*parity_index_, membership, condition_);
-  if (condition_.health == pb::DatasetStatus::healthy && domain_count > 0) {
-    condition_.is_repairable |= has_lost_key_index(*manifest_, membership);
-  }
+  condition_ = compute_condition(*parity_index_, {membership.get_workers(), list_awaited_workers(membership)});
   return condition_;
+}
+
+void Dataset::start_condition_update(const Membership& membership) {
+  update_version_ = membership.get_version();
+  update_ = std::async(std::launch::async, [index = parity_index_, workers = membership.get_workers(),
+                                            awaited_workers = list_awaited_workers(membership)] {
+    return compute_condition(*index, {workers, awaited_workers});
+  });
+}
+
+bool Dataset::poll_condition_update() {
+  if (!update_.valid()) return false;
+  if (update_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return true;
+  const auto update = std::exchange(update_, {});
+  if (update_version_ > condition_version_) {
+    condition_ = update.get();
+    condition_version_ = update_version_;
+  }
+  return false;
 }
 
 pb::DatasetStatus Dataset::get_status(const Membership& membership) const {
   const pb::DatasetHeader& header = get_header();
+  const DatasetCondition& condition = get_recent_condition(membership);
   pb::DatasetStatus status;
+  status.set_is_checking(is_condition_pending(membership));
   status.set_name(header.name());
   status.set_dataset_id(header.dataset_id());
-  status.set_health(get_condition(membership).health);
+  status.set_health(condition.health);
   status.set_record_count(header.tally().record_count());
   status.set_record_size(header.record_size());
   if (header.has_checksum()) status.set_checksum(record::Tally::from_message(header.tally()).format_checksum());
   *status.mutable_key() = header.key();
   status.set_replica_count(header.replica_count());
   status.set_parity_count(header.parity_count());
-  status.set_tolerated_loss_count(std::max(0, get_condition(membership).tolerance));
-  if (const auto survives = get_condition(membership).survives_rack_loss) status.set_survives_rack_loss(*survives);
+  status.set_tolerated_loss_count(std::max(0, condition.tolerance));
+  if (const auto survives = condition.survives_rack_loss) status.set_survives_rack_loss(*survives);
   status.set_partition_count(manifest_->partitions_size());
   status.set_created_unix_ms(header.created_unix_ms());
   return status;

@@ -1,31 +1,17 @@
 #pragma once
 
+#include <future>
 #include <map>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "coordinator/core/dataset_condition.h"
 #include "coordinator/core/job.h"
 #include "coordinator/core/membership.h"
 #include "storage/parity/index.h"
 
 namespace pipesort::coordinator {
-
-struct DatasetCondition {
-  pb::DatasetStatus::Health health = pb::DatasetStatus::healthy;
-  // The number of further failure domains that the dataset survives the loss of, or -1 if it is unavailable.
-  int tolerance = 0;
-  // Absent unless the cluster has racks.
-  std::optional<bool> survives_rack_loss;
-  // Some readable file has fewer replicas or less parity outside draining workers than the live workers could hold,
-  // or a key index is lost.
-  bool is_repairable = false;
-  // It is repairable although every listed replica is present, so no worker that returns would restore its parity.
-  bool needs_encoding = false;
-  // Draining workers with a replica that has not been replaced yet.
-  std::set<std::string> needed_draining_workers;
-};
 
 // A published manifest, indexed by worker.
 class Dataset {
@@ -55,6 +41,23 @@ class Dataset {
   bool has_current_condition(const Membership& membership) const {
     return condition_version_ == membership.get_version();
   }
+
+  // The condition of a deferred dataset is updated in the background, so that asking all datasets takes bounded time.
+  void set_deferred(bool is_deferred) { is_deferred_ = is_deferred; }
+  bool is_condition_pending(const Membership& membership) const {
+    return is_deferred_ && !has_current_condition(membership);
+  }
+  // Like get_condition(), but returns the last known one while it is pending.
+  const DatasetCondition& get_recent_condition(const Membership& membership) const {
+    return is_deferred_ ? condition_ : get_condition(membership);
+  }
+  std::uint64_t get_condition_version() const { return condition_version_; }
+  // No update may be running.
+  void start_condition_update(const Membership& membership);
+  // Takes the result of a finished update, and returns whether one is still running.
+  bool poll_condition_update();
+
+  // Uses the recent condition.
   pb::DatasetStatus get_status(const Membership& membership) const;
 
   // A reader holds the result beside its DatasetPin once it has the current manifest, and needs no earlier placement.
@@ -83,6 +86,10 @@ class Dataset {
   mutable std::shared_ptr<const std::uint64_t> acknowledged_version_;
   mutable DatasetCondition condition_;
   mutable std::uint64_t condition_version_ = 0;
+  bool is_deferred_ = false;
+  std::shared_future<DatasetCondition> update_;
+  // The membership's version when it started, or 0 if the manifest has changed since.
+  std::uint64_t update_version_ = 0;
 };
 
 // The files of a dataset are not deleted while a pin exists.

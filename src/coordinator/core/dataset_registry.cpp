@@ -4,7 +4,6 @@
 
 #include "coordinator/core/stored_manifest.h"
 #include "storage/stored_files.h"
-#include "util/cpu_count.h"
 #include "util/parallel.h"
 #include "util/random_id.h"
 
@@ -22,13 +21,14 @@ DatasetRegistry::DatasetRegistry(TermState& term, Membership& membership, Garbag
     manifests.push_back(std::move(*entry));
   }
   std::vector<std::shared_ptr<Dataset>> datasets(manifests.size());
-  run_in_parallel(manifests.size(), get_cpu_count(), [&](std::size_t index, const std::stop_token&) {
+  run_in_parallel(manifests.size(), kLoadThreadCount, [&](std::size_t index, const std::stop_token&) {
     datasets[index] = std::make_shared<Dataset>(unpack_manifest(manifests[index]));
   });
   for (const std::shared_ptr<Dataset>& dataset : datasets) {
     datasets_[dataset->get_id()] = dataset;
     if (!retired_ids_.contains(dataset->get_id())) ids_by_name_[dataset->get_header().name()] = dataset->get_id();
   }
+  update_conditions();
 }
 
 DatasetPin DatasetRegistry::get_by_name(const std::string& name) const {
@@ -49,16 +49,32 @@ std::vector<DatasetPin> DatasetRegistry::list_named() const {
   return datasets;
 }
 
-void DatasetRegistry::update_conditions() const {
-  constexpr std::size_t kMinFileCount = 1000;
-  std::vector<const Dataset*> outdated;
+void DatasetRegistry::update_conditions() {
+  constexpr std::size_t kMinDeferredFileCount = 1000;
+  // The input and the output of one night on 400 machines.
+  constexpr std::size_t kMaxUndeferredFileCount = 100'000;
+  constexpr std::size_t kMaxUpdateCount = 2;
+  std::vector<Dataset*> datasets;
   for (const auto& [dataset_id, dataset] : datasets_) {
-    if (dataset->get_file_count() >= kMinFileCount && !dataset->has_current_condition(membership_)) {
-      outdated.push_back(dataset.get());
-    }
+    dataset->set_deferred(false);
+    if (dataset->get_file_count() >= kMinDeferredFileCount) datasets.push_back(dataset.get());
   }
-  run_in_parallel(outdated.size(), get_cpu_count(),
-                  [&](std::size_t index, const std::stop_token&) { outdated[index]->get_condition(membership_); });
+  std::ranges::stable_sort(datasets, std::greater(),
+                           [](const Dataset* dataset) { return dataset->get_header().created_unix_ms(); });
+  std::size_t file_count = 0;
+  for (Dataset* dataset : datasets) {
+    file_count += dataset->get_file_count();
+    dataset->set_deferred(file_count > kMaxUndeferredFileCount && dataset != datasets.front());
+  }
+  std::size_t update_count = std::erase_if(datasets, std::mem_fn(&Dataset::poll_condition_update));
+  if (membership_.is_awaiting_workers()) return;
+  // The most outdated go first, so that frequent changes starve none.
+  std::ranges::stable_sort(datasets, {}, &Dataset::get_condition_version);
+  for (Dataset* dataset : datasets) {
+    if (!dataset->is_condition_pending(membership_)) continue;
+    if (update_count++ >= kMaxUpdateCount) return;
+    dataset->start_condition_update(membership_);
+  }
 }
 
 std::vector<DatasetPin> DatasetRegistry::list_all() const {
@@ -150,6 +166,7 @@ void DatasetRegistry::stage_unpinned_deletions() {
 void DatasetRegistry::stage_surplus_deletions() {
   for (auto& [dataset_id, surplus] : surplus_replicas_) {
     const std::shared_ptr<Dataset>& dataset = datasets_.at(dataset_id);
+    if (dataset->is_condition_pending(membership_)) continue;
     // A repair lists its own new replicas, but a job that waits for its input must not keep that unavailable.
     if (!surplus.is_empty() && !membership_.is_awaiting_workers() &&
         (dataset.use_count() == 1 || dataset->get_condition(membership_).health == pb::DatasetStatus::unavailable)) {

@@ -12,6 +12,9 @@
 
 namespace pipesort::coordinator {
 
+// The threads that unpack the manifests at the start of a term.
+inline constexpr int kLoadThreadCount = 8;
+
 // The published datasets. One that is removed or replaced is *retired*: it has no name, and is deleted once nothing
 // pins it. The methods named stage_* leave the commit to the caller.
 class DatasetRegistry {
@@ -31,8 +34,8 @@ class DatasetRegistry {
   std::vector<DatasetPin> list_all() const;
   // Returns whether the worker holds files of the dataset that its manifest no longer lists.
   bool has_surplus_files(std::uint64_t dataset_id, const std::string& worker) const;
-  // Computes the outdated conditions of large datasets on all cores. Call it before asking all datasets for theirs.
-  void update_conditions() const;
+  // Defers all large datasets but the newest few, and advances their updates. Call it on each tick.
+  void update_conditions();
   // Counts the publications of this term.
   std::uint64_t get_publication_count() const { return publication_count_; }
 

@@ -127,6 +127,7 @@ void Coordinator::handle_tick() {
   state_->queue.handle_tick();
   state_->import_monitor.handle_tick();
   state_->slow_worker_prober.handle_tick();
+  state_->cluster.datasets.update_conditions();
   state_->repair_trigger.handle_tick();
   state_->cluster.exports.handle_tick();
   state_->drain_monitor.handle_tick();
@@ -221,7 +222,6 @@ bool Coordinator::are_imports_checked(std::uint64_t request_number) const {
 }
 
 pb::DatasetList Coordinator::list_datasets() const {
-  state_->cluster.datasets.update_conditions();
   pb::DatasetList list;
   for (const DatasetPin& dataset : state_->cluster.datasets.list_named()) {
     *list.add_datasets() = dataset->get_status(state_->cluster.membership);

@@ -71,9 +71,9 @@ std::set<std::string> DrainMonitor::list_remaining_exports(const std::string& wo
 }
 
 void DrainMonitor::fill_node_status(const WorkerInfo& worker, pb::NodeStatus& status) const {
-  cluster_.datasets.update_conditions();
   for (const DatasetPin& dataset : cluster_.datasets.list_all()) {
-    if (dataset->get_condition(cluster_.membership).needed_draining_workers.contains(worker.name) ||
+    if (dataset->is_condition_pending(cluster_.membership) ||
+        dataset->get_condition(cluster_.membership).needed_draining_workers.contains(worker.name) ||
         cluster_.datasets.has_surplus_files(dataset->get_id(), worker.name)) {
       status.add_remaining_datasets(dataset->get_header().name());
     }

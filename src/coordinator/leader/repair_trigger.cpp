@@ -17,9 +17,8 @@ constexpr int kMaxDoublingCount = 6;
 }  // namespace
 
 bool RepairTrigger::has_repairable_dataset() const {
-  cluster_.datasets.update_conditions();
   return std::ranges::any_of(cluster_.datasets.list_named(), [this](const DatasetPin& dataset) {
-    return dataset->get_condition(cluster_.membership).is_repairable;
+    return dataset->get_recent_condition(cluster_.membership).is_repairable;
   });
 }
 
@@ -49,10 +48,10 @@ void RepairTrigger::handle_tick() {
 bool RepairTrigger::encode_new_datasets() {
   const std::uint64_t count = cluster_.datasets.get_publication_count();
   if (std::exchange(publication_count_, count) == count) return false;
-  cluster_.datasets.update_conditions();
   pb::RepairRequest repair;
   for (const DatasetPin& dataset : cluster_.datasets.list_named()) {
-    if (dataset->get_condition(cluster_.membership).needs_encoding) repair.add_datasets(dataset->get_header().name());
+    if (dataset->get_recent_condition(cluster_.membership).needs_encoding)
+      repair.add_datasets(dataset->get_header().name());
   }
   if (repair.datasets().empty()) return false;
   submit_repair(

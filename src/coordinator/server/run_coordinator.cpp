@@ -5,6 +5,7 @@
 #include "catalog/catalog_backup.h"
 #include "catalog/database_size.h"
 #include "coordinator/core/catalog_restore.h"
+#include "coordinator/core/dataset_registry.h"
 #include "coordinator/server/api_routes.h"
 #include "coordinator/server/term_driver.h"
 #include "util/descriptor_limit.h"
@@ -61,7 +62,7 @@ std::unique_ptr<catalog::Leadership> wait_for_leadership(catalog::LeaderElection
 void run_coordinator(const std::filesystem::path& config_path, const std::stop_token& stop) {
   const CoordinatorConfig config = load_coordinator_config(config_path);
   // With an arena per thread, each HTTP thread would keep the memory of the largest response that it has built.
-  ::mallopt(M_ARENA_MAX, 2);
+  ::mallopt(M_ARENA_MAX, kLoadThreadCount);
   configure_logging(config.name, config.log_level);
   raise_descriptor_limit(kMinDescriptorCount);
   net::Transport transport(

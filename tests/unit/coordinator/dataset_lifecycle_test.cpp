@@ -170,6 +170,31 @@ TEST_F(DatasetLifecycleTest, DrainedWorkerKeepsItsFilesUntilTheLastReaderEnds) {
   EXPECT_EQ(cluster_.get_worker(0).count_files(), 0);
 }
 
+TEST_F(DatasetLifecycleTest, HealthOfOlderLargeDatasetsIsUpdatedInTheBackground) {
+  catalog::CatalogEntries entries = cluster_.store.entries;
+  for (const std::int64_t night : {1, 2}) {
+    pb::Manifest manifest;
+    manifest.mutable_header()->set_name(fmt::format("a-{}", night));
+    manifest.mutable_header()->set_dataset_id(night);
+    manifest.mutable_header()->set_created_unix_ms(night);
+    pb::Partition& partition = *manifest.add_partitions();
+    while (partition.files_size() < 60'000) partition.add_files()->set_record_count(1);
+    entries[make_catalog_key(kDatasetPrefix, night)] = manifest.SerializeAsString();
+  }
+  cluster_.stop_leader(0);
+  cluster_.store.entries = entries;
+  cluster_.run_until("a leader is elected", [&] { return cluster_.call_leader([](Coordinator&) {}); });
+  const auto get_status = [&](int index) { return get_leader().list_datasets().datasets(index); };
+  EXPECT_TRUE(get_status(0).is_checking());
+  EXPECT_FALSE(get_status(1).is_checking());
+  EXPECT_EQ(get_status(1).health(), pb::DatasetStatus::unavailable);
+  cluster_.run_for(kFailureTimeoutSeconds);
+  // The update runs in real time.
+  for (const Stopwatch stopwatch; get_status(0).is_checking() && stopwatch.get_seconds() < 60;)
+    get_leader().handle_tick();
+  EXPECT_EQ(get_status(0).health(), pb::DatasetStatus::unavailable);
+}
+
 TEST_F(DatasetLifecycleTest, OldCatalogListsTheReplicasThatHaveReplacedItsOwn) {
   const catalog::CatalogEntries backup = cluster_.store.entries;
   const std::size_t file_count = count_files();
