@@ -38,6 +38,10 @@ constexpr double kDecompressPerByte = 0.25;
 // Threads share caches, memory bandwidth and often physical cores, so N of them do the work of N^exponent.
 constexpr double kParallelSpeedupExponent = 0.6;
 
+// A pass that saturates the uplinks leaves them partly idle at its start, and while its last senders finish. See
+// journal/racks.md.
+constexpr double kUplinkEfficiency = 0.9;
+
 constexpr std::uint32_t kAssumedKeySize = 10;
 constexpr double kSampleBlockBytes = 76 * kKiB;
 constexpr double kMinMergeBytesPerRun = 64 * kKiB;
@@ -80,7 +84,7 @@ std::vector<double> list_uplink_costs(std::span<const Uplink> uplinks, std::size
   for (const Uplink& uplink : uplinks) {
     const double rack_size = rack_sizes[uplink.rack];
     const double leaving_bytes = rack_size * (1 - rack_size / static_cast<double>(uplinks.size()));
-    costs.push_back(uplink.bytes_per_second > 0 ? leaving_bytes / uplink.bytes_per_second : 0);
+    costs.push_back(uplink.bytes_per_second > 0 ? leaving_bytes / (kUplinkEfficiency * uplink.bytes_per_second) : 0);
   }
   costs.resize(node_count);
   return costs;

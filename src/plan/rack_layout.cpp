@@ -13,8 +13,6 @@ namespace pipesort::plan {
 namespace {
 
 constexpr double kMinLocalNodeFraction = 7.0 / 8;
-// The steps of a sort load an uplink unevenly, so it delays the sort before its mean load is 100%.
-constexpr double kMaxUplinkLoad = 0.85;
 // Parity inside the racks has to be encoded again later, so it must gain something.
 constexpr double kMaxLocalTimeFraction = 0.99;
 
@@ -92,12 +90,11 @@ double estimate_parity_fraction(std::span<const NodeLocation> nodes, RackPolicy 
 
 std::optional<SortShape> choose_rack_local_parity(std::span<const pb::NodeHardware> nodes,
                                                   std::span<const NodeLocation> locations, const SortShape& shape,
-                                                  SortScenario scenario) {
+                                                  const SortScenario& scenario) {
   if (!shape.has_output_parity || !can_stay_in_racks(locations)) return std::nullopt;
   SortShape local_shape = shape;
   local_shape.is_protection_inside_racks = true;
   local_shape.output_parity_fraction = estimate_parity_fraction(locations, RackPolicy::kLocal);
-  for (Uplink& uplink : scenario.uplinks) uplink.bytes_per_second *= kMaxUplinkLoad;
   const double local_seconds = predict_sort(nodes, local_shape, scenario).seconds();
   if (local_seconds >= kMaxLocalTimeFraction * predict_sort(nodes, shape, scenario).seconds()) return std::nullopt;
   return local_shape;

@@ -43,6 +43,6 @@ double estimate_parity_fraction(std::span<const NodeLocation> nodes, RackPolicy 
 // plan_sort() does.
 std::optional<SortShape> choose_rack_local_parity(std::span<const pb::NodeHardware> nodes,
                                                   std::span<const NodeLocation> locations, const SortShape& shape,
-                                                  SortScenario scenario);
+                                                  const SortScenario& scenario);
 
 }  // namespace pipesort::plan

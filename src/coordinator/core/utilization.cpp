@@ -57,9 +57,11 @@ void UtilizationTracker::update_utilization(Node& node, const pb::NodeHardware& 
   const std::uint64_t link_bytes = std::max(last.link_bytes_sent() - first.link_bytes_sent(),
                                             last.link_bytes_received() - first.link_bytes_received());
   node.utilization.link = get_fraction(static_cast<double>(link_bytes), seconds * hardware.link_bytes_per_second());
-  const std::uint64_t uplink_bytes = std::max(last.uplink_bytes_sent() - first.uplink_bytes_sent(),
-                                              last.uplink_bytes_received() - first.uplink_bytes_received());
-  node.uplink_fraction = get_fraction(static_cast<double>(uplink_bytes), seconds * hardware.uplink_bytes_per_second());
+  const double uplink_capacity = seconds * hardware.uplink_bytes_per_second();
+  node.uplink_send_fraction =
+      get_fraction(static_cast<double>(last.uplink_bytes_sent() - first.uplink_bytes_sent()), uplink_capacity);
+  node.uplink_receive_fraction =
+      get_fraction(static_cast<double>(last.uplink_bytes_received() - first.uplink_bytes_received()), uplink_capacity);
   node.utilization.cpu = get_fraction(last.cpu_seconds() - first.cpu_seconds(), seconds * hardware.thread_count());
 }
 
@@ -90,9 +92,11 @@ void UtilizationTracker::extend_history(double now) {
   sample.set_disk(get_fraction(utilization_sum_.disk, node_count));
   sample.set_link(get_fraction(utilization_sum_.link, node_count));
   sample.set_cpu(get_fraction(utilization_sum_.cpu, node_count));
-  std::map<std::string_view, double> uplink_fractions;
-  for (const auto& [worker, node] : nodes_) {
-    sample.set_uplink(std::clamp(uplink_fractions[node.rack] += node.uplink_fraction, sample.uplink(), 1.0));
+  for (const auto direction : {&Node::uplink_send_fraction, &Node::uplink_receive_fraction}) {
+    std::map<std::string_view, double> rack_sums;
+    for (const auto& [worker, node] : nodes_) {
+      sample.set_uplink(std::clamp(rack_sums[node.rack] += node.*direction, sample.uplink(), 1.0));
+    }
   }
 }
 

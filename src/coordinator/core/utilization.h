@@ -55,8 +55,9 @@ class UtilizationTracker {
     std::deque<Snapshot> window;
     Utilization utilization;
     std::string rack;
-    // The part of its rack's uplink that the node uses.
-    double uplink_fraction = 0;
+    // The part of each direction of its rack's uplink that the node uses.
+    double uplink_send_fraction = 0;
+    double uplink_receive_fraction = 0;
     std::vector<double> disk_utilization;
     // By disk index: the rates during the job.
     std::vector<DiskRateMeter> disk_rates;
