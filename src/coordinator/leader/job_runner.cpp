@@ -255,6 +255,12 @@ void JobRunner::preempt(const std::string& preempting_job_id) {
   needs_scheduling_ = true;
 }
 
+void JobRunner::request_requeue(const std::string& event_kind, const std::string& message) {
+  add_event(event_kind, message);
+  needs_requeue_ = true;
+  needs_scheduling_ = true;
+}
+
 void JobRunner::requeue() {
   stage_attempt_end();
   if (!get_request().has_put()) {
@@ -358,9 +364,8 @@ void JobRunner::add_task(TaskDefinition definition) {
 void JobRunner::handle_report(const std::string& worker, const TaskCallback& callback, const pb::TaskReport& report) {
   if (usage_.apply_report(report)) record_progress();
   if (report.failure().cause() == pb::TaskFailure::needs_main_pool && !needs_requeue_) {
-    add_event("main_pool_needed", fmt::format("worker {}: {}", worker, report.failure().error().message()));
+    request_requeue("main_pool_needed", fmt::format("worker {}: {}", worker, report.failure().error().message()));
     record_.set_needs_main_pool(true);
-    needs_requeue_ = needs_scheduling_ = true;
   }
   if (needs_requeue_) return;
   if (report.state() == pb::TaskReport::failed && report.failure().cause() == pb::TaskFailure::bad_replica) {

@@ -62,6 +62,7 @@ class JobRunner final : public ResumableJobContext {
   // The job has preempted another, and still waits for that budget.
   bool is_urgent() const { return is_urgent_ && is_waiting_for_budget(); }
   void mark_urgent() { is_urgent_ = true; }
+  void request_requeue(const std::string& event_kind, const std::string& message);
   // The caller must call requeue(), and replace this object by one that is constructed from get_record().
   bool needs_requeue() const { return needs_requeue_ && !is_finished(); }
   // Commits the job's return to the queue, and gives up its work so far, except for the upload of a put.

@@ -88,24 +88,36 @@ JobRunner* JobScheduler::find_main_holder() const {
   return holder == jobs_.end() ? nullptr : *holder;
 }
 
+bool JobScheduler::is_large_job_waiting() const {
+  return std::ranges::any_of(jobs_, [this](const JobRunner* job) {
+    return job->is_waiting_for_budget() && !job->get_reserve_demand(reserve_bytes_) && is_eligible(*job);
+  });
+}
+
 std::optional<pb::MemoryBudget> JobScheduler::find_free_budget(const JobRunner& job,
                                                                std::optional<std::size_t> demand_bytes) const {
+  const bool fits_in_reserve = demand_bytes && !is_reserve_blocked_ && *demand_bytes <= get_free_reserve_bytes();
+  const bool may_take_main = !is_main_blocked_ && find_main_holder() == nullptr &&
+                             !(demand_bytes && is_large_job_waiting()) &&
+                             !(job.get_request().has_calibrate() && get_free_reserve_bytes() < reserve_bytes_);
+  if (!fits_in_reserve && !may_take_main) return std::nullopt;
   pb::MemoryBudget budget;
-  if (demand_bytes && !is_reserve_blocked_ && *demand_bytes <= get_free_reserve_bytes()) {
+  // A repair is faster with more memory.
+  if (fits_in_reserve && !(may_take_main && job.get_request().has_repair())) {
     budget.set_pool(pb::MemoryBudget::reserve);
     budget.set_reserve_bytes(*demand_bytes);
-    return budget;
   }
-  if (is_main_blocked_ || find_main_holder() != nullptr) return std::nullopt;
-  if (job.get_request().has_calibrate() && get_free_reserve_bytes() < reserve_bytes_) return std::nullopt;
-  const auto is_large_and_waiting = [this](const JobRunner* other) {
-    return other->is_waiting_for_budget() && is_eligible(*other) && !other->get_reserve_demand(reserve_bytes_);
-  };
-  // A repair would keep the next large job waiting for long.
-  if (demand_bytes && (job.get_request().has_repair() || std::ranges::any_of(jobs_, is_large_and_waiting)))
-    return std::nullopt;
-  budget.set_pool(pb::MemoryBudget::main);
   return budget;
+}
+
+bool JobScheduler::move_repair_to_reserve() {
+  JobRunner* const holder = find_main_holder();
+  if (holder == nullptr || !holder->get_request().has_repair() || !holder->get_reserve_demand(reserve_bytes_) ||
+      !is_large_job_waiting()) {
+    return false;
+  }
+  holder->request_requeue("moved_to_reserve", "a large job needs the main pool");
+  return true;
 }
 
 bool JobScheduler::schedule_jobs() {
@@ -128,7 +140,7 @@ bool JobScheduler::schedule_jobs() {
     }
     has_changed |= job->is_running() || job->is_finished();
   }
-  return has_changed || preempt_for_deadline();
+  return has_changed || move_repair_to_reserve() || preempt_for_deadline();
 }
 
 JobRunner* JobScheduler::choose_victim(const JobRunner& job) const {

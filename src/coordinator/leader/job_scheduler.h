@@ -12,7 +12,8 @@ namespace pipesort::coordinator {
 //
 // A budget is granted on all workers at once, and a job that has one never waits for another, so there is no deadlock.
 // One job has the main pool. Small jobs and repair share the reserve, and take the main pool only if no large job waits
-// for it. Within a pool, no job overtakes one that waits for memory or disk space.
+// for it. A repair gives it back when one does. Within a pool, no job overtakes one that waits for memory or disk
+// space.
 class JobScheduler {
  public:
   // `jobs` are the unfinished ones in order of submission. `reserve_bytes` is the reserve of each worker.
@@ -31,6 +32,8 @@ class JobScheduler {
   // Returns a job of lower rank without which `job` could run, or null.
   JobRunner* choose_victim(const JobRunner& job) const;
   bool preempt_for_deadline();
+  bool move_repair_to_reserve();
+  bool is_large_job_waiting() const;
   std::size_t get_free_reserve_bytes() const;
   JobRunner* find_main_holder() const;
 

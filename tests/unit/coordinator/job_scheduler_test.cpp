@@ -132,6 +132,17 @@ TEST_F(JobSchedulerTest, RepairsRunOneAtATimeBesideALargeSort) {
   EXPECT_EQ(get_state("sort"), pb::JobStatus::running);
 }
 
+TEST_F(JobSchedulerTest, RepairHasTheMainPoolUntilALargeJobNeedsIt) {
+  pb::JobRequest request;
+  request.set_job_id("repair");
+  request.mutable_repair();
+  EXPECT_EQ(get_leader().submit_job(request).reserve_bytes(), 0);
+  EXPECT_EQ(submit_sort("large", "input").state(), pb::JobStatus::running);
+  EXPECT_GT(get_leader().get_job_status("repair").reserve_bytes(), 0);
+  expect_success("repair");
+  expect_success("large");
+}
+
 TEST_F(JobSchedulerTest, JobThatOutgrowsTheReserveStartsAgainInTheMainPool) {
   ASSERT_GT(submit_sort("other", "small").reserve_bytes(), 0);
   cluster_.run_until("a task has failed", [this] {
