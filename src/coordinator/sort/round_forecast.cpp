@@ -209,7 +209,8 @@ MemberWork RoundForecast::describe_member(std::uint32_t index, double range_byte
     disk.first_read_bytes = static_cast<double>(progress.backlogs(disk_index).first_read_bytes());
     disk.second_read_bytes = static_cast<double>(progress.backlogs(disk_index).second_read_bytes());
     member.withheld_bytes += reread_fraction * disk.first_read_bytes;
-    if (disk.second_read_bytes == 0) continue;
+  }
+  if (!progress.is_sealed() && progress.scheduled_merged_fraction() > 0) {
     member.final_output_bytes =
         std::min<double>(unmerged_fraction, 1 - progress.scheduled_merged_fraction()) * output_bytes;
   }
