@@ -40,11 +40,11 @@ def read_without_workers(cluster, indexes, name="output"):
     return cluster.get_bytes(name)
 
 
-def start_sort_until_merge(cluster, *options):
+def start_sort_until_merge(cluster, options=("--parity",)):
     """Returns when part of the output has been sent to the parity holders."""
     cluster.put_bytes("input", RECORDS, "--replicas", 3)
     cluster.throttle_workers(SLOW_BANDWIDTH)
-    cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--parity", "--detach", *options)
+    cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--detach", *options)
     cluster.wait_for_status(
         JOB_ID, lambda status: all(node["output_record_count"] for node in status["nodes"]) and status["nodes"],
         "all workers merge",
@@ -183,9 +183,19 @@ def test_files_on_a_disk_that_fails_or_hangs_in_the_merge_are_rebuilt_without_a_
     assert_output_survives(cluster, [FAULTY_INDEX, 4])
 
 
+def test_replicas_on_a_disk_that_hangs_in_the_merge_are_copied_before_its_timeout(cluster):
+    start_sort_until_merge(cluster, ["--replicas", 2])
+    cluster.set_disk_fault(FAULTY_INDEX, 0, "hang")
+    status = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)
+    assert status["recovery_round_count"] == 0 and status["counters"]["replicas_copied"] == 1
+    assert cluster.list_nodes()[f"worker-{FAULTY_INDEX}"]["disks"][0]["is_stalled"]
+    cluster.throttle_workers(FAST_BANDWIDTH)
+    assert_output_survives(cluster, [FAULTY_INDEX])
+
+
 def test_output_that_replaces_a_dataset_has_full_protection_at_its_commit(cluster):
     cluster.run("generate", "output", "--records", 1000, "--parity")
-    start_sort_until_merge(cluster, "--replace")
+    start_sort_until_merge(cluster, ["--parity", "--replace"])
     cluster.restart("worker", FAULTY_INDEX)
     counters = finish_sort(cluster)
     assert "parity_encoded" in counters and "parity_reduced" not in counters

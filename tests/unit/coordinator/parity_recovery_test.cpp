@@ -68,6 +68,22 @@ TEST_F(ParityRecoveryTest, LostHolderCostsOnlyItsOwnRows) {
   EXPECT_LT(std::stoull(message.substr(message.rfind('=') + 1)), kRecordCount * kRecordSize / 2) << message;
 }
 
+TEST_F(ParityRecoveryTest, OutputOfAWorkerThatIsLostAfterItsRangeIsRebuiltWithoutItsInput) {
+  generate_input(1);
+  cluster_.get_worker(0).is_merge_slow = true;
+  pb::JobRequest request = make_sort_request("sort", "input", "output");
+  request.mutable_sort()->set_parity(true);
+  get_leader().submit_job(request);
+  cluster_.run_until("worker 3 has finished",
+                     [&] { return cluster_.get_worker(3).get_round_phase() >= pb::RoundProgress::sync; });
+  cluster_.run_for(10 * kStepSeconds);
+  cluster_.stop_worker(3);
+  cluster_.get_worker(0).is_merge_slow = false;
+  const pb::JobStatus status = expect_success();
+  EXPECT_EQ(status.recovery_round_count(), 0);
+  EXPECT_EQ(get_counter(status, "output_rebuilt"), 1);
+}
+
 class ParityInputTest : public ParityRecoveryTest {
  protected:
   ParityInputTest() {
@@ -147,6 +163,20 @@ TEST_F(DelayedRepairTest, RepairEncodesWhileItRebuilds) {
   EXPECT_EQ(get_counter(status, "replicas_restored"), 1);
   EXPECT_TRUE(find_event("parity_encoded") < find_event("replicas_restored"));
   EXPECT_EQ(get_tolerance("data"), 2);
+}
+
+TEST_F(DelayedRepairTest, RepairSkipsADatasetThatIsRemovedBeforeItsTurn) {
+  for (const char* name : {"older", "newer"}) cluster_.run_job(make_generate_request(name, kRecordCount, 2));
+  cluster_.stop_worker(3);
+  cluster_.run_until("the worker is lost", [&] { return get_tolerance("newer") == 0; });
+  pb::JobRequest request;
+  request.set_job_id("repair");
+  request.mutable_repair();
+  get_leader().submit_job(request);
+  cluster_.run_until("the repair runs",
+                     [&] { return get_leader().get_job_status("repair").state() == pb::JobStatus::running; });
+  get_leader().remove_dataset("older");
+  EXPECT_EQ(get_counter(expect_success("repair"), "replicas_restored"), 1);
 }
 
 TEST_F(ParityRecoveryTest, AdmissionReservesParityInsteadOfAReplica) {

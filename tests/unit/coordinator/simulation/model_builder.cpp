@@ -160,8 +160,16 @@ pb::FinishedRange ModelBuilder::write_range(TaggedRecords records) {
   for (int index = 0; index < partition.files_size(); ++index) {
     write_replicas(candidates[index], *partition.mutable_files(index));
     if (!member_.spec.has_parity()) continue;
-    send_parity_units(member_.world, member_.worker, resolve_parity_plan(member_.spec), partition.files(index),
+    // The units count in the domain of their target, whether or not it has stored them.
+    pb::DataFile sent_file = partition.files(index);
+    sent_file.add_replicas()->set_worker(member_.get_worker(candidates[index].targets(0).member_index()).name);
+    send_parity_units(member_.world, member_.worker, resolve_parity_plan(member_.spec), sent_file,
                       list_unit_indexes(partition.files(index), member_.spec.parity().unit_record_count()));
+  }
+  // With parity, a file without a replica is an erasure, as long as some candidate works.
+  const auto erasure_count = std::ranges::count(partition.files(), 0, &pb::DataFile::replicas_size);
+  if (erasure_count >= (member_.spec.has_parity() ? partition.files_size() : 1)) {
+    throw make_failure(pb::TaskFailure::transient, "no replica could be written");
   }
   return result;
 }
@@ -177,7 +185,6 @@ void ModelBuilder::write_replicas(const pb::OutputCandidate& candidate, pb::Data
     replica.set_worker(holder.name);
     replica.set_disk_index(target.disk_index());
   }
-  if (file.replicas().empty()) throw make_failure(pb::TaskFailure::transient, "no replica could be written");
 }
 
 void ModelBuilder::fill_progress(pb::RoundProgress& progress) const {
