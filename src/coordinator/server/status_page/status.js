@@ -161,7 +161,8 @@ function showNodes(stragglers) {
 }
 
 function findRunningJob(jobs) {
-  return jobs.find((job) => job.state === 'running' && job.kind !== 'put');
+  const runningJobs = jobs.filter((job) => job.state === 'running' && job.kind !== 'put');
+  return runningJobs.find((job) => !job.reserve_bytes) ?? runningJobs[0];
 }
 
 // Returns the job to show if the URL names none. An automatic repair often follows a failure, and must not hide it.
