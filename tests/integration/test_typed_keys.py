@@ -107,7 +107,7 @@ def test_api_takes_types_and_refuses_readers_of_format_version_1(cluster):
     cluster.run("wait", "typed")
     assert cluster.get_bytes("output") == b"".join(sort_by_values(records, fields))
     layout = api.call("GET", "/v1/datasets/output/layout")
-    assert (layout["format_version"], layout["key"]) == (2, key)
+    assert (layout["format_version"], layout["key"]) == (3, key)
     refusal = api.request("POST", "/v1/datasets/output/leases")
     assert refusal.status == 400 and "format_version=2" in refusal.text
     for path in ("/v1/datasets/output/leases?format_version=2", "/v1/datasets/input/leases"):

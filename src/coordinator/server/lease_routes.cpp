@@ -22,17 +22,19 @@ HttpResponse respond_with_lease(LeaderState& state, const net::ClientIdentity& c
 }
 
 // A reader of format version 1 ignores the version and the types, and would compare typed keys as bytes.
+constexpr std::uint64_t kTypedKeyFormatVersion = 2;
+
 HttpResponse acquire_lease(LeaderState& state, const HttpRequest& request) {
   const std::uint64_t format_version =
       request.query.contains("format_version") ? parse_count(request.query.at("format_version")) : 1;
   pb::ReadLease lease =
       state.call(&Coordinator::acquire_lease, request.path_parameter, get_holder_name(request.client));
   const pb::DatasetHeader& header = lease.manifest().header();
-  if (format_version < header.format_version() &&
+  if (format_version < kTypedKeyFormatVersion &&
       !std::ranges::all_of(record::convert_key_fields(header.key()), &record::KeyField::is_plain)) {
     state.call(&Coordinator::release_lease, lease.lease_id());
     throw InvalidInputError("dataset {} has typed keys: upgrade the client, or pass format_version={}", header.name(),
-                            header.format_version());
+                            kTypedKeyFormatVersion);
   }
   request.audit.add_field("dataset_id", format_id(header.dataset_id()));
   request.audit.add_field("lease_id", format_id(lease.lease_id()));
