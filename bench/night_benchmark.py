@@ -35,7 +35,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--profile", choices=PROFILES, default="ratio")
     parser.add_argument("--nodes", type=int, default=64)
-    parser.add_argument("--input-mb", type=float, default=105, help="scales the profile's sizes and rates to this")
+    parser.add_argument("--input-mb", type=float, default=105, help="scales the profile's rates to this input per node")
+    parser.add_argument("--memory-mb", type=float, default=127, help="the default retains 55%% of the default input")
     parser.add_argument("--seed", type=int, default=1, help="of the first night")
     parser.add_argument("--nights", type=int, default=1, help="number of consecutive seeds")
     parser.add_argument("--destroy", action="store_true", help="another machine is destroyed in the merge")
@@ -111,6 +112,7 @@ def run_night(binary: Path, seed: int, profile: Profile, arguments: argparse.Nam
 def main() -> None:
     arguments = parse_arguments()
     profile = scale_profile(PROFILES[arguments.profile], arguments.input_mb * 1e6)
+    profile = replace(profile, memory_bytes=int(arguments.memory_mb * 1e6))
     binaries = arguments.binary or [Path(__file__).resolve().parents[1] / "build" / "pipesort"]
     times: dict[Path, list[float]] = {binary: [] for binary in binaries}
     for seed in range(arguments.seed, arguments.seed + arguments.nights):
