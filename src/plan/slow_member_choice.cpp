@@ -7,6 +7,8 @@ namespace {
 
 // Of a member's processor time, the part for scanning and sending.
 constexpr double kSenderCpuFraction = 0.4;
+// Ending a round has costs that the estimate lacks, and the part may recover.
+constexpr double kMinGainFactor = 1.25;
 
 }  // namespace
 
@@ -36,7 +38,8 @@ bool is_removal_faster(const SortShape& shape, const SlowMemberRound& round) {
   const double added_scan_count = 1 + (rebuilds ? shape.input_column_count / 2.0 : 0);
   const double removal_seconds =
       next_round_seconds + (added_scan_count * round.scan_seconds + round.merge_seconds) / (round.member_count - 1);
-  return std::max(removal_seconds, round.has_irreplaceable_input ? sender_seconds : 0) < member_seconds;
+  return std::max(kMinGainFactor * removal_seconds, round.has_irreplaceable_input ? sender_seconds : 0) <
+         member_seconds;
 }
 
 }  // namespace pipesort::plan

@@ -160,6 +160,10 @@ SlowParts find_slow_parts(Workers workers) {
   return slow_parts;
 }
 
+double get_evidence_weight(const pb::Slowness& slowness) {
+  return 1 / std::clamp(kSlowFactor * get_pace(slowness), 0.5, 1.0) - 1;
+}
+
 std::string describe_pace(const pb::Slowness& slowness) {
   if (slowness.part() == pb::Slowness::cpu) {
     return fmt::format("{:.0f}% of the speed that it needs", 100 * get_pace(slowness));

@@ -30,6 +30,10 @@ inline double get_pace(const pb::Slowness& slowness) {
   return slowness.bytes_per_second() / slowness.needed_bytes_per_second();
 }
 
+// Returns how much one second of `slowness` counts as evidence, in [0, 1]. Healthy machines under load cross the margin
+// for several seconds now and then, so a part counts in full only if it is twice as far behind.
+double get_evidence_weight(const pb::Slowness& slowness);
+
 // Such as "3.1 MB/s, needs 14.0 MB/s".
 std::string describe_pace(const pb::Slowness& slowness);
 

@@ -25,7 +25,11 @@ SlowResource describe_disk(std::string name, double rate, std::string_view refer
 }
 
 SlowResource describe_part(std::string name, const pb::Slowness& slowness) {
-  return {std::move(name), describe_pace(slowness), slowness.bytes_per_second(), get_pace(slowness)};
+  return {.name = std::move(name),
+          .description = describe_pace(slowness),
+          .bytes_per_second = slowness.bytes_per_second(),
+          .relative_rate = get_pace(slowness),
+          .evidence_weight = get_evidence_weight(slowness)};
 }
 
 void add_slow_disks(const WorkerDisks& measured, double typical_rate, std::vector<SlowResource>& resources) {
@@ -69,6 +73,7 @@ std::vector<SlowResource> find_slow_disks(std::span<const WorkerDisks> workers) 
   std::vector<SlowResource> resources;
   if (typical_rate > 0 && is_slow(typical_rate, calibrated_rate)) {
     resources.push_back(describe_disk("most disks", typical_rate, "calibrated", calibrated_rate));
+    resources.back().relative_rate = 1;
     resources.back().is_busy = find_median(std::move(busy_fractions)) >= kBusyFraction;
   }
   for (const WorkerDisks& measured : workers) add_slow_disks(measured, typical_rate, resources);

@@ -14,9 +14,11 @@ struct SlowResource {
   std::string name;
   std::string description;
   double bytes_per_second = 0;
-  // Its rate divided by the expected one.
+  // Its rate divided by that of the median disk, or by the needed one.
   double relative_rate = 0;
   bool is_busy = true;
+  // See get_evidence_weight().
+  double evidence_weight = 1;
 };
 
 // The rate of one disk while it is busy. Not thread-safe.

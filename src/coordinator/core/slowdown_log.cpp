@@ -36,7 +36,8 @@ std::vector<std::string> SlowdownLog::update_status(std::span<const SlowResource
     const double start_seconds = previous == previous_start_seconds.end() ? elapsed_seconds : previous->second;
     if (resource.is_busy) start_seconds_[resource.name] = start_seconds;
     pb::Slowdown* slowdown = find_recent_slowdown(resource.name, elapsed_seconds, status);
-    if (slowdown == nullptr && elapsed_seconds - start_seconds < kRateWindowSeconds) continue;
+    if (slowdown == nullptr && (elapsed_seconds - start_seconds) * resource.evidence_weight < kRateWindowSeconds)
+      continue;
     if (slowdown != nullptr) extend_slowdown(*slowdown, resource.bytes_per_second, elapsed_seconds);
     if (status.stragglers_size() == kMaxStragglerCount) continue;
     status.add_stragglers(resource.name + ": " + resource.description);

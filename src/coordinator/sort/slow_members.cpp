@@ -14,8 +14,9 @@ namespace pipesort::coordinator {
 namespace {
 
 constexpr double kCheckIntervalSeconds = 0.5;
-// Ending a round wastes its scan, so a slowdown must have lasted for this part of that time. Short ones pass.
-constexpr double kEvidenceFraction = 0.1;
+// A wrong decision costs more in a long job, and twice as much once the scan is done. So a slowdown must have lasted
+// for this part of a scan at first, and twice as long in the merge.
+constexpr double kEvidenceFraction = 0.05;
 // Below this, a link is cut off rather than congested.
 constexpr double kMinCongestedPace = 0.02;
 
@@ -36,8 +37,8 @@ bool has_irreplaceable_input(const SortParameters& parameters, const WorkerMap& 
 std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remove() {
   if (context_.get_seconds() - check_seconds_ < kCheckIntervalSeconds) return {};
   update_suspects(context_.get_seconds() - std::exchange(check_seconds_, context_.get_seconds()));
-  const double min_slow_seconds = std::max(
-      kRateWindowSeconds, kEvidenceFraction * get_scanned_fraction() * progress_.round().predicted_scan_seconds());
+  const double min_slow_seconds = std::max(kRateWindowSeconds, kEvidenceFraction * (1 + get_scanned_fraction()) *
+                                                                   progress_.round().predicted_scan_seconds());
   std::map<std::uint32_t, pb::Slowness> chosen;
   for (const auto& [index, suspect] : suspects_) {
     if (!suspect.is_slow_now || suspect.slow_seconds < min_slow_seconds) continue;
@@ -96,7 +97,7 @@ void SlowMemberDetector::update_suspects(double elapsed_seconds) {
         suspect.slowness = previous;
         suspect.slowness.set_bytes_per_second(own_part->second.bytes_per_second());
       }
-      suspect.slow_seconds += elapsed_seconds;
+      suspect.slow_seconds += elapsed_seconds * get_evidence_weight(suspect.slowness);
     } else if (uplink != parts.uplinks.end()) {
       // This never adds up to enough evidence against the member itself.
       suspect = {.slowness = uplink->second, .slow_seconds = kRateWindowSeconds / 2};

@@ -66,6 +66,19 @@ TEST_P(SlowMemberTest, WorkerIsLeftOutRememberedThroughAFailoverAndTakenBack) {
   EXPECT_TRUE(has_output_on("third", "w1"));
 }
 
+TEST_P(SlowMemberTest, JobGoesOnAvoidingAWorkerThatRecovers) {
+  generate_input(2);
+  slow_down_worker(1);
+  submit_sort("sort", 2);
+  cluster_.run_until("the worker leaves", [&] { return cluster_.counters["member_slow"] > 0; });
+  cluster_.get_worker(1).load.slow_part.reset();
+  cluster_.get_worker(3).is_hung = true;
+  cluster_.run_until("the worker is taken back", [&] { return !is_marked(1); });
+  cluster_.get_worker(3).is_hung = false;
+  expect_success("sort");
+  EXPECT_FALSE(has_output_on("sort", "w1"));
+}
+
 TEST_P(SlowMemberTest, OnlyHolderStillSendsItsInput) {
   generate_input(1);
   slow_down_worker(1);

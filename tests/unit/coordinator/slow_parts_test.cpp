@@ -85,6 +85,15 @@ TEST(SlowPartsTest, LastSenderIsBlamedOnlyIfItsLinkIsSlow) {
   EXPECT_THAT(find_slow_parts_of(loads).workers, IsEmpty());
 }
 
+TEST(SlowPartsTest, RateNearTheMarginIsWeakEvidence) {
+  pb::Slowness slowness;
+  slowness.set_needed_bytes_per_second(100);
+  for (const auto& [rate, expected_weight] : {std::pair(0, 1.0), {33, 1}, {54, 0.23}, {66, 0.01}}) {
+    slowness.set_bytes_per_second(rate);
+    EXPECT_NEAR(get_evidence_weight(slowness), expected_weight, 0.01) << rate;
+  }
+}
+
 TEST(SlowPartsTest, TwoWorkersAreATie) {
   EXPECT_THAT(find_slow_parts_of({{3e6, 2, 0.2, 0.1}, {3e6, 2, 0.2, 0.1}}).workers, IsEmpty());
 }
