@@ -123,3 +123,12 @@ def test_output_of_a_failed_job_is_rejected(history, operations):
 def test_wrong_final_state_is_rejected(history, changes, check_name):
     vars(history).update(changes)
     assert_violation(history, check_name)
+
+
+@pytest.mark.parametrize(
+    "exit_code, counts, violation_count", [(0, [1], 0), (1, [0], 0), (0, [0], 1), (0, [2], 1), (1, [0, 1], 1)]
+)
+def test_feed_must_be_merged_once_if_it_was_acknowledged(history, exit_code, counts, violation_count):
+    history.operations.append(Operation("merge", 1, 2, exit_code, "feed-1"))
+    history.merged_record_counts = {"feed-1": counts}
+    assert len(list_violations(history)) == violation_count
