@@ -43,3 +43,32 @@ A member merges a list of ranges. Then truncation alone covers every loss.
   manifest's sorted fraction, sqrt(0.99 / 0.01) = 10, and gave partitions of 10:1. It now comes from the sample.
 
 ## Measurements
+
+All runs: `bench/sort_benchmark.py ratio --nodes 32 --parity --input-parity --fault destroy@SECONDS` on one machine with 8 cores,
+emulated disks and links, verified, one run each. The healthy time is 66.9 s (0.3.0: 67.4 s), and the target after one loss is about 112 s.
+
+| Loss at | 0.3.0 | The rule alone | Shares beside reads | Disks wait for shares |
+| --- | --- | --- | --- | --- |
+| 20 s | 112.6 | 113.7 | deadlock | 104.9 |
+| 33 s | 128.4 | 110.5 | deadlock | 106.4 |
+| 46 s | 129.8 | 112.8 | 106.7 | |
+| 62 s | 108.5 | 109.3 | 100.9 | 101.5 |
+| 33 s and 80 s (target 166.7) | | 167.3 | | 164.2 |
+| 20 s and 54 s | | 159.6 | | |
+
+With replicated input (target 103.8 s) the rule alone took 100.8 s at 20 s and 103.8 s at 46 s. On `standin` with 6 workers and a loss at
+45 s, 0.3.0 took 242.4 s, the third variant 233.3 s and the fourth 236.8 s.
+
+**The rule alone** left a recovery scan of 30 to 32 s where the disks allow 24 s. A scanner thread rebuilt its shares of the missing
+worker's input between its own reads, so its disk was idle while it waited for ten peers.
+
+**Shares beside reads** moved that work to the threads that fetch around slow disks, and scanned the files that are sources of a rebuild
+last, because a peer's read of such a file also scans it. The scan took 23.8 to 27.5 s. Two of four runs deadlocked: a fetch thread
+borrowed buffer memory before the run store existed, and the run store then waited for that memory. The thread now waits for the run store.
+
+**Disks wait for shares.** In a small ring every file is a source, so "last" meant nothing: the disks read their files before the peers
+asked for them, and the shared part fell to 7% (6 workers, 105 MB each: recovery exchange 50 s against a model of 30 s). A disk now leaves
+a source file alone while its member has shares left. On `standin` the shared bytes rose from 744 MB to 5,758 MB; its time did not
+improve, because its links limit it.
+
+Seen and left: the last parity groups of a recovery round are encoded for 0.9 to 1.9 s before the commit, and once for 7.2 s after two losses.

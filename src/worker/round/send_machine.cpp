@@ -54,6 +54,10 @@ bool SendMachine::prepare_fetch(std::size_t file_index) {
 bool SendMachine::has_read(std::size_t disk_index) const {
   if (!has_due_read(disk_index)) return false;
   const ChunkRead& read = queue_.peek(disk_index);
+  // While this member has shares left, so have the others, and their reads of this file will scan it.
+  if (has_ranges_ && queue_.peek_share() != nullptr && read.step == 0 &&
+      input_.get_file(read.chunk.file_index).is_rebuild_source())
+    return false;
   const bool can_fetch = has_parity_groups_ || !input_.is_fetched_from_parity(read.chunk.file_index);
   return !can_fetch || !policy_.should_fetch(read, input_.get_size(read.chunk) / 2);
 }
