@@ -11,7 +11,8 @@ same commit deleted the only other copy of the records, which had survived two. 
 
 Comparing with the old dataset's *current* tolerance was the first attempt on paper, and is too weak. While a worker restarts, the old generation
 survives one loss, and a minute later two again. The new one would stay at one. So the encoding aims at full protection whenever something is replaced,
-and the current tolerance decides only whether the job must fail when that cannot be reached.
+and the current tolerance decides only whether the job must fail when that cannot be reached. At first it counted replicas on draining
+workers, and so failed every replacement on two workers of which one was draining; `test_reruns.py` found that. The operator has given those replicas up.
 
 The same check closes two ways in which units were published without any parity: a holder that was lost during the encoding was dropped without
 another attempt, and four failed encodings ended in `dataset_degraded`. The check now runs last, on the manifest that is published. A failure starts the

@@ -85,6 +85,14 @@ int Protection::get_dataset_tolerance() const {
   return tolerance.value_or(get_requested_tolerance(index_.get_manifest().header()));
 }
 
+int get_staying_tolerance(const storage::ParityIndex& index, const WorkerMap& workers,
+                          Protection::DomainField domain_field) {
+  const auto is_staying = [&](std::uint64_t file_id, const pb::Replica& replica) {
+    return is_replica_usable(workers, file_id, replica) && !workers.at(replica.worker()).is_draining;
+  };
+  return Protection(index, workers, is_staying, domain_field).get_dataset_tolerance();
+}
+
 int get_requested_tolerance(const pb::DatasetHeader& header) {
   return static_cast<int>(std::max(header.parity_count() + 1, header.replica_count())) - 1;
 }

@@ -45,6 +45,10 @@ class Protection {
   std::unordered_map<std::uint64_t, int> parity_tolerances_;
 };
 
+// Returns the dataset's tolerance without its replicas on draining workers.
+int get_staying_tolerance(const storage::ParityIndex& index, const WorkerMap& workers,
+                          Protection::DomainField domain_field = &WorkerInfo::failure_domain);
+
 // Returns the tolerance that the replica count or the parity count asks for.
 int get_requested_tolerance(const pb::DatasetHeader& header);
 

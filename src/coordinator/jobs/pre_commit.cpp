@@ -225,7 +225,8 @@ std::string PreCommit::check_protection() {
   std::string failure;
   if (tolerance_ < std::min(kRequiredParityTolerance, get_reachable_tolerance(header, workers))) {
     failure = "some units have no parity";
-  } else if (const int previous = replaced ? get_tolerance(replaced, workers) : 0; tolerance_ < previous) {
+  } else if (const int previous = replaced ? get_staying_tolerance(storage::ParityIndex(replaced), workers) : 0;
+             tolerance_ < previous) {
     failure = fmt::format("the output has tolerated_loss_count={}, and would replace dataset {} with {}", tolerance_,
                           replaced->header().name(), previous);
   } else {

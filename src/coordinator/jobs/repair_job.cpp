@@ -136,11 +136,7 @@ class RepairJob final : public Job {
 
   // Counts no replica on a draining worker.
   int get_tolerance(Protection::DomainField domain_field = &WorkerInfo::failure_domain) const {
-    const WorkerMap& workers = context_.get_workers();
-    const auto is_staying = [&](std::uint64_t file_id, const pb::Replica& replica) {
-      return is_replica_usable(workers, file_id, replica) && !workers.at(replica.worker()).is_draining;
-    };
-    return Protection(make_index(), workers, is_staying, domain_field).get_dataset_tolerance();
+    return get_staying_tolerance(make_index(), context_.get_workers(), domain_field);
   }
 
   void restore_parity() {
