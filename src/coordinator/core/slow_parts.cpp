@@ -15,8 +15,10 @@ using Workers = std::span<const WorkerInfo* const>;
 
 // Queues of equal parts differ more than their rates.
 constexpr double kCongestionFactor = kSlowFactor * kSlowFactor;
-// One late transfer says as much about its other end.
+// Late transfers with a single peer say as much about that peer. A link is blamed for no fewer than half of the peers
+// within these bounds, of which the upper one exceeds the connections between two workers.
 constexpr double kMinLinkQueueLength = 1.5;
+constexpr double kSufficientLinkQueueLength = 4;
 // A sort with protected output sends and receives about this much for each byte that its disks move.
 constexpr double kLinkBytesPerDiskByte = 0.7;
 // The median of a smaller rack can be that of one slow worker.
@@ -78,6 +80,8 @@ class PartJudge {
  public:
   explicit PartJudge(Workers workers)
       : typical_(find_typical_parts(workers)),
+        min_link_queue_length_(
+            std::clamp((static_cast<double>(workers.size()) - 1) / 2, kMinLinkQueueLength, kSufficientLinkQueueLength)),
         utilization_(find_median_of(workers, get_utilization)),
         link_capacity_(std::min(find_median_of(workers, get_link_capacity), find_uplink_limit(workers))),
         used_core_count_(find_median_of(workers, [](const auto& worker) { return worker.load.get_used_core_count(); })),
@@ -93,7 +97,7 @@ class PartJudge {
   std::optional<pb::Slowness> find_slow_part(const PartArray& parts, const PartArray& rack_parts) const {
     if (std::optional<pb::Slowness> slowness = judge_cpu(parts[WorkerLoad::kCpu])) return slowness;
     for (const WorkerLoad::Part part : {WorkerLoad::kSend, WorkerLoad::kReceive}) {
-      if (parts[part].queue_length < kMinLinkQueueLength || !is_congested(parts[part], rack_parts[part])) continue;
+      if (parts[part].queue_length < min_link_queue_length_ || !is_congested(parts[part], rack_parts[part])) continue;
       const double max_rate = std::min(link_capacity_, kLinkBytesPerDiskByte * disk_rate_);
       if (std::optional<pb::Slowness> slowness = judge_part(parts[part], typical_[part], max_rate)) return slowness;
     }
@@ -131,11 +135,27 @@ class PartJudge {
   }
 
   const PartArray typical_;
+  const double min_link_queue_length_;
   const double utilization_;
   const double link_capacity_;
   const double used_core_count_;
   const double disk_rate_;
 };
+
+// The peers of a slow link have longer queues than the typical worker if that one is idle, or in another parity group.
+void remove_waiting_links(Workers workers, std::map<std::string, pb::Slowness>& slow_workers) {
+  std::map<std::string, double> queue_lengths;
+  double max_length = 0;
+  for (const WorkerInfo* worker : workers) {
+    if (!slow_workers.contains(worker->name)) continue;
+    const double length = queue_lengths[worker->name] = worker->load.get_means(WorkerLoad::kSend).queue_length +
+                                                        worker->load.get_means(WorkerLoad::kReceive).queue_length;
+    max_length = std::max(max_length, length);
+  }
+  std::erase_if(slow_workers, [&](const auto& entry) {
+    return entry.second.part() == pb::Slowness::link && kCongestionFactor * queue_lengths.at(entry.first) < max_length;
+  });
+}
 
 }  // namespace
 
@@ -157,6 +177,7 @@ SlowParts find_slow_parts(Workers workers) {
       }
     }
   }
+  remove_waiting_links(workers, slow_parts.workers);
   return slow_parts;
 }
 

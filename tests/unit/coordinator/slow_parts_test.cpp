@@ -73,7 +73,7 @@ TEST(SlowPartsTest, CongestedLinkIsBlamedAlthoughAllLinksAreBusyAndEquallySlow) 
 
 TEST(SlowPartsTest, LinkIsBlamedWhileBuffersStillHideItFromTheOthers) {
   std::vector<SteadyLoad> loads(400);
-  loads[7] = {3e6, 4, 0.2, 0.1};
+  loads[7] = {3e6, 5, 0.2, 0.1};
   EXPECT_THAT(find_slow_parts_of(loads).workers, ElementsAre(Key("w7")));
 }
 
@@ -92,6 +92,15 @@ TEST(SlowPartsTest, RateNearTheMarginIsWeakEvidence) {
     slowness.set_bytes_per_second(rate);
     EXPECT_NEAR(get_evidence_weight(slowness), expected_weight, 0.01) << rate;
   }
+}
+
+TEST(SlowPartsTest, ParityGroupOfASlowLinkIsNotBlamedWhenTheOthersHaveFinished) {
+  std::vector<SteadyLoad> loads(400, {0, 0, 0, 0});
+  std::fill_n(loads.begin(), 16, SteadyLoad{1e6, 2, 0.05, 0.02});
+  EXPECT_THAT(find_slow_parts_of(loads).workers, IsEmpty());
+  loads[3].link_queue_length = 5;
+  loads[7] = {3e6, 20, 0.1, 0.05};
+  EXPECT_THAT(find_slow_parts_of(loads).workers, ElementsAre(Key("w7")));
 }
 
 TEST(SlowPartsTest, TwoWorkersAreATie) {
