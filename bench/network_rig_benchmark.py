@@ -73,11 +73,8 @@ def run_scenario(
     recovery_seconds = 0 if scenario == "unchanged" else restore_workers(cluster, profile)
     arguments.fault = [] if scenario in ("healthy", "unchanged") else [parse_fault(text) for text in scenario.split()]
     status = sort_benchmark.sort_input(cluster, profile, arguments, seed)
-    cluster.set_all_disk_rates(0)
     sort_benchmark.verify_output(cluster, arguments)
     cluster.run("rm", "output")
-    cluster.set_all_disk_rates(profile.disk_rate)
-    time.sleep(sort_benchmark.EMULATION_RELOAD_SECONDS)
     events = [
         f"{event['elapsed_seconds']:.1f} s {event['kind']}: {event['message']}"
         for event in status["events"]

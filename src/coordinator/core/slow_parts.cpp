@@ -19,6 +19,8 @@ constexpr double kCongestionFactor = kSlowFactor * kSlowFactor;
 // within these bounds, of which the upper one exceeds the connections between two workers.
 constexpr double kMinLinkQueueLength = 1.5;
 constexpr double kSufficientLinkQueueLength = 4;
+// The waits of several threads overlap, so a processor seems busy earlier than other parts.
+constexpr double kSaturatedCpuFraction = 0.9;
 // A sort with protected output sends and receives about this much for each byte that its disks move.
 constexpr double kLinkBytesPerDiskByte = 0.7;
 // The median of a smaller rack can be that of one slow worker.
@@ -108,6 +110,7 @@ class PartJudge {
   // Processors of one cluster may differ by a factor of two, and so may the costs of a byte in different phases.
   std::optional<pb::Slowness> judge_cpu(const PartMeans& cpu) const {
     const PartMeans& typical = typical_[WorkerLoad::kCpu];
+    if (cpu.busy_fraction < kSaturatedCpuFraction) return std::nullopt;
     if (kCongestionFactor * cpu.bytes_per_busy_second >= typical.bytes_per_busy_second) return std::nullopt;
     // A congested link lowers the processor's rate too, because it delivers single packets.
     if (cpu.queue_length <= kCongestionFactor * typical.queue_length) return std::nullopt;

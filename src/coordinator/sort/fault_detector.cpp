@@ -42,7 +42,7 @@ void FaultDetector::handle_failure(std::uint32_t member_index, const pb::TaskRep
   }
 }
 
-void FaultDetector::remove_slow_members() {
+void FaultDetector::check_slow_members() {
   for (const auto& [index, slowness] : slow_detector_.choose_members_to_remove()) {
     add_fault(index, "member_slow", "the job ends sooner without its " + describe_slowness(slowness));
   }
@@ -75,7 +75,6 @@ std::vector<BrokenLink> FaultDetector::collect_broken_links() {
 }
 
 void FaultDetector::check_links() {
-  remove_slow_members();
   const std::vector<BrokenLink> links = collect_broken_links();
   if (links.empty()) {
     broken_link_seconds_.reset();

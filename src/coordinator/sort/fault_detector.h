@@ -26,7 +26,8 @@ class FaultDetector {
 
   // Takes the report of a failed task. Throws Error if another attempt cannot help.
   void handle_failure(std::uint32_t member_index, const pb::TaskReport& report);
-  // Call it on each tick.
+  // Call these on each tick. Broken links do not matter to a truncated round.
+  void check_slow_members();
   void check_links();
 
   bool has_faulty_members() const { return !faulty_indexes_.empty(); }
@@ -34,7 +35,6 @@ class FaultDetector {
   std::set<std::uint32_t> take_faulty_members() { return std::exchange(faulty_indexes_, {}); }
 
  private:
-  void remove_slow_members();
   // Returns the confirmed ones between members without another fault.
   std::vector<BrokenLink> collect_broken_links();
   void handle_crash(std::uint32_t index, std::uint32_t reporter_index);

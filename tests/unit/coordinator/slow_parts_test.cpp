@@ -133,13 +133,13 @@ TEST(SlowPartsTest, StarvedProcessorIsBlamedInsteadOfItsLateLink) {
 
 TEST(SlowPartsTest, CongestedLinkIsBlamedInsteadOfItsBusyProcessor) {
   std::vector<SteadyLoad> loads(32, {.cpu_busy_fraction = 0.9});
-  loads[7] = {3e6, 20, 0.2, 0.8};
+  loads[7] = {3e6, 20, 0.2, 0.95};
   EXPECT_EQ(find_slow_parts_of(loads).workers.at("w7").part(), pb::Slowness::link);
 }
 
 TEST(SlowPartsTest, BusyProcessorOfHalfTheSpeedIsNotBlamedForAnotherDelay) {
-  std::vector<SteadyLoad> loads(400, {7e6, 1, 0.5, 0.4});
-  loads[7] = {7e6, 1, 0.5, 0.8, 3};
+  std::vector<SteadyLoad> loads(400, {7e6, 1, 0.5, 0.48});
+  loads[7] = {7e6, 1, 0.5, 0.96, 3};
   EXPECT_THAT(find_slow_parts_of(loads).workers, IsEmpty());
 }
 
