@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <set>
@@ -52,8 +53,8 @@ class ParitySources {
   void set_slow_disks(const SlowDisks& disks);
   int get_slowness_rank(const pb::Replica& replica) const;
 
-  // Reads then have ReadMode::kSubstitute. Call it before the first read.
-  void make_reads_urgent() { read_mode_ = ReadMode::kSubstitute; }
+  // Applies to the reads that start from now on. Urgent ones have ReadMode::kSubstitute.
+  void set_urgent(bool is_urgent) { read_mode_ = is_urgent ? ReadMode::kSubstitute : ReadMode::kVerified; }
 
   // `replica` is from list_replicas(), and `buffer` needs get_read_capacity(range.size).
   std::unique_ptr<PieceRead> start_read(const FileRange& range, const pb::Replica& replica, Buffer buffer);
@@ -65,7 +66,7 @@ class ParitySources {
   const ParityIndex index_;
   const WorkerAddresses addresses_;
   const SkippedColumns skipped_columns_;
-  ReadMode read_mode_ = ReadMode::kVerified;
+  std::atomic<ReadMode> read_mode_ = ReadMode::kVerified;
   mutable Mutex mutex_;
   SlowDisks slow_disks_ GUARDED_BY(mutex_);
   std::set<const pb::Replica*> suspect_replicas_ GUARDED_BY(mutex_);

@@ -61,7 +61,8 @@ void InputFetcher::read_any_replica(const Chunk& chunk, const SharedBuffer& reco
                                     const std::stop_token& stop) {
   const auto& messages = input_.get_file(chunk.file_index).other_replicas();
   std::vector<const pb::Replica*> replicas(messages.pointer_begin(), messages.pointer_end());
-  std::ranges::rotate(replicas, replicas.begin() + static_cast<std::ptrdiff_t>(request_count_++ % replicas.size()));
+  std::rotate(replicas.begin(), replicas.begin() + static_cast<std::ptrdiff_t>(request_count_++ % replicas.size()),
+              replicas.end());
   std::ranges::stable_sort(replicas, {}, [&](const pb::Replica* replica) {
     return storage::get_slowness_rank(options.slow_disks, *replica);
   });

@@ -36,7 +36,10 @@ InputRebuilder::InputRebuilder(const storage::StorageContext& context, const Inp
   }
 }
 
-storage::PendingRead InputRebuilder::read(const Chunk& chunk, Buffer buffer, storage::SlowDisks slow_disks) const {
+storage::PendingRead InputRebuilder::read(const Chunk& chunk, Buffer buffer, storage::ReadMode mode,
+                                          storage::SlowDisks slow_disks) const {
+  // The scan rebuilds nothing before the sample has ended.
+  find_sources(input_.get_file(chunk.file_index))->set_urgent(mode == storage::ReadMode::kSample);
   buffer.resize(input_.get_size(chunk));
   return {std::move(buffer), std::bind_front(&InputRebuilder::rebuild_chunk, this, chunk, std::move(slow_disks))};
 }
@@ -60,7 +63,7 @@ Buffer InputRebuilder::rebuild_requested_piece(const pb::RebuildRequest& request
     throw InvalidInputError("size={} at offset={} is not in [1, {}]", request.size(), request.offset(), max_size);
   }
   sources.set_slow_disks(slow_disks);
-  sources.make_reads_urgent();
+  sources.set_urgent(true);
   return rebuild_piece(sources, {file, request.offset(), request.size()}, stop);
 }
 

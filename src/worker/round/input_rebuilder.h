@@ -29,7 +29,8 @@ class InputRebuilder {
 
   // The chunk of a share is rebuilt when the caller waits for it. That throws UnavailableError if too many columns are
   // lost. `buffer` needs room for the records.
-  storage::PendingRead read(const Chunk& chunk, Buffer buffer, storage::SlowDisks slow_disks) const;
+  storage::PendingRead read(const Chunk& chunk, Buffer buffer, storage::ReadMode mode,
+                            storage::SlowDisks slow_disks) const;
 
   // Throws UnavailableError, InvalidInputError or CorruptionError for a bad request, and CancelledError.
   Buffer rebuild_requested_piece(const pb::RebuildRequest& request, const storage::SlowDisks& slow_disks,

@@ -68,7 +68,8 @@ Round::Round(WorkerContext worker_context, pb::RoundSpec round_spec)
              .read_counts = std::vector<std::size_t>(context.disks->get_disk_count())}) {}
 
 storage::PendingRead Round::read_chunk(const Chunk& chunk, Buffer buffer, storage::ReadMode mode) const {
-  if (input.is_share(chunk.file_index)) return rebuilder.value().read(chunk, std::move(buffer), list_slow_disks());
+  if (input.is_share(chunk.file_index))
+    return rebuilder.value().read(chunk, std::move(buffer), mode, list_slow_disks());
   return input.read(chunk, std::move(buffer), mode);
 }
 
