@@ -33,14 +33,15 @@ pb::FinishedRange make_finished_range(const sort::OutputSummary& output, pb::Par
 }
 
 // With one source, the next round would have to scan that disk.
-void check_run_disks(const Round& round, const sort::RunStore& store, double merge_seconds,
+void check_run_disks(Round& round, const sort::RunStore& store, double merge_seconds,
                      std::uint64_t remaining_record_count, SlowRunDetector& detector) {
   if (!round.input.has_other_sources()) return;
   std::vector<std::uint64_t> run_bytes(round.context.disks->get_disk_count());
   for (std::size_t index = 0; index < run_bytes.size(); ++index) run_bytes[index] = store.get_run_bytes(index);
-  const std::optional<std::size_t> disk_index = round.state.read([&](const RoundState& state) {
-    return detector.find_slow_disk(merge_seconds, state.machine.get_sender().get_policy(), run_bytes,
-                                   remaining_record_count * round.spec.record_size());
+  const std::optional<std::size_t> disk_index = round.state.modify([&](RoundState& state) {
+    SourcePolicy& policy = state.machine.get_sender().get_policy();
+    for (std::size_t index = 0; index < run_bytes.size(); ++index) policy.set_run_bytes(index, run_bytes[index]);
+    return detector.find_slow_disk(merge_seconds, policy, run_bytes, remaining_record_count * round.spec.record_size());
   });
   if (!disk_index) return;
   throw io::DiskFailedError("disk {} would need longer for run_bytes={} than another round",

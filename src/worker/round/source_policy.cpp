@@ -87,7 +87,13 @@ bool SourcePolicy::is_late(std::size_t disk_index, std::uint32_t step, std::uint
   const double spent_seconds = read_seconds.contains(step) ? read_seconds.at(step) : 0;
   const double seconds = estimate_read_seconds(disk_index, bytes);
   // Later steps are fetched ahead, which hides the time that a fetch takes.
-  if (step > 0) return spent_seconds + seconds > std::max<double>(advice_.step_seconds(), kMinFetchSeconds);
+  if (step > 0) {
+    // The steps last about as long as the scan.
+    const DiskState& disk = disks_[disk_index];
+    const double run_fraction =
+        static_cast<double>(disk.run_bytes) / (disk.bytes_per_second * advice_.scan_seconds() + 1);
+    return spent_seconds + seconds > (1 - run_fraction) * std::max(advice_.step_seconds(), kMinFetchSeconds);
+  }
   const double remaining_seconds = advice_.has_idle_disks() ? 0 : advice_.scan_seconds() - spent_seconds;
   return seconds > std::max(remaining_seconds, estimate_fetch_seconds());
 }

@@ -25,6 +25,8 @@ class SourcePolicy {
   // `seconds` have passed. `disk_rates` are in bytes per second, and zero for a failed disk.
   void advance_time(double seconds, std::span<const double> disk_rates);
   double get_disk_rate(std::size_t disk_index) const { return disks_[disk_index].bytes_per_second; }
+  // Spilled runs have no other source, so a slow disk leaves time for them.
+  void set_run_bytes(std::size_t disk_index, std::uint64_t bytes) { disks_[disk_index].run_bytes = bytes; }
 
   // A read is pending between these calls, even if its chunk has been fetched meanwhile.
   void add_pending_read(const ChunkRead& read);
@@ -51,6 +53,7 @@ class SourcePolicy {
 
   struct DiskState {
     double bytes_per_second = 0;
+    std::uint64_t run_bytes = 0;
     // By ChunkRead::id.
     std::map<std::uint64_t, PendingRead> pending_reads;
     // By step: the time for which its reads have been pending.

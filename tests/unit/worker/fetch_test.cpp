@@ -129,6 +129,15 @@ TEST_F(FetchTest, OnlyTheRecordsAfterACorruptBlockAreFetched) {
   EXPECT_FALSE(machine.has_fetch());
 }
 
+TEST_F(FetchTest, SlowDiskLeavesItsTimeToItsRuns) {
+  advice_.set_step_seconds(1);
+  SourcePolicy& policy = start_scan(kTypicalRate / 4).get_policy();
+  EXPECT_FALSE(policy.should_fetch({.step = 1}, /*bytes=*/2000));
+  policy.set_run_bytes(0, 25'000);
+  EXPECT_TRUE(policy.should_fetch({.step = 1}, /*bytes=*/2000));
+  EXPECT_FALSE(policy.should_fetch({.step = 1}, /*bytes=*/1000));
+}
+
 TEST_F(FetchTest, RangeIsGivenUpOnlyIfItsRunsStaySlowerThanAnotherRound) {
   // A typical disk needs 100 s for the input, for the runs, and for the output.
   constexpr std::uint64_t kBytes = 1'000'000;
