@@ -39,8 +39,15 @@ std::vector<double> list_disk_rates(const RoundMembers& members, std::uint32_t m
   std::vector<double> rates(worker.disks.size());
   for (int index = 0; index < std::ssize(rates); ++index) {
     if (!worker.is_disk_usable(index)) continue;
-    rates[index] =
-        index < backlogs.size() ? backlogs[index].bytes_per_second() : worker.disks[index].current_bytes_per_second();
+    if (index < backlogs.size()) {
+      rates[index] = backlogs[index].bytes_per_second();
+    } else {
+      // The last requests of an earlier job may have been a burst.
+      const double calibrated_rate =
+          index < worker.hardware.disks_size() ? worker.hardware.disks(index).read_bytes_per_second() : 0;
+      rates[index] =
+          std::min(worker.disks[index].current_bytes_per_second(), calibrated_rate > 0 ? calibrated_rate : HUGE_VAL);
+    }
   }
   return rates;
 }

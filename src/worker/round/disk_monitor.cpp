@@ -7,23 +7,27 @@ namespace pipesort::worker {
 namespace {
 
 constexpr Seconds kMonitorInterval{0.1};
+// The disk's estimate needs this much work to forget an earlier job, which may have been far faster.
+constexpr double kWarmUpSeconds = 0.7;
 
 // Smooths the disk's own estimate, which excludes seeks, but follows single requests.
 class DiskMeter {
  public:
-  explicit DiskMeter(const io::Disk& disk) : disk_(disk), busy_seconds_(disk.get_usage().busy_seconds()) {}
+  explicit DiskMeter(const io::Disk& disk)
+      : disk_(disk), start_seconds_(disk.get_usage().busy_seconds()), busy_seconds_(start_seconds_) {}
 
   double measure_rate() {
     if (!disk_.is_usable()) return 0;
     const double rate = disk_.get_bytes_per_second();
     const double total_seconds = disk_.get_usage().busy_seconds();
     const double seconds = total_seconds - std::exchange(busy_seconds_, total_seconds);
-    if (seconds > 0) meter_.add_sample(rate * seconds, seconds);
+    if (seconds > 0 && total_seconds > start_seconds_ + kWarmUpSeconds) meter_.add_sample(rate * seconds, seconds);
     return meter_.get_rate() > 0 ? meter_.get_rate() : rate;
   }
 
  private:
   const io::Disk& disk_;
+  const double start_seconds_;
   double busy_seconds_;
   RateMeter meter_;
 };
