@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "util/slowness.h"
+
 namespace pipesort::coordinator {
 namespace {
 
@@ -81,12 +83,20 @@ NetworkMonitor::Attempts& NetworkMonitor::get_attempts(const WorkerInfo& worker)
 void NetworkMonitor::start_measurement() {
   delays_jobs_ = lacks_most_rates();
   measured_workers_.clear();
-  MeasurementTasks all_specs = plan_link_measurement(list_measurable_workers(membership_.get_workers()));
-  MeasurementTasks specs;
   for (const WorkerInfo* worker : list_unmeasured_workers(kMaxMeasurementCount)) {
     get_attempts(*worker);
     measured_workers_.push_back(worker->name);
-    if (worker->hardware.link_bytes_per_second() > 0) continue;
+  }
+  const std::vector<const WorkerInfo*> workers = list_measurable_workers(membership_.get_workers());
+  const auto get_rate = [](const WorkerInfo* worker) { return worker->hardware.link_bytes_per_second(); };
+  std::vector<double> rates(workers.size());
+  std::ranges::transform(workers, rates.begin(), get_rate);
+  const double max_rate = std::ranges::max(rates);
+  MeasurementTasks all_specs = plan_link_measurement(workers);
+  MeasurementTasks specs;
+  for (const WorkerInfo* worker : workers) {
+    // A low rate may be that of an early worker, whose machine or peers were still busy starting.
+    if (get_rate(worker) > 0 && !is_slow(get_rate(worker), max_rate)) continue;
     (specs[worker->name] = all_specs.at(worker->name)).mutable_calibrate()->set_is_quick(true);
   }
   start_step(pb::CalibrateTask::link, std::move(specs));
