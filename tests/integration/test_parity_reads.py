@@ -149,12 +149,13 @@ def test_replaced_machine_gets_the_rebuilt_files_and_no_other_file_stays(start_c
     assert {location["worker"] for location in locations} == {"worker-2"}
     assert {Path(location["path"]).name for location in locations} <= file_names
     partitions = Api(cluster).get_stored_manifest("data")["partitions"]
-    index_ids = {index["file"]["id"] for partition in partitions for index in partition["key_indexes"]}
-    wait_until(
-        lambda: [path for path in list_stored_files(cluster) if path.stem not in index_ids]
-        == list_manifest_paths(cluster),
-        "replaced parity is deleted",
-    )
+    index_ids = sorted(index["file"]["id"] for partition in partitions for index in partition["key_indexes"])
+
+    def has_only_listed_files():
+        paths, listed_paths = set(list_stored_files(cluster)), set(list_manifest_paths(cluster))
+        return listed_paths <= paths and sorted(path.stem for path in paths - listed_paths) == index_ids
+
+    wait_until(has_only_listed_files, "replaced parity and key indexes are deleted")
 
     paths = list_stored_files(cluster)
     cluster.run("rm", "data")
@@ -166,7 +167,8 @@ def test_drained_worker_can_be_removed_without_a_loss_of_protection(start_cluste
     cluster.run("nodes", "drain", "worker-3")
     assert cluster.list_nodes()["worker-3"]["state"] == "draining"
     cluster.run("repair")
-    assert cluster.list_nodes()["worker-3"]["state"] == "drained"
+    assert b'"worker-3"' not in cluster.run("manifest", "data").stdout
+    wait_until(lambda: cluster.list_nodes()["worker-3"]["state"] == "drained", "its exports have been listed")
     wait_until(lambda: not list_stored_files(cluster, 3), "the drained worker's files are deleted")
     kill_workers(cluster, [3])
     assert get_condition(cluster) == ("healthy", 2)
@@ -225,7 +227,7 @@ def test_parity_files_have_the_documented_format(start_cluster):
     cluster = start_with_dataset(start_cluster, range(5))
     contents = {path.stem: path.read_bytes() for path in list_stored_files(cluster)}
     manifest = Api(cluster).get_stored_manifest("data")
-    assert manifest["header"]["format_version"] == 2
+    assert manifest["header"]["format_version"] == 3
     unit_size = manifest["header"]["parity_unit_record_count"] * manifest["header"]["record_size"]
     cells_per_row = -(-unit_size // CELL_SIZE)
     encoded_size = 0

@@ -1,7 +1,6 @@
 """Partitions, hung disks, corruption, a wrong sample, and the loss of a worker that helps or is helped by another."""
 
 import shutil
-import subprocess
 from contextlib import ExitStack, closing
 
 import numpy
@@ -9,6 +8,7 @@ import pytest
 from harness.corruption import corrupt_runs, create_mapped_file
 from harness.network import COORDINATORS, Network
 from harness.records import assert_same_records, make_records, make_records_with_ties, sort_records, split_records
+from harness.small_disks import mount_tmpfs, resize_disk
 from harness.sort_passes import count_passes, wait_for_passes
 from harness.waiting import wait_until
 
@@ -163,22 +163,18 @@ def test_target_of_offloaded_output_is_lost(cluster, output_replica_count):
     wait_for_passes(cluster, JOB_ID, count_passes(cluster.run_json("status", JOB_ID)) + 0.2)
     cluster.kill("worker", PEER_INDEX)
     cluster.throttle_workers(DISK_BANDWIDTH)
+    counters = finish_sort(cluster)
+    assert "member_evicted" not in counters
     # The target may have finished its own range, and is then not a lost member.
-    assert finish_sort(cluster)["recovery_round"] >= 1
+    recovery_event = "finished_ranges_lost" if output_replica_count == 1 else "replicas_copied"
+    assert counters.get("member_lost", int(recovery_event in counters)) == 1
 
 
 @pytest.fixture
 def mount_small_disk():
     """A function that puts a file system of a given size at a directory. Request it before start_cluster."""
     with ExitStack() as teardown:
-
-        def mount(directory, size_bytes):
-            directory.mkdir(parents=True)
-            if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_bytes}", "tmpfs", directory]).returncode != 0:
-                pytest.skip("mounting a tmpfs needs privileges")
-            teardown.callback(subprocess.run, ["umount", directory], check=True)
-
-        yield mount
+        yield lambda directory, size_bytes: teardown.enter_context(mount_tmpfs(directory, size_bytes))
 
 
 def test_range_that_outgrows_its_disk_after_a_wrong_sample_is_divided(mount_small_disk, cluster, tmp_path):
@@ -228,8 +224,7 @@ def test_merge_on_nearly_full_disks_survives_a_loss(mount_small_disk, start_clus
     arguments = ["sort", "history", "tonight", "output", "--exchange", "deferred"]
     reserved_bytes = cluster.run_json(*arguments, "--dry-run")["reserved_bytes_per_node"]
     for disk in disks:
-        size_bytes = shutil.disk_usage(disk).used + int(1.05 * reserved_bytes)
-        subprocess.run(["mount", "-o", f"remount,size={size_bytes}", disk], check=True)
+        resize_disk(disk, shutil.disk_usage(disk).used + int(1.05 * reserved_bytes))
     if merged_fraction == 0:
         cluster.pause("worker", 3)
     cluster.run(*arguments, "--job-id", JOB_ID, "--detach")

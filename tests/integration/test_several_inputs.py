@@ -1,7 +1,6 @@
 """sort, verify, import and sort-file with more than one input."""
 
 import os
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest

@@ -29,6 +29,7 @@ PROXY_FAULTS = {"peer_partition", "control_partition", "isolation"}
 class Combination(Profile):
     # The kinds of the first faults. A long run continues with all kinds, in random order.
     first_faults: tuple = ()
+    slow_link_bandwidth: str = "300kB/s"
     # This many workers are down while the initial data is written.
     empty_worker_count: int = 0
     # The free space of each worker before each fault, as a multiple of what a merge reserves there.
@@ -80,6 +81,8 @@ COMBINATIONS = (
         {"initial_record_count": 1_600_000},
         first_faults=("crash", "disk_error"),
         free_space_factor=1.15,
+        # The other workers lack the space to take over the range of a slow one.
+        slow_link_bandwidth="3MB/s",
     ),
 )
 

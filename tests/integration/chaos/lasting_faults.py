@@ -8,7 +8,6 @@ from chaos.workload import HANG_TIMEOUT_SECONDS
 from harness.waiting import wait_until
 
 SLOW_DISK_BANDWIDTH = "200kB/s"
-SLOW_LINK_BANDWIDTH = "300kB/s"
 MAX_SECOND_LOSS_DELAY_SECONDS = 5
 REPAIR_ATTEMPT_COUNT = 5
 POLL_INTERVAL_SECONDS = 0.3
@@ -89,7 +88,7 @@ class LastingFaultInjector(FaultInjector):
 
     @contextmanager
     def slow_link(self, index, random):
-        self.cluster.throttle_link(index, SLOW_LINK_BANDWIDTH)
+        self.cluster.throttle_link(index, self.workload.profile.slow_link_bandwidth)
         yield
         self.cluster.throttle_link(index, self.options["link_bandwidth"])
 

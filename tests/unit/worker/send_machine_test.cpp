@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "worker/round/round_machine.h"
+
 namespace pipesort::worker {
 namespace {
 
@@ -62,6 +64,29 @@ TEST(SendMachineTest, SecondReadsWaitForTheMergeToFreeMemory) {
     machine.take_marker();
   }
   EXPECT_FALSE(machine.may_send({.step = 3}));
+}
+
+TEST(SendMachineTest, NoStepOpensAfterTheRoundIsTruncated) {
+  for (const bool is_truncated : {false, true}) {
+    pb::RoundSpec spec = make_spec();
+    spec.clear_input_files();
+    spec.set_may_reread(true);
+    const InputLayout input(spec);
+    RoundMachine machine(input, /*disk_count=*/1, {.record_count = 1});
+    pb::RoundUpdate update;
+    update.mutable_reread()->set_step_count(1);
+    update.mutable_reread()->set_step_fraction(0.1);
+    update.mutable_reread()->set_retained_fraction(0.5);
+    for (int index = 0; index < spec.members_size(); ++index) {
+      update.add_ranges()->set_member_index(index);
+      update.mutable_reread()->add_ranges()->add_keys();
+    }
+    update.set_is_truncated(is_truncated);
+    machine.apply_update(update);
+    machine.get_sender().take_marker();
+    machine.apply_exchange_status({.completed_step_count = 1});
+    EXPECT_EQ(machine.get_sender().may_send({.step = 1}), !is_truncated);
+  }
 }
 
 TEST(SendMachineTest, SharesDoNotOccupyADisk) {
