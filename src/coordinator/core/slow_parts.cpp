@@ -84,7 +84,10 @@ class PartJudge {
       : typical_(find_typical_parts(workers)),
         min_link_queue_length_(
             std::clamp((static_cast<double>(workers.size()) - 1) / 2, kMinLinkQueueLength, kSufficientLinkQueueLength)),
-        utilization_(find_median_of(workers, get_utilization)),
+        // Behind a saturated uplink, idle disks do not mean that the workers wait for one of them.
+        utilization_(
+            std::max(find_median_of(workers, get_utilization),
+                     std::min(1.0, typical_[WorkerLoad::kSend].bytes_per_second / find_uplink_limit(workers)))),
         link_capacity_(std::min(find_median_of(workers, get_link_capacity), find_uplink_limit(workers))),
         used_core_count_(find_median_of(workers, [](const auto& worker) { return worker.load.get_used_core_count(); })),
         disk_rate_(find_median_of(workers, [](const WorkerInfo& worker) {
