@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "util/error.h"
 #include "util/parallel.h"
 
 namespace pipesort::client {

@@ -73,27 +73,10 @@ TEST(TypedKeyTest, OrdersDecimalNumbersWhateverTheirSpelling) {
 TEST(TypedKeyTest, RejectsInvalidValues) {
   for (const char* value : {"0120", "0129", "0a2c", "a12c", "01fc", "4040"})
     EXPECT_FALSE(is_valid_value(Type::packed, decode_hex(value).value())) << value;
-  for (const char* value : {"   ",
-                            "1 2",
-                            "12 ",
-                            "-1-",
-                            "-1J",
-                            " -1",
-                            "  -",
-                            "\x60"
-                            "12",
-                            "\xF1\xF2-",
-                            "12S",
-                            "12z",
-                            "A12",
-                            "@@1",
-                            "12\xC1",
-                            "\x40\x40\x40",
-                            "\xF1\xF2\xCA",
-                            "\xF1\x40\xC1",
-                            "\xF1\xF2\x91",
-                            "\xF1\xC2\xC1",
-                            "\xF1\xF2{"})
+  for (const char* value :
+       {"   ",          "1 2",          "12 ",          "-1-",          "-1J",          " -1",      "  -",
+        "`12",          "\xF1\xF2-",    "12S",          "12z",          "A12",          "@@1",      "12\xC1",
+        "\x40\x40\x40", "\xF1\xF2\xCA", "\xF1\x40\xC1", "\xF1\xF2\x91", "\xF1\xC2\xC1", "\xF1\xF2{"})
     EXPECT_FALSE(is_valid_value(Type::zoned, value)) << value;
   for (const char* value :
        {"  ", "-", ".", "+.", "1.2.", "1 2", "- 1", "-1-", "1 -", "--1", "1e3", "1,5", "NaN", "\t1"})

@@ -1,0 +1,87 @@
+#include "coordinator/jobs/ingest_layout.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <random>
+
+#include "coordinator/jobs/worker_selection.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// 400 workers in 10 racks, with four disks and 100 GB each on average.
+class IngestLayoutTest : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kDiskCount = 1600;
+  static constexpr std::uint64_t kMeanRecordCount = 250'000'000;
+
+  // Checks that the files are the sources in order, and that each disk has an equal share and each rank once.
+  void lay_out(const std::function<std::uint64_t(std::uint32_t disk_number)>& count_records) {
+    pb::DatasetHeader header;
+    header.set_record_size(100);
+    header.set_parity_unit_record_count(331'776);
+    for (std::uint32_t number = 0; number < kDiskCount; ++number) {
+      WorkerInfo& worker = workers[fmt::format("w{:03}", number / 4)];
+      worker.name = worker.failure_domain = fmt::format("w{:03}", number / 4);
+      worker.rack = std::to_string(number / 4 % 10);
+      worker.is_live = true;
+      worker.disks.emplace_back();
+      sources.push_back({count_records(number), {pb::Replica()}});
+      sources.back().holders[0].set_worker(worker.name);
+      sources.back().holders[0].set_disk_index(number % 4);
+      header.mutable_tally()->set_record_count(header.tally().record_count() + sources.back().record_count);
+    }
+    files = cut_ingest_files(sources, header, make_placement(workers));
+    std::vector<IngestFile*> pointers(files.size());
+    std::iota(pointers.begin(), pointers.end(), files.data());
+    place_ingest_files(pointers, make_placement(workers), workers);
+
+    std::map<DiskId, std::set<std::uint32_t>> ranks;
+    std::map<DiskId, double> shares;
+    std::vector<std::uint64_t> copied_counts(kDiskCount);
+    const ImportSource* previous_source = sources.data();
+    for (const IngestFile& file : files) {
+      const DiskId disk(file.target.worker(), file.target.disk_index());
+      ASSERT_TRUE(file.rank < 16 && ranks[disk].insert(file.rank).second);
+      for (const SourceRange& range : file.ranges) {
+        ASSERT_LE(std::exchange(previous_source, range.source), range.source);
+        std::uint64_t& copied_count = copied_counts[range.source - sources.data()];
+        ASSERT_EQ(std::exchange(copied_count, copied_count + range.record_count), range.first_record);
+        const double share =
+            static_cast<double>(range.record_count) / static_cast<double>(header.tally().record_count());
+        shares[disk] += share;
+        const pb::Replica& holder = range.source->holders[0];
+        if (DiskId(holder.worker(), holder.disk_index()) != disk) moved_share += share;
+        if (workers.at(holder.worker()).rack != workers.at(disk.first).rack) uplink_share += share;
+      }
+    }
+    EXPECT_TRUE(std::ranges::equal(copied_counts, sources, {}, {}, &ImportSource::record_count));
+    for (const auto& [disk, share] : shares) ASSERT_NEAR(share * kDiskCount, 1, 0.015);
+  }
+
+  WorkerMap workers;
+  std::vector<ImportSource> sources;
+  std::vector<IngestFile> files;
+  double moved_share = 0;
+  double uplink_share = 0;
+};
+
+TEST_F(IngestLayoutTest, EqualFilesStayOnTheirDisks) {
+  lay_out([](std::uint32_t) { return kMeanRecordCount; });
+  EXPECT_EQ(moved_share, 0);
+}
+
+TEST_F(IngestLayoutTest, UnequalFilesMoveOnlyTheirExcessAndMostlyWithinTheirRack) {
+  std::mt19937_64 random(1);
+  lay_out([&](std::uint32_t) { return random() % (2 * kMeanRecordCount); });
+  EXPECT_NEAR(moved_share, 0.26, 0.02);
+  EXPECT_LT(uplink_share, 0.04);
+}
+
+TEST_F(IngestLayoutTest, OneFileIsSpreadOverAllDisks) {
+  lay_out([](std::uint32_t number) { return number == 7 ? kDiskCount * kMeanRecordCount : 0; });
+}
+
+}  // namespace
+}  // namespace pipesort::coordinator
