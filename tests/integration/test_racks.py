@@ -90,6 +90,16 @@ def test_restarted_worker_is_measured_only_after_the_running_job(start_cluster):
     wait_until(get_link_rate, "the link is measured")
 
 
+def test_measurement_against_a_paused_peer_ends_before_its_failure_timeout(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, memory="64MiB", failure_timeout="600s")
+    cluster.pause("worker", 1)
+    cluster.restart("worker", 2)
+    assert cluster.list_nodes()["worker-2"]["hardware"]["link_bytes_per_second"] == 0
+    cluster.resume("worker", 1)
+    cluster.run("calibrate")
+    assert cluster.list_nodes()["worker-2"]["hardware"]["link_bytes_per_second"] > 0
+
+
 def test_slow_uplinks_keep_parity_in_the_racks_until_a_background_repair(start_cluster):
     cluster = start_racks(start_cluster, nodes=40, uplink_bandwidth="600kB/s")
     cluster.run("generate", "input", "--records", 200_000, "--replicas", 1)

@@ -99,18 +99,18 @@ void NetworkMonitor::start_measurement() {
     if (get_rate(worker) > 0 && !is_slow(get_rate(worker), max_rate)) continue;
     (specs[worker->name] = all_specs.at(worker->name)).mutable_calibrate()->set_is_quick(true);
   }
-  start_step(pb::CalibrateTask::link, std::move(specs));
+  start_step(pb::CalibrateTask::link, specs);
 }
 
-void NetworkMonitor::start_step(pb::CalibrateTask::Step step, MeasurementTasks specs) {
+void NetworkMonitor::start_step(pb::CalibrateTask::Step step, const MeasurementTasks& specs) {
   step_ = step;
   step_deadline_seconds_ =
       term_.get_seconds() + kStepTimeoutSeconds + kStepTimeoutSecondsPerWorker * static_cast<double>(specs.size());
   uplink_shares_.clear();
   if (specs.empty()) return finish_step();
-  for (auto& [worker, dataset_spec] : specs) {
+  for (const auto& [worker, dataset_spec] : specs) {
     pb::TaskSpec spec;
-    *spec.mutable_dataset() = std::move(dataset_spec);
+    *spec.mutable_dataset() = dataset_spec;
     task_ids_[worker] = tasks_.start_task(term_.environment.generate_id(), worker, std::move(spec),
                                           std::bind_front(&NetworkMonitor::handle_report, this, worker));
   }

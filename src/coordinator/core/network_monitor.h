@@ -36,7 +36,7 @@ class NetworkMonitor {
   // Resets them for a new incarnation.
   Attempts& get_attempts(const WorkerInfo& worker);
   void start_measurement();
-  void start_step(pb::CalibrateTask::Step step, MeasurementTasks specs);
+  void start_step(pb::CalibrateTask::Step step, const MeasurementTasks& specs);
   void handle_report(const std::string& worker, const pb::TaskReport& report);
   void finish_step();
   void release_tasks();
