@@ -1,0 +1,80 @@
+# Slow links and processors
+
+All figures are measured on `ratio` with `heavy-keys`, emulated disks, TLS and parity, unless stated otherwise. "The rig" is
+`bench/network_rig_benchmark.py` on an 8-core virtual machine, where the kernel limits the links.
+
+## The problem
+
+Release 0.3.0 on the rig, 16 workers, queues of 20 ms, one run each:
+
+| Condition | MTU | Result |
+| --- | --- | --- |
+| Healthy | 1500, 9000 | 66.1 s, 66.7 s |
+| One link with 2% loss | 1500 | 68.7 s |
+| One link at a tenth | 1500 | 309 s, and `status` names no cause |
+| One link at a tenth | 9000 | After 191 s it evicted the healthy worker-7, which the slow worker-1 had reported. Stopped after 325 s |
+
+The eviction was a tie: one connection was silent for 10 s, both ends had one broken link, and the higher index lost.
+
+## The rig
+
+- The kernel had no netem. Loss is a classic BPF classifier that sends random packets to a queue without room.
+- Without segmentation offload, soft interrupts took half of all cores, and a healthy run took 82 s. Healthy links now pass
+  32 KiB at once. The small token bucket of a slow or lossy link splits those into packets.
+- Verifying with unthrottled disks between two sorts spoiled the second one (71.9 s instead of 66.9): all disks seemed to have become a
+  hundred times slower, so members fetched input and offloaded output. The rig now verifies at the profile's rates.
+
+## What is evidence
+
+| Candidate | Why not |
+| --- | --- |
+| Progress, bytes per second, CPU time | Steps make all members equal. A starved process even looks idle |
+| Time with an open grant, by sender | The end of the merge has only parity traffic, which has no grants |
+| Each worker's waiting time for each peer | Quadratic reports, and the server of an RPC does not know which worker calls |
+| The median over a worker's connections | While all wait for the last sender, its connection is the only active one, so every healthy worker looks slower than the slow one |
+| `tcpi_busy_time` | A delayed acknowledgement adds 40 ms for each small frame |
+| Round-trip probes | A short queue drops instead of delaying |
+
+These were rejected on paper. What remained is the queue length. The slow worker's transfers under way are the sum of what all others
+have with it, so its queue is the longest whatever the phase. The transport counts them ten times per second: frames that are partly
+read, and connections with segments in flight by `TCP_INFO`. A closed receive window has none in flight, so back-pressure does not count.
+For the processor, `/proc/self/task/*/schedstat` has the time in which each thread was runnable, which includes a cgroup's throttling. A heartbeat
+grows by eleven numbers. On separate one-core machines a healthy worker had 0 to 7 transfers under way, and the capped one 9 to 19.
+
+The rate to compare with cannot be the peers' bytes per busy second, because their links are busy with the slow peer all the time. It is
+the rate at which the median worker would have no idle time, capped at 0.7 x its disks' rate. Without that cap, the last sender of a pass would
+be slow against an idle cluster.
+
+## Wrong blames, and what each changed
+
+| Seen | Change |
+| --- | --- |
+| On a busy machine, a slow link was named as a processor at 32%. Its probe passed at once, so the next job had to find it again | A processor needs a longer queue than the typical one, not only a lower rate |
+| After the other parity group had finished, six healthy peers of the slow worker were named, because the median worker was idle | A link needs four late transfers, and is not blamed beside a much longer queue |
+| Three healthy but overloaded workers, on three clusters, were removed at 53 to 55% of the needed rate. Two of those runs took 115 s instead of at most 93, and 146 s instead of about 85 | Evidence is weighted: in full at a third of the needed rate, a quarter at 54%, and not at all at the margin. A processor must be 90% busy. Long jobs wait 5 to 10% of a scan |
+| A link that failed at 62 s was removed, and the job took 112.5 s | The predicted gain must be 1.25 x |
+
+My first guess was that one margin of 1.5 and 3 s would do for everything. It does for naming disks. It does not for a decision that costs a scan.
+
+## TCP's backoff
+
+With one-copy input the slow worker has to go on sending. On 32 separate machines with an MTU of 60,000, 210 MB each, and one capped from outside at
+25 Mb/s, its link stood idle for up to 10 s at a time: all members waited for one connection's next retransmission. Its control connection timed out too.
+
+| | Seconds | Reports of unreachable peers |
+| --- | --- | --- |
+| The link's bound | 71 | |
+| Default backoff | 181.6 | At least 2, and no eviction |
+| `TCP_THIN_LINEAR_TIMEOUTS`, and `TCP_RTO_MAX_MS` of 1 s | 84.1 | 0 |
+
+The two options were measured only together. The second needs Linux 6.15. It also shortens the time after which the kernel gives up, so exchange connections set
+`TCP_USER_TIMEOUT`. On the rig with an MTU of 1500 they changed nothing (158.3 s and 158.1 s). I had planned a limit on the frames that a sender has in flight, or pacing of the
+whole process. Neither was needed, and both could have slowed healthy workers whose peers are dead.
+
+Independently of that, silence toward a congested member must last ten failure timeouts, a single broken link 1.8, and a tie goes to the slow member.
+
+## The eviction after a cancel
+
+A round closes its busy connections when it ends. A cancelled round can end after the next one has begun, and then closed a connection with the next round's pages
+in flight, which the receiver reported as `lost_pages`. A unit test with two overlapping rounds loses pages on release 0.3.0 in three of three runs. I did not
+reproduce it with whole processes. A round now leaves a connection open if another has sent or granted pages on it.
