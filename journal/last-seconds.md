@@ -78,7 +78,7 @@ These account for only a part of the 10 s. The rest did not appear on 16 machine
 | --- | --- | --- |
 | The disks read 30 MB ahead, which is 1.5 s of a sample that takes almost 4 s among 400 | They also borrow as much of the run store as the send pages can take up without any receiver | 16 MB or 0.8 s, computed |
 | The variance of a sample counted a frequent key, whose records follow their ordinals, as clustering. That extended the sample of `heavy-keys` on 100 machines, and added 0.2% to the memory margin | Equal keys share a bin | A second sample, and 0.25 s |
-| The largest of 400 ranges was 1.017 x the mean. It ends 2.4 s after the others, and spills. The keys contributed an error of 0.35%, and the rounding to quantiles 0.32% | Twice the keys and twice the quantiles | An error of 0.29% instead of 0.47%: about 1.5 s for 0.4 s of reads, computed |
+| The largest of 400 ranges was 1.017 x the mean. It ends 2.4 s after the others, and spills. The keys contributed an error of 0.35%, and the rounding to quantiles 0.32% | Twice the quantiles, and a number of keys that follows the input instead of the memory, which doubles it here | An error of 0.29% instead of 0.47%: about 1.5 s for 0.4 s of reads, computed |
 | The coordinator took 1.9 s to commit 8,000 parity groups, on a loaded machine | One copy of the manifest and one pass over its units are gone | About 0.4 s, by the profile |
 
 The commit still derives the protection twice, once for the encoding and once after the confirmations. The second is the check that the promise rests on.
