@@ -1,5 +1,6 @@
 #include "storage/replica_reader.h"
 
+#include <exception>
 #include <optional>
 
 #include "record/input_validation.h"
@@ -182,16 +183,24 @@ void PendingRead::visit_records(const std::function<void(Bytes records)>& visit)
   if (state.lines) return state.visit_lines(*state.lines, visit);
   if (!state.has_checksums) return visit(state.records);
   Bytes remaining = state.records;
+  std::exception_ptr first_error;
   for (std::size_t start = 0; start < state.read_size; start += kChecksumBlockSize) {
     const Bytes block(state.buffer->data() + start, std::min<std::size_t>(kChecksumBlockSize, state.read_size - start));
     const std::uint64_t offset = state.read_offset + start;
-    state.translate_errors([&] { verify_blocks(*state.checksums, offset, block); }, offset, offset + block.size());
+    try {
+      state.translate_errors([&] { verify_blocks(*state.checksums, offset, block); }, offset, offset + block.size());
+    } catch (const BadReplicaError&) {
+      if (!first_error) first_error = std::current_exception();
+    }
+    // The later blocks are still verified, so that a scrub need not repeat the read for each bad one.
+    if (first_error) continue;
     const std::size_t verified_size =
         std::min<std::size_t>(block.data() + block.size() - remaining.data(), remaining.size());
     const std::size_t size = round_down(verified_size, state.source->info.record_size);
     if (size > 0) visit(remaining.first(size));
     remaining = remaining.subspan(size);
   }
+  if (first_error) std::rethrow_exception(first_error);
 }
 
 ReplicaReader::ReplicaReader(FileStore& store, const DataFileInfo& file, pb::Replica replica)

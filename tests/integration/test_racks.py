@@ -177,6 +177,18 @@ def test_sort_with_parity_inside_the_racks_survives_the_loss_of_a_rack(start_clu
     assert_same_records(cluster.get_bytes("output"), expected_records)
 
 
+@pytest.mark.parametrize("memory", ["64MiB", "2GiB"], ids=["no reserve", "reserve"])
+def test_small_datasets_survive_a_rack_without_a_repair(start_cluster, memory):
+    cluster = start_cluster(nodes=24, racks=RACK_COUNT, disks=1, memory=memory)
+    for index in range(LOST_RACK_INDEX, 24, RACK_COUNT):
+        cluster.write_import_file(index, 0, "part", RECORDS[:100_000])
+    cluster.run("import", "input", "--glob", "part", "--parity")
+    cluster.run("sort", "input", "output")
+    cluster.put_bytes("upload", RECORDS[:400_000], "--parity")
+    assert all(survives_rack_loss(cluster, name) for name in ("input", "output", "upload"))
+    assert cluster.run_json("jobs", "--kind", "repair")["jobs"] == []
+
+
 def test_replicas_lie_in_two_racks(start_cluster):
     cluster = start_racks(start_cluster, nodes=6, racks=2)
     cluster.put_bytes("input", RECORDS)

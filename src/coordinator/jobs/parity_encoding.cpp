@@ -73,7 +73,7 @@ void add_holders_of_other_racks(const ReplicaPlacement& placement, const WorkerM
 // Returns the senders, and as many further holders as give the rings enough failure domains. More would only spread
 // the units over more rows.
 std::vector<ParityNode> choose_nodes(const PendingUnits& pending, const ReplicaPlacement& placement,
-                                     const WorkerMap& workers, DrainPolicy policy) {
+                                     const WorkerMap& workers) {
   std::map<std::string, ParityNode> nodes;
   for (const auto& [name, bytes] : pending.bytes_by_worker) nodes[name] = {&workers.at(name), {}, bytes};
   std::set<std::string_view> holder_domains;
@@ -88,9 +88,7 @@ std::vector<ParityNode> choose_nodes(const PendingUnits& pending, const ReplicaP
       nodes[node.name].disk_indexes = node.disk_indexes;
     }
   }
-  if (policy == DrainPolicy::kVacate && can_parity_survive_rack_loss(workers)) {
-    add_holders_of_other_racks(placement, workers, nodes);
-  }
+  if (can_parity_survive_rack_loss(workers)) add_holders_of_other_racks(placement, workers, nodes);
   std::vector<ParityNode> list;
   list.reserve(nodes.size());
   for (auto& [name, node] : nodes) list.push_back(std::move(node));
@@ -184,11 +182,11 @@ void ParityEncoding::start_attempt() {
     avoided_workers_.clear();
   const pb::DatasetHeader& header = result_.manifest.header();
   const auto plan_placement_space = [&](const ReplicaPlacement& placement) {
-    return plan_space(choose_nodes(pending, placement, workers, policy_), header, pending.byte_count, other_space_);
+    return plan_space(choose_nodes(pending, placement, workers), header, pending.byte_count, other_space_);
   };
   const DiskIdSet full_disks = find_full_disks(context_, tolerance + 1, plan_placement_space, avoided_workers_);
   const std::vector<ParityNode> nodes =
-      choose_nodes(pending, make_placement(workers, avoided_workers_, full_disks), workers, policy_);
+      choose_nodes(pending, make_placement(workers, avoided_workers_, full_disks), workers);
   try {
     context_.reserve_space(plan_space(nodes, header, pending.byte_count, other_space_));
   } catch (const InsufficientSpaceError& error) {
