@@ -4,14 +4,16 @@ import os
 
 import pytest
 from chaos.checker import list_violations
-from chaos.combinations import COMBINATIONS, record_combination
+from chaos.combinations import COMBINATIONS, LONG_RUN_COMBINATIONS, record_combination
 
 SEED = int(os.environ.get("PIPESORT_CHAOS_FIRST_SEED", 0))
-FAULT_COUNT = int(os.environ.get("PIPESORT_CHAOS_FAULT_COUNT", 2))
+SHORT_RUN_FAULT_COUNT = 2
+FAULT_COUNT = int(os.environ.get("PIPESORT_CHAOS_FAULT_COUNT", SHORT_RUN_FAULT_COUNT))
+SELECTED_COMBINATIONS = COMBINATIONS + (LONG_RUN_COMBINATIONS if FAULT_COUNT > SHORT_RUN_FAULT_COUNT else ())
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("combination", COMBINATIONS, ids=lambda combination: combination.name)
+@pytest.mark.parametrize("combination", SELECTED_COMBINATIONS, ids=lambda combination: combination.name)
 def test_history_is_exact_under_lasting_faults(tmp_path, combination):
     history = record_combination(tmp_path, combination, SEED, FAULT_COUNT)
     print(f"seed={SEED} in {tmp_path}: {history.event_counts}")

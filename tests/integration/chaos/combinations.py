@@ -17,11 +17,10 @@ from chaos.workload import PARITY, Input, Workload
 from harness.small_disks import INITIAL_DISK_BYTES, resize_disk, sum_file_sizes, use_small_disks
 from harness.waiting import wait_until
 
-SORT_INPUT = Input("put-parity", "put", 2_000_000, PARITY)
 SORT_OUTPUT = "output-ap"
 LOAD_METHODS = ("import --parity", "put --parity", "put --replicas 2")
-# The next large read is corrupted whenever it comes, so that fault could overlap a later one. Merges write no runs.
-EXCLUDED_FAULTS = {"corrupt_frames", "corrupt_runs"}
+# The next large read is corrupted whenever it comes, so that fault could overlap a later one.
+EXCLUDED_FAULTS = {"corrupt_frames"}
 PROXY_FAULTS = {"peer_partition", "control_partition", "isolation"}
 
 
@@ -29,6 +28,7 @@ PROXY_FAULTS = {"peer_partition", "control_partition", "isolation"}
 class Combination(Profile):
     # The kinds of the first faults. A long run continues with all kinds, in random order.
     first_faults: tuple = ()
+    sort_input_bytes: int = 2_000_000
     slow_link_bandwidth: str = "300kB/s"
     # This many workers are down while the initial data is written.
     empty_worker_count: int = 0
@@ -41,7 +41,7 @@ def make_combination(name, memory_mebibytes, disk_bandwidth, options, merge_opti
     options = {"threads": 2, "link_bandwidth": "100MB/s", **options}
     # A disk that hangs is given up as stalled before `io_timeout`.
     defaults = {"exchange_routes": ("auto", "two-hop"), "is_shared": True, "io_timeout": "8s"}
-    return Combination(name, memory_mebibytes, disk_bandwidth, options, merges=merges, **defaults, **fields)
+    return Combination(name, memory_mebibytes, disk_bandwidth, options, merges=merges, **(defaults | fields))
 
 
 COMBINATIONS = (
@@ -85,6 +85,20 @@ COMBINATIONS = (
         slow_link_bandwidth="3MB/s",
     ),
 )
+LONG_RUN_COMBINATIONS = (
+    # The urgent sorts exceed memory, so they reread or spill.
+    make_combination(
+        "large_sorts",
+        (64,) * 7,
+        "8MB/s",
+        {},
+        {"initial_record_count": 10_000},
+        sort_input_bytes=250_000_000,
+        keys=(("0:10",), ("5:5", "50:1:desc")),
+        exchange_routes=("auto", "deferred", "deferred", "direct", "two-hop"),
+        slow_link_bandwidth="1MB/s",
+    ),
+)
 
 
 def load_initial_data(workload):
@@ -93,7 +107,7 @@ def load_initial_data(workload):
     for index in range(workload.profile.empty_worker_count):
         cluster.kill("worker", index)
         wait_until(lambda: cluster.list_nodes()[f"worker-{index}"]["state"] == "down", f"worker-{index} is down")
-    assert workload.load_input(SORT_INPUT).exit_code == 0
+    assert workload.load_input(workload.inputs[0]).exit_code == 0
     merges = MergeClients(workload)
     cluster.start()
     return merges
@@ -142,7 +156,8 @@ def record_combination(directory, combination, seed, fault_count):
         cluster, network = teardown.enter_context(provide_cluster(directory, combination, history))
         if combination.free_space_factor:
             teardown.enter_context(use_small_disks(cluster))
-        workload = Workload(cluster, combination, history, [SORT_INPUT], [SORT_OUTPUT])
+        sort_input = Input("put-parity", "put", combination.sort_input_bytes, PARITY)
+        workload = Workload(cluster, combination, history, [sort_input], [SORT_OUTPUT])
         merges = load_initial_data(workload)
         limit_free_space(workload)
         injector = LastingFaultInjector(workload, merges, network, threading.Event())
