@@ -130,5 +130,6 @@ def test_wrong_final_state_is_rejected(history, changes, check_name):
 )
 def test_feed_must_be_merged_once_if_it_was_acknowledged(history, exit_code, counts, violation_count):
     history.operations.append(Operation("merge", 1, 2, exit_code, "feed-1"))
-    history.merged_record_counts = {"feed-1": counts}
+    history.merged_record_counts = {"merged": [1], "feed-1": counts}
+    history.merge_order = ["merged", "feed-1"] if exit_code == 0 else ["merged"]
     assert len(list_violations(history)) == violation_count
