@@ -31,6 +31,7 @@ def test_slow_link_is_left_out_remembered_and_taken_back(start_cluster, protecti
     status = cluster.run_json("sort", "input", "first", *protection)
     [departure] = [event for event in status["events"] if event["kind"].startswith("member_")]
     assert departure["kind"] == "member_slow" and "worker worker-1 " in departure["message"]
+    assert "worker-1 link" in [slowdown["resource"] for slowdown in status["slowdowns"]]
     assert "worker-1" not in list_receivers(status)
     assert [name for name, node in cluster.list_nodes().items() if node["slowness"]] == ["worker-1"]
     assert b"slow worker:  worker-1  link: " in cluster.run("nodes").stdout

@@ -98,13 +98,17 @@ std::optional<double> DiskRateMeter::get_rate() const {
   return meter_ && meter_->has_evidence() ? std::optional(std::min(max_rate_, meter_->get_rate())) : std::nullopt;
 }
 
+SlowResource describe_slow_worker(const std::string& worker, const pb::Slowness& slowness) {
+  return describe_part(worker + " " + pb::Slowness::Part_Name(slowness.part()), slowness);
+}
+
 std::vector<SlowResource> find_slow_resources(std::span<const WorkerDisks> workers) {
   std::vector<SlowResource> resources = find_slow_disks(workers);
   std::vector<const WorkerInfo*> infos;
   for (const WorkerDisks& measured : workers) infos.push_back(measured.worker);
   const SlowParts parts = find_slow_parts(infos);
   for (const auto& [name, slowness] : parts.workers) {
-    resources.push_back(describe_part(name + " " + pb::Slowness::Part_Name(slowness.part()), slowness));
+    resources.push_back(describe_slow_worker(name, slowness));
   }
   for (const auto& [rack, slowness] : parts.uplinks) resources.push_back(describe_part(rack + " uplink", slowness));
   std::ranges::stable_sort(resources, {}, &SlowResource::relative_rate);

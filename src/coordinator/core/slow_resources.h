@@ -19,6 +19,8 @@ struct SlowResource {
   bool is_busy = true;
   // See get_evidence_weight().
   double evidence_weight = 1;
+  // It needs no more evidence.
+  bool is_confirmed = false;
 };
 
 // The rate of one disk while it is busy. Not thread-safe.
@@ -45,6 +47,8 @@ struct WorkerDisks {
   // By disk index.
   std::vector<Disk> disks;
 };
+
+SlowResource describe_slow_worker(const std::string& worker, const pb::Slowness& slowness);
 
 // Slowest first. Takes time proportional to the number of disks.
 std::vector<SlowResource> find_slow_resources(std::span<const WorkerDisks> workers);

@@ -26,8 +26,13 @@ void extend_slowdown(pb::Slowdown& slowdown, double bytes_per_second, double end
 
 }  // namespace
 
-std::vector<std::string> SlowdownLog::update_status(std::span<const SlowResource> resources, double elapsed_seconds,
+std::vector<std::string> SlowdownLog::update_status(std::vector<SlowResource> resources, double elapsed_seconds,
                                                     pb::JobStatus& status) {
+  for (SlowResource& resource : std::exchange(confirmed_resources_, {})) {
+    std::erase_if(resources, [&](const SlowResource& other) { return other.name == resource.name; });
+    resource.is_confirmed = true;
+    resources.insert(resources.begin(), std::move(resource));
+  }
   const std::map<std::string, double> previous_start_seconds = std::exchange(start_seconds_, {});
   std::vector<std::string> added_descriptions;
   status.clear_stragglers();
@@ -36,7 +41,8 @@ std::vector<std::string> SlowdownLog::update_status(std::span<const SlowResource
     const double start_seconds = previous == previous_start_seconds.end() ? elapsed_seconds : previous->second;
     if (resource.is_busy) start_seconds_[resource.name] = start_seconds;
     pb::Slowdown* slowdown = find_recent_slowdown(resource.name, elapsed_seconds, status);
-    if (slowdown == nullptr && (elapsed_seconds - start_seconds) * resource.evidence_weight < kRateWindowSeconds)
+    if (slowdown == nullptr && !resource.is_confirmed &&
+        (elapsed_seconds - start_seconds) * resource.evidence_weight < kRateWindowSeconds)
       continue;
     if (slowdown != nullptr) extend_slowdown(*slowdown, resource.bytes_per_second, elapsed_seconds);
     if (status.stragglers_size() == kMaxStragglerCount) continue;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -19,10 +18,14 @@ class SlowdownLog {
 
   // Sets `status.stragglers`, and extends `status.slowdowns`. `resources` are those that are slow at `elapsed_seconds`,
   // slowest first. Returns the descriptions of the slowdowns that it has added.
-  std::vector<std::string> update_status(std::span<const SlowResource> resources, double elapsed_seconds,
+  std::vector<std::string> update_status(std::vector<SlowResource> resources, double elapsed_seconds,
                                          pb::JobStatus& status);
 
+  // Makes the next update name `resource` in any case, because the job has acted on it, which may have ended its load.
+  void confirm_resource(SlowResource resource) { confirmed_resources_.push_back(std::move(resource)); }
+
  private:
+  std::vector<SlowResource> confirmed_resources_;
   // Since when each resource has been slow and busy.
   std::map<std::string, double> start_seconds_;
 };

@@ -79,6 +79,7 @@ class JobRunner final : public ResumableJobContext {
   const WorkerMap& get_workers() const override { return cluster_.membership.get_workers(); }
   void mark_worker_slow(const std::string& worker, const pb::Slowness& slowness) override {
     cluster_.membership.set_slowness(worker, slowness);
+    slowdown_log_.confirm_resource(describe_slow_worker(worker, slowness));
   }
   const Membership& get_membership() const override { return cluster_.membership; }
   const SpaceLedger& get_space_ledger() const override { return cluster_.space; }

@@ -50,7 +50,10 @@ INSTANTIATE_TEST_SUITE_P(SlowMember, SlowMemberTest, testing::Values(pb::Slownes
 TEST_P(SlowMemberTest, WorkerIsLeftOutRememberedThroughAFailoverAndTakenBack) {
   generate_input(2);
   slow_down_worker(1);
-  EXPECT_EQ(get_counter(run_sort("first"), "member_slow"), 1);
+  const pb::JobStatus first_status = run_sort("first");
+  EXPECT_EQ(get_counter(first_status, "member_slow"), 1);
+  ASSERT_EQ(first_status.slowdowns_size(), 1);
+  EXPECT_EQ(first_status.slowdowns(0).resource(), "w1 " + pb::Slowness::Part_Name(GetParam()));
   EXPECT_FALSE(has_output_on("first", "w1"));
 
   cluster_.stop_leader(/*outage_seconds=*/1);
