@@ -43,8 +43,17 @@ add_library(pipesort_proto STATIC ${proto_files})
 protobuf_generate(TARGET pipesort_proto IMPORT_DIRS ${CMAKE_SOURCE_DIR} PROTOC_OUT_DIR ${CMAKE_BINARY_DIR})
 target_include_directories(pipesort_proto SYSTEM PUBLIC ${CMAKE_BINARY_DIR})
 target_link_libraries(pipesort_proto PUBLIC protobuf::libprotobuf)
+set_target_properties(pipesort_proto PROPERTIES UNITY_BUILD OFF)
 
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror)
+
+# Compiling the files of a layer in batches parses their headers once, which halves the build time. Names in anonymous
+# namespaces must therefore be unique within a layer. clang-tidy checks each file alone, and finds missing includes.
+option(CMAKE_UNITY_BUILD "Compile source files in batches" ON)
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 12)
+# <linux/tcp.h> conflicts with the <netinet/tcp.h> of Asio.
+set_source_files_properties(src/net/transport/transfer_sampler.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+# GCC takes the files of a batch for headers, and so reports subobject-linkage for their anonymous namespaces.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-subobject-linkage -Werror)
 include_directories(src)
 set_source_files_properties(src/util/version.cpp PROPERTIES COMPILE_DEFINITIONS PIPESORT_VERSION="${PROJECT_VERSION}")
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
@@ -58,6 +67,8 @@ set_property(SOURCE src/record/tally.cpp src/sort/merge/packed_sorter.cpp src/so
              APPEND PROPERTY COMPILE_OPTIONS -ftree-vectorize)
 enable_testing()
 include(GoogleTest)
+add_custom_target(test_programs)
+
 
 # Defines library pipesort_<layer> from src/<layer>, and test program <layer>_test from tests/unit/<layer>.
 # The remaining arguments are the libraries that the layer may use.
@@ -70,6 +81,7 @@ function(add_layer layer)
   add_executable(${layer}_test ${test_sources})
   target_include_directories(${layer}_test PRIVATE tests/unit)
   target_link_libraries(${layer}_test PRIVATE pipesort_${layer} GTest::gmock GTest::gtest_main)
+    add_dependencies(test_programs ${layer}_test)
   gtest_discover_tests(${layer}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
 endfunction()
 
@@ -110,6 +122,7 @@ target_include_directories(power_loss_test PRIVATE tests/unit)
 target_link_libraries(power_loss_test PRIVATE pipesort_cli GTest::gtest_main)
 set_source_files_properties(tests/unit/power_loss/power_loss_test.cpp PROPERTIES
                             COMPILE_DEFINITIONS PIPESORT_SOURCE_DIRECTORY="${CMAKE_SOURCE_DIR}/src")
+add_dependencies(test_programs power_loss_test pipesort)
 add_test(NAME power_loss_test COMMAND power_loss_test)
 # The longest test starts first.
 set_tests_properties(power_loss_test PROPERTIES COST 1000)
@@ -124,12 +137,15 @@ foreach(path ${status_page_files})
 endforeach()
 
 # bench/<layer>/<name>.cpp becomes program <name>, linked with that layer.
+
 file(GLOB benchmark_sources CONFIGURE_DEPENDS bench/*/*.cpp)
 foreach(source ${benchmark_sources})
   cmake_path(GET source STEM name)
   cmake_path(GET source PARENT_PATH directory)
   cmake_path(GET directory FILENAME layer)
-  add_executable(${name} ${source})
+      add_executable(${name} ${source})
+
+
   target_link_libraries(${name} PRIVATE pipesort_${layer} benchmark::benchmark)
 endforeach()
 target_link_libraries(disk_server PRIVATE PkgConfig::fuse)

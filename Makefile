@@ -7,17 +7,24 @@ JOB_COUNT ?= $(shell nproc)
 TEST_JOB_COUNT ?= $(shell echo $$(( ($(JOB_COUNT) + 1) / 2 )))
 BINARY = $(abspath $(BUILD_DIRECTORY))/pipesort
 
-.PHONY: build configure test unit-test integration-test demo package clean
+.PHONY: build configure test test-all unit-test integration-test demo package clean
 .NOTPARALLEL:
 
 build: configure
-	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target pipesort
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target test_programs
+ --target pipesort
 
 configure:
 	scripts/install-packages.sh build
 	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 
+# All unit tests, with a tenth of the simulated fault histories, and the integration tests that are marked "core".
+test: export PIPESORT_SIMULATION_SEED_COUNT = 1000
+test: PYTEST_OPTIONS = -m core
 test: unit-test integration-test
+
+test-all: unit-test integration-test
+
 
 unit-test: configure
 	scripts/install-packages.sh test

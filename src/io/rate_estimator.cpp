@@ -11,7 +11,7 @@ namespace {
 constexpr double kDecayPerRequest = 0.75;
 // A long request is good evidence by itself, so older ones also lose weight with its duration.
 constexpr double kDecaySeconds = 0.2;
-constexpr std::size_t kMinRequestBytes = 128 * kKiB;
+constexpr std::size_t kMinSampledRequestBytes = 128 * kKiB;
 // A smaller request counts if latency cannot explain its time, so that a sample reveals a slow disk.
 constexpr double kMaxSmallRequestSeconds = 0.04;
 // The weight of the calibrated rate, as bytes transferred.
@@ -27,7 +27,7 @@ void RateEstimator::reset(const pb::DiskRates& rates) {
 }
 
 void RateEstimator::add_request(std::size_t bytes, double seconds, bool needed_seek, bool ends_request) {
-  if (bytes < (seconds > kMaxSmallRequestSeconds ? kMinRequestBytes / 4 : kMinRequestBytes)) return;
+  if (bytes < (seconds > kMaxSmallRequestSeconds ? kMinSampledRequestBytes / 4 : kMinSampledRequestBytes)) return;
   // A seek can be shorter than the calibrated mean, so it never accounts for all of the time.
   const double seek_seconds = needed_seek ? std::min(seek_seconds_, 0.9 * seconds) : 0;
   const double decay = (ends_request ? kDecayPerRequest : 1) * std::exp(-seconds / kDecaySeconds);

@@ -13,8 +13,8 @@ namespace {
 // Each probe costs a seek. The records between two probes arrive early, and add to the error of a range's size.
 constexpr double kProbeCount = 256;
 constexpr double kMinProbeCount = 32;
-constexpr double kMinStepFraction = 1.0 / (exchange::kAllSteps - 5);
-constexpr double kMaxStepFraction = 1.0 / 64;
+constexpr double kMinPresortedStepFraction = 1.0 / (exchange::kAllSteps - 5);
+constexpr double kMaxPresortedStepFraction = 1.0 / 64;
 // Of the steps that memory would hold, the window takes the lead steps, two more, and the slack of the probes.
 constexpr double kStepsInMemory = 10;
 // The stripes of a few consecutive steps often lie on only one or two disks.
@@ -42,7 +42,8 @@ double MergeWindow::get_range_fraction(double presorted_fraction) const {
 }
 
 MergeWindow choose_merge_window(double presorted_fraction, double retained_fraction) {
-  MergeWindow window{std::clamp(retained_fraction / kStepsInMemory, kMinStepFraction, kMaxStepFraction)};
+  MergeWindow window{
+      std::clamp(retained_fraction / kStepsInMemory, kMinPresortedStepFraction, kMaxPresortedStepFraction)};
   const double spare_step_count =
       (retained_fraction - window.get_range_fraction(presorted_fraction)) / window.step_fraction;
   window.lead_step_count =

@@ -8,7 +8,7 @@ namespace {
 
 // About what spilling would cost, compared with evenly divided second reads.
 constexpr double kMaxTimeFactor = 1.15;
-constexpr int kBisectionStepCount = 16;
+constexpr int kShareBisectionStepCount = 16;
 
 // Sets the `bytes` that each disk of `member` can read within `seconds`, and returns their sum.
 double fill_spare_time(const RereadingMember& member, double seconds, double max_fraction, std::vector<double>& bytes) {
@@ -39,7 +39,7 @@ std::vector<std::vector<double>> divide_second_reads(std::span<const RereadingMe
   std::vector<std::vector<double>> bytes(members.size());
   double min_seconds = 0;
   double max_seconds = total_rate > 0 ? kMaxTimeFactor * work_bytes / total_rate : 0;
-  for (int step = 0; step < kBisectionStepCount; ++step) {
+  for (int step = 0; step < kShareBisectionStepCount; ++step) {
     const double seconds = std::midpoint(min_seconds, max_seconds);
     double sum = 0;
     for (std::size_t index = 0; index < members.size(); ++index)

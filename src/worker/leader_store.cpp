@@ -15,7 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kLeaderFileVersion = 1;
 constexpr const char* kFileName = "leader.json";
 constexpr std::chrono::seconds kWriteTimeout{1};
 
@@ -36,8 +36,8 @@ LeaderStore::LeaderStore(DirectoryLister list_directories) : list_directories_(s
     if (!io::is_accessible(path)) continue;
     try {
       const auto leader = parse_json<pb::StoredLeader>(io::read_small_file(path));
-      if (leader.format_version() != kFormatVersion) {
-        throw CorruptionError("format_version={}, expected {}", leader.format_version(), kFormatVersion);
+      if (leader.format_version() != kLeaderFileVersion) {
+        throw CorruptionError("format_version={}, expected {}", leader.format_version(), kLeaderFileVersion);
       }
       std::int64_t& revision = revisions_[leader.catalog_id()];
       revision = std::max(revision, leader.leader_revision());
@@ -53,7 +53,7 @@ bool LeaderStore::accept_leader(std::uint64_t catalog_id, std::int64_t leader_re
   if (leader_revision <= revision) return leader_revision == revision;
   revision = leader_revision;
   pb::StoredLeader leader;
-  leader.set_format_version(kFormatVersion);
+  leader.set_format_version(kLeaderFileVersion);
   leader.set_catalog_id(catalog_id);
   leader.set_leader_revision(leader_revision);
   const std::vector<fs::path> directories = list_directories_();

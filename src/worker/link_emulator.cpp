@@ -8,7 +8,7 @@
 namespace pipesort::worker {
 namespace {
 
-constexpr std::chrono::milliseconds kPollInterval{250};
+constexpr std::chrono::milliseconds kLimitPollInterval{250};
 
 double read_link_file(const std::filesystem::path& path) {
   const ConfigTable table = io::load_config_file(path);
@@ -25,7 +25,7 @@ LinkEmulator::LinkEmulator(const std::filesystem::path& link_file, const std::fu
   set_rate(initial_rate);
   threads_.spawn("link-emulator", [link_file, set_rate, rate = initial_rate](const std::stop_token& stop) mutable {
     bool has_warned = false;
-    while (sleep_unless_stopped(kPollInterval, stop)) {
+    while (sleep_unless_stopped(kLimitPollInterval, stop)) {
       try {
         const double new_rate = read_link_file(link_file);
         if (std::exchange(rate, new_rate) != new_rate) set_rate(new_rate);

@@ -73,7 +73,7 @@ def cluster(start_cluster):
     return cluster
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_every_number_of_a_job_may_be_extreme(cluster):
     api = Api(cluster)
     documents = [variant for job in VALID_JOBS for variant in list_variants(SCHEMAS["JobRequest"], job)]
@@ -93,7 +93,7 @@ def test_every_number_of_a_job_may_be_extreme(cluster):
     assert_first_term_continues(cluster)
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_every_number_of_an_upload_may_be_extreme(cluster):
     api = Api(cluster)
 

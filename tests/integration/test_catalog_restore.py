@@ -43,7 +43,7 @@ def run_job_on_every_worker(cluster):
     cluster.run("generate", "later", "--records", 1000, "--replicas", 2)
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_catalog_is_restored_after_the_loss_of_etcd(cluster, tmp_path):
     cluster.run("sort", "input", "output", "--job-id", "nightly")
     expected_datasets = cluster.list_datasets()

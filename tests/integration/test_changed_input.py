@@ -23,7 +23,7 @@ def get_health(cluster):
     return cluster.list_datasets()["input"]["health"]
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 @pytest.mark.parametrize("change", ["rewritten", "removed"])
 def test_ls_and_jobs_report_a_changed_only_copy(cluster, change):
     path = cluster.write_import_file(0, 0, "part", make_records(1000))

@@ -142,7 +142,7 @@ def test_named_clients_use_tls_and_parity_without_a_worker(start_cluster):
     assert list_audit_events(cluster, outcome="denied") == []
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_revocation_ends_a_transfer_and_survives_a_failover(start_cluster):
     cluster = start_cluster(nodes=1, disks=1, coordinators=2)
     cluster.put_bytes("input", RECORDS)

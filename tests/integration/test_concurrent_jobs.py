@@ -39,7 +39,7 @@ def count_sockets(cluster):
     return sum(target.startswith("socket:") for target in targets)
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_small_jobs_run_beside_a_large_sort(start_cluster):
     cluster = start_shared_cluster(start_cluster)
     cluster.write_import_file(0, 0, "feed.dat", SMALL[:100_000])

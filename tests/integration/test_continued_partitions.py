@@ -53,7 +53,7 @@ def list_group_bounds(cluster, name):
     return [(partition["first_key"][:2], partition["last_key"][:2]) for partition in list_partitions(cluster, name)]
 
 
-@pytest.mark.parametrize("unique", [pytest.param("first", marks=pytest.mark.sanitizer), "last"])
+@pytest.mark.parametrize("unique", [pytest.param("first", marks=pytest.mark.core), "last"])
 def test_keys_that_a_cut_divides_are_kept_once(cluster, unique):
     start_sort(cluster, "input", "output", "--unique", unique)
     cluster.restart("worker", 1)

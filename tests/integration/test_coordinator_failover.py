@@ -49,7 +49,7 @@ def test_standby_finishes_job_of_killed_leader(start_cluster, phase):
     assert_resumed_without_rework(finish_sort(cluster, client))
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_stopped_leader_hands_over_before_its_lease_expires(start_cluster):
     cluster = start_cluster(nodes=WORKER_COUNT, disks=1, coordinators=2)
     for index in range(2):

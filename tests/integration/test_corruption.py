@@ -68,7 +68,7 @@ def test_corruption_that_get_reads_around_is_reported_and_repaired(cluster, opti
     assert "replicas_restored" not in cluster.run_json("repair", "--scrub")["counters"]
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_scrub_repairs_bad_blocks_in_three_rows_of_one_group(cluster):
     cluster.run("sort", "input", "data", "--parity")
     damage_units(cluster, choose_row=lambda column_index: 2 * column_index)

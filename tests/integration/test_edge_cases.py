@@ -23,7 +23,7 @@ def assert_invalid(cluster, arguments, expected_texts):
     assert cluster.list_datasets() == datasets
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 @pytest.mark.parametrize("record_count", [0, 1, 2])
 def test_fewer_records_than_nodes(cluster, record_count):
     data = make_records(record_count)

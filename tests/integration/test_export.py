@@ -7,7 +7,7 @@ from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, sort_records
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 @pytest.mark.parametrize("record_count", [0, 2, 400_001])
 def test_file_names_sort_in_key_order(cluster, record_count):
     data = make_records(record_count)

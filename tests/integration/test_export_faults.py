@@ -69,7 +69,7 @@ def test_resumed_worker_leaves_the_finished_export_alone(cluster, phase):
         assert_same_records(read_export([directory]), RECORDS)
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_export_finishes_without_a_worker_that_had_written_its_part(cluster):
     start_blocked_export(cluster)
     cluster.kill("worker", 0)

@@ -44,7 +44,7 @@ def read_replaced_export(directories):
     return read_export(directories)
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_export_is_replaced_and_removed(cluster):
     export_old_records(cluster)
     cluster.put_bytes("new", NEW_RECORDS)

@@ -16,7 +16,7 @@ def find_row(output, first_cell):
     return dict(zip(rows[0], next(row for row in rows if row[0] == first_cell)))
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_job_with_a_deadline_preempts_a_sort_that_still_succeeds(start_cluster):
     records = make_records(50_000)
     cluster = start_cluster(nodes=2, disks=1)

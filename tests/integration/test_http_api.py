@@ -45,7 +45,7 @@ def test_specification_lists_exactly_the_served_routes(api):
     assert routes == OPERATIONS.keys() | {("GET", path) for path in STATUS_PAGE_PATHS}
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_every_json_response_matches_its_schema(cluster, api):
     called_operations = {("GET", "/metrics")}
 

@@ -7,7 +7,7 @@ import pytest
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED
 from harness.records import assert_same_records, make_records, make_records_with_ties, sort_records
 
-pytestmark = pytest.mark.sanitizer
+pytestmark = pytest.mark.core
 
 
 def assert_import_rejected(cluster, glob, expected_texts, *arguments, exit_code=EXIT_INVALID_INPUT):

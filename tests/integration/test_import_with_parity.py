@@ -54,7 +54,7 @@ def count_records_by_disk(cluster):
 @pytest.mark.parametrize(
     "record_counts_by_disk, record_size",
     [
-        pytest.param({index: [20_000] for index in range(10)}, 100, id="equal", marks=pytest.mark.sanitizer),
+        pytest.param({index: [20_000] for index in range(10)}, 100, id="equal", marks=pytest.mark.core),
         pytest.param({0: [1, 0, 7000], 3: [150_000], 4: [3], 9: [40_001, 0]}, 100, id="unequal"),
         pytest.param({index: range(250, 450) for index in range(1, 7)}, 37, id="small-unaligned"),
     ],

@@ -50,7 +50,7 @@ def test_empty_file_does_not_count_as_an_expected_file(cluster, command, directo
     cluster.run(*command, "--expect-files", 2, "--expect-records", 10, "--replace")
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_skipped_names_are_counted_and_listed(cluster, command, directory):
     for name in ["_late.dat", "_SUCCESS", *(f".part-{index}.crc" for index in range(200))]:
         (directory / name).write_bytes(RECORDS)

@@ -55,7 +55,7 @@ def test_same_job_id_with_other_arguments_is_an_error(cluster):
     assert list(cluster.list_datasets()) == ["first"]
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_one_of_several_jobs_for_a_name_wins(cluster):
     inputs = [make_records(1000, seed=seed) for seed in range(4)]
     for index, data in enumerate(inputs):
@@ -66,7 +66,7 @@ def test_one_of_several_jobs_for_a_name_wins(cluster):
     assert cluster.get_bytes("output") == sort_records(inputs[exit_codes.index(0)])
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_cancel_racing_with_commit_has_one_outcome(cluster):
     cluster.put_bytes("input", RECORDS)
     sort_seconds = cluster.run_json("sort", "input", "timed")["elapsed_seconds"]
@@ -94,7 +94,7 @@ def test_job_outlives_its_client(blocked_cluster, signal_number, exit_code):
     assert_same_records(blocked_cluster.get_bytes("output"), sort_records(RECORDS))
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_cancelled_jobs_leave_nothing(blocked_cluster):
     input_files = set(blocked_cluster.list_managed_files())
     client = blocked_cluster.spawn("sort", "input", "output", "--job-id", "active", "--json")

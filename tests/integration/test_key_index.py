@@ -77,7 +77,7 @@ def assert_lookups_use_indexes(cluster, client):
     assert count_read_bytes(cluster) - earlier_bytes < len(keys) * 3 * 16384
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_named_reader_finds_keys_through_the_index(cluster):
     reader = NamedClient(cluster, "reader", "analyst")
     check_lookups(reader, seed=1, key_count=3000)

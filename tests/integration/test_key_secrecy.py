@@ -72,7 +72,7 @@ def test_successful_and_failed_jobs_leave_no_key_outside_the_datasets(cluster, t
     assert list_files_with_keys(cluster, tmp_path / "backup") == []
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_catalog_and_older_backup_open_after_two_rotations(cluster, tmp_path):
     run_catalog_command(cluster, "backup", tmp_path / "backup")
     for _ in range(2):

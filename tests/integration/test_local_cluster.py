@@ -46,7 +46,7 @@ def test_process_table_lists_every_process(start_cluster):
     assert not any(is_alive(pid) for pid in list_pids(cluster).values())
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_reopening_keeps_datasets_and_settings(start_cluster):
     cluster = start_cluster(nodes=2, memory="100MB")
     data = make_records(1000)

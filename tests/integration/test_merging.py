@@ -30,7 +30,7 @@ def test_history_of_several_times_the_memory_is_neither_spilled_nor_reread(clust
     assert sum(node["spilled_bytes"] for node in status["nodes"]) < len(history) / 4
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 @pytest.mark.parametrize("unique", [None, "first", "last"])
 def test_equal_keys_of_sorted_and_unsorted_inputs_keep_argument_order(cluster, unique):
     data = make_records_with_ties(60_000, key_count=5)

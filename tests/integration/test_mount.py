@@ -42,7 +42,7 @@ def list_dataset_paths(cluster, name):
     return [Path(location["path"]) for file in files for location in file["locations"]]
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_files_are_the_partitions(cluster, mount):
     assert os.listdir(mount) == []
     cluster.put_bytes("input", RECORDS)

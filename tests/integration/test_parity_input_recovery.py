@@ -45,7 +45,7 @@ def finish_sort(cluster, recovery_round_count=1):
     return status["counters"]
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_loss_in_the_second_pass_keeps_the_output_and_repair_restores_the_parity(cluster):
     start_sort(cluster, SECOND_PASS)
     cluster.kill("worker", 1)

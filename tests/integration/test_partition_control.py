@@ -103,7 +103,7 @@ def test_unsuitable_requests_are_rejected(cluster):
         assert message in cluster.run("sort", "input", "output", *options, expected_exit_code=EXIT_INVALID_INPUT).stderr
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_groups_and_bounds_hold_when_a_worker_is_lost(start_cluster):
     cluster = start_cluster(nodes=3, disks=1, memory="64MiB", failure_timeout="3s")
     data = make_groups(60_000, range(12))

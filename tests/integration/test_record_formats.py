@@ -120,7 +120,7 @@ def test_error_names_the_line_that_shifts_all_later_ones(cluster, command):
     assert_refused(cluster, command, b"head\n" + data, ["record_index=31234, offset=3123405"], "--header-bytes", 5)
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_every_reader_of_an_import_checks_its_lines(cluster, tmp_path):
     cluster.write_import_file(0, 0, "feed", BAD_FILES["long-and-short"][0])
     cluster.run("import", "input", "--glob", "feed")
@@ -161,7 +161,7 @@ def test_missing_last_terminator_is_added(cluster, command, line_count, size, te
     assert_sorted(cluster, command, records[: -len(terminator)], records, size)
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_each_file_may_lack_its_last_terminator(cluster):
     for index in range(3):
         path = cluster.write_import_file(0, 0, f"day/part-{index}", TEXT[:-1])

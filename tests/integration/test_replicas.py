@@ -29,7 +29,7 @@ def spawn_job_with_progress(cluster, *arguments):
     cluster.wait_for_status("job", lambda status: status["progress"] > 0, "it makes progress")
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_generate_spreads_identical_replicas_evenly_over_distinct_workers(cluster):
     wait_until(lambda: not list_data_files(cluster), "the files of earlier tests are deleted")
     status = cluster.run_json("generate", "data", "--records", 240_000)
@@ -67,7 +67,7 @@ def test_repair_restores_replicas_of_a_lost_worker(start_cluster):
     cluster.run("verify", "sorted", "--input", "imported")
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 @pytest.mark.parametrize("damage", ["deleted", "corrupt"])
 def test_repair_rewrites_damaged_replicas(start_cluster, damage):
     cluster = start_cluster(nodes=2, disks=2, failure_timeout="2s")

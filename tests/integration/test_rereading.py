@@ -20,7 +20,7 @@ def count_disk_bytes(status):
     return sum(disk["bytes_read"] + disk["bytes_written"] for node in status["nodes"] for disk in node["disks"])
 
 
-@pytest.mark.parametrize("input_replica_count", [1, pytest.param(2, marks=pytest.mark.sanitizer)])
+@pytest.mark.parametrize("input_replica_count", [1, pytest.param(2, marks=pytest.mark.core)])
 def test_every_distribution(start_cluster, input_replica_count):
     cluster = start_cluster(nodes=NODE_COUNT, disks=2, memory="64MiB")
     for seed, distribution in enumerate(list_distributions()[input_replica_count - 1::input_replica_count ** 2]):

@@ -76,7 +76,7 @@ def test_loss_early_in_the_first_pass_restarts_the_round(start_cluster):
 @pytest.mark.parametrize(
     "fault, protection",
     [
-        pytest.param("kill", "--replicas=1", marks=pytest.mark.sanitizer),
+        pytest.param("kill", "--replicas=1", marks=pytest.mark.core),
         ("pause", "--replicas=2"),
         ("kill", "--parity"),
     ],
@@ -138,7 +138,7 @@ def test_imported_file_that_changes_with_the_same_timestamps_after_its_first_rea
 
 
 @pytest.mark.parametrize(
-    "protection", [pytest.param("--replicas=1", marks=pytest.mark.sanitizer), "--replicas=2", "--parity"]
+    "protection", [pytest.param("--replicas=1", marks=pytest.mark.core), "--replicas=2", "--parity"]
 )
 def test_restart_of_the_only_holder_keeps_what_is_merged(cluster, protection):
     start_sort(cluster, SECOND_PASS, input_replica_count=1, protection=protection)

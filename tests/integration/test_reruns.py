@@ -115,7 +115,7 @@ def test_put_compares_the_records(cluster, tmp_path, source, new_records):
     assert_same_records(cluster.get_bytes("input"), new_records)
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_replaced_input_is_sorted_verified_and_exported_again(cluster):
     cluster.put_bytes("input", RECORDS)
     commands = [("sort", "input", "output"), ("verify", "output"), ("export", "output", "night")]

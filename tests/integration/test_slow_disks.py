@@ -56,7 +56,7 @@ def test_disk_that_answers_no_read_is_neither_sampled_nor_scanned(cluster, prote
     assert 0 < finish_sort_in_one_round(cluster)["bytes_fetched"] < len(RECORDS) / 2
 
 
-@pytest.mark.parametrize("protection", [pytest.param("--parity", marks=pytest.mark.sanitizer), "--replicas=2"])
+@pytest.mark.parametrize("protection", [pytest.param("--parity", marks=pytest.mark.core), "--replicas=2"])
 @pytest.mark.parametrize("fault", ["hang", "io_error"])
 def test_second_reads_of_a_disk_that_fails_in_the_merge_are_fetched(cluster, protection, fault):
     load_input(cluster, protection)

@@ -22,7 +22,7 @@ from harness.records import (
     [
         (0, 100, ["0:10"], 1, False),
         (10_000, 100, ["0:10"], 1, False),
-        pytest.param(1_200_000, 100, ["0:10"], 4, True, marks=pytest.mark.sanitizer),
+        pytest.param(1_200_000, 100, ["0:10"], 4, True, marks=pytest.mark.core),
         (4_000_000, 33, ["30:3:desc", "1:20"], 2, True),
         (2000, 65_536, ["100:5000"], 1, True),
     ],

@@ -57,7 +57,7 @@ def test_every_distribution(start_cluster, node_count, exchange):
     [
         (1, "uniform", 6),
         (1, "payments", 6),
-        pytest.param(2, "zipf", 1.5, marks=pytest.mark.sanitizer),
+        pytest.param(2, "zipf", 1.5, marks=pytest.mark.core),
         (3, "heavy-keys", 3),
         (3, "all-equal", 3),
         (3, "reversed", 3),
@@ -97,7 +97,7 @@ def import_with_random_layout(cluster, generator, data, record_size, node_count,
     cluster.run("import", "input", "--glob", "part-*", *options)
 
 
-@pytest.mark.parametrize("seed", [pytest.param(seed, marks=[pytest.mark.sanitizer] * (seed < 3)) for seed in range(24)])
+@pytest.mark.parametrize("seed", [pytest.param(seed, marks=[pytest.mark.core] * (seed < 3)) for seed in range(24)])
 def test_random_formats_layouts_and_memory_limits(start_cluster, seed):
     generator = random.Random(seed)
     record_size = generator.choice([1, 2, 7, 16, 33, 100, 101, 1000, 4096, 4097, 65536, 300_001, 1 << 20])
@@ -123,7 +123,7 @@ def test_sorted_dataset_is_a_valid_input(cluster):
     assert_sorts_correctly(cluster, sort_records(data), key=("20:4:desc",))
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_sort_over_tls(start_cluster):
     cluster = start_cluster(nodes=3, tls=True)
     data = make_records_with_ties(100_000)

@@ -28,7 +28,7 @@ def wait_until_only_listed_files_remain(cluster, name):
     assert_same_records(cluster.get_bytes(name), RECORDS)
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_worker_that_was_paused_during_a_put_frees_its_files(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3, disks=1, failure_timeout="2s")
     (tmp_path / "records").write_bytes(RECORDS)

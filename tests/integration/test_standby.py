@@ -17,7 +17,7 @@ def request_until_answered(api, *arguments):
     return wait_until(find_response, "a leader answers")
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_standby_serves_the_api_and_its_own_metrics_through_a_failover(start_cluster):
     cluster = start_cluster(nodes=1, disks=1, coordinators=2)
     leader_index = wait_for_leader(cluster)

@@ -53,7 +53,7 @@ def test_dry_run_and_plan_name_the_route(cluster):
         cluster.run(*command, "--exchange", "three-hop", expected_exit_code=2)
 
 
-@pytest.mark.parametrize("distribution", ["reversed", pytest.param("heavy-keys", marks=pytest.mark.sanitizer)])
+@pytest.mark.parametrize("distribution", ["reversed", pytest.param("heavy-keys", marks=pytest.mark.core)])
 def test_slow_receiver_of_data_larger_than_memory_does_not_deadlock(cluster, distribution):
     cluster.run("generate", "input", "--records", 2_000_000, "--distribution", distribution, "--replicas", 1)
     records = cluster.get_bytes("input")

@@ -52,7 +52,7 @@ def assert_output_is_unique(cluster, status, data, mode, key_size=10):
     cluster.run("verify", "output", "--input", "input")
 
 
-@pytest.mark.parametrize("mode", [pytest.param("first", marks=pytest.mark.sanitizer), "last"])
+@pytest.mark.parametrize("mode", [pytest.param("first", marks=pytest.mark.core), "last"])
 def test_sort_file_of_more_than_its_memory(tmp_path, mode):
     data = make_records_with_duplicates(300_000)
     (tmp_path / "input").write_bytes(data)

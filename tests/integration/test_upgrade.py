@@ -63,7 +63,7 @@ def assert_datasets_are_whole(cluster):
         assert cluster.run_json("verify", name)["checksum"] == compute_checksum(content, RECORD_SIZE)
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_datasets_jobs_and_exports_of_the_previous_release_stay_usable(cluster):
     datasets = cluster.list_datasets()
     assert datasets.keys() == CONTENTS.keys()

@@ -8,7 +8,7 @@ import pytest
 from harness.program import EXIT_FAILED, EXIT_NOT_FOUND
 from harness.records import compute_checksum, make_records, sort_records
 
-pytestmark = pytest.mark.sanitizer
+pytestmark = pytest.mark.core
 
 CHECKSUM_BLOCK_SIZE = 16384
 RECORD_COUNT = 6000

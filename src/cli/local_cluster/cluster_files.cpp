@@ -13,7 +13,7 @@
 namespace pipesort::cli {
 namespace {
 
-constexpr std::size_t kMaxDefaultThreadCount = 4;
+constexpr std::size_t kMaxWorkerThreadCount = 4;
 
 using AddressGetter = net::Address (ClusterLayout::*)(ProcessSlot) const;
 
@@ -96,7 +96,7 @@ std::string format_worker_config(const ClusterLayout& layout, ProcessSlot slot) 
   const std::size_t thread_count =
       settings.thread_count > 0
           ? settings.thread_count
-          : std::clamp<std::size_t>(get_cpu_count() / settings.node_count, 1, kMaxDefaultThreadCount);
+          : std::clamp<std::size_t>(get_cpu_count() / settings.node_count, 1, kMaxWorkerThreadCount);
   constexpr const char* kTemplate = R"(name = "{0}"
 failure_domain = "{0}"
 listen_address = "{1}"

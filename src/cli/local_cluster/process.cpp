@@ -19,7 +19,7 @@
 namespace pipesort::cli {
 namespace {
 
-constexpr Seconds kPollInterval{0.01};
+constexpr Seconds kExitPollInterval{0.01};
 constexpr Seconds kKillTimeout{60};
 
 // Field numbers of /proc/PID/stat, as in proc(5).
@@ -52,7 +52,7 @@ void send_signal(const std::vector<ProcessId>& processes, int signal) {
 
 // Removes the processes that exit within `timeout`.
 void remove_exited(std::vector<ProcessId>& processes, Seconds timeout) {
-  for (const Stopwatch stopwatch;; std::this_thread::sleep_for(kPollInterval)) {
+  for (const Stopwatch stopwatch;; std::this_thread::sleep_for(kExitPollInterval)) {
     std::erase_if(processes, [](ProcessId process) { return get_process_state(process) == ProcessState::kExited; });
     if (processes.empty() || stopwatch.get_seconds() >= timeout.count()) return;
   }

@@ -10,7 +10,7 @@
 namespace pipesort::cli {
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr int kProcessTableVersion = 1;
 constexpr Seconds kGracePeriod{10};
 // A stopping etcd leader spends seconds on finding a successor, although all that it acknowledged is synced.
 constexpr Seconds kEtcdGracePeriod{1};
@@ -53,7 +53,7 @@ ProcessTable load_process_table(const ClusterLayout& layout) {
   std::map<std::string, ProcessId> processes_by_name;
   try {
     const Json document = Json::parse(io::read_small_file(path));
-    if (document.at("format_version") != kFormatVersion) {
+    if (document.at("format_version") != kProcessTableVersion) {
       throw InvalidInputError("{}: unsupported format_version={}", path.string(), document.at("format_version").dump());
     }
     if (document.at("scope") != get_table_scope(layout)) return {};
@@ -74,7 +74,7 @@ ProcessTable load_process_table(const ClusterLayout& layout) {
 std::string format_process_table(const ClusterLayout& layout, const ProcessTable& table) {
   Json processes = Json::array();
   for (const auto& [slot, process] : table) processes.push_back(describe_process(layout, slot, process));
-  return format_json(Json{{"format_version", kFormatVersion},
+  return format_json(Json{{"format_version", kProcessTableVersion},
                           {"scope", get_table_scope(layout)},
                           {"client_config", layout.get_client_config_path()},
                           {"processes", std::move(processes)}},

@@ -19,7 +19,7 @@ constexpr std::size_t kMaxGapBytes = 256 * kKiB;
 // A new window gets half of what is left of this, and at least kMinReaderBytes.
 constexpr std::size_t kReadAheadBudgetBytes = 2 * kMaxReaderMemoryBytes;
 constexpr std::size_t kMinReaderBytes = 2 * kMiB;
-constexpr std::size_t kMaxStreamCount = 256;
+constexpr std::size_t kMaxPooledStreamCount = 256;
 // A partition's other streams are mostly abandoned ones, each left by a seek.
 constexpr std::size_t kMaxStreamCountPerPartition = 32;
 constexpr double kIdleTimeoutSeconds = 30;
@@ -150,7 +150,7 @@ StreamPool::PendingRead StreamPool::start_read(const std::shared_ptr<PinnedDatas
     entries_.push_front({key, std::make_shared<Stream>(*this, partition_index, round_down(offset, record_size))});
     std::size_t count = 0;
     entries_.remove_if([&](const Entry& entry) { return entry.key == key && ++count > kMaxStreamCountPerPartition; });
-    if (entries_.size() > kMaxStreamCount) entries_.pop_back();
+    if (entries_.size() > kMaxPooledStreamCount) entries_.pop_back();
   }
   Entry& entry = entries_.front();
   entry.end_offset = offset + size;

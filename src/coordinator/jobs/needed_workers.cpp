@@ -11,7 +11,7 @@ namespace pipesort::coordinator {
 namespace {
 
 // A worker gets this part of the reserve's size. Its disks need about a tenth of a second for that.
-constexpr std::size_t kReserveBytesPerDataByte = 8;
+constexpr std::size_t kReserveBytesPerAssignedByte = 8;
 
 bool has_room(const WorkerInfo& worker, std::uint64_t byte_count) {
   return std::ranges::all_of(worker.list_writable_disks({}), [&](std::uint32_t disk_index) {
@@ -34,7 +34,8 @@ std::set<std::string> list_unneeded_workers(const WorkerMap& workers, std::vecto
                                             const WorkerNeed& need) {
   const std::size_t reserve_bytes = find_common_reserve_bytes(workers);
   if (reserve_bytes == 0) return {};
-  const std::uint64_t min_worker_count = divide_rounding_up(need.byte_count, reserve_bytes / kReserveBytesPerDataByte);
+  const std::uint64_t min_worker_count =
+      divide_rounding_up(need.byte_count, reserve_bytes / kReserveBytesPerAssignedByte);
   const std::size_t min_domain_count = need.has_parity ? storage::kMinRingDomainCount : need.replica_count;
   std::ranges::sort(candidates, {}, [&](const WorkerInfo* worker) {
     return std::pair(!need.preferred_workers.contains(worker->name),

@@ -13,8 +13,8 @@ namespace pipesort::coordinator {
 namespace {
 
 // Returns the IDs of the files that have no usable replica. Throws Error unless parity can rebuild them.
-std::set<std::uint64_t> list_lost_files(const storage::ParityIndex& index, const std::vector<pb::Segment>& segments,
-                                        const WorkerMap& workers) {
+std::set<std::uint64_t> list_files_to_rebuild(const storage::ParityIndex& index,
+                                              const std::vector<pb::Segment>& segments, const WorkerMap& workers) {
   const Protection protection(index, workers);
   std::set<std::uint64_t> file_ids;
   std::vector<const pb::DataFile*> unavailable_files;
@@ -105,7 +105,7 @@ std::map<std::string, std::vector<pb::Segment>> assign_segments(const ManifestPo
                                                                 const WorkerMap& workers,
                                                                 const std::set<std::string>& readers) {
   const storage::ParityIndex index(manifest);
-  const std::set<std::uint64_t> lost_file_ids = list_lost_files(index, segments, workers);
+  const std::set<std::uint64_t> lost_file_ids = list_files_to_rebuild(index, segments, workers);
   std::vector<const pb::DataFile*> files;
   for (const pb::Segment& segment : segments) {
     for (const pb::DataFile& file : segment.content().files()) {

@@ -7,7 +7,7 @@
 namespace pipesort::net {
 namespace {
 
-constexpr std::chrono::milliseconds kSampleInterval{250};
+constexpr std::chrono::milliseconds kDelaySampleInterval{250};
 
 }  // namespace
 
@@ -50,7 +50,7 @@ void DelayMonitor::take_sample() {
   local_delay_.add_sample(now - next_sample_time_, now);
   // A remote delay expires unless it is reported again.
   remote_delay_.add_sample(Seconds(0), now);
-  next_sample_time_ = now + kSampleInterval;
+  next_sample_time_ = now + kDelaySampleInterval;
   timer_.start(next_sample_time_, [this] { take_sample(); });
 }
 

@@ -9,7 +9,7 @@ namespace pipesort::sort {
 namespace {
 
 // The copy finds a segment in the CPU cache, where the tally has left it.
-constexpr std::size_t kSegmentBytes = 32 * kKiB;
+constexpr std::size_t kScanSegmentBytes = 32 * kKiB;
 // The merge restarts at each of its limits.
 constexpr std::size_t kMaxLimitCount = 128;
 
@@ -121,7 +121,8 @@ Bytes FileScanner::tag_selected_records(const InputChunk& chunk, const Buffer& d
   std::byte* selected_end = destination.data();
   std::uint64_t ordinal = chunk.first_ordinal;
   for (Bytes records = chunk.records; !records.empty();) {
-    const Bytes segment = records.first(std::min<std::size_t>(records.size(), round_up(kSegmentBytes, record_size)));
+    const Bytes segment =
+        records.first(std::min<std::size_t>(records.size(), round_up(kScanSegmentBytes, record_size)));
     visit_segment(segment);
     const std::byte* tagged_end = record::tag_records(segment, record_size, ordinal, selected_end);
     for (const std::byte* record = selected_end; record != tagged_end; record += tagged_size, ++ordinal) {

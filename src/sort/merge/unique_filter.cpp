@@ -9,7 +9,7 @@ namespace pipesort::sort {
 namespace {
 
 // Dropped records are copied and tallied in groups that stay in the CPU cache.
-constexpr std::size_t kGroupBytes = 32 * kKiB;
+constexpr std::size_t kDroppedGroupBytes = 32 * kKiB;
 constexpr std::size_t kMaxGroupRecordCount = 256;
 constexpr std::size_t kPrefetchDistance = 16;
 
@@ -17,7 +17,7 @@ constexpr std::size_t kPrefetchDistance = 16;
 
 UniqueFilter::Selection UniqueFilter::select(std::span<const std::byte*> sorted_records) const {
   const std::size_t group_size =
-      std::clamp<std::size_t>(kGroupBytes / format_.get_record_size(), 1, kMaxGroupRecordCount);
+      std::clamp<std::size_t>(kDroppedGroupBytes / format_.get_record_size(), 1, kMaxGroupRecordCount);
   const KeyPrefetcher prefetch_key(format_);
   Selection selection;
   std::vector<const std::byte*> dropped_records;
@@ -100,7 +100,7 @@ void UniqueFilter::tally_records(RecordPointers records, record::Tally& tally) c
   std::array<std::uint64_t, kMaxGroupRecordCount> ordinals;
   std::ranges::transform(records, ordinals.begin(), std::bind_front(&UniqueFilter::get_ordinal, this));
   if (records.size() == 1) return tally.add_with_ordinals({records.front(), record_size}, record_size, ordinals);
-  std::array<std::byte, kGroupBytes> group;
+  std::array<std::byte, kDroppedGroupBytes> group;
   gather_records(records, record_size, group.data());
   tally.add_with_ordinals(Bytes(group).first(records.size() * record_size), record_size, ordinals);
 }

@@ -15,7 +15,7 @@ constexpr std::size_t kMaxPrefixSize = 7;
 // Longer records would shrink by less than 1%.
 constexpr std::size_t kMaxPackedRecordSize = 512;
 // They cover the latency of an access to DRAM.
-constexpr std::size_t kRecordPrefetchDistance = 32;
+constexpr std::size_t kPackPrefetchDistance = 32;
 constexpr std::size_t kLookaheadBytes = 1536;
 
 std::size_t get_suffix_size(const RecordPacking& packing) { return packing.body_size - packing.field.offset; }
@@ -119,7 +119,7 @@ std::byte* unpack_ranges(const RecordPacking& packing, std::span<const PackedRan
   std::byte** const end = &destination;
   record::run_with_record_copier(get_suffix_size(packing), [=]<typename Copier>(Copier copy_suffix) {
     BodyPrefetcher<Copier::kLineCount> prefetcher(packing, ranges);
-    for (std::size_t count = 0; count < kRecordPrefetchDistance; ++count) prefetcher.prefetch_next_body();
+    for (std::size_t count = 0; count < kPackPrefetchDistance; ++count) prefetcher.prefetch_next_body();
     std::byte* next = destination;
     for (const PackedRange range : ranges) {
       for (BlockPosition position = range.first; position.index < range.first.index + range.record_count;) {
@@ -150,8 +150,8 @@ void PackedOrder::gather(std::size_t first_index, std::byte* destination, std::s
       return &order.records[order.entries[std::min(first_index + index, order.entries.size() - 1)] & order.index_mask];
     };
     for (std::size_t index = 0; index < direct_count; ++index) {
-      __builtin_prefetch(get_record(index + 2 * kRecordPrefetchDistance));
-      const std::byte* upcoming_body = get_record(index + kRecordPrefetchDistance)->body;
+      __builtin_prefetch(get_record(index + 2 * kPackPrefetchDistance));
+      const std::byte* upcoming_body = get_record(index + kPackPrefetchDistance)->body;
       record::prefetch_lines<Copier::kLineCount>(upcoming_body);
       __builtin_prefetch(upcoming_body + packing.body_size - 1);
       std::byte* next = destination + index * packing.record_size;
@@ -206,7 +206,7 @@ void PackedBlockWriter::copy_records(RecordPointers records, std::size_t count, 
       get_suffix_size(packing_), [=, packing = packing_]<typename Copier>(Copier copy_suffix) {
         const std::size_t offset = packing.field.offset;
         for (std::size_t index = 0; index < count; ++index) {
-          const std::byte* upcoming_record = records[std::min(index + kRecordPrefetchDistance, records.size() - 1)];
+          const std::byte* upcoming_record = records[std::min(index + kPackPrefetchDistance, records.size() - 1)];
           record::prefetch_lines<Copier::kLineCount>(upcoming_record);
           __builtin_prefetch(upcoming_record + packing.record_size + record::kOrdinalSize - 1);
           std::byte* body = bodies + index * packing.body_size;

@@ -5,7 +5,7 @@
 namespace pipesort::worker {
 namespace {
 
-using FileList = std::vector<const pb::DataFile*>;
+using ConfirmedFiles = std::vector<const pb::DataFile*>;
 
 // Records a failure of the replica. Returns whether it is there, damaged or not.
 bool confirm_file(TaskRun& run, const pb::DataFile& file, bool reports_damage) {
@@ -40,7 +40,7 @@ void scrub_file(TaskRun& run, storage::PartitionReader::Options options, pb::Dat
   }
 }
 
-void scrub_files(TaskRun& run, const storage::PartitionReader::Options& options, const FileList& files,
+void scrub_files(TaskRun& run, const storage::PartitionReader::Options& options, const ConfirmedFiles& files,
                  const std::stop_token& stop) {
   for (const pb::DataFile* file : files) {
     try {
@@ -66,7 +66,7 @@ void run_confirm_task(TaskRun& run, const std::stop_token& stop) {
       scrub_queues[replica.disk_index()].push_back(&file);
     }
   }
-  process_disk_queues(scrub_queues, stop, [&](const FileList& files, const std::stop_token& queue_stop) {
+  process_disk_queues(scrub_queues, stop, [&](const ConfirmedFiles& files, const std::stop_token& queue_stop) {
     scrub_files(run, run.get_reader_options(scrub_queues.size()), files, queue_stop);
   });
 }

@@ -10,7 +10,7 @@ namespace {
 constexpr double kRowsInFlight = 2;
 constexpr std::size_t kMinRebuildBytes = 8 * kMiB;
 
-using FileList = std::vector<const pb::CopyTask::File*>;
+using CopiedFiles = std::vector<const pb::CopyTask::File*>;
 
 // Removes unreachable sources from `addresses`, so that each further file does not wait for them.
 void copy_records(TaskRun& run, const storage::PartitionReader::Options& options, const pb::DataFile& file,
@@ -30,7 +30,7 @@ void copy_records(TaskRun& run, const storage::PartitionReader::Options& options
   }
 }
 
-void copy_files(TaskRun& run, const storage::PartitionReader::Options& options, const FileList& files,
+void copy_files(TaskRun& run, const storage::PartitionReader::Options& options, const CopiedFiles& files,
                 const std::stop_token& stop) {
   storage::WorkerAddresses addresses = run.get_spec().worker_addresses();
   ReplicaWriteQueue writes(run, stop);
@@ -53,7 +53,7 @@ void copy_files(TaskRun& run, const storage::PartitionReader::Options& options, 
 
 // A rebuild gets a share of the disks in proportion to its requests in flight. Those are therefore proportional to the
 // size of `files`, so that the files of all workers finish together.
-std::size_t choose_rebuild_bytes(const storage::ParityIndex& index, const FileList& files) {
+std::size_t choose_rebuild_bytes(const storage::ParityIndex& index, const CopiedFiles& files) {
   double record_count = 0;
   for (const pb::CopyTask::File* file : files) record_count += static_cast<double>(file->source().record_count());
   const pb::Partition& sources = index.get_manifest().partitions(0);
@@ -69,7 +69,7 @@ void run_copy_task(TaskRun& run, const std::stop_token& stop) {
   const pb::CopyTask& task = run.get_spec().copy();
   DiskQueues<const pb::CopyTask::File*> queues;
   for (const pb::CopyTask::File& file : task.files()) queues[file.disk_index()].push_back(&file);
-  process_disk_queues(queues, stop, [&](const FileList& files, const std::stop_token& queue_stop) {
+  process_disk_queues(queues, stop, [&](const CopiedFiles& files, const std::stop_token& queue_stop) {
     // A file's last buffers are still being written when the next file's reader starts. In the reserve, they have
     // the half of the arena that otherwise serves peers and clients.
     const std::size_t stream_count = (run.get_context().reserve_bytes > 0 ? 1 : 2) * queues.size();

@@ -20,9 +20,9 @@ constexpr std::size_t kMaxReadBytes = 4 * kMiB;
 constexpr std::size_t kBuffersPerDisk = 4;
 constexpr std::size_t kMaxPendingReadCount = 2;
 
-using FileList = std::vector<const pb::SendParityTask::File*>;
+using EncodedFiles = std::vector<const pb::SendParityTask::File*>;
 
-std::uint64_t count_units(const FileList& files) {
+std::uint64_t count_units(const EncodedFiles& files) {
   std::uint64_t count = 0;
   for (const pb::SendParityTask::File* file : files) count += file->unit_indexes().size();
   return count;
@@ -52,7 +52,7 @@ class UnitReader {
             run.get_context().storage.arena, storage::get_read_capacity(max_unit_count_ * unit_bytes_),
             std::clamp<std::size_t>(memory_bytes / unit_bytes_, 1, kBuffersPerDisk), stop)) {}
 
-  void send_files(const FileList& files) {
+  void send_files(const EncodedFiles& files) {
     total_unit_count_ = count_units(files);
     for (const pb::SendParityTask::File* file : files) {
       try {
@@ -146,7 +146,7 @@ void run_send_parity_task(TaskRun& run, const std::stop_token& stop) {
     }
   }
   storage::ParitySender sender(storage, task.plan());
-  process_disk_queues(queues, stop, [&](const FileList& files, const std::stop_token& queue_stop) {
+  process_disk_queues(queues, stop, [&](const EncodedFiles& files, const std::stop_token& queue_stop) {
     const std::size_t memory_bytes = storage.arena->get_capacity() / kArenaShareDivisor / queues.size();
     UnitReader(run, sender, layout_unit_counts, memory_bytes, queue_stop).send_files(files);
   });

@@ -9,19 +9,19 @@
 namespace pipesort::worker {
 namespace {
 
-constexpr std::size_t kBufferCount = 4;
+constexpr std::size_t kGenerateBufferCount = 4;
 // The disk sees one sequential stream, so larger buffers would only delay the first write.
 constexpr std::size_t kMaxBufferSize = 4 * kMiB;
 
-using FileList = std::vector<const pb::GenerateTask::File*>;
+using GeneratedFiles = std::vector<const pb::GenerateTask::File*>;
 
-void generate_files(TaskRun& run, const record::RecordGenerator& generator, const FileList& files,
+void generate_files(TaskRun& run, const record::RecordGenerator& generator, const GeneratedFiles& files,
                     std::size_t memory_bytes, const std::stop_token& stop) {
   const std::size_t record_size = run.get_spec().record_size();
   const std::uint64_t buffer_record_count =
-      storage::choose_aligned_record_count(record_size, std::min(memory_bytes / kBufferCount, kMaxBufferSize));
+      storage::choose_aligned_record_count(record_size, std::min(memory_bytes / kGenerateBufferCount, kMaxBufferSize));
   const auto pool = std::make_shared<BufferPool>(run.get_context().storage.arena, buffer_record_count * record_size,
-                                                 kBufferCount, stop);
+                                                 kGenerateBufferCount, stop);
   ReplicaWriteQueue writes(run, stop);
   for (const pb::GenerateTask::File* file : files) {
     const auto produce = [&](storage::FileWriter& writer, pb::FileResult& result) {
@@ -52,7 +52,7 @@ void run_generate_task(TaskRun& run, const std::stop_token& stop) {
                                            .seed = task.seed()});
   DiskQueues<const pb::GenerateTask::File*> queues;
   for (const pb::GenerateTask::File& file : task.files()) queues[file.disk_index()].push_back(&file);
-  process_disk_queues(queues, stop, [&](const FileList& files, const std::stop_token& queue_stop) {
+  process_disk_queues(queues, stop, [&](const GeneratedFiles& files, const std::stop_token& queue_stop) {
     generate_files(run, generator, files, run.get_stream_memory_bytes(queues.size()), queue_stop);
   });
 }

@@ -19,7 +19,7 @@ constexpr std::size_t kMaxStreamBytes = 256 * kMiB;
 // bottleneck's.
 constexpr double kPaceLeadFraction = 0.05;
 
-using FileList = std::vector<const pb::IngestTask::File*>;
+using IngestedFiles = std::vector<const pb::IngestTask::File*>;
 
 // What the disks of one task share.
 struct ParityOutput {
@@ -51,7 +51,7 @@ class DiskIngest {
         pool_(std::make_shared<BufferPool>(run.get_context().storage.arena, buffer_bytes_,
                                            std::max<std::size_t>(2, stream_bytes_ / buffer_bytes_), stop)) {}
 
-  void write_files(const FileList& files) {
+  void write_files(const IngestedFiles& files) {
     for (const pb::IngestTask::File* file : files)
       total_bytes_ += storage::count_records(file->source()) * record_size_;
     ReplicaWriteQueue writes(run_, stop_);
@@ -142,7 +142,7 @@ void run_ingest_task(TaskRun& run, const std::stop_token& stop) {
   DiskQueues<const pb::IngestTask::File*> queues;
   for (const pb::IngestTask::File& file : task.files()) queues[file.disk_index()].push_back(&file);
   const auto parity = task.has_parity() ? std::make_unique<ParityOutput>(run.get_context().storage, task) : nullptr;
-  process_disk_queues(queues, stop, [&](const FileList& files, const std::stop_token& queue_stop) {
+  process_disk_queues(queues, stop, [&](const IngestedFiles& files, const std::stop_token& queue_stop) {
     DiskIngest(run, parity.get(), queues.size(), queue_stop).write_files(files);
   });
   if (parity) parity->sender.wait_until_sent(stop);

@@ -20,6 +20,13 @@ START_TICKS_FIELD_INDEX = 19
 MEMORY_DIRECTORY = os.environ.get("PIPESORT_TEST_MEMORY_DIRECTORY", "/dev/shm")
 
 
+def copy_logs(cluster_directory, log_directory):
+    ignore = shutil.ignore_patterns("disk-*", "data", "*.dat")
+    # A running process may delete a temporary file during the copy. The other files are copied all the same.
+    with suppress(shutil.Error):
+        shutil.copytree(cluster_directory, log_directory, symlinks=True, ignore=ignore, dirs_exist_ok=True)
+
+
 @contextmanager
 def use_memory_directory(log_directory):
     """Yields a directory for a cluster on tmpfs, and finally copies its logs and settings to `log_directory`.
@@ -30,8 +37,8 @@ def use_memory_directory(log_directory):
         try:
             yield Path(directory)
         finally:
-            ignore = shutil.ignore_patterns("disk-*", "data", "*.dat")
-            shutil.copytree(directory, log_directory, symlinks=True, ignore=ignore, dirs_exist_ok=True)
+                        copy_logs(directory, log_directory)
+
 
 
 def format_options(options):

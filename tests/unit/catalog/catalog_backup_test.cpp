@@ -14,13 +14,13 @@ namespace pipesort::catalog {
 namespace {
 
 const CatalogEntries kEntries{{"a", std::string("\0\xff", 2)}, {"b", "value"}};
-const CatalogCipher kCipher({.token = std::string(64, 'a')});
+const CatalogCipher kBackupCipher({.token = std::string(64, 'a')});
 
 TEST(CatalogBackupTest, FileIsPrivateAndEncryptedAndPreservesEntries) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "backup";
-  write_backup_file(path, kCipher, kEntries);
-  EXPECT_EQ(read_backup_file(path, kCipher), kEntries);
+  write_backup_file(path, kBackupCipher, kEntries);
+  EXPECT_EQ(read_backup_file(path, kBackupCipher), kEntries);
   EXPECT_EQ(io::read_small_file(path).find("value"), std::string::npos);
   EXPECT_THROW(read_backup_file(path, CatalogCipher({.token = std::string(64, 'b')})), InvalidInputError);
   EXPECT_EQ(static_cast<mode_t>(std::filesystem::status(path).permissions()), io::kPrivateFileMode);
@@ -29,15 +29,15 @@ TEST(CatalogBackupTest, FileIsPrivateAndEncryptedAndPreservesEntries) {
 TEST(CatalogBackupTest, EveryTruncationAndBitFlipIsRefused) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "backup";
-  write_backup_file(path, kCipher, kEntries);
+  write_backup_file(path, kBackupCipher, kEntries);
   const std::string original = io::read_small_file(path);
   for (std::size_t offset = 0; offset < original.size(); ++offset) {
     std::ofstream(path) << original.substr(0, offset);
-    EXPECT_THROW(read_backup_file(path, kCipher), InvalidInputError) << "size=" << offset;
+    EXPECT_THROW(read_backup_file(path, kBackupCipher), InvalidInputError) << "size=" << offset;
     std::string altered = original;
     altered[offset] ^= 2;
     std::ofstream(path) << altered;
-    EXPECT_THROW(read_backup_file(path, kCipher), InvalidInputError) << "offset=" << offset;
+    EXPECT_THROW(read_backup_file(path, kBackupCipher), InvalidInputError) << "offset=" << offset;
   }
 }
 
@@ -55,13 +55,13 @@ TEST(CatalogBackupTest, FileOfSeveralPartsIsRefusedWithoutItsLastPart) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "backup";
   const CatalogEntries entries{{"a", std::string(17'000'000, 'a')}, {"b", "value"}};
-  write_backup_file(path, kCipher, entries);
-  EXPECT_TRUE(read_backup_file(path, kCipher) == entries);
+  write_backup_file(path, kBackupCipher, entries);
+  EXPECT_TRUE(read_backup_file(path, kBackupCipher) == entries);
   std::ifstream file(path);
   std::string line;
   std::getline(std::getline(file, line), line);
   std::filesystem::resize_file(path, static_cast<std::size_t>(file.tellg()) + std::stoul(line));
-  EXPECT_THROW(read_backup_file(path, kCipher), InvalidInputError);
+  EXPECT_THROW(read_backup_file(path, kBackupCipher), InvalidInputError);
 }
 
 TEST(CatalogBackupTest, InterruptedRestoreIsRefusedByLeadersAndCanBeRepeated) {

@@ -13,7 +13,7 @@ namespace pipesort::coordinator::simulation {
 namespace {
 
 constexpr std::uint32_t kWorkerCount = 1000;
-constexpr int kDiskCount = 4;
+constexpr int kScaleDiskCount = 4;
 
 struct ScaleCase {
   std::uint64_t record_count;
@@ -65,7 +65,7 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
       registration.set_incarnation(generate_id());
       registration.mutable_hardware()->set_memory_bytes(GetParam().memory_bytes);
       registration.mutable_hardware()->set_thread_count(4);
-      for (int disk_index = 0; disk_index < kDiskCount; ++disk_index) {
+      for (int disk_index = 0; disk_index < kScaleDiskCount; ++disk_index) {
         pb::DiskStatus& disk = *registration.add_disks();
         disk.set_available_bytes(GetParam().record_count);
         disk.set_file_system_id(disk_index);
@@ -133,7 +133,7 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
   void send_parity_units(std::uint32_t member_index, const pb::Partition& partition) {
     for (int index = 0; index < partition.files_size(); ++index) {
       const pb::DataFile& file = partition.files(index);
-      const std::uint32_t layout_index = index / kDiskCount % parity_plan_.layout_count();
+      const std::uint32_t layout_index = index / kScaleDiskCount % parity_plan_.layout_count();
       const std::vector<std::uint32_t> holder_indexes = topologies_[layout_index].list_holders(member_index);
       for (std::uint32_t unit = 0; unit * parity_plan_.unit_record_count() < file.record_count(); ++unit) {
         const std::uint32_t holder_index = holder_indexes[(index + unit) % holder_indexes.size()];
@@ -206,9 +206,10 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
     const std::uint64_t stripe_count = member.scanned_count / GetParam().stripe_record_count;
     const std::uint64_t segment_count = std::max(1U, parity_plan_.segment_count());
     for (std::uint64_t index = 0; index < stripe_count; ++index) {
-      const auto file_index = static_cast<int>(index * segment_count / stripe_count * kDiskCount + index % kDiskCount);
+      const auto file_index =
+          static_cast<int>(index * segment_count / stripe_count * kScaleDiskCount + index % kScaleDiskCount);
       while (partition.files_size() <= file_index)
-        add_file(member.candidates[partition.files_size() % kDiskCount], partition);
+        add_file(member.candidates[partition.files_size() % kScaleDiskCount], partition);
       partition.add_stripe_file_indexes(file_index);
       pb::DataFile& file = *partition.mutable_files(file_index);
       file.set_record_count(file.record_count() + GetParam().stripe_record_count);
@@ -278,7 +279,7 @@ TEST_P(ScaleTest, MessagesAreLinearAndReplicasEven) {
       for (const pb::Replica& replica : file.replicas()) ++replica_counts[{replica.worker(), replica.disk_index()}];
     }
   }
-  EXPECT_EQ(replica_counts.size(), kWorkerCount * kDiskCount);
+  EXPECT_EQ(replica_counts.size(), kWorkerCount * kScaleDiskCount);
   for (const auto& [disk, replica_count] : replica_counts) ASSERT_EQ(replica_count, 2) << disk.first;
 }
 

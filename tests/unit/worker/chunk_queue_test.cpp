@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t kChunksPerExtent = 4;
 // The last extent is incomplete.
-constexpr std::uint64_t kChunkCount = 250 * kChunksPerExtent + 1;
+constexpr std::uint64_t kQueuedChunkCount = 250 * kChunksPerExtent + 1;
 
 // Returns the first reads of one file with a record in each chunk, in the order in which they are taken.
 std::vector<ChunkRead> take_first_reads(double leading_fraction) {
@@ -18,8 +18,8 @@ std::vector<ChunkRead> take_first_reads(double leading_fraction) {
   spec.add_inputs();
   spec.add_members();
   pb::InputFile& file = *spec.add_input_files();
-  file.set_record_count(kChunkCount);
-  file.set_stripe_record_count(kChunkCount);
+  file.set_record_count(kQueuedChunkCount);
+  file.set_stripe_record_count(kQueuedChunkCount);
   file.add_stripe_first_ordinals(0);
   const InputLayout input(spec);
   ChunkQueue queue(input, /*disk_count=*/1, {.record_count = 1, .chunks_per_extent = kChunksPerExtent});
@@ -42,16 +42,16 @@ TEST(ChunkQueueTest, ChunksOfAnExtentAreReadTogetherAndShareTheirStep) {
     EXPECT_TRUE(is_sequential || !continues_extent) << index;
     EXPECT_EQ(reads[index].tail_fraction == reads[index - 1].tail_fraction, continues_extent) << index;
   }
-  EXPECT_EQ(reads.size(), kChunkCount);
-  EXPECT_EQ(first_records.size(), kChunkCount);
-  EXPECT_LT(seek_count, kChunkCount / kChunksPerExtent / 3);
+  EXPECT_EQ(reads.size(), kQueuedChunkCount);
+  EXPECT_EQ(first_records.size(), kQueuedChunkCount);
+  EXPECT_LT(seek_count, kQueuedChunkCount / kChunksPerExtent / 3);
 }
 
 TEST(ChunkQueueTest, StepsAreMixedAfterTheLeadingFraction) {
   const std::vector<ChunkRead> reads = take_first_reads(/*leading_fraction=*/0.5);
-  const auto middle = reads.begin() + kChunkCount / 2 - kChunksPerExtent;
+  const auto middle = reads.begin() + kQueuedChunkCount / 2 - kChunksPerExtent;
   EXPECT_TRUE(std::ranges::is_sorted(reads.begin(), middle, std::greater(), &ChunkRead::tail_fraction));
-  const auto last_reads = std::span(reads).last(kChunkCount / 20);
+  const auto last_reads = std::span(reads).last(kQueuedChunkCount / 20);
   EXPECT_GT(std::ranges::max(last_reads, {}, &ChunkRead::tail_fraction).tail_fraction, 0.4);
 }
 

@@ -15,11 +15,11 @@ namespace pipesort::coordinator {
 namespace {
 
 // The fewest workers with two rings, of 8 and 9, and the fewest units with two layouts.
-constexpr std::size_t kWorkerCount = 17;
+constexpr std::size_t kEncodingWorkerCount = 17;
 constexpr std::size_t kMaxRingSize = 9;
-constexpr std::uint64_t kUnitsPerFile = 256;
-constexpr std::uint64_t kUnitRecordCount = 4;
-constexpr std::size_t kRecordSize = 100;
+constexpr std::uint64_t kEncodedUnitsPerFile = 256;
+constexpr std::uint64_t kEncodedUnitRecordCount = 4;
+constexpr std::size_t kEncodedRecordSize = 100;
 
 // Runs the real encoding tasks, one after another. The windows of the holders cover all rows, so no sender waits.
 class ParityEncodingTest : public storage::StorageTest {
@@ -38,10 +38,10 @@ class ParityEncodingTest : public storage::StorageTest {
   void SetUp() override {
     pb::DatasetHeader& header = *manifest_.mutable_header();
     header.set_dataset_id(storage::kDatasetId);
-    header.set_record_size(kRecordSize);
+    header.set_record_size(kEncodedRecordSize);
     header.set_replica_count(1);
     header.set_parity_count(storage::kMaxParityCount);
-    header.set_parity_unit_record_count(kUnitRecordCount);
+    header.set_parity_unit_record_count(kEncodedUnitRecordCount);
     std::uint64_t file_id = 0;
     for (auto& [name, info] : context_.workers) {
       Worker& worker = workers_[name] = {start_node(name)};
@@ -59,7 +59,7 @@ class ParityEncodingTest : public storage::StorageTest {
   }
 
   static std::string make_content(std::uint64_t file_id) {
-    return storage::make_records(kRecordSize, kUnitsPerFile * kUnitRecordCount, /*seed=*/file_id);
+    return storage::make_records(kEncodedRecordSize, kEncodedUnitsPerFile * kEncodedUnitRecordCount, /*seed=*/file_id);
   }
 
   void run_task(const std::string& name, const pb::DatasetTaskSpec& spec, pb::TaskReport& report) {
@@ -103,12 +103,12 @@ class ParityEncodingTest : public storage::StorageTest {
     addresses.erase(file.replicas(0).worker());
     addresses.erase(second_lost_worker);
     const storage::StorageNode& reader = *workers_.at(addresses.begin()->first).node;
-    return read_partition(
-        reader, storage::make_single_file_partition(file),
-        {.record_size = kRecordSize, .parity = storage::create_parity_sources(reader.context, manifest_, addresses)});
+    return read_partition(reader, storage::make_single_file_partition(file),
+                          {.record_size = kEncodedRecordSize,
+                           .parity = storage::create_parity_sources(reader.context, manifest_, addresses)});
   }
 
-  FakeJobContext context_{kWorkerCount};
+  FakeJobContext context_{kEncodingWorkerCount};
   std::map<std::string, Worker> workers_;
   std::list<HolderTask> holders_;
   pb::Manifest manifest_;
@@ -132,7 +132,7 @@ TEST_F(ParityEncodingTest, StoredFilesAreSpreadOverTheRingsOfAllLayouts) {
       unit_count += column.file_numbers_size() - std::ranges::count(column.file_numbers(), 0U);
     }
   }
-  EXPECT_EQ(unit_count, kWorkerCount * storage::StorageNode::kDiskCount * kUnitsPerFile);
+  EXPECT_EQ(unit_count, kEncodingWorkerCount * storage::StorageNode::kDiskCount * kEncodedUnitsPerFile);
 
   const pb::DataFile& file = manifest_.partitions(0).files(0);
   EXPECT_EQ(rebuild_file(file, *list_peers(index, file.id()).rbegin()), make_content(file.id()));

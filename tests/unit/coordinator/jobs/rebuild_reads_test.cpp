@@ -11,9 +11,9 @@
 namespace pipesort::coordinator {
 namespace {
 
-constexpr std::uint32_t kDiskCount = 4;
-constexpr std::uint64_t kRecordSize = 100;
-constexpr std::uint64_t kUnitRecordCount = 1000;
+constexpr std::uint32_t kRebuildDiskCount = 4;
+constexpr std::uint64_t kRebuiltRecordSize = 100;
+constexpr std::uint64_t kRebuiltUnitRecordCount = 1000;
 constexpr std::uint64_t kLargeWorkerRecordCount = 1'000'000'000;
 
 // A dataset in the layouts that a large one gets, with one data file per worker, layout and disk. A file has one unit
@@ -22,8 +22,8 @@ class LostWorkerDataset {
  public:
   LostWorkerDataset(std::uint32_t worker_count, std::uint32_t rack_size)
       : workers_(FakeJobContext(worker_count).workers) {
-    plan_.set_record_size(kRecordSize);
-    plan_.set_unit_record_count(kUnitRecordCount);
+    plan_.set_record_size(kRebuiltRecordSize);
+    plan_.set_unit_record_count(kRebuiltUnitRecordCount);
     for (std::uint32_t index = 0; index < worker_count; ++index) {
       pb::ParityMember& member = *plan_.add_members();
       member.set_domain_index(index / rack_size);
@@ -32,10 +32,10 @@ class LostWorkerDataset {
     }
     plan::choose_parity_segments(worker_count * kLargeWorkerRecordCount, plan_);
     pb::DatasetHeader& header = *manifest_.mutable_header();
-    header.set_record_size(kRecordSize);
+    header.set_record_size(kRebuiltRecordSize);
     header.set_replica_count(1);
     header.set_parity_count(2);
-    header.set_parity_unit_record_count(kUnitRecordCount);
+    header.set_parity_unit_record_count(kRebuiltUnitRecordCount);
     for (std::uint32_t index = 0; index < plan_.layout_count(); ++index) add_layout(index);
     lose_worker("w0");
   }
@@ -92,15 +92,15 @@ class LostWorkerDataset {
  private:
   static std::string get_name(std::uint32_t index) { return fmt::format("w{}", index); }
   static const std::string& get_worker(const pb::DataFile& file) { return file.replicas(0).worker(); }
-  double get_file_share() const { return 1.0 / plan_.layout_count() / kDiskCount; }
+  double get_file_share() const { return 1.0 / plan_.layout_count() / kRebuildDiskCount; }
   storage::ParityIndex make_index() const { return storage::ParityIndex(std::make_shared<pb::Manifest>(manifest_)); }
 
   pb::DataFile make_file(std::uint32_t member_index, std::uint32_t disk_index, std::uint64_t unit_count) {
     pb::DataFile file;
     file.set_id(++last_file_id_);
-    file.set_record_count(unit_count * kUnitRecordCount);
+    file.set_record_count(unit_count * kRebuiltUnitRecordCount);
     file.add_replicas()->set_worker(get_name(member_index));
-    file.mutable_replicas(0)->set_disk_index(disk_index % kDiskCount);
+    file.mutable_replicas(0)->set_disk_index(disk_index % kRebuildDiskCount);
     return file;
   }
 
@@ -112,7 +112,7 @@ class LostWorkerDataset {
       if (get_ring(member_index) != get_ring(0)) continue;
       const std::vector<std::uint32_t> holder_indexes = topology.list_holders(member_index);
       pb::Partition& partition = *manifest_.add_partitions();
-      for (std::uint32_t disk_index = 0; disk_index < kDiskCount; ++disk_index) {
+      for (std::uint32_t disk_index = 0; disk_index < kRebuildDiskCount; ++disk_index) {
         *partition.add_files() = make_file(member_index, disk_index, holder_indexes.size());
       }
       for (std::uint32_t unit_index = 0; unit_index < holder_indexes.size(); ++unit_index) {
@@ -126,8 +126,8 @@ class LostWorkerDataset {
     }
     for (auto& [holder_index, group] : groups) {
       const storage::HolderRole role = topology.get_role(holder_index).value_or(storage::HolderRole());
-      *group.add_files() = make_file(holder_index, layout_index, kDiskCount);
-      *group.add_files() = make_file(role.partner_index.value_or(holder_index), layout_index + 2, kDiskCount);
+      *group.add_files() = make_file(holder_index, layout_index, kRebuildDiskCount);
+      *group.add_files() = make_file(role.partner_index.value_or(holder_index), layout_index + 2, kRebuildDiskCount);
       *manifest_.add_parity_groups() = std::move(group);
     }
   }
@@ -163,7 +163,7 @@ TEST(RebuildReadsTest, SecondLossLeavesNoColumnToSkip) {
   dataset.lose_worker("w1");
   const CopyPlan plan = dataset.plan_repair();
   EXPECT_TRUE(plan.has_target_in_own_group);
-  EXPECT_EQ(plan.specs.size(), 2 * kDiskCount);
+  EXPECT_EQ(plan.specs.size(), 2 * kRebuildDiskCount);
   for (const auto& [worker, spec] : plan.specs) EXPECT_TRUE(spec.copy().skipped_columns().empty());
 }
 
@@ -176,9 +176,9 @@ TEST(RebuildReadsTest, CostModelPredictsTheBusiestSource) {
     }
     plan::SortShape shape;
     shape.record_count = worker_count * kLargeWorkerRecordCount;
-    shape.record_size = kRecordSize;
+    shape.record_size = kRebuiltRecordSize;
     shape.input_column_count = storage::kMaxRingDomainCount - 2;
-    shape.input_unit_bytes = kUnitRecordCount * kRecordSize;
+    shape.input_unit_bytes = kRebuiltUnitRecordCount * kRebuiltRecordSize;
     EXPECT_NEAR(plan::estimate_rebuild_load(shape, 1.0 / worker_count, worker_count - 1).max_reads, expected_reads,
                 0.05 * expected_reads)
         << worker_count;
