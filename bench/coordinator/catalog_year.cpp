@@ -89,7 +89,7 @@ class NightBuilder {
     for (const std::uint32_t index : {worker_index, topology.get_role(worker_index)->partner_index.value()}) {
       fill_file(*groups_[{worker_index, layout_index}].add_files(), index, random_() % kDiskCount);
     }
-    const std::vector<std::uint32_t> holders = topology.list_holders(worker_index);
+    const std::vector<std::uint32_t> holders = topology.list_accumulators(worker_index);
     std::vector<pb::ParityColumn*> columns(holders.size());
     std::ranges::transform(holders, columns.begin(), [&](std::uint32_t index) {
       return groups_[{index, layout_index}].add_columns();

@@ -68,12 +68,12 @@ class Downloader {
 
  private:
   using WriteFunction =
-      std::function<void(std::size_t segment_index, std::uint64_t offset, Bytes bytes, const std::stop_token& stop)>;
+      std::function<void(std::size_t section_index, std::uint64_t offset, Bytes bytes, const std::stop_token& stop)>;
 
   // The part of a range that one stream copies.
-  struct Segment {
+  struct Section {
     std::size_t range_index = 0;
-    // The index among the segments of its range.
+    // The index among the sections of its range.
     std::size_t rank = 0;
     RecordRange records;
     std::uint64_t output_offset = 0;
@@ -98,37 +98,37 @@ class Downloader {
   }
 
   void download_to_file(const std::stop_token& stop) {
-    std::vector<Segment> segments = list_segments();
-    // The first segment of every range, then the second, and so on, which spreads the streams over workers.
-    std::ranges::stable_sort(segments, {}, &Segment::rank);
-    const std::size_t stream_count = std::min(segments.size(), kMaxStreamCount);
-    copy_segments(
-        segments, stream_count, std::min(kTotalReaderMemoryBytes / stream_count, kMaxReaderMemoryBytes),
+    std::vector<Section> sections = list_sections();
+    // The first section of every range, then the second, and so on, which spreads the streams over workers.
+    std::ranges::stable_sort(sections, {}, &Section::rank);
+    const std::size_t stream_count = std::min(sections.size(), kMaxStreamCount);
+    copy_sections(
+        sections, stream_count, std::min(kTotalReaderMemoryBytes / stream_count, kMaxReaderMemoryBytes),
         [&](std::size_t, std::uint64_t offset, Bytes bytes, const std::stop_token&) { output_.write(offset, bytes); },
         stop);
   }
 
-  // Later segments are read into memory while the current one is written, as far ahead as all of the memory allows.
+  // Later sections are read into memory while the current one is written, as far ahead as all of the memory allows.
   void download_to_stream(const std::stop_token& stop) {
-    const std::vector<Segment> segments = list_segments();
+    const std::vector<Section> sections = list_sections();
     std::vector<std::uint64_t> sizes;
-    sizes.reserve(segments.size());
-    for (const Segment& segment : segments) {
-      sizes.push_back(segment.records.record_count * manifest_.header().record_size());
+    sizes.reserve(sections.size());
+    for (const Section& section : sections) {
+      sizes.push_back(section.records.record_count * manifest_.header().record_size());
     }
-    const ReadSchedule::Options options = choose_schedule_options(segments.size());
+    const ReadSchedule::Options options = choose_schedule_options(sections.size());
     const ReadSchedule schedule(sizes, options);
     ReorderBuffer reorder_buffer(options.shared_bytes, std::bind_front(&DownloadOutput::write, &output_));
     const auto write = [&](std::size_t index, std::uint64_t offset, Bytes bytes, const std::stop_token& stream_stop) {
-      const std::uint64_t remaining_bytes = segments[index].output_offset + sizes[index] - offset - bytes.size();
-      const Segment& required_segment = segments[schedule.find_required_segment(index, remaining_bytes)];
-      reorder_buffer.wait_until_consumed(required_segment.output_offset, stream_stop);
+      const std::uint64_t remaining_bytes = sections[index].output_offset + sizes[index] - offset - bytes.size();
+      const Section& required_section = sections[schedule.find_required_section(index, remaining_bytes)];
+      reorder_buffer.wait_until_consumed(required_section.output_offset, stream_stop);
       reorder_buffer.write(offset, bytes, stream_stop);
     };
-    copy_segments(segments, options.stream_count, options.reader_bytes, write, stop);
+    copy_sections(sections, options.stream_count, options.reader_bytes, write, stop);
   }
 
-  ReadSchedule::Options choose_schedule_options(std::size_t segment_count) const {
+  ReadSchedule::Options choose_schedule_options(std::size_t section_count) const {
     std::set<std::pair<std::string, std::uint32_t>> disks;
     std::size_t reader_bytes = 0;
     for (const RecordRange& range : ranges_) {
@@ -138,38 +138,38 @@ class Downloader {
         if (!file.replicas().empty()) disks.emplace(file.replicas(0).worker(), file.replicas(0).disk_index());
       }
     }
-    // Staggered segments are half read on average, so the memory holds twice as many. Only idle disks gain by that.
-    const std::size_t whole_count = kTransferMemoryBytes / (output_offsets_.back() / segment_count);
+    // Staggered sections are half read on average, so the memory holds twice as many. Only idle disks gain by that.
+    const std::size_t whole_count = kTransferMemoryBytes / (output_offsets_.back() / section_count);
     const std::size_t stream_count =
-        std::min({std::clamp(disks.size(), whole_count + 2, 2 * whole_count + 2), segment_count, kMaxStreamCount});
+        std::min({std::clamp(disks.size(), whole_count + 2, 2 * whole_count + 2), section_count, kMaxStreamCount});
     reader_bytes = std::min(reader_bytes, kTransferMemoryBytes / 2 / stream_count);
     return {stream_count, reader_bytes, kTransferMemoryBytes - stream_count * reader_bytes};
   }
 
-  void copy_segments(const std::vector<Segment>& segments, std::size_t stream_count, std::size_t reader_bytes,
+  void copy_sections(const std::vector<Section>& sections, std::size_t stream_count, std::size_t reader_bytes,
                      const WriteFunction& write, const std::stop_token& stop) {
     std::vector<record::Tally> range_tallies(ranges_.size());
     Mutex tally_mutex;
-    const auto copy_segment = [&](std::size_t index, const std::stop_token& stream_stop) {
-      const Segment& segment = segments[index];
-      const RecordRange& range = segment.records;
-      std::uint64_t offset = segment.output_offset;
+    const auto copy_section = [&](std::size_t index, const std::stop_token& stream_stop) {
+      const Section& section = sections[index];
+      const RecordRange& range = section.records;
+      std::uint64_t offset = section.output_offset;
       const auto copy_records = [&](Bytes records) {
         const record::Tally tally = transfer_.add_records(records);
         write(index, std::exchange(offset, offset + records.size()), records, stream_stop);
         const MutexLock lock(tally_mutex);
-        range_tallies[segment.range_index] += tally;
+        range_tallies[section.range_index] += tally;
       };
-      const std::string& content = range_contents_[segment.range_index];
+      const std::string& content = range_contents_[section.range_index];
       if (!content.empty()) return copy_records(std::as_bytes(std::span(content)));
       // A reader copies the replicas of all files of its partition, which for each file would take quadratic time.
-      const pb::Partition partition = segment.file != nullptr ? storage::make_single_file_partition(*segment.file)
+      const pb::Partition partition = section.file != nullptr ? storage::make_single_file_partition(*section.file)
                                                               : manifest_.partitions(range.partition_index);
       const auto reader = create_reader(partition, range.first_record, range.record_count, reader_bytes, stream_stop);
       while (const Buffer records = reader->read_next(stream_stop)) copy_records(records.get_bytes());
     };
     const bool needs_reads = std::ranges::any_of(range_contents_, &std::string::empty);
-    run_in_parallel(segments.size(), needs_reads ? stream_count : 1, copy_segment, stop);
+    run_in_parallel(sections.size(), needs_reads ? stream_count : 1, copy_section, stop);
     for (std::size_t index = 0; index < ranges_.size(); ++index) {
       const RecordRange& range = ranges_[index];
       if (range.record_count < storage::count_records(manifest_.partitions(range.partition_index))) continue;
@@ -179,13 +179,13 @@ class Downloader {
 
   // Cuts the ranges of concatenated partitions at file boundaries, because one reader would use one disk at a time.
   // The result is in output order.
-  std::vector<Segment> list_segments() const {
-    std::vector<Segment> segments;
+  std::vector<Section> list_sections() const {
+    std::vector<Section> sections;
     for (std::size_t index = 0; index < ranges_.size(); ++index) {
       const RecordRange& range = ranges_[index];
       const pb::Partition& partition = manifest_.partitions(range.partition_index);
       if (!partition.stripe_file_indexes().empty() || !range_contents_[index].empty()) {
-        segments.push_back({index, 0, range, output_offsets_[index]});
+        sections.push_back({index, 0, range, output_offsets_[index]});
         continue;
       }
       std::size_t rank = 0;
@@ -197,14 +197,14 @@ class Downloader {
         const std::uint64_t end = std::min(file_end, range.first_record + range.record_count);
         if (begin >= end) continue;
         const std::uint64_t skipped_bytes = (begin - range.first_record) * manifest_.header().record_size();
-        segments.push_back({index,
+        sections.push_back({index,
                             rank++,
                             {range.partition_index, begin - file_start, end - begin},
                             output_offsets_[index] + skipped_bytes,
                             &file});
       }
     }
-    return segments;
+    return sections;
   }
 
   std::unique_ptr<storage::PartitionReader> create_reader(const pb::Partition& partition, std::uint64_t first_record,

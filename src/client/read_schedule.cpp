@@ -12,18 +12,18 @@ std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) { ret
 
 }  // namespace
 
-// From the last segment backward, each gets the smallest lead with which its successors fit into the shared buffer.
-ReadSchedule::ReadSchedule(const std::vector<std::uint64_t>& segment_sizes, const Options& options)
-    : credited_bytes_(options.reader_bytes / 2), lead_bytes_(segment_sizes.size()) {
-  for (std::size_t next_index = segment_sizes.size(); next_index-- > 1;) {
-    const std::size_t end_index = std::min(segment_sizes.size(), next_index + options.stream_count - 1);
+// From the last section backward, each gets the smallest lead with which its successors fit into the shared buffer.
+ReadSchedule::ReadSchedule(const std::vector<std::uint64_t>& section_sizes, const Options& options)
+    : credited_bytes_(options.reader_bytes / 2), lead_bytes_(section_sizes.size()) {
+  for (std::size_t next_index = section_sizes.size(); next_index-- > 1;) {
+    const std::size_t end_index = std::min(section_sizes.size(), next_index + options.stream_count - 1);
     std::uint64_t lead = lead_bytes_[next_index];
     while (true) {
       std::uint64_t stored_bytes = 0;
       std::uint64_t storing_count = 0;
       for (std::size_t index = next_index; index < end_index; ++index) {
         const std::uint64_t size =
-            subtract_saturating(segment_sizes[index], credited_bytes_ + lead - lead_bytes_[index]);
+            subtract_saturating(section_sizes[index], credited_bytes_ + lead - lead_bytes_[index]);
         stored_bytes += size;
         if (size > 0) ++storing_count;
       }
@@ -34,7 +34,7 @@ ReadSchedule::ReadSchedule(const std::vector<std::uint64_t>& segment_sizes, cons
   }
 }
 
-std::size_t ReadSchedule::find_required_segment(std::size_t index, std::uint64_t remaining_bytes) const {
+std::size_t ReadSchedule::find_required_section(std::size_t index, std::uint64_t remaining_bytes) const {
   const std::uint64_t max_lead = lead_bytes_[index] + subtract_saturating(remaining_bytes, credited_bytes_);
   return std::ranges::lower_bound(lead_bytes_, max_lead, std::greater()) - lead_bytes_.begin();
 }

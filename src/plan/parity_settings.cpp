@@ -7,15 +7,15 @@
 #include "net/rpc/rpc_client.h"
 #include "plan/pipeline_settings.h"
 #include "storage/manifest_layout.h"
+#include "storage/parity/accumulator.h"
 #include "storage/parity/codec.h"
-#include "storage/parity/holder.h"
 #include "storage/parity/topology.h"
 
 namespace pipesort::plan {
 namespace {
 
-// A parity write of u bytes costs a seek, and a holder's 19 or so units displace records that are then read again. The
-// sum is near its minimum at u = sqrt(node_bytes * seek_bytes / kUnitBalanceDivisor).
+// A parity write of u bytes costs a seek, and an accumulator's 19 or so units displace records that are then read
+// again. The sum is near its minimum at u = sqrt(node_bytes * seek_bytes / kUnitBalanceDivisor).
 constexpr double kUnitBalanceDivisor = 120;
 // Smaller units cost noticeable CPU time per request.
 constexpr double kMinEfficientUnitBytes = 512 * kKiB;
@@ -37,11 +37,11 @@ constexpr std::uint64_t kLayoutsPerRing = 6;
 // Bounds the files of a manifest: members times layouts, unless that leaves fewer than kPreferredSegmentCount layouts.
 constexpr std::uint64_t kMaxSegmentsPerDataset = 6400;
 // Four open rows let the merges drift apart by about 40 units without a loss of space.
-constexpr std::size_t kHolderRowCount = 6;
-// The part of a range that a holder's rows span, if steps let the merges drift apart by about 3% of it.
+constexpr std::size_t kAccumulatorRowCount = 6;
+// The part of a range that an accumulator's rows span, if steps let the merges drift apart by about 3% of it.
 constexpr double kRowWindowFraction = 0.04;
-constexpr std::size_t kMaxHolderRowCount = 256;
-constexpr std::size_t kArenaBytesPerHolderByte = 6;
+constexpr std::size_t kMaxAccumulatorRowCount = 256;
+constexpr std::size_t kArenaBytesPerAccumulatorByte = 6;
 
 double estimate_column_count(std::size_t node_count) {
   const double ring_size =
@@ -116,12 +116,13 @@ void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan, st
   plan.set_segment_record_count(record_count / member_count / segment_count);
 }
 
-std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes,
-                                    std::size_t min_row_count) {
+std::size_t choose_accumulator_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes,
+                                         std::size_t min_row_count) {
   const std::size_t needed_bytes =
-      std::min(storage::get_holder_memory_bytes(unit_bytes, std::max(kHolderRowCount, min_row_count)),
-               arena_bytes / kArenaBytesPerHolderByte);
-  return std::min(storage::count_holder_rows(unit_bytes, std::max(needed_bytes, spare_bytes)), kMaxHolderRowCount);
+      std::min(storage::get_accumulator_memory_bytes(unit_bytes, std::max(kAccumulatorRowCount, min_row_count)),
+               arena_bytes / kArenaBytesPerAccumulatorByte);
+  return std::min(storage::count_accumulator_rows(unit_bytes, std::max(needed_bytes, spare_bytes)),
+                  kMaxAccumulatorRowCount);
 }
 
 std::size_t count_drifting_rows(std::size_t member_count, std::uint64_t range_bytes, std::uint64_t unit_bytes) {

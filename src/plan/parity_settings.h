@@ -28,15 +28,15 @@ std::uint32_t count_parity_layouts(std::size_t member_count, std::size_t domain_
 void choose_parity_segments(std::uint64_t record_count, pb::ParityPlan& plan,
                             std::uint32_t max_layout_count = storage::kMaxLayoutCount);
 
-// Returns the rows of a holder in a round. `spare_bytes` is memory that the round has no other use for.
-std::size_t choose_holder_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes,
-                                    std::size_t min_row_count = 0);
+// Returns the rows of an accumulator in a round. `spare_bytes` is memory that the round has no other use for.
+std::size_t choose_accumulator_row_count(std::size_t unit_bytes, std::size_t arena_bytes, std::size_t spare_bytes,
+                                         std::size_t min_row_count = 0);
 
-// Returns the rows of a holder whose senders are paced by steps, and so advance in bursts.
+// Returns the rows of an accumulator whose senders are paced by steps, and so advance in bursts.
 std::size_t count_drifting_rows(std::size_t member_count, std::uint64_t range_bytes, std::uint64_t unit_bytes);
 
-// Returns a bound on the connections of one member, as a sender and as a holder. `unit_bytes` is 0 without parity.
-// `max_bytes_per_second` limits its output, unless it is 0.
+// Returns a bound on the connections of one member, as a sender and as an accumulator. `unit_bytes` is 0 without
+// parity. `max_bytes_per_second` limits its output, unless it is 0.
 std::size_t count_parity_connections(std::size_t member_count, std::uint64_t member_bytes, std::uint64_t unit_bytes,
                                      double max_bytes_per_second);
 

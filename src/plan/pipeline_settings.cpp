@@ -11,7 +11,7 @@
 #include "sort/merge/run_store.h"
 #include "sort/runs/block.h"
 #include "storage/manifest_layout.h"
-#include "storage/parity/holder.h"
+#include "storage/parity/accumulator.h"
 #include "storage/parity/piece_rebuild.h"
 #include "storage/partition/striped_partition_writer.h"
 #include "storage/replica_reader.h"
@@ -188,18 +188,18 @@ void choose_heap_bytes(const record::SortKeyFormat& format, const DiskSummary& d
                kIoAlignment);
 }
 
-// Returns the memory of the holder. It also gets what the records leave of `free_bytes`, because a larger window keeps
-// rows complete where merges are short, and so do not run at the same time.
+// Returns the memory of the accumulator. It also gets what the records leave of `free_bytes`, because a larger window
+// keeps rows complete where merges are short, and so do not run at the same time.
 std::size_t choose_parity_rows(const RoundShape& shape, std::size_t arena_bytes, std::size_t free_bytes,
                                PipelineSettings& settings) {
   if (shape.parity_unit_bytes == 0) return 0;
   const std::size_t spare_bytes = free_bytes - std::min(free_bytes, 2 * shape.get_range_bytes());
-  settings.parity_row_count = choose_holder_row_count(
+  settings.parity_row_count = choose_accumulator_row_count(
       shape.parity_unit_bytes, arena_bytes, spare_bytes / 2,
       shape.may_reread ? count_drifting_rows(shape.member_count, std::min(shape.get_range_bytes(), 2 * arena_bytes),
                                              shape.parity_unit_bytes)
                        : 0);
-  return storage::get_holder_memory_bytes(shape.parity_unit_bytes, settings.parity_row_count);
+  return storage::get_accumulator_memory_bytes(shape.parity_unit_bytes, settings.parity_row_count);
 }
 
 // Returns the memory for fetched chunks. It covers what a disk would read while one is under way, which takes longer

@@ -108,7 +108,7 @@ struct PipelineSettings {
   std::size_t stripe_buffer_count = 0;
   // At most request_bytes.
   std::size_t stripe_buffer_bytes = 0;
-  // Of the parity holder. Zero also if it does not fit: the member's output is then encoded from its files.
+  // Of the parity accumulator. Zero also if it does not fit: the member's output is then encoded from its files.
   std::size_t parity_row_count = 0;
   RebuildSettings rebuild;
   std::size_t merge_thread_count = 0;

@@ -41,7 +41,8 @@ struct SortShape {
     return input_replica_count > 1 ? 1 : input_column_count;
   }
 
-  // The bytes that a node sends for each byte of its output. A parity holder forwards one of a row's two parity units.
+  // The bytes that a node sends for each byte of its output. A parity accumulator forwards one of a row's two parity
+  // units.
   double get_output_link_factor() const {
     return output_replica_count - 1 + (has_output_parity ? 1 + output_parity_fraction / 2 : 0);
   }

@@ -32,7 +32,7 @@ struct StorageContext {
   // Null in a client, for which every replica is remote.
   FileStore* store = nullptr;
   // Null in a client. A unit that waits for a parity row blocks its connection. On those of `peers` it would block the
-  // parity writes that free rows, and holders could wait for each other in a cycle.
+  // parity writes that free rows, and accumulators could wait for each other in a cycle.
   PeerClient* parity_peers = nullptr;
   // A peer that is silent for this long has failed.
   Seconds failure_timeout{10};

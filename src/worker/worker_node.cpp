@@ -128,7 +128,7 @@ void WorkerNode::attach_disk(std::size_t disk_index) {
 // A caller that is paused or cut off holds buffers indefinitely. It may keep them until something else needs the
 // memory.
 void WorkerNode::reclaim_transfer_memory() {
-  if (peer_service_.take_memory_shortage() || arena_->has_waiting_allocation() || parity_service_.has_holder()) {
+  if (peer_service_.take_memory_shortage() || arena_->has_waiting_allocation() || parity_service_.has_accumulator()) {
     net::close_stalled_callers(transport_, kWorkerHeartbeatsPerTimeout);
   }
 }

@@ -90,7 +90,7 @@ def assert_every_read_is_exact(cluster, generator):
 @pytest.mark.parametrize(
     "seed, node_count, domain_count, fault_kinds",
     [
-        pytest.param(1, 5, 5, ("destroyed", "corrupt"), marks=pytest.mark.sanitizer),
+        pytest.param(1, 5, 5, ("destroyed", "corrupt"), marks=pytest.mark.core),
         (2, 6, 6, ("corrupt", "corrupt")),
         (3, 12, 7, ("destroyed", "destroyed")),
         (4, 18, 18, ("destroyed", "destroyed")),
@@ -198,7 +198,7 @@ def falsify_byte(path, offset):
     checksum_path.write_bytes(checksum_path.read_bytes().replace(old_crc, new_crc, 1))
 
 
-@pytest.mark.sanitizer
+@pytest.mark.core
 def test_wrong_parity_byte_reaches_no_reader_and_a_scrub_replaces_it(start_cluster):
     cluster = start_with_dataset(start_cluster, range(5))
     paths = {path.stem: path for path in list_stored_files(cluster)}

@@ -41,7 +41,7 @@ def read_without_workers(cluster, indexes, name="output"):
 
 
 def start_sort_until_merge(cluster, options=("--parity",)):
-    """Returns when part of the output has been sent to the parity holders."""
+    """Returns when part of the output has been sent to the parity accumulators."""
     cluster.put_bytes("input", RECORDS, "--replicas", 3)
     cluster.throttle_workers(SLOW_BANDWIDTH)
     cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--detach", *options)

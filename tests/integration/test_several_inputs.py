@@ -100,7 +100,7 @@ def test_lost_worker_and_removed_inputs_do_not_change_the_result(start_cluster):
     assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS))
 
 
-@pytest.mark.parametrize("uses_pipes", [False, pytest.param(True, marks=pytest.mark.sanitizer)])
+@pytest.mark.parametrize("uses_pipes", [False, pytest.param(True, marks=pytest.mark.core)])
 def test_sort_file_concatenates_inputs_that_exceed_its_memory(tmp_path, uses_pipes):
     data = make_records_with_ties(150_000, key_count=1000)
     parts = [data[:3_000_100], b"", data[3_000_100:9_000_000], data[9_000_000:]]

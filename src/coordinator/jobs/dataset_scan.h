@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "coordinator/jobs/retry_budget.h"
-#include "coordinator/jobs/segments.h"
+#include "coordinator/jobs/sections.h"
 #include "record/sort_key.h"
 #include "record/tally.h"
 
@@ -18,7 +18,7 @@ struct ScanSummary {
   std::string last_key;
 };
 
-// Reads a whole dataset on its holders, and checks its order. Segments of a lost worker or a bad replica are read again
+// Reads a whole dataset on its holders, and checks its order. Sections of a lost worker or a bad replica are read again
 // from other replicas. Destruction releases its tasks.
 class DatasetScan {
  public:
@@ -35,7 +35,7 @@ class DatasetScan {
   double get_progress() const;
 
  private:
-  void scan_pending_segments();
+  void scan_pending_sections();
   void handle_outcomes(const TaskOutcomes& outcomes);
   std::vector<ScanSummary> combine_results() const;
 
@@ -46,8 +46,8 @@ class DatasetScan {
   TaskGroup tasks_;
   RetryBudget retries_;
   Callback on_done_;
-  std::vector<pb::Segment> segments_;
-  std::map<std::uint32_t, pb::SegmentResult> results_;
+  std::vector<pb::Section> sections_;
+  std::map<std::uint32_t, pb::SectionResult> results_;
   // Of the attempts before the current one.
   std::uint64_t scanned_bytes_ = 0;
 };

@@ -28,7 +28,7 @@ std::vector<double> estimate_parity_bytes(std::span<const ParityNode> nodes) {
   return storage::ParityTopology(make_parity_plan(nodes), 0).estimate_parity_bytes(data_bytes);
 }
 
-TaskSpecs plan_parity_finish(std::uint64_t encoding_id, const std::vector<std::string>& holders,
+TaskSpecs plan_parity_finish(std::uint64_t encoding_id, const std::vector<std::string>& accumulators,
                              const WorkerMap& workers) {
   pb::DatasetTaskSpec spec;
   spec.mutable_finish_parity()->set_encoding_id(encoding_id);
@@ -36,7 +36,7 @@ TaskSpecs plan_parity_finish(std::uint64_t encoding_id, const std::vector<std::s
     if (!worker.is_live) spec.mutable_finish_parity()->add_lost_workers(name);
   }
   TaskSpecs specs;
-  for (const std::string& name : holders) {
+  for (const std::string& name : accumulators) {
     if (workers.contains(name) && workers.at(name).is_live) specs[name] = spec;
   }
   return specs;

@@ -25,8 +25,8 @@ pb::ParityPlan make_parity_plan(std::span<const ParityNode> nodes, plan::RackPol
 // Returns the parity bytes that each of `nodes` will store.
 std::vector<double> estimate_parity_bytes(std::span<const ParityNode> nodes);
 
-// Returns a task for each of `holders` that is live, which makes it sync its parity files.
-TaskSpecs plan_parity_finish(std::uint64_t encoding_id, const std::vector<std::string>& holders,
+// Returns a task for each of `accumulators` that is live, which makes it sync its parity files.
+TaskSpecs plan_parity_finish(std::uint64_t encoding_id, const std::vector<std::string>& accumulators,
                              const WorkerMap& workers);
 
 // Appends the groups that those tasks have reported.

@@ -2,7 +2,7 @@
 
 #include "coordinator/jobs/export_steps.h"
 #include "coordinator/jobs/retry_budget.h"
-#include "coordinator/jobs/segments.h"
+#include "coordinator/jobs/sections.h"
 #include "coordinator/jobs/worker_selection.h"
 #include "record/tally.h"
 
@@ -11,7 +11,7 @@ namespace {
 
 constexpr int kMaxLossCount = 2;
 
-// Writes each segment as plain files on the worker that holds it. All live workers take part in each step, so that
+// Writes each section as plain files on the worker that holds it. All live workers take part in each step, so that
 // every export directory is free of stale files and gets a marker. After a failure in any step, it starts over.
 class ExportJob final : public Job {
  public:
@@ -59,14 +59,14 @@ class ExportJob final : public Job {
     if (!std::ranges::all_of(participants_, is_unstable)) std::erase_if(participants_, is_unstable);
   }
 
-  // The segments of a worker that is draining or cannot write are read over the network by the others.
+  // The sections of a worker that is draining or cannot write are read over the network by the others.
   void assign_writers() {
     std::vector<std::string> writers = participants_;
     std::erase_if(writers, [this](const std::string& worker) {
       return failed_writers_.contains(worker) || context_.get_workers().at(worker).is_draining;
     });
     if (writers.empty()) writers = participants_;
-    assignment_ = assign_segments(dataset_, list_segments(*dataset_, context_.get_workers()), context_.get_workers(),
+    assignment_ = assign_sections(dataset_, list_sections(*dataset_, context_.get_workers()), context_.get_workers(),
                                   {writers.begin(), writers.end()});
   }
 
@@ -78,7 +78,7 @@ class ExportJob final : public Job {
       pb::DatasetTaskSpec& spec = get_or_add_spec(specs, worker, dataset_->header());
       pb::ExportTask& task = *spec.mutable_export_() = task_;
       if (step == pb::ExportTask::write) {
-        add_segments(spec, *task.mutable_segments(), assignment_[worker], context_.get_workers());
+        add_sections(spec, *task.mutable_sections(), assignment_[worker], context_.get_workers());
       } else if (written_paths_.contains(worker)) {
         *task.mutable_written_paths() = written_paths_.at(worker);
       }
@@ -123,8 +123,8 @@ class ExportJob final : public Job {
     std::uint64_t file_count = 0;
     for (const auto& [worker, outcome] : outcomes) {
       const pb::DatasetTaskResult& result = outcome.report.dataset_result();
-      for (const pb::SegmentResult& segment : result.segments()) tally += record::Tally::from_message(segment.tally());
-      file_count += result.segments_size();
+      for (const pb::SectionResult& section : result.sections()) tally += record::Tally::from_message(section.tally());
+      file_count += result.sections_size();
       written_paths_[worker] = result.export_paths();
     }
     const pb::DatasetHeader& header = dataset_->header();
@@ -159,7 +159,7 @@ class ExportJob final : public Job {
   // The rest describes the current attempt. This is what the tasks of all participants have in common.
   pb::ExportTask task_;
   std::vector<std::string> participants_;
-  std::map<std::string, std::vector<pb::Segment>> assignment_;
+  std::map<std::string, std::vector<pb::Section>> assignment_;
   std::map<std::string, google::protobuf::RepeatedPtrField<std::string>> written_paths_;
 };
 

@@ -22,12 +22,12 @@ TaskSpecs plan_mirror_scans(const pb::Manifest& manifest) {
     for (const pb::Replica& replica : files[index]->replicas()) {
       pb::ScanTask& task = *get_or_add_spec(specs, replica.worker(), manifest.header()).mutable_scan();
       task.set_hashes_order(true);
-      pb::Segment& segment = *task.add_segments();
-      segment.set_index(index);
-      pb::DataFile& file = *segment.mutable_content()->add_files();
+      pb::Section& section = *task.add_sections();
+      section.set_index(index);
+      pb::DataFile& file = *section.mutable_content()->add_files();
       file.set_id(files[index]->id());
       file.set_record_count(files[index]->record_count());
-      segment.set_record_count(file.record_count());
+      section.set_record_count(file.record_count());
       *file.add_replicas() = replica;
     }
   }
@@ -39,7 +39,7 @@ void compare_mirrors(const pb::Manifest& manifest, const TaskOutcomes& scans) {
   // By file index: the first holder, and what it has read.
   std::map<std::uint32_t, std::pair<std::string, record::Tally>> references;
   for (const auto& [worker, scan] : scans) {
-    for (const pb::SegmentResult& result : scan.report.dataset_result().segments()) {
+    for (const pb::SectionResult& result : scan.report.dataset_result().sections()) {
       const record::Tally tally = record::Tally::from_message(result.tally());
       const auto& [first_worker, first_tally] = references.try_emplace(result.index(), worker, tally).first->second;
       if (tally == first_tally) continue;

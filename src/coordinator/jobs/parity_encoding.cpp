@@ -54,9 +54,9 @@ PendingUnits list_pending_units(const pb::Manifest& manifest, const ParityCovera
   return pending;
 }
 
-// Adds holders from the racks that have the fewest of `nodes`, until the groups can survive the loss of a rack.
-void add_holders_of_other_racks(const ReplicaPlacement& placement, const WorkerMap& workers,
-                                std::map<std::string, ParityNode>& nodes) {
+// Adds accumulators from the racks that have the fewest of `nodes`, until the groups can survive the loss of a rack.
+void add_accumulators_of_other_racks(const ReplicaPlacement& placement, const WorkerMap& workers,
+                                     std::map<std::string, ParityNode>& nodes) {
   std::vector<const WorkerInfo*> members;
   std::map<std::string_view, int> rack_sizes;
   for (const auto& [name, node] : nodes) ++rack_sizes[members.emplace_back(node.worker)->rack];
@@ -70,25 +70,25 @@ void add_holders_of_other_racks(const ReplicaPlacement& placement, const WorkerM
   }
 }
 
-// Returns the senders, and as many further holders as give the rings enough failure domains. More would only spread
-// the units over more rows.
+// Returns the senders, and as many further accumulators as give the rings enough failure domains. More would only
+// spread the units over more rows.
 std::vector<ParityNode> choose_nodes(const PendingUnits& pending, const ReplicaPlacement& placement,
                                      const WorkerMap& workers) {
   std::map<std::string, ParityNode> nodes;
   for (const auto& [name, bytes] : pending.bytes_by_worker) nodes[name] = {&workers.at(name), {}, bytes};
-  std::set<std::string_view> holder_domains;
+  std::set<std::string_view> accumulator_domains;
   for (const bool adds_senders : {true, false}) {
     for (const PlacementNode& node : placement.get_nodes()) {
       if (nodes.contains(node.name) != adds_senders) continue;
-      const bool is_needed =
-          holder_domains.size() < storage::kMinRingDomainCount && !holder_domains.contains(node.failure_domain);
+      const bool is_needed = accumulator_domains.size() < storage::kMinRingDomainCount &&
+                             !accumulator_domains.contains(node.failure_domain);
       if (!adds_senders && !is_needed) continue;
-      holder_domains.insert(node.failure_domain);
+      accumulator_domains.insert(node.failure_domain);
       nodes[node.name].worker = &workers.at(node.name);
       nodes[node.name].disk_indexes = node.disk_indexes;
     }
   }
-  if (can_parity_survive_rack_loss(workers)) add_holders_of_other_racks(placement, workers, nodes);
+  if (can_parity_survive_rack_loss(workers)) add_accumulators_of_other_racks(placement, workers, nodes);
   std::vector<ParityNode> list;
   list.reserve(nodes.size());
   for (auto& [name, node] : nodes) list.push_back(std::move(node));
@@ -158,7 +158,7 @@ void ParityEncoding::start(pb::Manifest manifest, int required_tolerance, DrainP
   other_space_ = std::move(other_space);
   attempt_count_ = 0;
   avoided_workers_ = add_slow_workers(context_.get_workers(), {});
-  last_failure_ = "no holder has accepted some units";
+  last_failure_ = "no accumulator has accepted some units";
   start_attempt();
 }
 
@@ -205,15 +205,15 @@ void ParityEncoding::start_attempt() {
 
 void ParityEncoding::run_attempt(const pb::ParityPlan& plan, TaskSpecs send_specs) {
   TaskSpecs open_specs;
-  std::vector<std::string> holders;
+  std::vector<std::string> accumulators;
   for (const pb::ParityMember& member : plan.members()) {
     if (member.disk_indexes().empty()) continue;
-    holders.push_back(member.worker());
+    accumulators.push_back(member.worker());
     *open_specs[member.worker()].mutable_open_parity()->mutable_plan() = plan;
   }
 
   const auto handle_finish = [this](const TaskOutcomes& outcomes) {
-    record_failures(outcomes, /*are_holders=*/true);
+    record_failures(outcomes, /*are_accumulators=*/true);
     const int previous_count = result_.manifest.parity_groups_size();
     add_parity_groups(outcomes, *result_.manifest.mutable_parity_groups());
     const int group_count = result_.manifest.parity_groups_size() - previous_count;
@@ -221,33 +221,33 @@ void ParityEncoding::run_attempt(const pb::ParityPlan& plan, TaskSpecs send_spec
     const auto& groups = result_.manifest.parity_groups();
     result_.new_groups.insert(result_.new_groups.end(), groups.begin() + previous_count, groups.end());
     context_.add_event("parity_encoded", fmt::format("group_count={} for data_bytes={}", group_count, byte_count_));
-    holder_tasks_.reset();
+    accumulator_tasks_.reset();
     producer_ ? finish("") : start_attempt();
   };
   const auto handle_sends = [=, this, encoding_id = plan.encoding_id()](const TaskOutcomes& outcomes) {
     is_sending_ = false;
     sent_byte_count_ = byte_count_;
-    record_failures(outcomes, /*are_holders=*/false);
+    record_failures(outcomes, /*are_accumulators=*/false);
     if (producer_) producer_->on_outcomes(outcomes);
-    tasks_.run(plan_parity_finish(encoding_id, holders, context_.get_workers()), handle_finish);
+    tasks_.run(plan_parity_finish(encoding_id, accumulators, context_.get_workers()), handle_finish);
   };
-  holder_tasks_.emplace(context_, TaskGroup::Release::kOnDestruction);
-  holder_tasks_->run(std::move(open_specs),
-                     [=, this, send_specs = std::move(send_specs)](const TaskOutcomes& outcomes) mutable {
-                       record_failures(outcomes, /*are_holders=*/true);
-                       is_sending_ = true;
-                       tasks_.run(std::move(send_specs), handle_sends);
-                     });
+  accumulator_tasks_.emplace(context_, TaskGroup::Release::kOnDestruction);
+  accumulator_tasks_->run(std::move(open_specs),
+                          [=, this, send_specs = std::move(send_specs)](const TaskOutcomes& outcomes) mutable {
+                            record_failures(outcomes, /*are_accumulators=*/true);
+                            is_sending_ = true;
+                            tasks_.run(std::move(send_specs), handle_sends);
+                          });
 }
 
-void ParityEncoding::record_failures(const TaskOutcomes& outcomes, bool are_holders) {
+void ParityEncoding::record_failures(const TaskOutcomes& outcomes, bool are_accumulators) {
   if (std::string failure = describe_first_failure(outcomes); !failure.empty()) last_failure_ = std::move(failure);
   for (const ReplicaFailure& failure : list_replica_failures(outcomes)) last_failure_ = failure.message;
   for (const auto& [worker, outcome] : outcomes) {
     const auto& groups = outcome.report.dataset_result().parity_groups();
     const bool has_failed_disk =
         std::ranges::any_of(groups, [](const pb::ParityGroup& group) { return group.files(0).replicas().empty(); });
-    if (are_holders && (has_failed_disk || !outcome.has_succeeded())) avoided_workers_.insert(worker);
+    if (are_accumulators && (has_failed_disk || !outcome.has_succeeded())) avoided_workers_.insert(worker);
   }
 }
 

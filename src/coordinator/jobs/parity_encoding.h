@@ -54,12 +54,12 @@ class ParityEncoding {
  private:
   void start_attempt();
   void run_attempt(const pb::ParityPlan& plan, TaskSpecs send_specs);
-  void record_failures(const TaskOutcomes& outcomes, bool are_holders);
+  void record_failures(const TaskOutcomes& outcomes, bool are_accumulators);
   void finish(const std::string& failure);
 
   JobContext& context_;
-  // The holders live as long as their tasks.
-  std::optional<TaskGroup> holder_tasks_;
+  // The accumulators live as long as their tasks.
+  std::optional<TaskGroup> accumulator_tasks_;
   TaskGroup tasks_;
   std::optional<Producer> producer_;
   ParityEncodingResult result_;
@@ -68,7 +68,7 @@ class ParityEncoding {
   Callback on_done_;
   SpaceRequirement other_space_;
   int attempt_count_ = 0;
-  // Holders whose task or disk has failed.
+  // Accumulators whose task or disk has failed.
   std::set<std::string> avoided_workers_;
   std::string last_failure_;
   std::uint64_t byte_count_ = 0;

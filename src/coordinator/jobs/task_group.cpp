@@ -23,7 +23,7 @@ int copy_batch(pb::DatasetTaskSpec& spec, int first_index, pb::DatasetTaskSpec& 
   const auto copy = [&](auto get_list) { return copy_list_batch(spec, first_index, batch, get_list); };
   if (spec.has_confirm()) return copy([](auto& task) { return task.mutable_confirm()->mutable_files(); });
   if (spec.has_copy()) return copy([](auto& task) { return task.mutable_copy()->mutable_files(); });
-  if (spec.has_scan()) return copy([](auto& task) { return task.mutable_scan()->mutable_segments(); });
+  if (spec.has_scan()) return copy([](auto& task) { return task.mutable_scan()->mutable_sections(); });
   batch = spec;
   return 0;
 }

@@ -5,7 +5,7 @@
 #include "coordinator/core/names.h"
 #include "coordinator/sort/small_sort.h"
 #include "plan/memory_reserve.h"
-#include "storage/parity/holder.h"
+#include "storage/parity/accumulator.h"
 #include "storage/replica_reader.h"
 #include "util/request_lists.h"
 
@@ -49,16 +49,16 @@ JobSize get_job_size(const JobContext& context, const pb::JobStatus& status, con
   return size;
 }
 
-// The smallest parity holder, a unit that each disk sends, and the smallest readers.
+// The smallest parity accumulator, a unit that each disk sends, and the smallest readers.
 std::size_t get_min_task_bytes(const JobSize& size, const WorkerMap& workers) {
   std::size_t disk_count = 0;
   for (const auto& [name, worker] : workers) disk_count = std::max(disk_count, worker.disks.size());
   const std::size_t disk_bytes =
       std::max(storage::get_read_capacity(size.parity_unit_bytes),
                kRecordBuffersPerDisk * round_up(size.record_size, storage::kChecksumBlockSize));
-  return std::max(
-      plan::kMinBudgetBytes,
-      storage::get_holder_memory_bytes(size.parity_unit_bytes, storage::kMinHolderRowCount) + disk_count * disk_bytes);
+  return std::max(plan::kMinBudgetBytes,
+                  storage::get_accumulator_memory_bytes(size.parity_unit_bytes, storage::kMinAccumulatorRowCount) +
+                      disk_count * disk_bytes);
 }
 
 }  // namespace

@@ -42,10 +42,10 @@ void RoundParity::plan_parity(const plan::SortShape& shape, pb::RoundSpec& spec)
 void RoundParity::collect_if_due() {
   if (is_finished() || is_collecting_ || !members_.has_all_results()) return;
   is_collecting_ = true;
-  std::vector<std::string> holders;
+  std::vector<std::string> accumulators;
   for (const std::uint32_t index : list_receiver_indexes(progress_.round()))
-    holders.push_back(members_.get_name(index));
-  TaskSpecs specs = plan_parity_finish(progress_.round().round_id(), holders, context_.get_workers());
+    accumulators.push_back(members_.get_name(index));
+  TaskSpecs specs = plan_parity_finish(progress_.round().round_id(), accumulators, context_.get_workers());
   if (specs.empty()) return progress_.mutable_round()->set_has_open_parity(false);
   tasks_.run(std::move(specs), [this, on_change = on_change_](const TaskOutcomes& outcomes) {
     add_parity_groups(outcomes, *progress_.mutable_parity_groups());

@@ -19,7 +19,7 @@ class RoundParity {
   // Adds the plan to `spec`. The first round also chooses the size of the units.
   void plan_parity(const plan::SortShape& shape, pb::RoundSpec& spec);
 
-  // Makes the holders sync their files, once every active member has reported its result.
+  // Makes the accumulators sync their files, once every active member has reported its result.
   void collect_if_due();
 
   bool is_finished() const { return !progress_.round().has_open_parity(); }

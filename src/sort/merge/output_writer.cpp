@@ -8,10 +8,10 @@
 namespace pipesort::sort {
 namespace {
 
-// A segment is copied and then checked, and stays in the CPU cache in between.
-constexpr std::size_t kSegmentBytes = 32 * kKiB;
-constexpr std::size_t kMinSegmentRecordCount = 4;
-constexpr std::size_t kMaxSegmentRecordCount = 1024;
+// A slice is copied and then checked, and stays in the CPU cache in between.
+constexpr std::size_t kSliceBytes = 32 * kKiB;
+constexpr std::size_t kMinSliceRecordCount = 4;
+constexpr std::size_t kMaxSliceRecordCount = 1024;
 
 }  // namespace
 
@@ -79,24 +79,24 @@ OutputWriter::Part OutputWriter::fill_part(Stripe& stripe, std::uint64_t first_i
                                            std::size_t record_index, std::size_t record_count,
                                            OutputTimes& times) const {
   const std::size_t record_size = format_.get_record_size();
-  const std::size_t segment_record_count =
-      std::clamp(kSegmentBytes / record_size, kMinSegmentRecordCount, kMaxSegmentRecordCount);
+  const std::size_t slice_record_count =
+      std::clamp(kSliceBytes / record_size, kMinSliceRecordCount, kMaxSliceRecordCount);
   Part part{.order_checker = record::OrderChecker(record_size, format_.get_fields(), first_index, equal_keys_)};
   std::size_t offset = first_index % stripe_record_count_ * record_size;
   // A block that two parts share is left to the sink.
   std::size_t block_index = block_size_ > 0 ? divide_rounding_up(offset, block_size_) : 0;
-  std::array<std::uint64_t, kMaxSegmentRecordCount> ordinals;
+  std::array<std::uint64_t, kMaxSliceRecordCount> ordinals;
   Stopwatch stopwatch;
   for (const std::size_t end_index = record_index + record_count; record_index < end_index;) {
-    const std::size_t count = std::min(end_index - record_index, segment_record_count);
-    const MutableBytes segment(stripe.buffer.data() + offset, count * record_size);
-    records.gather(record_index, record_size, segment.data(), std::span(ordinals).first(count));
+    const std::size_t count = std::min(end_index - record_index, slice_record_count);
+    const MutableBytes slice(stripe.buffer.data() + offset, count * record_size);
+    records.gather(record_index, record_size, slice.data(), std::span(ordinals).first(count));
     record_index += count;
-    offset += segment.size();
+    offset += slice.size();
     times.copy_seconds += stopwatch.restart();
 
-    part.tally.add_with_ordinals(segment, record_size, std::span(ordinals).first(count));
-    part.order_checker.check_with_ordinals(segment, std::span(ordinals).first(count));
+    part.tally.add_with_ordinals(slice, record_size, std::span(ordinals).first(count));
+    part.order_checker.check_with_ordinals(slice, std::span(ordinals).first(count));
     for (; block_size_ > 0 && (block_index + 1) * block_size_ <= offset; ++block_index) {
       stripe.block_crcs[block_index] = compute_crc32({stripe.buffer.data() + block_index * block_size_, block_size_});
     }

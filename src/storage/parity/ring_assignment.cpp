@@ -32,7 +32,7 @@ const pb::ParityMember& get_member(const pb::ParityPlan& plan, std::uint32_t mem
   return plan.members(static_cast<int>(member_index));
 }
 
-// Keeps the members of a domain adjacent. Each layout has another order, so that a holder has different partners.
+// Keeps the members of a domain adjacent. Each layout has another order, so that an accumulator has different partners.
 void shuffle_domains(const pb::ParityPlan& plan, std::uint32_t layout_index, std::span<std::uint32_t> member_indexes) {
   const std::uint64_t seed = mix_bits(layout_index + 1);
   std::ranges::sort(member_indexes, {}, [&](std::uint32_t index) {
@@ -40,14 +40,14 @@ void shuffle_domains(const pb::ParityPlan& plan, std::uint32_t layout_index, std
   });
 }
 
-bool is_holder(const pb::ParityMember& member) { return !member.disk_indexes().empty(); }
+bool is_accumulator(const pb::ParityMember& member) { return !member.disk_indexes().empty(); }
 
 std::size_t count_domains(const pb::ParityPlan& plan, std::span<const std::uint32_t> member_indexes,
-                          bool only_holders) {
+                          bool only_accumulators) {
   std::set<std::uint32_t> domain_indexes;
   for (const std::uint32_t index : member_indexes) {
     const pb::ParityMember& member = get_member(plan, index);
-    if (is_holder(member) || !only_holders) domain_indexes.insert(member.domain_index());
+    if (is_accumulator(member) || !only_accumulators) domain_indexes.insert(member.domain_index());
   }
   return domain_indexes.size();
 }
@@ -66,7 +66,7 @@ std::size_t choose_ring_count(const pb::ParityPlan& plan, std::span<const std::u
 // Where one domain has most of the members, fewer and larger rings give each ring enough domains.
 std::vector<Ring> divide_pool(const pb::ParityPlan& plan, std::span<const std::uint32_t> member_indexes) {
   const std::size_t min_domain_count =
-      std::min<std::size_t>(kMinRingDomainCount, count_domains(plan, member_indexes, /*only_holders=*/true));
+      std::min<std::size_t>(kMinRingDomainCount, count_domains(plan, member_indexes, /*only_accumulators=*/true));
   const auto is_too_wide = [&](const Ring& ring) { return count_domains(plan, ring, false) > kMaxRingDomainCount; };
   const auto is_too_narrow = [&](const Ring& ring) { return count_domains(plan, ring, true) < min_domain_count; };
   std::vector<Ring> rings;
@@ -89,9 +89,9 @@ std::set<std::uint32_t> choose_mixed_members(const pb::ParityPlan& plan, const P
   std::vector<std::uint32_t> remainders;
   for (const auto& [rack_index, members] : racks) {
     const std::size_t count = members.size() % kMaxRingDomainCount;
-    if (count_domains(plan, members, /*only_holders=*/true) < kMinRingDomainCount) {
+    if (count_domains(plan, members, /*only_accumulators=*/true) < kMinRingDomainCount) {
       mixed.insert(members.begin(), members.end());
-    } else if (count * kMinRackSizePerMixedMember <= count_domains(plan, members, /*only_holders=*/true)) {
+    } else if (count * kMinRackSizePerMixedMember <= count_domains(plan, members, /*only_accumulators=*/true)) {
       std::ranges::copy(std::span(members).last(count), std::back_inserter(remainders));
     }
   }
@@ -110,7 +110,7 @@ Pools form_pools(const pb::ParityPlan& plan, std::span<const std::uint32_t> memb
   const auto unmixed =
       std::ranges::find_if(member_indexes, [&](std::uint32_t index) { return !mixed.contains(index); });
   if (unmixed != member_indexes.end() &&
-      count_domains(plan, Ring(mixed.begin(), mixed.end()), /*only_holders=*/true) < kMinRingDomainCount) {
+      count_domains(plan, Ring(mixed.begin(), mixed.end()), /*only_accumulators=*/true) < kMinRingDomainCount) {
     mixed_pool_index = get_member(plan, *unmixed).rack_index();
   }
   Pools pools;
@@ -153,7 +153,7 @@ class PairCounts {
 };
 
 // Swaps members between the rings of one layout until no swap lowers the total cost of their pairs. A swap changes
-// neither the size of a ring nor its numbers of domains and holders.
+// neither the size of a ring nor its numbers of domains and accumulators.
 class RingOptimizer {
  public:
   RingOptimizer(const pb::ParityPlan& plan, const PairCounts& pairs, std::vector<Ring>& rings)
@@ -203,8 +203,9 @@ class RingOptimizer {
                  count_domain_members(ring_indexes_[second_index], member.domain_index()) ==
              1;
     };
-    return is_holder(first) == is_holder(second) && (first.domain_index() == second.domain_index() ||
-                                                     (is_alone_in_both_rings(first) && is_alone_in_both_rings(second)));
+    return is_accumulator(first) == is_accumulator(second) &&
+           (first.domain_index() == second.domain_index() ||
+            (is_alone_in_both_rings(first) && is_alone_in_both_rings(second)));
   }
 
   // Returns `index` if no swap of that member lowers the cost.

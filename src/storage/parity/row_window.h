@@ -10,7 +10,8 @@
 
 namespace pipesort::storage {
 
-// Decides which row each unit of a holder goes to, and when a row closes. A row has at most one unit of each column.
+// Decides which row each unit of an accumulator goes to, and when a row closes. A row has at most one unit of each
+// column.
 //
 // A unit that fits no open row of a full window makes the oldest row close without its missing units, which costs
 // space but no protection. That is postponed only while the row is younger than `max_wait` and one of the missing

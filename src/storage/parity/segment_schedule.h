@@ -11,10 +11,10 @@
 // A sender's position is the number of units that the plan puts before its segment, plus those that it has sent in it.
 namespace pipesort::storage {
 
-// Tells a holder's senders where the others are. It does no I/O. Not thread-safe.
+// Tells an accumulator's senders where the others are. It does no I/O. Not thread-safe.
 class SenderPositions {
  public:
-  // The holder has room for `open_row_count` incomplete rows.
+  // The accumulator has room for `open_row_count` incomplete rows.
   SenderPositions(std::size_t open_row_count, std::size_t column_count)
       : open_row_count_(open_row_count), column_count_(column_count) {}
 

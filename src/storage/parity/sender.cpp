@@ -10,15 +10,15 @@
 namespace pipesort::storage {
 namespace {
 
-// A holder with this many more unacknowledged units than another one loses its turn, so that a paused holder cannot
-// take all of the sender's buffers.
+// An accumulator with this many more unacknowledged units than another one loses its turn, so that a paused accumulator
+// cannot take all of the sender's buffers.
 constexpr std::size_t kMaxExcessUnitCount = 2;
 
 void log_failure(const std::string& worker, const std::exception_ptr& error) {
   try {
     std::rethrow_exception(error);
   } catch (const std::exception& exception) {
-    spdlog::warn("parity_holder_dropped worker={} error={}", quote_log_value(worker),
+    spdlog::warn("parity_accumulator_dropped worker={} error={}", quote_log_value(worker),
                  quote_log_value(exception.what()));
   }
 }
@@ -29,7 +29,7 @@ ParitySender::ParitySender(const StorageContext& context, const pb::ParityPlan& 
     : plan_(plan), failure_timeout_(context.failure_timeout), peers_(*context.parity_peers) {}
 
 ParitySender::~ParitySender() {
-  for (auto& [key, holder] : holders_) holder.failure.request_stop();
+  for (auto& [key, accumulator] : accumulators_) accumulator.failure.request_stop();
   wait_until_sent({});
 }
 
@@ -64,58 +64,60 @@ ParitySender::Rotation& ParitySender::find_or_add_rotation(const Source& source)
   const ParityTopology topology(plan_, source.layout_index);
   const auto member_index = static_cast<std::uint32_t>(member - plan_.members().begin());
   const std::map<std::uint32_t, std::uint64_t> quotas = topology.divide_units(member_index, source.expected_unit_count);
-  for (const std::uint32_t index : topology.list_holders(member_index)) {
-    Holder& holder = holders_[{source.layout_index, index}];
-    rotation.holders.push_back(&holder);
-    rotation.quotas[&holder] = static_cast<std::int64_t>(quotas.at(index));
-    if (!holder.workers.empty()) continue;
-    holder.address = plan_.members(static_cast<int>(index)).address();
-    holder.workers.push_back(plan_.members(static_cast<int>(index)).worker());
-    if (const std::optional<HolderRole> role = topology.get_role(index); role && role->partner_index) {
-      holder.workers.push_back(plan_.members(static_cast<int>(*role->partner_index)).worker());
+  for (const std::uint32_t index : topology.list_accumulators(member_index)) {
+    Accumulator& accumulator = accumulators_[{source.layout_index, index}];
+    rotation.accumulators.push_back(&accumulator);
+    rotation.quotas[&accumulator] = static_cast<std::int64_t>(quotas.at(index));
+    if (!accumulator.workers.empty()) continue;
+    accumulator.address = plan_.members(static_cast<int>(index)).address();
+    accumulator.workers.push_back(plan_.members(static_cast<int>(index)).worker());
+    if (const std::optional<AccumulatorRole> role = topology.get_role(index); role && role->partner_index) {
+      accumulator.workers.push_back(plan_.members(static_cast<int>(*role->partner_index)).worker());
     }
-    if (std::ranges::find_first_of(holder.workers, dropped_workers_) != holder.workers.end()) {
-      holder.failure.request_stop();
+    if (std::ranges::find_first_of(accumulator.workers, dropped_workers_) != accumulator.workers.end()) {
+      accumulator.failure.request_stop();
     }
   }
   return rotation;
 }
 
-ParitySender::Holder* ParitySender::choose_holder(Rotation& rotation) {
-  std::erase_if(rotation.holders, [](const Holder* holder) { return holder->failure.stop_requested(); });
-  if (rotation.holders.empty()) return nullptr;
-  const std::size_t min_count = std::ranges::min(rotation.holders, {}, &Holder::pending_count)->pending_count;
-  // The first cycle looks for a holder with a quota left.
+ParitySender::Accumulator* ParitySender::choose_accumulator(Rotation& rotation) {
+  std::erase_if(rotation.accumulators,
+                [](const Accumulator* accumulator) { return accumulator->failure.stop_requested(); });
+  if (rotation.accumulators.empty()) return nullptr;
+  const std::size_t min_count = std::ranges::min(rotation.accumulators, {}, &Accumulator::pending_count)->pending_count;
+  // The first cycle looks for an accumulator with a quota left.
   for (std::size_t count = 0;; ++count) {
-    Holder* holder = rotation.holders[rotation.next_index++ % rotation.holders.size()];
-    std::int64_t& quota = rotation.quotas.at(holder);
-    if (holder->pending_count >= min_count + kMaxExcessUnitCount || (quota <= 0 && count < rotation.holders.size()))
+    Accumulator* accumulator = rotation.accumulators[rotation.next_index++ % rotation.accumulators.size()];
+    std::int64_t& quota = rotation.quotas.at(accumulator);
+    if (accumulator->pending_count >= min_count + kMaxExcessUnitCount ||
+        (quota <= 0 && count < rotation.accumulators.size()))
       continue;
     --quota;
-    return holder;
+    return accumulator;
   }
 }
 
 void ParitySender::send_unit(Rotation& rotation, const std::string& request,
                              const std::shared_ptr<const Buffer>& unit) {
   MutexLock lock(mutex_);
-  Holder* holder = choose_holder(rotation);
-  if (holder != nullptr) ++holder->pending_count;
+  Accumulator* accumulator = choose_accumulator(rotation);
+  if (accumulator != nullptr) ++accumulator->pending_count;
   lock.unlock();
-  if (holder == nullptr) return finish_unit();
-  auto on_response = [this, &rotation, holder, request, unit](const std::exception_ptr& error,
-                                                              const net::RpcResponse& response) {
+  if (accumulator == nullptr) return finish_unit();
+  auto on_response = [this, &rotation, accumulator, request, unit](const std::exception_ptr& error,
+                                                                   const net::RpcResponse& response) {
     {
       const MutexLock response_lock(mutex_);
-      --holder->pending_count;
+      --accumulator->pending_count;
       if (!error && !position_window_.ParseFromString(response.body)) position_window_.Clear();
     }
     if (!error) return finish_unit();
-    if (holder->failure.request_stop()) log_failure(holder->workers.front(), error);
+    if (accumulator->failure.request_stop()) log_failure(accumulator->workers.front(), error);
     send_unit(rotation, request, unit);
   };
-  peers_.start_call({.address = holder->address, .method_id = kAddUnitMethodId, .body = request, .payload = unit},
-                    failure_timeout_, holder->failure.get_token(), std::move(on_response));
+  peers_.start_call({.address = accumulator->address, .method_id = kAddUnitMethodId, .body = request, .payload = unit},
+                    failure_timeout_, accumulator->failure.get_token(), std::move(on_response));
 }
 
 void ParitySender::finish_unit() {
@@ -131,8 +133,8 @@ pb::PositionWindow ParitySender::get_position_window() {
 void ParitySender::drop_worker(const std::string& worker) {
   const MutexLock lock(mutex_);
   dropped_workers_.push_back(worker);
-  for (auto& [key, holder] : holders_) {
-    if (std::ranges::find(holder.workers, worker) != holder.workers.end()) holder.failure.request_stop();
+  for (auto& [key, accumulator] : accumulators_) {
+    if (std::ranges::find(accumulator.workers, worker) != accumulator.workers.end()) accumulator.failure.request_stop();
   }
 }
 

@@ -15,9 +15,9 @@
 
 namespace pipesort::storage {
 
-// Sends the units of data files to the holders of a plan. A holder that fails gets no more units, and its
-// unacknowledged ones go to others. A unit that no holder takes stays unprotected, which the coordinator finds in the
-// holders' groups. Thread-safe.
+// Sends the units of data files to the accumulators of a plan. An accumulator that fails gets no more units, and its
+// unacknowledged ones go to others. A unit that no accumulator takes stays unprotected, which the coordinator finds in
+// the accumulators' groups. Thread-safe.
 class ParitySender {
  public:
   // Where units come from.
@@ -41,41 +41,41 @@ class ParitySender {
   const pb::ParityPlan& get_plan() const { return plan_; }
 
   // Queues `bytes`, which lie in `owner`, as consecutive units, without waiting: the caller's buffer pool bounds the
-  // bytes in flight. Only the last unit of a file may be short. Holders check each unit against its producer's
+  // bytes in flight. Only the last unit of a file may be short. Accumulators check each unit against its producer's
   // `block_crcs`, as far as they are given, and otherwise against the bytes as they are now.
   void send_units(const Source& source, std::uint32_t first_unit_index, const std::shared_ptr<const Buffer>& owner,
                   MutableBytes bytes, KnownCrcs block_crcs = {});
 
-  // Returns the latest reply of a holder.
+  // Returns the latest reply of an accumulator.
   pb::PositionWindow get_position_window();
 
-  // Stops using the holders that have a parity file on `worker` at once, instead of after the failure timeout.
+  // Stops using the accumulators that have a parity file on `worker` at once, instead of after the failure timeout.
   void drop_worker(const std::string& worker);
 
-  // Waits until each queued unit is acknowledged, or has no holder left. Throws CancelledError.
+  // Waits until each queued unit is acknowledged, or has no accumulator left. Throws CancelledError.
   void wait_until_sent(const std::stop_token& stop);
 
  private:
-  struct Holder {
+  struct Accumulator {
     std::string address;
     // The workers with its parity files.
     std::vector<std::string> workers;
     std::size_t pending_count = 0;
-    // A stop marks the holder as failed, and cancels its calls.
+    // A stop marks the accumulator as failed, and cancels its calls.
     std::stop_source failure;
   };
 
-  // The holders for the files of one member in one layout.
+  // The accumulators for the files of one member in one layout.
   struct Rotation {
     std::uint32_t domain_index = 0;
-    std::vector<Holder*> holders;
-    // For each holder: its part of the expected units, less those that it has been sent.
-    std::map<const Holder*, std::int64_t> quotas;
+    std::vector<Accumulator*> accumulators;
+    // For each accumulator: its part of the expected units, less those that it has been sent.
+    std::map<const Accumulator*, std::int64_t> quotas;
     std::size_t next_index = 0;
   };
 
   Rotation& find_or_add_rotation(const Source& source) REQUIRES(mutex_);
-  static Holder* choose_holder(Rotation& rotation);
+  static Accumulator* choose_accumulator(Rotation& rotation);
 
   void send_unit(Rotation& rotation, const std::string& request, const std::shared_ptr<const Buffer>& unit);
   void finish_unit();
@@ -86,7 +86,7 @@ class ParitySender {
   Mutex mutex_;
   std::condition_variable_any sent_;
   // By layout index and member index.
-  std::map<std::pair<std::uint32_t, std::uint32_t>, Holder> holders_ GUARDED_BY(mutex_);
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Accumulator> accumulators_ GUARDED_BY(mutex_);
   std::map<std::pair<std::uint32_t, std::string>, Rotation> rotations_ GUARDED_BY(mutex_);
   std::vector<std::string> dropped_workers_ GUARDED_BY(mutex_);
   pb::PositionWindow position_window_ GUARDED_BY(mutex_);

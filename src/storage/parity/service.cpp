@@ -10,13 +10,13 @@ ParityService::ParityService(net::Transport& transport)
         get_endpoint(request.encoding_id())->add_unit(request, call);
       }) {}
 
-std::vector<pb::ParityGroup> ParityService::finish_holder(std::uint64_t encoding_id,
-                                                          const std::vector<std::string>& lost_workers,
-                                                          const std::stop_token& stop) {
+std::vector<pb::ParityGroup> ParityService::finish_accumulator(std::uint64_t encoding_id,
+                                                               const std::vector<std::string>& lost_workers,
+                                                               const std::stop_token& stop) {
   return get_endpoint(encoding_id)->finish(lost_workers, stop);
 }
 
-bool ParityService::has_holder() const {
+bool ParityService::has_accumulator() const {
   const MutexLock lock(mutex_);
   return !endpoints_.empty();
 }
@@ -34,7 +34,8 @@ void ParityService::remove_endpoint(std::uint64_t encoding_id) {
 std::shared_ptr<ParityEndpoint> ParityService::get_endpoint(std::uint64_t encoding_id) const {
   const MutexLock lock(mutex_);
   const auto entry = endpoints_.find(encoding_id);
-  if (entry == endpoints_.end()) throw UnavailableError("encoding_id={} has no holder here", format_id(encoding_id));
+  if (entry == endpoints_.end())
+    throw UnavailableError("encoding_id={} has no accumulator here", format_id(encoding_id));
   return entry->second;
 }
 

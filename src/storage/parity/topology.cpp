@@ -11,7 +11,7 @@
 namespace pipesort::storage {
 namespace {
 
-// A holder, its partner and one column.
+// An accumulator, its partner and one column.
 constexpr std::size_t kMinDomainCountForPartner = 3;
 
 }  // namespace
@@ -28,22 +28,23 @@ ParityTopology::ParityTopology(const pb::ParityPlan& plan, std::uint32_t layout_
     }
     const std::size_t ring_index = member.ring_indexes(static_cast<int>(layout_index));
     rings_[ring_index].push_back(members_.size());
-    members_.push_back(
-        {.domain_index = member.domain_index(), .is_holder = !member.disk_indexes().empty(), .ring_index = ring_index});
+    members_.push_back({.domain_index = member.domain_index(),
+                        .is_accumulator = !member.disk_indexes().empty(),
+                        .ring_index = ring_index});
   }
   for (auto& [ring_index, ring] : rings_) {
     std::ranges::sort(ring, {}, [&](std::uint32_t index) {
       return plan.members(static_cast<int>(index)).ring_positions(static_cast<int>(layout_index));
     });
-    if (count_holder_domains(ring) < kMinDomainCountForPartner) continue;
+    if (count_accumulator_domains(ring) < kMinDomainCountForPartner) continue;
     for (const std::uint32_t index : ring) members_[index].partner_index = list_successors(index).front();
   }
 }
 
-std::size_t ParityTopology::count_holder_domains(const Ring& ring) const {
+std::size_t ParityTopology::count_accumulator_domains(const Ring& ring) const {
   std::set<std::uint32_t> domain_indexes;
   for (const std::uint32_t index : ring) {
-    if (members_[index].is_holder) domain_indexes.insert(members_[index].domain_index);
+    if (members_[index].is_accumulator) domain_indexes.insert(members_[index].domain_index);
   }
   return domain_indexes.size();
 }
@@ -53,37 +54,38 @@ std::vector<std::uint32_t> ParityTopology::list_successors(std::uint32_t member_
   Ring ring = rings_.at(member.ring_index);
   std::rotate(ring.begin(), std::ranges::find(ring, member_index), ring.end());
   std::erase_if(ring, [&](std::uint32_t index) {
-    return !members_[index].is_holder || members_[index].domain_index == member.domain_index;
+    return !members_[index].is_accumulator || members_[index].domain_index == member.domain_index;
   });
   return ring;
 }
 
-std::optional<HolderRole> ParityTopology::get_role(std::uint32_t member_index) const {
-  const Member& holder = members_.at(member_index);
+std::optional<AccumulatorRole> ParityTopology::get_role(std::uint32_t member_index) const {
+  const Member& accumulator = members_.at(member_index);
   std::set<std::uint32_t> domain_indexes;
-  for (const std::uint32_t index : rings_.at(holder.ring_index)) domain_indexes.insert(members_[index].domain_index);
-  domain_indexes.erase(holder.domain_index);
-  if (holder.partner_index) domain_indexes.erase(members_[*holder.partner_index].domain_index);
-  if (!holder.is_holder || domain_indexes.empty()) return std::nullopt;
-  return HolderRole{holder.partner_index, {domain_indexes.begin(), domain_indexes.end()}};
+  for (const std::uint32_t index : rings_.at(accumulator.ring_index))
+    domain_indexes.insert(members_[index].domain_index);
+  domain_indexes.erase(accumulator.domain_index);
+  if (accumulator.partner_index) domain_indexes.erase(members_[*accumulator.partner_index].domain_index);
+  if (!accumulator.is_accumulator || domain_indexes.empty()) return std::nullopt;
+  return AccumulatorRole{accumulator.partner_index, {domain_indexes.begin(), domain_indexes.end()}};
 }
 
-std::vector<std::uint32_t> ParityTopology::list_holders(std::uint32_t member_index) const {
-  std::vector<std::uint32_t> holder_indexes = list_successors(member_index);
-  std::erase_if(holder_indexes, [&](std::uint32_t index) {
+std::vector<std::uint32_t> ParityTopology::list_accumulators(std::uint32_t member_index) const {
+  std::vector<std::uint32_t> accumulator_indexes = list_successors(member_index);
+  std::erase_if(accumulator_indexes, [&](std::uint32_t index) {
     const std::optional<std::uint32_t>& partner_index = members_[index].partner_index;
     return partner_index && members_[*partner_index].domain_index == members_[member_index].domain_index;
   });
-  return holder_indexes;
+  return accumulator_indexes;
 }
 
 std::map<std::uint32_t, std::uint64_t> ParityTopology::divide_units(std::uint32_t member_index,
                                                                     std::uint64_t unit_count) const {
-  const std::vector<std::uint32_t> holder_indexes = list_holders(member_index);
+  const std::vector<std::uint32_t> accumulator_indexes = list_accumulators(member_index);
   std::map<std::uint32_t, std::uint64_t> counts;
   for (const std::uint32_t index : rings_.at(members_[member_index].ring_index)) {
-    if (std::ranges::count(holder_indexes, index) == 0) continue;
-    const std::uint64_t count = divide_rounding_up(unit_count, holder_indexes.size() - counts.size());
+    if (std::ranges::count(accumulator_indexes, index) == 0) continue;
+    const std::uint64_t count = divide_rounding_up(unit_count, accumulator_indexes.size() - counts.size());
     counts[index] = count;
     unit_count -= count;
   }
@@ -94,10 +96,10 @@ std::map<std::uint32_t, std::uint64_t> ParityTopology::divide_units(std::uint32_
 std::vector<double> ParityTopology::estimate_parity_bytes(std::span<const double> data_bytes) const {
   std::vector<std::map<std::uint32_t, double>> column_bytes(members_.size());
   for (std::uint32_t index = 0; index < members_.size(); ++index) {
-    const std::vector<std::uint32_t> holder_indexes = list_holders(index);
-    for (const std::uint32_t holder_index : holder_indexes) {
-      column_bytes[holder_index][members_[index].domain_index] +=
-          data_bytes[index] / static_cast<double>(holder_indexes.size());
+    const std::vector<std::uint32_t> accumulator_indexes = list_accumulators(index);
+    for (const std::uint32_t accumulator_index : accumulator_indexes) {
+      column_bytes[accumulator_index][members_[index].domain_index] +=
+          data_bytes[index] / static_cast<double>(accumulator_indexes.size());
     }
   }
   std::vector<double> parity_bytes(members_.size());

@@ -29,7 +29,8 @@ std::vector<StripeCandidate> get_stripe_candidates(
   return resolved_candidates;
 }
 
-// FileWriter moves the bytes of an unaligned stripe within its buffer, so the buffer also holds a copy for the holders.
+// FileWriter moves the bytes of an unaligned stripe within its buffer, so the buffer also holds a copy for the
+// accumulators.
 std::size_t get_min_stripe_buffer_bytes(std::size_t unit_bytes) {
   return unit_bytes % kIoAlignment == 0 ? unit_bytes : 2 * round_up(unit_bytes, kIoAlignment);
 }
@@ -93,7 +94,7 @@ void StripedPartitionWriter::start_new_files() {
   }
 }
 
-// Returns the stripe for the file. Its buffer is released when both the file and the holders have the bytes.
+// Returns the stripe for the file. Its buffer is released when both the file and the accumulators have the bytes.
 Buffer StripedPartitionWriter::send_parity_units(const Candidate& candidate, Buffer stripe, KnownCrcs block_crcs) {
   const std::size_t size = stripe.size();
   const std::size_t capacity = round_up(size, kIoAlignment);

@@ -39,7 +39,7 @@ class StripedPartitionWriter {
     std::size_t record_size = 0;
     // Take it from choose_stripe_record_count().
     std::uint64_t stripe_record_count = 0;
-    // If set, each stripe is also sent to the parity holders of this plan, whose members need names and addresses.
+    // If set, each stripe is also sent to the parity accumulators of this plan, whose members need names and addresses.
     std::optional<pb::ParityPlan> parity;
   };
 
@@ -66,7 +66,7 @@ class StripedPartitionWriter {
   // Fails the replicas on `worker` at once, instead of after the failure timeout.
   void drop_worker(const std::string& worker);
 
-  // Syncs all files in parallel, and waits until the parity holders have all units. Returns the files, with their
+  // Syncs all files in parallel, and waits until the parity accumulators have all units. Returns the files, with their
   // synced replicas, and the stripe layout; the caller adds the tally and the keys. Throws like submit(), and
   // CancelledError.
   pb::Partition finish(const std::stop_token& stop);

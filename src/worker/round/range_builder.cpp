@@ -191,14 +191,14 @@ std::uint64_t RangeBuilder::get_planned_record_count() const {
 }
 
 void RangeBuilder::follow_merge_limit(sort::RunStore& store, const std::stop_token& stop) {
-  MergeLimit limit;
-  while (limit.kind == MergeLimit::Kind::kOpen) {
+  OutputEnd limit;
+  while (limit.kind == OutputEnd::Kind::kOpen) {
     limit = round_.state.wait_and_modify(
         stop, [&](const RoundState& state) { return state.machine.get_merge_limit() != limit; },
         [](const RoundState& state) { return state.machine.get_merge_limit(); });
     if (!limit.sort_key.empty()) store.raise_merge_limit(limit.sort_key);
   }
-  if (limit.kind == MergeLimit::Kind::kComplete) {
+  if (limit.kind == OutputEnd::Kind::kComplete) {
     store.finish_input();
   } else {
     store.abandon_input();

@@ -93,10 +93,10 @@ void RoundMachine::count_sorted_steps() {
   }
 }
 
-MergeLimit RoundMachine::get_merge_limit() const {
-  if (sorted_step_count_ == exchange::kAllSteps) return {.kind = MergeLimit::Kind::kComplete};
+OutputEnd RoundMachine::get_merge_limit() const {
+  if (sorted_step_count_ == exchange::kAllSteps) return {.kind = OutputEnd::Kind::kComplete};
   const bool is_final = update_.is_truncated() && unsorted_steps_.empty();
-  MergeLimit limit{.kind = is_final ? MergeLimit::Kind::kTruncated : MergeLimit::Kind::kOpen};
+  OutputEnd limit{.kind = is_final ? OutputEnd::Kind::kTruncated : OutputEnd::Kind::kOpen};
   if (sorted_step_count_ == 0) return limit;
   const auto member_index = static_cast<int>(spec_.member_index());
   const std::string& cut = update_.reread().ranges(member_index).keys().at(static_cast<int>(sorted_step_count_) - 1);
@@ -105,7 +105,7 @@ MergeLimit RoundMachine::get_merge_limit() const {
 }
 
 bool RoundMachine::has_output() const {
-  return !own_ranges_.empty() && get_merge_limit() != MergeLimit{.kind = MergeLimit::Kind::kTruncated};
+  return !own_ranges_.empty() && get_merge_limit() != OutputEnd{.kind = OutputEnd::Kind::kTruncated};
 }
 
 bool RoundMachine::can_start_merge() const {
@@ -124,9 +124,9 @@ void RoundMachine::abandon_ranges(std::string reason) {
 }
 
 void RoundMachine::finish_merge(pb::RoundResult output) {
-  const MergeLimit limit = get_merge_limit();
-  assert(limit.kind != MergeLimit::Kind::kOpen || output.finished_ranges().empty());
-  const bool is_truncated = limit.kind == MergeLimit::Kind::kTruncated;
+  const OutputEnd limit = get_merge_limit();
+  assert(limit.kind != OutputEnd::Kind::kOpen || output.finished_ranges().empty());
+  const bool is_truncated = limit.kind == OutputEnd::Kind::kTruncated;
   auto& ranges = *output.mutable_finished_ranges();
   while (is_truncated && !ranges.empty() && own_ranges_.at(ranges.size() - 1).lower() >= limit.sort_key)
     ranges.RemoveLast();

@@ -12,7 +12,7 @@
 namespace pipesort::worker {
 
 // How far the merge may go.
-struct MergeLimit {
+struct OutputEnd {
   enum class Kind : std::uint8_t {
     // More input will arrive.
     kOpen,
@@ -26,7 +26,7 @@ struct MergeLimit {
   // All records below it have been sorted. Empty if that is not known of any.
   std::string sort_key;
 
-  bool operator==(const MergeLimit&) const = default;
+  bool operator==(const OutputEnd&) const = default;
 };
 
 // One member's round after the sample: its scans, the completion of steps, the merge and the result. It does no I/O, so
@@ -56,7 +56,7 @@ class RoundMachine {
   // The next `page_count` pages of the exchange are being sorted. Returns the argument for finish_batch().
   std::uint64_t start_batch(std::size_t page_count);
   void finish_batch(std::uint64_t first_page_index);
-  MergeLimit get_merge_limit() const;
+  OutputEnd get_merge_limit() const;
 
   bool can_start_merge() const;
   // Returns false if the member has no output in this round. Then finish_merge() follows at once.

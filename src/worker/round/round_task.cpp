@@ -1,7 +1,7 @@
 #include "worker/round/round_task.h"
 
 #include "storage/file_store.h"
-#include "storage/parity/holder.h"
+#include "storage/parity/accumulator.h"
 #include "util/thread_group.h"
 #include "util/work_class.h"
 #include "worker/peer_memory.h"
@@ -71,14 +71,14 @@ struct Pipeline {
   Pipeline(Round& round, const std::stop_token& stop)
       : heap_allowance(round.context.storage.arena->withhold(round.settings.sort_heap_bytes, stop)),
         exchange(*round.context.storage.transport, round.context.storage.arena, make_exchange_options(round), stop),
-        parity_holder(round.context.storage, *round.context.parity_service, round.spec.parity(),
-                      round.settings.parity_row_count, stop),
+        parity_accumulator(round.context.storage, *round.context.parity_service, round.spec.parity(),
+                           round.settings.parity_row_count, stop),
         scanner(round, exchange, stop),
         builder(round, exchange) {}
 
   Buffer heap_allowance;
   exchange::Exchange exchange;
-  storage::ParityHolder parity_holder;
+  storage::ParityAccumulator parity_accumulator;
   Scanner scanner;
   RangeBuilder builder;
 };
@@ -103,7 +103,7 @@ class RoundTask final : public Task {
     threads.spawn("scan", [&](const std::stop_token& thread_stop) { pipeline_->scanner.run(thread_stop); });
     threads.spawn("build", [&](const std::stop_token& thread_stop) { build_result(thread_stop); });
     threads.join();
-    // The parity holder serves the other members until the round ends.
+    // The parity accumulator serves the other members until the round ends.
     round_.state.wait(stop, [](const RoundState& /*state*/) { return false; });
   }
 

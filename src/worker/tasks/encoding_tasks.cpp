@@ -1,7 +1,7 @@
 #include <deque>
 
 #include "plan/parity_settings.h"
-#include "storage/parity/holder.h"
+#include "storage/parity/accumulator.h"
 #include "storage/parity/sender.h"
 #include "storage/parity/service.h"
 #include "storage/replica_reader.h"
@@ -13,7 +13,7 @@
 namespace pipesort::worker {
 namespace {
 
-// The holder and the readers each take this part of the arena.
+// The accumulator and the readers each take this part of the arena.
 constexpr std::size_t kArenaShareDivisor = 4;
 constexpr std::size_t kMaxReadBytes = 4 * kMiB;
 // Of each disk's buffers, two are being read and the others are being sent.
@@ -122,10 +122,11 @@ void run_open_parity_task(TaskRun& run, const std::stop_token& stop) {
   const WorkerContext& context = run.get_context();
   const pb::ParityPlan& plan = run.get_spec().open_parity().plan();
   const std::size_t arena_bytes = context.storage.arena->get_capacity();
-  const storage::ParityHolder holder(context.storage, *context.parity_service, plan,
-                                     plan::choose_holder_row_count(plan.unit_record_count() * plan.record_size(),
-                                                                   arena_bytes, arena_bytes / kArenaShareDivisor),
-                                     stop);
+  const storage::ParityAccumulator accumulator(
+      context.storage, *context.parity_service, plan,
+      plan::choose_accumulator_row_count(plan.unit_record_count() * plan.record_size(), arena_bytes,
+                                         arena_bytes / kArenaShareDivisor),
+      stop);
   context.report_success();
   while (sleep_unless_stopped(std::chrono::hours(1), stop)) {
   }
@@ -156,7 +157,7 @@ void run_send_parity_task(TaskRun& run, const std::stop_token& stop) {
 void run_finish_parity_task(TaskRun& run, const std::stop_token& stop) {
   const pb::FinishParityTask& task = run.get_spec().finish_parity();
   pb::DatasetTaskResult result;
-  for (pb::ParityGroup& group : run.get_context().parity_service->finish_holder(
+  for (pb::ParityGroup& group : run.get_context().parity_service->finish_accumulator(
            task.encoding_id(), {task.lost_workers().begin(), task.lost_workers().end()}, stop)) {
     *result.add_parity_groups() = std::move(group);
   }

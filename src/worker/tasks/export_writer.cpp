@@ -15,7 +15,7 @@ namespace pipesort::worker {
 namespace {
 
 constexpr std::size_t kWriteBufferCount = 16;
-// A striped segment is divided among the directories only into pieces of at least this size.
+// A striped section is divided among the directories only into pieces of at least this size.
 constexpr std::uint64_t kMinPieceBytes = 4 * kMiB;
 
 // Is used by the thread of its disk only.
@@ -26,9 +26,9 @@ struct Destination {
   std::string failure;
 };
 
-// The part of a segment that becomes one file.
+// The part of a section that becomes one file.
 struct Piece {
-  const pb::Segment* segment = nullptr;
+  const pb::Section* section = nullptr;
   std::uint64_t first_record = 0;
   std::uint64_t record_count = 0;
   Destination* destination = nullptr;
@@ -36,14 +36,14 @@ struct Piece {
 
 std::vector<Piece> cut_pieces(const pb::DatasetTaskSpec& spec, std::size_t destination_count) {
   std::vector<Piece> pieces;
-  for (const pb::Segment& segment : spec.export_().segments()) {
-    const std::uint64_t record_count = segment.record_count();
-    const std::uint64_t max_piece_count = segment.content().files_size() > 1 ? destination_count : 1;
+  for (const pb::Section& section : spec.export_().sections()) {
+    const std::uint64_t record_count = section.record_count();
+    const std::uint64_t max_piece_count = section.content().files_size() > 1 ? destination_count : 1;
     const std::uint64_t piece_record_count = divide_rounding_up(
         record_count,
         std::clamp<std::uint64_t>(record_count * spec.record_size() / kMinPieceBytes, 1, max_piece_count));
     for (std::uint64_t first_record = 0; first_record < record_count; first_record += piece_record_count) {
-      pieces.push_back({&segment, first_record, std::min(piece_record_count, record_count - first_record)});
+      pieces.push_back({&section, first_record, std::min(piece_record_count, record_count - first_record)});
     }
   }
   return pieces;
@@ -53,8 +53,8 @@ std::vector<Piece> cut_pieces(const pb::DatasetTaskSpec& spec, std::size_t desti
 DiskQueues<Piece*> assign_pieces(const pb::ExportTask& task, std::vector<Piece>& pieces,
                                  std::vector<Destination>& destinations) {
   std::map<std::uint32_t, std::uint64_t> record_counts;
-  for (const pb::Segment& segment : task.segments()) {
-    for (const pb::DataFile& file : segment.content().files()) {
+  for (const pb::Section& section : task.sections()) {
+    for (const pb::DataFile& file : section.content().files()) {
       if (!file.replicas().empty()) record_counts[file.replicas(0).disk_index()] += file.record_count();
     }
   }
@@ -72,15 +72,15 @@ void write_piece(TaskRun& run, storage::PartitionReader::Options options, const 
                  const Piece& piece, const std::stop_token& stop) {
   const WorkerContext& context = run.get_context();
   const ExportDirectory& directory = *piece.destination->directory;
-  const std::string name = storage::make_export_file_name(piece.segment->partition_index(),
-                                                          piece.segment->first_record() + piece.first_record);
-  options.parity = storage::create_parity_sources(context.storage, piece.segment->parity_sources(),
+  const std::string name = storage::make_export_file_name(piece.section->partition_index(),
+                                                          piece.section->first_record() + piece.first_record);
+  options.parity = storage::create_parity_sources(context.storage, piece.section->parity_sources(),
                                                   run.get_spec().worker_addresses());
-  options.first_record = piece.segment->first_content_record() + piece.first_record;
+  options.first_record = piece.section->first_content_record() + piece.first_record;
   options.record_count = piece.record_count;
   PlainFileWriter writer(context.disks->get_disk(piece.destination->disk_index), pool,
                          directory.get_staging_path() / name, piece.record_count * options.record_size);
-  storage::PartitionReader reader(context.storage, options, piece.segment->content(), run.get_spec().worker_addresses(),
+  storage::PartitionReader reader(context.storage, options, piece.section->content(), run.get_spec().worker_addresses(),
                                   stop);
   record::Tally tally;
   while (const Buffer buffer = reader.read_next(stop)) {
@@ -91,8 +91,8 @@ void write_piece(TaskRun& run, storage::PartitionReader::Options options, const 
   writer.finish(stop);
 
   pb::DatasetTaskResult result;
-  pb::SegmentResult& entry = *result.add_segments();
-  entry.set_index(piece.segment->index());
+  pb::SectionResult& entry = *result.add_sections();
+  entry.set_index(piece.section->index());
   *entry.mutable_tally() = tally.to_message();
   result.add_export_paths(directory.get_path() / name);
   run.add_result(result);

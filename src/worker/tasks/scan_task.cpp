@@ -9,12 +9,12 @@
 namespace pipesort::worker {
 namespace {
 
-// Striped and rebuilt segments read many disks at once, so they share one queue.
+// Striped and rebuilt sections read many disks at once, so they share one queue.
 constexpr std::uint32_t kStripedQueueIndex = std::numeric_limits<std::uint32_t>::max();
 
-using SegmentList = std::vector<const pb::Segment*>;
+using SectionList = std::vector<const pb::Section*>;
 
-pb::SegmentResult scan_segment(TaskRun& run, storage::PartitionReader::Options options, const pb::Segment& segment,
+pb::SectionResult scan_section(TaskRun& run, storage::PartitionReader::Options options, const pb::Section& section,
                                const std::stop_token& stop) {
   const record::KeyFieldMessages& key = run.get_spec().scan().key();
   std::optional<record::OrderChecker> checker;
@@ -25,21 +25,21 @@ pb::SegmentResult scan_segment(TaskRun& run, storage::PartitionReader::Options o
   }
   const std::vector<record::KeyField> fields = record::convert_key_fields(key);
   record::Tally tally;
-  options.first_record = segment.first_content_record();
-  options.record_count = segment.record_count();
-  storage::PartitionReader reader(run.get_context().storage, options, segment.content(),
+  options.first_record = section.first_content_record();
+  options.record_count = section.record_count();
+  storage::PartitionReader reader(run.get_context().storage, options, section.content(),
                                   run.get_spec().worker_addresses(), stop);
   while (const Buffer buffer = reader.read_next(stop)) {
     try {
       record::validate_keys(fields, buffer.get_bytes(), options.record_size,
-                            segment.first_record() + tally.record_count);
+                            section.first_record() + tally.record_count);
       if (checker) checker->check_without_ordinals(buffer.get_bytes());
     } catch (const record::InvalidKeyError& error) {
-      throw ProofError("partition_index={}: record_index={} {}", segment.partition_index(), error.get_ordinal(),
+      throw ProofError("partition_index={}: record_index={} {}", section.partition_index(), error.get_ordinal(),
                        error.what());
     } catch (const ProofError& error) {
       throw ProofError("partition_index={} is out of order, counting records from record_index={}: {}",
-                       segment.partition_index(), segment.first_record(), error.what());
+                       section.partition_index(), section.first_record(), error.what());
     }
     if (run.get_spec().scan().hashes_order()) {
       tally.add_consecutive(buffer.get_bytes(), options.record_size, tally.record_count);
@@ -48,8 +48,8 @@ pb::SegmentResult scan_segment(TaskRun& run, storage::PartitionReader::Options o
     }
     run.add_processed_bytes(buffer.size());
   }
-  pb::SegmentResult result;
-  result.set_index(segment.index());
+  pb::SectionResult result;
+  result.set_index(section.index());
   *result.mutable_tally() = tally.to_message();
   if (checker) {
     result.set_first_key(checker->get_first_key());
@@ -61,18 +61,18 @@ pb::SegmentResult scan_segment(TaskRun& run, storage::PartitionReader::Options o
 }  // namespace
 
 void run_scan_task(TaskRun& run, const std::stop_token& stop) {
-  DiskQueues<const pb::Segment*> queues;
-  for (const pb::Segment& segment : run.get_spec().scan().segments()) {
-    const pb::Partition& content = segment.content();
-    queues[content.files_size() > 1 || segment.has_parity_sources() ? kStripedQueueIndex
+  DiskQueues<const pb::Section*> queues;
+  for (const pb::Section& section : run.get_spec().scan().sections()) {
+    const pb::Partition& content = section.content();
+    queues[content.files_size() > 1 || section.has_parity_sources() ? kStripedQueueIndex
                                                                     : content.files(0).replicas(0).disk_index()]
-        .push_back(&segment);
+        .push_back(&section);
   }
-  process_disk_queues(queues, stop, [&](const SegmentList& segments, const std::stop_token& queue_stop) {
-    for (const pb::Segment* segment : segments) {
+  process_disk_queues(queues, stop, [&](const SectionList& sections, const std::stop_token& queue_stop) {
+    for (const pb::Section* section : sections) {
       pb::DatasetTaskResult result;
-      *result.add_segments() =
-          scan_segment(run, run.get_reader_options(queues.size(), segment->parity_sources()), *segment, queue_stop);
+      *result.add_sections() =
+          scan_section(run, run.get_reader_options(queues.size(), section->parity_sources()), *section, queue_stop);
       run.add_result(result);
     }
   });

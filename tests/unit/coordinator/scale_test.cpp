@@ -134,7 +134,7 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
     for (int index = 0; index < partition.files_size(); ++index) {
       const pb::DataFile& file = partition.files(index);
       const std::uint32_t layout_index = index / kScaleDiskCount % parity_plan_.layout_count();
-      const std::vector<std::uint32_t> holder_indexes = topologies_[layout_index].list_holders(member_index);
+      const std::vector<std::uint32_t> holder_indexes = topologies_[layout_index].list_accumulators(member_index);
       for (std::uint32_t unit = 0; unit * parity_plan_.unit_record_count() < file.record_count(); ++unit) {
         const std::uint32_t holder_index = holder_indexes[(index + unit) % holder_indexes.size()];
         pb::ParityColumn& column = columns_[{holder_index, layout_index}][member_index];
@@ -156,7 +156,8 @@ class ScaleTest : public testing::TestWithParam<ScaleCase>,
         column.mutable_file_numbers()->Resize(row_count, 0);
         column.mutable_unit_indexes()->Resize(row_count, 0);
       }
-      const storage::HolderRole role = topologies_[layout_index].get_role(holder_index).value_or(storage::HolderRole());
+      const storage::AccumulatorRole role =
+          topologies_[layout_index].get_role(holder_index).value_or(storage::AccumulatorRole());
       for (const std::uint32_t index : {holder_index, role.partner_index.value_or(holder_index)}) {
         pb::DataFile& file = *group.add_files();
         file.set_id(generate_id());

@@ -31,7 +31,7 @@ RoundShape make_shape(const std::vector<pb::NodeHardware>& nodes, std::uint64_t 
           .page_bytes = choose_page_bytes({record_size, nodes.size()}, nodes[0].memory_bytes())};
 }
 
-TEST(ParitySettingsTest, HolderTakesLittleMemoryFromRecords) {
+TEST(ParitySettingsTest, AccumulatorTakesLittleMemoryFromRecords) {
   for (const auto& [nodes, node_bytes, max_fraction] :
        {std::tuple(std::vector(16, make_node(256 * kMiB, 5e6)), 420'000'000ULL, 0.045),
         std::tuple(std::vector(16, make_node(6'400'000'000, 20e6)), 10'000'000'000ULL, 0.015),
@@ -73,7 +73,7 @@ TEST(ParitySettingsTest, OnlyDisksWhoseTimeSliceCoversARequestGetSmallStripeBuff
   EXPECT_EQ(slow.stripe_buffer_count, 6);
 }
 
-TEST(ParitySettingsTest, WorkerWithoutRoomForAHolderStillSorts) {
+TEST(ParitySettingsTest, WorkerWithoutRoomForAAccumulatorStillSorts) {
   std::set<bool> outcomes;
   for (std::size_t memory_bytes = kMinWorkerMemoryBytes; memory_bytes < 128 * kMiB; memory_bytes += kMiB) {
     const std::vector nodes(5, make_node(memory_bytes, 20e6));

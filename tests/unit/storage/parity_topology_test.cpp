@@ -31,7 +31,7 @@ double get_parity_fraction(const pb::ParityPlan& plan) {
   return std::accumulate(bytes.begin(), bytes.end(), 0.0) / plan.members_size();
 }
 
-TEST(ParityTopologyTest, EachMemberHasHoldersWhoseFilesLieInTwoOtherDomains) {
+TEST(ParityTopologyTest, EachMemberHasAccumulatorsWhoseFilesLieInTwoOtherDomains) {
   for (unsigned seed = 0; seed < 200; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
@@ -41,14 +41,14 @@ TEST(ParityTopologyTest, EachMemberHasHoldersWhoseFilesLieInTwoOtherDomains) {
     const ParityTopology topology(plan, plan.layout_count() - 1);
     const auto get_domain = [&](std::uint32_t index) { return plan.members(static_cast<int>(index)).domain_index(); };
     for (int index = 0; index < plan.members_size(); ++index) {
-      const std::vector<std::uint32_t> holder_indexes = topology.list_holders(index);
-      ASSERT_FALSE(holder_indexes.empty());
-      for (const std::uint32_t holder_index : holder_indexes) {
-        const HolderRole role = topology.get_role(holder_index).value_or(HolderRole());
+      const std::vector<std::uint32_t> accumulator_indexes = topology.list_accumulators(index);
+      ASSERT_FALSE(accumulator_indexes.empty());
+      for (const std::uint32_t accumulator_index : accumulator_indexes) {
+        const AccumulatorRole role = topology.get_role(accumulator_index).value_or(AccumulatorRole());
         std::set domains(role.column_domain_indexes.begin(), role.column_domain_indexes.end());
         ASSERT_TRUE(domains.contains(get_domain(index)));
-        ASSERT_TRUE(domains.insert(get_domain(holder_index)).second);
-        ASSERT_TRUE(domains.insert(get_domain(role.partner_index.value_or(holder_index))).second);
+        ASSERT_TRUE(domains.insert(get_domain(accumulator_index)).second);
+        ASSERT_TRUE(domains.insert(get_domain(role.partner_index.value_or(accumulator_index))).second);
         ASSERT_LE(domains.size(), kMaxRingDomainCount);
       }
     }
@@ -64,8 +64,8 @@ TEST(ParityTopologyTest, ParityTakesASeventhOfTheDataFromSixteenDomainsOn) {
 
 TEST(ParityTopologyTest, TwoDomainsMirrorEachOther) {
   const ParityTopology topology(make_plan({1, 1}), 0);
-  EXPECT_THAT(topology.list_holders(0), testing::ElementsAre(1));
-  EXPECT_EQ(topology.get_role(1).value_or(HolderRole{0}).partner_index, std::nullopt);
+  EXPECT_THAT(topology.list_accumulators(0), testing::ElementsAre(1));
+  EXPECT_EQ(topology.get_role(1).value_or(AccumulatorRole{0}).partner_index, std::nullopt);
 }
 
 TEST(ParityTopologyTest, PairsOfALargeClusterShareFewOfSixteenRings) {
@@ -85,13 +85,13 @@ TEST(ParityTopologyTest, PairsOfALargeClusterShareFewOfSixteenRings) {
   }
 }
 
-TEST(ParityTopologyTest, MembersWithoutDisksLeaveEachRingOfEachLayoutEnoughHolders) {
+TEST(ParityTopologyTest, MembersWithoutDisksLeaveEachRingOfEachLayoutEnoughAccumulators) {
   pb::ParityPlan plan = make_plan(std::vector<std::size_t>(24, 1));
   for (int index = 0; index < 10; ++index) plan.mutable_members(index)->clear_disk_indexes();
   assign_rings(/*layout_count=*/12, plan);
   for (std::uint32_t layout_index = 0; layout_index < plan.layout_count(); ++layout_index) {
     const ParityTopology topology(plan, layout_index);
-    for (std::uint32_t index = 0; index < 24; ++index) EXPECT_FALSE(topology.list_holders(index).empty());
+    for (std::uint32_t index = 0; index < 24; ++index) EXPECT_FALSE(topology.list_accumulators(index).empty());
   }
 }
 
@@ -105,24 +105,25 @@ TEST(ParityTopologyTest, RemaindersOfAllMembersLeaveFewRowsIncomplete) {
     std::map<std::uint32_t, std::uint64_t> row_counts;
     for (std::uint32_t member_index = 0; member_index < 16; ++member_index) {
       std::uint64_t sent_count = 0;
-      for (const auto& [holder_index, count] : topology.divide_units(member_index, unit_count)) {
-        row_counts[holder_index] = std::max(row_counts[holder_index], count);
+      for (const auto& [accumulator_index, count] : topology.divide_units(member_index, unit_count)) {
+        row_counts[accumulator_index] = std::max(row_counts[accumulator_index], count);
         sent_count += count;
       }
       EXPECT_EQ(sent_count, unit_count);
     }
     std::uint64_t row_count = 0;
-    for (const auto& [holder_index, count] : row_counts) row_count += count;
+    for (const auto& [accumulator_index, count] : row_counts) row_count += count;
     EXPECT_LE(row_count, 16 * unit_count / 14 + 2) << unit_count;
   }
 }
 
-TEST(ParityTopologyTest, MembersInLockstepSendToDifferentHolders) {
+TEST(ParityTopologyTest, MembersInLockstepSendToDifferentAccumulators) {
   const ParityTopology topology(make_plan(std::vector<std::size_t>(16, 1)), 0);
   for (std::size_t turn = 0; turn < 14; ++turn) {
-    std::set<std::uint32_t> holder_indexes;
-    for (std::uint32_t index = 0; index < 16; ++index) holder_indexes.insert(topology.list_holders(index).at(turn));
-    EXPECT_EQ(holder_indexes.size(), 16);
+    std::set<std::uint32_t> accumulator_indexes;
+    for (std::uint32_t index = 0; index < 16; ++index)
+      accumulator_indexes.insert(topology.list_accumulators(index).at(turn));
+    EXPECT_EQ(accumulator_indexes.size(), 16);
   }
 }
 

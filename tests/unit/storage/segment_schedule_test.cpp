@@ -16,7 +16,7 @@ constexpr std::uint32_t kLayoutCount = 16;
 constexpr std::uint64_t kUnitsPerSegment = 14 * kColumnCount;
 constexpr std::uint64_t kUnitCount = kLayoutCount * kUnitsPerSegment;
 
-// Returns the rows that one holder writes, divided by the fewest possible. `get_progress` returns the units that a
+// Returns the rows that one accumulator writes, divided by the fewest possible. `get_progress` returns the units that a
 // sender has produced at a time.
 double measure_row_overhead(const std::function<double(double sender_index, double time)>& get_progress,
                             bool uses_window) {
@@ -40,7 +40,7 @@ double measure_row_overhead(const std::function<double(double sender_index, doub
       const double progress = get_progress(static_cast<double>(index), static_cast<double>(time));
       while (static_cast<double>(sender.unit_count) < std::min<double>(kUnitCount, progress)) {
         sender.schedule.add_stripe(sender.window);
-        // The other units go to other holders.
+        // The other units go to other accumulators.
         if ((index + sender.unit_count++) % kColumnCount != 0) continue;
         row_ids.insert(rows.assign_unit(sender.schedule.get_layout_index(), index, /*can_open_row=*/true, {}).value());
         if (uses_window) sender.window = positions.add_position(sender.schedule.get_position());

@@ -3,7 +3,7 @@
 #include "coordinator/core/protection.h"
 #include "coordinator/jobs/fake_job_context.h"
 #include "coordinator/jobs/pre_commit.h"
-#include "coordinator/jobs/segments.h"
+#include "coordinator/jobs/sections.h"
 #include "storage/manifest_layout.h"
 
 namespace pipesort::coordinator {
@@ -188,15 +188,15 @@ TEST_F(ParityPreCommitTest, DoesNotReplaceADatasetThatHasMoreProtection) {
   EXPECT_THAT([&] { run_pre_commit(); }, throws_error(ErrorCode::kFailed, "tolerated_loss_count=1"));
 }
 
-TEST_F(ParityTasksTest, WorkersShareTheLostSegmentsOfAScan) {
+TEST_F(ParityTasksTest, WorkersShareTheLostSectionsOfAScan) {
   create_dataset(kMemberCount);
   workers_.at("w3").is_live = false;
   std::set<std::string> readers;
   for (const WorkerInfo* worker : list_writable_workers(workers_)) readers.insert(worker->name);
   const auto manifest = std::make_shared<pb::Manifest>(manifest_);
-  for (const auto& [reader, segments] :
-       assign_segments(manifest, list_segments(manifest_, workers_), workers_, readers)) {
-    const auto rebuilt_count = std::ranges::count_if(segments, &pb::Segment::has_parity_sources);
+  for (const auto& [reader, sections] :
+       assign_sections(manifest, list_sections(manifest_, workers_), workers_, readers)) {
+    const auto rebuilt_count = std::ranges::count_if(sections, &pb::Section::has_parity_sources);
     EXPECT_THAT(rebuilt_count, testing::AnyOf(3, 4)) << reader;
   }
 }

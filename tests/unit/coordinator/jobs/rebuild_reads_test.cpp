@@ -110,7 +110,7 @@ class LostWorkerDataset {
     std::map<std::uint32_t, pb::ParityGroup> groups;
     for (int member_index = 0; member_index < plan_.members_size(); ++member_index) {
       if (get_ring(member_index) != get_ring(0)) continue;
-      const std::vector<std::uint32_t> holder_indexes = topology.list_holders(member_index);
+      const std::vector<std::uint32_t> holder_indexes = topology.list_accumulators(member_index);
       pb::Partition& partition = *manifest_.add_partitions();
       for (std::uint32_t disk_index = 0; disk_index < kRebuildDiskCount; ++disk_index) {
         *partition.add_files() = make_file(member_index, disk_index, holder_indexes.size());
@@ -125,7 +125,7 @@ class LostWorkerDataset {
       }
     }
     for (auto& [holder_index, group] : groups) {
-      const storage::HolderRole role = topology.get_role(holder_index).value_or(storage::HolderRole());
+      const storage::AccumulatorRole role = topology.get_role(holder_index).value_or(storage::AccumulatorRole());
       *group.add_files() = make_file(holder_index, layout_index, kRebuildDiskCount);
       *group.add_files() = make_file(role.partner_index.value_or(holder_index), layout_index + 2, kRebuildDiskCount);
       *manifest_.add_parity_groups() = std::move(group);

@@ -8,7 +8,7 @@
 namespace pipesort::coordinator::simulation {
 namespace {
 
-using LimitKind = worker::MergeLimit::Kind;
+using LimitKind = worker::OutputEnd::Kind;
 
 constexpr std::uint64_t kStripeRecordCount = 3;
 constexpr std::size_t kSortThreadCount = 2;

@@ -40,7 +40,7 @@ class ModelBuilder {
   std::list<Batch> batches_;
   // By sort key.
   std::map<std::uint64_t, Record> store_;
-  worker::MergeLimit limit_;
+  worker::OutputEnd limit_;
   TaggedRecords expected_output_;
   TaggedRecords output_;
   pb::RoundResult result_;

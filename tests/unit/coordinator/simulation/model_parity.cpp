@@ -25,21 +25,23 @@ pb::ParityPlan resolve_parity_plan(const pb::RoundSpec& spec) {
   return plan;
 }
 
-std::unique_ptr<ModelHolder> ModelHolder::create(World& world, ModelWorker& worker, const pb::ParityPlan& plan) {
+std::unique_ptr<ModelAccumulator> ModelAccumulator::create(World& world, ModelWorker& worker,
+                                                           const pb::ParityPlan& plan) {
   const auto member = std::ranges::find(plan.members(), worker.name, &pb::ParityMember::worker);
   if (member == plan.members().end()) return nullptr;
-  return std::make_unique<ModelHolder>(world, worker, plan, member - plan.members().begin());
+  return std::make_unique<ModelAccumulator>(world, worker, plan, member - plan.members().begin());
 }
 
-ModelHolder::ModelHolder(World& world, ModelWorker& worker, const pb::ParityPlan& plan, std::uint32_t member_index)
+ModelAccumulator::ModelAccumulator(World& world, ModelWorker& worker, const pb::ParityPlan& plan,
+                                   std::uint32_t member_index)
     : plan_(add_layouts(plan)) {
   for (std::uint32_t layout_index = 0; layout_index < plan_.layout_count(); ++layout_index) {
     const auto role = storage::ParityTopology(plan_, layout_index).get_role(member_index);
-    groups_.emplace_back(world, worker, plan_, role.value_or(storage::HolderRole()));
+    groups_.emplace_back(world, worker, plan_, role.value_or(storage::AccumulatorRole()));
   }
 }
 
-ModelGroup::ModelGroup(World& world, ModelWorker& worker, const pb::ParityPlan& plan, storage::HolderRole role)
+ModelGroup::ModelGroup(World& world, ModelWorker& worker, const pb::ParityPlan& plan, storage::AccumulatorRole role)
     : world_(world),
       worker_(worker),
       plan_(plan),
@@ -51,7 +53,8 @@ ModelGroup::ModelGroup(World& world, ModelWorker& worker, const pb::ParityPlan& 
 bool ModelGroup::add_unit(std::uint32_t domain_index, std::uint64_t file_id, std::uint32_t unit_index) {
   if (is_finished_ || !group_) return false;
   const auto position = std::ranges::find(role_.column_domain_indexes, domain_index);
-  if (position == role_.column_domain_indexes.end()) throw InvariantViolation("a holder has no column for a unit");
+  if (position == role_.column_domain_indexes.end())
+    throw InvariantViolation("an accumulator has no column for a unit");
   const auto column_index = static_cast<int>(position - role_.column_domain_indexes.begin());
   const auto row_index = static_cast<int>(window_.assign_unit(0, column_index, true, {}).value_or(INT32_MAX));
   for (pb::ParityColumn& column : *group_->mutable_columns()) {
@@ -100,18 +103,20 @@ void send_parity_units(World& world, const ModelWorker& sender, const pb::Parity
   if (member == plan.members().end()) throw InvariantViolation("a file lies on a worker that is not in the plan");
   const pb::ParityPlan layouts = add_layouts(plan);
   const std::uint32_t layout_index = file.id() % layouts.layout_count();
-  const auto holder_indexes =
-      storage::ParityTopology(layouts, layout_index).list_holders(member - plan.members().begin());
+  const auto accumulator_indexes =
+      storage::ParityTopology(layouts, layout_index).list_accumulators(member - plan.members().begin());
   std::size_t turn = world.choose(storage::kMaxRingDomainCount);
   for (const std::uint32_t unit_index : unit_indexes) {
     bool is_acknowledged = false;
-    for (std::size_t count = 0; count < holder_indexes.size() && !is_acknowledged; ++count) {
-      const auto holder_index = static_cast<int>(holder_indexes[turn++ % holder_indexes.size()]);
-      const ModelWorker& worker = world.get_worker(plan.members(holder_index).worker());
-      ModelHolder* holder = world.can_communicate(sender, worker) ? worker.find_holder(plan.encoding_id()) : nullptr;
-      is_acknowledged = holder != nullptr &&
-                        holder->get_groups()[layout_index].add_unit(member->domain_index(), file.id(), unit_index) &&
-                        !world.choose_percent(2);
+    for (std::size_t count = 0; count < accumulator_indexes.size() && !is_acknowledged; ++count) {
+      const auto accumulator_index = static_cast<int>(accumulator_indexes[turn++ % accumulator_indexes.size()]);
+      const ModelWorker& worker = world.get_worker(plan.members(accumulator_index).worker());
+      ModelAccumulator* accumulator =
+          world.can_communicate(sender, worker) ? worker.find_accumulator(plan.encoding_id()) : nullptr;
+      is_acknowledged =
+          accumulator != nullptr &&
+          accumulator->get_groups()[layout_index].add_unit(member->domain_index(), file.id(), unit_index) &&
+          !world.choose_percent(2);
       if (!is_acknowledged) ++world.path_counts["parity_unit_resent"];
     }
   }

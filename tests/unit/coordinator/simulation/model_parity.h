@@ -14,13 +14,13 @@ namespace pipesort::coordinator::simulation {
 // Returns the parity plan of a round, with the names of its members.
 pb::ParityPlan resolve_parity_plan(const pb::RoundSpec& spec);
 
-// A holder's group in one layout, with the real window. It keeps the positions of units in place of their sums.
+// An accumulator's group in one layout, with the real window. It keeps the positions of units in place of their sums.
 class ModelGroup {
  public:
   // `plan` must outlive the object.
-  ModelGroup(World& world, ModelWorker& worker, const pb::ParityPlan& plan, storage::HolderRole role);
+  ModelGroup(World& world, ModelWorker& worker, const pb::ParityPlan& plan, storage::AccumulatorRole role);
 
-  // Returns false if the holder refuses the unit.
+  // Returns false if the accumulator refuses the unit.
   bool add_unit(std::uint32_t domain_index, std::uint64_t file_id, std::uint32_t unit_index);
   // Returns the same for each call.
   const std::optional<pb::ParityGroup>& finish(const pb::FinishParityTask& task);
@@ -31,19 +31,19 @@ class ModelGroup {
   World& world_;
   ModelWorker& worker_;
   const pb::ParityPlan& plan_;
-  const storage::HolderRole role_;
+  const storage::AccumulatorRole role_;
   storage::RowWindow window_;
   std::optional<pb::ParityGroup> group_{std::in_place};
   bool is_finished_ = false;
 };
 
-// A parity holder with the real topology. The model has too few records for a plan with several layouts, so it uses
-// three whenever there are more members than one ring can have.
-class ModelHolder {
+// A parity accumulator with the real topology. The model has too few records for a plan with several layouts, so it
+// uses three whenever there are more members than one ring can have.
+class ModelAccumulator {
  public:
   // Returns null if `worker` is not a member of `plan`.
-  static std::unique_ptr<ModelHolder> create(World& world, ModelWorker& worker, const pb::ParityPlan& plan);
-  ModelHolder(World& world, ModelWorker& worker, const pb::ParityPlan& plan, std::uint32_t member_index);
+  static std::unique_ptr<ModelAccumulator> create(World& world, ModelWorker& worker, const pb::ParityPlan& plan);
+  ModelAccumulator(World& world, ModelWorker& worker, const pb::ParityPlan& plan, std::uint32_t member_index);
 
   std::uint64_t get_encoding_id() const { return plan_.encoding_id(); }
   // One for each layout.
@@ -54,8 +54,8 @@ class ModelHolder {
   std::deque<ModelGroup> groups_;
 };
 
-// Offers units of a file with one replica to the holders that `sender` can reach. Some replies are lost, so that the
-// unit also goes to the next holder.
+// Offers units of a file with one replica to the accumulators that `sender` can reach. Some replies are lost, so that
+// the unit also goes to the next accumulator.
 void send_parity_units(World& world, const ModelWorker& sender, const pb::ParityPlan& plan, const pb::DataFile& file,
                        const std::vector<std::uint32_t>& unit_indexes);
 

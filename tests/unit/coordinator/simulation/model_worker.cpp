@@ -111,7 +111,8 @@ void ModelWorker::handle_message(const pb::CoordinatorMessage& message) {
     task.spec = spec;
     task.report.set_task_id(spec.task_id());
     if (spec.has_round()) task.round = std::make_unique<ModelRound>(world_, *this, task.spec.round());
-    if (spec.round().has_parity()) task.holder = ModelHolder::create(world_, *this, resolve_parity_plan(spec.round()));
+    if (spec.round().has_parity())
+      task.accumulator = ModelAccumulator::create(world_, *this, resolve_parity_plan(spec.round()));
   }
   std::vector<const pb::TaskSpec*> specs;
   std::ranges::transform(tasks_, std::back_inserter(specs), [](const auto& entry) { return &entry.second.spec; });
@@ -200,7 +201,7 @@ void ModelWorker::run_dataset_tasks() {
 void ModelWorker::run_parity_task(Task& task) {
   const pb::DatasetTaskSpec& spec = task.spec.dataset();
   pb::DatasetTaskResult& result = *task.report.mutable_dataset_result();
-  if (spec.has_open_parity()) task.holder = ModelHolder::create(world_, *this, spec.open_parity().plan());
+  if (spec.has_open_parity()) task.accumulator = ModelAccumulator::create(world_, *this, spec.open_parity().plan());
   for (const pb::SendParityTask::File& entry : spec.send_parity().files()) {
     if (can_read(entry.file().replicas(0).disk_index(), spec.dataset_id(), entry.file().id())) {
       send_parity_units(world_, *this, spec.send_parity().plan(), entry.file(),
@@ -212,18 +213,19 @@ void ModelWorker::run_parity_task(Task& task) {
     }
   }
   if (!spec.has_finish_parity()) return;
-  ModelHolder* holder = find_holder(spec.finish_parity().encoding_id());
-  if (holder == nullptr)
-    return set_failure(task.report, make_failure(pb::TaskFailure::transient, "there is no holder"));
-  for (ModelGroup& model_group : holder->get_groups()) {
+  ModelAccumulator* accumulator = find_accumulator(spec.finish_parity().encoding_id());
+  if (accumulator == nullptr)
+    return set_failure(task.report, make_failure(pb::TaskFailure::transient, "there is no accumulator"));
+  for (ModelGroup& model_group : accumulator->get_groups()) {
     if (const auto& group = model_group.finish(spec.finish_parity())) *result.add_parity_groups() = *group;
   }
 }
 
-ModelHolder* ModelWorker::find_holder(std::uint64_t encoding_id) const {
+ModelAccumulator* ModelWorker::find_accumulator(std::uint64_t encoding_id) const {
   for (const auto& [task_id, task] : tasks_) {
-    if (task.holder && task.holder->get_encoding_id() == encoding_id && task.report.state() != pb::TaskReport::failed) {
-      return task.holder.get();
+    if (task.accumulator && task.accumulator->get_encoding_id() == encoding_id &&
+        task.report.state() != pb::TaskReport::failed) {
+      return task.accumulator.get();
     }
   }
   return nullptr;

@@ -51,8 +51,8 @@ class ModelWorker {
   std::size_t count_tasks() const { return tasks_.size(); }
   // Returns null unless the round's task exists and has not failed.
   ModelMember* find_member(std::uint64_t round_id) const;
-  // Returns null unless the task that has the holder exists and has not failed.
-  ModelHolder* find_holder(std::uint64_t encoding_id) const;
+  // Returns null unless the task that has the accumulator exists and has not failed.
+  ModelAccumulator* find_accumulator(std::uint64_t encoding_id) const;
   // Returns the latest phase of a round, or nothing without a round.
   std::optional<pb::RoundProgress::Phase> get_round_phase() const;
   // Returns that of any round, or an empty message.
@@ -84,7 +84,7 @@ class ModelWorker {
     pb::TaskSpec spec;
     pb::TaskReport report;
     std::unique_ptr<ModelRound> round;
-    std::unique_ptr<ModelHolder> holder;
+    std::unique_ptr<ModelAccumulator> accumulator;
     bool has_changed = true;
   };
 

@@ -1,4 +1,4 @@
-#include "storage/parity/holder.h"
+#include "storage/parity/accumulator.h"
 
 #include <algorithm>
 #include <condition_variable>
@@ -52,7 +52,7 @@ struct Unit {
 struct Events {
   std::list<Unit> offered_units;
   std::list<Unit> received_units;
-  // Present once the holder has to finish.
+  // Present once the accumulator has to finish.
   std::optional<std::vector<std::string>> lost_workers;
 };
 
@@ -160,7 +160,7 @@ std::vector<Layout> create_layouts(const StorageContext& context, const pb::Pari
                                    std::uint32_t member_index) {
   std::vector<Layout> layouts(plan.layout_count());
   for (std::uint32_t index = 0; index < layouts.size(); ++index) {
-    const std::optional<HolderRole> role = ParityTopology(plan, index).get_role(member_index);
+    const std::optional<AccumulatorRole> role = ParityTopology(plan, index).get_role(member_index);
     if (!role) continue;
     Layout& layout = layouts[index];
     layout.column_domain_indexes = role->column_domain_indexes;
@@ -185,7 +185,7 @@ std::vector<std::size_t> list_column_counts(const std::vector<Layout>& layouts) 
 }  // namespace
 
 // A unit gets its row before it gets a buffer, so that units that wait for a row never keep others from arriving.
-class ParityHolder::Encoder {
+class ParityAccumulator::Encoder {
  public:
   Encoder(const StorageContext& context, const pb::ParityPlan& plan, std::uint32_t member_index, std::size_t row_count,
           const std::stop_token& stop)
@@ -268,12 +268,12 @@ class ParityHolder::Encoder {
       const auto column = std::ranges::find(layout.column_domain_indexes, request.domain_index());
       if (column != layout.column_domain_indexes.end()) {
         if (std::ranges::all_of(layout.writers, &ParityGroupWriter::has_failed_file)) {
-          throw UnavailableError("each group of the holder has a failed parity file");
+          throw UnavailableError("each group of the accumulator has a failed parity file");
         }
         return column - layout.column_domain_indexes.begin();
       }
     }
-    throw InvalidInputError("the holder has no column for layout_index={} domain_index={} size={}",
+    throw InvalidInputError("the accumulator has no column for layout_index={} domain_index={} size={}",
                             request.layout_index(), request.domain_index(), unit.call->get_payload_size());
   }
 
@@ -359,20 +359,22 @@ class ParityHolder::Encoder {
   ThreadGroup thread_;
 };
 
-std::size_t get_holder_memory_bytes(std::size_t unit_bytes, std::size_t row_count) {
-  const std::size_t forwarded_count = std::min<std::size_t>(3, row_count - kMinHolderRowCount);
+std::size_t get_accumulator_memory_bytes(std::size_t unit_bytes, std::size_t row_count) {
+  const std::size_t forwarded_count = std::min<std::size_t>(3, row_count - kMinAccumulatorRowCount);
   return (kMaxParityCount * row_count + count_receive_buffers(row_count) + forwarded_count) *
          get_buffer_bytes(unit_bytes);
 }
 
-std::size_t count_holder_rows(std::size_t unit_bytes, std::size_t memory_bytes) {
-  std::size_t row_count = std::max(kMinHolderRowCount, memory_bytes / (kMaxParityCount * get_buffer_bytes(unit_bytes)));
-  while (row_count > kMinHolderRowCount && get_holder_memory_bytes(unit_bytes, row_count) > memory_bytes) --row_count;
+std::size_t count_accumulator_rows(std::size_t unit_bytes, std::size_t memory_bytes) {
+  std::size_t row_count =
+      std::max(kMinAccumulatorRowCount, memory_bytes / (kMaxParityCount * get_buffer_bytes(unit_bytes)));
+  while (row_count > kMinAccumulatorRowCount && get_accumulator_memory_bytes(unit_bytes, row_count) > memory_bytes)
+    --row_count;
   return row_count;
 }
 
-ParityHolder::ParityHolder(const StorageContext& context, ParityService& service, const pb::ParityPlan& plan,
-                           std::size_t row_count, const std::stop_token& stop)
+ParityAccumulator::ParityAccumulator(const StorageContext& context, ParityService& service, const pb::ParityPlan& plan,
+                                     std::size_t row_count, const std::stop_token& stop)
     : service_(service), encoding_id_(plan.encoding_id()) {
   const auto self =
       std::ranges::find_if(plan.members(), [&](const auto& member) { return context.is_local(member.worker()); });
@@ -381,6 +383,6 @@ ParityHolder::ParityHolder(const StorageContext& context, ParityService& service
   service_.add_endpoint(encoding_id_, encoder_->get_mailbox());
 }
 
-ParityHolder::~ParityHolder() { service_.remove_endpoint(encoding_id_); }
+ParityAccumulator::~ParityAccumulator() { service_.remove_endpoint(encoding_id_); }
 
 }  // namespace pipesort::storage

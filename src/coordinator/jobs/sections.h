@@ -13,21 +13,21 @@
 // Divides the reading of a dataset among its holders, for verify and export.
 namespace pipesort::coordinator {
 
-// Returns the nonempty segments of `manifest` in record order, with all their replicas. What has to be rebuilt from
+// Returns the nonempty sections of `manifest` in record order, with all their replicas. What has to be rebuilt from
 // parity is divided into several, so that workers share it.
-std::vector<pb::Segment> list_segments(const pb::Manifest& manifest, const WorkerMap& workers);
+std::vector<pb::Section> list_sections(const pb::Manifest& manifest, const WorkerMap& workers);
 
-// Returns the segments that each of `readers`, which must be live, should read. A file that the worker holds lists only
+// Returns the sections that each of `readers`, which must be live, should read. A file that the worker holds lists only
 // that replica, so that a bad replica fails the task and gets recorded instead of being hidden by failover. A file
 // without a usable replica lists none, and is rebuilt from parity. Throws Error if that is impossible.
-std::map<std::string, std::vector<pb::Segment>> assign_segments(const ManifestPointer& manifest,
-                                                                std::vector<pb::Segment> segments,
+std::map<std::string, std::vector<pb::Section>> assign_sections(const ManifestPointer& manifest,
+                                                                std::vector<pb::Section> sections,
                                                                 const WorkerMap& workers,
                                                                 const std::set<std::string>& readers);
 
-// Adds `segments` to `destination`, which is a field of `spec`, and the holders' addresses to `spec`.
-void add_segments(pb::DatasetTaskSpec& spec, google::protobuf::RepeatedPtrField<pb::Segment>& destination,
-                  const std::vector<pb::Segment>& segments, const WorkerMap& workers);
+// Adds `sections` to `destination`, which is a field of `spec`, and the holders' addresses to `spec`.
+void add_sections(pb::DatasetTaskSpec& spec, google::protobuf::RepeatedPtrField<pb::Section>& destination,
+                  const std::vector<pb::Section>& sections, const WorkerMap& workers);
 
 // Records the failed tasks among `outcomes`, and returns whether there are any. A bad replica is not charged to
 // `retries`, because it is never read again.

@@ -1,4 +1,4 @@
-#include "coordinator/jobs/segments.h"
+#include "coordinator/jobs/sections.h"
 
 #include <algorithm>
 
@@ -14,12 +14,12 @@ namespace {
 
 // Returns the IDs of the files that have no usable replica. Throws Error unless parity can rebuild them.
 std::set<std::uint64_t> list_files_to_rebuild(const storage::ParityIndex& index,
-                                              const std::vector<pb::Segment>& segments, const WorkerMap& workers) {
+                                              const std::vector<pb::Section>& sections, const WorkerMap& workers) {
   const Protection protection(index, workers);
   std::set<std::uint64_t> file_ids;
   std::vector<const pb::DataFile*> unavailable_files;
-  for (const pb::Segment& segment : segments) {
-    for (const pb::DataFile& file : segment.content().files()) {
+  for (const pb::Section& section : sections) {
+    for (const pb::DataFile& file : section.content().files()) {
       if (!list_usable_replicas(workers, file).empty()) continue;
       file_ids.insert(file.id());
       if (!protection.can_rebuild(file.id())) unavailable_files.push_back(&file);
@@ -36,13 +36,13 @@ std::set<std::uint64_t> list_files_to_rebuild(const storage::ParityIndex& index,
               describe_file(*unavailable_files.front()));
 }
 
-// Returns the reader that holds most of the records of `segment`. Ties go to the first replica. If none holds any, it
+// Returns the reader that holds most of the records of `section`. Ties go to the first replica. If none holds any, it
 // is the one that has the fewest records to fetch or rebuild so far.
-std::string choose_reader(const pb::Segment& segment, const std::set<std::string>& readers,
+std::string choose_reader(const pb::Section& section, const std::set<std::string>& readers,
                           std::map<std::string, std::uint64_t>& remote_counts) {
   std::string reader;
   std::map<std::string, std::uint64_t> record_counts;
-  for (const pb::DataFile& file : segment.content().files()) {
+  for (const pb::DataFile& file : section.content().files()) {
     for (const pb::Replica& replica : file.replicas()) {
       if (!readers.contains(replica.worker())) continue;
       record_counts[replica.worker()] += file.record_count();
@@ -54,11 +54,11 @@ std::string choose_reader(const pb::Segment& segment, const std::set<std::string
   }
   if (!reader.empty()) return reader;
   reader = std::ranges::min(readers, {}, [&](const std::string& name) { return remote_counts[name]; });
-  remote_counts[reader] += segment.record_count();
+  remote_counts[reader] += section.record_count();
   return reader;
 }
 
-// Returns the size of the segments that `content` is divided into.
+// Returns the size of the sections that `content` is divided into.
 std::uint64_t choose_share_record_count(const pb::DatasetHeader& header, const pb::Partition& content,
                                         const WorkerMap& workers) {
   const std::uint64_t record_count = storage::count_records(content);
@@ -70,56 +70,56 @@ std::uint64_t choose_share_record_count(const pb::DatasetHeader& header, const p
 
 }  // namespace
 
-std::vector<pb::Segment> list_segments(const pb::Manifest& manifest, const WorkerMap& workers) {
-  std::vector<pb::Segment> segments;
-  const auto add_segments = [&](int partition_index, std::uint64_t first_record, const pb::Partition& content) {
+std::vector<pb::Section> list_sections(const pb::Manifest& manifest, const WorkerMap& workers) {
+  std::vector<pb::Section> sections;
+  const auto add_sections = [&](int partition_index, std::uint64_t first_record, const pb::Partition& content) {
     const std::uint64_t record_count = storage::count_records(content);
     const std::uint64_t share_size = choose_share_record_count(manifest.header(), content, workers);
     for (std::uint64_t start = 0; start < record_count; start += share_size) {
-      pb::Segment& segment = segments.emplace_back();
-      segment.set_index(segments.size() - 1);
-      segment.set_partition_index(partition_index);
-      segment.set_first_record(first_record + start);
-      *segment.mutable_content() = content;
-      segment.set_first_content_record(start);
-      segment.set_record_count(std::min(share_size, record_count - start));
+      pb::Section& section = sections.emplace_back();
+      section.set_index(sections.size() - 1);
+      section.set_partition_index(partition_index);
+      section.set_first_record(first_record + start);
+      *section.mutable_content() = content;
+      section.set_first_content_record(start);
+      section.set_record_count(std::min(share_size, record_count - start));
     }
   };
   for (int partition_index = 0; partition_index < manifest.partitions_size(); ++partition_index) {
     const pb::Partition& partition = manifest.partitions(partition_index);
     if (!partition.stripe_file_indexes().empty()) {
-      add_segments(partition_index, 0, partition);
+      add_sections(partition_index, 0, partition);
       continue;
     }
     std::uint64_t first_record = 0;
     for (const pb::DataFile& file : partition.files()) {
-      add_segments(partition_index, first_record, storage::make_single_file_partition(file));
+      add_sections(partition_index, first_record, storage::make_single_file_partition(file));
       first_record += file.record_count();
     }
   }
-  return segments;
+  return sections;
 }
 
-std::map<std::string, std::vector<pb::Segment>> assign_segments(const ManifestPointer& manifest,
-                                                                std::vector<pb::Segment> segments,
+std::map<std::string, std::vector<pb::Section>> assign_sections(const ManifestPointer& manifest,
+                                                                std::vector<pb::Section> sections,
                                                                 const WorkerMap& workers,
                                                                 const std::set<std::string>& readers) {
   const storage::ParityIndex index(manifest);
-  const std::set<std::uint64_t> lost_file_ids = list_files_to_rebuild(index, segments, workers);
+  const std::set<std::uint64_t> lost_file_ids = list_files_to_rebuild(index, sections, workers);
   std::vector<const pb::DataFile*> files;
-  for (const pb::Segment& segment : segments) {
-    for (const pb::DataFile& file : segment.content().files()) {
+  for (const pb::Section& section : sections) {
+    for (const pb::DataFile& file : section.content().files()) {
       if (!lost_file_ids.contains(file.id())) files.push_back(&file);
     }
   }
   const std::vector<std::vector<pb::Replica>> replica_lists = order_read_replicas(workers, files);
 
-  std::map<std::string, std::vector<pb::Segment>> assignment;
+  std::map<std::string, std::vector<pb::Section>> assignment;
   std::map<std::string, std::uint64_t> remote_counts;
   auto replicas = replica_lists.begin();
-  for (pb::Segment& segment : segments) {
+  for (pb::Section& section : sections) {
     std::vector<std::uint64_t> rebuilt_file_ids;
-    for (pb::DataFile& file : *segment.mutable_content()->mutable_files()) {
+    for (pb::DataFile& file : *section.mutable_content()->mutable_files()) {
       if (lost_file_ids.contains(file.id())) {
         file.clear_replicas();
         rebuilt_file_ids.push_back(file.id());
@@ -128,9 +128,9 @@ std::map<std::string, std::vector<pb::Segment>> assign_segments(const ManifestPo
         ++replicas;
       }
     }
-    const std::string reader = choose_reader(segment, readers, remote_counts);
+    const std::string reader = choose_reader(section, readers, remote_counts);
     const auto is_remote = [&](const pb::Replica& replica) { return replica.worker() != reader; };
-    for (pb::DataFile& file : *segment.mutable_content()->mutable_files()) {
+    for (pb::DataFile& file : *section.mutable_content()->mutable_files()) {
       if (!std::ranges::all_of(file.replicas(), is_remote)) {
         remove_replicas(file, is_remote);
       } else if (!file.replicas().empty() && !index.get_group_indexes(file.id()).empty()) {
@@ -138,18 +138,18 @@ std::map<std::string, std::vector<pb::Segment>> assign_segments(const ManifestPo
         rebuilt_file_ids.push_back(file.id());
       }
     }
-    if (!rebuilt_file_ids.empty()) *segment.mutable_parity_sources() = index.extract_sources(rebuilt_file_ids);
-    assignment[reader].push_back(std::move(segment));
+    if (!rebuilt_file_ids.empty()) *section.mutable_parity_sources() = index.extract_sources(rebuilt_file_ids);
+    assignment[reader].push_back(std::move(section));
   }
   return assignment;
 }
 
-void add_segments(pb::DatasetTaskSpec& spec, google::protobuf::RepeatedPtrField<pb::Segment>& destination,
-                  const std::vector<pb::Segment>& segments, const WorkerMap& workers) {
-  for (const pb::Segment& segment : segments) {
-    *destination.Add() = segment;
-    for (const pb::DataFile& file : segment.content().files()) add_holder_addresses(spec, workers, file);
-    add_source_addresses(*spec.mutable_worker_addresses(), workers, segment.parity_sources());
+void add_sections(pb::DatasetTaskSpec& spec, google::protobuf::RepeatedPtrField<pb::Section>& destination,
+                  const std::vector<pb::Section>& sections, const WorkerMap& workers) {
+  for (const pb::Section& section : sections) {
+    *destination.Add() = section;
+    for (const pb::DataFile& file : section.content().files()) add_holder_addresses(spec, workers, file);
+    add_source_addresses(*spec.mutable_worker_addresses(), workers, section.parity_sources());
   }
 }
 

@@ -1,4 +1,4 @@
-#include "storage/parity/holder.h"
+#include "storage/parity/accumulator.h"
 
 #include <gmock/gmock.h>
 
@@ -20,11 +20,11 @@ constexpr std::size_t kStripeBufferBytes = 128 * kKiB;
 struct Member {
   std::unique_ptr<StorageNode> node;
   std::unique_ptr<ParityService> service;
-  std::unique_ptr<ParityHolder> holder;
+  std::unique_ptr<ParityAccumulator> accumulator;
 };
 
 // Five workers, each in its own failure domain.
-class ParityHolderTest : public StorageTest {
+class ParityAccumulatorTest : public StorageTest {
  protected:
   void start_members(std::size_t record_size, std::uint64_t unit_record_count, std::size_t row_count,
                      std::uint32_t layout_count = 2, std::uint64_t segment_unit_count = 20) {
@@ -46,8 +46,8 @@ class ParityHolderTest : public StorageTest {
     }
     assign_rings(layout_count, plan);
     for (Member& member : members) {
-      member.holder =
-          std::make_unique<ParityHolder>(member.node->context, *member.service, plan, row_count, std::stop_token());
+      member.accumulator = std::make_unique<ParityAccumulator>(member.node->context, *member.service, plan, row_count,
+                                                               std::stop_token());
     }
   }
 
@@ -84,10 +84,10 @@ class ParityHolderTest : public StorageTest {
     for (std::future<pb::Partition>& future : futures) *manifest.add_partitions() = future.get();
   }
 
-  void finish_holders(const std::vector<std::string>& lost_workers = {}) {
+  void finish_accumulators(const std::vector<std::string>& lost_workers = {}) {
     for (const Member& member : members) {
-      if (!member.holder) continue;
-      for (const pb::ParityGroup& group : member.service->finish_holder(kEncodingId, lost_workers, {})) {
+      if (!member.accumulator) continue;
+      for (const pb::ParityGroup& group : member.service->finish_accumulator(kEncodingId, lost_workers, {})) {
         *manifest.add_parity_groups() = group;
       }
     }
@@ -165,69 +165,69 @@ class ParityHolderTest : public StorageTest {
   pb::Manifest manifest;
 };
 
-TEST_F(ParityHolderTest, ParityMatchesUnequalPartitionsInTheSmallestWindow) {
-  start_members(/*record_size=*/128, /*unit_record_count=*/256, kMinHolderRowCount);
+TEST_F(ParityAccumulatorTest, ParityMatchesUnequalPartitionsInTheSmallestWindow) {
+  start_members(/*record_size=*/128, /*unit_record_count=*/256, kMinAccumulatorRowCount);
   write_concurrently({12'000, 11'111, 3'000, 1, 0});
-  finish_holders();
+  finish_accumulators();
   expect_all_units_protected();
 }
 
-TEST_F(ParityHolderTest, SegmentsWithTheirOwnLayoutsProtectPartitionsOfAnyLength) {
+TEST_F(ParityAccumulatorTest, SegmentsWithTheirOwnLayoutsProtectPartitionsOfAnyLength) {
   start_members(/*record_size=*/128, /*unit_record_count=*/64, /*row_count=*/64, /*layout_count=*/3);
   write_concurrently({4000, 3840, 2000, 100, 9000});
-  finish_holders();
+  finish_accumulators();
   expect_all_units_protected();
 }
 
-TEST_F(ParityHolderTest, UnitsNeedNotBeAligned) {
+TEST_F(ParityAccumulatorTest, UnitsNeedNotBeAligned) {
   start_members(/*record_size=*/1001, /*unit_record_count=*/19, /*row_count=*/6);
   write_concurrently({900, 901, 902, 903, 904});
-  finish_holders();
+  finish_accumulators();
   expect_all_units_protected();
 }
 
-TEST_F(ParityHolderTest, SenderNeverDependsOnOneThatStartsAfterItHasEnded) {
+TEST_F(ParityAccumulatorTest, SenderNeverDependsOnOneThatStartsAfterItHasEnded) {
   start_members(/*record_size=*/128, /*unit_record_count=*/256, /*row_count=*/4);
   *manifest.add_partitions() = write_partition(0, 12'000);
   *manifest.add_partitions() = write_partition(1, 12'000);
-  finish_holders();
+  finish_accumulators();
   expect_all_units_protected();
 }
 
-TEST_F(ParityHolderTest, LargeWindowJoinsSendersThatRunOneAfterAnother) {
+TEST_F(ParityAccumulatorTest, LargeWindowJoinsSendersThatRunOneAfterAnother) {
   start_members(/*record_size=*/128, /*unit_record_count=*/256, /*row_count=*/64);
   for (std::size_t index = 0; index < kNodeCount; ++index) *manifest.add_partitions() = write_partition(index, 3 * 256);
-  finish_holders();
+  finish_accumulators();
   expect_all_units_protected();
   EXPECT_EQ(count_rows(), kNodeCount);
 }
 
-TEST_F(ParityHolderTest, OffloadedUnitsCountInTheDomainOfTheirDisk) {
+TEST_F(ParityAccumulatorTest, OffloadedUnitsCountInTheDomainOfTheirDisk) {
   start_members(/*record_size=*/128, /*unit_record_count=*/256, /*row_count=*/6);
   set_disk_rate(0, 0, 1e3);
   set_disk_rate(0, 1, 1e3);
   *manifest.add_partitions() = write_partition(0, 12'000, {{members[1].node->get_target(0)}});
   *manifest.add_partitions() = write_partition(1, 12'000);
-  finish_holders();
+  finish_accumulators();
   EXPECT_EQ(manifest.partitions(0).files(0).replicas(0).worker(), "w1");
   expect_all_units_protected();
 }
 
-TEST_F(ParityHolderTest, RowsAvoidASlowDisk) {
+TEST_F(ParityAccumulatorTest, RowsAvoidASlowDisk) {
   start_members(/*record_size=*/128, /*unit_record_count=*/256, /*row_count=*/64);
   // Requests of one unit are too small to change a disk's estimate.
   set_disk_rate(4, 0, 1e6);
   set_disk_rate(4, 1, 3e6);
   write_concurrently({3'000, 3'000, 3'000, 3'000});
-  const std::vector<pb::ParityGroup> groups = members[4].service->finish_holder(kEncodingId, {}, {});
+  const std::vector<pb::ParityGroup> groups = members[4].service->finish_accumulator(kEncodingId, {}, {});
   ASSERT_EQ(groups.size(), 1);
   EXPECT_EQ(groups[0].files(0).replicas(0).disk_index(), 1);
-  finish_holders();
+  finish_accumulators();
   expect_all_units_protected();
 }
 
 // The parameters are the layout count and the units of a segment.
-class ParityAlternationTest : public ParityHolderTest,
+class ParityAlternationTest : public ParityAccumulatorTest,
                               public testing::WithParamInterface<std::pair<std::uint32_t, std::uint64_t>> {};
 
 INSTANTIATE_TEST_SUITE_P(SingleLayoutOrLongSegments, ParityAlternationTest,
@@ -238,42 +238,42 @@ TEST_P(ParityAlternationTest, RowsAlternateBetweenTwoDisks) {
   // These disks are slower than any partner's, so that their rates decide.
   for (const std::size_t disk_index : {0, 1}) set_disk_rate(4, disk_index, 1e3);
   write_concurrently({3'072, 3'072, 3'072, 3'072});
-  const std::vector<pb::ParityGroup> groups = members[4].service->finish_holder(kEncodingId, {}, {});
+  const std::vector<pb::ParityGroup> groups = members[4].service->finish_accumulator(kEncodingId, {}, {});
   ASSERT_EQ(groups.size(), 2);
   EXPECT_NE(groups[0].files(0).replicas(0).disk_index(), groups[1].files(0).replicas(0).disk_index());
   EXPECT_NEAR(groups[0].columns(0).file_numbers_size(), groups[1].columns(0).file_numbers_size(), 4);
-  finish_holders();
+  finish_accumulators();
   expect_all_units_protected();
 }
 
-TEST_F(ParityHolderTest, UnitsOfAHolderThatIsGoneGoToOthers) {
+TEST_F(ParityAccumulatorTest, UnitsOfAAccumulatorThatIsGoneGoToOthers) {
   start_members(/*record_size=*/128, /*unit_record_count=*/256, /*row_count=*/6);
-  members[4].holder.reset();
+  members[4].accumulator.reset();
   write_concurrently({12'000, 12'000, 12'000, 12'000});
-  finish_holders();
+  finish_accumulators();
   expect_all_units_protected();
-  EXPECT_THROW(members[4].service->finish_holder(kEncodingId, {}, {}), UnavailableError);
+  EXPECT_THROW(members[4].service->finish_accumulator(kEncodingId, {}, {}), UnavailableError);
 }
 
-TEST_F(ParityHolderTest, FinishLeavesOutLostWorkersAndCanBeRepeated) {
+TEST_F(ParityAccumulatorTest, FinishLeavesOutLostWorkersAndCanBeRepeated) {
   start_members(/*record_size=*/128, /*unit_record_count=*/256, /*row_count=*/6);
   write_concurrently({3'000, 3'000, 3'000, 3'000});
-  members[4].holder.reset();
-  finish_holders({"w4"});
+  members[4].accumulator.reset();
+  finish_accumulators({"w4"});
   const std::string first_result = manifest.SerializeAsString();
-  // A holder has two groups if the measured rates of its disks differ.
-  std::set<std::string> holders_without_partner;
+  // An accumulator has two groups if the measured rates of its disks differ.
+  std::set<std::string> accumulators_without_partner;
   for (const pb::ParityGroup& group : manifest.parity_groups()) {
-    if (group.files(1).replicas().empty()) holders_without_partner.insert(group.files(0).replicas(0).worker());
+    if (group.files(1).replicas().empty()) accumulators_without_partner.insert(group.files(0).replicas(0).worker());
     for (const pb::Replica& replica : group.files(1).replicas()) EXPECT_NE(replica.worker(), "w4");
   }
-  EXPECT_EQ(holders_without_partner.size(), 1);
+  EXPECT_EQ(accumulators_without_partner.size(), 1);
   manifest.clear_parity_groups();
-  finish_holders();
+  finish_accumulators();
   EXPECT_EQ(manifest.SerializeAsString(), first_result);
 }
 
-TEST_F(ParityHolderTest, UnitThatChangesAfterTheMergeHasChecksummedItEntersNoRow) {
+TEST_F(ParityAccumulatorTest, UnitThatChangesAfterTheMergeHasChecksummedItEntersNoRow) {
   start_members(/*record_size=*/128, /*unit_record_count=*/256, /*row_count=*/64);
   const auto submit_intact_stripe = std::exchange(submit_stripe, [](StripedPartitionWriter& writer, Buffer stripe) {
     const std::array<std::optional<std::uint32_t>, 1> block_crcs{compute_crc32(stripe.get_bytes().first(kCellSize))};
@@ -284,7 +284,7 @@ TEST_F(ParityHolderTest, UnitThatChangesAfterTheMergeHasChecksummedItEntersNoRow
   const std::uint64_t damaged_file_id = write_partition(0, 256).files(0).id();
   submit_stripe = submit_intact_stripe;
   write_concurrently({0, 3'000, 3'000, 3'000});
-  finish_holders();
+  finish_accumulators();
   for (const pb::ParityGroup& group : manifest.parity_groups()) {
     for (const pb::ParityColumn& column : group.columns()) {
       ASSERT_THAT(column.file_ids(), testing::Not(testing::Contains(damaged_file_id)));
@@ -293,13 +293,13 @@ TEST_F(ParityHolderTest, UnitThatChangesAfterTheMergeHasChecksummedItEntersNoRow
   expect_all_units_protected();
 }
 
-TEST_F(ParityHolderTest, FileOnAFailedDiskBecomesAnErasureThatParityRebuilds) {
+TEST_F(ParityAccumulatorTest, FileOnAFailedDiskBecomesAnErasureThatParityRebuilds) {
   start_members(/*record_size=*/128, /*unit_record_count=*/256, /*row_count=*/6);
   const io::Disk& disk = members[0].node->disks.get_disk(0);
   io::write_disk_emulation(disk.get_directory() / "emulation.toml", {.fault = io::DiskFault::kIoError});
   expects_readable_files = false;
   const pb::Partition& partition = *manifest.add_partitions() = write_partition(0, 12'000);
-  finish_holders();
+  finish_accumulators();
   ASSERT_THAT(partition.files(), testing::Contains(testing::Property(&pb::DataFile::replicas_size, 0)));
   manifest.mutable_header()->set_dataset_id(kDatasetId);
   manifest.mutable_header()->set_record_size(plan.record_size());
@@ -310,10 +310,10 @@ TEST_F(ParityHolderTest, FileOnAFailedDiskBecomesAnErasureThatParityRebuilds) {
             make_records(128, 12'000, /*seed=*/0));
 }
 
-TEST_F(ParityHolderTest, UnfinishedHolderLeavesNoFile) {
-  start_members(/*record_size=*/128, /*unit_record_count=*/256, kMinHolderRowCount);
+TEST_F(ParityAccumulatorTest, UnfinishedAccumulatorLeavesNoFile) {
+  start_members(/*record_size=*/128, /*unit_record_count=*/256, kMinAccumulatorRowCount);
   write_concurrently({12'000, 12'000, 12'000, 12'000});
-  for (Member& member : members) member.holder.reset();
+  for (Member& member : members) member.accumulator.reset();
   EXPECT_THAT(members[4].node->list_file_ids(), testing::IsEmpty());
 }
 
