@@ -3,11 +3,13 @@
 cmake_minimum_required(VERSION 3.25)
 
 set(directories
-  util io record
+  util util/concurrency io io/disk record
   sort/partition sort/runs sort/merge sort/file
-  net/security net/transport net/rpc exchange storage storage/parity storage/partition plan catalog
+  net/security net/transport net/rpc exchange
+  storage/files storage storage/parity storage/partition plan/ranges plan/load plan catalog
   worker worker/round worker/tasks worker/daemon
-  coordinator/core coordinator/jobs coordinator/sort coordinator/leader coordinator/server
+  coordinator/store coordinator/health coordinator/core coordinator/tasks coordinator/protection coordinator/jobs
+  coordinator/sort coordinator/sort/forecast coordinator/sort/control coordinator/leader coordinator/server
   client client/mount cli cli/local_cluster cli/commands)
 
 # The C functions that take a path or need a file. Sockets and event descriptors may use read() and write().

@@ -12,7 +12,7 @@ parser_sources=(
   src/record/{foreign_formats,input_validation,key_encoding,key_values,partial_record,text_lines}.cpp
   src/net/security/tls_record.cpp
   src/net/transport/{address,byte_stream,frame,frame_reader,handshake}.cpp
-  src/storage/{block_checksums,manifest_layout}.cpp
+  src/storage/files/{block_checksums,manifest_layout}.cpp
   src/cli/argument_parsers.cpp
 )
 

@@ -7,15 +7,15 @@
 #include <random>
 
 #include "catalog/catalog_backup.h"
-#include "coordinator/core/catalog.h"
 #include "coordinator/core/dataset.h"
-#include "coordinator/core/protection.h"
-#include "coordinator/core/stored_manifest.h"
+#include "coordinator/health/protection.h"
+#include "coordinator/store/catalog.h"
+#include "coordinator/store/stored_manifest.h"
 #include "plan/parity_settings.h"
 #include "storage/parity/topology.h"
 #include "util/clock.h"
-#include "util/mutex.h"
-#include "util/parallel.h"
+#include "util/concurrency/mutex.h"
+#include "util/concurrency/parallel.h"
 
 namespace pipesort::coordinator {
 namespace {

@@ -13,13 +13,13 @@
 #include <random>
 
 #include "exchange/exchange.h"
-#include "util/buffer_pool.h"
 #include "util/clock.h"
+#include "util/concurrency/buffer_pool.h"
+#include "util/concurrency/thread_group.h"
 #include "util/error.h"
 #include "util/file_descriptor.h"
 #include "util/logging.h"
 #include "util/random_id.h"
-#include "util/thread_group.h"
 
 namespace pipesort::exchange {
 namespace {

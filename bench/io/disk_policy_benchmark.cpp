@@ -6,12 +6,12 @@
 #include <cstring>
 #include <optional>
 
-#include "io/disk_emulation.h"
-#include "io/disk_set.h"
-#include "util/memory_arena.h"
+#include "io/disk/disk_emulation.h"
+#include "io/disk/disk_set.h"
+#include "util/concurrency/memory_arena.h"
+#include "util/concurrency/thread_group.h"
 #include "util/numeric.h"
 #include "util/random_id.h"
-#include "util/thread_group.h"
 
 namespace pipesort::io {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "io/disk_set.h"
-#include "util/memory_arena.h"
+#include "io/disk/disk_set.h"
+#include "util/concurrency/memory_arena.h"
 #include "util/numeric.h"
 
 namespace pipesort::io {

@@ -3,11 +3,11 @@
 // range.
 #include <benchmark/benchmark.h>
 
-#include "plan/splitters.h"
+#include "plan/ranges/splitters.h"
 #include "record/generator.h"
 #include "sort/partition/partitioner.h"
 #include "sort/partition/sample.h"
-#include "util/memory_arena.h"
+#include "util/concurrency/memory_arena.h"
 #include "util/random_id.h"
 
 namespace pipesort::plan {

@@ -6,9 +6,9 @@
 #include <deque>
 
 #include "generated_input.h"
-#include "io/disk_set.h"
+#include "io/disk/disk_set.h"
 #include "sort/merge/run_store.h"
-#include "util/buffer_pool.h"
+#include "util/concurrency/buffer_pool.h"
 #include "util/random_id.h"
 
 namespace pipesort::sort {

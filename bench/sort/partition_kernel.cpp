@@ -6,7 +6,7 @@
 
 #include "record/generator.h"
 #include "sort/partition/partitioner.h"
-#include "util/buffer_pool.h"
+#include "util/concurrency/buffer_pool.h"
 
 namespace pipesort::sort {
 namespace {

@@ -4,10 +4,10 @@
 #include <CLI/CLI.hpp>
 
 #include "generated_input.h"
-#include "io/disk_emulation.h"
-#include "io/disk_set.h"
+#include "io/disk/disk_emulation.h"
+#include "io/disk/disk_set.h"
 #include "sort/merge/run_store.h"
-#include "util/buffer_pool.h"
+#include "util/concurrency/buffer_pool.h"
 #include "util/random_id.h"
 
 namespace pipesort::sort {

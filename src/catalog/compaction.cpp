@@ -1,9 +1,9 @@
 #include "catalog/compaction.h"
 
 #include "catalog/etcd_client.h"
+#include "util/concurrency/wait.h"
 #include "util/error.h"
 #include "util/logging.h"
-#include "util/wait.h"
 
 namespace pipesort::catalog {
 

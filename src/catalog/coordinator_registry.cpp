@@ -1,8 +1,8 @@
 #include "catalog/coordinator_registry.h"
 
+#include "util/concurrency/wait.h"
 #include "util/error.h"
 #include "util/logging.h"
-#include "util/wait.h"
 
 namespace pipesort::catalog {
 namespace {

@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "catalog/etcd_client.h"
+#include "util/concurrency/wait.h"
 #include "util/logging.h"
-#include "util/wait.h"
 
 namespace pipesort::catalog {
 

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "catalog/etcd_client.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::catalog {
 

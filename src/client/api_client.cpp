@@ -1,10 +1,10 @@
 #include "client/api_client.h"
 
 #include "client/leader_connection.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
+#include "util/concurrency/wait.h"
 #include "util/json.h"
 #include "util/random_id.h"
-#include "util/wait.h"
 
 namespace pipesort::client {
 namespace {

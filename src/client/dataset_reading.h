@@ -8,9 +8,9 @@
 #include "proto/access.pb.h"
 #include "proto/api.pb.h"
 #include "record/tally.h"
-#include "storage/storage_context.h"
+#include "storage/files/storage_context.h"
 #include "util/clock.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 // What downloads and mounts share.
 namespace pipesort::client {

@@ -13,12 +13,12 @@
 #include "client/reorder_buffer.h"
 #include "client/transfer.h"
 #include "io/file.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 #include "storage/parity/sources.h"
 #include "storage/partition/partition_reader.h"
 #include "storage/piece_read.h"
-#include "util/mutex.h"
-#include "util/parallel.h"
+#include "util/concurrency/mutex.h"
+#include "util/concurrency/parallel.h"
 
 namespace pipesort::client {
 namespace {

@@ -4,8 +4,8 @@
 #include <string>
 
 #include "util/buffer.h"
+#include "util/concurrency/mutex.h"
 #include "util/file_descriptor.h"
-#include "util/mutex.h"
 
 namespace pipesort::client {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "record/key_values.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 #include "util/error.h"
 #include "util/hex.h"
 

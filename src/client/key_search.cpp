@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 #include "storage/partition/key_index.h"
 #include "storage/partition/partition_reader.h"
 #include "util/logging.h"

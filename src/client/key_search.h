@@ -6,7 +6,7 @@
 #include <stop_token>
 
 #include "client/key_range.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::client {
 

@@ -4,10 +4,10 @@
 
 #include "net/transport/host_resolver.h"
 #include "proto/common.pb.h"
+#include "util/concurrency/wait.h"
 #include "util/error.h"
 #include "util/json.h"
 #include "util/units.h"
-#include "util/wait.h"
 
 namespace pipesort::client {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "client/client_config.h"
 #include "net/security/credentials.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace httplib {
 class ClientImpl;

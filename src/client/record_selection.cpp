@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "util/concurrency/parallel.h"
 #include "util/error.h"
-#include "util/parallel.h"
 
 namespace pipesort::client {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "util/wait.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::client {
 

@@ -5,8 +5,8 @@
 #include <map>
 #include <stop_token>
 
-#include "util/memory_arena.h"
-#include "util/mutex.h"
+#include "util/concurrency/memory_arena.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::client {
 

@@ -1,7 +1,7 @@
 #include "client/transfer.h"
 
-#include "util/thread_group.h"
-#include "util/wait.h"
+#include "util/concurrency/thread_group.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::client {
 

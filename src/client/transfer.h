@@ -5,9 +5,9 @@
 #include <stop_token>
 
 #include "record/tally.h"
+#include "storage/files/storage_context.h"
 #include "storage/peer_client.h"
-#include "storage/storage_context.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::client {
 

@@ -14,7 +14,7 @@
 #include "exchange/page_batcher.h"
 #include "exchange/relay_topology.h"
 #include "net/transport/transport.h"
-#include "util/memory_arena.h"
+#include "util/concurrency/memory_arena.h"
 #include "util/numeric.h"
 
 namespace pipesort::net {

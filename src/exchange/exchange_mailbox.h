@@ -5,8 +5,8 @@
 
 #include "exchange/exchange_page.h"
 #include "exchange/exchange_status.h"
-#include "util/mutex.h"
-#include "util/wait.h"
+#include "util/concurrency/mutex.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::exchange {
 

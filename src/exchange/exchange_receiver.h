@@ -3,8 +3,8 @@
 #include "exchange/exchange.h"
 #include "exchange/grant_scheduler.h"
 #include "proto/net.pb.h"
-#include "util/buffer_pool.h"
 #include "util/clock.h"
+#include "util/concurrency/buffer_pool.h"
 
 namespace pipesort::exchange {
 

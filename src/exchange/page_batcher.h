@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "exchange/exchange_page.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::exchange {
 

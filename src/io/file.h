@@ -8,7 +8,7 @@
 #include "io/file_system.h"
 #include "io/io_error.h"
 #include "util/buffer.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::io {
 

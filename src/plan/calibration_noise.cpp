@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "io/disk_limits.h"
+#include "io/disk/disk_limits.h"
 #include "plan/node_model.h"
 #include "util/slowness.h"
 

@@ -5,17 +5,17 @@
 #include <limits>
 #include <map>
 
-#include "io/rate_estimator.h"
+#include "io/disk/rate_estimator.h"
 #include "plan/calibration_noise.h"
 #include "plan/exchange_route.h"
 #include "plan/parity_settings.h"
-#include "plan/presorted_input.h"
+#include "plan/ranges/presorted_input.h"
+#include "plan/ranges/splitters.h"
 #include "plan/rebuild_load.h"
 #include "plan/reread_plan.h"
-#include "plan/splitters.h"
 #include "record/sort_key.h"
 #include "sort/runs/compression_policy.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 #include "util/error.h"
 
 namespace pipesort::plan {

@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "plan/cost_model.h"
+#include "plan/load/read_balance.h"
 #include "plan/pipeline_settings.h"
-#include "plan/read_balance.h"
 #include "plan/time_model.h"
 
 namespace pipesort::plan {

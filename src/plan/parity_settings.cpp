@@ -6,7 +6,7 @@
 
 #include "net/rpc/rpc_client.h"
 #include "plan/pipeline_settings.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 #include "storage/parity/accumulator.h"
 #include "storage/parity/codec.h"
 #include "storage/parity/topology.h"

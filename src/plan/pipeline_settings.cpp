@@ -5,12 +5,12 @@
 #include <numeric>
 #include <utility>
 
-#include "io/request_queue.h"
+#include "io/disk/request_queue.h"
 #include "plan/memory_reserve.h"
 #include "plan/parity_settings.h"
 #include "sort/merge/run_store.h"
 #include "sort/runs/block.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 #include "storage/parity/accumulator.h"
 #include "storage/parity/piece_rebuild.h"
 #include "storage/partition/striped_partition_writer.h"

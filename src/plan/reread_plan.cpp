@@ -4,9 +4,9 @@
 #include <cmath>
 #include <numeric>
 
-#include "plan/presorted_input.h"
-#include "plan/range_cuts.h"
-#include "plan/splitters.h"
+#include "plan/ranges/presorted_input.h"
+#include "plan/ranges/range_cuts.h"
+#include "plan/ranges/splitters.h"
 #include "util/numeric.h"
 
 namespace pipesort::plan {

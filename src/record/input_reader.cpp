@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "io/pipe.h"
-#include "util/wait.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::record {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "storage/block_checksums.h"
-#include "storage/buffers.h"
+#include "storage/files/block_checksums.h"
+#include "storage/files/buffers.h"
 #include "storage/replica_set.h"
 #include "util/numeric.h"
 

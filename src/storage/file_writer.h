@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "proto/storage.pb.h"
-#include "storage/storage_context.h"
+#include "storage/files/storage_context.h"
 #include "util/crc32.h"
 
 namespace pipesort::storage {

@@ -1,10 +1,10 @@
 #include <atomic>
 
-#include "storage/block_checksums.h"
-#include "storage/file_store.h"
+#include "storage/files/block_checksums.h"
+#include "storage/files/file_store.h"
 #include "storage/replica_writer.h"
 #include "storage/work_class_message.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 #include "util/numeric.h"
 #include "util/random_id.h"
 

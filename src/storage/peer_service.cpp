@@ -7,8 +7,8 @@
 
 #include "record/input_validation.h"
 #include "record/sort_key.h"
-#include "storage/block_checksums.h"
-#include "storage/buffers.h"
+#include "storage/files/block_checksums.h"
+#include "storage/files/buffers.h"
 #include "storage/peer_protocol.h"
 #include "storage/read_permissions.h"
 #include "storage/reader_cache.h"
@@ -17,7 +17,7 @@
 #include "storage/slow_disk_gate.h"
 #include "storage/transfer_memory.h"
 #include "storage/work_class_message.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 #include "util/random_id.h"
 
 namespace pipesort::storage {

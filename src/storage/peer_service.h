@@ -5,7 +5,7 @@
 
 #include "net/rpc/rpc_server.h"
 #include "proto/access.pb.h"
-#include "storage/file_store.h"
+#include "storage/files/file_store.h"
 
 namespace pipesort::storage {
 

@@ -6,7 +6,7 @@
 #include "storage/peer_client.h"
 #include "storage/peer_protocol.h"
 #include "storage/work_class_message.h"
-#include "util/wait.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::storage {
 

@@ -4,7 +4,7 @@
 
 #include "net/security/audit_record.h"
 #include "storage/replica_signature.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::storage {
 

@@ -5,7 +5,7 @@
 
 #include "proto/storage.pb.h"
 #include "storage/replica_reader.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::storage {
 

@@ -1,6 +1,6 @@
 #include <atomic>
 
-#include "storage/buffers.h"
+#include "storage/files/buffers.h"
 #include "storage/peer_client.h"
 #include "storage/peer_protocol.h"
 #include "storage/replica_writer.h"

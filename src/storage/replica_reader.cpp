@@ -4,10 +4,10 @@
 #include <optional>
 
 #include "record/input_validation.h"
-#include "storage/block_checksums.h"
-#include "storage/buffers.h"
-#include "storage/file_store.h"
-#include "util/mutex.h"
+#include "storage/files/block_checksums.h"
+#include "storage/files/buffers.h"
+#include "storage/files/file_store.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::storage {
 namespace {

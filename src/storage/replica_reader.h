@@ -4,8 +4,8 @@
 #include <memory>
 #include <stop_token>
 
-#include "storage/manifest_layout.h"
-#include "storage/storage_context.h"
+#include "storage/files/manifest_layout.h"
+#include "storage/files/storage_context.h"
 
 namespace pipesort::storage {
 

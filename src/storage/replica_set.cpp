@@ -5,9 +5,9 @@
 #include <optional>
 
 #include "storage/work_class_message.h"
+#include "util/concurrency/wait.h"
 #include "util/logging.h"
 #include "util/random_id.h"
-#include "util/wait.h"
 
 namespace pipesort::storage {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "storage/replica_writer.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::storage {
 

@@ -1,7 +1,7 @@
 #include "storage/replica_signature.h"
 
 #include "net/transport/message.h"
-#include "storage/stored_files.h"
+#include "storage/files/stored_files.h"
 #include "util/numeric.h"
 #include "util/random_id.h"
 

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "proto/storage.pb.h"
-#include "storage/storage_context.h"
+#include "storage/files/storage_context.h"
 
 namespace pipesort::storage {
 

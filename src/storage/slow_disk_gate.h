@@ -3,7 +3,7 @@
 #include <deque>
 #include <functional>
 
-#include "io/disk_set.h"
+#include "io/disk/disk_set.h"
 
 namespace pipesort::storage {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/buffers.h"
+#include "storage/files/buffers.h"
 #include "storage/peer_protocol.h"
 
 namespace pipesort::storage {

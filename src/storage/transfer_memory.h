@@ -4,8 +4,8 @@
 #include <functional>
 #include <memory>
 
-#include "util/memory_arena.h"
-#include "util/mutex.h"
+#include "util/concurrency/memory_arena.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::storage {
 

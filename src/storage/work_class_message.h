@@ -1,7 +1,7 @@
 #pragma once
 
 #include "proto/storage.pb.h"
-#include "util/work_class.h"
+#include "util/concurrency/work_class.h"
 
 namespace pipesort::storage {
 

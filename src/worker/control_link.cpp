@@ -4,9 +4,9 @@
 
 #include "net/transport/delay_monitor.h"
 #include "net/transport/message.h"
+#include "util/concurrency/wait.h"
 #include "util/logging.h"
 #include "util/overload.h"
-#include "util/wait.h"
 
 namespace pipesort::worker {
 namespace {

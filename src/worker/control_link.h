@@ -10,7 +10,7 @@
 #include "net/rpc/channel.h"
 #include "proto/control.pb.h"
 #include "util/clock.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 #include "worker/leader_store.h"
 
 namespace pipesort::worker {

@@ -2,10 +2,10 @@
 
 #include <sys/file.h>
 
-#include "io/disk_marker.h"
+#include "io/disk/disk_marker.h"
 #include "io/paths.h"
+#include "util/concurrency/wait.h"
 #include "util/logging.h"
-#include "util/wait.h"
 
 namespace pipesort::worker {
 namespace {

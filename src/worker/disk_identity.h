@@ -5,9 +5,9 @@
 #include <set>
 #include <vector>
 
-#include "io/disk_set.h"
+#include "io/disk/disk_set.h"
+#include "util/concurrency/mutex.h"
 #include "util/file_descriptor.h"
-#include "util/mutex.h"
 
 namespace pipesort::worker {
 

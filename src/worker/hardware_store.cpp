@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "io/calibration.h"
+#include "io/disk/calibration.h"
 #include "io/paths.h"
 #include "io/small_file.h"
 #include "proto/storage.pb.h"

@@ -2,9 +2,9 @@
 
 #include <stop_token>
 
-#include "io/disk_set.h"
-#include "util/memory_arena.h"
-#include "util/mutex.h"
+#include "io/disk/disk_set.h"
+#include "util/concurrency/memory_arena.h"
+#include "util/concurrency/mutex.h"
 #include "worker/worker_config.h"
 
 namespace pipesort::worker {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "plan/task_memory.h"
-#include "util/memory_arena.h"
+#include "util/concurrency/memory_arena.h"
 #include "worker/task.h"
 
 namespace pipesort::worker {

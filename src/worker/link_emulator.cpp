@@ -2,8 +2,8 @@
 
 #include "io/config_file.h"
 #include "io/small_file.h"
+#include "util/concurrency/wait.h"
 #include "util/logging.h"
-#include "util/wait.h"
 
 namespace pipesort::worker {
 namespace {

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "util/thread_group.h"
+#include "util/concurrency/thread_group.h"
 
 namespace pipesort::worker {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/disk_set.h"
+#include "io/disk/disk_set.h"
 #include "net/transport/transport.h"
 
 namespace pipesort::worker {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "util/memory_arena.h"
-#include "util/mutex.h"
+#include "util/concurrency/memory_arena.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::worker {
 

@@ -5,7 +5,7 @@
 
 #include "net/rpc/rpc_server.h"
 #include "proto/sort_round.pb.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::worker {
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "proto/control.pb.h"
-#include "storage/storage_context.h"
+#include "storage/files/storage_context.h"
 
 namespace pipesort::io {
 class DiskSet;

@@ -9,11 +9,11 @@
 
 #include "plan/memory_reserve.h"
 #include "record/key_values.h"
+#include "util/concurrency/mutex.h"
+#include "util/concurrency/work_class.h"
 #include "util/logging.h"
-#include "util/mutex.h"
 #include "util/random_id.h"
 #include "util/utf8.h"
-#include "util/work_class.h"
 #include "worker/heap_allowance.h"
 #include "worker/node_usage.h"
 #include "worker/reserve_resources.h"

@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "io/config_file.h"
-#include "io/disk_limits.h"
+#include "io/disk/disk_limits.h"
 #include "io/file_system.h"
 #include "net/transport/address_config.h"
 #include "plan/pipeline_settings.h"
-#include "storage/file_store.h"
+#include "storage/files/file_store.h"
 #include "util/cpu_count.h"
 #include "util/name.h"
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "io/disk.h"
+#include "io/disk/disk.h"
 #include "net/transport/address.h"
 
 namespace pipesort::worker {

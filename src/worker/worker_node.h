@@ -5,7 +5,7 @@
 #include "storage/parity/service.h"
 #include "storage/peer_client.h"
 #include "storage/peer_service.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 #include "worker/control_link.h"
 #include "worker/disk_identity.h"
 #include "worker/hardware_store.h"

@@ -6,7 +6,7 @@
 
 #include "fuzz_target.h"
 #include "net/transport/frame_reader.h"
-#include "util/memory_arena.h"
+#include "util/concurrency/memory_arena.h"
 #include "util/numeric.h"
 
 namespace pipesort::fuzz {

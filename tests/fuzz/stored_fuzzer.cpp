@@ -1,7 +1,7 @@
 // Checksum files, and the layout of a partition in a manifest.
 #include "fuzz_target.h"
-#include "storage/block_checksums.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/block_checksums.h"
+#include "storage/files/manifest_layout.h"
 
 namespace pipesort::fuzz {
 

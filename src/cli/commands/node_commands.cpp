@@ -3,7 +3,7 @@
 #include "cli/commands/commands.h"
 #include "cli/job_runner.h"
 #include "cli/text_output.h"
-#include "util/wait.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::cli {
 namespace {

@@ -4,15 +4,15 @@
 #include "cli/argument_parsers.h"
 #include "cli/commands/commands.h"
 #include "cli/text_output.h"
-#include "io/disk_limits.h"
+#include "io/disk/disk_limits.h"
 #include "plan/cost_model.h"
 #include "plan/parity_settings.h"
 #include "plan/profiles.h"
 #include "plan/rack_layout.h"
 #include "record/sort_key.h"
+#include "util/concurrency/wait.h"
 #include "util/error.h"
 #include "util/units.h"
-#include "util/wait.h"
 
 namespace pipesort::cli {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "io/disk_emulation.h"
+#include "io/disk/disk_emulation.h"
 #include "io/paths.h"
 #include "io/small_file.h"
 #include "net/security/credentials.h"

@@ -8,10 +8,10 @@
 #include "client/api_client.h"
 #include "io/paths.h"
 #include "io/small_file.h"
+#include "util/concurrency/wait.h"
 #include "util/cpu_count.h"
 #include "util/error.h"
 #include "util/units.h"
-#include "util/wait.h"
 
 namespace pipesort::cli {
 namespace {

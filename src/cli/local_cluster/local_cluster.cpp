@@ -6,12 +6,12 @@
 
 #include "cli/local_cluster/cluster_files.h"
 #include "cli/local_cluster/loopback_ports.h"
-#include "io/disk_emulation.h"
+#include "io/disk/disk_emulation.h"
 #include "io/paths.h"
 #include "net/security/credentials.h"
+#include "util/concurrency/thread_group.h"
 #include "util/error.h"
 #include "util/file_descriptor.h"
-#include "util/thread_group.h"
 #include "worker/link_emulator.h"
 
 namespace pipesort::cli {

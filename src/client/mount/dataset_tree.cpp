@@ -4,7 +4,7 @@
 
 #include "client/api_client.h"
 #include "net/transport/address.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 #include "util/hex.h"
 #include "util/json.h"
 #include "util/random_id.h"

@@ -12,10 +12,10 @@
 #include "client/mount/dataset_tree.h"
 #include "client/mount/mount_point.h"
 #include "client/mount/pending_requests.h"
+#include "util/concurrency/thread_group.h"
+#include "util/concurrency/wait.h"
 #include "util/file_descriptor.h"
 #include "util/logging.h"
-#include "util/thread_group.h"
-#include "util/wait.h"
 
 namespace pipesort::client {
 namespace {

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <map>
 
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::client {
 

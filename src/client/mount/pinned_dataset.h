@@ -5,7 +5,7 @@
 
 #include "client/dataset_reading.h"
 #include "storage/partition/partition_reader.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::client {
 

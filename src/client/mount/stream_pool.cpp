@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "storage/manifest_layout.h"
-#include "util/wait.h"
+#include "storage/files/manifest_layout.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::client {
 namespace {

@@ -3,11 +3,11 @@
 #include "coordinator/core/client_table.h"
 #include "coordinator/core/dataset_registry.h"
 #include "coordinator/core/export_ledger.h"
-#include "coordinator/core/job_history.h"
 #include "coordinator/core/network_monitor.h"
 #include "coordinator/core/space_ledger.h"
 #include "coordinator/core/task_dispatcher.h"
-#include "coordinator/core/utilization.h"
+#include "coordinator/health/utilization.h"
+#include "coordinator/store/job_history.h"
 
 namespace pipesort::coordinator {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "record/tally.h"
-#include "storage/stored_files.h"
+#include "storage/files/stored_files.h"
 
 namespace pipesort::coordinator {
 namespace {

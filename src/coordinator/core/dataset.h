@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/core/dataset_condition.h"
 #include "coordinator/core/job.h"
 #include "coordinator/core/membership.h"
+#include "coordinator/health/dataset_condition.h"
 #include "storage/parity/index.h"
 
 namespace pipesort::coordinator {

@@ -2,9 +2,9 @@
 
 #include <utility>
 
-#include "coordinator/core/stored_manifest.h"
-#include "storage/stored_files.h"
-#include "util/parallel.h"
+#include "coordinator/store/stored_manifest.h"
+#include "storage/files/stored_files.h"
+#include "util/concurrency/parallel.h"
 #include "util/random_id.h"
 
 namespace pipesort::coordinator {

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/core/cluster_view.h"
-#include "coordinator/core/environment.h"
 #include "coordinator/core/space_ledger.h"
+#include "coordinator/health/cluster_view.h"
+#include "coordinator/store/environment.h"
 #include "util/error.h"
 
 namespace pipesort::coordinator {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/core/slow_parts.h"
-#include "io/disk_limits.h"
+#include "coordinator/health/slow_parts.h"
+#include "io/disk/disk_limits.h"
 #include "util/name.h"
 #include "util/overload.h"
 #include "util/random_id.h"

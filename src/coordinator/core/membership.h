@@ -7,8 +7,8 @@
 #include <unordered_map>
 #include <vector>
 
-#include "coordinator/core/cluster_view.h"
-#include "coordinator/core/term_state.h"
+#include "coordinator/health/cluster_view.h"
+#include "coordinator/store/term_state.h"
 
 namespace pipesort::coordinator {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "coordinator/core/network_measurement.h"
 #include "coordinator/core/task_dispatcher.h"
+#include "coordinator/health/network_measurement.h"
 
 namespace pipesort::coordinator {
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "coordinator/core/cluster_view.h"
+#include "coordinator/health/cluster_view.h"
 
 namespace pipesort::coordinator {
 

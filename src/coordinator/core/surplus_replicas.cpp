@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/stored_files.h"
+#include "storage/files/stored_files.h"
 
 namespace pipesort::coordinator {
 namespace {

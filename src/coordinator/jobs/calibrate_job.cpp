@@ -1,8 +1,8 @@
-#include "coordinator/core/network_measurement.h"
+#include "coordinator/health/network_measurement.h"
 #include "coordinator/jobs/create_job.h"
-#include "coordinator/jobs/job_support.h"
-#include "coordinator/jobs/task_group.h"
-#include "coordinator/jobs/worker_selection.h"
+#include "coordinator/tasks/job_support.h"
+#include "coordinator/tasks/task_group.h"
+#include "coordinator/tasks/worker_selection.h"
 
 namespace pipesort::coordinator {
 namespace {

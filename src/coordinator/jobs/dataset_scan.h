@@ -3,8 +3,8 @@
 #include <functional>
 #include <vector>
 
-#include "coordinator/jobs/retry_budget.h"
 #include "coordinator/jobs/sections.h"
+#include "coordinator/tasks/retry_budget.h"
 #include "record/sort_key.h"
 #include "record/tally.h"
 

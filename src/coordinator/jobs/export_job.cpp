@@ -1,9 +1,9 @@
 #include "coordinator/jobs/export_job.h"
 
 #include "coordinator/jobs/export_steps.h"
-#include "coordinator/jobs/retry_budget.h"
 #include "coordinator/jobs/sections.h"
-#include "coordinator/jobs/worker_selection.h"
+#include "coordinator/tasks/retry_budget.h"
+#include "coordinator/tasks/worker_selection.h"
 #include "record/tally.h"
 
 namespace pipesort::coordinator {

@@ -3,8 +3,8 @@
 #include <filesystem>
 
 #include "coordinator/core/imported_file_set.h"
-#include "storage/export_file_name.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/export_file_name.h"
+#include "storage/files/manifest_layout.h"
 
 namespace pipesort::coordinator {
 namespace {

@@ -3,7 +3,7 @@
 #include <set>
 #include <string>
 
-#include "coordinator/jobs/task_group.h"
+#include "coordinator/tasks/task_group.h"
 
 // What the jobs export and unexport share.
 namespace pipesort::coordinator {

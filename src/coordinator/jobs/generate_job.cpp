@@ -1,12 +1,12 @@
 #include <unordered_map>
 
 #include "coordinator/jobs/create_job.h"
-#include "coordinator/jobs/encoding_tasks.h"
-#include "coordinator/jobs/file_replicas.h"
-#include "coordinator/jobs/needed_workers.h"
-#include "coordinator/jobs/pre_commit.h"
-#include "coordinator/jobs/retry_budget.h"
-#include "coordinator/jobs/worker_selection.h"
+#include "coordinator/protection/encoding_tasks.h"
+#include "coordinator/protection/pre_commit.h"
+#include "coordinator/tasks/file_replicas.h"
+#include "coordinator/tasks/needed_workers.h"
+#include "coordinator/tasks/retry_budget.h"
+#include "coordinator/tasks/worker_selection.h"
 #include "plan/parity_settings.h"
 #include "record/generator.h"
 #include "record/tally.h"

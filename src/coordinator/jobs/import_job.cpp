@@ -2,13 +2,13 @@
 #include <utility>
 
 #include "coordinator/jobs/create_job.h"
-#include "coordinator/jobs/encoding_tasks.h"
 #include "coordinator/jobs/import_layout.h"
 #include "coordinator/jobs/import_listing.h"
 #include "coordinator/jobs/ingest.h"
 #include "coordinator/jobs/mirror_comparison.h"
-#include "coordinator/jobs/pre_commit.h"
-#include "coordinator/jobs/worker_selection.h"
+#include "coordinator/protection/encoding_tasks.h"
+#include "coordinator/protection/pre_commit.h"
+#include "coordinator/tasks/worker_selection.h"
 #include "record/sort_key.h"
 #include "storage/input_selection.h"
 #include "util/request_lists.h"

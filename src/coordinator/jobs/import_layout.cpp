@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "coordinator/jobs/job_support.h"
-#include "coordinator/jobs/worker_selection.h"
+#include "coordinator/tasks/job_support.h"
+#include "coordinator/tasks/worker_selection.h"
 #include "record/tally.h"
 
 namespace pipesort::coordinator {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/core/cluster_view.h"
+#include "coordinator/health/cluster_view.h"
 #include "proto/api.pb.h"
 #include "proto/dataset_tasks.pb.h"
 #include "util/natural_order.h"

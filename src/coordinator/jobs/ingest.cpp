@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <numeric>
 
-#include "coordinator/jobs/file_replicas.h"
 #include "coordinator/jobs/import_layout.h"
-#include "coordinator/jobs/worker_selection.h"
+#include "coordinator/tasks/file_replicas.h"
+#include "coordinator/tasks/worker_selection.h"
 
 namespace pipesort::coordinator {
 namespace {

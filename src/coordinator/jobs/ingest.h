@@ -1,7 +1,7 @@
 #pragma once
 
 #include "coordinator/jobs/ingest_layout.h"
-#include "coordinator/jobs/pre_commit.h"
+#include "coordinator/protection/pre_commit.h"
 #include "record/tally.h"
 
 namespace pipesort::coordinator {

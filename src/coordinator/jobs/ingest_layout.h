@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "coordinator/jobs/import_sources.h"
-#include "coordinator/jobs/placement.h"
+#include "coordinator/tasks/placement.h"
 
 // Plans how `import --parity` divides users' files into managed files. See journal/import-with-parity.md.
 namespace pipesort::coordinator {

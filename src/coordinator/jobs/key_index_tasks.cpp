@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "coordinator/jobs/file_replicas.h"
-#include "coordinator/jobs/worker_selection.h"
-#include "storage/stored_files.h"
+#include "coordinator/tasks/file_replicas.h"
+#include "coordinator/tasks/worker_selection.h"
+#include "storage/files/stored_files.h"
 
 namespace pipesort::coordinator {
 

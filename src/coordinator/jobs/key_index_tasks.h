@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/jobs/task_group.h"
+#include "coordinator/tasks/task_group.h"
 
 // The repair of key indexes, which are written again from their records.
 namespace pipesort::coordinator {

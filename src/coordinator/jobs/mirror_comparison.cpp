@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/jobs/file_replicas.h"
+#include "coordinator/tasks/file_replicas.h"
 #include "record/tally.h"
 
 namespace pipesort::coordinator {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/jobs/task_group.h"
+#include "coordinator/tasks/task_group.h"
 
 // A job reads different parts of a file from different mirrors, so mirrors that differ would give a mix of both.
 namespace pipesort::coordinator {

@@ -2,10 +2,10 @@
 #include <unordered_set>
 
 #include "coordinator/jobs/create_job.h"
-#include "coordinator/jobs/encoding_tasks.h"
-#include "coordinator/jobs/needed_workers.h"
-#include "coordinator/jobs/pre_commit.h"
-#include "coordinator/jobs/worker_selection.h"
+#include "coordinator/protection/encoding_tasks.h"
+#include "coordinator/protection/pre_commit.h"
+#include "coordinator/tasks/needed_workers.h"
+#include "coordinator/tasks/worker_selection.h"
 #include "record/sort_key.h"
 #include "storage/input_selection.h"
 #include "util/json.h"

@@ -2,15 +2,15 @@
 #include <optional>
 #include <utility>
 
-#include "coordinator/core/protection.h"
-#include "coordinator/core/racks.h"
+#include "coordinator/health/protection.h"
+#include "coordinator/health/racks.h"
 #include "coordinator/jobs/create_job.h"
-#include "coordinator/jobs/file_replicas.h"
-#include "coordinator/jobs/job_support.h"
 #include "coordinator/jobs/key_index_tasks.h"
-#include "coordinator/jobs/parity_encoding.h"
-#include "coordinator/jobs/parity_tasks.h"
-#include "coordinator/jobs/retry_budget.h"
+#include "coordinator/protection/parity_encoding.h"
+#include "coordinator/protection/parity_tasks.h"
+#include "coordinator/tasks/file_replicas.h"
+#include "coordinator/tasks/job_support.h"
+#include "coordinator/tasks/retry_budget.h"
 
 namespace pipesort::coordinator {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "coordinator/core/protection.h"
-#include "coordinator/jobs/file_replicas.h"
-#include "coordinator/jobs/parity_tasks.h"
-#include "coordinator/jobs/retry_budget.h"
-#include "coordinator/jobs/worker_selection.h"
+#include "coordinator/health/protection.h"
+#include "coordinator/protection/parity_tasks.h"
+#include "coordinator/tasks/file_replicas.h"
+#include "coordinator/tasks/retry_budget.h"
+#include "coordinator/tasks/worker_selection.h"
 #include "storage/partition/partition_reader.h"
 
 namespace pipesort::coordinator {

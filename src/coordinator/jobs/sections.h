@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/jobs/job_support.h"
-#include "coordinator/jobs/retry_budget.h"
-#include "coordinator/jobs/task_group.h"
+#include "coordinator/tasks/job_support.h"
+#include "coordinator/tasks/retry_budget.h"
+#include "coordinator/tasks/task_group.h"
 #include "record/tally.h"
 
 // Divides the reading of a dataset among its holders, for verify and export.

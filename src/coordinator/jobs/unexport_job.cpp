@@ -3,8 +3,8 @@
 
 #include "coordinator/jobs/export_job.h"
 #include "coordinator/jobs/export_steps.h"
-#include "coordinator/jobs/job_support.h"
-#include "coordinator/jobs/worker_selection.h"
+#include "coordinator/tasks/job_support.h"
+#include "coordinator/tasks/worker_selection.h"
 #include "util/utf8.h"
 
 namespace pipesort::coordinator {

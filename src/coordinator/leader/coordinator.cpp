@@ -4,7 +4,7 @@
 
 #include "coordinator/core/imported_file_set.h"
 #include "coordinator/core/lease_table.h"
-#include "coordinator/core/slow_parts.h"
+#include "coordinator/health/slow_parts.h"
 #include "coordinator/leader/drain_monitor.h"
 #include "coordinator/leader/expiry.h"
 #include "coordinator/leader/import_monitor.h"

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "catalog/catalog_store.h"
-#include "coordinator/core/environment.h"
 #include "coordinator/core/lease_info.h"
+#include "coordinator/store/environment.h"
 #include "net/security/client_identity.h"
 
 namespace pipesort::coordinator {

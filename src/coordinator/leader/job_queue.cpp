@@ -4,8 +4,8 @@
 #include <cmath>
 #include <utility>
 
-#include "coordinator/jobs/needed_workers.h"
 #include "coordinator/leader/name_order.h"
+#include "coordinator/tasks/needed_workers.h"
 #include "util/attempt_id.h"
 #include "util/fingerprint.h"
 #include "util/name.h"

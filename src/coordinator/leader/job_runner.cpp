@@ -8,8 +8,8 @@
 #include "coordinator/leader/failure_advice.h"
 #include "coordinator/leader/memory_demand.h"
 #include "coordinator/leader/name_order.h"
-#include "coordinator/sort/sort_job.h"
-#include "storage/manifest_layout.h"
+#include "coordinator/sort/control/sort_job.h"
+#include "storage/files/manifest_layout.h"
 
 namespace pipesort::coordinator {
 namespace {

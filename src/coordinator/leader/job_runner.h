@@ -7,7 +7,7 @@
 #include "coordinator/core/cluster_state.h"
 #include "coordinator/core/job_usage.h"
 #include "coordinator/core/resumable_job_context.h"
-#include "coordinator/core/slowdown_log.h"
+#include "coordinator/health/slowdown_log.h"
 
 namespace pipesort::coordinator {
 

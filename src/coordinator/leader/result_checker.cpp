@@ -2,7 +2,7 @@
 
 #include "coordinator/core/names.h"
 #include "coordinator/jobs/import_listing.h"
-#include "coordinator/jobs/replica_tasks.h"
+#include "coordinator/protection/replica_tasks.h"
 
 namespace pipesort::coordinator {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "coordinator/core/cluster_state.h"
-#include "coordinator/jobs/task_group.h"
+#include "coordinator/tasks/task_group.h"
 
 namespace pipesort::coordinator {
 

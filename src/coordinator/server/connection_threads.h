@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "util/thread_pool.h"
+#include "util/concurrency/thread_pool.h"
 
 namespace pipesort::coordinator {
 

@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "catalog/leadership.h"
-#include "coordinator/core/environment.h"
+#include "coordinator/store/environment.h"
 
 namespace pipesort::coordinator {
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "record/tally.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 
 namespace pipesort::coordinator {
 namespace {

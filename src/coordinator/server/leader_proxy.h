@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "coordinator/server/http_server.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::coordinator {
 

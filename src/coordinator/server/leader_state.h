@@ -5,8 +5,8 @@
 
 #include "catalog/leadership.h"
 #include "coordinator/leader/coordinator.h"
+#include "util/concurrency/mutex.h"
 #include "util/error.h"
-#include "util/mutex.h"
 
 namespace pipesort::coordinator {
 

@@ -4,15 +4,15 @@
 
 #include "catalog/catalog_backup.h"
 #include "catalog/database_size.h"
-#include "coordinator/core/catalog_restore.h"
 #include "coordinator/core/dataset_registry.h"
 #include "coordinator/server/api_routes.h"
 #include "coordinator/server/term_driver.h"
+#include "coordinator/store/catalog_restore.h"
+#include "util/concurrency/thread_group.h"
+#include "util/concurrency/wait.h"
 #include "util/descriptor_limit.h"
 #include "util/logging.h"
 #include "util/random_id.h"
-#include "util/thread_group.h"
-#include "util/wait.h"
 
 namespace pipesort::coordinator {
 namespace {

@@ -4,10 +4,10 @@
 #include "catalog/etcd_catalog_store.h"
 #include "coordinator/server/worker_connections.h"
 #include "net/transport/delay_monitor.h"
+#include "util/concurrency/thread_group.h"
+#include "util/concurrency/wait.h"
 #include "util/logging.h"
 #include "util/random_id.h"
-#include "util/thread_group.h"
-#include "util/wait.h"
 
 namespace pipesort::coordinator {
 namespace {

@@ -4,11 +4,11 @@
 #include <optional>
 #include <variant>
 
-#include "coordinator/core/environment.h"
+#include "coordinator/store/environment.h"
 #include "net/rpc/channel.h"
-#include "util/blocking_queue.h"
 #include "util/clock.h"
-#include "util/mutex.h"
+#include "util/concurrency/blocking_queue.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::coordinator {
 

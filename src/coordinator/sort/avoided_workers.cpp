@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/core/slow_parts.h"
+#include "coordinator/health/slow_parts.h"
 #include "coordinator/sort/small_sort.h"
 #include "coordinator/sort/sort_progress.h"
 #include "storage/parity/ring_assignment.h"

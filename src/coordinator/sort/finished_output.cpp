@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "coordinator/core/protection.h"
+#include "coordinator/health/protection.h"
 #include "sort/partition/key_range.h"
-#include "storage/manifest_layout.h"
-#include "storage/stored_files.h"
+#include "storage/files/manifest_layout.h"
+#include "storage/files/stored_files.h"
 #include "util/error.h"
 
 namespace pipesort::coordinator {

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "coordinator/core/cluster_view.h"
+#include "coordinator/health/cluster_view.h"
 #include "proto/catalog.pb.h"
 
 // The output that the rounds of a sort have finished, and what is left. A range that was truncated and the range with

@@ -6,7 +6,7 @@
 #include "coordinator/sort/finished_output.h"
 #include "record/order_checker.h"
 #include "sort/partition/key_range.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 
 namespace pipesort::coordinator {
 namespace {

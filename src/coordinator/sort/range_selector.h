@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "coordinator/core/cluster_view.h"
+#include "coordinator/health/cluster_view.h"
 #include "coordinator/sort/sort_admission.h"
 #include "proto/catalog.pb.h"
 

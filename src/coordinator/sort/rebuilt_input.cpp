@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "coordinator/jobs/parity_tasks.h"
-#include "coordinator/jobs/rebuild_reads.h"
+#include "coordinator/protection/parity_tasks.h"
+#include "coordinator/protection/rebuild_reads.h"
 #include "storage/parity/ring_assignment.h"
 
 namespace pipesort::coordinator {

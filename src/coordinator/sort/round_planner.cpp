@@ -4,7 +4,7 @@
 #include <numeric>
 #include <set>
 
-#include "coordinator/core/protection.h"
+#include "coordinator/health/protection.h"
 #include "coordinator/sort/rebuilt_input.h"
 #include "coordinator/sort/small_sort.h"
 #include "net/transport/address.h"

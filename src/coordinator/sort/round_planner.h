@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "coordinator/core/membership.h"
-#include "coordinator/jobs/placement.h"
 #include "coordinator/sort/sort_admission.h"
+#include "coordinator/tasks/placement.h"
 
 namespace pipesort::coordinator {
 

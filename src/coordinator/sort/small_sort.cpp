@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/jobs/needed_workers.h"
+#include "coordinator/tasks/needed_workers.h"
 #include "plan/memory_reserve.h"
 #include "plan/parity_settings.h"
 #include "plan/pipeline_settings.h"

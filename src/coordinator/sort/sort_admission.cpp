@@ -4,12 +4,12 @@
 #include <numeric>
 #include <set>
 
-#include "coordinator/core/protection.h"
-#include "coordinator/core/racks.h"
-#include "coordinator/jobs/encoding_tasks.h"
-#include "coordinator/jobs/worker_selection.h"
+#include "coordinator/health/protection.h"
+#include "coordinator/health/racks.h"
+#include "coordinator/protection/encoding_tasks.h"
 #include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/inherited_order.h"
+#include "coordinator/tasks/worker_selection.h"
 #include "net/transport/address.h"
 #include "plan/cost_model.h"
 #include "plan/parity_settings.h"

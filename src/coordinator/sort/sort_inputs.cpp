@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "plan/presorted_input.h"
+#include "plan/ranges/presorted_input.h"
 #include "util/request_lists.h"
 
 namespace pipesort::coordinator {

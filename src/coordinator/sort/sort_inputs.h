@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "coordinator/core/job.h"
-#include "coordinator/core/protection.h"
+#include "coordinator/health/protection.h"
 #include "plan/sort_shape.h"
 #include "record/key_field.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 
 // The datasets that a sort reads, as one sequence of records.
 namespace pipesort::coordinator {

@@ -1,10 +1,10 @@
 #include "net/rpc/link_calibration.h"
 
 #include "net/rpc/rpc_dispatcher.h"
-#include "util/blocking_queue.h"
 #include "util/clock.h"
-#include "util/memory_arena.h"
-#include "util/thread_group.h"
+#include "util/concurrency/blocking_queue.h"
+#include "util/concurrency/memory_arena.h"
+#include "util/concurrency/thread_group.h"
 
 namespace pipesort::net {
 namespace {

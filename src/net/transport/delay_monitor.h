@@ -2,7 +2,7 @@
 
 #include "net/transport/timer.h"
 #include "util/clock.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::net {
 

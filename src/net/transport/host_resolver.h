@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "util/clock.h"
-#include "util/mutex.h"
-#include "util/thread_pool.h"
+#include "util/concurrency/mutex.h"
+#include "util/concurrency/thread_pool.h"
 
 namespace pipesort::net {
 

@@ -5,7 +5,7 @@
 #include "net/transport/timer.h"
 #include "net/transport/transport.h"
 #include "proto/common.pb.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::net {
 

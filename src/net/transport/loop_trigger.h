@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "net/transport/event_loop.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::net {
 

@@ -5,7 +5,7 @@
 #include "sort/merge/run_store.h"
 #include "sort/partition/reread_schedule.h"
 #include "sort/runs/merge_limit.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::sort {
 

@@ -3,9 +3,9 @@
 #include <optional>
 #include <vector>
 
-#include "io/disk.h"
+#include "io/disk/disk.h"
 #include "record/input_reader.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::sort {
 

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "record/key_values.h"
-#include "util/thread_group.h"
+#include "util/concurrency/thread_group.h"
 
 namespace pipesort::sort {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "sort/file/cut_chooser.h"
 #include "sort/file/file_input.h"
-#include "util/buffer_pool.h"
-#include "util/mutex.h"
+#include "util/concurrency/buffer_pool.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::sort {
 

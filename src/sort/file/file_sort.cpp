@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "io/disk_set.h"
+#include "io/disk/disk_set.h"
 #include "sort/file/file_scanner.h"
 #include "sort/file/file_targets.h"
 #include "sort/file/memory_plan.h"
@@ -10,8 +10,8 @@
 #include "sort/file/output_stream.h"
 #include "sort/merge/run_store.h"
 #include "sort/runs/block.h"
-#include "util/mutex.h"
-#include "util/thread_group.h"
+#include "util/concurrency/mutex.h"
+#include "util/concurrency/thread_group.h"
 
 namespace pipesort::sort {
 namespace {

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "io/disk_set.h"
+#include "io/disk/disk_set.h"
 #include "util/file_descriptor.h"
 
 // Where the sort of a file writes its output and its runs.

@@ -5,9 +5,9 @@
 #include <filesystem>
 #include <functional>
 
-#include "io/disk.h"
+#include "io/disk/disk.h"
 #include "sort/merge/output_sink.h"
-#include "util/buffer_pool.h"
+#include "util/concurrency/buffer_pool.h"
 #include "util/numeric.h"
 
 namespace pipesort::sort {

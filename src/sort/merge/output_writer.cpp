@@ -2,8 +2,8 @@
 
 #include <array>
 
+#include "util/concurrency/wait.h"
 #include "util/crc32.h"
-#include "util/wait.h"
 
 namespace pipesort::sort {
 namespace {

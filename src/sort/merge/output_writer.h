@@ -7,7 +7,7 @@
 #include "record/order_checker.h"
 #include "sort/merge/output_sink.h"
 #include "sort/merge/sorted_records.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::sort {
 

@@ -1,6 +1,6 @@
 #include "sort/merge/parallel_merge.h"
 
-#include "util/wait.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::sort {
 

@@ -3,7 +3,7 @@
 #include "sort/merge/output_writer.h"
 #include "sort/merge/spiller.h"
 #include "sort/merge/unique_filter.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::sort {
 

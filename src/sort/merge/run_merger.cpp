@@ -1,7 +1,7 @@
 #include "sort/merge/run_merger.h"
 
 #include "record/record_copy.h"
-#include "util/wait.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::sort {
 namespace {

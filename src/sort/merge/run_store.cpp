@@ -2,7 +2,7 @@
 
 #include "sort/merge/batch_sorter.h"
 #include "sort/merge/parallel_merge.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::sort {
 namespace {

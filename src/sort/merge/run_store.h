@@ -11,7 +11,7 @@
 #include "record/sort_key.h"
 #include "sort/merge/output_sink.h"
 #include "sort/runs/run_settings.h"
-#include "util/memory_arena.h"
+#include "util/concurrency/memory_arena.h"
 
 namespace pipesort::io {
 class DiskSet;

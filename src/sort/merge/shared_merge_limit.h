@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "sort/runs/merge_limit.h"
-#include "util/mutex.h"
-#include "util/wait.h"
+#include "util/concurrency/mutex.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::sort {
 

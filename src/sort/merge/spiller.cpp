@@ -1,6 +1,6 @@
 #include "sort/merge/spiller.h"
 
-#include "util/wait.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::sort {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "sort/merge/spill.h"
 #include "sort/merge/spill_policy.h"
-#include "util/mutex.h"
-#include "util/thread_group.h"
+#include "util/concurrency/mutex.h"
+#include "util/concurrency/thread_group.h"
 
 namespace pipesort::sort {
 

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "io/disk_set.h"
+#include "io/disk/disk_set.h"
 
 namespace pipesort::sort {
 

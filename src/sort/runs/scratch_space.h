@@ -4,11 +4,11 @@
 #include <memory>
 #include <vector>
 
-#include "io/disk_set.h"
+#include "io/disk/disk_set.h"
 #include "sort/runs/block.h"
 #include "sort/runs/scratch_files.h"
-#include "util/blocking_queue.h"
-#include "util/thread_group.h"
+#include "util/concurrency/blocking_queue.h"
+#include "util/concurrency/thread_group.h"
 
 namespace pipesort::sort {
 

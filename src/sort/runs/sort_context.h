@@ -2,9 +2,9 @@
 
 #include <memory>
 
-#include "io/disk_set.h"
+#include "io/disk/disk_set.h"
 #include "sort/runs/store_geometry.h"
-#include "util/buffer_pool.h"
+#include "util/concurrency/buffer_pool.h"
 
 namespace pipesort::sort {
 

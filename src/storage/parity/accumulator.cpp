@@ -10,12 +10,12 @@
 #include "storage/parity/segment_schedule.h"
 #include "storage/parity/service.h"
 #include "storage/parity/topology.h"
-#include "util/buffer_pool.h"
-#include "util/mutex.h"
+#include "util/concurrency/buffer_pool.h"
+#include "util/concurrency/mutex.h"
+#include "util/concurrency/thread_group.h"
+#include "util/concurrency/wait.h"
 #include "util/random_id.h"
 #include "util/slowness.h"
-#include "util/thread_group.h"
-#include "util/wait.h"
 
 namespace pipesort::storage {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "proto/parity.pb.h"
-#include "storage/storage_context.h"
+#include "storage/files/storage_context.h"
 
 namespace pipesort::storage {
 

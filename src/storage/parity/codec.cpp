@@ -5,7 +5,7 @@
 #include <bit>
 #include <cstring>
 
-#include "storage/block_checksums.h"
+#include "storage/files/block_checksums.h"
 #include "util/error.h"
 
 namespace pipesort::storage {

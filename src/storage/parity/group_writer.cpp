@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <limits>
 
-#include "storage/buffers.h"
-#include "storage/file_store.h"
+#include "storage/files/buffers.h"
+#include "storage/files/file_store.h"
 #include "storage/peer_client.h"
 #include "util/numeric.h"
 #include "util/random_id.h"

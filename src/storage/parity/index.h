@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "proto/dataset.pb.h"
-#include "storage/damage_log.h"
+#include "storage/files/damage_log.h"
 
 namespace pipesort::storage {
 

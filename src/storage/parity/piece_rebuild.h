@@ -7,7 +7,7 @@
 #include "storage/parity/codec.h"
 #include "storage/parity/sources.h"
 #include "storage/peer_protocol.h"
-#include "util/buffer_pool.h"
+#include "util/concurrency/buffer_pool.h"
 
 namespace pipesort::storage {
 

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "storage/buffers.h"
+#include "storage/files/buffers.h"
 #include "storage/parity/service.h"
+#include "util/concurrency/wait.h"
 #include "util/logging.h"
-#include "util/wait.h"
 
 namespace pipesort::storage {
 namespace {

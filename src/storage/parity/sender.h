@@ -7,11 +7,11 @@
 #include <string>
 #include <vector>
 
+#include "storage/files/storage_context.h"
 #include "storage/parity/codec.h"
 #include "storage/parity/topology.h"
 #include "storage/peer_client.h"
-#include "storage/storage_context.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::storage {
 

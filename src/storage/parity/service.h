@@ -7,7 +7,7 @@
 #include "net/rpc/rpc_server.h"
 #include "proto/dataset.pb.h"
 #include "proto/parity.pb.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::storage {
 

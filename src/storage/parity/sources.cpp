@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/file_store.h"
+#include "storage/files/file_store.h"
 #include "storage/parity/codec.h"
 #include "storage/peer_client.h"
 

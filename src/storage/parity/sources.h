@@ -8,7 +8,7 @@
 #include "storage/parity/index.h"
 #include "storage/piece_read.h"
 #include "storage/slow_disks.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::storage {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/buffers.h"
+#include "storage/files/buffers.h"
 #include "util/error.h"
 #include "util/numeric.h"
 

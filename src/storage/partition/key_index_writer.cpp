@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "storage/file_store.h"
+#include "storage/files/file_store.h"
 #include "util/logging.h"
 #include "util/numeric.h"
 #include "util/random_id.h"

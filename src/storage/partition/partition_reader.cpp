@@ -8,7 +8,7 @@
 #include "storage/parity/piece_rebuild.h"
 #include "storage/peer_client.h"
 #include "storage/peer_protocol.h"
-#include "util/buffer_pool.h"
+#include "util/concurrency/buffer_pool.h"
 #include "util/logging.h"
 #include "util/random_id.h"
 

@@ -4,7 +4,7 @@
 #include <memory>
 #include <stop_token>
 
-#include "storage/storage_context.h"
+#include "storage/files/storage_context.h"
 #include "util/numeric.h"
 
 namespace pipesort::storage {

@@ -5,9 +5,9 @@
 #include <optional>
 #include <tuple>
 
-#include "storage/buffers.h"
-#include "storage/file_store.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/buffers.h"
+#include "storage/files/file_store.h"
+#include "storage/files/manifest_layout.h"
 #include "util/random_id.h"
 
 namespace pipesort::storage {

@@ -10,8 +10,8 @@
 #include "storage/file_writer.h"
 #include "storage/parity/segment_schedule.h"
 #include "storage/parity/sender.h"
-#include "util/buffer_pool.h"
-#include "util/mutex.h"
+#include "util/concurrency/buffer_pool.h"
+#include "util/concurrency/mutex.h"
 
 namespace pipesort::storage {
 

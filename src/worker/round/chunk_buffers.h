@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "util/buffer_pool.h"
+#include "util/concurrency/buffer_pool.h"
 
 namespace pipesort::worker {
 

@@ -1,9 +1,9 @@
 #include "worker/round/chunk_loader.h"
 
-#include "io/disk_set.h"
-#include "storage/buffers.h"
-#include "storage/file_store.h"
-#include "util/thread_group.h"
+#include "io/disk/disk_set.h"
+#include "storage/files/buffers.h"
+#include "storage/files/file_store.h"
+#include "util/concurrency/thread_group.h"
 
 namespace pipesort::worker {
 namespace {

@@ -4,8 +4,8 @@
 #include <list>
 #include <map>
 
-#include "io/declared_bytes.h"
-#include "storage/read_observers.h"
+#include "io/disk/declared_bytes.h"
+#include "storage/files/read_observers.h"
 #include "worker/round/chunk_buffers.h"
 #include "worker/round/round.h"
 

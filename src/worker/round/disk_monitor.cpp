@@ -1,6 +1,6 @@
 #include "worker/round/disk_monitor.h"
 
-#include "io/disk_set.h"
+#include "io/disk/disk_set.h"
 #include "util/slowness.h"
 
 namespace pipesort::worker {

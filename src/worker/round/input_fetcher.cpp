@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "storage/buffers.h"
+#include "storage/files/buffers.h"
 #include "storage/peer_client.h"
 #include "storage/peer_protocol.h"
 #include "util/random_id.h"

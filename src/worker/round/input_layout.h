@@ -3,7 +3,7 @@
 #include <unordered_map>
 
 #include "proto/sort_round.pb.h"
-#include "storage/storage_context.h"
+#include "storage/files/storage_context.h"
 
 namespace pipesort::worker {
 

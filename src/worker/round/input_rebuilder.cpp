@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "io/stall_detector.h"
+#include "io/disk/stall_detector.h"
 #include "storage/parity/piece_rebuild.h"
 #include "util/random_id.h"
 

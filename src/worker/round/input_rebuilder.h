@@ -6,7 +6,7 @@
 
 #include "plan/pipeline_settings.h"
 #include "storage/parity/sources.h"
-#include "util/buffer_pool.h"
+#include "util/concurrency/buffer_pool.h"
 #include "worker/round/input_layout.h"
 
 namespace pipesort::worker {

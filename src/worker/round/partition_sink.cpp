@@ -1,7 +1,7 @@
 #include "worker/round/partition_sink.h"
 
-#include "io/disk_set.h"
-#include "storage/manifest_layout.h"
+#include "io/disk/disk_set.h"
+#include "storage/files/manifest_layout.h"
 
 namespace pipesort::worker {
 

@@ -2,11 +2,11 @@
 
 #include <atomic>
 
-#include "io/declared_bytes.h"
+#include "io/disk/declared_bytes.h"
 #include "sort/merge/output_sink.h"
 #include "storage/partition/key_index_writer.h"
 #include "storage/partition/striped_partition_writer.h"
-#include "util/thread_group.h"
+#include "util/concurrency/thread_group.h"
 #include "worker/round/round.h"
 
 namespace pipesort::worker {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "plan/presorted_input.h"
+#include "plan/ranges/presorted_input.h"
 #include "sort/partition/key_range.h"
 
 namespace pipesort::worker {

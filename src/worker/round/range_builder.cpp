@@ -1,8 +1,8 @@
 #include "worker/round/range_builder.h"
 
-#include "io/disk_set.h"
+#include "io/disk/disk_set.h"
 #include "io/io_error.h"
-#include "plan/presorted_input.h"
+#include "plan/ranges/presorted_input.h"
 #include "util/logging.h"
 #include "worker/round/slow_run_detector.h"
 

@@ -4,7 +4,7 @@
 
 #include "exchange/exchange.h"
 #include "sort/merge/run_store.h"
-#include "util/mutex.h"
+#include "util/concurrency/mutex.h"
 #include "worker/round/partition_sink.h"
 
 namespace pipesort::worker {

@@ -1,6 +1,6 @@
 #include "worker/round/rebuild_server.h"
 
-#include "util/work_class.h"
+#include "util/concurrency/work_class.h"
 
 namespace pipesort::worker {
 namespace {

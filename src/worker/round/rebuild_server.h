@@ -1,6 +1,6 @@
 #pragma once
 
-#include "util/thread_pool.h"
+#include "util/concurrency/thread_pool.h"
 #include "worker/round/round.h"
 #include "worker/round_service.h"
 

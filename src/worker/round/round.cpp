@@ -1,8 +1,8 @@
 #include "worker/round/round.h"
 
-#include "io/disk_set.h"
-#include "storage/buffers.h"
-#include "storage/manifest_layout.h"
+#include "io/disk/disk_set.h"
+#include "storage/files/buffers.h"
+#include "storage/files/manifest_layout.h"
 #include "util/logging.h"
 
 namespace pipesort::worker {

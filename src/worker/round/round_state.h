@@ -5,8 +5,8 @@
 #include <optional>
 #include <set>
 
-#include "util/mutex.h"
-#include "util/wait.h"
+#include "util/concurrency/mutex.h"
+#include "util/concurrency/wait.h"
 #include "worker/round/round_machine.h"
 
 namespace pipesort::worker {

@@ -1,9 +1,9 @@
 #include "worker/round/round_task.h"
 
-#include "storage/file_store.h"
+#include "storage/files/file_store.h"
 #include "storage/parity/accumulator.h"
-#include "util/thread_group.h"
-#include "util/work_class.h"
+#include "util/concurrency/thread_group.h"
+#include "util/concurrency/work_class.h"
 #include "worker/peer_memory.h"
 #include "worker/round/disk_monitor.h"
 #include "worker/round/range_builder.h"

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "plan/splitters.h"
-#include "util/thread_group.h"
+#include "plan/ranges/splitters.h"
+#include "util/concurrency/thread_group.h"
 
 namespace pipesort::worker {
 namespace {

@@ -5,9 +5,9 @@
 #include <cmath>
 #include <map>
 
-#include "io/disk_set.h"
+#include "io/disk/disk_set.h"
 #include "plan/calibration_noise.h"
-#include "plan/splitters.h"
+#include "plan/ranges/splitters.h"
 #include "sort/partition/sample.h"
 #include "util/random_id.h"
 #include "worker/round/presorted_index.h"

@@ -1,8 +1,8 @@
 #include "worker/round/scanner.h"
 
+#include "util/concurrency/thread_group.h"
 #include "util/crc32.h"
 #include "util/random_id.h"
-#include "util/thread_group.h"
 
 namespace pipesort::worker {
 

@@ -5,8 +5,8 @@
 
 #include "exchange/exchange.h"
 #include "sort/partition/partitioner.h"
-#include "util/buffer_pool.h"
-#include "util/mutex.h"
+#include "util/concurrency/buffer_pool.h"
+#include "util/concurrency/mutex.h"
 #include "worker/round/chunk_loader.h"
 
 namespace pipesort::worker {

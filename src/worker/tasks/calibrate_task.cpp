@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "io/calibration.h"
+#include "io/disk/calibration.h"
 #include "net/rpc/link_calibration.h"
 #include "worker/tasks/task_run.h"
 

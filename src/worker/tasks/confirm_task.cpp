@@ -1,5 +1,5 @@
-#include "storage/file_store.h"
-#include "util/wait.h"
+#include "storage/files/file_store.h"
+#include "util/concurrency/wait.h"
 #include "worker/tasks/task_run.h"
 
 namespace pipesort::worker {

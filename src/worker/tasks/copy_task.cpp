@@ -1,4 +1,4 @@
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 #include "storage/parity/piece_rebuild.h"
 #include "storage/peer_client.h"
 #include "worker/tasks/replica_write_queue.h"

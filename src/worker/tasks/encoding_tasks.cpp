@@ -5,9 +5,9 @@
 #include "storage/parity/sender.h"
 #include "storage/parity/service.h"
 #include "storage/replica_reader.h"
-#include "util/buffer_pool.h"
+#include "util/concurrency/buffer_pool.h"
+#include "util/concurrency/wait.h"
 #include "util/numeric.h"
-#include "util/wait.h"
 #include "worker/tasks/task_run.h"
 
 namespace pipesort::worker {

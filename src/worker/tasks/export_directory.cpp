@@ -6,7 +6,7 @@
 #include "io/file.h"
 #include "io/paths.h"
 #include "io/small_file.h"
-#include "storage/export_file_name.h"
+#include "storage/files/export_file_name.h"
 #include "util/attempt_id.h"
 #include "util/fingerprint.h"
 #include "util/hex.h"

@@ -1,10 +1,10 @@
 
 #include <algorithm>
 
-#include "io/disk_set.h"
+#include "io/disk/disk_set.h"
 #include "io/file_system.h"
 #include "io/paths.h"
-#include "storage/file_store.h"
+#include "storage/files/file_store.h"
 #include "util/utf8.h"
 #include "worker/tasks/export_writer.h"
 

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "io/disk_set.h"
+#include "io/disk/disk_set.h"
 #include "record/tally.h"
-#include "storage/export_file_name.h"
-#include "storage/file_store.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/export_file_name.h"
+#include "storage/files/file_store.h"
+#include "storage/files/manifest_layout.h"
 #include "storage/parity/sources.h"
 #include "util/logging.h"
 #include "worker/tasks/plain_file_writer.h"

@@ -2,8 +2,8 @@
 
 #include "record/generator.h"
 #include "record/tally.h"
-#include "storage/manifest_layout.h"
-#include "util/buffer_pool.h"
+#include "storage/files/manifest_layout.h"
+#include "util/concurrency/buffer_pool.h"
 #include "worker/tasks/replica_write_queue.h"
 
 namespace pipesort::worker {

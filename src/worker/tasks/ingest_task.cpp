@@ -2,11 +2,11 @@
 #include <cstring>
 
 #include "record/tally.h"
-#include "storage/buffers.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/buffers.h"
+#include "storage/files/manifest_layout.h"
 #include "storage/parity/sender.h"
-#include "util/buffer_pool.h"
-#include "util/wait.h"
+#include "util/concurrency/buffer_pool.h"
+#include "util/concurrency/wait.h"
 #include "worker/tasks/replica_write_queue.h"
 
 namespace pipesort::worker {

@@ -1,9 +1,9 @@
 
 #include "net/rpc/channel.h"
 #include "record/input_validation.h"
-#include "storage/file_store.h"
-#include "util/parallel.h"
-#include "util/wait.h"
+#include "storage/files/file_store.h"
+#include "util/concurrency/parallel.h"
+#include "util/concurrency/wait.h"
 #include "worker/heap_allowance.h"
 #include "worker/tasks/root_paths.h"
 #include "worker/tasks/task_run.h"

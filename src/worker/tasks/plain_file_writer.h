@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <memory>
 
-#include "io/disk.h"
-#include "util/buffer_pool.h"
+#include "io/disk/disk.h"
+#include "util/concurrency/buffer_pool.h"
 
 namespace pipesort::worker {
 

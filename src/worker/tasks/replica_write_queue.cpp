@@ -1,7 +1,7 @@
 #include "worker/tasks/replica_write_queue.h"
 
 #include "record/input_validation.h"
-#include "util/wait.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::worker {
 namespace {

@@ -6,11 +6,11 @@
 #include <span>
 
 #include "io/paths.h"
-#include "storage/file_store.h"
+#include "storage/files/file_store.h"
 #include "storage/input_selection.h"
+#include "util/concurrency/wait.h"
 #include "util/natural_order.h"
 #include "util/utf8.h"
-#include "util/wait.h"
 
 namespace pipesort::worker {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "storage/parity/sources.h"
 #include "storage/partition/partition_reader.h"
-#include "util/mutex.h"
-#include "util/thread_group.h"
+#include "util/concurrency/mutex.h"
+#include "util/concurrency/thread_group.h"
 #include "worker/task.h"
 
 namespace pipesort::worker {

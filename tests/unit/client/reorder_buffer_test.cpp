@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "record/generator.h"
+#include "util/concurrency/parallel.h"
 #include "util/error.h"
-#include "util/parallel.h"
 
 namespace pipesort::client {
 namespace {

@@ -1,4 +1,4 @@
-#include "coordinator/core/cluster_view.h"
+#include "coordinator/health/cluster_view.h"
 #include "coordinator/simulation/cluster_test.h"
 
 namespace pipesort::coordinator::simulation {

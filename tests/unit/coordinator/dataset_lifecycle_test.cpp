@@ -1,6 +1,6 @@
-#include "coordinator/core/catalog.h"
-#include "coordinator/core/catalog_restore.h"
 #include "coordinator/simulation/cluster_test.h"
+#include "coordinator/store/catalog.h"
+#include "coordinator/store/catalog_restore.h"
 
 namespace pipesort::coordinator::simulation {
 namespace {

@@ -1,4 +1,4 @@
-#include "coordinator/core/network_measurement.h"
+#include "coordinator/health/network_measurement.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "coordinator/sort/offload.h"
+#include "coordinator/sort/control/offload.h"
 
 #include <gmock/gmock.h>
 

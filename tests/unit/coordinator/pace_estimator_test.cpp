@@ -1,4 +1,4 @@
-#include "coordinator/sort/pace_estimator.h"
+#include "coordinator/sort/forecast/pace_estimator.h"
 
 #include <gtest/gtest.h>
 

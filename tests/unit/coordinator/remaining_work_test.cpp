@@ -1,4 +1,4 @@
-#include "coordinator/sort/remaining_work.h"
+#include "coordinator/sort/forecast/remaining_work.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 #include "coordinator/simulation/cluster_test.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 
 namespace pipesort::coordinator::simulation {
 namespace {

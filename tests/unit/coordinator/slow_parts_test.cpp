@@ -1,4 +1,4 @@
-#include "coordinator/core/slow_parts.h"
+#include "coordinator/health/slow_parts.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

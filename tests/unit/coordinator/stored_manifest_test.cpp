@@ -1,4 +1,4 @@
-#include "coordinator/core/stored_manifest.h"
+#include "coordinator/store/stored_manifest.h"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
-#include "coordinator/core/utilization.h"
+#include "coordinator/health/utilization.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <array>
 
-#include "coordinator/core/slowdown_log.h"
+#include "coordinator/health/slowdown_log.h"
 
 namespace pipesort::coordinator {
 namespace {

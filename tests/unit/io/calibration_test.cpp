@@ -1,9 +1,9 @@
-#include "io/calibration.h"
+#include "io/disk/calibration.h"
 
 #include <atomic>
 
 #include "io_fixture.h"
-#include "util/wait.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::io {
 namespace {

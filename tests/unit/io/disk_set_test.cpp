@@ -1,8 +1,8 @@
-#include "io/disk_set.h"
+#include "io/disk/disk_set.h"
 
 #include <set>
 
-#include "io/calibration.h"
+#include "io/disk/calibration.h"
 #include "io/memory_limit.h"
 #include "io/small_file.h"
 #include "io_fixture.h"

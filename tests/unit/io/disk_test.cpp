@@ -1,12 +1,12 @@
-#include "io/disk.h"
+#include "io/disk/disk.h"
 
 #include <future>
 #include <semaphore>
 
-#include "io/disk_dispatcher.h"
-#include "io/disk_marker.h"
+#include "io/disk/disk_dispatcher.h"
+#include "io/disk/disk_marker.h"
 #include "io_fixture.h"
-#include "util/thread_group.h"
+#include "util/concurrency/thread_group.h"
 
 namespace pipesort::io {
 namespace {

@@ -1,4 +1,4 @@
-#include "io/emulated_device.h"
+#include "io/disk/emulated_device.h"
 
 #include "io/small_file.h"
 #include "io_fixture.h"

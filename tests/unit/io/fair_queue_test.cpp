@@ -1,8 +1,8 @@
-#include "io/fair_queue.h"
+#include "io/disk/fair_queue.h"
 
 #include <map>
 
-#include "io/request_pieces.h"
+#include "io/disk/request_pieces.h"
 #include "io_fixture.h"
 
 namespace pipesort::io {

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include "io/disk_marker.h"
+#include "io/disk/disk_marker.h"
 #include "io/small_file.h"
 #include "io_fixture.h"
 

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "io/disk_emulation.h"
-#include "io/disk_set.h"
+#include "io/disk/disk_emulation.h"
+#include "io/disk/disk_set.h"
 #include "temporary_directory.h"
-#include "util/memory_arena.h"
+#include "util/concurrency/memory_arena.h"
 #include "util/numeric.h"
 
 namespace pipesort::io {

@@ -1,6 +1,6 @@
-#include "io/rate_estimator.h"
-#include "io/request_queue.h"
-#include "io/write_placement.h"
+#include "io/disk/rate_estimator.h"
+#include "io/disk/request_queue.h"
+#include "io/disk/write_placement.h"
 #include "io_fixture.h"
 
 namespace pipesort::io {

@@ -3,7 +3,7 @@
 #include "net/transport/handshake.h"
 #include "network_fixture.h"
 #include "tcp_proxy.h"
-#include "util/blocking_queue.h"
+#include "util/concurrency/blocking_queue.h"
 
 namespace pipesort::net {
 namespace {

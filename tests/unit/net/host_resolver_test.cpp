@@ -5,7 +5,7 @@
 
 #include "net/rpc/channel.h"
 #include "network_fixture.h"
-#include "util/blocking_queue.h"
+#include "util/concurrency/blocking_queue.h"
 
 namespace pipesort::net {
 namespace {

@@ -10,8 +10,8 @@
 #include "net/transport/transport_core.h"
 #include "temporary_directory.h"
 #include "util/clock.h"
+#include "util/concurrency/memory_arena.h"
 #include "util/logging.h"
-#include "util/memory_arena.h"
 #include "util/numeric.h"
 
 namespace pipesort::net {

@@ -6,7 +6,7 @@
 #include "net/rpc/rpc_server.h"
 #include "network_fixture.h"
 #include "proto/common.pb.h"
-#include "util/blocking_queue.h"
+#include "util/concurrency/blocking_queue.h"
 
 namespace pipesort::net {
 namespace {

@@ -1,9 +1,9 @@
-#include "plan/presorted_input.h"
+#include "plan/ranges/presorted_input.h"
 
 #include <gmock/gmock.h>
 
 #include "exchange/marker.h"
-#include "plan/splitters.h"
+#include "plan/ranges/splitters.h"
 
 namespace pipesort::plan {
 namespace {

@@ -1,10 +1,10 @@
-#include "plan/quantile_merger.h"
+#include "plan/ranges/quantile_merger.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "plan/splitters.h"
+#include "plan/ranges/splitters.h"
 
 namespace pipesort::plan {
 namespace {

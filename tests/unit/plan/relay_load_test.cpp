@@ -1,4 +1,4 @@
-#include "plan/relay_load.h"
+#include "plan/load/relay_load.h"
 
 #include <gtest/gtest.h>
 

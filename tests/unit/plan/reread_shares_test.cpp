@@ -1,4 +1,4 @@
-#include "plan/reread_shares.h"
+#include "plan/load/reread_shares.h"
 
 #include <gmock/gmock.h>
 

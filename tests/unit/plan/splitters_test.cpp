@@ -1,4 +1,4 @@
-#include "plan/splitters.h"
+#include "plan/ranges/splitters.h"
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,7 @@
 
 #include "plan/reread_plan.h"
 #include "sort/partition/sample.h"
-#include "util/memory_arena.h"
+#include "util/concurrency/memory_arena.h"
 
 namespace pipesort::plan {
 namespace {

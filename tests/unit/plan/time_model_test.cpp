@@ -5,7 +5,7 @@
 #include <cmath>
 #include <vector>
 
-#include "plan/read_balance.h"
+#include "plan/load/read_balance.h"
 
 namespace pipesort::plan {
 namespace {

@@ -5,7 +5,7 @@
 #include "power_loss/guarantees.h"
 #include "power_loss/sample_records.h"
 #include "power_loss/scenarios.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 
 namespace pipesort::power_loss {
 namespace {

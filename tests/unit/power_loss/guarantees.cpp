@@ -3,10 +3,10 @@
 #include "io/paths.h"
 #include "io/small_file.h"
 #include "proto/dataset_tasks.pb.h"
-#include "storage/block_checksums.h"
+#include "storage/files/block_checksums.h"
+#include "storage/files/managed_directory.h"
+#include "storage/files/manifest_layout.h"
 #include "storage/input_selection.h"
-#include "storage/managed_directory.h"
-#include "storage/manifest_layout.h"
 #include "util/json.h"
 #include "util/random_id.h"
 

@@ -5,9 +5,9 @@
 
 #include "catalog/catalog_format.h"
 #include "cli/commands/commands.h"
-#include "coordinator/core/catalog.h"
-#include "coordinator/core/stored_manifest.h"
 #include "coordinator/server/run_coordinator.h"
+#include "coordinator/store/catalog.h"
+#include "coordinator/store/stored_manifest.h"
 #include "io/paths.h"
 #include "io/small_file.h"
 #include "power_loss/durable_state.h"

@@ -6,7 +6,7 @@
 #include "sort/merge/shared_merge_limit.h"
 #include "sort/run_store_fixture.h"
 #include "sort/runs/merge_limit.h"
-#include "util/wait.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::sort {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 #include <random>
 
-#include "util/buffer_pool.h"
+#include "util/concurrency/buffer_pool.h"
 #include "util/error.h"
 
 namespace pipesort::sort {

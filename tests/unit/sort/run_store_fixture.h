@@ -4,12 +4,12 @@
 
 #include <atomic>
 
-#include "io/disk_emulation.h"
-#include "io/disk_set.h"
+#include "io/disk/disk_emulation.h"
+#include "io/disk/disk_set.h"
 #include "sort/merge/run_store.h"
 #include "sort/sort_test_support.h"
 #include "temporary_directory.h"
-#include "util/thread_group.h"
+#include "util/concurrency/thread_group.h"
 
 namespace pipesort::sort {
 

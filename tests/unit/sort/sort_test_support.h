@@ -7,7 +7,7 @@
 
 #include "record/sort_key.h"
 #include "sort/merge/output_sink.h"
-#include "util/buffer_pool.h"
+#include "util/concurrency/buffer_pool.h"
 
 namespace pipesort::sort {
 

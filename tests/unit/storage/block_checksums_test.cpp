@@ -1,9 +1,9 @@
-#include "storage/block_checksums.h"
+#include "storage/files/block_checksums.h"
 
 #include <gtest/gtest.h>
 
 #include "record/generator.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 #include "util/error.h"
 
 namespace pipesort::storage {

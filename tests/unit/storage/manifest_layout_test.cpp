@@ -1,4 +1,4 @@
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 
 #include <gmock/gmock.h>
 

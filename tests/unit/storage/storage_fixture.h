@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "io/disk_emulation.h"
+#include "io/disk/disk_emulation.h"
 #include "io/small_file.h"
 #include "net/network_fixture.h"
 #include "record/generator.h"

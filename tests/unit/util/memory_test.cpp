@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "util/blocking_queue.h"
-#include "util/buffer_pool.h"
+#include "util/concurrency/blocking_queue.h"
+#include "util/concurrency/buffer_pool.h"
+#include "util/concurrency/thread_group.h"
 #include "util/numeric.h"
-#include "util/thread_group.h"
 
 namespace pipesort {
 namespace {

@@ -1,10 +1,10 @@
-#include "util/thread_pool.h"
+#include "util/concurrency/thread_pool.h"
 
 #include <gmock/gmock.h>
 
 #include <latch>
 
-#include "util/wait.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort {
 namespace {

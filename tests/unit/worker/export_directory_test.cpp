@@ -9,7 +9,7 @@
 
 #include "io/small_file.h"
 #include "record/sort_key.h"
-#include "storage/export_file_name.h"
+#include "storage/files/export_file_name.h"
 #include "temporary_directory.h"
 #include "util/json.h"
 

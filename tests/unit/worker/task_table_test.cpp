@@ -5,7 +5,7 @@
 
 #include "io/io_error.h"
 #include "net/network_fixture.h"
-#include "util/wait.h"
+#include "util/concurrency/wait.h"
 
 namespace pipesort::worker {
 namespace {

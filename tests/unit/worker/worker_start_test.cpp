@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "io/disk_marker.h"
+#include "io/disk/disk_marker.h"
 #include "io/small_file.h"
 #include "temporary_directory.h"
 #include "util/numeric.h"

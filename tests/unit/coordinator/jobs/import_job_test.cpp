@@ -1,6 +1,6 @@
 #include "coordinator/jobs/fake_job_context.h"
-#include "coordinator/jobs/file_replicas.h"
-#include "coordinator/jobs/job_support.h"
+#include "coordinator/tasks/file_replicas.h"
+#include "coordinator/tasks/job_support.h"
 
 namespace pipesort::coordinator {
 namespace {

@@ -5,7 +5,7 @@
 #include <numeric>
 #include <random>
 
-#include "coordinator/jobs/worker_selection.h"
+#include "coordinator/tasks/worker_selection.h"
 
 namespace pipesort::coordinator {
 namespace {

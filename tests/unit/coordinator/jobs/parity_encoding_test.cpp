@@ -1,9 +1,9 @@
-#include "coordinator/jobs/parity_encoding.h"
+#include "coordinator/protection/parity_encoding.h"
 
 #include <future>
 #include <list>
 
-#include "coordinator/core/protection.h"
+#include "coordinator/health/protection.h"
 #include "coordinator/jobs/fake_job_context.h"
 #include "storage/parity/codec.h"
 #include "storage/parity/service.h"

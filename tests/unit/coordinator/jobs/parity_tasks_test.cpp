@@ -1,10 +1,10 @@
-#include "coordinator/jobs/parity_tasks.h"
+#include "coordinator/protection/parity_tasks.h"
 
-#include "coordinator/core/protection.h"
+#include "coordinator/health/protection.h"
 #include "coordinator/jobs/fake_job_context.h"
-#include "coordinator/jobs/pre_commit.h"
 #include "coordinator/jobs/sections.h"
-#include "storage/manifest_layout.h"
+#include "coordinator/protection/pre_commit.h"
+#include "storage/files/manifest_layout.h"
 
 namespace pipesort::coordinator {
 namespace {

@@ -1,4 +1,4 @@
-#include "coordinator/jobs/placement.h"
+#include "coordinator/tasks/placement.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
-#include "coordinator/jobs/pre_commit.h"
+#include "coordinator/protection/pre_commit.h"
 
 #include "coordinator/jobs/fake_job_context.h"
-#include "coordinator/jobs/replica_tasks.h"
+#include "coordinator/protection/replica_tasks.h"
 
 namespace pipesort::coordinator {
 namespace {

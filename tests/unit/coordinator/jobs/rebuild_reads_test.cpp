@@ -1,9 +1,9 @@
-#include "coordinator/jobs/rebuild_reads.h"
+#include "coordinator/protection/rebuild_reads.h"
 
 #include <numeric>
 
 #include "coordinator/jobs/fake_job_context.h"
-#include "coordinator/jobs/parity_tasks.h"
+#include "coordinator/protection/parity_tasks.h"
 #include "plan/parity_settings.h"
 #include "plan/rebuild_load.h"
 #include "storage/parity/topology.h"

@@ -1,4 +1,4 @@
-#include "coordinator/jobs/worker_selection.h"
+#include "coordinator/tasks/worker_selection.h"
 
 #include "coordinator/jobs/fake_job_context.h"
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "coordinator/core/job_history.h"
-#include "coordinator/core/stored_manifest.h"
 #include "coordinator/simulation/model_worker.h"
+#include "coordinator/store/job_history.h"
+#include "coordinator/store/stored_manifest.h"
 #include "util/request_lists.h"
 
 namespace pipesort::coordinator::simulation {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "coordinator/core/job_history.h"
 #include "coordinator/simulation/fault_injector.h"
+#include "coordinator/store/job_history.h"
 #include "storage/parity/topology.h"
 #include "util/error.h"
 #include "util/request_lists.h"

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "coordinator/simulation/budget_check.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 
 namespace pipesort::coordinator::simulation {
 namespace {

@@ -5,7 +5,7 @@
 #include "coordinator/simulation/model_worker.h"
 #include "record/sort_key.h"
 #include "sort/partition/key_range.h"
-#include "storage/manifest_layout.h"
+#include "storage/files/manifest_layout.h"
 
 namespace pipesort::coordinator::simulation {
 namespace {

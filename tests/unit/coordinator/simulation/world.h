@@ -12,7 +12,7 @@
 #include "proto/dataset.pb.h"
 #include "proto/sort_round.pb.h"
 #include "record/tally.h"
-#include "util/memory_arena.h"
+#include "util/concurrency/memory_arena.h"
 
 namespace pipesort::coordinator::simulation {
 

@@ -1,0 +1,33 @@
+#include "coordinator/health/racks.h"
+
+#include "util/slowness.h"
+
+namespace pipesort::coordinator {
+
+std::vector<plan::NodeLocation> list_locations(std::span<const WorkerInfo* const> workers) {
+  std::vector<plan::NodeLocation> locations;
+  for (const WorkerInfo* worker : workers) locations.push_back({worker->failure_domain, worker->rack});
+  return locations;
+}
+
+bool has_racks(const WorkerMap& workers) {
+  std::set<std::string_view> racks;
+  for (const auto& [name, worker] : workers) racks.insert(worker.rack);
+  return racks.size() > 1 && !racks.contains("");
+}
+
+bool can_parity_survive_rack_loss(const WorkerMap& workers) {
+  return has_racks(workers) && plan::can_spread_over_racks(list_locations(list_writable_workers(workers)));
+}
+
+std::map<std::string, double> find_uplink_rates(std::span<const WorkerInfo* const> workers) {
+  std::map<std::string, std::vector<double>> reported_rates;
+  for (const WorkerInfo* worker : workers) {
+    reported_rates[worker->rack].push_back(worker->hardware.uplink_bytes_per_second());
+  }
+  std::map<std::string, double> rates;
+  for (const auto& [rack, reports] : reported_rates) rates[rack] = find_typical_rate(reports);
+  return rates;
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <span>
+
+#include "coordinator/health/cluster_view.h"
+#include "plan/rack_layout.h"
+
+namespace pipesort::coordinator {
+
+// The result refers to the strings of `workers`.
+std::vector<plan::NodeLocation> list_locations(std::span<const WorkerInfo* const> workers);
+
+// Returns whether every worker has a rack, and not all have the same.
+bool has_racks(const WorkerMap& workers);
+
+// Returns whether parity on the workers that accept data can survive the loss of any rack.
+bool can_parity_survive_rack_loss(const WorkerMap& workers);
+
+// Returns the measured rate of the uplink of each rack of `workers`, or zero if none of its workers knows it.
+std::map<std::string, double> find_uplink_rates(std::span<const WorkerInfo* const> workers);
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "coordinator/protection/replica_tasks.h"
+
+namespace pipesort::coordinator {
+
+// Finds the units of a manifest that are in no parity group of a given tolerance. Not thread-safe.
+class ParityCoverage {
+ public:
+  // `manifest` needs parity_unit_record_count. Under DrainPolicy::kVacate, which is that of a repair, a parity file on
+  // a draining worker counts as lost, and a group must also survive the loss of a rack if the cluster allows that.
+  // Takes time linear in the number of units.
+  ParityCoverage(const pb::Manifest& manifest, const WorkerMap& workers, int required_tolerance, DrainPolicy policy);
+
+  // Returns the ascending indexes of the units of a data file that are in no such group.
+  std::vector<std::uint32_t> list_uncovered_units(std::uint64_t file_id) const;
+
+  // Removes the groups of a lower tolerance, and those of abandoned files only, on which no unit depends any more.
+  // `manifest` is the constructor's. Returns their number.
+  int remove_replaced_groups(pb::Manifest& manifest) const;
+
+ private:
+  // Calls visit(is_covered, unit_index) for each unit of `group` whose file is in the manifest.
+  template <typename Self, typename Function>
+  static void visit_units(Self& self, const pb::ParityGroup& group, Function visit);
+
+  // By data file ID and unit index.
+  std::map<std::uint64_t, std::vector<bool>> is_covered_;
+  // By group index.
+  std::vector<bool> is_sufficient_;
+};
+
+}  // namespace pipesort::coordinator

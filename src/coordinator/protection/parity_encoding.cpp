@@ -1,0 +1,260 @@
+#include "coordinator/protection/parity_encoding.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/health/racks.h"
+#include "coordinator/protection/encoding_tasks.h"
+#include "coordinator/protection/parity_coverage.h"
+#include "coordinator/tasks/file_replicas.h"
+#include "coordinator/tasks/job_support.h"
+#include "coordinator/tasks/worker_selection.h"
+#include "plan/parity_settings.h"
+#include "storage/files/manifest_layout.h"
+#include "storage/parity/codec.h"
+#include "storage/parity/topology.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// Each attempt encodes only what the previous one has left.
+constexpr int kMaxEncodingAttemptCount = 4;
+
+// The units to encode.
+struct PendingUnits {
+  TaskSpecs specs;
+  std::map<std::string, double> bytes_by_worker;
+  std::map<DiskId, std::uint32_t> file_counts;
+  std::uint64_t byte_count = 0;
+};
+
+PendingUnits list_pending_units(const pb::Manifest& manifest, const ParityCoverage& coverage,
+                                const WorkerMap& workers) {
+  const pb::DatasetHeader& header = manifest.header();
+  const std::uint64_t unit_record_count = header.parity_unit_record_count();
+  PendingUnits pending;
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      const std::vector<std::uint32_t> unit_indexes = coverage.list_uncovered_units(file.id());
+      const std::vector<pb::Replica> replicas = list_usable_replicas(workers, file);
+      if (unit_indexes.empty() || replicas.empty()) continue;
+      const std::string& worker = replicas.front().worker();
+      auto& entry = *get_or_add_spec(pending.specs, worker, header).mutable_send_parity()->add_files();
+      *entry.mutable_file() = file;
+      entry.mutable_file()->mutable_replicas()->Assign(replicas.begin(), replicas.begin() + 1);
+      entry.mutable_unit_indexes()->Add(unit_indexes.begin(), unit_indexes.end());
+      ++pending.file_counts[{worker, replicas.front().disk_index()}];
+      // A short unit takes as much parity as a whole one.
+      pending.bytes_by_worker[worker] +=
+          static_cast<double>(unit_indexes.size() * unit_record_count * header.record_size());
+      pending.byte_count +=
+          std::min(unit_indexes.size() * unit_record_count, file.record_count()) * header.record_size();
+    }
+  }
+  return pending;
+}
+
+// Adds accumulators from the racks that have the fewest of `nodes`, until the groups can survive the loss of a rack.
+void add_accumulators_of_other_racks(const ReplicaPlacement& placement, const WorkerMap& workers,
+                                     std::map<std::string, ParityNode>& nodes) {
+  std::vector<const WorkerInfo*> members;
+  std::map<std::string_view, int> rack_sizes;
+  for (const auto& [name, node] : nodes) ++rack_sizes[members.emplace_back(node.worker)->rack];
+  std::multimap<int, const PlacementNode*> candidates;
+  for (const PlacementNode& node : placement.get_nodes()) {
+    if (!nodes.contains(node.name)) candidates.emplace(rack_sizes[node.rack]++, &node);
+  }
+  for (const auto& [rack_size, node] : candidates) {
+    if (plan::can_spread_over_racks(list_locations(members))) return;
+    nodes[node->name] = {members.emplace_back(&workers.at(node->name)), node->disk_indexes};
+  }
+}
+
+// Returns the senders, and as many further accumulators as give the rings enough failure domains. More would only
+// spread the units over more rows.
+std::vector<ParityNode> choose_nodes(const PendingUnits& pending, const ReplicaPlacement& placement,
+                                     const WorkerMap& workers) {
+  std::map<std::string, ParityNode> nodes;
+  for (const auto& [name, bytes] : pending.bytes_by_worker) nodes[name] = {&workers.at(name), {}, bytes};
+  std::set<std::string_view> accumulator_domains;
+  for (const bool adds_senders : {true, false}) {
+    for (const PlacementNode& node : placement.get_nodes()) {
+      if (nodes.contains(node.name) != adds_senders) continue;
+      const bool is_needed = accumulator_domains.size() < storage::kMinRingDomainCount &&
+                             !accumulator_domains.contains(node.failure_domain);
+      if (!adds_senders && !is_needed) continue;
+      accumulator_domains.insert(node.failure_domain);
+      nodes[node.name].worker = &workers.at(node.name);
+      nodes[node.name].disk_indexes = node.disk_indexes;
+    }
+  }
+  if (can_parity_survive_rack_loss(workers)) add_accumulators_of_other_racks(placement, workers, nodes);
+  std::vector<ParityNode> list;
+  list.reserve(nodes.size());
+  for (auto& [name, node] : nodes) list.push_back(std::move(node));
+  return list;
+}
+
+// Several layouts spread the rebuilding of a node over several rings. A file that spans many would leave no failure
+// domain outside its groups, so only many files get many layouts.
+pb::ParityPlan make_encoding_plan(const std::vector<ParityNode>& nodes, const pb::DatasetHeader& header,
+                                  const PendingUnits& pending) {
+  std::uint32_t max_layout_count = plan::kPreferredSegmentCount;
+  for (const auto& [disk, file_count] : pending.file_counts) max_layout_count = std::max(max_layout_count, file_count);
+  pb::ParityPlan plan = make_parity_plan(nodes);
+  plan.set_dataset_id(header.dataset_id());
+  plan.set_record_size(header.record_size());
+  plan.set_unit_record_count(header.parity_unit_record_count());
+  plan::choose_parity_segments(pending.byte_count / header.record_size(), plan, max_layout_count);
+  for (int index = 0; index < plan.members_size(); ++index) {
+    plan.mutable_members(index)->set_worker(nodes[index].worker->name);
+    plan.mutable_members(index)->set_address(nodes[index].worker->address);
+  }
+  return plan;
+}
+
+// Adds the parity files to `space`.
+SpaceRequirement plan_space(const std::vector<ParityNode>& nodes, const pb::DatasetHeader& header,
+                            std::uint64_t byte_count, SpaceRequirement space) {
+  const std::vector<double> parity_bytes = estimate_parity_bytes(nodes);
+  std::set<std::string_view> domains;
+  for (const ParityNode& node : nodes) domains.insert(node.worker->failure_domain);
+  const std::uint32_t layout_count = plan::count_parity_layouts(
+      nodes.size(), domains.size(), byte_count, header.record_size() * header.parity_unit_record_count());
+  const std::size_t file_count = storage::kMaxParityCount * std::max(layout_count, storage::kGroupsPerLayout);
+  for (std::uint32_t index = 0; index < nodes.size(); ++index) {
+    const ParityNode& node = nodes[index];
+    if (node.disk_indexes.empty()) continue;
+    for (std::size_t file_index = 0; file_index < file_count; ++file_index) {
+      pb::Replica replica;
+      replica.set_worker(node.worker->name);
+      replica.set_disk_index(storage::choose_parity_disk(
+          node.disk_indexes, index, file_index / storage::kMaxParityCount, file_index % storage::kMaxParityCount));
+      add_required_space(space, replica, static_cast<std::uint64_t>(parity_bytes[index]) / file_count);
+    }
+  }
+  return space;
+}
+
+}  // namespace
+
+std::uint64_t choose_unit_record_count(std::uint64_t record_count, std::size_t record_size, const WorkerMap& workers) {
+  std::vector<pb::NodeHardware> nodes;
+  for (const std::string& name : list_live_workers(workers)) nodes.push_back(workers.at(name).hardware);
+  return plan::choose_parity_unit_record_count(nodes, record_count, record_size);
+}
+
+void ParityEncoding::start(pb::Manifest manifest, int required_tolerance, DrainPolicy policy, Callback on_done,
+                           SpaceRequirement other_space) {
+  result_ = {.manifest = std::move(manifest)};
+  if (pb::DatasetHeader& header = *result_.manifest.mutable_header(); header.parity_unit_record_count() == 0) {
+    std::uint64_t count = 0;
+    for (const pb::Partition& partition : result_.manifest.partitions()) count += storage::count_records(partition);
+    header.set_parity_unit_record_count(choose_unit_record_count(count, header.record_size(), context_.get_workers()));
+  }
+  required_tolerance_ = required_tolerance;
+  policy_ = policy;
+  on_done_ = std::move(on_done);
+  other_space_ = std::move(other_space);
+  attempt_count_ = 0;
+  avoided_workers_ = add_slow_workers(context_.get_workers(), {});
+  last_failure_ = "no accumulator has accepted some units";
+  start_attempt();
+}
+
+double ParityEncoding::get_progress() const {
+  return coordinator::get_progress(is_sending_ ? tasks_.get_processed_bytes() : sent_byte_count_, byte_count_);
+}
+
+void ParityEncoding::start_attempt() {
+  const WorkerMap& workers = context_.get_workers();
+  const int domain_count = static_cast<int>(count_writable_failure_domains(workers));
+  const int tolerance = std::min(required_tolerance_, domain_count - 1);
+  const std::string shortage = fmt::format("only failure_domain_count={} accept data", domain_count);
+  if (tolerance <= 0) return finish(shortage);
+  const ParityCoverage coverage(result_.manifest, workers, tolerance, policy_);
+  PendingUnits pending = list_pending_units(result_.manifest, coverage, workers);
+  result_.has_changed |= coverage.remove_replaced_groups(result_.manifest) > 0;
+  if (pending.specs.empty()) return finish(tolerance < required_tolerance_ ? shortage : "");
+  if (attempt_count_++ == kMaxEncodingAttemptCount) return finish(last_failure_);
+
+  if (std::cmp_less_equal(make_placement(workers, avoided_workers_).get_domain_count(), tolerance))
+    avoided_workers_.clear();
+  const pb::DatasetHeader& header = result_.manifest.header();
+  const auto plan_placement_space = [&](const ReplicaPlacement& placement) {
+    return plan_space(choose_nodes(pending, placement, workers), header, pending.byte_count, other_space_);
+  };
+  const DiskIdSet full_disks = find_full_disks(context_, tolerance + 1, plan_placement_space, avoided_workers_);
+  const std::vector<ParityNode> nodes =
+      choose_nodes(pending, make_placement(workers, avoided_workers_, full_disks), workers);
+  try {
+    context_.reserve_space(plan_space(nodes, header, pending.byte_count, other_space_));
+  } catch (const InsufficientSpaceError& error) {
+    result_.is_out_of_space = true;
+    return finish(error.what());
+  }
+
+  pb::ParityPlan plan = make_encoding_plan(nodes, header, pending);
+  plan.set_encoding_id(context_.generate_id());
+  byte_count_ = pending.byte_count;
+  sent_byte_count_ = 0;
+  context_.set_phase("encode");
+  for (auto& [worker, spec] : pending.specs) *spec.mutable_send_parity()->mutable_plan() = plan;
+  run_attempt(plan, producer_ ? producer_->plan_tasks(plan) : std::move(pending.specs));
+}
+
+void ParityEncoding::run_attempt(const pb::ParityPlan& plan, TaskSpecs send_specs) {
+  TaskSpecs open_specs;
+  std::vector<std::string> accumulators;
+  for (const pb::ParityMember& member : plan.members()) {
+    if (member.disk_indexes().empty()) continue;
+    accumulators.push_back(member.worker());
+    *open_specs[member.worker()].mutable_open_parity()->mutable_plan() = plan;
+  }
+
+  const auto handle_finish = [this](const TaskOutcomes& outcomes) {
+    record_failures(outcomes, /*are_accumulators=*/true);
+    const int previous_count = result_.manifest.parity_groups_size();
+    add_parity_groups(outcomes, *result_.manifest.mutable_parity_groups());
+    const int group_count = result_.manifest.parity_groups_size() - previous_count;
+    result_.has_changed |= group_count > 0;
+    const auto& groups = result_.manifest.parity_groups();
+    result_.new_groups.insert(result_.new_groups.end(), groups.begin() + previous_count, groups.end());
+    context_.add_event("parity_encoded", fmt::format("group_count={} for data_bytes={}", group_count, byte_count_));
+    accumulator_tasks_.reset();
+    producer_ ? finish("") : start_attempt();
+  };
+  const auto handle_sends = [=, this, encoding_id = plan.encoding_id()](const TaskOutcomes& outcomes) {
+    is_sending_ = false;
+    sent_byte_count_ = byte_count_;
+    record_failures(outcomes, /*are_accumulators=*/false);
+    if (producer_) producer_->on_outcomes(outcomes);
+    tasks_.run(plan_parity_finish(encoding_id, accumulators, context_.get_workers()), handle_finish);
+  };
+  accumulator_tasks_.emplace(context_, TaskGroup::Release::kOnDestruction);
+  accumulator_tasks_->run(std::move(open_specs),
+                          [=, this, send_specs = std::move(send_specs)](const TaskOutcomes& outcomes) mutable {
+                            record_failures(outcomes, /*are_accumulators=*/true);
+                            is_sending_ = true;
+                            tasks_.run(std::move(send_specs), handle_sends);
+                          });
+}
+
+void ParityEncoding::record_failures(const TaskOutcomes& outcomes, bool are_accumulators) {
+  if (std::string failure = describe_first_failure(outcomes); !failure.empty()) last_failure_ = std::move(failure);
+  for (const ReplicaFailure& failure : list_replica_failures(outcomes)) last_failure_ = failure.message;
+  for (const auto& [worker, outcome] : outcomes) {
+    const auto& groups = outcome.report.dataset_result().parity_groups();
+    const bool has_failed_disk =
+        std::ranges::any_of(groups, [](const pb::ParityGroup& group) { return group.files(0).replicas().empty(); });
+    if (are_accumulators && (has_failed_disk || !outcome.has_succeeded())) avoided_workers_.insert(worker);
+  }
+}
+
+void ParityEncoding::finish(const std::string& failure) {
+  result_.failure = failure;
+  const Callback on_done = std::exchange(on_done_, {});
+  on_done(std::exchange(result_, {}));
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,272 @@
+#include "coordinator/protection/pre_commit.h"
+
+#include <algorithm>
+#include <unordered_map>
+#include <utility>
+
+#include "coordinator/health/protection.h"
+#include "coordinator/protection/parity_tasks.h"
+#include "coordinator/protection/replica_tasks.h"
+#include "coordinator/tasks/file_replicas.h"
+#include "storage/files/stored_files.h"
+#include "util/random_id.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// A target that keeps restarting or cannot reach the holders must not fail a job whose files are all synced.
+constexpr int kMaxPartitionedAttemptCount = 3;
+// A repair restores the rest directly after the commit, while the dataset is already readable.
+constexpr int kRequiredParityTolerance = 1;
+
+constexpr int kMaxFailedRebuildCount = 3;
+
+std::vector<std::uint64_t> list_files_without_replica(const pb::Manifest& manifest) {
+  std::vector<std::uint64_t> file_ids;
+  for (const pb::Partition& partition : manifest.partitions()) {
+    for (const pb::DataFile& file : partition.files()) {
+      if (file.replicas().empty()) file_ids.push_back(file.id());
+    }
+  }
+  return file_ids;
+}
+
+// The result does not own `manifest`. A copy would delay the commit of a large sort by tenths of a second.
+ManifestPointer borrow_manifest(const pb::Manifest& manifest) { return {ManifestPointer(), &manifest}; }
+
+std::vector<std::uint64_t> list_lost_files(const pb::Manifest& manifest, const WorkerMap& workers) {
+  std::vector<std::uint64_t> file_ids = list_files_without_replica(manifest);
+  if (file_ids.empty()) return {};
+  const storage::ParityIndex index(borrow_manifest(manifest));
+  const Protection protection(index, workers);
+  std::erase_if(file_ids, std::bind_front(&Protection::can_rebuild, &protection));
+  return file_ids;
+}
+
+int get_tolerance(ManifestPointer manifest, const WorkerMap& workers) {
+  return Protection(storage::ParityIndex(std::move(manifest)), workers).get_dataset_tolerance();
+}
+
+}  // namespace
+
+void PreCommit::start(pb::Manifest manifest, Callback on_done) {
+  result_ = {.manifest = std::move(manifest)};
+  result_.manifest.mutable_header()->set_dataset_id(context_.get_output_dataset_id());
+  on_done_ = std::move(on_done);
+  failed_rebuild_count_ = 0;
+  remove_unusable_replicas();
+  remove_unresponsive_replicas();
+  start_attempt();
+}
+
+double PreCommit::get_progress() const {
+  if (copy_byte_count_ == 0) return encoding_.get_progress();
+  return coordinator::get_progress(is_copying_ ? tasks_.get_processed_bytes() : copy_byte_count_, copy_byte_count_);
+}
+
+void PreCommit::start_attempt() {
+  remove_unusable_replicas();
+  if (find_lost_files()) return finish();
+  if (has_parity()) return rebuild_files();
+  copy_failure_.clear();
+  CopyPlan plan = plan_copies(result_.manifest, context_.get_workers(), DrainPolicy::kKeep, avoided_workers_);
+  if (!plan.space_shortage.empty()) throw InsufficientSpaceError("{}", plan.space_shortage);
+  if (plan.specs.empty()) return confirm_replicas();
+  context_.reserve_space(plan.space);
+  run_copies(std::move(plan), "replicate");
+}
+
+void PreCommit::rebuild_files() {
+  const std::string failure = std::exchange(copy_failure_, {});
+  if (list_files_without_replica(result_.manifest).empty()) return encode_parity();
+  if (failed_rebuild_count_ == kMaxFailedRebuildCount) return give_up_rebuilding(failure);
+  CopyPlan plan =
+      plan_rebuilds(storage::ParityIndex(borrow_manifest(result_.manifest)), context_.get_workers(), avoided_workers_,
+                    DrainPolicy::kKeep, std::bind_front(&JobContext::generate_id, &context_));
+  if (!plan.space_shortage.empty()) return give_up_rebuilding(plan.space_shortage);
+  if (plan.specs.empty()) return give_up_rebuilding("no worker accepts data");
+  try {
+    context_.reserve_space(plan.space);
+  } catch (const InsufficientSpaceError& error) {
+    return give_up_rebuilding(error.what());
+  }
+  run_copies(std::move(plan), "rebuild");
+}
+
+void PreCommit::run_copies(CopyPlan plan, const std::string& phase) {
+  context_.set_phase(phase);
+  copy_byte_count_ = plan.byte_count;
+  is_copying_ = true;
+  tasks_.run(std::move(plan.specs), [this](const TaskOutcomes& outcomes) { handle_copies(outcomes); });
+}
+
+void PreCommit::encode_parity() {
+  // The commit deletes the replaced dataset, which may be the only other copy of the records.
+  const int tolerance = context_.find_replaced_dataset() ? static_cast<int>(result_.manifest.header().parity_count())
+                                                         : kRequiredParityTolerance;
+  encoding_.start(std::move(result_.manifest), tolerance, DrainPolicy::kKeep, [this](ParityEncodingResult result) {
+    result_.manifest = std::move(result.manifest);
+    encoding_failure_ = std::move(result.failure);
+    is_encoding_out_of_space_ = result.is_out_of_space;
+    // The confirmation finds unreadable files, and holders that were lost during the encoding.
+    confirm_replicas();
+  });
+}
+
+void PreCommit::handle_copies(const TaskOutcomes& outcomes) {
+  is_copying_ = false;
+  const CopyResult copies = apply_copies(result_.manifest, outcomes);
+  avoided_workers_ = copies.failed_workers;
+  copy_failure_ = copies.failure;
+  if (has_parity()) {
+    context_.add_event("output_rebuilt", fmt::format("file_count={} from parity", copies.new_replicas.size()));
+    if (copies.failure.empty()) return start_attempt();
+    ++failed_rebuild_count_;
+    return confirm_replicas();
+  }
+  partitioned_attempt_count_ = copies.failure.empty() || copies.has_target_failed ? 0 : partitioned_attempt_count_ + 1;
+  context_.add_event("replicas_copied", fmt::format("replica_count={}", copies.new_replicas.size()));
+  // The confirmation also finds the bad sources behind failed copies.
+  confirm_replicas();
+}
+
+void PreCommit::confirm_replicas() {
+  context_.set_phase("commit");
+  TaskSpecs specs = plan_confirmations(result_.manifest, context_.get_workers(), /*scrub=*/false);
+  incarnations_.clear();
+  for (const auto& [worker, spec] : specs) incarnations_[worker] = context_.get_workers().at(worker).incarnation;
+  tasks_.run(std::move(specs), [this](const TaskOutcomes& outcomes) { handle_confirmations(outcomes); });
+}
+
+void PreCommit::handle_confirmations(const TaskOutcomes& outcomes) {
+  std::string failure = describe_first_failure(outcomes);
+  if (failure.empty() && partitioned_attempt_count_ < kMaxPartitionedAttemptCount) failure = copy_failure_;
+
+  std::unordered_map<std::uint64_t, pb::DataFile*> files_by_id;
+  for (pb::DataFile* file : storage::list_stored_files(result_.manifest)) files_by_id[file->id()] = file;
+  for (const ReplicaFailure& replica : list_replica_failures(outcomes)) {
+    remove_replica(*files_by_id.at(replica.file_id), replica.worker, replica.message);
+    failure = replica.message;
+  }
+  if (remove_unusable_replicas() && failure.empty()) failure = "a holder was lost before the commit";
+  // A holder that was down when the confirmation started has no entry.
+  for (const pb::DataFile* file : storage::list_stored_files(result_.manifest)) {
+    for (const pb::Replica& replica : file->replicas()) {
+      if (incarnations_[replica.worker()] == context_.get_workers().at(replica.worker()).incarnation) continue;
+      if (failure.empty()) failure = fmt::format("worker {} restarted before the commit", replica.worker());
+    }
+  }
+  if (find_lost_files()) return finish();
+  if (failure.empty()) failure = check_protection();
+  if (failure.empty()) return finish();
+  retries_.record_failure(failure);
+  start_attempt();
+}
+
+bool PreCommit::remove_unusable_replicas() {
+  bool has_removed = false;
+  for (pb::DataFile* file : storage::list_stored_files(result_.manifest)) {
+    for (int index = file->replicas_size() - 1; index >= 0; --index) {
+      if (is_replica_usable(context_.get_workers(), file->id(), file->replicas(index))) continue;
+      const std::string worker = file->replicas(index).worker();
+      remove_replica(*file, worker, fmt::format("worker {} is down, or the replica's disk has failed", worker));
+      has_removed = true;
+    }
+  }
+  return has_removed;
+}
+
+void PreCommit::remove_replica(pb::DataFile& file, const std::string& worker, const std::string& reason) {
+  if (file.replicas_size() == 1) loss_descriptions_[file.id()] = fmt::format("{}: {}", describe_file(file), reason);
+  remove_replicas(file, [&](const pb::Replica& replica) { return replica.worker() == worker; });
+}
+
+// Such a disk is likely to fail after io_timeout. Its synced files stay only if there is no other way to get them.
+void PreCommit::remove_unresponsive_replicas() {
+  const WorkerMap& workers = context_.get_workers();
+  const auto has_such_disk = [](const auto& entry) {
+    return std::ranges::any_of(entry.second.disks, &pb::DiskStatus::is_unresponsive);
+  };
+  if (std::ranges::none_of(workers, has_such_disk)) return;
+  pb::Manifest manifest = result_.manifest;
+  for (pb::DataFile* file : storage::list_stored_files(manifest)) {
+    remove_replicas(*file, [&](const pb::Replica& replica) {
+      return !replica.has_imported() && workers.at(replica.worker()).disks[replica.disk_index()].is_unresponsive();
+    });
+  }
+  if (list_lost_files(manifest, workers).empty()) result_.manifest = std::move(manifest);
+}
+
+bool PreCommit::find_lost_files() {
+  result_.lost_file_ids = list_lost_files(result_.manifest, context_.get_workers());
+  if (result_.lost_file_ids.empty()) return false;
+  const std::uint64_t file_id = result_.lost_file_ids.front();
+  result_.loss_description = loss_descriptions_.contains(file_id)
+                                 ? loss_descriptions_.at(file_id)
+                                 : fmt::format("file {}: its disk has failed or stalled", format_id(file_id));
+  return true;
+}
+
+void PreCommit::give_up_rebuilding(const std::string& reason) {
+  result_.lost_file_ids = list_files_without_replica(result_.manifest);
+  result_.loss_description =
+      fmt::format("file {}, which could not be rebuilt: {}", format_id(result_.lost_file_ids.front()), reason);
+  finish();
+}
+
+std::string PreCommit::check_protection() {
+  const WorkerMap& workers = context_.get_workers();
+  const pb::DatasetHeader& header = result_.manifest.header();
+  const ManifestPointer replaced = context_.find_replaced_dataset();
+  if (!has_parity() && !replaced) return {};
+  tolerance_ = get_tolerance(borrow_manifest(result_.manifest), workers);
+  if (tolerance_ >= get_requested_tolerance(header)) return {};
+
+  std::string failure;
+  if (tolerance_ < std::min(kRequiredParityTolerance, get_reachable_tolerance(header, workers))) {
+    failure = "some units have no parity";
+  } else if (const int previous = replaced ? get_staying_tolerance(storage::ParityIndex(replaced), workers) : 0;
+             tolerance_ < previous) {
+    failure = fmt::format("the output has tolerated_loss_count={}, and would replace dataset {} with {}", tolerance_,
+                          replaced->header().name(), previous);
+  } else {
+    return {};
+  }
+  if (is_encoding_out_of_space_) throw InsufficientSpaceError("{}", encoding_failure_);
+  const std::string& cause = has_parity() ? encoding_failure_ : copy_failure_;
+  return fmt::format("{}: {}", failure, cause.empty() ? "too few failure domains accept data" : cause);
+}
+
+void PreCommit::finish() {
+  const std::uint32_t replica_count = result_.manifest.header().replica_count();
+  const auto degraded_count = std::ranges::count_if(list_files(result_.manifest), [&](const pb::DataFile* file) {
+    return list_holder_domains(*file, context_.get_workers(), DrainPolicy::kKeep).size() < replica_count;
+  });
+  if (result_.lost_file_ids.empty() && has_parity()) {
+    const std::uint32_t parity_count = result_.manifest.header().parity_count();
+    if (tolerance_ < kRequiredParityTolerance) {
+      context_.add_event("dataset_degraded", "some units have no parity: " + encoding_failure_);
+    } else if (std::cmp_less(tolerance_, parity_count)) {
+      context_.add_event(
+          "parity_reduced",
+          fmt::format("the dataset has tolerated_loss_count={} instead of {} until repair", tolerance_, parity_count));
+    }
+  } else if (result_.lost_file_ids.empty() && degraded_count > 0) {
+    context_.add_event(
+        "dataset_degraded",
+        fmt::format("file_count={} files have fewer than replica_count={} replicas: {}", degraded_count, replica_count,
+                    copy_failure_.empty() ? "too few failure domains accept data" : copy_failure_));
+  }
+  const Callback on_done = std::exchange(on_done_, {});
+  on_done(std::exchange(result_, {}));
+}
+
+void publish_or_fail(JobContext& context, PreCommitResult result) {
+  if (!result.lost_file_ids.empty()) {
+    throw Error(ErrorCode::kFailed, "file_count={} files have no replica left, among them {}",
+                result.lost_file_ids.size(), result.loss_description);
+  }
+  context.publish(std::move(result.manifest));
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,219 @@
+#include "coordinator/protection/replica_tasks.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "coordinator/tasks/file_replicas.h"
+#include "coordinator/tasks/job_support.h"
+#include "coordinator/tasks/worker_selection.h"
+#include "storage/files/stored_files.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// Chooses targets for one plan.
+class TargetChooser {
+ public:
+  TargetChooser(const WorkerMap& workers, const std::set<std::string>& avoided_workers)
+      : space_(workers), placements_{make_placement(workers, avoided_workers), make_placement(workers)} {}
+
+  // Returns nothing if no disk outside `used_domains` has room. If there is such a disk, it then sets `shortage`.
+  std::optional<pb::Replica> choose_target(const CopySource& source, const std::vector<std::string>& used_domains,
+                                           std::string& shortage) {
+    for (ReplicaPlacement& placement : placements_) {
+      const auto location = placement.place_additional_replica(source, used_domains, [&](DiskLocation candidate) {
+        return space_.has_room({placement.get_nodes()[candidate.node_index].name, candidate.disk_index},
+                               source.byte_count);
+      });
+      if (!location) continue;
+      pb::Replica target = make_replica(placement, *location);
+      space_.add_file({target.worker(), target.disk_index()}, source.byte_count);
+      return target;
+    }
+    if (std::string description = space_.describe_shortage(); !description.empty()) shortage = std::move(description);
+    return std::nullopt;
+  }
+
+ private:
+  PlannedSpace space_;
+  // In order of preference.
+  std::array<ReplicaPlacement, 2> placements_;
+};
+
+struct PendingCopy {
+  // With its usable replicas, the one to read first.
+  pb::DataFile file;
+  CopySource source;
+  // The fraction of its source disk's bytes that are copied before it.
+  double start_fraction = 0;
+};
+
+// Interleaves the files of all source disks. Targets copy in this order; in the manifest's order they would all read
+// the same disk at once.
+std::vector<PendingCopy> schedule_copies(const std::vector<const pb::DataFile*>& files, const WorkerMap& workers,
+                                         std::uint64_t record_size) {
+  struct DiskTotal {
+    std::size_t file_count = 0;
+    double byte_count = 0;
+  };
+  std::map<std::pair<std::string, std::uint32_t>, DiskTotal> totals;
+  const std::vector<std::vector<pb::Replica>> replica_lists = order_read_replicas(workers, files);
+  std::vector<PendingCopy> copies(files.size());
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    const pb::Replica& replica = replica_lists[index].front();
+    DiskTotal& total = totals[{replica.worker(), replica.disk_index()}];
+    PendingCopy& copy = copies[index];
+    copy.file = *files[index];
+    copy.file.mutable_replicas()->Assign(replica_lists[index].begin(), replica_lists[index].end());
+    copy.source = {replica.worker(), replica.disk_index(), total.file_count++, copy.file.record_count() * record_size};
+    copy.start_fraction = total.byte_count;
+    total.byte_count += static_cast<double>(copy.source.byte_count);
+  }
+  for (PendingCopy& copy : copies) {
+    copy.start_fraction /= std::max(totals.at({copy.source.worker, copy.source.disk_index}).byte_count, 1.0);
+  }
+  std::ranges::stable_sort(copies, {}, &PendingCopy::start_fraction);
+  return copies;
+}
+
+}  // namespace
+
+bool PlannedSpace::has_room(const DiskId& disk, std::uint64_t byte_count) {
+  const std::uint64_t required_bytes = get_planned_bytes(disk) + byte_count;
+  if (required_bytes < get_status(disk).available_bytes()) return true;
+  shortage_.emplace(disk, required_bytes);
+  return false;
+}
+
+void PlannedSpace::add_file(const DiskId& disk, std::uint64_t byte_count) {
+  get_planned_bytes(disk) += byte_count;
+  shortage_.reset();
+}
+
+std::string PlannedSpace::describe_shortage() const {
+  if (!shortage_) return {};
+  const auto& [disk, required_bytes] = *shortage_;
+  return fmt::format(
+      "not enough disk space for a replica in another failure domain, as on worker {} disk {} ({}): "
+      "required_bytes={} available_bytes={}",
+      disk.first, disk.second, get_status(disk).directory(), required_bytes, get_status(disk).available_bytes());
+}
+
+std::uint64_t& PlannedSpace::get_planned_bytes(const DiskId& disk) {
+  return planned_bytes_[{workers_.at(disk.first).host, get_status(disk).file_system_id()}];
+}
+
+TaskSpecs plan_confirmations(const pb::Manifest& manifest, const WorkerMap& workers, bool scrub) {
+  TaskSpecs specs;
+  for (const pb::DataFile* file : storage::list_stored_files(manifest)) {
+    for (const pb::Replica& replica : list_usable_replicas(workers, *file)) {
+      pb::ConfirmTask& task = *get_or_add_spec(specs, replica.worker(), manifest.header()).mutable_confirm();
+      task.set_scrub(scrub);
+      pb::DataFile& entry = *task.add_files();
+      entry.set_id(file->id());
+      entry.set_record_count(file->record_count());
+      *entry.add_replicas() = replica;
+    }
+  }
+  return specs;
+}
+
+std::vector<ReplicaFailure> list_replica_failures(const TaskOutcomes& outcomes) {
+  std::vector<ReplicaFailure> failures;
+  for (const auto& [worker, outcome] : outcomes) {
+    for (const pb::FileResult& result : outcome.report.dataset_result().files()) {
+      failures.push_back({worker, result.file_id(), attribute_error(worker, result.failure())});
+    }
+  }
+  return failures;
+}
+
+std::vector<std::string> list_holder_domains(const pb::DataFile& file, const WorkerMap& workers, DrainPolicy policy) {
+  std::vector<std::string> domains;
+  for (const pb::Replica& replica : file.replicas()) {
+    if (!is_replica_usable(workers, file.id(), replica)) continue;
+    const WorkerInfo& worker = workers.at(replica.worker());
+    if (policy == DrainPolicy::kVacate && worker.is_draining) continue;
+    if (std::ranges::find(domains, worker.failure_domain) == domains.end()) domains.push_back(worker.failure_domain);
+  }
+  return domains;
+}
+
+CopyPlan plan_copies(const pb::Manifest& manifest, const WorkerMap& workers, DrainPolicy policy,
+                     const std::set<std::string>& avoided_workers) {
+  const pb::DatasetHeader& header = manifest.header();
+  std::vector<const pb::DataFile*> files = list_files(manifest);
+  // Two damaged replicas may complete each other.
+  std::erase_if(files, [&](const pb::DataFile* file) {
+    return list_holder_domains(*file, workers, policy).size() >= header.replica_count() ||
+           list_source_replicas(workers, *file).size() < (list_usable_replicas(workers, *file).empty() ? 2 : 1);
+  });
+  CopyPlan plan;
+  if (files.empty()) return plan;
+
+  TargetChooser chooser(workers, add_slow_workers(workers, avoided_workers));
+  for (const PendingCopy& pending : schedule_copies(files, workers, header.record_size())) {
+    std::vector<std::string> domains = list_holder_domains(pending.file, workers, policy);
+    while (domains.size() < header.replica_count()) {
+      const std::optional<pb::Replica> target = chooser.choose_target(pending.source, domains, plan.space_shortage);
+      if (!target) break;
+      domains.push_back(workers.at(target->worker()).failure_domain);
+      pb::DatasetTaskSpec& spec = get_or_add_spec(plan.specs, target->worker(), header);
+      pb::CopyTask::File& copy = *spec.mutable_copy()->add_files();
+      *copy.mutable_source() = pending.file;
+      copy.set_disk_index(target->disk_index());
+      add_holder_addresses(spec, workers, pending.file);
+      add_required_space(plan.space, *target, pending.source.byte_count);
+      plan.byte_count += pending.source.byte_count;
+    }
+  }
+  return plan;
+}
+
+CopyResult apply_copies(pb::Manifest& manifest, const TaskOutcomes& outcomes) {
+  std::unordered_map<std::uint64_t, pb::DataFile*> files_by_id;
+  for (pb::DataFile* file : list_files(manifest)) files_by_id[file->id()] = file;
+
+  CopyResult result{.failure = describe_first_failure(outcomes)};
+  std::unordered_map<std::uint64_t, std::uint64_t> part_bytes_by_file;
+  for (const auto& entry : outcomes) {
+    const std::string& worker = entry.first;
+    const TaskOutcome& outcome = entry.second;
+    result.has_target_failed |= !outcome.has_succeeded() && !outcome.report.failure().is_loss();
+    std::set<std::uint64_t> copied_file_ids;
+    for (const pb::FileResult& file_result : outcome.report.dataset_result().files()) {
+      if (file_result.failure().empty()) {
+        copied_file_ids.insert(file_result.file_id());
+      } else {
+        result.failure = attribute_error(worker, file_result.failure());
+        result.has_target_failed |= !file_result.is_source_unavailable();
+      }
+    }
+    for (const pb::CopyTask::File& copy : outcome.spec.copy().files()) {
+      const std::string& target = copy.target_worker().empty() ? worker : copy.target_worker();
+      if (!copied_file_ids.contains(copy.source().id())) {
+        result.failed_workers.insert({worker, target});
+        continue;
+      }
+      pb::DataFile& file = *files_by_id.at(copy.source().id());
+      const std::uint64_t file_size = file.record_count() * outcome.spec.record_size();
+      if (copy.has_part() && (part_bytes_by_file[file.id()] += copy.part().size()) < file_size) continue;
+      remove_replicas(file, [&](const pb::Replica& replica) { return replica.worker() == target; });
+      pb::Replica& replica = *file.add_replicas();
+      replica.set_worker(target);
+      replica.set_disk_index(copy.disk_index());
+      result.new_replicas.emplace_back(target, file.id());
+    }
+  }
+  return result;
+}
+
+std::size_t remove_replicas(pb::DataFile& file, const std::function<bool(const pb::Replica&)>& predicate) {
+  auto& replicas = *file.mutable_replicas();
+  const auto removed = std::remove_if(replicas.begin(), replicas.end(), predicate);
+  const auto removed_count = static_cast<std::size_t>(replicas.end() - removed);
+  replicas.erase(removed, replicas.end());
+  return removed_count;
+}
+
+}  // namespace pipesort::coordinator

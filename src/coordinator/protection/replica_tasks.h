@@ -1,0 +1,85 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "coordinator/tasks/task_group.h"
+
+// Plans the confirm and copy tasks of the pre-commit step and of repair, and interprets their results.
+// The manifests must have dataset_id, record_size and replica_count.
+namespace pipesort::coordinator {
+
+// Whether a replica on a draining worker counts toward the replica count.
+enum class DrainPolicy : std::uint8_t { kKeep, kVacate };
+
+struct ReplicaFailure {
+  std::string worker;
+  std::uint64_t file_id = 0;
+  std::string message;
+};
+
+// Returns one task per worker, which covers its usable replicas.
+TaskSpecs plan_confirmations(const pb::Manifest& manifest, const WorkerMap& workers, bool scrub);
+
+// Returns the replicas that succeeded confirm tasks reported as missing, changed or corrupt.
+std::vector<ReplicaFailure> list_replica_failures(const TaskOutcomes& outcomes);
+
+// Returns the failure domains of the usable replicas of `file` that count under `policy`.
+std::vector<std::string> list_holder_domains(const pb::DataFile& file, const WorkerMap& workers, DrainPolicy policy);
+
+// The bytes that one plan adds to each file system.
+class PlannedSpace {
+ public:
+  explicit PlannedSpace(const WorkerMap& workers) : workers_(workers) {}
+
+  bool has_room(const DiskId& disk, std::uint64_t byte_count);
+  void add_file(const DiskId& disk, std::uint64_t byte_count);
+
+  // Describes a disk without room that was tried after the latest add_file(). Empty if there is none.
+  std::string describe_shortage() const;
+
+ private:
+  const pb::DiskStatus& get_status(const DiskId& disk) const { return workers_.at(disk.first).disks[disk.second]; }
+  std::uint64_t& get_planned_bytes(const DiskId& disk);
+
+  const WorkerMap& workers_;
+  // By host and file system ID.
+  std::map<std::pair<std::string, std::uint64_t>, std::uint64_t> planned_bytes_;
+  // With the required bytes.
+  std::optional<std::pair<DiskId, std::uint64_t>> shortage_;
+};
+
+struct CopyPlan {
+  TaskSpecs specs;
+  SpaceRequirement space;
+  std::uint64_t byte_count = 0;
+  // Not empty if some copy is left out because no disk has room for it.
+  std::string space_shortage;
+  // Some file goes to a failure domain that has another column of its parity groups, which then need encoding again.
+  bool has_target_in_own_group = false;
+};
+
+// Plans copies of each file that has a usable replica, but in fewer than replica_count failure domains, as far as other
+// domains are available. Workers in `avoided_workers` receive a copy only where no other worker can.
+CopyPlan plan_copies(const pb::Manifest& manifest, const WorkerMap& workers, DrainPolicy policy,
+                     const std::set<std::string>& avoided_workers);
+
+struct CopyResult {
+  // Worker and file ID.
+  std::vector<std::pair<std::string, std::uint64_t>> new_replicas;
+  // Workers that failed to create a replica, and one of their errors.
+  std::set<std::string> failed_workers;
+  std::string failure;
+  // Some copy failed for another reason than an unavailable source or the loss of the target.
+  bool has_target_failed = false;
+};
+
+// Adds the replicas that copy tasks created to `manifest`. Each replaces an earlier replica on the same worker.
+CopyResult apply_copies(pb::Manifest& manifest, const TaskOutcomes& outcomes);
+
+// Removes the replicas for which `predicate` holds, and returns their number.
+std::size_t remove_replicas(pb::DataFile& file, const std::function<bool(const pb::Replica&)>& predicate);
+
+}  // namespace pipesort::coordinator

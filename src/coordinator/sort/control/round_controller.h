@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "coordinator/sort/control/fault_detector.h"
+#include "coordinator/sort/control/offload.h"
+#include "coordinator/sort/control/round_parity.h"
+#include "coordinator/sort/control/round_tasks.h"
+#include "coordinator/sort/forecast/sort_forecast.h"
+#include "coordinator/sort/range_selector.h"
+
+namespace pipesort::coordinator {
+
+// Runs the round in `progress.round`. Each change of the plan is committed before a member hears of it. Faults are
+// handled on ticks, so that simultaneous ones cost one commit, and not while the leader awaits workers, whose state it
+// needs for the decision.
+class RoundController {
+ public:
+  // `on_change` is called after a report, and may destroy the object. The references must outlive it.
+  RoundController(ResumableJobContext& context, const SortParameters& parameters, pb::SortProgress& progress,
+                  SortForecast& forecast, const std::function<void()>& on_change);
+
+  // Starts a plan that has no ranges yet.
+  void start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission);
+  // Takes over the tasks of a plan that an earlier leader has committed.
+  void resume() { tasks_.resume(); }
+  void handle_tick();
+  // Ends the exchange of a round that has ranges. Each member finishes what lies below its last complete cut.
+  void truncate();
+  // Ends the round early for another job.
+  void suspend();
+  // The owner releases these tasks. Destruction does not, because a new leader may continue them.
+  std::vector<TaskId> list_task_ids() const { return tasks_.list_task_ids(); }
+
+  // The round ends before its ranges are chosen, because a member was lost, a relay would be overloaded, or
+  // it is suspended.
+  bool is_aborted() const { return is_aborted_ || needs_direct_exchange_ || is_suspended_; }
+  bool is_suspended() const { return is_suspended_; }
+  bool needs_direct_exchange() const { return needs_direct_exchange_; }
+  // Every active member has reported its result, and its parity.
+  bool is_finished() const { return has_ranges() && members_.has_all_results() && parity_.is_finished(); }
+  bool has_ranges() const { return !plan_.ranges().empty(); }
+  const RoundMembers& get_members() const { return members_; }
+
+ private:
+  void handle_report(std::uint32_t index, const pb::TaskReport& report);
+  void check_range_overflow(std::uint32_t index);
+  void record_bypassed_replicas(std::uint32_t index, const pb::RoundProgress& progress);
+  void select_ranges();
+  void advise_members();
+  void offload_output();
+  void remove_faulty_members();
+
+  ResumableJobContext& context_;
+  const SortParameters& parameters_;
+  pb::SortProgress& progress_;
+  pb::RoundPlan& plan_;
+  SortForecast& forecast_;
+  RoundMembers members_;
+  ReadAdvisor read_advisor_;
+  RoundTasks tasks_;
+  RangeSelector range_selector_;
+  FaultDetector fault_detector_;
+  RoundParity parity_;
+  OffloadController offload_controller_;
+  bool is_aborted_ = false;
+  bool is_suspended_ = false;
+  bool needs_direct_exchange_ = false;
+};
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,148 @@
+#include "coordinator/sort/control/slow_members.h"
+
+#include <algorithm>
+
+#include "coordinator/health/protection.h"
+#include "coordinator/health/slow_parts.h"
+#include "coordinator/sort/avoided_workers.h"
+#include "coordinator/sort/forecast/round_forecast.h"
+#include "coordinator/sort/sort_progress.h"
+#include "plan/slow_member_choice.h"
+#include "plan/time_model.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+constexpr double kCheckIntervalSeconds = 0.5;
+// A wrong decision costs more in a long job, and twice as much once the scan is done. So a slowdown must have lasted
+// for this part of a scan at first, and twice as long in the merge.
+constexpr double kEvidenceFraction = 0.05;
+// Below this, a link is cut off rather than congested.
+constexpr double kMinCongestedPace = 0.02;
+
+// Returns whether some input file can be neither read nor rebuilt without `worker`.
+bool has_irreplaceable_input(const SortParameters& parameters, const WorkerMap& workers, const std::string& worker) {
+  const auto is_usable = [&](std::uint64_t file_id, const pb::Replica& replica) {
+    return replica.worker() != worker && is_replica_usable(workers, file_id, replica);
+  };
+  const std::vector<Protection> protections = list_protections(parameters.inputs, workers, is_usable);
+  return std::ranges::any_of(parameters.files, [&](const SortFile& entry) {
+    return std::ranges::none_of(entry.file->replicas(), std::bind_front(is_usable, entry.file->id())) &&
+           !protections[entry.input_index].can_rebuild(entry.file->id());
+  });
+}
+
+}  // namespace
+
+std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remove() {
+  if (context_.get_seconds() - check_seconds_ < kCheckIntervalSeconds) return {};
+  update_suspects(context_.get_seconds() - std::exchange(check_seconds_, context_.get_seconds()));
+  const double min_slow_seconds = std::max(kRateWindowSeconds, kEvidenceFraction * (1 + get_scanned_fraction()) *
+                                                                   progress_.round().predicted_scan_seconds());
+  std::map<std::uint32_t, pb::Slowness> chosen;
+  for (const auto& [index, suspect] : suspects_) {
+    if (!suspect.is_slow_now || suspect.slow_seconds < min_slow_seconds) continue;
+    const std::string& name = members_.get_name(index);
+    if (!context_.get_workers().at(name).slowness) context_.mark_worker_slow(name, suspect.slowness);
+    if (progress_.slow_round_count() < kMaxSlowRoundCount && is_removal_faster(index, suspect.slowness)) {
+      chosen[index] = suspect.slowness;
+    }
+  }
+  if (chosen.empty()) return {};
+  const std::set<std::string> avoided_names = choose_avoided_workers(
+      parameters_, context_.get_workers(), context_.get_space_ledger(), context_.get_job_id(), progress_);
+  std::erase_if(chosen, [&](const auto& entry) { return !avoided_names.contains(members_.get_name(entry.first)); });
+  for (const auto& [index, slowness] : chosen) {
+    (*progress_.mutable_worker_faults())[members_.get_name(index)].set_was_slow(true);
+  }
+  if (!chosen.empty()) progress_.set_slow_round_count(progress_.slow_round_count() + 1);
+  return chosen;
+}
+
+bool SlowMemberDetector::is_congested(std::uint32_t index) const {
+  const pb::Slowness* slowness = find_slowness(index);
+  return slowness != nullptr && (slowness->part() == pb::Slowness::cpu || get_pace(*slowness) >= kMinCongestedPace);
+}
+
+const pb::Slowness* SlowMemberDetector::find_slowness(std::uint32_t index) const {
+  const auto worker = context_.get_workers().find(members_.get_name(index));
+  if (worker != context_.get_workers().end() && worker->second.slowness) return &worker->second.slowness.value();
+  const auto suspect = suspects_.find(index);
+  return suspect != suspects_.end() ? &suspect->second.slowness : nullptr;
+}
+
+void SlowMemberDetector::update_suspects(double elapsed_seconds) {
+  std::vector<std::uint32_t> indexes;
+  std::vector<const WorkerInfo*> workers;
+  for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
+    const auto entry = context_.get_workers().find(members_.get_name(index));
+    if (!members_.is_active(index) || entry == context_.get_workers().end()) {
+      suspects_.erase(index);
+      continue;
+    }
+    indexes.push_back(index);
+    workers.push_back(&entry->second);
+  }
+  const SlowParts parts = find_slow_parts(workers);
+  for (std::size_t position = 0; position < workers.size(); ++position) {
+    const auto own_part = parts.workers.find(workers[position]->name);
+    const auto uplink = parts.uplinks.find(workers[position]->rack);
+    Suspect& suspect = suspects_[indexes[position]];
+    suspect.is_slow_now = own_part != parts.workers.end();
+    if (suspect.is_slow_now) {
+      // The needed rate seems low while the other members only fill their buffers.
+      const pb::Slowness previous = std::exchange(suspect.slowness, own_part->second);
+      if (previous.part() == suspect.slowness.part() &&
+          previous.needed_bytes_per_second() > suspect.slowness.needed_bytes_per_second()) {
+        suspect.slowness = previous;
+        suspect.slowness.set_bytes_per_second(own_part->second.bytes_per_second());
+      }
+      suspect.slow_seconds += elapsed_seconds * get_evidence_weight(suspect.slowness);
+    } else if (uplink != parts.uplinks.end()) {
+      // This never adds up to enough evidence against the member itself.
+      suspect = {.slowness = uplink->second, .slow_seconds = kRateWindowSeconds / 2};
+    } else {
+      suspect.slow_seconds -= elapsed_seconds;
+    }
+  }
+  std::erase_if(suspects_, [](const auto& entry) { return entry.second.slow_seconds <= 0; });
+}
+
+double SlowMemberDetector::get_scanned_fraction() const {
+  double record_count = 0;
+  for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
+    record_count += static_cast<double>(members_.get_progress(index).scanned_record_count());
+  }
+  return std::min(1.0, record_count / static_cast<double>(parameters_.shape.record_count));
+}
+
+bool SlowMemberDetector::is_removal_faster(std::uint32_t index, const pb::Slowness& slowness) const {
+  const std::string& name = members_.get_name(index);
+  // The round gives it as little as it can already.
+  if (progress_.worker_faults().contains(name) && progress_.worker_faults().at(name).was_slow()) return false;
+  const plan::SortShape& shape = parameters_.shape;
+  const pb::RoundProgress& progress = members_.get_progress(index);
+  const double member_count = members_.get_count();
+  const double share_count = static_cast<double>(shape.record_count) / member_count;
+  const double range_count = share_count - static_cast<double>(count_finished_records(progress_)) / member_count;
+  const auto get_rest = [&](std::uint64_t done_count) {
+    return std::max(0.0, range_count - static_cast<double>(done_count)) / share_count;
+  };
+  const pb::RoundCosts& costs = progress_.round().costs();
+  const plan::Work merge{
+      .second_read = progress.scheduled_reread_fraction(),
+      .exchange = progress.scheduled_merged_fraction(),
+      .run_read = get_spilled_bytes(progress, shape.record_size) / std::max(1.0, costs.spill().disk_bytes()),
+      .output = 1};
+  return plan::is_removal_faster(
+      shape, {.slowness = slowness,
+              .member_count = member_count,
+              .scan_seconds = progress_.round().predicted_scan_seconds(),
+              .merge_seconds = plan::predict_time(costs, merge).seconds * share_count / std::max(1.0, range_count),
+              .scanned_fraction = get_scanned_fraction(),
+              .unreceived_fraction = get_rest(progress.received_record_count()),
+              .unmerged_fraction = get_rest(progress.output_record_count()),
+              .has_irreplaceable_input = has_irreplaceable_input(parameters_, context_.get_workers(), name)});
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,317 @@
+#include "coordinator/sort/control/sort_job.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/sort/avoided_workers.h"
+#include "coordinator/sort/sort_progress.h"
+#include "coordinator/sort/unique_keys.h"
+#include "sort/partition/key_range.h"
+#include "storage/parity/codec.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// A round that is aborted while it samples costs little, so the limit for those is higher by this factor.
+constexpr std::uint32_t kAbortedRoundsPerRound = 4;
+
+SortParameters resolve_parameters(const pb::SortRequest& request, const JobContext& context,
+                                  const pb::SortProgress& progress) {
+  return resolve_sort_parameters(request, std::bind_front(&JobContext::get_input, &context), context.get_workers(),
+                                 progress);
+}
+
+// An admitted sort is not refused for lack of its margins.
+SpaceRequirement limit_to_available_space(SpaceRequirement requirement, const JobContext& context) {
+  const double factor = std::min(1.0, context.get_space_ledger().get_space_factor(context.get_job_id(), requirement));
+  for (auto& [worker, disk_bytes] : requirement) {
+    for (std::uint64_t& bytes : disk_bytes) bytes = static_cast<std::uint64_t>(factor * static_cast<double>(bytes));
+  }
+  return requirement;
+}
+
+}  // namespace
+
+SortJob::SortJob(const pb::SortRequest& request, ResumableJobContext& context, pb::SortProgress progress)
+    : context_(context),
+      request_(request),
+      parameters_(resolve_parameters(request, context, progress)),
+      progress_(std::move(progress)) {}
+
+void SortJob::start() {
+  if (parameters_.shape.record_count == 0) {
+    *progress_.add_finished_ranges()->mutable_range() = sort::make_key_range("", "");
+    progress_.mutable_input_tally();
+  }
+  if (progress_.has_round()) {
+    context_.add_event("round_resumed", fmt::format("round {} continues", progress_.round_count()));
+    create_round();
+    forecast_.start_round(round_->get_members(), std::nullopt);
+    round_->resume();
+  } else {
+    choose_next_step();
+  }
+}
+
+pb::Prediction SortJob::predict_time() const {
+  const std::vector<const WorkerInfo*> receivers =
+      list_sort_candidates(parameters_, context_.get_workers(), context_.get_space_ledger(), context_.get_job_id());
+  if (receivers.empty()) return {};
+  return plan_admission(parameters_, receivers, context_.get_space_ledger(), context_.get_job_id()).model.prediction;
+}
+
+void SortJob::create_round() {
+  round_ =
+      std::make_unique<RoundController>(context_, parameters_, progress_, forecast_, [this] { handle_round_change(); });
+}
+
+void SortJob::handle_tick() {
+  if (round_) {
+    round_->handle_tick();
+    handle_round_change();
+  } else if (!pre_commit_) {
+    choose_next_step();
+  }
+  forecast_.update_estimate();
+}
+
+bool SortJob::suspend() {
+  if (!round_) return true;
+  round_->suspend();
+  handle_round_change();
+  return true;
+}
+
+void SortJob::handle_round_change() {
+  if (round_->is_aborted() || round_->is_finished()) {
+    end_round();
+    choose_next_step();
+    return;
+  }
+  // After a failover, members that have not registered yet are in an unknown phase.
+  if (context_.get_membership().is_awaiting_workers()) return;
+  const bool has_ranges = round_->has_ranges();
+  const pb::RoundProgress::Phase phase =
+      has_ranges ? std::max(pb::RoundProgress::exchange, round_->get_members().get_phase()) : pb::RoundProgress::sample;
+  const bool is_recovery = progress_.round_count() > (has_ranges ? 1 : 0);
+  context_.set_phase((is_recovery ? "recovery_" : "") + pb::RoundProgress::Phase_Name(phase));
+}
+
+void SortJob::end_round() {
+  const std::vector<TaskId> task_ids = round_->list_task_ids();
+  if (round_->needs_direct_exchange()) {
+    context_.add_event("relay_overloaded", "the round starts again with a direct exchange");
+    parameters_.shape.exchange_route = pb::ExchangeRoute::direct;
+    progress_.clear_round();
+  } else if (round_->is_suspended()) {
+    progress_.clear_round();
+  } else if (round_->is_aborted()) {
+    context_.add_event("round_restarted", "a member left before the ranges were chosen");
+    ++aborted_round_count_;
+    progress_.clear_round();
+  } else {
+    add_round_results(round_->get_members(), parameters_, progress_);
+    remove_ranges_with_lost_keys();
+    // The workers keep the results for a new leader until this commit.
+    context_.commit_progress(progress_);
+  }
+  forecast_.end_round();
+  round_.reset();
+  for (const TaskId task_id : task_ids) context_.release_task(task_id);
+}
+
+void SortJob::remove_ranges_with_lost_keys() {
+  if (!find_unfinished_ranges(progress_).ranges.empty()) return;
+  const std::vector<int> indexes =
+      find_ranges_with_lost_keys(parameters_.key, parameters_.unique, progress_.finished_ranges());
+  if (indexes.empty()) return;
+  progress_.set_last_fault(
+      fmt::format("range_count={} have not kept a record of a key that their bounds divide", indexes.size()));
+  context_.add_event("divided_key_lost", progress_.last_fault());
+  remove_finished_partitions(progress_, [&](const pb::FinishedRange& finished) {
+    return std::ranges::any_of(indexes, [&](int index) { return &progress_.finished_ranges(index) == &finished; });
+  });
+}
+
+// Unreachable output with parity is rebuilt before the commit, which is faster than a round and needs no input.
+bool SortJob::is_output_complete() const {
+  const auto is_unreachable = [this](const pb::FinishedRange& finished) {
+    return is_range_unreachable(finished, context_.get_workers());
+  };
+  return progress_.has_input_tally() && find_unfinished_ranges(progress_).ranges.empty() &&
+         (parameters_.shape.has_output_parity || std::ranges::none_of(progress_.finished_ranges(), is_unreachable));
+}
+
+void SortJob::choose_next_step() {
+  if (context_.get_membership().is_awaiting_workers()) return;
+  // A worker that restarts with another disk list changes the placement.
+  if (std::ranges::any_of(parameters_.inputs, [this](const SortInput& input) {
+        return context_.get_input(input.manifest->header().name()) != input.manifest;
+      })) {
+    parameters_ = resolve_parameters(request_, context_, progress_);
+  }
+  if (is_output_complete()) {
+    wait_start_seconds_.reset();
+    start_commit();
+  } else if (const std::optional<UnmetPrecondition> precondition =
+                 find_unmet_precondition(parameters_, context_.get_workers())) {
+    // Unreachable ranges are kept meanwhile: the worker that the job waits for may bring them back.
+    wait_for_workers(*precondition);
+  } else {
+    wait_start_seconds_.reset();
+    if (context_.try_acquire_budget()) start_round();
+  }
+}
+
+void SortJob::wait_for_workers(const UnmetPrecondition& precondition) {
+  if (!precondition.is_transient) throw Error(ErrorCode::kFailed, "{}", precondition.description);
+  if (!wait_start_seconds_) {
+    wait_start_seconds_ = context_.get_seconds();
+    context_.release_budget();
+    context_.set_phase("waiting_for_input");
+    context_.add_event("input_wait", precondition.description);
+    forecast_.update_estimate();
+  }
+  context_.record_progress();
+  const double timeout_seconds = context_.get_options().input_wait_seconds;
+  if (context_.get_seconds() - *wait_start_seconds_ >= timeout_seconds) {
+    throw Error(ErrorCode::kFailed, "after input_wait_timeout={} s, {}", timeout_seconds, precondition.description);
+  }
+}
+
+// A cut may lie inside a group, so no other worker may continue it.
+void SortJob::discard_orphaned_prefixes(const pb::RoundPlan& plan) {
+  if (!parameters_.partition_control.is_active()) return;
+  const int range_count = remove_orphaned_prefixes(list_receivers(plan, context_.get_workers()), progress_);
+  if (range_count == 0) return;
+  context_.add_event(
+      "finished_ranges_lost",
+      fmt::format("range_count={} end inside a partition that their worker cannot continue", range_count));
+}
+
+void SortJob::start_round() {
+  const std::uint32_t max_round_count = context_.get_options().max_round_count;
+  if (progress_.round_count() - progress_.suspended_round_count() >= max_round_count + progress_.slow_round_count() ||
+      aborted_round_count_ >= kAbortedRoundsPerRound * max_round_count) {
+    context_.add_event("round_limit_reached", fmt::format("max_round_count={}", max_round_count));
+    throw Error(ErrorCode::kFailed,
+                "the sort is unfinished after round_count={} and aborted_round_count={}; last fault: {}",
+                progress_.round_count(), aborted_round_count_, progress_.last_fault());
+  }
+  update_avoided_workers(context_, parameters_, progress_);
+  const int finished_count = progress_.finished_ranges_size();
+  if (const int count = remove_lost_partitions(context_.get_workers(), parameters_.shape.record_size, progress_);
+      count > 0) {
+    context_.add_event("finished_ranges_lost", fmt::format("range_count={} have no usable replica", count));
+  }
+  pb::RoundPlan plan = plan_round(parameters_, context_.get_membership(), progress_.worker_faults());
+  const std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
+  const SortAdmission admission = plan_admission(parameters_, receivers, context_.get_space_ledger(),
+                                                 context_.get_job_id(), count_finished_records(progress_));
+  exclude_full_disks(admission.full_disks, context_.get_workers(), plan);
+  if (!admission.full_disks.empty()) {
+    const auto& [worker, disk_index] = *admission.full_disks.begin();
+    context_.add_event("full_disks_skipped", fmt::format("disk_count={} get no output, among them worker {} disk {}",
+                                                         admission.full_disks.size(), worker, disk_index));
+  }
+  discard_orphaned_prefixes(plan);
+  // The members delete the files of the removed ranges, which a new leader therefore must not count on.
+  if (progress_.finished_ranges_size() < finished_count) context_.commit_progress(progress_);
+  prescribe_ranges(plan);
+  const std::vector<pb::KeyRange> unfinished_ranges = find_unfinished_ranges(progress_).ranges;
+  const bool is_admitted = progress_.round_count() + aborted_round_count_ > 0;
+  context_.reserve_space(is_admitted ? limit_to_available_space(admission.requirement, context_)
+                                     : admission.requirement);
+  if (progress_.round_count() == 0) {
+    uneven_input_ = describe_uneven_input(parameters_, context_.get_workers());
+    if (!uneven_input_.empty()) context_.add_event("uneven_input", uneven_input_);
+  } else {
+    if (unfinished_ranges.empty()) context_.add_event("tally_rescan", "no round has scanned each record exactly once");
+    context_.add_event("recovery_round",
+                       fmt::format("round {} redoes range_count={} on member_count={}", progress_.round_count() + 1,
+                                   unfinished_ranges.size(), plan.members_size()));
+  }
+  plan.set_is_rack_local(admission.model.prediction.is_rack_local());
+  *plan.mutable_costs() = admission.model.costs;
+  *progress_.mutable_round() = std::move(plan);
+  create_round();
+  round_->start(unfinished_ranges, admission);
+  forecast_.start_round(round_->get_members(), admission.model);
+  forecast_.update_estimate();
+  context_.record_progress();
+  handle_round_change();
+}
+
+void SortJob::prescribe_ranges(pb::RoundPlan& plan) {
+  const PartitionAssignment assignment =
+      assign_partitions(parameters_.partition_control, progress_, list_receivers(plan, context_.get_workers()));
+  const std::vector<std::uint32_t> receiver_indexes = list_receiver_indexes(plan);
+  for (const pb::KeyRange& range : assignment.ranges)
+    (*plan.add_prescribed_ranges() = range).set_member_index(receiver_indexes[range.member_index()]);
+  if (assignment.moved_count == 0) return;
+  context_.add_event(
+      "partitions_moved",
+      fmt::format("partition_count={} go to other workers than in dataset {}, because those cannot take output",
+                  assignment.moved_count, request_.partition_like()));
+}
+
+void SortJob::start_commit() {
+  pb::Manifest manifest =
+      prove_output(parameters_, progress_.finished_ranges(), record::Tally::from_message(progress_.input_tally()));
+  if (parameters_.shape.has_output_parity) {
+    manifest.mutable_header()->set_parity_count(storage::kMaxParityCount);
+    manifest.mutable_header()->set_parity_unit_record_count(progress_.parity_unit_record_count());
+    *manifest.mutable_parity_groups() = progress_.parity_groups();
+  }
+  context_.reserve_space({});
+  pre_commit_ = std::make_unique<PreCommit>(context_);
+  pre_commit_->start(std::move(manifest), [this](PreCommitResult result) { handle_pre_commit(std::move(result)); });
+}
+
+void SortJob::handle_pre_commit(PreCommitResult result) {
+  *progress_.mutable_parity_groups() = result.manifest.parity_groups();
+  if (result.lost_file_ids.empty()) {
+    const std::size_t moved_count =
+        parameters_.partition_control.is_active() ? count_displaced_partitions(progress_, result.manifest) : 0;
+    if (moved_count > 0) {
+      context_.add_event("partitions_moved",
+                         fmt::format("partition_count={} have lost files on the worker that merged them, and lie "
+                                     "partly or wholly on others",
+                                     moved_count));
+    }
+    context_.publish(std::move(result.manifest));
+    return;
+  }
+  std::ranges::sort(result.lost_file_ids);
+  const int lost_count = remove_finished_partitions(progress_, [&](const pb::FinishedRange& finished) {
+    return std::ranges::any_of(finished.partition().files(), [&](const pb::DataFile& file) {
+      return std::ranges::binary_search(result.lost_file_ids, file.id());
+    });
+  });
+  progress_.set_last_fault(result.loss_description);
+  context_.add_event("finished_ranges_lost", fmt::format("range_count={}: {}", lost_count, result.loss_description));
+  pre_commit_.reset();
+  choose_next_step();
+}
+
+void SortJob::fill_status(pb::JobStatus& status) const {
+  status.set_record_count(parameters_.shape.record_count);
+  if (round_ && round_->get_members().get_phase() == pb::RoundProgress::exchange) status.set_bottleneck(uneven_input_);
+  if (parameters_.unique != pb::keep_all) {
+    if (pre_commit_) fill_unique_result(progress_.finished_ranges(), status);
+  } else if (progress_.has_input_tally()) {
+    status.set_checksum(record::Tally::from_message(progress_.input_tally()).format_checksum());
+  }
+  const std::uint32_t started_count = progress_.round_count() + (round_ && !round_->has_ranges() ? 1 : 0);
+  status.set_recovery_round_count(subtract_saturating(started_count, 1U));
+  fill_sort_progress(progress_, round_ ? &round_->get_members() : nullptr, status);
+  for (const pb::ParityGroup& group : progress_.parity_groups()) {
+    for (const pb::DataFile& file : group.files()) {
+      (*status.mutable_counters())["parity_bytes"] +=
+          file.replicas_size() * file.record_count() * parameters_.shape.record_size;
+    }
+  }
+  forecast_.fill_status(status);
+}
+
+}  // namespace pipesort::coordinator

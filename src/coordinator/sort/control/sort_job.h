@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "coordinator/protection/pre_commit.h"
+#include "coordinator/sort/control/round_controller.h"
+#include "coordinator/sort/forecast/sort_forecast.h"
+
+namespace pipesort::coordinator {
+
+// Runs rounds until every key range is finished, proves the output, and publishes it.
+class SortJob final : public Job {
+ public:
+  // `progress` is empty unless an earlier leader has committed some. Throws InvalidInputError.
+  SortJob(const pb::SortRequest& request, ResumableJobContext& context, pb::SortProgress progress);
+
+  void start() override;
+  pb::Prediction predict_time() const override;
+  void handle_tick() override;
+  bool suspend() override;
+  void fill_status(pb::JobStatus& status) const override;
+
+ private:
+  void create_round();
+  void handle_round_change();
+  void end_round();
+  void remove_ranges_with_lost_keys();
+
+  // Starts the next round or the commit, or goes on waiting.
+  void choose_next_step();
+  bool is_output_complete() const;
+  void wait_for_workers(const UnmetPrecondition& precondition);
+  void discard_orphaned_prefixes(const pb::RoundPlan& plan);
+  void start_round();
+  void prescribe_ranges(pb::RoundPlan& plan);
+
+  void start_commit();
+  void handle_pre_commit(PreCommitResult result);
+
+  ResumableJobContext& context_;
+  const pb::SortRequest request_;
+  SortParameters parameters_;
+  pb::SortProgress progress_;
+  // At most one of these two exists.
+  std::unique_ptr<RoundController> round_;
+  std::unique_ptr<PreCommit> pre_commit_;
+  std::uint32_t aborted_round_count_ = 0;
+  std::optional<double> wait_start_seconds_;
+  SortForecast forecast_{context_, parameters_, progress_};
+  // The result of describe_uneven_input().
+  std::string uneven_input_;
+};
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,174 @@
+#include "coordinator/sort/forecast/sort_forecast.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "coordinator/sort/sort_progress.h"
+#include "coordinator/tasks/job_support.h"
+#include "plan/cost_model.h"
+#include "util/median.h"
+
+namespace pipesort::coordinator {
+namespace {
+
+// A smaller change of the compression ratio is not worth another evaluation of the model.
+constexpr double kCompressionTolerance = 0.08;
+// Until the commit, some time remains.
+constexpr double kMinRemainingSeconds = 0.1;
+
+// Returns the median of the members that have reported one, or 1.
+double get_compression_ratio(const RoundMembers& members) {
+  std::vector<double> ratios;
+  for (std::uint32_t index = 0; index < members.get_count(); ++index) {
+    const double factor = members.get_progress(index).capacity_factor();
+    if (factor > 0) ratios.push_back(factor);
+  }
+  return std::max(1.0, find_median(std::move(ratios), std::greater()));
+}
+
+}  // namespace
+
+void SortForecast::start_round(const RoundMembers& members, std::optional<plan::SortPlan> model) {
+  // The admission assumes incompressible records.
+  if (compression_ratio_ > 1) model.reset();
+  round_.emplace(Round{members, RoundForecast(context_, parameters_, progress_, members, time_factor_),
+                       context_.get_seconds(), std::move(model)});
+  next_round_key_.reset();
+}
+
+void SortForecast::end_round() {
+  round_.reset();
+  round_end_seconds_ = context_.get_seconds();
+  next_round_key_.reset();
+}
+
+void SortForecast::update_estimate() {
+  if (context_.get_membership().is_awaiting_workers()) return;
+  update_next_round();
+  const double round_seconds = round_ ? estimate_round_seconds(*round_) : 0;
+  if (round_) time_factor_ = round_->forecast.get_later_time_factor();
+  const bool is_committing = !round_ && next_round_seconds_ == 0;
+  const double restoration_seconds =
+      std::max(0.0, restoration_seconds_ - (is_committing ? context_.get_seconds() - round_end_seconds_ : 0));
+  const double elapsed_seconds = is_lower_bound() ? 0 : context_.get_seconds() - update_seconds_;
+  update_seconds_ = context_.get_seconds();
+  remaining_seconds_ =
+      std::max(kMinRemainingSeconds, round_seconds + time_factor_ * next_round_seconds_ + restoration_seconds);
+  if (!is_lower_bound()) context_.advance_progress(elapsed_seconds, remaining_seconds_);
+}
+
+// The estimate is zero until a new leader has heard from the workers, and the minimum once it has run out.
+bool SortForecast::is_lower_bound() const {
+  return lacks_input_ || remaining_seconds_ == 0 || (!round_ && remaining_seconds_ == kMinRemainingSeconds);
+}
+
+void SortForecast::fill_status(pb::JobStatus& status) const {
+  status.set_remaining_seconds(remaining_seconds_);
+  status.set_remaining_is_lower_bound(is_lower_bound());
+  status.set_deadline_at_risk(lacks_input_);
+}
+
+plan::SortPlan SortForecast::plan_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const {
+  if (receivers.empty()) return {};
+  SortParameters parameters = parameters_;
+  parameters.compression_ratio = compression_ratio_;
+  parameters.shape.exchange_route = route;
+  try {
+    return plan_admission(parameters, receivers, context_.get_space_ledger(), context_.get_job_id(),
+                          static_cast<std::uint64_t>(finished_count))
+        .model;
+  } catch (const Error&) {
+    // The round itself fails the job with this error, unless the workers change until then.
+    return {};
+  }
+}
+
+const plan::SortPlan& SortForecast::update_round_model(Round& round) {
+  const pb::RoundPlan& plan = progress_.round();
+  const double ratio = get_compression_ratio(round.members);
+  if (ratio > (1 + kCompressionTolerance) * compression_ratio_) {
+    compression_ratio_ = ratio;
+    round.model.reset();
+    next_round_key_.reset();
+  }
+  // The planner also knows the samples, and may have decided against the rereading that the admission expected.
+  const bool is_direct = !plan.ranges().empty() && plan.reread().step_count() == 0;
+  const auto has_wrong_route = [&] {
+    return is_direct && round.model.value().prediction.exchange_route() == pb::ExchangeRoute::deferred;
+  };
+  if (!round.model || has_wrong_route()) {
+    std::vector<const WorkerInfo*> receivers = list_receivers(plan, context_.get_workers());
+    std::erase_if(receivers, [](const WorkerInfo* worker) { return worker->list_writable_disks({}).empty(); });
+    const auto finished_count = static_cast<double>(count_finished_records(progress_));
+    if (!round.model) round.model = plan_round(receivers, finished_count, parameters_.shape.exchange_route);
+    if (has_wrong_route()) round.model = plan_round(receivers, finished_count, pb::ExchangeRoute::direct);
+  }
+  return round.model.value();
+}
+
+double SortForecast::estimate_round_seconds(Round& round) {
+  // The members of a truncated round have only their current step left.
+  if (progress_.round().is_truncated() && round.members.count_unsealed_members() > 0) return 0;
+  const plan::SortPlan& model = update_round_model(round);
+  if (!progress_.round().ranges().empty() && round.members.get_phase() > pb::RoundProgress::sample) {
+    return round.forecast.update_estimate(model);
+  }
+  const double sample_seconds = plan::get_phase(model.prediction, "sample").seconds();
+  return time_factor_ *
+         (model.prediction.seconds() - std::min(sample_seconds, context_.get_seconds() - round.start_seconds));
+}
+
+double SortForecast::count_finished_records_after_round() const {
+  const auto record_count = static_cast<double>(parameters_.shape.record_count);
+  double finished_count = 0;
+  for (const pb::FinishedRange& finished : progress_.finished_ranges()) {
+    if (is_range_unreachable(finished, context_.get_workers())) continue;
+    finished_count += static_cast<double>(finished.partition().tally().record_count());
+  }
+  if (!round_) return finished_count;
+  const pb::RoundPlan& plan = progress_.round();
+  const std::vector<std::uint32_t> receiver_indexes = list_receiver_indexes(plan);
+  const int range_count = std::max(1, plan.members_size() - plan.scan_only_member_indexes_size());
+  if (!plan.is_truncated() || round_->members.count_unsealed_members() == 0) {
+    const double round_count = record_count - static_cast<double>(count_finished_records(progress_));
+    return finished_count + round_count * static_cast<double>(receiver_indexes.size()) / range_count;
+  }
+  for (const std::uint32_t index : receiver_indexes) {
+    finished_count += static_cast<double>(round_->members.get_progress(index).output_record_count());
+  }
+  return finished_count;
+}
+
+// What lay on the lost workers is read and written once more.
+double SortForecast::predict_restoration_seconds() const {
+  const plan::SortShape& shape = parameters_.shape;
+  if (progress_.finished_ranges().empty() && progress_.round().lost_member_indexes().empty()) return 0;
+  const WorkerMap& workers = context_.get_workers();
+  const auto lost_count = static_cast<double>(std::ranges::count_if(workers, [&](const auto& entry) {
+    return !entry.second.is_live && progress_.worker_faults().contains(entry.first);
+  }));
+  const double copy_count = shape.has_output_parity ? 1 : shape.output_replica_count - 1;
+  pb::DatasetHeader output;
+  output.set_record_size(shape.record_size);
+  output.mutable_tally()->set_record_count(shape.record_count);
+  return predict_disk_passes(
+             workers, output,
+             2 * copy_count * lost_count / static_cast<double>(std::max<std::size_t>(1, workers.size())))
+      .seconds();
+}
+
+void SortForecast::update_next_round() {
+  const std::tuple key(context_.get_membership().get_version(), progress_.round().lost_member_indexes_size());
+  if (std::exchange(next_round_key_, key) == key) return;
+  const double finished_count = std::round(count_finished_records_after_round());
+  const bool needs_round = finished_count < static_cast<double>(parameters_.shape.record_count);
+  restoration_seconds_ = predict_restoration_seconds();
+  lacks_input_ = needs_round && find_unmet_precondition(parameters_, context_.get_workers());
+  next_round_seconds_ = needs_round ? plan_round(list_writable_workers(context_.get_workers()), finished_count,
+                                                 parameters_.shape.exchange_route)
+                                          .prediction.seconds()
+                                    : 0;
+}
+
+}  // namespace pipesort::coordinator

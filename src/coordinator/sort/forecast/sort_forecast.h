@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <tuple>
+
+#include "coordinator/core/resumable_job_context.h"
+#include "coordinator/sort/forecast/round_forecast.h"
+
+namespace pipesort::coordinator {
+
+// The remaining time of a sort: the rest of its round, and the round and the restoration of protection that its losses
+// have made necessary.
+class SortForecast {
+ public:
+  // The arguments must outlive the object.
+  SortForecast(ResumableJobContext& context, const SortParameters& parameters, const pb::SortProgress& progress)
+      : context_(context), parameters_(parameters), progress_(progress) {}
+
+  // `members` must live until end_round(). A round that an earlier leader has started has no `model`.
+  void start_round(const RoundMembers& members, std::optional<plan::SortPlan> model);
+  void end_round();
+
+  // Also advances the job's progress. Evaluates the cost model only if the workers, the losses or the compression ratio
+  // have changed.
+  void update_estimate();
+
+  // Sets remaining_seconds. If the sort needs input that it cannot read, that is a lower bound, and the deadline at
+  // risk.
+  void fill_status(pb::JobStatus& status) const;
+
+ private:
+  struct Round {
+    const RoundMembers& members;
+    RoundForecast forecast;
+    double start_seconds = 0;
+    std::optional<plan::SortPlan> model;
+  };
+
+  // Returns the plan at the measured compression ratio. It is empty if `receivers` cannot run the round.
+  plan::SortPlan plan_round(WorkerList receivers, double finished_count, pb::ExchangeRoute route) const;
+  const plan::SortPlan& update_round_model(Round& round);
+  double estimate_round_seconds(Round& round);
+  // Returns the records whose output will be usable when the current round, if any, has ended.
+  double count_finished_records_after_round() const;
+  // Returns the time for restoring the replicas or parity that lost workers held.
+  double predict_restoration_seconds() const;
+  void update_next_round();
+  bool is_lower_bound() const;
+
+  ResumableJobContext& context_;
+  const SortParameters& parameters_;
+  const pb::SortProgress& progress_;
+  std::optional<Round> round_;
+  double compression_ratio_ = 1;
+  // Of the latest round, for later ones.
+  double time_factor_ = 1;
+  // What the next three members depend on: the version of the membership, and the number of lost members.
+  std::optional<std::tuple<std::uint64_t, int>> next_round_key_;
+  double next_round_seconds_ = 0;
+  double restoration_seconds_ = 0;
+  bool lacks_input_ = false;
+  double round_end_seconds_ = 0;
+  double remaining_seconds_ = 0;
+  double update_seconds_ = 0;
+};
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,31 @@
+#include "coordinator/store/catalog_restore.h"
+
+#include "coordinator/store/job_history.h"
+#include "net/security/client_identity.h"
+
+namespace pipesort::coordinator {
+
+catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries, std::uint64_t new_catalog_id,
+                                                 std::int64_t unix_ms) {
+  if (!entries.empty()) read_catalog_id(entries);
+  entries[kCatalogHeaderKey] = make_catalog_header(new_catalog_id).SerializeAsString();
+  pb::ClientStatus revocation;
+  revocation.set_name(net::kAllClientNames);
+  revocation.set_revoked_unix_ms(unix_ms);
+  entries[make_catalog_key(kClientPrefix, revocation.name())] = revocation.SerializeAsString();
+  entries.erase(kExportLedgerKey);
+  take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix);
+  take_catalog_entries<pb::SortProgress>(entries, kSortPrefix);
+  for (pb::JobRecord& record : take_catalog_entries<pb::JobRecord>(entries, kJobPrefix)) {
+    pb::JobStatus& status = *record.mutable_status();
+    if (!is_terminal_state(status.state())) {
+      status.set_state(pb::JobStatus::failed);
+      status.mutable_error()->set_code(static_cast<std::uint32_t>(ErrorCode::kFailed));
+      status.mutable_error()->set_message("the catalog was restored from a backup in which the job was unfinished");
+    }
+    entries[make_catalog_key(kJobPrefix, status.job_id())] = record.SerializeAsString();
+  }
+  return entries;
+}
+
+}  // namespace pipesort::coordinator

@@ -1,0 +1,200 @@
+#include "io/disk/disk.h"
+
+#include <algorithm>
+
+#include "io/disk/disk_dispatcher.h"
+#include "io/disk/emulated_device.h"
+#include "io/paths.h"
+#include "util/numeric.h"
+
+namespace pipesort::io {
+namespace {
+
+// A disk at a hundredth of its rate still finishes a piece of a request in less time.
+constexpr double kUnresponsiveSeconds = 2 * kStallSeconds;
+
+std::unique_ptr<Device> create_device(const DiskOptions& options) {
+  if (options.emulation_file.empty()) return std::make_unique<RealDevice>();
+  // An emulation file on the disk itself is missing while the disk is not mounted.
+  if (options.emulation_file.parent_path() != options.directory || is_present(options.emulation_file)) {
+    read_disk_emulation(options.emulation_file);
+  }
+  return std::make_unique<EmulatedDevice>(options.emulation_file);
+}
+
+MutableBytes get_padded_bytes(const Buffer& buffer) { return {buffer.data(), round_up(buffer.size(), kIoAlignment)}; }
+
+}  // namespace
+
+Disk::Disk(const DiskOptions& options) : Disk(options, create_device(options)) {}
+
+Disk::Disk(const DiskOptions& options, std::unique_ptr<Device> device)
+    : directory_(options.directory),
+      io_timeout_(options.io_timeout),
+      device_(std::move(device)),
+      dispatcher_(std::make_shared<DiskDispatcher>(directory_, io_timeout_, device_, FileSystemRole::kOwn)) {
+  try {
+    try_recover();
+  } catch (const IoError& error) {
+    mark_failed(error.what());
+  }
+}
+
+Disk::~Disk() {
+  dispatcher_->shut_down();
+  for (const auto& dispatcher : list_external_dispatchers()) dispatcher->shut_down();
+}
+
+DiskDispatcher& Disk::choose_dispatcher(const File& file) {
+  if (file.get_file_system_id() == file_system_id_) return *dispatcher_;
+  const MutexLock lock(mutex_);
+  std::shared_ptr<DiskDispatcher>& dispatcher = external_dispatchers_[file.get_file_system_id()];
+  if (!dispatcher) {
+    dispatcher = std::make_shared<DiskDispatcher>(directory_, io_timeout_, device_, FileSystemRole::kExternal);
+    dispatcher->set_rates(get_rates());
+  }
+  return *dispatcher;
+}
+
+std::vector<std::shared_ptr<DiskDispatcher>> Disk::list_external_dispatchers() const {
+  const MutexLock lock(mutex_);
+  std::vector<std::shared_ptr<DiskDispatcher>> dispatchers;
+  dispatchers.reserve(external_dispatchers_.size());
+  for (const auto& [file_system_id, dispatcher] : external_dispatchers_) dispatchers.push_back(dispatcher);
+  return dispatchers;
+}
+
+void Disk::submit(DiskRequest request, DiskCallback callback) {
+  DiskDispatcher& dispatcher = choose_dispatcher(*request.file);
+  dispatcher.submit({.request = std::move(request), .callback = std::move(callback)});
+}
+
+DiskFuture Disk::submit(DiskRequest request) {
+  DiskFuture future;
+  submit(std::move(request), future.make_callback());
+  return future;
+}
+
+DiskFuture Disk::submit_sync(std::shared_ptr<File> file, StallPolicy stall_policy, SyncSite site) {
+  DiskFuture future;
+  DiskDispatcher& dispatcher = choose_dispatcher(*file);
+  dispatcher.submit({.request = {.file = std::move(file), .stall_policy = stall_policy},
+                     .is_sync = true,
+                     .sync_site = site,
+                     .callback = future.make_callback()});
+  return future;
+}
+
+Buffer Disk::read(std::shared_ptr<File> file, std::uint64_t offset, Buffer buffer, const std::stop_token& stop,
+                  bool is_urgent) {
+  const auto owner = std::make_shared<Buffer>(std::move(buffer));
+  const DiskFuture future =
+      submit({IoDirection::kRead, std::move(file), offset, {get_padded_bytes(*owner)}, owner, is_urgent, stop});
+  const std::size_t read_bytes = future.wait(stop);
+  owner->resize(std::min(owner->size(), read_bytes));
+  return std::move(*owner);
+}
+
+Buffer Disk::write(std::shared_ptr<File> file, std::uint64_t offset, Buffer buffer, const std::stop_token& stop) {
+  const auto owner = std::make_shared<Buffer>(std::move(buffer));
+  const MutableBytes bytes = get_padded_bytes(*owner);
+  std::ranges::fill(bytes.subspan(owner->size()), std::byte{0});
+  submit({IoDirection::kWrite, std::move(file), offset, {bytes}, owner, /*is_urgent=*/false, stop}).wait(stop);
+  return std::move(*owner);
+}
+
+void Disk::sync(std::shared_ptr<File> file, const std::stop_token& stop, SyncSite site) {
+  submit_sync(std::move(file), StallPolicy::kWait, site).wait(stop);
+}
+
+std::shared_ptr<File> Disk::create_scratch_file() {
+  dispatcher_->check_usable();
+  try {
+    return File::create_anonymous(directory_);
+  } catch (const DiskFailedError& error) {
+    handle_device_error(IoDirection::kWrite, error.what());
+    throw;
+  }
+}
+
+DeclaredBytes Disk::declare_reads(std::uint64_t bytes) { return {declared_read_bytes_, bytes}; }
+
+std::uint64_t Disk::get_queued_bytes() const {
+  const auto [read_bytes, write_bytes] = dispatcher_->get_statistics().queued_bytes;
+  return read_bytes + write_bytes;
+}
+
+std::uint64_t Disk::get_queued_bytes(IoDirection direction) const {
+  return dispatcher_->get_statistics().queued_bytes.at(static_cast<std::size_t>(direction));
+}
+
+void Disk::set_rates(const pb::DiskRates& rates) { dispatcher_->set_rates(rates); }
+
+pb::DiskRates Disk::get_rates() const { return dispatcher_->get_statistics().calibrated_rates; }
+
+double Disk::get_bytes_per_second() const { return dispatcher_->get_statistics().bytes_per_second; }
+
+pb::DiskUsage Disk::get_usage() const {
+  pb::DiskUsage usage = dispatcher_->get_statistics().usage;
+  for (const auto& dispatcher : list_external_dispatchers()) {
+    const pb::DiskUsage external = dispatcher->get_statistics().usage;
+    usage.set_bytes_read(usage.bytes_read() + external.bytes_read());
+    usage.set_bytes_written(usage.bytes_written() + external.bytes_written());
+  }
+  return usage;
+}
+
+std::uint64_t Disk::get_available_bytes() const {
+  return is_usable() && dispatcher_->get_write_failure().empty() ? device_->get_available_bytes(directory_) : 0;
+}
+
+pb::DiskStatus Disk::get_status() const {
+  pb::DiskStatus status;
+  status.set_directory(directory_.string());
+  status.set_failure(dispatcher_->get_failure());
+  status.set_available_bytes(get_available_bytes());
+  status.set_write_failure(dispatcher_->get_write_failure());
+  if (status.failure().empty()) status.set_total_bytes(get_space_bytes(directory_).total);
+  status.set_file_system_id(file_system_id_);
+  status.set_is_stalled(status.failure().empty() && is_stalled());
+  status.set_is_unresponsive(status.is_stalled() && dispatcher_->get_backlog().running_seconds >= kUnresponsiveSeconds);
+  status.set_current_bytes_per_second(get_bytes_per_second());
+  return status;
+}
+
+bool Disk::is_usable() const { return dispatcher_->get_failure().empty(); }
+
+void Disk::check_readable(const File& file) { choose_dispatcher(file).check_usable(); }
+
+void Disk::mark_failed(const std::string& reason) { dispatcher_->mark_failed(reason); }
+
+void Disk::handle_device_error(IoDirection direction, const std::string& message) {
+  dispatcher_->handle_device_error(direction, message);
+}
+
+bool Disk::has_resumed() const { return dispatcher_->has_resumed(); }
+
+bool Disk::try_recover() {
+  file_system_id_ = File::open_directory(directory_)->get_file_system_id();
+  return dispatcher_->try_recover();
+}
+
+DiskBacklog Disk::measure_backlog() {
+  dispatcher_->remove_cancelled_operations();
+  return dispatcher_->get_backlog();
+}
+
+void Disk::set_stalled(bool is_stalled) { dispatcher_->set_stalled(is_stalled); }
+
+bool Disk::is_stalled() const { return dispatcher_->is_stalled(); }
+
+void Disk::check_not_stalled() const {
+  if (is_stalled()) std::rethrow_exception(dispatcher_->make_stall_error());
+}
+
+void Disk::enforce_deadline() {
+  dispatcher_->enforce_deadline();
+  for (const auto& dispatcher : list_external_dispatchers()) dispatcher->enforce_deadline();
+}
+
+}  // namespace pipesort::io

@@ -1,0 +1,127 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "io/disk/declared_bytes.h"
+#include "io/disk/device.h"
+#include "io/disk/disk_request.h"
+#include "io/disk/stall_detector.h"
+#include "proto/common.pb.h"
+#include "util/clock.h"
+#include "util/concurrency/mutex.h"
+
+namespace pipesort::io {
+
+class DiskDispatcher;
+
+struct DiskOptions {
+  std::filesystem::path directory;
+  // Empty for a real disk. Otherwise the file that configures the emulation; see io/disk_emulation.h.
+  std::filesystem::path emulation_file;
+  // A request that the device has not finished this long after its start marks the disk failed.
+  Seconds io_timeout{60};
+};
+
+// One disk directory with its request queue. Requests complete in any order: the scheduler prefers the request that
+// continues the previous one, within a time slice. Thread-safe.
+//
+// After a device error the disk reads its marker. If that works, a failed read was a bad sector and fails alone, and a
+// failed write makes the disk read-only: it reports no available bytes. Otherwise, and after a missed deadline, the
+// disk has failed: all pending and later requests fail with DiskFailedError until try_recover().
+//
+// Requests may name files on other file systems, such as imported ones on NFS. Each of those has its own queue, whose
+// errors and hangs do not affect the disk. After a missed deadline its requests fail until the hung ones return.
+class Disk {
+ public:
+  // A directory that cannot be accessed gives a failed disk. Throws InvalidInputError for a bad emulation file.
+  explicit Disk(const DiskOptions& options);
+  Disk(const DiskOptions& options, std::unique_ptr<Device> device);
+  Disk(const Disk&) = delete;
+  Disk& operator=(const Disk&) = delete;
+  // Fails queued requests with CancelledError, and waits for running ones unless they have missed the deadline.
+  ~Disk();
+
+  // Queues `request` and returns at once. The queue is bounded only by the callers' buffers.
+  void submit(DiskRequest request, DiskCallback callback);
+  DiskFuture submit(DiskRequest request);
+
+  // Queues File::sync() of a file or directory. It covers only the writes that have completed before this call.
+  DiskFuture submit_sync(std::shared_ptr<File> file, StallPolicy stall_policy, SyncSite site = SyncSite::get_caller());
+
+  // Blocking calls, which throw the request's error or CancelledError. Both transfer buffer.size() rounded up to
+  // kIoAlignment, and return the buffer. read() shrinks it if the file ends earlier; write() pads with zeros.
+  Buffer read(std::shared_ptr<File> file, std::uint64_t offset, Buffer buffer, const std::stop_token& stop = {},
+              bool is_urgent = false);
+  Buffer write(std::shared_ptr<File> file, std::uint64_t offset, Buffer buffer, const std::stop_token& stop = {});
+  void sync(std::shared_ptr<File> file, const std::stop_token& stop = {}, SyncSite site = SyncSite::get_caller());
+
+  // Creates an anonymous file in the directory. Throws DiskFailedError if the disk has failed.
+  std::shared_ptr<File> create_scratch_file();
+
+  // Announces reads that will be submitted later (unread input, unread runs), so that writes avoid a busy disk.
+  DeclaredBytes declare_reads(std::uint64_t bytes);
+  std::uint64_t get_declared_read_bytes() const { return *declared_read_bytes_; }
+  // Bytes of the queued and running requests.
+  std::uint64_t get_queued_bytes() const;
+  std::uint64_t get_queued_bytes(IoDirection direction) const;
+
+  // Supplies calibrated rates, which set the time slice and start the running estimate.
+  void set_rates(const pb::DiskRates& rates);
+  // Returns what set_rates() was given, or zeros.
+  pb::DiskRates get_rates() const;
+  // See Device::is_reported_rotational().
+  bool is_reported_rotational() const { return device_->is_reported_rotational(file_system_id_); }
+  // Running estimate of the transfer rate without seeks. It falls while a request is overdue. Always positive.
+  double get_bytes_per_second() const;
+  // Cumulative since construction. seek_count counts the requests that did not continue the previous one.
+  pb::DiskUsage get_usage() const;
+
+  // Free space of the file system. Zero if the disk has failed or is read-only.
+  std::uint64_t get_available_bytes() const;
+  // All fields except disk_id, which comes from io/disk_marker.h.
+  pb::DiskStatus get_status() const;
+  const std::filesystem::path& get_directory() const { return directory_; }
+
+  bool is_usable() const;
+  // Throws IoError if requests for `file` fail now, because its disk has failed or its file system hangs.
+  void check_readable(const File& file);
+  // Only the first `reason` is kept.
+  void mark_failed(const std::string& reason);
+  // Takes a DiskFailedError of a system call on the directory's file system that was not a request. Blocks.
+  void handle_device_error(IoDirection direction, const std::string& message);
+  // Returns whether the disk has failed by a missed deadline, and has answered since.
+  bool has_resumed() const;
+  // Makes a failed disk usable, on the file system that its directory has now. Returns false while an earlier request
+  // is still running. Throws IoError if the directory cannot be opened.
+  bool try_recover();
+  // Marks the disk failed if a running request has missed the deadline. DiskSet calls this
+  // kChecksPerIoTimeout times per deadline.
+  void enforce_deadline();
+
+  // Also completes the queued requests that have been cancelled. DiskSet calls this several times per second.
+  DiskBacklog measure_backlog();
+  // See StallDetector and StallPolicy. A stalled disk stays usable for the requests that have no alternative.
+  void set_stalled(bool is_stalled);
+  bool is_stalled() const;
+  // Throws the error that a redundant request would get.
+  void check_not_stalled() const;
+
+ private:
+  DiskDispatcher& choose_dispatcher(const File& file);
+  std::vector<std::shared_ptr<DiskDispatcher>> list_external_dispatchers() const;
+
+  const std::filesystem::path directory_;
+  const Seconds io_timeout_;
+  const std::shared_ptr<Device> device_;
+  std::atomic<std::uint64_t> file_system_id_ = 0;
+  const std::shared_ptr<DeclaredBytes::Counter> declared_read_bytes_ = std::make_shared<DeclaredBytes::Counter>(0);
+  const std::shared_ptr<DiskDispatcher> dispatcher_;
+  mutable Mutex mutex_;
+  // By file system ID. Entries are never removed.
+  std::map<std::uint64_t, std::shared_ptr<DiskDispatcher>> external_dispatchers_ GUARDED_BY(mutex_);
+};
+
+}  // namespace pipesort::io

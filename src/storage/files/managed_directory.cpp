@@ -1,0 +1,285 @@
+#include "storage/files/managed_directory.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "io/paths.h"
+#include "io/temporary_link.h"
+#include "storage/files/manifest_layout.h"
+#include "util/hex.h"
+#include "util/logging.h"
+#include "util/random_id.h"
+
+namespace pipesort::storage {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kPublishedMarker = "published";
+
+// The inverse of format_id().
+std::optional<std::uint64_t> parse_id(const std::string& name) {
+  const std::optional<std::uint64_t> id = parse_hex_number(name);
+  return id && format_id(*id) == name ? id : std::nullopt;
+}
+
+// Visits the entries of `directory`, if it exists. A list of paths would take about 1 KiB for each data file.
+void visit_entries(const fs::path& directory, const std::function<void(const fs::path&)>& visit) {
+  const auto visit_name = [&](const std::string& name) { visit(directory / name); };
+  if (io::get_file_system().scandir(directory, visit_name) != 0 && errno != ENOENT) io::throw_errno("list", directory);
+}
+
+bool is_service_file(const fs::path& path) {
+  const fs::path extension = path.extension();
+  return parse_id(path.stem()) && (extension == ".dat" || extension == ".crc" || extension == ".tmp");
+}
+
+fs::path make_temporary_path(const fs::path& directory) {
+  return directory / (format_id(generate_random_id()) + ".tmp");
+}
+
+}  // namespace
+
+ManagedDirectory::ManagedDirectory(io::Disk& disk) : disk_(disk) {
+  try {
+    if (disk_.is_usable()) scan();
+  } catch (const IoError& error) {
+    disk_.mark_failed(error.what());
+  }
+}
+
+void ManagedDirectory::scan() {
+  const MutexLock directory_lock(directory_mutex_);
+  const fs::path root = get_directory(0).parent_path();
+  io::make_directory(root, S_IRWXU);
+  std::map<std::uint64_t, Dataset> datasets;
+  visit_entries(root, [&](const fs::path& path) {
+    try {
+      if (const auto dataset_id = parse_id(path.filename())) datasets[*dataset_id] = scan_dataset(*dataset_id);
+    } catch (const IoError& error) {
+      spdlog::error("dataset_directory_unreadable error={}", quote_log_value(error.what()));
+    }
+  });
+  // The previous process may have ended before it synced these entries.
+  io::sync_directory(root);
+  io::sync_directory(disk_.get_directory());
+  const MutexLock lock(mutex_);
+  datasets_ = std::move(datasets);
+}
+
+ManagedDirectory::Dataset ManagedDirectory::scan_dataset(std::uint64_t dataset_id) const {
+  Dataset dataset;
+  std::vector<std::uint64_t> checksum_file_ids;
+  visit_entries(get_directory(dataset_id), [&](const fs::path& path) {
+    dataset.is_published |= path.filename() == kPublishedMarker;
+    const auto file_id = parse_id(path.stem());
+    if (!file_id) return;
+    // This fails on a read-only file system, whose files are of use all the same.
+    if (path.extension() == ".tmp") io::get_file_system().unlink(path);
+    if (path.extension() == ".dat") dataset.commit_times[*file_id] = Clock::now();
+    if (path.extension() == ".crc") checksum_file_ids.push_back(*file_id);
+  });
+  std::ranges::sort(checksum_file_ids);
+  std::erase_if(dataset.commit_times,
+                [&](const auto& entry) { return !std::ranges::binary_search(checksum_file_ids, entry.first); });
+  // The previous process may have ended before it synced the marker or the entries.
+  if (dataset.is_published) io::File::open_for_reading(get_directory(dataset_id) / kPublishedMarker)->sync();
+  io::sync_directory(get_directory(dataset_id));
+  return dataset;
+}
+
+pb::StoredDataset ManagedDirectory::describe_dataset(std::uint64_t dataset_id) const {
+  const Dataset& dataset = datasets_.at(dataset_id);
+  pb::StoredDataset stored;
+  stored.set_dataset_id(dataset_id);
+  stored.set_published(dataset.is_published);
+  for (const auto& [file_id, commit_time] : dataset.commit_times) {
+    if (!damage_log_.has_file(file_id)) stored.add_file_ids(file_id);
+  }
+  return stored;
+}
+
+std::vector<pb::StoredDataset> ManagedDirectory::list_datasets() const {
+  const MutexLock lock(mutex_);
+  std::vector<pb::StoredDataset> stored_datasets;
+  stored_datasets.reserve(datasets_.size());
+  for (const auto& entry : datasets_) stored_datasets.push_back(describe_dataset(entry.first));
+  return stored_datasets;
+}
+
+std::vector<pb::StoredDataset> ManagedDirectory::take_changed_datasets() {
+  const MutexLock lock(mutex_);
+  std::vector<pb::StoredDataset> stored_datasets;
+  for (const std::uint64_t dataset_id : std::exchange(changed_dataset_ids_, {})) {
+    if (datasets_.contains(dataset_id)) stored_datasets.push_back(describe_dataset(dataset_id));
+  }
+  return stored_datasets;
+}
+
+bool ManagedDirectory::is_published(std::uint64_t dataset_id) const {
+  const MutexLock lock(mutex_);
+  return datasets_.contains(dataset_id) && datasets_.at(dataset_id).is_published;
+}
+
+bool ManagedDirectory::is_deleted(std::uint64_t dataset_id) const {
+  const MutexLock lock(mutex_);
+  return deleted_dataset_ids_.contains(dataset_id);
+}
+
+std::shared_ptr<io::File> ManagedDirectory::open_data(std::uint64_t dataset_id, std::uint64_t file_id,
+                                                      std::uint64_t expected_size) const {
+  const fs::path path = get_data_path(dataset_id, file_id);
+  {
+    const MutexLock lock(mutex_);
+    if (!has_file(dataset_id, file_id)) {
+      throw IoError("{} is missing or incomplete", path.string());
+    }
+  }
+  std::shared_ptr<io::File> file = io::File::open_for_reading(path);
+  if (const std::uint64_t size = file->get_status().size; size != expected_size) {
+    throw CorruptionError("{} has size={}, expected {}", path.string(), size, expected_size);
+  }
+  return file;
+}
+
+std::shared_ptr<io::File> ManagedDirectory::open_checksums(std::uint64_t dataset_id, std::uint64_t file_id) const {
+  return io::File::open_for_reading(get_checksum_path(dataset_id, file_id));
+}
+
+void ManagedDirectory::commit_file(std::uint64_t dataset_id, std::uint64_t file_id,
+                                   const std::shared_ptr<io::File>& data, const std::shared_ptr<io::File>& checksums,
+                                   const std::stop_token& stop, io::StallPolicy stall_policy) {
+  const fs::path directory = get_directory(dataset_id);
+  MutexLock directory_lock(directory_mutex_);
+  refuse_deleted_dataset(dataset_id);
+  io::make_directory(directory, S_IRWXU);
+  const io::TemporaryLink data_link(*data, make_temporary_path(directory));
+  const io::TemporaryLink checksum_link(*checksums, make_temporary_path(directory));
+  const bool is_new_directory = !datasets_.contains(dataset_id);
+  directory_lock.unlock();
+
+  std::vector<io::DiskFuture> syncs;
+  syncs.push_back(disk_.submit_sync(data, stall_policy));
+  syncs.push_back(disk_.submit_sync(checksums, stall_policy));
+  if (is_new_directory)
+    syncs.push_back(disk_.submit_sync(io::File::open_directory(directory.parent_path()), stall_policy));
+  for (const io::DiskFuture& sync : syncs) sync.wait(stop);
+
+  directory_lock.lock();
+  refuse_deleted_dataset(dataset_id);
+  data_link.rename_to(get_data_path(dataset_id, file_id));
+  checksum_link.rename_to(get_checksum_path(dataset_id, file_id));
+  if (has_file(dataset_id, file_id)) {
+    // A decision about the replaced copy must not delete this one while the directory is synced.
+    const MutexLock lock(mutex_);
+    datasets_.at(dataset_id).commit_times[file_id] = Clock::now();
+  }
+  const auto syncing_entry = syncing_file_ids_.insert(file_id);
+  directory_lock.unlock();
+  std::exception_ptr sync_error;
+  try {
+    disk_.submit_sync(io::File::open_directory(directory), stall_policy).wait(stop);
+  } catch (const Error&) {
+    sync_error = std::current_exception();
+  }
+
+  directory_lock.lock();
+  syncing_file_ids_.erase(syncing_entry);
+  if (sync_error) {
+    // No inventory lists the file, so no command would delete it. Another commit of it has the same names.
+    if (!has_file(dataset_id, file_id) && !syncing_file_ids_.contains(file_id)) remove_entries(dataset_id, file_id);
+    std::rethrow_exception(sync_error);
+  }
+  refuse_deleted_dataset(dataset_id);
+  const MutexLock lock(mutex_);
+  datasets_[dataset_id].commit_times[file_id] = Clock::now();
+  damage_log_.remove_file(file_id);
+  changed_dataset_ids_.insert(dataset_id);
+}
+
+void ManagedDirectory::publish_dataset(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids,
+                                       Clock::time_point decision_time, const std::stop_token& stop) {
+  MutexLock directory_lock(directory_mutex_);
+  if (!datasets_.contains(dataset_id) || datasets_.at(dataset_id).is_published) return;
+  delete_files(dataset_id, decision_time, [&](std::uint64_t file_id) { return !file_ids.contains(file_id); });
+  const std::shared_ptr<io::File> marker = io::File::create(get_directory(dataset_id) / kPublishedMarker);
+  const std::shared_ptr<io::File> directory_file = io::File::open_directory(get_directory(dataset_id));
+  {
+    const MutexLock lock(mutex_);
+    datasets_.at(dataset_id).is_published = true;
+    changed_dataset_ids_.insert(dataset_id);
+  }
+  directory_lock.unlock();
+  disk_.sync(marker, stop);
+  disk_.sync(directory_file, stop);
+}
+
+void ManagedDirectory::discard_files(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids,
+                                     Clock::time_point decision_time) {
+  const MutexLock directory_lock(directory_mutex_);
+  if (!datasets_.contains(dataset_id)) return;
+  // No sync is needed: a file that a power loss brings back is in the next inventory, and is discarded again.
+  delete_files(dataset_id, decision_time, [&](std::uint64_t file_id) { return file_ids.contains(file_id); });
+}
+
+void ManagedDirectory::delete_files(std::uint64_t dataset_id, Clock::time_point decision_time,
+                                    const std::function<bool(std::uint64_t)>& is_selected) {
+  Dataset& dataset = datasets_.at(dataset_id);
+  for (const auto& [file_id, commit_time] : std::map(dataset.commit_times)) {
+    if (!is_selected(file_id) || commit_time > decision_time) continue;
+    {
+      const MutexLock lock(mutex_);
+      dataset.commit_times.erase(file_id);
+    }
+    remove_entries(dataset_id, file_id);
+  }
+}
+
+bool ManagedDirectory::has_file(std::uint64_t dataset_id, std::uint64_t file_id) const {
+  return datasets_.contains(dataset_id) && datasets_.at(dataset_id).commit_times.contains(file_id);
+}
+
+void ManagedDirectory::remove_entries(std::uint64_t dataset_id, std::uint64_t file_id) const {
+  io::remove_file(get_checksum_path(dataset_id, file_id));
+  io::remove_file(get_data_path(dataset_id, file_id));
+}
+
+void ManagedDirectory::delete_dataset(std::uint64_t dataset_id, const std::stop_token& stop) {
+  const fs::path directory = get_directory(dataset_id);
+  MutexLock directory_lock(directory_mutex_);
+  {
+    const MutexLock lock(mutex_);
+    deleted_dataset_ids_.insert(dataset_id);
+    datasets_.erase(dataset_id);
+    damage_log_.remove_dataset(dataset_id);
+  }
+  if (!disk_.is_usable()) return;
+  visit_entries(directory, [](const fs::path& path) {
+    if (is_service_file(path)) io::remove_file(path);
+  });
+  io::remove_file(directory / kPublishedMarker);
+  const bool is_removed = io::get_file_system().rmdir(directory) == 0;
+  if (!is_removed && errno == ENOENT) return;
+  // Files that somebody else has put there keep the directory.
+  if (!is_removed && errno != ENOTEMPTY) io::throw_errno("delete", directory);
+  directory_lock.unlock();
+  disk_.sync(io::File::open_directory(is_removed ? directory.parent_path() : directory), stop);
+}
+
+void ManagedDirectory::refuse_deleted_dataset(std::uint64_t dataset_id) const {
+  if (is_deleted(dataset_id)) throw RefusedError("dataset_id={} has been deleted", format_id(dataset_id));
+}
+
+fs::path ManagedDirectory::get_directory(std::uint64_t dataset_id) const {
+  return get_dataset_directory(disk_.get_directory(), dataset_id);
+}
+
+fs::path ManagedDirectory::get_data_path(std::uint64_t dataset_id, std::uint64_t file_id) const {
+  return get_managed_path(disk_.get_directory(), dataset_id, file_id);
+}
+
+fs::path ManagedDirectory::get_checksum_path(std::uint64_t dataset_id, std::uint64_t file_id) const {
+  return get_data_path(dataset_id, file_id).replace_extension(".crc");
+}
+
+}  // namespace pipesort::storage

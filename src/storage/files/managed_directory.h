@@ -1,0 +1,101 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "io/disk/disk.h"
+#include "proto/control.pb.h"
+#include "storage/files/damage_log.h"
+#include "util/concurrency/mutex.h"
+#include "util/concurrency/thread_pool.h"
+
+namespace pipesort::storage {
+
+// The managed files on one disk, below DISK/data. docs/storage-format.md describes the layout. Thread-safe.
+class ManagedDirectory {
+ public:
+  // Calls scan() if the disk is usable. An error marks the disk failed.
+  explicit ManagedDirectory(io::Disk& disk);
+
+  // Replaces the list of files by those on the disk, and deletes temporary files. It leaves out a dataset whose
+  // directory cannot be read. The disk must not be in use. Blocks. Throws IoError.
+  void scan();
+
+  io::Disk& get_disk() const { return disk_; }
+  // Threads for calls of commit_file().
+  ThreadPool& get_commit_threads() { return commit_threads_; }
+
+  // Returns the datasets, without disk_index, and with the complete files that are not known to be corrupt.
+  std::vector<pb::StoredDataset> list_datasets() const;
+  // The same for the datasets that have gained a file or the published marker since the previous call.
+  std::vector<pb::StoredDataset> take_changed_datasets();
+  bool is_published(std::uint64_t dataset_id) const;
+  // Returns whether the dataset has been deleted since the process started.
+  bool is_deleted(std::uint64_t dataset_id) const;
+
+  // Opens the records of a complete file. Throws IoError, and CorruptionError unless it has `expected_size` bytes.
+  std::shared_ptr<io::File> open_data(std::uint64_t dataset_id, std::uint64_t file_id,
+                                      std::uint64_t expected_size) const;
+  std::shared_ptr<io::File> open_checksums(std::uint64_t dataset_id, std::uint64_t file_id) const;
+
+  // Writing a file again removes it from the log.
+  DamageLog& get_damage_log() { return damage_log_; }
+
+  // Durably turns two fully written anonymous files into a complete file, replacing an earlier copy. Blocks.
+  // Throws RefusedError if the dataset has been deleted, IoError and CancelledError.
+  void commit_file(std::uint64_t dataset_id, std::uint64_t file_id, const std::shared_ptr<io::File>& data,
+                   const std::shared_ptr<io::File>& checksums, const std::stop_token& stop,
+                   io::StallPolicy stall_policy = io::StallPolicy::kWait);
+
+  // Unless the published marker exists, deletes the files that were complete at `decision_time` and are not in
+  // `file_ids`, and writes the marker. Blocks.
+  void publish_dataset(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids,
+                       Clock::time_point decision_time, const std::stop_token& stop);
+
+  // Deletes those of `file_ids` that have not been written since `decision_time`. Blocks.
+  void discard_files(std::uint64_t dataset_id, const std::set<std::uint64_t>& file_ids,
+                     Clock::time_point decision_time);
+
+  // Deletes the files that the service created for the dataset, and refuses later commits to it. Blocks.
+  void delete_dataset(std::uint64_t dataset_id, const std::stop_token& stop);
+
+ private:
+  struct Dataset {
+    // By file ID.
+    std::map<std::uint64_t, Clock::time_point> commit_times;
+    bool is_published = false;
+  };
+
+  // Requires a known dataset.
+  pb::StoredDataset describe_dataset(std::uint64_t dataset_id) const REQUIRES(mutex_);
+  Dataset scan_dataset(std::uint64_t dataset_id) const;
+  bool has_file(std::uint64_t dataset_id, std::uint64_t file_id) const;
+  void remove_entries(std::uint64_t dataset_id, std::uint64_t file_id) const REQUIRES(directory_mutex_);
+  // Deletes the selected files that were complete at `decision_time`. Requires a known dataset.
+  void delete_files(std::uint64_t dataset_id, Clock::time_point decision_time,
+                    const std::function<bool(std::uint64_t)>& is_selected) REQUIRES(directory_mutex_);
+  // Throws RefusedError if the dataset has been deleted. The result holds while directory_mutex_ is held.
+  void refuse_deleted_dataset(std::uint64_t dataset_id) const REQUIRES(directory_mutex_);
+  std::filesystem::path get_directory(std::uint64_t dataset_id) const;
+  std::filesystem::path get_data_path(std::uint64_t dataset_id, std::uint64_t file_id) const;
+  std::filesystem::path get_checksum_path(std::uint64_t dataset_id, std::uint64_t file_id) const;
+
+  io::Disk& disk_;
+  // Orders changes of directory entries. It is held across system calls, and taken before mutex_.
+  Mutex directory_mutex_;
+  mutable Mutex mutex_;
+  // Their directory entries are synced. Changed under both mutexes, so either one suffices for reading.
+  std::map<std::uint64_t, Dataset> datasets_;
+  // One entry for each commit that is between its renames and the end of the directory's sync.
+  std::multiset<std::uint64_t> syncing_file_ids_ GUARDED_BY(directory_mutex_);
+  std::set<std::uint64_t> deleted_dataset_ids_ GUARDED_BY(mutex_);
+  std::set<std::uint64_t> changed_dataset_ids_ GUARDED_BY(mutex_);
+  DamageLog damage_log_;
+  ThreadPool commit_threads_{4};
+};
+
+}  // namespace pipesort::storage

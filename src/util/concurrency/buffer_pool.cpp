@@ -1,0 +1,74 @@
+#include "util/concurrency/buffer_pool.h"
+
+#include <algorithm>
+
+#include "util/concurrency/wait.h"
+#include "util/numeric.h"
+
+namespace pipesort {
+
+BufferPool::BufferPool(std::shared_ptr<MemoryArena> arena, std::size_t buffer_size, std::size_t buffer_count,
+                       const std::stop_token& stop)
+    : arena_(std::move(arena)), buffer_size_(round_up(buffer_size, kIoAlignment)) {
+  grow(buffer_count, stop);
+}
+
+void BufferPool::grow(std::size_t buffer_count, const std::stop_token& stop) {
+  std::vector<Buffer> slabs = arena_->allocate_multiple(buffer_size_, buffer_count, stop);
+  std::vector<std::byte*> addresses;
+  for (const Buffer& slab : slabs) {
+    for (std::size_t offset = 0; offset < slab.size(); offset += buffer_size_)
+      addresses.push_back(slab.data() + offset);
+  }
+  const MutexLock lock(mutex_);
+  std::ranges::move(slabs, std::back_inserter(slabs_));
+  buffer_count_ += buffer_count;
+  free_addresses_.reserve(buffer_count_);
+  free_addresses_.insert(free_addresses_.begin(), addresses.rbegin(), addresses.rend());
+  released_.notify_all();
+}
+
+Buffer BufferPool::acquire(const std::stop_token& stop) {
+  MutexLock lock(mutex_);
+  wait_until(released_, lock, stop, [&]() REQUIRES(mutex_) { return !free_addresses_.empty(); });
+  return take_free_buffer();
+}
+
+Buffer BufferPool::try_acquire() {
+  const MutexLock lock(mutex_);
+  return free_addresses_.empty() ? Buffer() : take_free_buffer();
+}
+
+std::vector<Buffer> BufferPool::try_acquire_many(std::size_t count, std::size_t reserved_count) {
+  const MutexLock lock(mutex_);
+  std::vector<Buffer> buffers(free_addresses_.size() >= count + reserved_count ? count : 0);
+  for (Buffer& buffer : buffers) buffer = take_free_buffer();
+  return buffers;
+}
+
+std::size_t BufferPool::get_buffer_count() const {
+  const MutexLock lock(mutex_);
+  return buffer_count_;
+}
+
+std::size_t BufferPool::get_free_count() const {
+  const MutexLock lock(mutex_);
+  return free_addresses_.size();
+}
+
+Buffer BufferPool::take_free_buffer() {
+  std::byte* address = free_addresses_.back();
+  free_addresses_.pop_back();
+  return {shared_from_this(), {address, buffer_size_}};
+}
+
+void BufferPool::release(MutableBytes memory) noexcept {
+  {
+    const MutexLock lock(mutex_);
+    free_addresses_.push_back(memory.data());
+    released_.notify_all();
+  }
+  if (release_callback_) release_callback_();
+}
+
+}  // namespace pipesort
