@@ -15,7 +15,7 @@ pb::DataFile describe_range(const SourceRange& range, const std::string& reader,
                             const WorkerMap& workers) {
   pb::DataFile file;
   file.set_record_count(range.record_count);
-  for (const pb::Replica* holder : range.list_accumulators(reader)) {
+  for (const pb::Replica* holder : range.list_holders(reader)) {
     if (!workers.contains(holder->worker()) || !workers.at(holder->worker()).is_live) continue;
     pb::ImportedFile& imported = *(*file.add_replicas() = *holder).mutable_imported();
     imported.set_offset(imported.offset() + range.first_record * record_size);

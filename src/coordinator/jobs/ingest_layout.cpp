@@ -111,7 +111,7 @@ double divide_or_zero(double bytes, double rate) { return rate > 0 ? bytes / rat
 
 }  // namespace
 
-std::vector<const pb::Replica*> SourceRange::list_accumulators(const std::string& worker) const {
+std::vector<const pb::Replica*> SourceRange::list_holders(const std::string& worker) const {
   const std::vector<pb::Replica>& holders = source->holders;
   const auto own = std::ranges::find(holders, worker, &pb::Replica::worker);
   const std::size_t first_index = own != holders.end() ? own - holders.begin() : holder_index;
@@ -197,7 +197,7 @@ double estimate_bottleneck_seconds(std::span<const IngestFile> files, std::size_
     add_transfer(file.target, static_cast<double>(file.record_count * record_size) * (1 + parity_fraction),
                  /*is_write=*/true, /*is_sent=*/true);
     for (const SourceRange& range : file.ranges) {
-      const pb::Replica& holder = *range.list_accumulators(file.target.worker()).front();
+      const pb::Replica& holder = *range.list_holders(file.target.worker()).front();
       add_transfer(holder, static_cast<double>(range.record_count * record_size), /*is_write=*/false,
                    holder.worker() != file.target.worker());
     }

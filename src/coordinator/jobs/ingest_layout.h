@@ -18,7 +18,7 @@ struct SourceRange {
   std::size_t holder_index = 0;
 
   // Returns the holders that `worker` should try, in order of preference.
-  std::vector<const pb::Replica*> list_accumulators(const std::string& worker) const;
+  std::vector<const pb::Replica*> list_holders(const std::string& worker) const;
 };
 
 // A managed file to create.

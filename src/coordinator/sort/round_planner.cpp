@@ -47,7 +47,7 @@ class MemberChooser {
           std::ranges::find_if(workers_, [](const auto& entry) { return entry.second.accepts_data(); })->first);
     }
     for (const SortFile& entry : parameters_.files) {
-      const std::vector<const std::string*> holders = list_accumulators(entry);
+      const std::vector<const std::string*> holders = list_holders(entry);
       if (holders.empty()) continue;
       if (std::ranges::any_of(holders, [&](const std::string* name) { return names.contains(*name); })) continue;
       names.insert(**std::ranges::max_element(
@@ -58,7 +58,7 @@ class MemberChooser {
 
   // Returns the workers with a usable replica. One with a bad replica may have more, each of which would cost a round
   // to discover, so it is listed only if there is no other. No unreliable holder is listed if parity can replace it.
-  std::vector<const std::string*> list_accumulators(const SortFile& entry) const {
+  std::vector<const std::string*> list_holders(const SortFile& entry) const {
     const pb::DataFile& file = *entry.file;
     std::vector<const std::string*> holders;
     for (const pb::Replica& replica : file.replicas()) {
@@ -164,7 +164,7 @@ pb::RoundPlan plan_round(const SortParameters& parameters, const Membership& mem
   std::vector<std::vector<std::uint32_t>> holder_indexes;
   for (const SortFile& entry : parameters.files) {
     std::vector<std::uint32_t> indexes;
-    for (const std::string* name : chooser.list_accumulators(entry)) {
+    for (const std::string* name : chooser.list_holders(entry)) {
       if (const auto member = member_indexes.find(*name); member != member_indexes.end()) {
         indexes.push_back(member->second);
       }

@@ -10,7 +10,7 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::ThrowsMessage;
 
-std::vector<std::string> list_accumulators(const pb::DataFile& file) {
+std::vector<std::string> list_holders(const pb::DataFile& file) {
   std::vector<std::string> workers;
   for (const pb::Replica& replica : file.replicas()) workers.push_back(replica.worker());
   return workers;
@@ -65,7 +65,7 @@ TEST_F(ReplicationTest, AppendsOfAnySizeGiveIdenticalReplicas) {
       rest.remove_prefix(piece.size());
     }
     const pb::DataFile file = writer.finish({});
-    EXPECT_THAT(list_accumulators(file), ElementsAre("local", "first"));
+    EXPECT_THAT(list_holders(file), ElementsAre("local", "first"));
     for (const StorageNode* reader : {local.get(), first.get(), second.get()}) {
       EXPECT_TRUE(read_partition(*reader, make_single_file_partition(file), {.record_size = record_size}) == expected);
     }
@@ -95,7 +95,7 @@ TEST_F(ReplicationTest, WaitingTransferUsesFreedArenaMemoryWhileTheReserveIsStuc
   writer.append(copy_to_buffer(records.substr(0, 102'400)));
   ASSERT_TRUE(net::poll_until([&] { return first->transport.get_link_usage().bytes_received > received_bytes; }));
   task_memory = {};
-  EXPECT_THAT(list_accumulators(writer.finish({})), ElementsAre("first"));
+  EXPECT_THAT(list_holders(writer.finish({})), ElementsAre("first"));
   EXPECT_TRUE(first->disks.get_disk(0).is_usable());
 }
 
@@ -103,9 +103,8 @@ TEST_F(ReplicationTest, FailedReplicaIsDropped) {
   first->disks.get_disk(0).mark_failed("injected");
   const ReplicaTarget dead_target = second->get_target(0);
   second.reset();
-  EXPECT_THAT(
-      list_accumulators(write_file(*local, 1, records, {first->get_target(0), dead_target, local->get_target(0)})),
-      ElementsAre("local"));
+  EXPECT_THAT(list_holders(write_file(*local, 1, records, {first->get_target(0), dead_target, local->get_target(0)})),
+              ElementsAre("local"));
   EXPECT_THAT(
       [&] {
         write_file(*local, 2, records, {first->get_target(0), dead_target});
@@ -133,14 +132,14 @@ TEST_F(ReplicationTest, SilentPeerFailsAfterTheFailureTimeout) {
   local->context.failure_timeout = Seconds(0.5);
   EXPECT_TRUE(read_file(*local, file) == records);
   EXPECT_TRUE(local->peers.is_unreachable(addresses["first"]));
-  EXPECT_THAT(list_accumulators(write_file(*local, 2, records, {first->get_target(0), local->get_target(0)})),
+  EXPECT_THAT(list_holders(write_file(*local, 2, records, {first->get_target(0), local->get_target(0)})),
               ElementsAre("local"));
 }
 
 TEST_F(ReplicationTest, BackPressureIsNotAFailure) {
   io::write_disk_emulation(first->root / "disk0/emulation.toml", {.bytes_per_second = 2e6});
   local->context.failure_timeout = Seconds(0.5);
-  EXPECT_THAT(list_accumulators(write_file(*local, 1, records.substr(0, 3'000'000), {first->get_target(0)})),
+  EXPECT_THAT(list_holders(write_file(*local, 1, records.substr(0, 3'000'000), {first->get_target(0)})),
               ElementsAre("first"));
 }
 
@@ -242,7 +241,7 @@ TEST_F(ReplicationTest, StripesAvoidALostWorker) {
   writer.add_candidates({{first->get_target(1)}, {second->get_target(1)}, {second->get_target(1)}});
   const pb::Partition partition = write_stripes(writer, records);
   ASSERT_EQ(partition.files_size(), 1);
-  EXPECT_THAT(list_accumulators(partition.files(0)), ElementsAre("second"));
+  EXPECT_THAT(list_holders(partition.files(0)), ElementsAre("second"));
   EXPECT_TRUE(read_partition(*local, partition) == records);
 }
 
