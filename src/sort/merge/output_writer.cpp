@@ -10,8 +10,8 @@ namespace {
 
 // A slice is copied and then checked, and stays in the CPU cache in between.
 constexpr std::size_t kSliceBytes = 32 * kKiB;
-constexpr std::size_t kMinSliceRecordCount = 4;
-constexpr std::size_t kMaxSliceRecordCount = 1024;
+constexpr std::size_t kMinCopiedRecordCount = 4;
+constexpr std::size_t kMaxCopiedRecordCount = 1024;
 
 }  // namespace
 
@@ -80,12 +80,12 @@ OutputWriter::Part OutputWriter::fill_part(Stripe& stripe, std::uint64_t first_i
                                            OutputTimes& times) const {
   const std::size_t record_size = format_.get_record_size();
   const std::size_t slice_record_count =
-      std::clamp(kSliceBytes / record_size, kMinSliceRecordCount, kMaxSliceRecordCount);
+      std::clamp(kSliceBytes / record_size, kMinCopiedRecordCount, kMaxCopiedRecordCount);
   Part part{.order_checker = record::OrderChecker(record_size, format_.get_fields(), first_index, equal_keys_)};
   std::size_t offset = first_index % stripe_record_count_ * record_size;
   // A block that two parts share is left to the sink.
   std::size_t block_index = block_size_ > 0 ? divide_rounding_up(offset, block_size_) : 0;
-  std::array<std::uint64_t, kMaxSliceRecordCount> ordinals;
+  std::array<std::uint64_t, kMaxCopiedRecordCount> ordinals;
   Stopwatch stopwatch;
   for (const std::size_t end_index = record_index + record_count; record_index < end_index;) {
     const std::size_t count = std::min(end_index - record_index, slice_record_count);

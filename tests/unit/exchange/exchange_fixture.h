@@ -53,12 +53,12 @@ class ExchangeTest : public net::NetworkTest {
   }
 
   // Returns whether a page that the member sends to itself now is the first that it receives.
-bool has_no_arrived_page(std::uint32_t index) {
- const Pages expected_pages = send_pages(index, index, 1);
- return expected_pages.contains(net::convert_to_string(exchanges[index]->receive(1, {}).at(0)));
-}
+  bool has_no_arrived_page(std::uint32_t index) {
+    const Pages expected_pages = send_pages(index, index, 1);
+    return expected_pages.contains(net::convert_to_string(exchanges[index]->receive(1, {}).at(0)));
+  }
 
-// Receives on another thread until the exchange is sealed and drained.
+  // Receives on another thread until the exchange is sealed and drained.
   std::future<Pages> start_receiving(std::uint32_t receiver_index, std::size_t batch_page_count = 4) {
     return std::async(std::launch::async, [&exchange = *exchanges[receiver_index], batch_page_count] {
       Pages pages;
