@@ -17,8 +17,8 @@ void InputChunk::wait_for_records(const std::stop_token& stop) const {
   content.add_missing_terminator(records, offset);
 }
 
-void InputChunk::check_lines(Bytes slice) const {
-  if (source != nullptr) source->file.check_lines(slice, offset + (slice.data() - records.data()));
+void InputChunk::check_lines(Bytes tile) const {
+  if (source != nullptr) source->file.check_lines(tile, offset + (tile.data() - records.data()));
 }
 
 FileInput::FileInput(const std::vector<std::string>& paths, const record::InputLayout& layout)

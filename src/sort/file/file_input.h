@@ -23,8 +23,8 @@ struct InputChunk {
 
   // Throws IoError if the file has changed since its inspection, and CancelledError.
   void wait_for_records(const std::stop_token& stop) const;
-  // Throws InvalidRecordError if a line in `slice`, a part of `records`, lacks its terminator.
-  void check_lines(Bytes slice) const;
+  // Throws InvalidRecordError if a line in `tile`, a part of `records`, lacks its terminator.
+  void check_lines(Bytes tile) const;
 };
 
 // The files and streams of a sort, as one sequence of records. Thread-safe.

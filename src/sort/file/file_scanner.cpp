@@ -8,8 +8,8 @@
 namespace pipesort::sort {
 namespace {
 
-// The copy finds a slice in the CPU cache, where the tally has left it.
-constexpr std::size_t kScanSliceBytes = 32 * kKiB;
+// The copy finds a tile in the CPU cache, where the tally has left it.
+constexpr std::size_t kScanTileBytes = 32 * kKiB;
 // The merge restarts at each of its limits.
 constexpr std::size_t kMaxLimitCount = 128;
 
@@ -53,14 +53,14 @@ void FileScanner::scan_chunks(const std::stop_token& stop) {
     chunk.wait_for_records(stop);
     const MergeLimit cut = cut_chooser_.choose_cut(chunk.records, first_ordinal);
     record::Tally tally;
-    const auto check_slice = [&](Bytes slice) {
+    const auto check_tile = [&](Bytes tile) {
       const std::uint64_t ordinal = first_ordinal + tally.record_count;
-      tally.add_consecutive(slice, format_.get_record_size(), ordinal);
-      chunk.check_lines(slice);
-      record::validate_keys(format_.get_fields(), slice, format_.get_record_size(), ordinal);
+      tally.add_consecutive(tile, format_.get_record_size(), ordinal);
+      chunk.check_lines(tile);
+      record::validate_keys(format_.get_fields(), tile, format_.get_record_size(), ordinal);
     };
     MergeLimit lowest_withheld = MergeLimit::make_infinite(format_);
-    const Bytes batch = tag_selected_records(chunk, tagged_records, check_slice, [&](const std::byte* record) {
+    const Bytes batch = tag_selected_records(chunk, tagged_records, check_tile, [&](const std::byte* record) {
       const bool is_below_cut = cut.admits(record);
       if (!is_below_cut && lowest_withheld.admits(record)) {
         lowest_withheld =
@@ -96,7 +96,7 @@ void FileScanner::rescan_chunks(const std::stop_token& stop) {
     reread_bytes_ += chunk->records.size();
     const MergeLimit cut(format_, withheld_chunks_[index].lowest_key);
     const Bytes batch = tag_selected_records(
-        *chunk, tagged_records, [](Bytes /*slice*/) {}, [&](const std::byte* record) { return !cut.admits(record); });
+        *chunk, tagged_records, [](Bytes /*tile*/) {}, [&](const std::byte* record) { return !cut.admits(record); });
     read_ahead();
     store_.add_batch({&batch, 1}, stop);
     finish_second_read(index);
@@ -112,23 +112,23 @@ void FileScanner::finish_second_read(std::size_t withheld_index) {
     store_.raise_merge_limit(withheld_chunks_[round_down(added_count_, limit_stride)].lowest_key);
 }
 
-// Returns the tagged records for which `is_selected` holds. `visit_slice` gets all raw records, in order.
-template <typename VisitSlice, typename IsSelected>
-Bytes FileScanner::tag_selected_records(const InputChunk& chunk, const Buffer& destination, VisitSlice visit_slice,
+// Returns the tagged records for which `is_selected` holds. `visit_tile` gets all raw records, in order.
+template <typename VisitTile, typename IsSelected>
+Bytes FileScanner::tag_selected_records(const InputChunk& chunk, const Buffer& destination, VisitTile visit_tile,
                                         IsSelected is_selected) const {
   const std::size_t record_size = format_.get_record_size();
   const std::size_t tagged_size = format_.get_tagged_size();
   std::byte* selected_end = destination.data();
   std::uint64_t ordinal = chunk.first_ordinal;
   for (Bytes records = chunk.records; !records.empty();) {
-    const Bytes slice = records.first(std::min<std::size_t>(records.size(), round_up(kScanSliceBytes, record_size)));
-    visit_slice(slice);
-    const std::byte* tagged_end = record::tag_records(slice, record_size, ordinal, selected_end);
+    const Bytes tile = records.first(std::min<std::size_t>(records.size(), round_up(kScanTileBytes, record_size)));
+    visit_tile(tile);
+    const std::byte* tagged_end = record::tag_records(tile, record_size, ordinal, selected_end);
     for (const std::byte* record = selected_end; record != tagged_end; record += tagged_size, ++ordinal) {
       if (record != selected_end) std::memcpy(selected_end, record, tagged_size);
       selected_end += is_selected(record) ? tagged_size : 0;
     }
-    records = records.subspan(slice.size());
+    records = records.subspan(tile.size());
   }
   return {destination.data(), selected_end};
 }

@@ -61,8 +61,8 @@ class FileScanner {
   void scan_chunks(const std::stop_token& stop);
   void rescan_chunks(const std::stop_token& stop);
   void finish_second_read(std::size_t withheld_index);
-  template <typename VisitSlice, typename IsSelected>
-  Bytes tag_selected_records(const InputChunk& chunk, const Buffer& destination, VisitSlice visit_slice,
+  template <typename VisitTile, typename IsSelected>
+  Bytes tag_selected_records(const InputChunk& chunk, const Buffer& destination, VisitTile visit_tile,
                              IsSelected is_selected) const;
 
   const Options options_;

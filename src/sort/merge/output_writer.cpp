@@ -8,10 +8,10 @@
 namespace pipesort::sort {
 namespace {
 
-// A slice is copied and then checked, and stays in the CPU cache in between.
-constexpr std::size_t kSliceBytes = 32 * kKiB;
-constexpr std::size_t kMinCopiedRecordCount = 4;
-constexpr std::size_t kMaxCopiedRecordCount = 1024;
+// A tile is copied and then checked, and stays in the CPU cache in between.
+constexpr std::size_t kTileBytes = 32 * kKiB;
+constexpr std::size_t kMinTileRecordCount = 4;
+constexpr std::size_t kMaxTileRecordCount = 1024;
 
 }  // namespace
 
@@ -79,24 +79,23 @@ OutputWriter::Part OutputWriter::fill_part(Stripe& stripe, std::uint64_t first_i
                                            std::size_t record_index, std::size_t record_count,
                                            OutputTimes& times) const {
   const std::size_t record_size = format_.get_record_size();
-  const std::size_t slice_record_count =
-      std::clamp(kSliceBytes / record_size, kMinCopiedRecordCount, kMaxCopiedRecordCount);
+  const std::size_t tile_record_count = std::clamp(kTileBytes / record_size, kMinTileRecordCount, kMaxTileRecordCount);
   Part part{.order_checker = record::OrderChecker(record_size, format_.get_fields(), first_index, equal_keys_)};
   std::size_t offset = first_index % stripe_record_count_ * record_size;
   // A block that two parts share is left to the sink.
   std::size_t block_index = block_size_ > 0 ? divide_rounding_up(offset, block_size_) : 0;
-  std::array<std::uint64_t, kMaxCopiedRecordCount> ordinals;
+  std::array<std::uint64_t, kMaxTileRecordCount> ordinals;
   Stopwatch stopwatch;
   for (const std::size_t end_index = record_index + record_count; record_index < end_index;) {
-    const std::size_t count = std::min(end_index - record_index, slice_record_count);
-    const MutableBytes slice(stripe.buffer.data() + offset, count * record_size);
-    records.gather(record_index, record_size, slice.data(), std::span(ordinals).first(count));
+    const std::size_t count = std::min(end_index - record_index, tile_record_count);
+    const MutableBytes tile(stripe.buffer.data() + offset, count * record_size);
+    records.gather(record_index, record_size, tile.data(), std::span(ordinals).first(count));
     record_index += count;
-    offset += slice.size();
+    offset += tile.size();
     times.copy_seconds += stopwatch.restart();
 
-    part.tally.add_with_ordinals(slice, record_size, std::span(ordinals).first(count));
-    part.order_checker.check_with_ordinals(slice, std::span(ordinals).first(count));
+    part.tally.add_with_ordinals(tile, record_size, std::span(ordinals).first(count));
+    part.order_checker.check_with_ordinals(tile, std::span(ordinals).first(count));
     for (; block_size_ > 0 && (block_index + 1) * block_size_ <= offset; ++block_index) {
       stripe.block_crcs[block_index] = compute_crc32({stripe.buffer.data() + block_index * block_size_, block_size_});
     }
