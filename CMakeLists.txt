@@ -45,7 +45,6 @@ target_include_directories(pipesort_proto SYSTEM PUBLIC ${CMAKE_BINARY_DIR})
 target_link_libraries(pipesort_proto PUBLIC protobuf::libprotobuf)
 set_target_properties(pipesort_proto PROPERTIES UNITY_BUILD OFF)
 
-
 # Compiling the files of a layer in batches parses their headers once, which halves the build time. Names in anonymous
 # namespaces must therefore be unique within a layer. clang-tidy checks each file alone, and finds missing includes.
 option(CMAKE_UNITY_BUILD "Compile source files in batches" ON)
@@ -69,7 +68,6 @@ enable_testing()
 include(GoogleTest)
 add_custom_target(test_programs)
 
-
 # Defines library pipesort_<layer> from src/<layer>, and test program <layer>_test from tests/unit/<layer>.
 # The remaining arguments are the libraries that the layer may use.
 function(add_layer layer)
@@ -81,7 +79,7 @@ function(add_layer layer)
   add_executable(${layer}_test ${test_sources})
   target_include_directories(${layer}_test PRIVATE tests/unit)
   target_link_libraries(${layer}_test PRIVATE pipesort_${layer} GTest::gmock GTest::gtest_main)
-    add_dependencies(test_programs ${layer}_test)
+  add_dependencies(test_programs ${layer}_test)
   gtest_discover_tests(${layer}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
 endfunction()
 
@@ -137,15 +135,12 @@ foreach(path ${status_page_files})
 endforeach()
 
 # bench/<layer>/<name>.cpp becomes program <name>, linked with that layer.
-
 file(GLOB benchmark_sources CONFIGURE_DEPENDS bench/*/*.cpp)
 foreach(source ${benchmark_sources})
   cmake_path(GET source STEM name)
   cmake_path(GET source PARENT_PATH directory)
   cmake_path(GET directory FILENAME layer)
-      add_executable(${name} ${source})
-
-
+  add_executable(${name} ${source})
   target_link_libraries(${name} PRIVATE pipesort_${layer} benchmark::benchmark)
 endforeach()
 target_link_libraries(disk_server PRIVATE PkgConfig::fuse)

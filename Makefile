@@ -11,8 +11,7 @@ BINARY = $(abspath $(BUILD_DIRECTORY))/pipesort
 .NOTPARALLEL:
 
 build: configure
-	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target test_programs
- --target pipesort
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target pipesort
 
 configure:
 	scripts/install-packages.sh build
@@ -25,10 +24,9 @@ test: unit-test integration-test
 
 test-all: unit-test integration-test
 
-
 unit-test: configure
 	scripts/install-packages.sh test
-	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target test_programs
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOB_COUNT) --output-on-failure --timeout 900
 
 integration-test: build

@@ -1,10 +1,7 @@
 import re
 import shutil
-
 from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
-
-
 
 import pytest
 
@@ -15,7 +12,6 @@ from harness.program import BINARY  # noqa: E402
 
 # pytest deletes its own temporary directories after three further runs.
 FAILED_TEST_DIRECTORY = Path(BINARY).parent / "failed-tests"
-
 
 
 @contextmanager
@@ -81,6 +77,6 @@ def pytest_runtest_makereport(item):
     report = (yield).get_result()
     if report.failed:
         for live_cluster in item.config.stash.get(LIVE_CLUSTERS, []):
-                        log_directory = FAILED_TEST_DIRECTORY / re.sub(r"\W+", "-", item.name)[:200] / live_cluster.directory.name
+            log_directory = FAILED_TEST_DIRECTORY / re.sub(r"\W+", "-", item.name)[:200] / live_cluster.directory.name
             copy_logs(live_cluster.directory, log_directory)
             report.sections.append((f"logs, kept in {log_directory}", live_cluster.format_log_tails()))

@@ -121,7 +121,9 @@ def test_drained_worker_can_be_removed(start_cluster):
     cluster.run("import", "imported", "--glob", "part")
     cluster.run("nodes", "drain", "worker-2")
     cluster.run("repair")
-    assert cluster.list_nodes()["worker-2"]["state"] == "drained"
+    for name in ("uploaded", "imported"):
+        assert b'"worker-2"' not in cluster.run("manifest", name).stdout
+    wait_until(lambda: cluster.list_nodes()["worker-2"]["state"] == "drained", "its exports have been listed")
     cluster.kill("worker", 2)
     for name in ("uploaded", "imported"):
         assert_same_records(cluster.get_bytes(name), data)

@@ -37,8 +37,7 @@ def use_memory_directory(log_directory):
         try:
             yield Path(directory)
         finally:
-                        copy_logs(directory, log_directory)
-
+            copy_logs(directory, log_directory)
 
 
 def format_options(options):
