@@ -23,7 +23,6 @@ constexpr double kStepTimeoutSecondsPerWorker = 0.01;
 void NetworkMonitor::handle_tick(bool has_job) {
   const double now = term_.get_seconds();
   const WorkerMap& workers = membership_.get_workers();
-  has_job_ = has_job;
   if (!task_ids_.empty()) {
     if (now >= step_deadline_seconds_) finish_step();
     return;
@@ -43,12 +42,11 @@ bool NetworkMonitor::try_admit_job(bool has_running_job) {
   if (task_ids_.empty() && !has_running_job && lacks_most_rates()) start_measurement();
   if (!task_ids_.empty() && delays_jobs_) return false;
   release_tasks();
-  has_job_ = true;
   return true;
 }
 
-bool NetworkMonitor::is_pending() const {
-  return !task_ids_.empty() || (!has_job_ && !list_unmeasured_workers(/*max_attempt_count=*/1).empty());
+bool NetworkMonitor::is_pending(bool has_job) const {
+  return !task_ids_.empty() || (!has_job && !list_unmeasured_workers(/*max_attempt_count=*/1).empty());
 }
 
 bool NetworkMonitor::lacks_most_rates() const {

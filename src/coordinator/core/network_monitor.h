@@ -20,7 +20,7 @@ class NetworkMonitor {
   bool try_admit_job(bool has_running_job);
 
   // Returns whether the first measurement of some worker runs, or is about to.
-  bool is_pending() const;
+  bool is_pending(bool has_job) const;
   // Returns whether most workers are still before their first measurement.
   bool lacks_most_rates() const;
 
@@ -45,7 +45,6 @@ class NetworkMonitor {
   const Membership& membership_;
   TaskDispatcher& tasks_;
   std::map<std::string, Attempts> attempts_;
-  bool has_job_ = false;
   double previous_tick_seconds_ = 0;
   double quiet_until_seconds_ = 0;
 

@@ -185,7 +185,7 @@ pb::JobList Coordinator::list_jobs() const {
 pb::Prediction Coordinator::predict_sort(const pb::SortRequest& request) const {
   const ClusterState& cluster = state_->cluster;
   if (cluster.membership.is_awaiting_workers()) throw UnavailableError("the new leader is waiting for the workers");
-  if (cluster.network.is_pending() && cluster.network.lacks_most_rates()) {
+  if (cluster.network.is_pending(/*has_job=*/!state_->queue.get_jobs().empty()) && cluster.network.lacks_most_rates()) {
     throw UnavailableError("the workers are measuring their links");
   }
   pb::JobRequest job_request;
@@ -290,7 +290,7 @@ pb::NodeList Coordinator::list_nodes() const {
   const WorkerMap& workers = cluster.membership.get_workers();
   pb::NodeList list;
   list.set_coordinator_version(get_version());
-  list.set_is_measuring_network(cluster.network.is_pending());
+  list.set_is_measuring_network(cluster.network.is_pending(/*has_job=*/!state_->queue.get_jobs().empty()));
   for (const auto& [name, worker] : workers) {
     pb::NodeStatus& status = *list.add_nodes() = make_node_status(worker);
     if (worker.is_draining) state_->drain_monitor.fill_node_status(worker, status);
