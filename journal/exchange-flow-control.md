@@ -249,3 +249,24 @@ whole run still loses behind the small buffer is 4 to 18 s, or less than one ret
 **Two of nine miss 0.90.** One lost its time outside the middle, in the first run of a fresh machine. The other had 9% of drops throughout, as ten runs on a loaded
 machine had, with either credit and with pacing (0.83 to 0.88). Probably stalled senders leave credit, which admits more of them; that was not checked.
 Untried: no credit where the measured round trip needs none.
+
+## The service user
+
+Without `CAP_NET_ADMIN`, a process may select only the algorithms in `net.ipv4.tcp_allowed_congestion_control`, which on the test machines are Reno and the
+default, BBR. The request for CUBIC failed without a word, so the packaged worker kept BBR. The benchmark could not show that: it ran as root, and named an algorithm on its routes.
+
+A connection now asks for CUBIC, then for Reno, and logs one warning if both are refused. Giving the unit `CAP_NET_ADMIN`, or changing the sysctl from the package, would
+buy about one point of goodput with a privilege or a system-wide setting, so neither was built. The benchmark runs its members as `nobody`, and leaves the algorithm to them.
+
+`bench/net/incast.py --mode grants`, 400 senders, on one four-core virtual machine whose default is BBR. The variants ran alternately.
+
+| Variant | Goodput of each whole run | Drops |
+| --- | --- | --- |
+| `nobody`, and so Reno | 0.851, 0.906, 0.934, 0.931, 0.912, 0.938, 0.922, 0.918, 0.941, 0.938 | 2.8% to 4.3%; 13% in the first |
+| `--user root`, and so CUBIC | 0.947, 0.934, 0.922 | 0.7% to 4.2% |
+| Reno without link credit | 0.934, 0.906, 0.867 | 3.9% to 4.3% |
+| Reno, paced from the first packet (not kept) | 0.938, 0.934, 0.912, 0.938, 0.938, 0.938 | 2.5% to 3.0%; 11% once |
+
+Nine of ten runs pass 0.90. The miss was again the first run on a fresh machine. I suspected the link credit, as the previous section does, but runs without it are no better.
+Pacing from the start gains about one point, which is within the noise, and would cost CPU time on networks without losses. One run with `--congestion-control bbr` had not ended after 216 s, and
+was stopped; the cause was not examined.
