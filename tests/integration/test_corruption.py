@@ -1,9 +1,11 @@
 """A bad block is reported by whichever read finds it, costs only its own row, and is repaired."""
 
 import os
+from pathlib import Path
 
 import pytest
 from harness.api import Api, configure_coordinator
+from harness.corruption import corrupt_file
 from harness.program import EXIT_FAILED
 from harness.records import assert_same_records, make_records, sort_records
 from harness.waiting import wait_until
@@ -91,6 +93,20 @@ def test_each_reader_gets_around_bad_blocks_in_three_rows_while_a_worker_is_down
     cluster.run("sort", "data", "descending", "--key", "0:10:desc")
     assert_same_records(cluster.get_bytes("descending"), sort_records(SORTED_RECORDS, key=["0:10:desc"]))
     assert_same_records(cluster.get_bytes("data"), SORTED_RECORDS)
+
+
+def test_scrub_does_not_repeat_its_read_for_each_bad_block(cluster):
+    def get_read_bytes():
+        io_counters = Path(f"/proc/{cluster.get_process('worker', 0)['pid']}/io").read_text()
+        return int(io_counters.split("rchar:")[1].split()[0])
+
+    cluster.run("sort", "input", "data", "--parity")
+    (path,) = list_first_file_paths(cluster)
+    assert "worker-0" in Path(path).parts and corrupt_file(path)
+    initial_bytes = get_read_bytes()
+    cluster.run("repair", "--scrub")
+    assert 1 <= (get_read_bytes() - initial_bytes) / os.path.getsize(path) < 20
+    assert get_condition(cluster) == ("healthy", 2)
 
 
 def test_three_bad_blocks_in_one_row_make_the_dataset_unavailable(cluster):

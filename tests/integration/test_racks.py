@@ -185,7 +185,10 @@ def test_small_datasets_survive_a_rack_without_a_repair(start_cluster, memory):
     cluster.run("import", "input", "--glob", "part", "--parity")
     cluster.run("sort", "input", "output")
     cluster.put_bytes("upload", RECORDS[:400_000], "--parity")
-    assert all(survives_rack_loss(cluster, name) for name in ("input", "output", "upload"))
+    # With a reserve, each of these jobs chooses a few workers at random.
+    for index in range(40):
+        cluster.run("generate", f"replicated-{index}", "--records", 100)
+    assert all(dataset["survives_rack_loss"] for dataset in cluster.list_datasets().values())
     assert cluster.run_json("jobs", "--kind", "repair")["jobs"] == []
 
 

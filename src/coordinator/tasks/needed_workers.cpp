@@ -1,6 +1,7 @@
 #include "coordinator/tasks/needed_workers.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 
 #include "plan/memory_reserve.h"
@@ -17,6 +18,14 @@ bool has_room(const WorkerInfo& worker, std::uint64_t byte_count) {
   return std::ranges::all_of(worker.list_writable_disks({}), [&](std::uint32_t disk_index) {
     return worker.disks[disk_index].available_bytes() >= byte_count;
   });
+}
+
+// Afterwards each prefix of `workers` is spread evenly over the racks, so that its data can survive the loss of one.
+void interleave_racks(std::vector<const WorkerInfo*>& workers) {
+  std::map<std::string_view, std::size_t> rack_sizes;
+  std::map<const WorkerInfo*, std::size_t> indexes_in_rack;
+  for (const WorkerInfo* worker : workers) indexes_in_rack[worker] = rack_sizes[worker->rack]++;
+  std::ranges::stable_sort(workers, {}, [&](const WorkerInfo* worker) { return indexes_in_rack.at(worker); });
 }
 
 }  // namespace
@@ -41,6 +50,7 @@ std::set<std::string> list_unneeded_workers(const WorkerMap& workers, std::vecto
     return std::pair(!need.preferred_workers.contains(worker->name),
                      mix_bits(compute_fingerprint(worker->name) ^ need.seed));
   });
+  interleave_racks(candidates);
   std::set<std::string> unneeded_workers;
   std::set<std::string_view> domains;
   std::uint64_t worker_count = 0;
