@@ -18,6 +18,7 @@ import random
 import statistics
 import sys
 import tempfile
+import time
 from dataclasses import replace
 from pathlib import Path
 
@@ -29,6 +30,7 @@ from sort_benchmark import inject_early_faults, run_with_faults, summarize
 
 RACK_COUNT = 8
 OVERSUBSCRIPTION = 3
+RATE_REFRESH_SECONDS = 6
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -74,6 +76,13 @@ def set_rates(cluster: LocalCluster, profile: Profile, has_racks: bool) -> None:
         cluster.run("cluster", "throttle", "--directory", cluster.directory, *options)
 
 
+def refresh_disk_rates(cluster: LocalCluster) -> None:
+    """The workers' running estimates of their disks' rates are those of the unthrottled import until they read."""
+    cluster.run("sort", "input", "cancelled", "--job-id", "cancelled", "--detach")
+    time.sleep(RATE_REFRESH_SECONDS)
+    cluster.run("cancel", "cancelled")
+
+
 def run_night(binary: Path, seed: int, profile: Profile, arguments: argparse.Namespace) -> Document:
     """Returns the status of the sort."""
     supports_racks = "--racks" in Client(binary, Path()).run("cluster", "start", "--help")
@@ -100,6 +109,7 @@ def run_night(binary: Path, seed: int, profile: Profile, arguments: argparse.Nam
         inject_early_faults(injector, kills)
         cluster.run("repair")
         set_rates(cluster, profile, has_racks)
+        refresh_disk_rates(cluster)
         later_faults = [fault for fault in faults if fault not in kills]
         status = run_with_faults(injector, later_faults, ["sort", "input", "output", "--json"])
         set_rates(cluster, unthrottled, has_racks)
