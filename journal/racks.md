@@ -27,6 +27,8 @@ remaining members avoid it, and send 4% of the units through the uplinks. The re
 
 A sort that replaces its own input always crosses racks. Otherwise a history would have no copy outside one rack until the repair ends.
 
+The groups of a two-hop exchange followed hosts, so both hops could pass the uplinks, while the model counted one. They now follow the racks.
+
 ## The emulated uplink
 
 The workers of a rack are separate processes. A proxy process would double the CPU time of every byte, and a fixed share for each worker would not let a busy one use what the others leave. They share two
@@ -84,5 +86,4 @@ uplinks, the test fell from 87 s to 13 s.
 ## Not done
 
 - Replicas always cross racks, also behind slow uplinks, and repair does not move older ones.
-- Two-hop groups follow hosts and not racks, so a record can pass the uplinks twice.
 - The rebuilding of a missing worker's input reads across racks, which groups across racks make unavoidable.

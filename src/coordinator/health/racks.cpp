@@ -1,5 +1,6 @@
 #include "coordinator/health/racks.h"
 
+#include "net/transport/address.h"
 #include "util/slowness.h"
 
 namespace pipesort::coordinator {
@@ -18,6 +19,10 @@ bool has_racks(const WorkerMap& workers) {
 
 bool can_parity_survive_rack_loss(const WorkerMap& workers) {
   return has_racks(workers) && plan::can_spread_over_racks(list_locations(list_writable_workers(workers)));
+}
+
+std::string get_relay_location(const WorkerInfo& worker) {
+  return worker.rack.empty() ? net::parse_address(worker.address).host : worker.rack;
 }
 
 std::map<std::string, double> find_uplink_rates(std::span<const WorkerInfo* const> workers) {

@@ -16,6 +16,10 @@ bool has_racks(const WorkerMap& workers);
 // Returns whether parity on the workers that accept data can survive the loss of any rack.
 bool can_parity_survive_rack_loss(const WorkerMap& workers);
 
+// Returns the worker's rack, or else the host of its address. The second hop of a two-hop exchange stays within that,
+// so a record passes the uplinks only once.
+std::string get_relay_location(const WorkerInfo& worker);
+
 // Returns the measured rate of the uplink of each rack of `workers`, or zero if none of its workers knows it.
 std::map<std::string, double> find_uplink_rates(std::span<const WorkerInfo* const> workers);
 

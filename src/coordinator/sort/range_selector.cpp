@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/health/racks.h"
 #include "coordinator/sort/finished_output.h"
 #include "coordinator/sort/round_planner.h"
 #include "coordinator/sort/unique_keys.h"
-#include "net/transport/address.h"
 #include "plan/load/relay_load.h"
 #include "plan/parity_settings.h"
 #include "plan/range_sizes.h"
@@ -140,7 +140,7 @@ std::vector<double> RangeSelector::choose_sizes(std::span<const pb::SampleSummar
     // Its task will fail.
     if (hardware.disks().empty()) hardware.add_disks();
     receivers.add_member(std::move(hardware), summaries[index].capacity());
-    scenario.hosts.push_back(net::parse_address(worker.address).host);
+    scenario.hosts.push_back(get_relay_location(worker));
   }
   pb::ExchangeRoute route = spec.may_reread() ? pb::ExchangeRoute::deferred : pb::ExchangeRoute::direct;
   if (!spec.relay_group_indexes().empty()) route = pb::ExchangeRoute::two_hop;

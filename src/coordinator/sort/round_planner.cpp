@@ -5,9 +5,9 @@
 #include <set>
 
 #include "coordinator/health/protection.h"
+#include "coordinator/health/racks.h"
 #include "coordinator/sort/rebuilt_input.h"
 #include "coordinator/sort/small_sort.h"
-#include "net/transport/address.h"
 #include "plan/exchange_route.h"
 #include "util/median.h"
 #include "util/natural_order.h"
@@ -216,9 +216,9 @@ std::vector<const WorkerInfo*> list_receivers(const pb::RoundPlan& plan, const W
   return receivers;
 }
 
-std::vector<std::uint32_t> plan_relay_groups(const pb::RoundPlan& plan) {
+std::vector<std::uint32_t> plan_relay_groups(const pb::RoundPlan& plan, const WorkerMap& workers) {
   std::vector<std::string> hosts;
-  for (const pb::RoundMember& member : plan.members()) hosts.push_back(net::parse_address(member.address()).host);
+  for (const pb::RoundMember& member : plan.members()) hosts.push_back(get_relay_location(workers.at(member.worker())));
   return plan::assign_relay_groups(hosts);
 }
 

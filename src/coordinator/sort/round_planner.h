@@ -29,7 +29,7 @@ std::vector<std::uint32_t> list_receiver_indexes(const pb::RoundPlan& plan);
 std::vector<const WorkerInfo*> list_receivers(const pb::RoundPlan& plan, const WorkerMap& workers);
 
 // Returns the group index of each member in a two-hop exchange.
-std::vector<std::uint32_t> plan_relay_groups(const pb::RoundPlan& plan);
+std::vector<std::uint32_t> plan_relay_groups(const pb::RoundPlan& plan, const WorkerMap& workers);
 
 // Returns the replica of `file` on `worker`. It is empty if a repair has moved it since an earlier leader planned the
 // round.

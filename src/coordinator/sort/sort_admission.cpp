@@ -10,7 +10,6 @@
 #include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/inherited_order.h"
 #include "coordinator/tasks/worker_selection.h"
-#include "net/transport/address.h"
 #include "plan/cost_model.h"
 #include "plan/parity_settings.h"
 #include "plan/space.h"
@@ -305,7 +304,7 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
   scenario.slow_sender_seconds = find_slow_sender_seconds(parameters, ledger.get_workers());
   const std::map<std::string, double> uplink_rates = find_uplink_rates(receivers);
   for (const WorkerInfo* worker : receivers) {
-    scenario.hosts.push_back(net::parse_address(worker->address).host);
+    scenario.hosts.push_back(get_relay_location(*worker));
     nodes.push_back(get_usable_hardware(*worker));
     scenario.uplinks.push_back({worker->rack, uplink_rates.at(worker->rack)});
   }
