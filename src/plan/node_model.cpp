@@ -43,7 +43,6 @@ constexpr double kParallelSpeedupExponent = 0.6;
 constexpr double kUplinkEfficiency = 0.9;
 
 constexpr std::uint32_t kAssumedKeySize = 10;
-constexpr double kSampleBlockBytes = 76 * kKiB;
 constexpr double kMinMergeBytesPerRun = 64 * kKiB;
 // Each disk syncs an output file, its checksums and their directory.
 constexpr double kSyncsPerDisk = 3;
@@ -210,8 +209,11 @@ SpillEstimate NodeModel::estimate_spill(double record_bytes) const {
 
 WorkTime NodeModel::predict_sample() const {
   const auto scan_bytes = static_cast<double>(round_shape_.bytes_per_member);
-  const double sample_bytes = std::min(
-      scan_bytes, std::min<double>(kFirstStageBlockCount, 1 + scan_bytes / kMinStratumBytes) * kSampleBlockBytes);
+  const std::size_t key_count = choose_sample_key_count(round_shape_.bytes_per_member / shape_.record_size);
+  const auto block_bytes =
+      static_cast<double>(std::min(key_count * shape_.record_size / kFirstStageBlockCount, kMaxSampleBlockBytes));
+  const double sample_bytes =
+      std::min(scan_bytes, std::min<double>(kFirstStageBlockCount, 1 + scan_bytes / kMinStratumBytes) * block_bytes);
   const std::uint32_t input_count = shape_.presorted_input_count;
   const std::uint64_t probe_count =
       has_presorted_input()
@@ -219,7 +221,7 @@ WorkTime NodeModel::predict_sample() const {
           : 0;
   pb::RoundCosts costs;
   pb::ResourceUse& use = *costs.mutable_first_read();
-  add_reads(sample_bytes, kSampleBlockBytes, use);
+  add_reads(sample_bytes, block_bytes, use);
   add_reads(static_cast<double>(probe_count * storage::kChecksumBlockSize), storage::kChecksumBlockSize, use);
   add_core_seconds(get_cpu_seconds(sample_bytes, 0, kSamplePerRecord), use);
   return predict_time(costs, Work{.first_read = 1});

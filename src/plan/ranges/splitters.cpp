@@ -13,6 +13,12 @@
 namespace pipesort::plan {
 namespace {
 
+// Enough independent keys for an error of 0.5% of a partition. Members with more input take more.
+constexpr std::size_t kMinKeyCount = 48'000;
+constexpr std::size_t kMaxKeyCount = 200'000;
+// With k keys, the largest of many ranges costs the time of about 7 / sqrt(k) of a member's r records. Together with
+// reading the keys, that is least at k = (3.5 r)^(2/3).
+constexpr double kImbalanceWeight = 3.5;
 constexpr std::uint32_t kMaxSampleBlockCount = 8192;
 // An excess byte of the largest range is written to a run, read back and written to the output.
 constexpr double kTransfersPerExcessByte = 3;
@@ -154,6 +160,11 @@ std::vector<double> estimate_record_counts(std::span<const pb::SampleSummary> su
     }
   }
   return record_counts;
+}
+
+std::size_t choose_sample_key_count(std::uint64_t record_count) {
+  const double count = std::pow(kImbalanceWeight * static_cast<double>(record_count), 2.0 / 3);
+  return std::clamp(static_cast<std::size_t>(count), kMinKeyCount, kMaxKeyCount);
 }
 
 std::uint32_t choose_sample_block_count(std::span<const pb::SampleSummary> summaries, std::size_t record_size) {

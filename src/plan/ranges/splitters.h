@@ -15,6 +15,10 @@ namespace pipesort::plan {
 inline constexpr std::uint64_t kFirstStageBlockCount = 64;
 // Small inputs get fewer blocks, so that sampling stays cheap beside the scan.
 inline constexpr std::uint64_t kMinStratumBytes = 256 * kKiB;
+inline constexpr std::size_t kMaxSampleBlockBytes = 256 * kKiB;
+
+// Returns the number of keys that a member should sample from its `record_count` records.
+std::size_t choose_sample_key_count(std::uint64_t record_count);
 
 // Returns the number of blocks that each member should sample in a further stage, or 0 if the imbalance that the
 // present summaries leave costs less time than more seeks would. `summaries` has one entry per member.

@@ -16,13 +16,6 @@
 namespace pipesort::worker {
 namespace {
 
-// Enough independent keys for an error of 0.5% of a partition. Members with more input take more.
-constexpr std::size_t kMinKeyCount = 48'000;
-constexpr std::size_t kMaxKeyCount = 200'000;
-// With k keys, the largest of many ranges costs the time of about 7 / sqrt(k) of a member's r records. Together with
-// reading the keys, that is least at k = (3.5 r)^(2/3).
-constexpr double kImbalanceWeight = 3.5;
-constexpr std::size_t kMaxBlockBytes = 256 * kKiB;
 // In an extended sample, this many strata share an offset, and each member takes up to 1 / kBlockCountJitterDivisor
 // fewer blocks than requested, so that no period of the input aliases with the strides of all members.
 constexpr std::uint64_t kExtendedGroupSize = 16;
@@ -115,13 +108,11 @@ class Sampler {
 
   sort::Sample read_sample(std::uint64_t block_count, std::size_t key_size, const std::stop_token& stop) {
     const std::size_t record_size = round_.spec.record_size();
-    const auto balanced_count =
-        static_cast<std::size_t>(std::pow(kImbalanceWeight * static_cast<double>(record_count_), 2.0 / 3));
     const std::size_t key_count =
-        std::min(std::clamp(balanced_count, kMinKeyCount, kMaxKeyCount), get_sample_memory_bytes(round_) / key_size);
+        std::min(plan::choose_sample_key_count(record_count_), get_sample_memory_bytes(round_) / key_size);
     block_count = std::min(block_count, key_count);
-    const std::uint64_t records_per_block =
-        std::clamp<std::uint64_t>(kMaxBlockBytes / record_size, 1, std::min(key_count, record_count_) / block_count);
+    const std::uint64_t records_per_block = std::clamp<std::uint64_t>(plan::kMaxSampleBlockBytes / record_size, 1,
+                                                                      std::min(key_count, record_count_) / block_count);
     const std::shared_ptr<MemoryArena>& arena = round_.context.storage.arena;
     sort::Sample sample(round_.format, key_size, block_count, records_per_block,
                         arena->allocate(block_count * records_per_block * key_size, stop));

@@ -268,7 +268,7 @@ TEST(CostModelTest, UplinksCarryParityUnlessItStaysInsideTheRacks) {
   EXPECT_EQ(cluster.predict(scenario).bottleneck(), "uplink");
   EXPECT_THAT(cluster.predict(scenario).seconds() / seconds, AllOf(Ge(1.7), Le(2)));
   cluster.shape.is_protection_inside_racks = true;
-  EXPECT_THAT(cluster.predict(scenario).seconds() / seconds, AllOf(Ge(1.02), Le(1.18)));
+  EXPECT_THAT(cluster.predict(scenario).seconds() / seconds, AllOf(Ge(1.02), Le(1.25)));
 }
 
 TEST(CostModelTest, InputParityHidesASlowDiskInALargeCluster) {
