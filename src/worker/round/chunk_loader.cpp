@@ -33,11 +33,12 @@ void ChunkLoader::run(const std::stop_token& stop) {
   threads.join();
 }
 
-// Most members never fetch.
+// Most members never fetch. The disk monitor has the condition checked periodically.
 void ChunkLoader::run_fetch_threads(const std::stop_token& stop) {
-  round_.state.wait(stop, has_fetch);
+  round_.state.wait(stop, [this](const RoundState& state) { return round_.has_run_store && has_fetch(state); });
   ThreadGroup threads(stop);
-  for (std::size_t index = 0; index < round_.settings.fetch_buffer_count; ++index)
+  const std::size_t thread_count = round_.settings.fetch_buffer_count * (round_.spec.has_rebuilt_input() ? 2 : 1);
+  for (std::size_t index = 0; index < thread_count; ++index)
     threads.spawn("fetch", std::bind_front(&ChunkLoader::fetch_chunks, this));
   threads.join();
 }

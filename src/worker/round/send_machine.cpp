@@ -19,7 +19,8 @@ SendMachine::SendMachine(const InputLayout& input, std::size_t disk_count, const
       queue_(input, disk_count, sizes),
       disks_(disk_count),
       policy_(input, disk_count, sizes.chunks_per_extent * sizes.record_count * input.get_spec().record_size()),
-      free_fetch_buffer_count_(sizes.fetch_buffer_count) {}
+      free_fetch_buffer_count_(sizes.fetch_buffer_count),
+      free_share_buffer_count_(sizes.fetch_buffer_count) {}
 
 void SendMachine::set_ranges(const pb::RoundUpdate& update) {
   has_ranges_ = true;
@@ -55,8 +56,9 @@ bool SendMachine::has_read(std::size_t disk_index) const {
   if (!has_due_read(disk_index)) return false;
   const ChunkRead& read = queue_.peek(disk_index);
   // While this member has shares left, so have the others, and their reads of this file will scan it.
+  // They skip a slow disk.
   if (has_ranges_ && queue_.peek_share() != nullptr && read.step == 0 &&
-      input_.get_file(read.chunk.file_index).is_rebuild_source())
+      input_.get_file(read.chunk.file_index).is_rebuild_source() && !policy_.has_faster_source(read.chunk.file_index))
     return false;
   const bool can_fetch = has_parity_groups_ || !input_.is_fetched_from_parity(read.chunk.file_index);
   return !can_fetch || !policy_.should_fetch(read, input_.get_size(read.chunk) / 2);
@@ -94,20 +96,22 @@ ChunkRead SendMachine::take_fetch() {
   }
   read.is_fetched = true;
   open_reads_[read.id] = {.read = read, .is_being_fetched = true};
-  --free_fetch_buffer_count_;
+  --get_free_buffer_count(read);
   return read;
 }
 
 bool SendMachine::end_fetch(const ChunkRead& read) {
   if (!input_.is_share(read.chunk.file_index)) fetched_bytes_ += input_.get_size(read.chunk);
   const bool is_first = open_reads_.erase(read.id) > 0;
-  if (!is_first) ++free_fetch_buffer_count_;
+  if (!is_first) ++get_free_buffer_count(read);
   return is_first;
 }
 
 // The last buffer is for a read that can be sent at once, because the others may wait for that one.
 const ChunkRead* SendMachine::find_fetch(bool may_use_parity) const {
-  if (!has_ranges_ || free_fetch_buffer_count_ == 0) return nullptr;
+  if (!has_ranges_) return nullptr;
+  if (free_share_buffer_count_ > 0 && queue_.peek_share() != nullptr) return queue_.peek_share();
+  if (free_fetch_buffer_count_ == 0) return nullptr;
   const ChunkRead* best = nullptr;
   std::uint64_t best_queued_bytes = 0;
   const auto consider = [&](const ChunkRead& read, std::uint64_t queued_bytes) {
@@ -127,7 +131,11 @@ const ChunkRead* SendMachine::find_fetch(bool may_use_parity) const {
     const std::uint64_t bytes = queue_.get_queued_bytes(index, read.step);
     if (policy_.should_fetch(read, bytes - input_.get_size(read.chunk) / 2)) consider(read, bytes);
   }
-  return best == nullptr || (best->step > 0 && queue_.peek_share() != nullptr) ? queue_.peek_share() : best;
+  return best;
+}
+
+std::size_t& SendMachine::get_free_buffer_count(const ChunkRead& read) {
+  return input_.is_share(read.chunk.file_index) ? free_share_buffer_count_ : free_fetch_buffer_count_;
 }
 
 // The records wait in memory that also receives peers' output. No merge can need that before this member's first
@@ -166,7 +174,7 @@ void SendMachine::finish_read(ChunkRead read, const ChunkOutcome& outcome) {
   std::multiset<std::uint32_t>& running_steps = disks_[input_.get_disk_index(read.chunk.file_index)].running_steps;
   assert(may_send(read) && running_steps.contains(read.step));
   running_steps.erase(running_steps.find(read.step));
-  if (read.is_fetched) ++free_fetch_buffer_count_;
+  if (read.is_fetched) ++get_free_buffer_count(read);
   if (read.step > 0) late_record_count_ += read.chunk.record_count;
   if (read.is_first_read()) {
     tally_ += outcome.tally;

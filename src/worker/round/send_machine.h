@@ -100,6 +100,7 @@ class SendMachine {
   void start_read(ChunkRead& read, bool may_withhold);
   // Returns the most urgent read to fetch: an open one, or the next of a disk.
   const ChunkRead* find_fetch(bool may_use_parity) const;
+  std::size_t& get_free_buffer_count(const ChunkRead& read);
   bool has_read_up_to(std::size_t disk_index, std::uint32_t step) const;
   bool has_due_read(std::size_t disk_index) const;
   void advance_steps();
@@ -115,6 +116,9 @@ class SendMachine {
   std::map<std::uint64_t, OpenRead> open_reads_;
   std::uint64_t last_read_id_ = 0;
   std::size_t free_fetch_buffer_count_;
+  // Shares have as many buffers of their own, from memory that is idle in step 0, so that neither kind delays the
+  // other.
+  std::size_t free_share_buffer_count_;
   bool needs_parity_groups_ = false;
   bool has_parity_groups_ = false;
   sort::RereadSchedule schedule_;

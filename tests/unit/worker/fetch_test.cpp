@@ -129,6 +129,19 @@ TEST_F(FetchTest, OnlyTheRecordsAfterACorruptBlockAreFetched) {
   EXPECT_FALSE(machine.has_fetch());
 }
 
+TEST_F(FetchTest, SharesAndFetchesAndASlowSourceDiskDoNotWaitForEachOther) {
+  add_replica();
+  pb::InputFile share = spec_.input_files(0);
+  share.set_first_rebuilt_record(0);
+  *spec_.add_input_files() = share;
+  spec_.mutable_input_files(0)->set_is_rebuild_source(true);
+  SendMachine& machine = start_scan(kTypicalRate / 3);
+  std::array<int, 2> fetch_counts{};
+  while (machine.has_fetch()) ++fetch_counts.at(machine.take_fetch().chunk.file_index);
+  EXPECT_EQ(fetch_counts, (std::array{2, 2}));
+  EXPECT_TRUE(machine.has_read(0));
+}
+
 TEST_F(FetchTest, SlowDiskLeavesItsTimeToItsRuns) {
   advice_.set_step_seconds(1);
   SourcePolicy& policy = start_scan(kTypicalRate / 4).get_policy();

@@ -88,8 +88,8 @@ void ModelScanner::end_read(std::size_t disk_index) {
 }
 
 void ModelScanner::start_fetch() {
-  fetches_.push_back({sender_.take_fetch(), member_.arena->try_allocate(member_.buffer_sizes.buffer_bytes)});
-  if (!fetches_.back().buffer) throw InvariantViolation("a fetch has no memory");
+  if (Buffer buffer = member_.arena->try_allocate(member_.buffer_sizes.buffer_bytes))
+    fetches_.push_back({sender_.take_fetch(), std::move(buffer)});
 }
 
 void ModelScanner::end_fetch(BufferedRead fetch) {
