@@ -54,6 +54,7 @@ TEST(CatalogBackupTest, OnlyAnEmptyCatalogWithoutLeaderIsFilled) {
 TEST(CatalogBackupTest, FileOfSeveralPartsIsRefusedWithoutItsLastPart) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "backup";
+  // NOLINTNEXTLINE(bugprone-string-constructor): the value is meant to be large.
   const CatalogEntries entries{{"a", std::string(17'000'000, 'a')}, {"b", "value"}};
   write_backup_file(path, kBackupCipher, entries);
   EXPECT_TRUE(read_backup_file(path, kBackupCipher) == entries);

@@ -5,6 +5,7 @@
 #include "record/generator.h"
 #include "util/concurrency/parallel.h"
 #include "util/error.h"
+#include "util/numeric.h"
 
 namespace pipesort::client {
 namespace {

@@ -9,13 +9,11 @@
 namespace pipesort::coordinator {
 
 RoundController::RoundController(ResumableJobContext& context, const SortParameters& parameters,
-                                 pb::SortProgress& progress, SortForecast& forecast,
-                                 const std::function<void()>& on_change)
+                                 pb::SortProgress& progress, const std::function<void()>& on_change)
     : context_(context),
       parameters_(parameters),
       progress_(progress),
       plan_(*progress.mutable_round()),
-      forecast_(forecast),
       members_(parameters, context.get_workers(), plan_),
       read_advisor_(parameters, context.get_workers(), plan_, members_),
       tasks_(context, parameters, plan_, members_, read_advisor_,

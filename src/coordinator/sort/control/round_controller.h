@@ -7,7 +7,6 @@
 #include "coordinator/sort/control/offload.h"
 #include "coordinator/sort/control/round_parity.h"
 #include "coordinator/sort/control/round_tasks.h"
-#include "coordinator/sort/forecast/sort_forecast.h"
 #include "coordinator/sort/range_selector.h"
 
 namespace pipesort::coordinator {
@@ -19,7 +18,7 @@ class RoundController {
  public:
   // `on_change` is called after a report, and may destroy the object. The references must outlive it.
   RoundController(ResumableJobContext& context, const SortParameters& parameters, pb::SortProgress& progress,
-                  SortForecast& forecast, const std::function<void()>& on_change);
+                  const std::function<void()>& on_change);
 
   // Starts a plan that has no ranges yet.
   void start(const std::vector<pb::KeyRange>& unfinished_ranges, const SortAdmission& admission);
@@ -56,7 +55,6 @@ class RoundController {
   const SortParameters& parameters_;
   pb::SortProgress& progress_;
   pb::RoundPlan& plan_;
-  SortForecast& forecast_;
   RoundMembers members_;
   ReadAdvisor read_advisor_;
   RoundTasks tasks_;

@@ -61,8 +61,7 @@ pb::Prediction SortJob::predict_time() const {
 }
 
 void SortJob::create_round() {
-  round_ =
-      std::make_unique<RoundController>(context_, parameters_, progress_, forecast_, [this] { handle_round_change(); });
+  round_ = std::make_unique<RoundController>(context_, parameters_, progress_, [this] { handle_round_change(); });
 }
 
 void SortJob::handle_tick() {
