@@ -210,7 +210,7 @@ def check_tolerated_faults(history):
     """Faults that parity tolerates fail no merge, sort or read, and repair then restores all protection."""
     if not history.has_tolerable_faults:
         return
-    double_faults = [fault for fault in history.faults if fault.kind == "two_losses"]
+    double_faults = [fault for fault in history.faults if fault.kind in ("two_faults", "two_losses")]
     load_times = {operation.name: operation.start for operation in select_operations(history, "load")}
     for operation in select_operations(history, "merge", "lookup", "sort", "get"):
         may_lack_feed = (

@@ -21,6 +21,7 @@ SORT_OUTPUT = "output-ap"
 LOAD_METHODS = ("import --parity", "put --parity", "put --replicas 2")
 # The next large read is corrupted whenever it comes, so that fault could overlap a later one.
 EXCLUDED_FAULTS = {"corrupt_frames"}
+EXTRA_PAIR_COUNT = 7
 PROXY_FAULTS = {"peer_partition", "control_partition", "isolation"}
 
 
@@ -86,7 +87,7 @@ COMBINATIONS = (
     ),
 )
 LONG_RUN_COMBINATIONS = (
-    # The urgent sorts exceed memory, so they reread or spill.
+    # The sorts exceed memory, so they reread or spill.
     make_combination(
         "large_sorts",
         (64,) * 7,
@@ -94,6 +95,8 @@ LONG_RUN_COMBINATIONS = (
         {},
         {"initial_record_count": 10_000},
         sort_input_bytes=250_000_000,
+        # With priorities, they would starve the merges.
+        is_shared=False,
         keys=(("0:10",), ("5:5", "50:1:desc")),
         exchange_routes=("auto", "deferred", "deferred", "direct", "two-hop"),
         slow_link_bandwidth="1MB/s",
@@ -130,6 +133,7 @@ def limit_free_space(workload):
 def run_actors(workload, merges, injector, fault_count):
     seeds = Random(workload.history.seed)
     all_kinds = sorted(injector.worker_faults.keys() - EXCLUDED_FAULTS - (set() if injector.network else PROXY_FAULTS))
+    all_kinds += ["two_faults"] * EXTRA_PAIR_COUNT
     later_kinds = itertools.cycle(seeds.sample(all_kinds, len(all_kinds)))
     # The kind of each fault, and the number of merges for which it lasts.
     faults = [(kind, 1) for kind in workload.profile.first_faults]

@@ -36,6 +36,7 @@ class Fault:
     start: float
     end: float
     destroys_replicas: bool = False
+    description: str = ""
 
 
 @dataclass
@@ -54,7 +55,7 @@ class History:
     # The digests of the imported files by path.
     initial_file_digests: dict = field(default_factory=dict)
     final_file_digests: dict = field(default_factory=dict)
-    # What remained on the workers' disks after all datasets were removed.
+    # What remained on the workers' disks after all datasets were removed, or after a retirement.
     leftover_files: list = field(default_factory=list)
     # What is wrong with the exports that have a marker at the end.
     export_errors: list = field(default_factory=list)

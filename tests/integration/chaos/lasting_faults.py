@@ -1,6 +1,7 @@
 """Faults that move from worker to worker, and last until a merge has ended in spite of them."""
 
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 
 from chaos.faults import DURATIONS_SECONDS, FaultInjector
 from chaos.history import Fault, get_time
@@ -8,7 +9,8 @@ from chaos.workload import HANG_TIMEOUT_SECONDS
 from harness.waiting import wait_until
 
 SLOW_DISK_BANDWIDTH = "200kB/s"
-MAX_SECOND_LOSS_DELAY_SECONDS = 5
+MAX_SECOND_FAULT_DELAY_SECONDS = 5
+PAIRED_KINDS = ("crash", "pause", "disk_error", "disk_hang", "disk_full", "slow_disk", "slow_link", "corrupt_replicas")
 REPAIR_ATTEMPT_COUNT = 5
 POLL_INTERVAL_SECONDS = 0.3
 
@@ -22,21 +24,28 @@ class LastingFaultInjector(FaultInjector):
         self.merges = merges
         self.options = workload.profile.options
         self.involved_indexes = set()
-        self.worker_faults.update(slow_disk=self.slow_one_disk, slow_link=self.slow_link, two_losses=self.lose_two)
+        self.description = ""
+        self.worker_faults.update(
+            slow_disk=self.slow_one_disk,
+            slow_link=self.slow_link,
+            two_faults=self.combine_two_faults,
+            two_losses=partial(self.combine_two_faults, kinds=("empty_disks", "crash")),
+            retirement=self.retire_worker,
+        )
         if "racks" in self.options:
             self.worker_faults["rack_loss"] = self.lose_rack
 
     def inject_lasting_fault(self, kind, merge_count, random):
         """The fault lasts until `merge_count` merges have ended, or for a few seconds at most if that is zero."""
         index = random.randrange(self.node_count)
-        self.involved_indexes = {index}
+        self.involved_indexes, self.description = {index}, ""
         start = get_time()
         with self.worker_faults[kind](index, random):
             self.wait_for_merges(merge_count)
             self.stop.wait(0 if merge_count else random.choice(DURATIONS_SECONDS))
-        self.restore_protection(["--scrub"] if kind == "corrupt_replicas" else [])
+        self.restore_protection(["--scrub"] if kind in ("corrupt_replicas", "two_faults") else [])
         target = " ".join(f"worker-{involved_index}" for involved_index in sorted(self.involved_indexes))
-        self.history.faults.append(Fault(kind, target, start, get_time()))
+        self.history.faults.append(Fault(kind, target, start, get_time(), description=self.description))
 
     def wait_for_merges(self, merge_count):
         target_count = self.merges.ended_merge_count + merge_count
@@ -93,12 +102,24 @@ class LastingFaultInjector(FaultInjector):
         self.cluster.throttle_link(index, self.options["link_bandwidth"])
 
     @contextmanager
-    def lose_two(self, index, random):
-        """The second worker crashes during the detection of the first loss, or during the recovery from it."""
-        with self.empty_disks(index, random):
-            self.stop.wait(random.uniform(0, MAX_SECOND_LOSS_DELAY_SECONDS))
-            with self.crash_process("worker", self.choose_peer(index, random)):
+    def combine_two_faults(self, index, random, kinds=None):
+        """The fault of a second worker begins during the detection of the first, or during the recovery from it."""
+        first_kind, second_kind = kinds or random.choices(PAIRED_KINDS, k=2)
+        with self.worker_faults[first_kind](index, random):
+            self.stop.wait(random.uniform(0, MAX_SECOND_FAULT_DELAY_SECONDS))
+            peer_index = self.choose_peer(index, random)
+            self.description = f"{first_kind} of worker-{index}, then {second_kind} of worker-{peer_index}"
+            with self.worker_faults[second_kind](peer_index, random):
                 yield
+
+    @contextmanager
+    def retire_worker(self, index, random):
+        name = f"worker-{index}"
+        if self.workload.run_command("nodes", "retire", name, label="retire", name=name).exit_code == 0:
+            paths = self.cluster.list_managed_files()
+            self.history.leftover_files += [str(path) for path in paths if name in path.parts]
+        yield
+        self.cluster.run("nodes", "undrain", name)
 
     @contextmanager
     def lose_rack(self, index, random):

@@ -176,7 +176,7 @@ def observe_cleanup(workload):
         workload.remove_dataset(name)
     with suppress(AssertionError):
         wait_until(lambda: not list_leftover_files(cluster), "all files are deleted", CLEANUP_TIMEOUT_SECONDS)
-    history.leftover_files = list_leftover_files(cluster)
+    history.leftover_files += list_leftover_files(cluster)
     history.final_file_digests = compute_file_digests(cluster)
     observe_events(cluster, history)
 
