@@ -2,6 +2,7 @@
 
 import os
 import signal
+from pathlib import Path
 
 import pytest
 from harness.api import Api, configure_coordinator, wait_for_leader
@@ -88,6 +89,24 @@ def test_paused_leader_is_deposed_and_its_pending_requests_have_no_effect(start_
     cluster.kill("coordinator", 1 - old_index)
     assert wait_for_leader(cluster) == old_index
     cluster.run("verify", "output", "--input", "input")
+
+
+def test_leader_that_stalls_before_it_is_deposed_costs_no_worker(start_cluster):
+    cluster = start_cluster(nodes=WORKER_COUNT, disks=1, coordinators=2, failure_timeout="2s")
+    client = start_slow_sort(cluster)
+    old_index = wait_for_leader(cluster)
+    worker_log = Path(cluster.get_process("worker", 0)["log"])
+    cluster.pause("coordinator", old_index)
+    wait_until(lambda: "no message for" in worker_log.read_text(), "a worker has noticed the stall")
+    connection_count = worker_log.read_text().count("coordinator_connected")
+    cluster.resume("coordinator", old_index)
+    wait_until(lambda: worker_log.read_text().count("coordinator_connected") > connection_count, "the worker is back")
+    elapsed_seconds = cluster.run_json("status", JOB_ID)["elapsed_seconds"]
+    cluster.wait_for_status(
+        JOB_ID, lambda status: status["elapsed_seconds"] > elapsed_seconds + 1, "the leader has announced its delay"
+    )
+    cluster.pause("coordinator", old_index)
+    assert_resumed_without_rework(finish_sort(cluster, client))
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

@@ -70,6 +70,9 @@ const WorkerInfo& Membership::register_worker(ConnectionId connection, const pb:
     throw RefusedError("worker {} would exceed max_worker_count={}", name, kMaxWorkerCount);
   }
   if (is_connected(name)) check_name_conflict(registration);
+  if (!std::exchange(has_any_registration_, true)) {
+    for (const std::string& awaited : awaited_names_) sessions_.at(awaited).received_seconds = term_.get_seconds();
+  }
   Session& session = sessions_[name];
   close_connection(session);
   session.connection = connection;
@@ -209,6 +212,7 @@ double Membership::get_timeout_seconds(const Session& session) const {
 
 std::vector<std::string> Membership::detect_failures() {
   const double now = term_.get_seconds();
+  if (!has_any_registration_ && now < kMaxTimeoutFactor * term_.options.failure_timeout_seconds) return {};
   std::vector<std::string> lost_names;
   for (auto& [name, session] : sessions_) {
     const double timeout_seconds = get_timeout_seconds(session);

@@ -89,6 +89,9 @@ class Membership {
   std::map<std::string, Session> sessions_;
   std::unordered_map<ConnectionId, WorkerInfo*> workers_by_connection_;
   std::set<std::string> awaited_names_;
+  // A leader that stalled before it was deposed has extended the time for which all workers stay with it. So the
+  // timeouts of the awaited workers start when the first worker has found this leader.
+  bool has_any_registration_ = false;
   std::set<std::string> changed_names_;
   // It has the revocations and the active leases.
   pb::CoordinatorMessage permissions_;
