@@ -1,0 +1,163 @@
+# Journal
+
+Each entry records one design decision: the problem, the options that were tried, their measurements, and the wrong guesses. Entries describe the code at the time of writing, and are not
+updated when it changes. The [manual](../README.md#documentation) describes the present.
+
+**Removed** marks an entry whose mechanism no longer exists, and **Partly removed** one in which some of it still does. Older entries say "holder" for the worker that computes a parity row, which is now
+called the accumulator.
+
+## The design
+
+- [main-job-and-design](main-job-and-design.md): The job that pipesort is built for, and the choice of its algorithm.
+- [baseline](baseline.md): The first complete version, and a comparison with Spark.
+
+## Rereading and merging
+
+- [rereading](rereading.md): Reading input again instead of spilling it. **Partly removed.** Its parts on stealing chunks and adopting files describe removed mechanisms.
+- [extents](extents.md): Long disk requests through small buffers, and their order at a disk.
+- [seeks-at-full-rates](seeks-at-full-rates.md): Reducing seeks at the real disk rates.
+- [merge-while-receiving](merge-while-receiving.md): A merge that runs while records still arrive.
+- [merging](merging.md): Adding records to a sorted history with one read of it.
+- [deferred-exchange](deferred-exchange.md): Using the network during the merge by keeping runs on their senders. **Removed.** Rereading has replaced it.
+- [early-buffer-deadlock](early-buffer-deadlock.md): A deadlock through unused read buffers.
+- [stripe-buffer-fragmentation](stripe-buffer-fragmentation.md): A merge that waited forever for its output buffers.
+
+## Sampling and ranges
+
+- [sampling-and-balance](sampling-and-balance.md): How much to sample, and how ranges are sized.
+- [sampling-ordered-runs](sampling-ordered-runs.md): Sampling input that consists of ascending sequences.
+
+## Runs and CPU time
+
+- [run-retention](run-retention.md): Keeping runs in memory between the passes.
+- [run-compression](run-compression.md): When runs are compressed.
+- [packed-blocks](packed-blocks.md): Storing ordinals and key prefixes in few bits.
+- [merge-prefetch](merge-prefetch.md): Reading hundreds of runs from one disk without too many seeks.
+- [merge-kernel](merge-kernel.md): The algorithms that sort and merge.
+- [merge-cpu-and-threads](merge-cpu-and-threads.md): The CPU time of the merge, and merging on several threads.
+- [run-formation-cpu](run-formation-cpu.md): The CPU time of the first pass.
+- [record-crc](record-crc.md): A fast CRC-32 of each record.
+- [cpu-cost](cpu-cost.md): Where a sort's CPU time goes.
+- [cpu-at-full-rates](cpu-at-full-rates.md): The CPU time with TLS at the real rates.
+- [cpu-limits](cpu-limits.md): What limits the CPU time, and cures that gained nothing. **Partly removed.** libgcrypt has been removed.
+- [sort-file-on-tmpfs](sort-file-on-tmpfs.md): Why `sort-file` had become slower in memory.
+
+## Recovery
+
+- [one-recovery-rule](one-recovery-rule.md): Every loss truncates the round. This is the current design.
+- [recovery-rounds](recovery-rounds.md): Sending records again within a round, with epochs and the dropping of duplicates. **Removed.** The one recovery rule has replaced it.
+- [recovery-with-rereading](recovery-with-rereading.md): Choosing between adopting a lost member's files, restarting and truncating. **Removed.** Only truncation remains.
+- [rebuilding-within-a-round](rebuilding-within-a-round.md): Rebuilding a lost member's input from parity. **Partly removed.** Adoption has been removed, so rebuilding now happens only in the next round.
+- [failure-detection-under-overload](failure-detection-under-overload.md): Timeouts that grow when CPUs are overloaded.
+- [bad-parts](bad-parts.md): Full disks, device errors, hung mounts and failing name servers.
+
+## Slow disks, links and processors
+
+- [reading-around-slow-disks](reading-around-slow-disks.md): Fetching a slow disk's input from replicas or parity.
+- [slow-links](slow-links.md): Finding the worker whose link or processor is slow.
+- [offload-by-progress](offload-by-progress.md): When a worker writes its output to the disks of others.
+- [stragglers](stragglers.md): The first mechanisms against slow disks, and ordered input. **Partly removed.** Fetching has replaced the stealing of chunks.
+
+## Parity, replicas and racks
+
+- [parity-encoding](parity-encoding.md): Computing parity during the merge.
+- [parity-format-and-rebuilding](parity-format-and-rebuilding.md): The parity format, reads of lost data, and repair.
+- [parity-ring-design](parity-ring-design.md): Rings that spread a rebuild over all workers.
+- [replica-placement](replica-placement.md): Where replicas go, and the step before the commit.
+- [protection-before-replacing](protection-before-replacing.md): Full protection for output that replaces its own input.
+- [bad-blocks](bad-blocks.md): A corrupt block costs only its parity row.
+- [racks](racks.md): Surviving a lost rack, and sorting behind slow uplinks.
+
+## Disks and files
+
+- [disk-policy](disk-policy.md): Which disk takes a write.
+- [real-disks](real-disks.md): Drive caches, inner tracks and fragmentation.
+- [disk-emulation](disk-emulation.md): The timing of an emulated disk.
+- [checksum-files](checksum-files.md): Checksums beside the data files, and when a file is complete.
+- [abandoned-files](abandoned-files.md): Deleting files that no manifest lists.
+- [many-files](many-files.md): The memory of a worker with 200,000 input files.
+
+## The network
+
+- [transport-and-tls](transport-and-tls.md): One event loop for up to 999 peers.
+- [exchange-flow-control](exchange-flow-control.md): Grants, and many senders to one receiver.
+- [two-hop-exchange](two-hop-exchange.md): Relays for large clusters of small workers. **Partly removed.** Its recovery by epochs has been removed.
+- [event-loop-shards](event-loop-shards.md): Spreading connections over threads.
+- [tls-record-layer](tls-record-layer.md): TLS records without copies.
+- [transport-cpu-and-threads](transport-cpu-and-threads.md): The CPU time per transferred byte. **Partly removed.** Its pool of transfer threads has been removed.
+- [threads-and-send-path](threads-and-send-path.md): The thread pools, and the path of a send.
+- [peer-transfers](peer-transfers.md): Moving files between processes.
+
+## Planning and forecasts
+
+- [one-time-model](one-time-model.md): The model of time that the planner, `plan` and the forecast share. This is the current design.
+- [cost-model](cost-model.md): The first model of time, and the reservation of space. **Partly removed.** The one model of time has replaced its formulas.
+- [forecast](forecast.md): The forecast of a running sort. **Partly removed.** Its own model of time has been removed.
+- [forecast-pace](forecast-pace.md): Correcting the forecast by the measured pace. **Partly removed.** The forecast no longer decides about recovery.
+
+## Keys and partitions
+
+- [typed-keys](typed-keys.md): Numbers and EBCDIC text as keys.
+- [unique-keys](unique-keys.md): Keeping one record of each key.
+- [inputs-and-partitions](inputs-and-partitions.md): Several inputs, `--group-prefix` and `--partition-like`. **Partly removed.** Further partitions of one worker no longer need further rounds.
+
+## Loading and reading datasets
+
+- [input-checks](input-checks.md): Refusing files that are not a finished set of records.
+- [import-and-export](import-and-export.md): What `import` and `export` refuse.
+- [export-fencing](export-fencing.md): Keeping a paused worker from damaging an export.
+- [export-replacement-and-removal](export-replacement-and-removal.md): Replacing and removing exports.
+- [mount](mount.md): Datasets as read-only files.
+- [dataset-job-speed](dataset-job-speed.md): The speed of `generate`, `verify`, `export`, `import` and `repair`.
+- [stream-scheduling](stream-scheduling.md): The speed of `get` to a stream, and of `put`.
+
+## Jobs, coordinators and the catalog
+
+- [repeated-jobs](repeated-jobs.md): When a repeated job may report success.
+- [jobs-on-one-name](jobs-on-one-name.md): The order of jobs that write the same dataset.
+- [catalog-on-etcd](catalog-on-etcd.md): Atomic commits and leader election on etcd.
+- [coordinator-scale](coordinator-scale.md): The coordinator with 1,000 workers.
+- [http-api](http-api.md): The HTTP server and the coordinator's threads.
+
+## Security
+
+- [named-clients](named-clients.md): Tokens, roles and the audit log.
+- [token-limits-and-leases](token-limits-and-leases.md): Limits of a token, and permissions that end with their lease.
+- [catalog-encryption](catalog-encryption.md): Keeping record keys out of etcd.
+- [request-limits-and-fuzzing](request-limits-and-fuzzing.md): Limits on requests, and what fuzzing found.
+
+## Operation
+
+- [status-page](status-page.md): The status page, tested with an operator's tasks.
+- [retiring-workers](retiring-workers.md): Moving all data off a worker.
+- [local-cluster](local-cluster.md): Ports and processes of the cluster on one machine.
+- [packages](packages.md): The Debian package and the tarball.
+
+## Large clusters and measurements
+
+- [last-seconds](last-seconds.md): Where the time beyond the disks' work goes on 400 machines.
+- [night-on-400-machines](night-on-400-machines.md): The first attempts on 400 machines, and a verified run on 100.
+- [scaling-separate-machines](scaling-separate-machines.md): Bottlenecks on hundreds of separate machines.
+- [scaling-one-machine](scaling-one-machine.md): 1,000 workers on one machine.
+- [measurements-0.2.0](measurements-0.2.0.md): All benchmark tables of release 0.2.0.
+- [measurements-0.3.0](measurements-0.3.0.md): The headline figures of release 0.3.0.
+
+## Tests and checks
+
+- [coordinator-simulation](coordinator-simulation.md): Simulating the coordinator under faults.
+- [round-simulation](round-simulation.md): Simulating the workers' part of a round. **Partly removed.** Epochs, adoption and stealing have been removed.
+- [chaos-testing](chaos-testing.md): Real clusters with concurrent clients under random faults.
+- [nights-under-faults](nights-under-faults.md): The nightly script under faults.
+- [power-loss-tests](power-loss-tests.md): Testing that every necessary sync is there.
+- [separate-machine-faults](separate-machine-faults.md): Network partitions and power loss on separate machines.
+- [flaky-tests](flaky-tests.md): The causes of tests that failed only sometimes.
+- [operator-check](operator-check.md): Following the manual as a new operator.
+- [operator-check-0.3.0](operator-check-0.3.0.md): An upgrade to 0.3.0 and a week of nights, by the manual alone.
+- [independent-check-0.3.0](independent-check-0.3.0.md): A check of the promises of 0.3.0 with separate tools.
+
+## The code
+
+- [design-review](design-review.md): Duplicated and unused code.
+- [restructuring](restructuring.md): Whether dividing the code into layers changed its speed.
+- [thread-safety-annotations](thread-safety-annotations.md): Having the compiler check locks.
+- [build-and-ci-time](build-and-ci-time.md): The time of the build and of CI.
