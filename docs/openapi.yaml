@@ -520,7 +520,7 @@ components:
         created_unix_ms: {type: integer, format: int64}
         group_prefix: {type: integer, minimum: 0, description: "Unless zero, records whose first group_prefix key fields are equal lie in one partition."}
         unique: {$ref: "#/components/schemas/UniqueMode"}
-        format_version: {type: integer, minimum: 0, description: "From 2 on, key fields have types."}
+        format_version: {type: integer, minimum: 0, description: "From 2 on, key fields have types. From 3 on, a stripe inside a partition may be short."}
         partitions: {type: array, items: {$ref: "#/components/schemas/PartitionLayout"}}
         parity_count: {type: integer, minimum: 0}
         parity_files: {type: array, items: {$ref: "#/components/schemas/FileLayout"}}
@@ -831,7 +831,7 @@ components:
         first_key: {type: string, description: "Key fields of the first record, concatenated."}
         file: {$ref: "#/components/schemas/DataFile"}
     Partition:
-      description: "An ordered list of extents. In a sorted dataset it is one sort-key range."
+      description: "A consecutive part of a dataset. In a sorted dataset it is one sort-key range."
       type: object
       additionalProperties: false
       properties:
@@ -845,8 +845,8 @@ components:
           format: int64
           minimum: 0
           description: >-
-            Otherwise extent i is the next stripe_record_count records of files[stripe_file_indexes[i]]. Only the last
-            extent may be shorter.
+            Otherwise stripe i is the next stripe_record_count records of files[stripe_file_indexes[i]], or all that
+            remain in that file if they are fewer. From manifest version 3 on, that can also happen before the last stripe.
         stripe_file_indexes: {type: array, items: {type: integer, minimum: 0}}
         tally: {$ref: "#/components/schemas/Tally", description: "Only record_count is known for imported data."}
         lower_key: {type: string, description: "Hex. With partition_like, the first group_prefix key fields of the lower bound."}
