@@ -29,6 +29,8 @@ struct DiskOperation {
   DiskCallback callback;
   // It is a piece of a longer request, but not the last.
   bool has_next_piece = false;
+  // Of that request.
+  std::size_t piece_count = 1;
 
   bool is_redundant() const { return request.stall_policy != StallPolicy::kWait; }
   HeadPosition get_start() const {

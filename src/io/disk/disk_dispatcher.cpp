@@ -123,8 +123,8 @@ void DiskDispatcher::preallocate_ahead(const DiskOperation& operation) {
   const std::uint64_t end = request.offset + operation.size;
   if (end <= request.file->get_status().size) return;
   const std::uint64_t extra_bytes =
-      std::min({std::max(end, kMinPreallocatedRequestCount * operation.size), kMaxPreallocatedBytes,
-                device_->get_available_bytes(directory_) / kFreeBytesPerPreallocatedByte});
+      std::min({std::max(end, kMinPreallocatedRequestCount * operation.piece_count * operation.size),
+                kMaxPreallocatedBytes, device_->get_available_bytes(directory_) / kFreeBytesPerPreallocatedByte});
   try {
     request.file->preallocate(request.offset, operation.size + round_down(extra_bytes, kIoAlignment));
   } catch (const NoSpaceError&) {

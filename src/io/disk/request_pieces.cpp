@@ -48,6 +48,7 @@ std::vector<DiskOperation> split_operation(DiskOperation operation, double bytes
   // `operation` becomes the empty piece at the next offset.
   operation.callback = std::bind_front(&PieceResults::add_result, results);
   operation.size = 0;
+  operation.piece_count = piece_count;
   for (MutableBytes span : std::exchange(operation.request.spans, {})) {
     while (!span.empty()) {
       if (pieces.empty() || pieces.back().size == piece_size) pieces.emplace_back(operation).has_next_piece = true;
