@@ -30,6 +30,8 @@ class Combination(Profile):
     # The kinds of the first faults. A long run continues with all kinds, in random order.
     first_faults: tuple = ()
     sort_input_bytes: int = 2_000_000
+    max_control_fault_gap_seconds: float = 15
+    slow_disk_bandwidth: str = "200kB/s"
     slow_link_bandwidth: str = "300kB/s"
     # This many workers are down while the initial data is written.
     empty_worker_count: int = 0
@@ -99,6 +101,9 @@ LONG_RUN_COMBINATIONS = (
         is_shared=False,
         keys=(("0:10",), ("5:5", "50:1:desc")),
         exchange_routes=("auto", "deferred", "deferred", "direct", "two-hop"),
+        # A repair reads the slow disk too, and starts again after a failover. It must end within the hang timeout.
+        max_control_fault_gap_seconds=60,
+        slow_disk_bandwidth="1MB/s",
         slow_link_bandwidth="1MB/s",
     ),
 )
@@ -147,7 +152,8 @@ def run_actors(workload, merges, injector, fault_count):
         limit_free_space(workload)
         del faults[0]
 
-    actors = [(inject_next_fault, 3), (lambda _: next(control_faults), 15)]
+    actors = [(inject_next_fault, 3)]
+    actors += [(lambda _: next(control_faults), workload.profile.max_control_fault_gap_seconds)]
     actors += [(merges.merge_feed, 1)] * MERGE_CLIENT_COUNT + [(merges.look_up_keys, 1)] * 2
     actors += [(workload.sort_input, 6), (workload.read_output, 4)]
     repeat_actions(actors, seeds, injector.stop, lambda: not faults or workload.has_hung)

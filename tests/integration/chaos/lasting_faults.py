@@ -8,7 +8,6 @@ from chaos.history import Fault, get_time
 from chaos.workload import HANG_TIMEOUT_SECONDS
 from harness.waiting import wait_until
 
-SLOW_DISK_BANDWIDTH = "200kB/s"
 MAX_SECOND_FAULT_DELAY_SECONDS = 5
 PAIRED_KINDS = ("crash", "pause", "disk_error", "disk_hang", "disk_full", "slow_disk", "slow_link", "corrupt_replicas")
 REPAIR_ATTEMPT_COUNT = 5
@@ -91,7 +90,7 @@ class LastingFaultInjector(FaultInjector):
     @contextmanager
     def slow_one_disk(self, index, random):
         disk_index = random.randrange(len(self.cluster.list_disks(index)))
-        self.cluster.throttle(index, disk_index, SLOW_DISK_BANDWIDTH)
+        self.cluster.throttle(index, disk_index, self.workload.profile.slow_disk_bandwidth)
         yield
         self.cluster.throttle(index, disk_index, self.disk_bandwidth)
 
