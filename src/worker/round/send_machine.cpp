@@ -56,8 +56,8 @@ bool SendMachine::has_read(std::size_t disk_index) const {
   if (!has_due_read(disk_index)) return false;
   const ChunkRead& read = queue_.peek(disk_index);
   // While this member has shares left, so have the others, and their reads of this file will scan it.
-  // They skip a slow disk.
-  if (has_ranges_ && queue_.peek_share() != nullptr && read.step == 0 &&
+  // They skip a slow disk. Once most disks are idle, it is only this member that is late with its shares.
+  if (has_ranges_ && queue_.peek_share() != nullptr && read.step == 0 && !policy_.get_advice().has_idle_disks() &&
       input_.get_file(read.chunk.file_index).is_rebuild_source() && !policy_.has_faster_source(read.chunk.file_index))
     return false;
   const bool can_fetch = has_parity_groups_ || !input_.is_fetched_from_parity(read.chunk.file_index);
