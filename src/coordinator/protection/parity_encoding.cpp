@@ -91,7 +91,13 @@ std::vector<ParityNode> choose_nodes(const PendingUnits& pending, const ReplicaP
   if (can_parity_survive_rack_loss(workers)) add_accumulators_of_other_racks(placement, workers, nodes);
   std::vector<ParityNode> list;
   list.reserve(nodes.size());
-  for (auto& [name, node] : nodes) list.push_back(std::move(node));
+  const DiskIdSet slow_disks = select_slow_disks(workers);
+  for (auto& [name, node] : nodes) {
+    std::vector<std::uint32_t> fast_indexes = node.disk_indexes;
+    std::erase_if(fast_indexes, [&](std::uint32_t index) { return slow_disks.contains({name, index}); });
+    if (!fast_indexes.empty()) node.disk_indexes = std::move(fast_indexes);
+    list.push_back(std::move(node));
+  }
   return list;
 }
 

@@ -148,7 +148,8 @@ class RebuildPlanner {
       return 2 * neighbors.column_counts[worker.failure_domain] + (is_rack_full ? 1 : 0);
     };
     if (neighbors.column_holders.empty()) neighbors.column_holders.insert(home_workers_[file.id()]);
-    std::optional<std::pair<std::tuple<int, bool, bool, std::uint64_t, std::uint64_t, std::uint64_t>, DiskId>> best;
+    using Cost = std::tuple<int, bool, bool, std::uint64_t, std::uint64_t, std::uint64_t>;
+    std::optional<std::pair<Cost, DiskId>> best;
     for (const WorkerInfo* worker : list_writable_workers(workers_)) {
       const int conflict_count = count_conflicts(*worker);
       const bool is_apart = conflict_count > 0 || !neighbors.column_holders.contains(worker);
@@ -157,9 +158,9 @@ class RebuildPlanner {
       for (const std::uint32_t disk_index : worker->list_writable_disks({})) {
         const DiskId disk{worker->name, disk_index};
         if (!space_.has_room(disk, byte_count)) continue;
-        const std::tuple cost{conflict_count,    avoided_workers_.contains(worker->name),
-                              is_apart,          load_bytes,
-                              data_bytes_[disk], received_bytes_[worker->name]};
+        const bool is_avoided = avoided_workers_.contains(worker->name) || slow_disks_.contains(disk);
+        const Cost cost{conflict_count, is_avoided,        is_apart,
+                        load_bytes,     data_bytes_[disk], received_bytes_[worker->name]};
         if (!best || cost < best->first) best.emplace(cost, disk);
       }
     }
@@ -243,6 +244,7 @@ class RebuildPlanner {
   const pb::DatasetHeader& header_;
   const WorkerMap& workers_;
   const std::set<std::string>& avoided_workers_;
+  const DiskIdSet slow_disks_ = select_slow_disks(workers_);
   const bool covers_racks_ = can_parity_survive_rack_loss(workers_);
   PlannedSpace space_{workers_};
   RebuildReads reads_{workers_};

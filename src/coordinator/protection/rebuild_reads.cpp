@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/tasks/file_replicas.h"
+#include "coordinator/tasks/worker_selection.h"
 
 namespace pipesort::coordinator {
 namespace {
@@ -17,6 +18,8 @@ std::uint64_t get_file_id(const pb::ParityColumn& column, int row_index) {
 }
 
 }  // namespace
+
+RebuildReads::RebuildReads(const WorkerMap& workers) : workers_(workers), slow_disks_(select_slow_disks(workers)) {}
 
 void RebuildReads::add_lost_file(const storage::ParityIndex& index, std::uint64_t file_id, bool is_data_scanned) {
   for (const int group_index : index.get_group_indexes(file_id)) {
@@ -47,7 +50,7 @@ void RebuildReads::add_row(const storage::ParityIndex& index, const pb::ParityGr
     if (!disk_number) continue;
     if (column_index < group.columns_size()) {
       source_file_ids_.insert(file_id);
-      if (row.is_data_scanned && !is_worker_slow_[*disk_number]) continue;
+      if (row.is_data_scanned && !is_source_slow_[*disk_number]) continue;
     }
     row.sources.push_back({*disk_number, static_cast<std::uint32_t>(column_index)});
     disk_bytes_[*disk_number] += row.unit_bytes;
@@ -79,7 +82,7 @@ storage::SkippedColumns RebuildReads::choose_skipped_columns() {
     for (Row& row : rows_) {
       if (row.skipped_source) disk_bytes_[row.skipped_source->disk_number] += row.unit_bytes;
       const Source busiest = std::ranges::max(row.sources, {}, [&](const Source& source) {
-        return std::pair<bool, std::uint64_t>(is_worker_slow_[source.disk_number], disk_bytes_[source.disk_number]);
+        return std::pair<bool, std::uint64_t>(is_source_slow_[source.disk_number], disk_bytes_[source.disk_number]);
       });
       disk_bytes_[busiest.disk_number] -= row.unit_bytes;
       row.skipped_source = busiest;
@@ -104,7 +107,7 @@ std::uint32_t RebuildReads::find_or_add_disk(const DiskId& disk) {
   const auto [entry, is_new] = disk_numbers_.try_emplace(disk, disk_bytes_.size());
   if (is_new) {
     disk_bytes_.push_back(0);
-    is_worker_slow_.push_back(workers_.at(disk.first).slowness.has_value());
+    is_source_slow_.push_back(workers_.at(disk.first).slowness.has_value() || slow_disks_.contains(disk));
   }
   return entry->second;
 }

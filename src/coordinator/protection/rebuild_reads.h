@@ -11,11 +11,11 @@
 namespace pipesort::coordinator {
 
 // Balances the disk reads that rebuild lost files. A row with one erasure has one more column than its rebuild needs,
-// so it can skip a slow worker, or else the busiest disk. Not thread-safe.
+// so it can skip a slow worker or disk, or else the busiest disk. Not thread-safe.
 class RebuildReads {
  public:
   // `workers` must outlive the object.
-  explicit RebuildReads(const WorkerMap& workers) : workers_(workers) {}
+  explicit RebuildReads(const WorkerMap& workers);
 
   // Adds the other columns of the rows that have a unit of the data file `file_id`. With `is_data_scanned`, the owners
   // of the data columns scan them as they serve them, so only parity is a further read.
@@ -56,13 +56,14 @@ class RebuildReads {
   void add_row(const storage::ParityIndex& index, const pb::ParityGroup& group, int row_index, Row row);
 
   const WorkerMap& workers_;
+  const DiskIdSet slow_disks_;
   std::vector<Row> rows_;
   std::set<std::uint64_t> source_file_ids_;
   std::map<DiskId, std::uint32_t> disk_numbers_;
   std::unordered_map<std::uint64_t, std::optional<std::uint32_t>> disk_numbers_by_file_;
   // By disk number.
   std::vector<std::uint64_t> disk_bytes_;
-  std::vector<bool> is_worker_slow_;
+  std::vector<bool> is_source_slow_;
 };
 
 }  // namespace pipesort::coordinator

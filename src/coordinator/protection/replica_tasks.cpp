@@ -15,7 +15,9 @@ namespace {
 class TargetChooser {
  public:
   TargetChooser(const WorkerMap& workers, const std::set<std::string>& avoided_workers)
-      : space_(workers), placements_{make_placement(workers, avoided_workers), make_placement(workers)} {}
+      : space_(workers),
+        placements_{make_placement(workers, avoided_workers, select_slow_disks(workers)),
+                    make_placement(workers, avoided_workers), make_placement(workers)} {}
 
   // Returns nothing if no disk outside `used_domains` has room. If there is such a disk, it then sets `shortage`.
   std::optional<pb::Replica> choose_target(const CopySource& source, const std::vector<std::string>& used_domains,
@@ -37,7 +39,7 @@ class TargetChooser {
  private:
   PlannedSpace space_;
   // In order of preference.
-  std::array<ReplicaPlacement, 2> placements_;
+  std::array<ReplicaPlacement, 3> placements_;
 };
 
 struct PendingCopy {

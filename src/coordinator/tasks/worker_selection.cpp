@@ -4,6 +4,7 @@
 
 #include "util/error.h"
 #include "util/natural_order.h"
+#include "util/slowness.h"
 
 namespace pipesort::coordinator {
 
@@ -49,6 +50,23 @@ std::set<std::string> add_slow_workers(const WorkerMap& workers, std::set<std::s
     if (worker.slowness) names.insert(name);
   }
   return names;
+}
+
+DiskIdSet select_slow_disks(const WorkerMap& workers) {
+  std::vector<DiskId> disks;
+  std::vector<double> rates;
+  for (const auto& [name, worker] : workers) {
+    for (std::uint32_t index = 0; worker.is_live && index < worker.disks.size(); ++index) {
+      disks.emplace_back(name, index);
+      rates.push_back(worker.disks[index].current_bytes_per_second());
+    }
+  }
+  const double typical_rate = find_typical_rate(rates);
+  DiskIdSet slow_disks;
+  for (std::size_t index = 0; index < disks.size(); ++index) {
+    if (rates[index] > 0 && is_slow(rates[index], typical_rate)) slow_disks.insert(disks[index]);
+  }
+  return slow_disks;
 }
 
 std::size_t count_known_failure_domains(const WorkerMap& workers) {

@@ -29,6 +29,9 @@ DiskIdSet find_full_disks(const JobContext& context, std::uint32_t replica_count
 // Returns `names` together with the workers whose link or processor is slow.
 std::set<std::string> add_slow_workers(const WorkerMap& workers, std::set<std::string> names);
 
+// Returns the disks of live workers that are slow, compared with the others.
+DiskIdSet select_slow_disks(const WorkerMap& workers);
+
 // Counts those of workers that are down too.
 std::size_t count_known_failure_domains(const WorkerMap& workers);
 

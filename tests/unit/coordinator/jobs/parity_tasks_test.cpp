@@ -87,6 +87,17 @@ TEST_F(ParityTasksTest, CorruptFileIsRebuiltOnTheWorkerOfItsPartition) {
               testing::ElementsAre(testing::Pair(3, testing::ElementsAre("w3/0"))));
 }
 
+TEST_F(ParityTasksTest, SlowDiskIsNoRebuildTarget) {
+  create_dataset(kMemberCount + 2);
+  for (auto& [name, worker] : workers_) {
+    for (pb::DiskStatus& disk : worker.disks) disk.set_current_bytes_per_second(100e6);
+  }
+  workers_.at("w3").disks[0].set_current_bytes_per_second(10e6);
+  workers_.at("w3").bad_file_ids = {manifest_.partitions(3).files(0).id()};
+  EXPECT_THAT(list_targets(plan_rebuilds(make_index(), workers_, {})),
+              testing::ElementsAre(testing::Pair(3, testing::ElementsAre(testing::Ne("w3/0")))));
+}
+
 TEST_F(ParityTasksTest, WithoutAFreeDomainFilesAreSpread) {
   create_dataset(kMemberCount);
   workers_.at("w3").is_live = false;
