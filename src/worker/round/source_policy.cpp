@@ -44,15 +44,19 @@ bool SourcePolicy::has_faster_source(std::size_t file_index) const {
   if (!is_disk_slow(disk_index)) return false;
   // A share needs only the threads of its disk.
   if (input_.is_share(file_index)) return true;
-  if (!input_.is_fetched_from_parity(file_index))
-    return has_healthy_replica(file_index) || (input_.has_other_source(file_index) && is_stalled(disk_index));
-  return is_slow(get_disk_rate(disk_index), advice_.column_bytes_per_second());
+  if (input_.is_fetched_from_parity(file_index))
+    return is_slow(get_disk_rate(disk_index), advice_.column_bytes_per_second());
+  // is_stalled() does not see the sampler's reads, so a hung disk also yields to a replica that is less slow.
+  const int own_rank = storage::get_slowness_rank(advice_.slow_disks(), input_.get_file(file_index).replica());
+  return has_replica_below_rank(file_index, std::max(1, own_rank)) ||
+         (input_.has_other_source(file_index) && is_stalled(disk_index));
 }
 
 // A replica costs no more than the read that it replaces, so it also shortens the last first reads of a healthy disk.
 bool SourcePolicy::should_fetch(const ChunkRead& read, std::uint64_t bytes) const {
   const std::size_t file_index = read.chunk.file_index;
-  const bool has_idle_replica = read.step == 0 && advice_.has_idle_disks() && has_healthy_replica(file_index);
+  const bool has_idle_replica =
+      read.step == 0 && advice_.has_idle_disks() && has_replica_below_rank(file_index, /*slowness_rank=*/1);
   return (has_idle_replica || has_faster_source(file_index)) &&
          is_late(input_.get_disk_index(file_index), read.step, bytes);
 }
@@ -74,11 +78,11 @@ bool SourcePolicy::is_disk_slow(std::size_t disk_index) const {
   return is_slow(get_disk_rate(disk_index), advice_.typical_bytes_per_second());
 }
 
-bool SourcePolicy::has_healthy_replica(std::size_t file_index) const {
-  const auto is_healthy = [&](const pb::Replica& replica) {
-    return storage::get_slowness_rank(advice_.slow_disks(), replica) == 0;
+bool SourcePolicy::has_replica_below_rank(std::size_t file_index, int slowness_rank) const {
+  const auto is_below_rank = [&](const pb::Replica& replica) {
+    return storage::get_slowness_rank(advice_.slow_disks(), replica) < slowness_rank;
   };
-  return std::ranges::any_of(input_.get_file(file_index).other_replicas(), is_healthy);
+  return std::ranges::any_of(input_.get_file(file_index).other_replicas(), is_below_rank);
 }
 
 bool SourcePolicy::is_late(std::size_t disk_index, std::uint32_t step, std::uint64_t bytes) const {

@@ -61,7 +61,7 @@ class SourcePolicy {
   };
 
   bool is_disk_slow(std::size_t disk_index) const;
-  bool has_healthy_replica(std::size_t file_index) const;
+  bool has_replica_below_rank(std::size_t file_index, int slowness_rank) const;
   bool is_late(std::size_t disk_index, std::uint32_t step, std::uint64_t bytes) const;
   // Returns the time for the disk's pending reads and `bytes` more.
   double estimate_read_seconds(std::size_t disk_index, std::uint64_t bytes) const;

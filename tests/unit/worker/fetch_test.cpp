@@ -94,6 +94,14 @@ TEST_F(FetchTest, SourcesThatAreSlowTooAreNotUsed) {
   EXPECT_EQ(count_fetches(kTypicalRate / 4), 0);
 }
 
+TEST_F(FetchTest, HungDiskWithoutPendingReadsUsesASlowReplica) {
+  add_replica();
+  spec_.mutable_input_files(0)->mutable_replica()->set_worker("owner");
+  advice_.add_slow_disks()->set_worker("owner");
+  advice_.add_slow_disks()->set_worker("peer");
+  EXPECT_TRUE(start_scan(/*disk_rate=*/1).get_policy().has_faster_source(0));
+}
+
 TEST_F(FetchTest, DiskGoesOnReadingUntilTheParityGroupsArrive) {
   EXPECT_FALSE(start_scan(kTypicalRate).needs_parity_groups());
   SendMachine& machine = start_scan(/*disk_rate=*/1);
