@@ -73,26 +73,36 @@ storage::PendingRead Round::read_chunk(const Chunk& chunk, Buffer buffer, storag
   return input.read(chunk, std::move(buffer), mode);
 }
 
+// The timeout doubles, so that a slow disk finishes its read even if no other source ever answers.
 Buffer Round::fetch_chunk(const Chunk& chunk, const std::stop_token& stop) {
   const std::size_t capacity = storage::get_read_capacity(input.get_size(chunk));
-  if (input.has_other_source(chunk.file_index)) {
-    const Stopwatch stopwatch;
-    // A source may hang, or turn out to be as slow as the disk.
-    const auto is_own_disk_faster = [&](const RoundState& locked) {
-      const SourcePolicy& policy = locked.machine.get_sender().get_policy();
-      return stopwatch.get_seconds() > 2 * policy.estimate_fetch_seconds() &&
-             !policy.has_faster_source(chunk.file_index) && !locked.bad_file_indexes.contains(chunk.file_index);
-    };
-    try {
-      return fetcher.value().fetch_chunk(chunk, context.storage.arena->allocate(capacity, stop),
-                                         {list_slow_disks(), [&] { return state.read(is_own_disk_faster); }}, stop);
-    } catch (const UnavailableError& error) {
-      spdlog::debug("fetch_failed error={}", quote_log_value(error.what()));
+  const auto has_faster_source = [&](const RoundState& locked) {
+    return locked.machine.get_sender().get_policy().has_faster_source(chunk.file_index);
+  };
+  const bool has_other_source = input.has_other_source(chunk.file_index);
+  for (Seconds timeout{2 * kMinFetchSeconds};; timeout *= 2) {
+    if (has_other_source) {
+      const Stopwatch stopwatch;
+      // A source may hang, or turn out to be as slow as the disk.
+      const auto is_own_disk_faster = [&](const RoundState& locked) {
+        return stopwatch.get_seconds() > 2 * locked.machine.get_sender().get_policy().estimate_fetch_seconds() &&
+               !has_faster_source(locked) && !locked.bad_file_indexes.contains(chunk.file_index);
+      };
+      try {
+        return fetcher.value().fetch_chunk(chunk, context.storage.arena->allocate(capacity, stop),
+                                           {list_slow_disks(), [&] { return state.read(is_own_disk_faster); }}, stop);
+      } catch (const UnavailableError& error) {
+        spdlog::debug("fetch_failed error={}", quote_log_value(error.what()));
+      }
     }
+    storage::PendingRead read =
+        read_chunk(chunk, context.storage.arena->allocate(capacity, stop), storage::ReadMode::kVerifiedUrgent);
+    do {
+      if (!read.wait_for(timeout, stop)) continue;
+      storage::RecordBlock block = read.wait(stop);
+      return storage::slice_buffer(std::make_shared<Buffer>(std::move(block.buffer)), block.records);
+    } while (!has_other_source || !state.read(has_faster_source));
   }
-  storage::RecordBlock block =
-      read_chunk(chunk, context.storage.arena->allocate(capacity, stop), storage::ReadMode::kVerifiedUrgent).wait(stop);
-  return storage::slice_buffer(std::make_shared<Buffer>(std::move(block.buffer)), block.records);
 }
 
 void Round::bypass_bad_replica(std::size_t file_index, const storage::BadReplicaError& error) {
