@@ -45,6 +45,10 @@ then spill.
   2 MB/s, that took 35 s to count as slow.
 - **The sample did not reveal a slow disk,** because its reads are too small for the rate estimator. At a tenth of the rate the sample took 3.1 s instead
   of 0.7 s. A disk at a hundredth was found sooner, in 1.0 s, because a single read was long overdue.
+- **A sample waited for a hung disk whose replica counted as slow too.** Only an overdue read of the scan overrode that, and a disk with
+  only presorted files has none yet. The owner now also compares the two disks' ranks in the list of slow disks.
+- **The fallback of a fetch could hang too.** In about one of 30 test runs, a fetch gave up and waited for its own hung disk. That read now has
+  a timeout, which doubles, and then the chunk is fetched again.
 - **I removed the rule that a rebuilder borrows only after the run store has its memory,** because columns seemed short-lived. A round that
   rebuilds a whole worker could then deadlock at its start, and the rule is back.
 
@@ -58,3 +62,43 @@ An offload used to grow only. With rates as its trigger that would be wrong on 1
 second. It now starts after the lag has lasted for 2.5% of the remaining merge, and follows the lag down again. Its changes are no longer
 committed.
 
+
+Two runs showed that lag alone is no reason to offload. With one-copy input and a slow disk, all merges wait for that disk, and 30 of 32
+members offloaded to each other: 111.9 s, and 105.3 s once a member's disks had to be busy. With replicated output and no fault, offloading
+cost 89.6 s against 85.2 s. A member must now also have 4% more work for its rate than the median.
+
+## Runs on a slow disk
+
+A run has no second source. On `standin`, a disk that slowed tenfold at 60 s held some of its worker's runs. The worker now compares
+the time to read them with the time of another round. At first it then failed its task, which truncated the round for all: 189.7 s. It now
+abandons only its ranges and keeps sending its input. That was no faster on six nodes, 208.2 s, because the recovery round took 48 s and encoding
+parity again 40 s. I kept it because the recovery of one range shrinks with the cluster, and that of a truncated round does not.
+
+## Work before the commit
+
+Rebuilding, replicating and encoding chose the disk with the least data. After a sort that is the slow disk. They now avoid slow disks as
+targets, and a rebuild skips them as sources. With replicated output, that took the copying before the commit from 25.7 s to 3.0 s.
+
+## Spread rates: a miss
+
+With all rates spread by 25%, the target was 1.08 H, or 72.1 s. Dividing the second reads by spare time and tuning the offload took the sort from 79.0 s to
+75.5 s, or 1.13 H. The merge is as fast as a healthy one. The first pass takes 28.3 s instead of 21.4 s, because all disks hold the same input.
+
+| Experiment | Seconds | Why it is not used |
+| --- | --- | --- |
+| Rebuild from parity for every disk below 87% of the median rate | 85.9 | Fetching 0.5 GB took 3.7 GB of columns, and the first pass took 37.7 s |
+| Spill while waiting for the slowest disk, and read less again: 1.8 GB and 3.2 GB of 12.8 | 73.7, 74.1 | It gains 2% and still misses. It also puts runs on every disk, so a disk that slows later costs another round |
+
+The remedy would be to place the input by the disks' rates when it is written.
+
+## Measurements
+
+[Performance](../docs/performance.md#slow-disks) has the table. Each figure is one verified run, and they come from several builds of this day.
+Release 0.3.0 took 67.4 and 67.6 s without a fault, and 49.3 s for the merge into a history.
+
+Rates that were left over from unthrottled work made a healthy sort take 71.9 s. After the fix, it takes 67.1 and 68.0 s.
+
+Two nights of `fortieth` ran on 32 one-core machines, with spread rates, two slow disks and one machine down. I cancelled the first: an automatic
+repair ran beside it, and a worker whose virtual machine lost 22% of its CPU time was removed as slow. The second was verified after 542 s: 8.5 s
+for the sample, 199 s for the first pass, 262 s for the merge and 69 s for rebuilding. A worker used 0.11 cores and 1.58 GB. The first pass lost
+35 s because the shares of the lost machine waited for the buffers of the ordinary scan, so they now have their own.
