@@ -71,6 +71,8 @@ called the accumulator.
 ## Disks and files
 
 - [disk-policy](disk-policy.md): Which disk takes a write.
+- [disk-classes](disk-classes.md): How lookups, jobs and repair share a disk.
+- [stalled-disks](stalled-disks.md): Output on a disk that dies or hangs is rebuilt before the commit.
 - [real-disks](real-disks.md): Drive caches, inner tracks and fragmentation.
 - [disk-emulation](disk-emulation.md): The timing of an emulated disk.
 - [checksum-files](checksum-files.md): Checksums beside the data files, and when a file is complete.
