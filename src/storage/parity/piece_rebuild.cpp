@@ -13,7 +13,9 @@ namespace {
 
 constexpr int kSkippedCost = 1;
 constexpr int kSuspectCost = kSkippedCost + kMaxSlowDiskCount + 1;
-constexpr int kErasureCost = kSuspectCost * (kMaxColumnCount + 1);
+constexpr int kErasureCost = 2 * kSuspectCost * (kMaxColumnCount + 1);
+// A column is late only after this multiple of the time that the piece has taken before.
+constexpr double kLateColumnFactor = 3;
 
 }  // namespace
 
@@ -43,7 +45,7 @@ PieceRebuild::Source PieceRebuild::make_source(const UnitPosition& position, int
     const std::uint64_t unit_index = piece_.offset / sources_.get_index().get_unit_size();
     source.cost = sources_.is_skipped(piece_.file->id(), unit_index, column_index) ? kSkippedCost : 0;
     if (const int rank = sources_.get_slowness_rank(*replica); rank > 0) source.cost = kSkippedCost + rank;
-    if (sources_.is_suspect(*replica)) source.cost = kSuspectCost;
+    if (sources_.is_suspect(*replica)) source.cost += kSuspectCost;
     break;
   }
   return source;
@@ -117,7 +119,12 @@ bool PieceRebuild::wait_or_replace_column(Seconds timeout, const std::stop_token
   if (reads_.empty()) return true;
   const Source& source = plan_->sources[added_count_];
   // A suspect column is in the plan only for want of another.
-  if (source.cost >= kSuspectCost || reads_.front()->wait_for(timeout, stop)) return true;
+  if (source.cost >= kSuspectCost) return true;
+  // When hundreds of members rebuild from the same disks, all columns are late, and starting over only adds to that.
+  if (reads_.front()->wait_for(std::max(timeout, Seconds(kLateColumnFactor * stopwatch_.get_seconds())), stop))
+    return true;
+  const auto is_pending = [&](const std::unique_ptr<PieceRead>& read) { return !read->wait_for(Seconds(0), stop); };
+  if (std::cmp_greater(std::ranges::count_if(reads_, is_pending), kMaxParityCount)) return false;
   sources_.set_suspect(*source.replica, true);
   choose_plan();
   return false;

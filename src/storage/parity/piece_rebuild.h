@@ -7,6 +7,7 @@
 #include "storage/parity/codec.h"
 #include "storage/parity/sources.h"
 #include "storage/peer_protocol.h"
+#include "util/clock.h"
 #include "util/concurrency/buffer_pool.h"
 
 namespace pipesort::storage {
@@ -42,8 +43,9 @@ class PieceRebuild {
   void start_next_read(Buffer buffer);
   bool has_pending_read() const { return !reads_.empty(); }
 
-  // Waits for the oldest read, if any. If that exceeds `timeout`, its replica becomes suspect, and the rebuild starts
-  // over with the cheapest columns. Returns false in that case. Throws CancelledError.
+  // Waits for the oldest read, if any. Returns false if that exceeds `timeout`, or a multiple of the piece's age.
+  // Unless more reads are pending than parity could replace, its replica then becomes suspect, and the rebuild starts
+  // over with the cheapest columns. Throws CancelledError.
   bool wait_or_replace_column(Seconds timeout, const std::stop_token& stop);
 
   // Waits for one read. Returns an empty buffer until the piece is complete, and then `output` with the piece at its
@@ -82,6 +84,7 @@ class PieceRebuild {
 
   ParitySources& sources_;
   const FileRange piece_;
+  const Stopwatch stopwatch_;
   Buffer output_;
   std::vector<UnitPosition> positions_;
   // The whole cells around the piece, relative to its unit.
