@@ -71,8 +71,8 @@ cost 89.6 s against 85.2 s. A member must now also have 4% more work for its rat
 
 A run has no second source. On `standin`, a disk that slowed tenfold at 60 s held some of its worker's runs. The worker now compares
 the time to read them with the time of another round. At first it then failed its task, which truncated the round for all: 189.7 s. It now
-abandons only its ranges and keeps sending its input. That was no faster on six nodes, 208.2 s, because the recovery round took 48 s and encoding
-parity again 40 s. I kept it because the recovery of one range shrinks with the cluster, and that of a truncated round does not.
+abandons only its ranges and keeps sending its input. That was no faster on six nodes, 204 and 208 s, because the recovery round took 48 s and encoding
+parity again 37 to 40 s. I kept it because the recovery of one range shrinks with the cluster, and that of a truncated round does not.
 
 ## Work before the commit
 

@@ -166,7 +166,8 @@ def test_disks_of_a_holder_fail_in_the_merge(cluster, fault):
         cluster.set_disk_fault(FAULTY_INDEX, disk_index, fault)
     cluster.throttle_workers(FAST_BANDWIDTH, [index for index in range(WORKER_COUNT) if index != FAULTY_INDEX])
     counters = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)["counters"]
-    assert counters["parity_encoded"] >= 1 and "dataset_degraded" not in counters
+    # If the worker abandons only its ranges, all groups can keep one parity file, and nothing is encoded again.
+    assert {"parity_encoded", "ranges_abandoned"} & set(counters) and "dataset_degraded" not in counters
     assert_output_survives(cluster, [4])
 
 

@@ -93,8 +93,10 @@ std::vector<ParityNode> choose_nodes(const PendingUnits& pending, const ReplicaP
   list.reserve(nodes.size());
   const DiskIdSet slow_disks = select_slow_disks(workers);
   for (auto& [name, node] : nodes) {
-    std::vector<std::uint32_t> fast_indexes = node.disk_indexes;
-    std::erase_if(fast_indexes, [&](std::uint32_t index) { return slow_disks.contains({name, index}); });
+    std::vector<std::uint32_t> fast_indexes;
+    for (const std::uint32_t index : node.disk_indexes) {
+      if (!slow_disks.contains({name, index})) fast_indexes.push_back(index);
+    }
     if (!fast_indexes.empty()) node.disk_indexes = std::move(fast_indexes);
     list.push_back(std::move(node));
   }
