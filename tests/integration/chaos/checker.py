@@ -12,6 +12,8 @@ WRITE_COMMANDS = ("sort", "put", "import")
 TERMINAL_STATES = ("succeeded", "failed", "cancelled")
 JOB_EXIT_CODES = (0, EXIT_FAILED, EXIT_REFUSED, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, EXIT_CANCELLED)
 CLIENT_KILL_EXIT_CODE = -9
+# check_termination reports None.
+UNKNOWN_OUTCOME_EXIT_CODES = (EXIT_UNAVAILABLE, CLIENT_KILL_EXIT_CODE, None)
 
 
 def select_operations(history, *commands):
@@ -55,7 +57,7 @@ def check_job_outcomes(history):
         if operation.command != "cancel" and operation.exit_code == 0 and state != "succeeded":
             yield f"exit_code=0 without success: {operation}"
     for job_id, attempts in group_attempts(history).items():
-        is_denied = all(attempt.exit_code not in (0, EXIT_UNAVAILABLE, CLIENT_KILL_EXIT_CODE) for attempt in attempts)
+        is_denied = all(attempt.exit_code not in (0, *UNKNOWN_OUTCOME_EXIT_CODES) for attempt in attempts)
         if is_denied and get_final_state(history, job_id) == "succeeded":
             yield f"the job succeeded although its client reported an error: {attempts[-1]}"
 

@@ -9,7 +9,8 @@ from harness.records import DEFAULT_RECORD_SIZE, split_records
 KEY = ("0:1", "1:9")
 KEY_SIZE = 10
 # All feeds draw half of their keys from these, so the order of the merges shows in the result.
-SHARED_KEYS = numpy.random.default_rng(0).integers(0, 256, (200, KEY_SIZE), dtype=numpy.uint8)
+# No feed has a seed of three numbers, which would repeat these bytes.
+SHARED_KEYS = numpy.random.default_rng([1, 1, 1]).integers(0, 256, (200, KEY_SIZE), dtype=numpy.uint8)
 ZIPF_EXPONENT = 1.2
 COUNTED_RECORD_COUNT = 250
 
