@@ -177,6 +177,7 @@ void Connection::start_handshake(Role role, const tcp::endpoint& peer) {
     const int descriptor = socket_.native_handle();
     socket_.non_blocking(true);
     set_socket_options(descriptor, role == Role::kClient && request_.service == Service::kChannel);
+    if (role == Role::kClient && request_.service == Service::kRpc) detect_half_open_connection(descriptor);
     setup_->handshake.emplace(stream_.emplace(descriptor), role, context_.options.credentials,
                               context_.tls_context.get(),
                               is_tls_required(peer.address().to_string(), context_.options.force_tls), request_,

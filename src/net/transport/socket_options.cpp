@@ -19,6 +19,10 @@ namespace {
 constexpr int kMaxUnsentSize = 256 * kKiB;
 // Frees idle connections to machines that no longer exist. Failure detection does not depend on it.
 constexpr int kKeepaliveIdleSeconds = 600;
+// These probes are there to provoke a reset. Unanswered ones end the connection only after minutes.
+constexpr int kHalfOpenIdleSeconds = 5;
+constexpr int kHalfOpenIntervalSeconds = 2;
+constexpr int kHalfOpenProbeCount = 127;
 // Ends a channel whose server's kernel acknowledges nothing. An overloaded server process does not cause that.
 constexpr int kChannelAcknowledgementTimeoutMs = 5000;
 // About that of the kernel's defaults.
@@ -50,6 +54,12 @@ void set_socket_options(int descriptor, bool is_channel_client) {
   if (is_channel_client) {
     set_socket_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, kChannelAcknowledgementTimeoutMs);
   }
+}
+
+void detect_half_open_connection(int descriptor) {
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kHalfOpenIdleSeconds);
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kHalfOpenIntervalSeconds);
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, kHalfOpenProbeCount);
 }
 
 void avoid_bbr(int descriptor) {

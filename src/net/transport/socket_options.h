@@ -5,6 +5,10 @@ namespace pipesort::net {
 // Configures the connected TCP socket of a Connection. Throws UnavailableError.
 void set_socket_options(int descriptor, bool is_channel_client);
 
+// Makes the kernel probe a silent connection after a few seconds. A server whose connection is congested may drop it
+// without any packet arriving, and a client that only waits for replies would never notice. Throws UnavailableError.
+void detect_half_open_connection(int descriptor);
+
 // Replaces BBR by CUBIC, or else by Reno, which by default is the only other algorithm that Linux allows without
 // CAP_NET_ADMIN. Logs one warning if both are forbidden. BBR does not slow down for drops, so several senders overflow
 // a switch port with it; see journal/exchange-flow-control.md. Other algorithms, such as DCTCP, stay.

@@ -59,8 +59,9 @@ std::uint64_t get_max_pacing_rate(const FileDescriptor& descriptor) {
   return rate;
 }
 
-TEST(SocketOptionsTest, PacingStartsOnlyAfterLosses) {
-  constexpr int kSegmentSize = 200;
+constexpr int kSegmentSize = 200;
+
+void connect_sockets(FileDescriptor& sender, FileDescriptor& receiver) {
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
   socklen_t size = sizeof(address);
@@ -68,10 +69,36 @@ TEST(SocketOptionsTest, PacingStartsOnlyAfterLosses) {
   ASSERT_EQ(bind(listener.get(), generic_address, size), 0);
   ASSERT_EQ(listen(listener.get(), 1), 0);
   ASSERT_EQ(getsockname(listener.get(), generic_address, &size), 0);
-  const FileDescriptor sender(socket(AF_INET, SOCK_STREAM, 0));
+  sender = FileDescriptor(socket(AF_INET, SOCK_STREAM, 0));
   set_option(sender, IPPROTO_TCP, TCP_MAXSEG, kSegmentSize);
   ASSERT_EQ(connect(sender.get(), generic_address, size), 0);
-  const FileDescriptor receiver(accept(listener.get(), nullptr, nullptr));
+  receiver = FileDescriptor(accept(listener.get(), nullptr, nullptr));
+}
+
+TEST(SocketOptionsTest, ClientNoticesAConnectionWhoseResetWasLost) {
+  FileDescriptor client;
+  FileDescriptor server;
+  ASSERT_NO_FATAL_FAILURE(connect_sockets(client, server));
+  set_socket_options(client.get(), /*is_channel_client=*/false);
+  detect_half_open_connection(client.get());
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  set_option(client, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{1, &drop_all});
+  set_option(server, SOL_SOCKET, SO_LINGER, linger{1, 0});
+  server = {};
+  const auto get_receive_error = [&](time_t timeout_seconds) {
+    set_option(client, SOL_SOCKET, SO_RCVTIMEO, timeval{timeout_seconds, 0});
+    char byte = 0;
+    return recv(client.get(), &byte, 1, 0) < 0 ? errno : 0;
+  };
+  ASSERT_EQ(get_receive_error(1), EAGAIN);
+  set_option(client, SOL_SOCKET, SO_DETACH_FILTER, 0);
+  EXPECT_EQ(get_receive_error(60), ECONNRESET);
+}
+
+TEST(SocketOptionsTest, PacingStartsOnlyAfterLosses) {
+  FileDescriptor sender;
+  FileDescriptor receiver;
+  ASSERT_NO_FATAL_FAILURE(connect_sockets(sender, receiver));
   EXPECT_FALSE(try_start_pacing(sender.get()));
   EXPECT_EQ(get_max_pacing_rate(sender), UINT64_MAX);
 
