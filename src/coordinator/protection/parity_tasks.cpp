@@ -147,20 +147,28 @@ class RebuildPlanner {
           std::cmp_greater_equal(rack_neighbors.column_counts[worker.rack], storage::kMaxParityCount);
       return 2 * neighbors.column_counts[worker.failure_domain] + (is_rack_full ? 1 : 0);
     };
+    const bool is_data = home_workers_.contains(file.id());
     if (neighbors.column_holders.empty()) neighbors.column_holders.insert(home_workers_[file.id()]);
-    using Cost = std::tuple<int, bool, bool, std::uint64_t, std::uint64_t, std::uint64_t>;
+    using Cost = std::tuple<int, bool, bool, std::uint64_t, std::uint64_t, std::uint64_t, std::uint64_t>;
     std::optional<std::pair<Cost, DiskId>> best;
     for (const WorkerInfo* worker : list_writable_workers(workers_)) {
       const int conflict_count = count_conflicts(*worker);
       const bool is_apart = conflict_count > 0 || !neighbors.column_holders.contains(worker);
       // Groups with two columns in one domain are encoded again, which reads all data of all their disks.
       const std::uint64_t load_bytes = conflict_count > 0 ? 0 : disk_bytes_[worker->name];
+      // Every later sort waits for the worker with the most input, which matters more than this repair's time.
+      const std::uint64_t added_data_bytes = conflict_count == 0 && is_data ? received_bytes_[worker->name] : 0;
       for (const std::uint32_t disk_index : worker->list_writable_disks({})) {
         const DiskId disk{worker->name, disk_index};
         if (!space_.has_room(disk, byte_count)) continue;
         const bool is_avoided = avoided_workers_.contains(worker->name) || slow_disks_.contains(disk);
-        const Cost cost{conflict_count, is_avoided,        is_apart,
-                        load_bytes,     data_bytes_[disk], received_bytes_[worker->name]};
+        const Cost cost{conflict_count,
+                        is_avoided,
+                        is_apart,
+                        added_data_bytes,
+                        load_bytes,
+                        data_bytes_[disk],
+                        received_bytes_[worker->name]};
         if (!best || cost < best->first) best.emplace(cost, disk);
       }
     }

@@ -158,6 +158,18 @@ TEST(RebuildReadsTest, BusiestWorkerOfARepairIsNearTheMean) {
   }
 }
 
+TEST(RebuildReadsTest, RepairGivesEachTargetAtMostOneSegment) {
+  for (const std::uint32_t worker_count : {64, 100, 400}) {
+    std::map<std::string, std::uint32_t> file_counts;
+    for (const auto& [rebuilder, spec] : LostWorkerDataset(worker_count, 1).plan_repair().specs) {
+      for (const pb::CopyTask::File& copy : spec.copy().files())
+        ++file_counts[copy.target_worker().empty() ? rebuilder : copy.target_worker()];
+    }
+    ASSERT_FALSE(file_counts.empty());
+    for (const auto& [worker, count] : file_counts) EXPECT_LE(count, kRebuildDiskCount) << worker_count;
+  }
+}
+
 TEST(RebuildReadsTest, SecondLossLeavesNoColumnToSkip) {
   LostWorkerDataset dataset(16, 1);
   dataset.lose_worker("w1");
