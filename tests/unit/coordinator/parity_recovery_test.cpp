@@ -54,11 +54,13 @@ TEST_F(ParityRecoveryTest, FailoverAtAnyStepKeepsTheParityOfTheMerge) {
 
 TEST_F(ParityRecoveryTest, LostHolderCostsOnlyItsOwnRows) {
   cluster_.get_worker(0).is_merge_slow = true;
+  cluster_.get_worker(3).is_merge_slow = true;
   submit_sort();
   cluster_.run_until("a column of holder 3 has been sent", [&] {
     return std::min(cluster_.get_worker(1).get_round_phase(), cluster_.get_worker(2).get_round_phase()) >=
            pb::RoundProgress::sync;
   });
+  ASSERT_LT(cluster_.get_worker(3).get_round_phase(), pb::RoundProgress::sync);
   cluster_.stop_worker(3);
   cluster_.get_worker(0).is_merge_slow = false;
   const pb::JobStatus status = expect_success();
