@@ -112,12 +112,13 @@ TEST_F(PartitionPlacementTest, LossJustBeforeTheCommitIsReportedAsAMove) {
     request.mutable_sort()->set_partition_like(partition_like);
     get_leader().submit_job(request);
     cluster_.run_until("the commit has begun", [&] { return get_leader().get_job_status(name).phase() == "commit"; });
-    cluster_.stop_worker(1);
+    // Worker 0 runs first in a step, so it cannot have confirmed its files yet.
+    cluster_.stop_worker(0);
     const pb::JobStatus status = cluster_.wait_for_job(name);
     ASSERT_EQ(status.state(), pb::JobStatus::succeeded) << status.error().message();
     EXPECT_EQ(status.recovery_round_count(), 0);
     EXPECT_EQ(get_counter(status, "partitions_moved"), 1);
-    cluster_.restart_worker(1);
+    cluster_.restart_worker(0);
     cluster_.run_for(5);
   }
 }
