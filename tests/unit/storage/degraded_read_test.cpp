@@ -1,10 +1,12 @@
 #include <gmock/gmock.h>
 
+#include <asio/ip/tcp.hpp>
 #include <deque>
 #include <numeric>
 #include <random>
 
 #include "storage/parity/codec.h"
+#include "storage/parity/piece_rebuild.h"
 #include "storage/parity/scrub.h"
 #include "storage/storage_fixture.h"
 
@@ -218,6 +220,23 @@ TEST_F(DegradedReadTest, WithoutFailoverToParityOnlyAFileWithoutReplicasIsRebuil
   EXPECT_THROW(read_file(), BadReplicaError);
   file.clear_replicas();
   EXPECT_TRUE(read_file() == contents_.at(file.id()));
+}
+
+TEST_F(DegradedReadTest, NoColumnIsReplacedWhileAllAreLate) {
+  write_dataset({.node_count = 16, .record_size = 100, .unit_record_count = 1000, .seed = 1});
+  asio::io_context io_context;
+  const asio::ip::tcp::acceptor silent_server(io_context, {asio::ip::address_v4::loopback(), 0});
+  for (auto& [worker, address] : addresses)
+    address = fmt::format("127.0.0.1:{}", silent_server.local_endpoint().port());
+  const StorageContext& context = get_holder(manifest_.partitions(0).files(0)).context;
+  const auto sources = create_parity_sources(context, manifest_, addresses);
+  const pb::Manifest& manifest = sources->get_index().get_manifest();
+  const auto pool = std::make_shared<BufferPool>(context.arena, get_rebuild_capacity(100), kRebuildBufferCount);
+  PieceRebuild rebuild(*sources, {&manifest.partitions(0).files(0), 0, 100}, pool->try_acquire());
+  ASSERT_TRUE(rebuild.start_reads(*pool));
+  EXPECT_FALSE(rebuild.wait_or_replace_column(Seconds(0.01), {}));
+  EXPECT_TRUE(rebuild.has_pending_read());
+  for (const pb::DataFile* file : list_files(manifest)) EXPECT_FALSE(sources->is_suspect(file->replicas(0)));
 }
 
 TEST_F(DegradedReadTest, SkippedColumnIsReadOnlyIfAnotherSourceFails) {
