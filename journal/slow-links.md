@@ -78,3 +78,44 @@ Independently of that, silence toward a congested member must last ten failure t
 A round closes its busy connections when it ends. A cancelled round can end after the next one has begun, and then closed a connection with the next round's pages
 in flight, which the receiver reported as `lost_pages`. A unit test with two overlapping rounds loses pages on release 0.3.0 in three of three runs. I did not
 reproduce it with whole processes. A round now leaves a connection open if another has sent or granted pages on it.
+
+## Rebuilding with over a hundred members
+
+`bench/night_benchmark.py --nodes 128 --input-mb 45 --memory-mb 160` blamed only the slow link, after 14 s, but the next round's first pass had not ended after 220 s.
+The 15 workers in the absent worker's parity group had read 80 MB per disk for columns of 11 MB, and all others were idle. All members
+ask those disks at once, so a read waited for more than the 5 s after which a rebuild replaces its column and starts over. The abandoned reads kept the queues that long.
+With 32 members the queues are too short to show it. A column is now replaced only if at most two are pending, and after three times the piece's age. That pass then took 55.6 s,
+and the night 115.1 s.
+
+In that run, repair had also put all four files of the dead worker on what seems to be one worker, which scanned twice its share.
+
+## Results
+
+32 workers on the rig, verified. H is 67.5 s (66.7, 66.9, 67.5 and 67.9, and 71.0 when the machine's own disk stalled). The values of a row are for an MTU of 1500 with
+queues of 500 ms, 9000 with 20 ms, and 1500 with 20 ms. The CPU quota is 0.035 cores, where a healthy worker uses about 0.15.
+
+| Fault | Seconds | Target |
+| --- | --- | --- |
+| Link at a tenth, from the start | 81.7, 82.2, 81.0 | 94.7 |
+| The next job | 76.0, 76.6, 76.2 | 79.7 |
+| CPU quota, from the start | 81.2, 82.8, 81.3 | 94.7 |
+| The next job | 76.1, 76.8, 75.7 | 79.7 |
+| 2% loss, which is not slow | 70.7, 66.7, 68.5 | 94.7 |
+| Link at 7 s | 89.0, 90.4 | 112.8 |
+| Link at 20 s | not run, 103.0 | 112.8 |
+| Link at 33 s | 103.5, 103.5 | 112.8 |
+| Link at 47 s | 102.9, 99.6 | 112.8 |
+| Link at 63 s, where the worker stays | 78.8, 75.4 | 112.8 |
+| CPU quota at 33, 47 and 63 s, one run each | 108.1, 105.7, 79.3 | 112.8 |
+
+The part was marked or named 5 to 8 s after the fault, no other link or processor was named, and nobody was evicted. Workers were taken back within 32 s. In 20 healthy runs with half the input and
+eight noise processes on the eight cores, no link or processor was named. Nineteen took 33.6 to 35.6 s, and one 87 s while another benchmark stalled the machine's disk.
+
+On 32 separate one-core machines, with an earlier build whose rebuilding scan took 31 s instead of 25, one machine capped at 25 Mb/s gave 87.3 s, and 82.0 s in the next job, against 67.3 s.
+
+With one-copy input the link must send 445 MB with ordinals, which takes 142.5 s. The first job took 158.1 and 158.3 s (1.11 x, a miss of the 1.10), and the next 154.4 s (1.08 x). The link
+is useless for the 5 s before the round ends, and idle in the merge after the last step. Modelling the slow sender in the plan was meant to shorten that tail. Its own gain was not isolated: 16 workers took 163.6 and 157.6 s without it.
+
+The percentage that `status` gives for a processor is too low in the first seconds of a job (2 to 9% for a quota of a quarter), probably because the worker then spends its quota on setting up the round.
+
+The new files have 1376 lines. Two noise tolerances in `plan/calibration_noise.cpp` remain beside the one margin, because they filter calibrations for proportional range sizes.
