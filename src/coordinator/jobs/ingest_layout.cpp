@@ -60,7 +60,9 @@ bool place_moving_file(IngestFile& file, std::vector<TargetDisk*>& disks, Predic
 }
 
 void place_moving_files(std::vector<MovingFile> files, std::vector<TargetDisk*> disks) {
-  std::ranges::stable_sort(files, {}, [](const MovingFile& moving) { return moving.file->rank; });
+  // The last files in this order have to leave their rack. Multiples of the golden ratio spread them over the ranks.
+  constexpr std::uint32_t kGoldenFraction = 0x9E3779B9;
+  std::ranges::stable_sort(files, {}, [](const MovingFile& moving) { return moving.file->rank * kGoldenFraction; });
   const auto place_near = [&](auto is_near) {
     std::erase_if(files, [&](const MovingFile& moving) {
       return place_moving_file(*moving.file, disks, std::bind_front(is_near, std::cref(*moving.origin)));
