@@ -103,7 +103,7 @@ LONG_RUN_COMBINATIONS = (
         exchange_routes=("auto", "deferred", "deferred", "direct", "two-hop"),
         # A repair reads the slow disk too, and starts again after a failover. It must end within the hang timeout.
         max_control_fault_gap_seconds=60,
-        slow_disk_bandwidth="1MB/s",
+        slow_disk_bandwidth="2500kB/s",
         slow_link_bandwidth="1MB/s",
     ),
 )

@@ -115,7 +115,8 @@ class LastingFaultInjector(FaultInjector):
     def retire_worker(self, index, random):
         name = f"worker-{index}"
         if self.workload.run_command("nodes", "retire", name, label="retire", name=name).exit_code == 0:
-            paths = self.cluster.list_managed_files()
+            # The empty marker of a dataset stays until that dataset is removed.
+            paths = [path for path in self.cluster.list_managed_files() if path.name != "published"]
             self.history.leftover_files += [str(path) for path in paths if name in path.parts]
         yield
         self.cluster.run("nodes", "undrain", name)
