@@ -143,6 +143,7 @@ called the accumulator.
 - [scaling-one-machine](scaling-one-machine.md): 1,000 workers on one machine.
 - [measurements-0.2.0](measurements-0.2.0.md): All benchmark tables of release 0.2.0.
 - [measurements-0.3.0](measurements-0.3.0.md): The headline figures of release 0.3.0.
+- [performance-0.3.0](performance-0.3.0.md): All figures of the manual of release 0.3.0.
 
 ## Tests and checks
 
