@@ -118,3 +118,16 @@ command of 0.2.0 still prints such a key without its type.
 
 `__builtin_bswap128` does not exist in Clang 14. And once `encode()` was built on `load_window()`, the test that compared
 the two could no longer fail; it now has a reference of its own.
+
+## Separate signs and blank fields
+
+`005-` was refused by both `zoned` and `decimal`, which are the two types that a user would try. Two new types, like DFSORT's `CSL` and `CST`, would have left
+those errors in place, so `zoned` now recognizes the form of each value. The only ambiguous byte is `4E`, which is EBCDIC's plus sign and ASCII's overpunch `N`.
+The preceding digit decides it. The sorter rewrites a value into the overpunched form and encodes that, while the proof compares the digits in place, so they still share no code.
+The cost of the added branches was not measured.
+
+Blank and low-values fields could have counted as zero, as blanks do in DFSORT's `ZD`. Under `--unique` that would merge missing values with real zeros. With `:blanks-first` they are one key of their own.
+The option belongs to the key field, so that it is stored in the manifest, and later merges, `verify` and lookups inherit it.
+
+IBM's notes on the SORT statement confirm that -0 precedes +0 under `SZERO`, and equals it under `NOSZERO`. No IBM page on the shipped default was found. All three
+published job logs that were found show `SZERO=Y`, so the cookbook calls it the usual setting, and says how to check.

@@ -9,6 +9,7 @@
 #include "catalog/etcd_proxy.h"
 #include "io/small_file.h"
 #include "util/error.h"
+#include "util/numeric.h"
 
 namespace pipesort::catalog {
 namespace {
@@ -55,7 +56,7 @@ TEST(CatalogBackupTest, FileOfSeveralPartsIsRefusedWithoutItsLastPart) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "backup";
   // NOLINTNEXTLINE(bugprone-string-constructor): the value is meant to be large.
-  const CatalogEntries entries{{"a", std::string(17'000'000, 'a')}, {"b", "value"}};
+  const CatalogEntries entries{{"a", std::string(17 * kMiB, 'a')}, {"b", "value"}};
   write_backup_file(path, kBackupCipher, entries);
   EXPECT_TRUE(read_backup_file(path, kBackupCipher) == entries);
   std::ifstream file(path);
