@@ -75,3 +75,8 @@ pass 1 that is longer than with equal ranges, and so could not enlarge any range
 
 The margins for a slow first read, a lagging disk and an overloaded relay are now the common `kSlowFactor`. The tolerances for calibration stay,
 because they describe the noise of that measurement. With 1.5, a node that has lost one of its four disks would get a full range.
+
+## The forecast
+
+`bench/forecast_benchmark.py` on six nodes with 210 MB each was within 10% in 9 of 12 scenarios. The others were a slow disk at 22 s (+11.8%), and a
+destroyed member with parity at 6 s (-11.5%) and at 44 s (+10.9%). The model underestimates a scan that rebuilds input with little memory: on six nodes it took 47 s instead of about 30 s.
