@@ -48,6 +48,7 @@ pb::ReadLease LeaseTable::stage_lease(DatasetPin dataset, const std::string& cli
   lease.grant.set_granted_count(++granted_count_);
   pb::ReadLease reply = renew_lease(record.lease_id());
   *reply.mutable_manifest() = *lease.dataset->get_manifest();
+  lease.placement_version = lease.dataset->acknowledge_placement();
   return reply;
 }
 

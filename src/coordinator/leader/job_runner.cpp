@@ -46,15 +46,18 @@ JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record, bool& needs_sc
       is_resumed_put_(get_request().has_put() && is_running()),
       needs_scheduling_(needs_scheduling),
       budget_(make_empty_budget()) {
+  pin_inputs();
   record_.mutable_status()->set_state(pb::JobStatus::queued);
   record_.mutable_status()->clear_stragglers();
-  pin_inputs();
 }
 
 void JobRunner::pin_inputs() {
   pins_.clear();
+  placement_versions_.clear();
   for (const auto& [name, dataset_id] : record_.input_dataset_ids()) {
     pins_.push_back(cluster_.datasets.find_by_id(dataset_id));
+    // The tasks that an earlier leader has started may use an earlier placement.
+    if (!is_running()) placement_versions_.push_back(pins_.back()->acknowledge_placement());
   }
 }
 
@@ -317,6 +320,7 @@ std::vector<ManifestPointer> JobRunner::pin_all_datasets() {
 
 ManifestPointer JobRunner::pin_only_dataset(const pb::DatasetHeader& header) {
   pins_.clear();
+  placement_versions_.clear();
   const DatasetPin dataset = cluster_.datasets.find_by_id(header.dataset_id());
   return dataset && is_maintained(cluster_, dataset) ? pins_.emplace_back(dataset)->get_manifest() : nullptr;
 }

@@ -153,6 +153,8 @@ class JobRunner final : public ResumableJobContext {
   bool needs_requeue_ = false;
   std::string staged_phase_;
   std::vector<DatasetPin> pins_;
+  // From Dataset::acknowledge_placement(), so that the pins do not keep replicas that were replaced before them.
+  std::vector<std::shared_ptr<const std::uint64_t>> placement_versions_;
   JobUsage usage_;
   SlowdownLog slowdown_log_;
   // On the job clock.

@@ -170,6 +170,23 @@ TEST_F(DatasetLifecycleTest, DrainedWorkerKeepsItsFilesUntilTheLastReaderEnds) {
   EXPECT_EQ(cluster_.get_worker(0).count_files(), 0);
 }
 
+TEST_F(DatasetLifecycleTest, DrainedWorkerDoesNotWaitForReadersAndJobsThatFollowTheMove) {
+  const pb::ReadLease old_lease = get_leader().acquire_lease("input");
+  get_leader().set_node_draining("w0", true);
+  cluster_.run_until("the repair ends", [&] {
+    get_leader().renew_lease(old_lease.lease_id());
+    return cluster_.counters["job_succeeded"] == 2;
+  });
+  cluster_.get_worker(1).is_merge_slow = true;
+  get_leader().submit_job(make_sort_request("sort", "input", "output"));
+  get_leader().acquire_lease("input");
+  get_leader().release_lease(old_lease.lease_id());
+  cluster_.run_for(1);
+  ASSERT_FALSE(get_leader().is_job_finished("sort"));
+  EXPECT_EQ(cluster_.get_worker(0).count_files(), 0);
+  EXPECT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::succeeded);
+}
+
 TEST_F(DatasetLifecycleTest, HealthOfOlderLargeDatasetsIsUpdatedInTheBackground) {
   catalog::CatalogEntries entries = cluster_.store.entries;
   for (const std::int64_t night : {1, 2}) {
