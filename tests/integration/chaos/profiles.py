@@ -28,6 +28,8 @@ class Profile:
     options: dict = field(default_factory=dict)
     # Whether connections pass a Network. Its one process cannot carry those of many workers.
     has_proxies: bool = True
+    # A client that runs for longer has hung.
+    hang_timeout_seconds: float = 120
     io_timeout: str = "3s"
     record_size: int = 100
     keys: tuple = KEYS

@@ -12,7 +12,6 @@ from chaos.history import Operation, get_time
 from harness.program import EXIT_NOT_FOUND, EXIT_UNAVAILABLE, assert_no_sanitizer_report
 from harness.records import compute_checksum, make_key_arguments, make_records_with_ties, sort_records
 
-HANG_TIMEOUT_SECONDS = 120
 RESPONSE_KEYS = ("state", "checksum", "record_count")
 # A name ends with the protection of all jobs that write it: a replica count, or PARITY.
 PARITY = "p"
@@ -94,7 +93,7 @@ class Workload:
         options = ["--quiet"] if output_file else ["--json", "--quiet"]
         process = self.cluster.spawn(command, *arguments, *options, stdout=output_file or subprocess.PIPE).process
         with suppress(subprocess.TimeoutExpired):
-            process.communicate(timeout=kill_delay_seconds or HANG_TIMEOUT_SECONDS)
+            process.communicate(timeout=kill_delay_seconds or self.profile.hang_timeout_seconds)
         has_hung = process.poll() is None and not kill_delay_seconds
         self.has_hung |= has_hung
         process.kill()
