@@ -1,0 +1,23 @@
+# Sorts on small clusters before release 0.4.0
+
+The manual's figures for small clusters were those of release 0.3.0, so they were measured again on commit 9550e03. The command was
+`bench/sort_benchmark.py ARGUMENTS --tls`, with emulated disks and links, on tmpfs and without cgroups. The machine had 32 cores and ran
+builds and tests meanwhile. Every run had a new seed, and was verified. They did not alternate with runs of 0.3.0.
+
+| Arguments | Seconds | Predicted, s | Peak RSS, MiB |
+| --- | --- | --- | --- |
+| `ratio --nodes 16` | 60.0, 60.1, 59.9 | 61.2, 61.2, 61.2 | 250.1, 256.7, 250.0 |
+| `ratio --nodes 16 --parity` | 64.7, 64.7, 64.7 | 65.4, 65.5, 65.5 | 250.4, 252.6, 251.9 |
+| `ratio --nodes 16 --output-replicas 2` | 84.3, 84.6 | 85.4, 85.6 | 253.7, 253.6 |
+| `ratio --nodes 16 --distribution heavy-keys` | 59.9, 60.4, 60.0 | 61.2, 61.2, 61.2 | 250.6, 253.3, 255.9 |
+| `ratio --nodes 16 --distribution sorted` | 56.0, 56.2 | 61.2, 61.2 | 256.2, 250.2 |
+| `ratio --nodes 16 --distribution sorted-runs` | 63.8, 63.7 | 61.2, 61.2 | 250.2, 253.6 |
+| `ratio --nodes 16 --distribution payments` | 47.2, 47.2, 47.2 | 61.2, 61.2, 61.2 | 247.4, 252.6, 251.0 |
+| `standin --nodes 8` | 103.3, 101.8 | 102.5, 102.5 | 250.4, 250.7 |
+| `standin --nodes 8 --history 0.9` | 58.0, 57.3 | 57.3, 57.2 | 260.3, 260.1 |
+
+The times are within about 1% of [those of 0.3.0](performance-0.3.0.md).
+
+**In 4 of 22 runs, the peak resident size exceeded the `memory` setting of 256 MiB**, by up to 4.3 MiB. In
+[the runs of 0.3.0](measurements-0.3.0.md), no worker had exceeded 248 MiB. The cause was not examined, and neither was whether a cgroup
+would have killed the worker.
