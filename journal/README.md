@@ -158,6 +158,7 @@ called the accumulator.
 - [operator-check](operator-check.md): Following the manual as a new operator.
 - [operator-check-0.3.0](operator-check-0.3.0.md): An upgrade to 0.3.0 and a week of nights, by the manual alone.
 - [independent-check-0.3.0](independent-check-0.3.0.md): A check of the promises of 0.3.0 with separate tools.
+- [independent-check-0.4.0](independent-check-0.4.0.md): A check of the promises of 0.4.0 under combined features and faults.
 - [independent-checks-0.4.0](independent-checks-0.4.0.md): A first reading of the manual, two upgrades from 0.3.0, and three weeks of nights.
 
 ## The code
