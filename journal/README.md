@@ -101,12 +101,14 @@ called the accumulator.
 
 - [typed-keys](typed-keys.md): Numbers and EBCDIC text as keys.
 - [unique-keys](unique-keys.md): Keeping one record of each key.
+- [key-index](key-index.md): Lookups in three reads.
 - [inputs-and-partitions](inputs-and-partitions.md): Several inputs, `--group-prefix` and `--partition-like`. **Partly removed.** Further partitions of one worker no longer need further rounds.
 
 ## Loading and reading datasets
 
 - [input-checks](input-checks.md): Refusing files that are not a finished set of records.
 - [import-and-export](import-and-export.md): What `import` and `export` refuse.
+- [import-with-parity](import-with-parity.md): Copying imported files into an evenly spread dataset with parity.
 - [export-fencing](export-fencing.md): Keeping a paused worker from damaging an export.
 - [export-replacement-and-removal](export-replacement-and-removal.md): Replacing and removing exports.
 - [mount](mount.md): Datasets as read-only files.
@@ -117,7 +119,10 @@ called the accumulator.
 
 - [repeated-jobs](repeated-jobs.md): When a repeated job may report success.
 - [jobs-on-one-name](jobs-on-one-name.md): The order of jobs that write the same dataset.
+- [several-jobs-at-once](several-jobs-at-once.md): Small jobs and repair beside a large job.
 - [catalog-on-etcd](catalog-on-etcd.md): Atomic commits and leader election on etcd.
+- [catalog-size](catalog-size.md): Keeping a year of nights in the catalog.
+- [restore-after-repair](restore-after-repair.md): Restoring a backup that is older than a repair.
 - [coordinator-scale](coordinator-scale.md): The coordinator with 1,000 workers.
 - [http-api](http-api.md): The HTTP server and the coordinator's threads.
 
@@ -145,6 +150,7 @@ called the accumulator.
 - [measurements-0.2.0](measurements-0.2.0.md): All benchmark tables of release 0.2.0.
 - [measurements-0.3.0](measurements-0.3.0.md): The headline figures of release 0.3.0.
 - [performance-0.3.0](performance-0.3.0.md): All figures of the manual of release 0.3.0.
+- [small-clusters-0.4.0](small-clusters-0.4.0.md): Times and peak memory of sorts on 8 and 16 workers.
 
 ## Tests and checks
 
