@@ -94,6 +94,7 @@ class Host:
         disks = [self.directory / name / f"disk-{index}" for index in range(arguments.disks or profile.disk_count)]
         for disk in disks:
             (disk / "import").mkdir(parents=True, exist_ok=True)
+            (disk / "export").mkdir(exist_ok=True)
             write_disk_emulation(disk, profile.disk_rate)
         config: Document = {
             "listen_address": f"0.0.0.0:{FIRST_WORKER_PORT + local_index}",
@@ -104,6 +105,7 @@ class Host:
             "threads": arguments.threads,
             "disks": disks,
             "import_roots": [disk / "import" for disk in disks],
+            "export_roots": [disk / "export" for disk in disks],
         }
         if arguments.rack:
             config["rack"] = arguments.rack

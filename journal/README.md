@@ -159,6 +159,7 @@ called the accumulator.
 - [chaos-testing](chaos-testing.md): Real clusters with concurrent clients under random faults.
 - [nights-under-faults](nights-under-faults.md): The nightly script under faults.
 - [power-loss-tests](power-loss-tests.md): Testing that every necessary sync is there.
+- [power-loss-check-0.4.0](power-loss-check-0.4.0.md): Power loss on six machines, with parity, merges, repair and exports.
 - [separate-machine-faults](separate-machine-faults.md): Network partitions and power loss on separate machines.
 - [flaky-tests](flaky-tests.md): The causes of tests that failed only sometimes.
 - [operator-check](operator-check.md): Following the manual as a new operator.
