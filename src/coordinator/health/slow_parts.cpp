@@ -52,17 +52,6 @@ double get_link_capacity(const WorkerInfo& worker) {
   return worker.hardware.link_bytes_per_second() > 0 ? worker.hardware.link_bytes_per_second() : kUnlimited;
 }
 
-// Returns the rate at which the slowest measured uplink lets each worker send to all others.
-double find_uplink_limit(Workers workers) {
-  double limit = kUnlimited;
-  for (const auto& [rack, rate] : find_uplink_rates(workers)) {
-    const auto rack_size = static_cast<double>(std::ranges::count(workers, rack, &WorkerInfo::rack));
-    const double sender_count = rack_size * (1 - rack_size / static_cast<double>(workers.size()));
-    if (rate > 0 && sender_count > 0) limit = std::min(limit, rate / sender_count);
-  }
-  return limit;
-}
-
 // A link counts with its bytes, because it is also busy while it waits for one slow peer.
 double get_utilization(const WorkerInfo& worker) {
   const WorkerLoad& load = worker.load;
@@ -164,6 +153,21 @@ void remove_waiting_links(Workers workers, std::map<std::string, pb::Slowness>& 
 }
 
 }  // namespace
+
+double find_uplink_limit(Workers workers) {
+  double limit = kUnlimited;
+  for (const auto& [rack, rate] : find_uplink_rates(workers)) {
+    const auto rack_size = static_cast<double>(std::ranges::count(workers, rack, &WorkerInfo::rack));
+    const double sender_count = rack_size * (1 - rack_size / static_cast<double>(workers.size()));
+    if (rate > 0 && sender_count > 0) limit = std::min(limit, rate / sender_count);
+  }
+  return limit;
+}
+
+bool are_uplinks_busy(Workers workers) {
+  return !workers.empty() &&
+         find_typical_parts(workers)[WorkerLoad::kSend].bytes_per_second > kBusyFraction * find_uplink_limit(workers);
+}
 
 SlowParts find_slow_parts(Workers workers) {
   const PartJudge judge(workers);

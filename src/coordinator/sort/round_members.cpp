@@ -91,4 +91,12 @@ std::size_t RoundMembers::count_unsealed_members() const {
   });
 }
 
+std::vector<const WorkerInfo*> list_member_workers(const pb::RoundPlan& plan, const WorkerMap& workers) {
+  std::vector<const WorkerInfo*> members;
+  for (const pb::RoundMember& member : plan.members()) {
+    if (const auto entry = workers.find(member.worker()); entry != workers.end()) members.push_back(&entry->second);
+  }
+  return members;
+}
+
 }  // namespace pipesort::coordinator

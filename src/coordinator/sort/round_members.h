@@ -68,4 +68,7 @@ class RoundMembers {
   std::size_t active_count_;
 };
 
+// Omits the members that have been removed from the cluster.
+std::vector<const WorkerInfo*> list_member_workers(const pb::RoundPlan& plan, const WorkerMap& workers);
+
 }  // namespace pipesort::coordinator

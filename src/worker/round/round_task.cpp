@@ -27,6 +27,9 @@ exchange::ExchangeOptions make_exchange_options(Round& round) {
         round.state.modify([&](RoundState& state) { state.machine.apply_exchange_status(status); });
         round.context.notify();
       }};
+  // A link that idles behind a full uplink must not earn larger grants, which would only overflow the uplink's queue.
+  if (const double share = round.spec.uplink_share_bytes_per_second(); share > 0)
+    options.link_bytes_per_second = std::min(options.link_bytes_per_second, share);
   options.link_weight = get_job_weight(ScopedWorkClass::get_current().priority);
   // Incarnations identify a connection. A round in the reserve must not share those of the round that runs beside it.
   options.closes_connections = round.context.reserve_bytes > 0;

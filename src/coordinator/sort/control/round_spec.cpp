@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/health/slow_parts.h"
 #include "coordinator/sort/finished_output.h"
 #include "coordinator/sort/round_planner.h"
 #include "plan/pipeline_settings.h"
@@ -41,6 +42,7 @@ pb::RoundSpec make_round_spec(ResumableJobContext& context, const SortParameters
   spec.set_unique(parameters.unique);
   spec.set_input_record_count(parameters.shape.record_count);
   *spec.mutable_members() = plan.members();
+  spec.set_uplink_share_bytes_per_second(find_uplink_limit(list_member_workers(plan, context.get_workers())));
   spec.set_input_unit_bytes(parameters.shape.input_unit_bytes);
   spec.set_has_rebuilt_input(!plan.rebuilt_shares().empty());
   spec.set_page_bytes(plan::choose_page_bytes({.record_size = spec.record_size(),
