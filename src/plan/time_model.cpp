@@ -52,7 +52,9 @@ WorkTime predict_time(const RoundCosts& costs, const Work& work, double disk_tim
     if (amount == 0) continue;
     const ResourceUse& use = (costs.*activity.get_use)();
     for (std::size_t index = 0; index < seconds.size(); ++index) {
-      seconds[index] += amount * (use.*kResources[index].get_seconds)();
+      // With the subscript inside the call, GCC 12's -fsanitize=bounds checks an uninitialized index.
+      const Resource& resource = kResources[index];
+      seconds[index] += amount * (use.*resource.get_seconds)();
     }
     time.disk_bytes += amount * use.disk_bytes();
   }
