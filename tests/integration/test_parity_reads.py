@@ -76,6 +76,8 @@ def assert_every_read_is_exact(cluster, generator):
         keys = ["--from-key", records[first, :10].tobytes().hex(), "--to-key", records[end, :10].tobytes().hex()]
         assert_same_records(cluster.get_bytes("data", *keys), records[first:end].tobytes())
 
+    # A worker reports the corrupt files that these reads found with its next heartbeat.
+    wait_until(lambda: get_condition(cluster)[0] == "degraded", "the dataset is degraded")
     status = cluster.run_json("sort", "data", "descending", "--key", DESCENDING_KEY, "--replicas", 1)
     assert status["counters"]["input_rebuilt"] > 0
     assert_same_records(cluster.get_bytes("descending"), sort_records(SORTED_RECORDS, key=[DESCENDING_KEY]))

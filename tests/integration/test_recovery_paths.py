@@ -98,7 +98,15 @@ def test_lasting_one_way_partition_from_the_coordinator_loses_the_worker(cluster
 def test_corrupt_frame_is_never_sorted(cluster, network):
     load_input(cluster)
     submit_sort(cluster)
-    network.corrupt((FAULTY_INDEX, PEER_INDEX))
+
+    def corrupt_unless_recovering(status):
+        """The link also carries fetches from replicas, which are retried within the round."""
+        is_recovering = "recovery_round" in status["counters"]
+        if not is_recovering:
+            network.corrupt(LINK_TO_PEER)
+        return is_recovering
+
+    cluster.wait_for_status(JOB_ID, corrupt_unless_recovering, "a corrupt frame of the exchange ends the round")
     assert finish_sort(cluster)["recovery_round"] >= 1
 
 
