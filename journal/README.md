@@ -143,6 +143,7 @@ called the accumulator.
 ## Large clusters and measurements
 
 - [last-seconds](last-seconds.md): Where the time beyond the disks' work goes on 400 machines.
+- [night-on-400-machines](night-on-400-machines.md): The pilot, the healthy night, and two ordinary nights that did not finish.
 - [ordinary-night](ordinary-night.md): Racks, slow disks, a slow link and a lost machine together, over 20 seeds.
 - [night-on-400-machines](night-on-400-machines.md): The first attempts on 400 machines, and a verified run on 100.
 - [scaling-separate-machines](scaling-separate-machines.md): Bottlenecks on hundreds of separate machines.
