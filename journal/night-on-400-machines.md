@@ -32,7 +32,7 @@ rebuilt their input, which loaded the uplinks more. By 570 s there were 60 evict
 By reading, a receiver earns credit while its link is idle, and credit raises its grant window up to eightfold. Behind a thin uplink the link is always idle.
 Commit 44c013f limits the credit to the uplink share, and extends the timeout for evictions while the uplinks are busy. The two were not measured separately.
 
-**Second run, on 396 machines: abandoned.** Up to 500 s nobody was evicted, but there were seven recovery rounds.
+**Second run, on 396 machines: abandoned after 741 s.** Nobody was evicted, but there were 14 recovery rounds, with 11 failed tasks and 5 lost members. The first seven were these.
 
 | Seconds | Cause |
 | --- | --- |
