@@ -150,6 +150,7 @@ void Membership::apply_heartbeat(ConnectionId connection, const pb::Heartbeat& h
   if (heartbeat.has_usage()) {
     worker.usage = heartbeat.usage();
     worker.usage_seconds = term_.get_seconds();
+    uplink_rate_corrector_.raise_rates(workers_, worker.usage_seconds);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "coordinator/health/cluster_view.h"
+#include "coordinator/health/uplink_rate_corrector.h"
 #include "coordinator/store/term_state.h"
 
 namespace pipesort::coordinator {
@@ -86,6 +87,7 @@ class Membership {
 
   TermState& term_;
   WorkerMap workers_;
+  UplinkRateCorrector uplink_rate_corrector_;
   std::map<std::string, Session> sessions_;
   std::unordered_map<ConnectionId, WorkerInfo*> workers_by_connection_;
   std::set<std::string> awaited_names_;

@@ -25,6 +25,8 @@ class WorkerLoad {
   void add_report(const pb::NodeLoad& load, const pb::NodeUsage& usage);
 
   PartMeans get_means(Part part) const;
+  // The time of the last report on the worker's clock, or zero before the first.
+  double get_report_seconds() const { return previous_load_.seconds(); }
   double get_used_core_count() const { return cpu_seconds_.get_rate(); }
   // The mean over the disks.
   double get_disk_busy_fraction() const { return disk_busy_seconds_.get_rate(); }
