@@ -79,8 +79,8 @@ The table has the seconds of the import and of the merge. All 21 histories were 
 ### What remains open
 
 - **A lost rack made a published dataset unavailable.** On night 7 of week 3, the small sort's output did not yet survive a rack. Its encoding was queued for 41 s behind
-  the merge, because these workers have no reserve, and the rack failed meanwhile. Its input survived. Parity stays inside the racks for a predicted gain of 1%, which for 2 MB is milliseconds. A minimum gain in
-  seconds would protect small sorts at almost no cost. For now, the guarantees name the exception.
+  the merge, because these workers have no reserve, and the rack failed meanwhile. Its input survived. Parity stayed inside the racks for a predicted gain of 1%, which for 2 MB is milliseconds. A minimum gain in
+  seconds, 3 s, now protects small sorts. For larger ones, the guarantees name the exception.
 - **One slow disk delays `import --parity` four to eight times**, whereas the merge after it took 1.1 to 1.3 times its prediction. Reading the only copy from that disk is unavoidable. But the import also
   writes a full share to it, which by calculation doubles the loss: 2,700 s instead of 1,250 s for 40 TB, against 270 s with healthy disks. The manual now says that the slowest disk sets the import's time.
 - In week 3, the later merges took about 60% of their predicted time, such as 8.8 s instead of 14.6 s. The cause was not examined.

@@ -20,12 +20,13 @@ A rebuilt file prefers a rack with fewer than two other columns. With eight rack
 
 ## Parity inside the racks
 
-The planner predicts the sort both ways, and keeps parity inside if that gains 1%. A repair then encodes across racks, through the path that restores reduced parity.
+The planner predicts the sort both ways, and keeps parity inside if that gains 1% and 3 s. With only the first condition, a sort of 2 MB gave up surviving a rack to gain milliseconds. A repair then encodes across racks, through the path that restores reduced parity.
 
 A rack of 50 makes four rings of 12 or 13, whose busiest member writes 20% of parity instead of 14.3%. By arithmetic that is 7 s of a night. Three full rings in each rack and one ring of the 16
 remaining members avoid it, and send 4% of the units through the uplinks. The remaining members differ in each layout. Racks of 40 would send 20%, so they keep three rings of their own.
 
 A sort that replaces its own input always crosses racks. Otherwise a history would have no copy outside one rack until the repair ends.
+Replacing another dataset does not force that: the user asked to delete its records, and those of the output remain in the input, whose protection is unchanged.
 
 The groups of a two-hop exchange followed hosts, so both hops could pass the uplinks, while the model counted one. They now follow the racks.
 

@@ -15,6 +15,8 @@ namespace {
 constexpr double kMinLocalNodeFraction = 7.0 / 8;
 // Parity inside the racks has to be encoded again later, so it must gain something.
 constexpr double kMaxLocalTimeFraction = 0.99;
+// Until then the output does not survive the loss of a rack, which a smaller gain does not justify.
+constexpr double kMinLocalGainSeconds = 3;
 
 // Node counts by rack and failure domain.
 using RackContents = std::map<std::string_view, std::map<std::string_view, std::size_t>>;
@@ -96,7 +98,9 @@ std::optional<SortShape> choose_rack_local_parity(std::span<const pb::NodeHardwa
   local_shape.is_protection_inside_racks = true;
   local_shape.output_parity_fraction = estimate_parity_fraction(locations, RackPolicy::kLocal);
   const double local_seconds = predict_sort(nodes, local_shape, scenario).seconds();
-  if (local_seconds >= kMaxLocalTimeFraction * predict_sort(nodes, shape, scenario).seconds()) return std::nullopt;
+  const double spread_seconds = predict_sort(nodes, shape, scenario).seconds();
+  if (local_seconds >= kMaxLocalTimeFraction * spread_seconds) return std::nullopt;
+  if (spread_seconds - local_seconds < kMinLocalGainSeconds) return std::nullopt;
   return local_shape;
 }
 

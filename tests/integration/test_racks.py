@@ -106,6 +106,8 @@ def test_slow_uplinks_keep_parity_in_the_racks_until_a_background_repair(start_c
     for prediction in (cluster.run_json("sort", "input", "output", "--dry-run"), cluster.run_json("plan", "input")):
         assert prediction["is_rack_local"] and prediction["bottleneck"] == "uplink"
     assert not cluster.run_json("sort", "input", "input", "--replace", "--dry-run")["is_rack_local"]
+    cluster.run("generate", "small", "--records", 20_000, "--replicas", 1)
+    assert not cluster.run_json("sort", "small", "output", "--parity", "--dry-run")["is_rack_local"]
     status = cluster.run_json("sort", "input", "output", timeout_seconds=WAIT_TIMEOUT_SECONDS)
     assert "parity_inside_racks" in status["counters"]
     assert "member_evicted" not in status["counters"]
@@ -163,7 +165,7 @@ def test_sort_survives_the_loss_of_a_rack(start_cluster, first_phase):
 
 
 def test_sort_with_parity_inside_the_racks_survives_the_loss_of_a_rack(start_cluster):
-    cluster = start_racks(start_cluster, nodes=40, uplink_bandwidth="2MB/s")
+    cluster = start_racks(start_cluster, nodes=40, uplink_bandwidth="1MB/s")
     cluster.run("generate", "input", "--records", 400_000, "--parity")
     expected_records = sort_records(cluster.get_bytes("input"))
     throttle_links(cluster, "400kB/s")
