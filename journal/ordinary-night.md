@@ -33,11 +33,22 @@ had learned to avoid slow disks: seed 117 took 113.4 s instead of 176.7 s, and s
 With `--destroy`, seed 101 took 227.9 s instead of 127.7 s on the earlier build. Its third round rebuilt the input of two members, and scanned for about 100 s.
 That is the only such run.
 
-## Open: a measured uplink rate that is too low
+## A measured uplink rate that is too low
 
 Seed 119 took 418.7 s. Its plan predicted 209 s for the first pass instead of 30 s, limited by the uplinks, and the status showed a full
 uplink while the links were at 7%. So the stored rate of an uplink was several times too low, probably because it was measured while
 64 workers started on four cores. The status does not contain the rate itself. `find_uplink_limit` caps the rate that a link
 needs by that value. The slow link was therefore reported as "0.2 MB/s, needs 0.4 MB/s" instead of "needs 3.0 MB/s", and its member stayed in the round.
 
-Only `calibrate` or a new measurement after a worker's start corrects the rate. The coordinator should raise it to the highest rate that it has seen a rack send.
+Both symptoms give the same error: 209 / 30 and 3.0 / 0.4 are about seven.
+
+The coordinator now raises the rate to what a rack has sustained for 3 s. It takes the lower of the two directions, because the counters include clients inside the rack.
+The test measures one of three uplinks at 0.4 MB/s, restores its 12 MB/s, and limits one link of 12 to 0.2 MB/s.
+
+| Version | Result |
+| --- | --- |
+| Without a correction | The member was still in the round after 60 s |
+| The rate is raised | The rate was 7.2 MB/s after 8 s, and the worker was marked as slow after 16 s. But it was still in the round after 60 s, because the next round was priced with the old prediction of 244 s |
+| The decision to remove a member also scales that prediction | The member is removed |
+
+The corrected rate is only a lower bound, and the running round keeps its plan. Seed 119 was not repeated.

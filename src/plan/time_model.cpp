@@ -157,4 +157,12 @@ RoundCosts compress_runs(RoundCosts costs, double compression_ratio) {
   return costs;
 }
 
+RoundCosts scale_uplink_rate(RoundCosts costs, double rate_factor) {
+  for (const Activity& activity : kActivities) {
+    ResourceUse& use = *(costs.*activity.get_mutable_use)();
+    use.set_uplink(use.uplink() / rate_factor);
+  }
+  return costs;
+}
+
 }  // namespace pipesort::plan

@@ -69,4 +69,7 @@ pb::RoundCosts find_limiting_costs(std::span<const pb::RoundCosts> members, doub
 // Returns the costs if runs are smaller by `compression_ratio`.
 pb::RoundCosts compress_runs(pb::RoundCosts costs, double compression_ratio);
 
+// Returns the costs if the uplinks are `rate_factor` times as fast.
+pb::RoundCosts scale_uplink_rate(pb::RoundCosts costs, double rate_factor);
+
 }  // namespace pipesort::plan

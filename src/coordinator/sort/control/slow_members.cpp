@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/health/protection.h"
+#include "coordinator/health/racks.h"
 #include "coordinator/health/slow_parts.h"
 #include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/forecast/round_forecast.h"
@@ -37,8 +38,8 @@ bool has_irreplaceable_input(const SortParameters& parameters, const WorkerMap& 
 std::map<std::uint32_t, pb::Slowness> SlowMemberDetector::choose_members_to_remove() {
   if (context_.get_seconds() - check_seconds_ < kCheckIntervalSeconds) return {};
   update_suspects(context_.get_seconds() - std::exchange(check_seconds_, context_.get_seconds()));
-  const double min_slow_seconds = std::max(kRateWindowSeconds, kEvidenceFraction * (1 + get_scanned_fraction()) *
-                                                                   progress_.round().predicted_scan_seconds());
+  const double min_slow_seconds =
+      std::max(kRateWindowSeconds, kEvidenceFraction * (1 + get_scanned_fraction()) * predict_scan_seconds());
   std::map<std::uint32_t, pb::Slowness> chosen;
   for (const auto& [index, suspect] : suspects_) {
     if (!suspect.is_slow_now || suspect.slow_seconds < min_slow_seconds) continue;
@@ -116,6 +117,27 @@ double SlowMemberDetector::get_scanned_fraction() const {
   return std::min(1.0, record_count / static_cast<double>(parameters_.shape.record_count));
 }
 
+double SlowMemberDetector::find_min_uplink_rate() const {
+  double min_rate = 0;
+  for (const auto& [rack, rate] : find_uplink_rates(list_writable_workers(context_.get_workers()))) {
+    if (rate > 0 && (min_rate == 0 || rate < min_rate)) min_rate = rate;
+  }
+  return min_rate;
+}
+
+double SlowMemberDetector::get_uplink_rate_factor() const {
+  return planned_uplink_rate_ > 0 ? std::max(1.0, find_min_uplink_rate() / planned_uplink_rate_) : 1;
+}
+
+double SlowMemberDetector::predict_scan_seconds() const {
+  const double planned_seconds = progress_.round().predicted_scan_seconds();
+  const double rate_factor = get_uplink_rate_factor();
+  const pb::RoundCosts costs = plan::scale_uplink_rate(progress_.round().costs(), rate_factor);
+  // The scan gains at most rate_factor, and less if another resource becomes the bottleneck.
+  return std::clamp(plan::predict_time(costs, plan::Work{.first_read = 1, .exchange = 1}).seconds,
+                    planned_seconds / rate_factor, planned_seconds);
+}
+
 bool SlowMemberDetector::is_removal_faster(std::uint32_t index, const pb::Slowness& slowness) const {
   const std::string& name = members_.get_name(index);
   // The round gives it as little as it can already.
@@ -128,7 +150,7 @@ bool SlowMemberDetector::is_removal_faster(std::uint32_t index, const pb::Slowne
   const auto get_rest = [&](std::uint64_t done_count) {
     return std::max(0.0, range_count - static_cast<double>(done_count)) / share_count;
   };
-  const pb::RoundCosts& costs = progress_.round().costs();
+  const pb::RoundCosts costs = plan::scale_uplink_rate(progress_.round().costs(), get_uplink_rate_factor());
   const plan::Work merge{
       .second_read = progress.scheduled_reread_fraction(),
       .exchange = progress.scheduled_merged_fraction(),
@@ -137,7 +159,7 @@ bool SlowMemberDetector::is_removal_faster(std::uint32_t index, const pb::Slowne
   return plan::is_removal_faster(
       shape, {.slowness = slowness,
               .member_count = member_count,
-              .scan_seconds = progress_.round().predicted_scan_seconds(),
+              .scan_seconds = predict_scan_seconds(),
               .merge_seconds = plan::predict_time(costs, merge).seconds * share_count / std::max(1.0, range_count),
               .scanned_fraction = get_scanned_fraction(),
               .unreceived_fraction = get_rest(progress.received_record_count()),

@@ -39,6 +39,12 @@ class SlowMemberDetector {
   const pb::Slowness* find_slowness(std::uint32_t index) const;
   void update_suspects(double elapsed_seconds);
   double get_scanned_fraction() const;
+  // Returns zero if no uplink is measured.
+  double find_min_uplink_rate() const;
+  // Returns the factor by which the rate of the slowest uplink has been raised since the round was planned.
+  double get_uplink_rate_factor() const;
+  // Returns the round's predicted_scan_seconds, corrected for get_uplink_rate_factor().
+  double predict_scan_seconds() const;
   bool is_removal_faster(std::uint32_t index, const pb::Slowness& slowness) const;
 
   ResumableJobContext& context_;
@@ -48,6 +54,7 @@ class SlowMemberDetector {
   // By member index.
   std::map<std::uint32_t, Suspect> suspects_;
   double check_seconds_ = context_.get_seconds();
+  const double planned_uplink_rate_ = find_min_uplink_rate();
 };
 
 }  // namespace pipesort::coordinator
