@@ -27,7 +27,7 @@ compile_source() {
 }
 
 run_fuzzer() {
-  local name libraries=(-lprotobuf -lspdlog -lfmt -lssl -lcrypto -lisal -ltomlplusplus)
+  local name libraries=(-lprotobuf -lspdlog -lfmt -lssl -lcrypto -lisal -ltomlplusplus -llz4 -lhwy_contrib -lhwy)
   name=$(basename "$1" _fuzzer.cpp)
   if [[ $(uname --machine) == x86_64 ]]; then libraries+=(-lIPSec_MB); fi
   run_compiler "$output/${name}_fuzzer.o" -Wl,--start-group "$output/parsers.a" build/libpipesort_*.a -Wl,--end-group \
