@@ -50,3 +50,21 @@ changes to the order and the processes of the tests.
 
 A fault-injection run on eight clusters shared the machine for the first four minutes of the second column. Running the two
 sanitizers' integration tests at the same time would save another minute, but would double the load under timeouts of 2 s.
+
+## 0.4.0: a unity build and a quick `make test`
+
+The unity build, in batches of 12 files, takes 17.4 to 19.4 CPU-minutes for all targets on a loaded machine, against about 43
+before. `make test` now runs all unit tests, a tenth of the simulated fault histories, and the integration tests marked `core`.
+
+This is a single run of `taskset -c 30,31 make test` on a clean clone of 0385be1, without a compiler cache. Other work loaded the
+remaining cores for about half of it.
+
+| Step | Seconds |
+| --- | --- |
+| Configuration and build (the remainder) | 558 |
+| 1,195 unit tests | 211 |
+| 92 integration tests | 325 |
+| All | 1,093 |
+
+That is 18.2 minutes, and misses the target of 15. The build takes half of the time. On two cores the tests run one at a time, so
+two at a time is the next thing to try; it has not been measured, and it raises the load under the tests' timeouts.

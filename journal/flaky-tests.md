@@ -74,3 +74,28 @@ at 0.24 to 0.66 MB/s. The test now stores a calibration, and passes on one core 
 Three runs of the integration tests, eight of the unit tests and three of both under each sanitizer, at load averages of 30 to 250, had
 no failure. In a further run, whose program was being relinked, two chaos profiles found a paused process gone. The cause is not known. `pause`
 had accepted a process that had already exited, and restarted processes had shared pytest's process group; both are corrected.
+
+## 0.4.0
+
+| Symptom | Cause | Evidence | Fix |
+| --- | --- | --- | --- |
+| `test_corrupt_frame_is_never_sorted`: exact output, but no recovery round, in 2 of 40 runs under load | The link also carries fetches from replicas, and a failed fetch is retried within the round | In both runs the proxy corrupted a read of 65,536 bytes less than 0.1 s after the receiver had connected to the sender, and the receiver then connected again. That the read was a fetch is inferred from this | The test corrupts the link repeatedly until a recovery round starts. 24 of 24 runs passed |
+| `test_two_faulty_domains_lose_nothing_and_repair_restores_full_protection`, with two corrupt domains: no `input_rebuilt` | Workers report corrupt files with their next heartbeat. The sort was planned before that, so its members found the corruption themselves and reported `bad_replica` | `corruption_found` came 7 ms after `job_submitted` | The test waits until the dataset is degraded before it sorts. 24 of 24 runs passed |
+| `test_target_of_offloaded_output_is_lost` with two replicas: no `recovery_round` | A target that has finished its own range costs only copies of replicas, so the assertion was wrong | The log was not kept | The test expects a lost member or copied replicas. 48 of 48 runs passed, half of them with one replica |
+
+Two wrong guesses for the corrupt frame were that it hit the measurement of the links, which had ended a second earlier, and that
+the proxy took a restarted worker for a client.
+
+These failures still have no known cause:
+
+| Test | Runs under load, all of which passed |
+| --- | --- |
+| `test_links_and_uplinks_are_measured_at_start_and_by_calibrate`, which failed once without a log | 24 |
+| `test_target_of_offloaded_output_is_lost`, as it failed before 0.3.0 | The 48 above |
+| `test_every_number_of_a_job_may_be_extreme` under ThreadSanitizer | 12 |
+| The chaos profiles that found a paused process gone | Not repeated in a loop |
+
+The first runs of 0.4.0 under the sanitizers found no race and no memory error. They cover the 1,195 unit tests and the 92
+integration tests that are marked `core`; up to 0.3.0 they covered all integration tests. UBSan reported an index of about 10^14 in
+`(use.*kResources[index].get_seconds)()`, inside a loop from 0 to 8. The report came from GCC 12's instrumentation, and
+disappeared when the element was first bound to a reference.
