@@ -32,8 +32,8 @@ run_fuzzer() {
   libraries+=("-Wl,--allow-multiple-definition")
   name=$(basename "$1" _fuzzer.cpp)
   if [[ $(uname --machine) == x86_64 ]]; then libraries+=(-lIPSec_MB); fi
-  run_compiler "$output/${name}_fuzzer.o" -Wl,--start-group "$output/parsers.a" build/libpipesort_*.a -Wl,--end-group \
-    "${libraries[@]}" -o "$output/${name}_fuzzer" || return
+  run_compiler "$output/${name}_fuzzer.o" -Wl,--whole-archive "$output/parsers.a" -Wl,--no-whole-archive \
+    -Wl,--start-group build/libpipesort_*.a -Wl,--end-group "${libraries[@]}" -o "$output/${name}_fuzzer" || return
   mkdir -p "$output/$name"
   if [[ -d tests/fuzz/seeds/$name ]]; then cp "tests/fuzz/seeds/$name"/* "$output/$name"; fi
   if ! "$output/${name}_fuzzer" -max_total_time="$seconds" -max_len=8192 -timeout=20 -malloc_limit_mb=64 \
