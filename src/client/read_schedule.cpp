@@ -6,11 +6,6 @@
 #include "util/numeric.h"
 
 namespace pipesort::client {
-namespace {
-
-std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) { return left - std::min(left, right); }
-
-}  // namespace
 
 // From the last section backward, each gets the smallest lead with which its successors fit into the shared buffer.
 ReadSchedule::ReadSchedule(const std::vector<std::uint64_t>& section_sizes, const Options& options)

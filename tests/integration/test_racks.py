@@ -49,7 +49,7 @@ def throttle_uplink(cluster, rack_index, rate):
 
 def throttle_links(cluster, rate, indexes=None):
     for index in indexes or range(len(cluster.list_processes("worker"))):
-        cluster.run("cluster", "throttle", "--directory", cluster.directory, "--node", index, "--link-bandwidth", rate)
+        cluster.throttle_link(index, rate)
 
 
 def test_links_and_uplinks_are_measured_at_start_and_by_calibrate(start_cluster):

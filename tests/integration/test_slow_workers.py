@@ -2,21 +2,16 @@
 
 import pytest
 
-from harness.program import run_pipesort
 from harness.waiting import wait_until
 
 DISK_BANDWIDTH = "2MB/s"
 LINK_BANDWIDTH = "20MB/s"
 
 
-def set_link_bandwidth(cluster, bandwidth):
-    run_pipesort("cluster", "throttle", "--directory", cluster.directory, "--node", 1, "--link-bandwidth", bandwidth)
-
-
 def start_cluster_with_slow_link(start_cluster, *protection):
     cluster = start_cluster(nodes=6, disks=2, disk_bandwidth=DISK_BANDWIDTH, link_bandwidth=LINK_BANDWIDTH)
     cluster.run("generate", "input", "--records", 600_000, "--distribution", "heavy-keys", *protection)
-    set_link_bandwidth(cluster, "150kB/s")
+    cluster.throttle_link(1, "150kB/s")
     return cluster
 
 
@@ -42,7 +37,7 @@ def test_slow_link_is_left_out_remembered_and_taken_back(start_cluster, protecti
     assert status["recovery_round_count"] == 0
     assert "worker-1" not in list_receivers(status)
 
-    set_link_bandwidth(cluster, LINK_BANDWIDTH)
+    cluster.throttle_link(1, LINK_BANDWIDTH)
     wait_until(lambda: not cluster.list_nodes()["worker-1"]["slowness"], "worker-1 is taken back", timeout_seconds=120)
     assert "worker-1" in list_receivers(cluster.run_json("sort", "input", "third", *protection))
     for name in ("first", "second", "third"):
@@ -58,7 +53,7 @@ def test_status_names_the_slow_link_of_the_only_holder(start_cluster):
         and any(text.startswith("worker-1 link: ") for text in status["stragglers"]),
         "worker-1 has lost its range, and its link is named",
     )
-    set_link_bandwidth(cluster, LINK_BANDWIDTH)
+    cluster.throttle_link(1, LINK_BANDWIDTH)
     status = cluster.run_json("wait", "sort")
     assert "member_evicted" not in status["counters"]
     assert "worker-1" not in list_receivers(status)

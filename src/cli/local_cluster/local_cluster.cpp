@@ -9,7 +9,7 @@
 #include "io/disk/disk_emulation.h"
 #include "io/paths.h"
 #include "net/security/credentials.h"
-#include "util/concurrency/thread_group.h"
+#include "util/concurrency/parallel.h"
 #include "util/error.h"
 #include "util/file_descriptor.h"
 #include "worker/link_emulator.h"
@@ -47,15 +47,9 @@ bool is_alive(const ProcessTable::value_type& entry) {
 
 void write_all_process_files(const ClusterLayout& layout, bool overwrite) {
   const std::vector<ProcessSlot> slots = layout.list_slots();
-  ThreadGroup writers;
-  for (std::size_t first_index = 0; first_index < std::min(kFileWriterCount, slots.size()); ++first_index) {
-    writers.spawn("file-writer", [&, first_index](const std::stop_token&) {
-      for (std::size_t index = first_index; index < slots.size(); index += kFileWriterCount) {
-        write_process_files(layout, slots[index], overwrite);
-      }
-    });
-  }
-  writers.join();
+  run_in_parallel(slots.size(), kFileWriterCount, [&](std::size_t index, const std::stop_token&) {
+    write_process_files(layout, slots[index], overwrite);
+  });
 }
 
 LocalCluster create_cluster(ClusterLayout layout) {

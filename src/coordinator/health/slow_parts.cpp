@@ -36,6 +36,10 @@ double find_median_of(Workers workers, const Function& get_value) {
   return find_median(std::move(values));
 }
 
+PartArray get_parts(const WorkerLoad& load) {
+  return {load.get_means(WorkerLoad::kCpu), load.get_means(WorkerLoad::kSend), load.get_means(WorkerLoad::kReceive)};
+}
+
 PartArray find_typical_parts(Workers workers) {
   PartArray parts;
   for (const WorkerLoad::Part part : {WorkerLoad::kCpu, WorkerLoad::kSend, WorkerLoad::kReceive}) {
@@ -180,7 +184,7 @@ SlowParts find_slow_parts(Workers workers) {
     const std::optional<pb::Slowness> uplink = judge.find_slow_part(rack_parts, judge.get_typical_parts());
     if (uplink && uplink->part() == pb::Slowness::link) slow_parts.uplinks[rack] = *uplink;
     for (const WorkerInfo* worker : rack_workers) {
-      const std::optional<pb::Slowness> slowness = judge.find_slow_part(find_typical_parts({&worker, 1}), rack_parts);
+      const std::optional<pb::Slowness> slowness = judge.find_slow_part(get_parts(worker->load), rack_parts);
       // TCP divides a congested uplink unfairly.
       if (slowness && (slowness->part() == pb::Slowness::cpu || !slow_parts.uplinks.contains(rack))) {
         slow_parts.workers[worker->name] = *slowness;

@@ -135,10 +135,6 @@ class RepairJob final : public Job {
   storage::ParityIndex make_index() const { return storage::ParityIndex(std::make_shared<pb::Manifest>(manifest_)); }
 
   // Counts no replica on a draining worker.
-  int get_tolerance(Protection::DomainField domain_field = &WorkerInfo::failure_domain) const {
-    return get_staying_tolerance(make_index(), context_.get_workers(), domain_field);
-  }
-
   void restore_parity() {
     if (!has_parity()) return finish_dataset();
     copy_byte_count_ = 0;
@@ -224,7 +220,8 @@ class RepairJob final : public Job {
   void record_remaining_damage() {
     const pb::DatasetHeader& header = manifest_.header();
     const storage::ParityIndex index = make_index();
-    const Protection protection(index, context_.get_workers());
+    const WorkerMap& workers = context_.get_workers();
+    const Protection protection(index, workers);
     std::size_t degraded_count = 0;
     std::string cause = failure_;
     for (const pb::Partition& partition : manifest_.partitions()) {
@@ -236,11 +233,11 @@ class RepairJob final : public Job {
     if (degraded_count > 0) {
       add_problem(fmt::format("dataset {} has file_count={} files with fewer than replica_count={} replicas: {}",
                               header.name(), degraded_count, header.replica_count(), cause));
-    } else if (has_parity() && std::cmp_less(get_tolerance(), header.parity_count())) {
+    } else if (has_parity() && std::cmp_less(get_staying_tolerance(index, workers), header.parity_count())) {
       add_problem(fmt::format("dataset {} has tolerated_loss_count={}, but parity_count={}: {}", header.name(),
-                              get_tolerance(), header.parity_count(), cause));
-    } else if (has_parity() && can_parity_survive_rack_loss(context_.get_workers()) &&
-               get_tolerance(&WorkerInfo::rack) < 1) {
+                              get_staying_tolerance(index, workers), header.parity_count(), cause));
+    } else if (has_parity() && can_parity_survive_rack_loss(workers) &&
+               get_staying_tolerance(index, workers, &WorkerInfo::rack) < 1) {
       add_problem(fmt::format("dataset {} does not survive the loss of a rack: {}", header.name(), cause));
     }
   }

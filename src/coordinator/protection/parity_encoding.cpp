@@ -207,8 +207,9 @@ void ParityEncoding::start_attempt() {
   byte_count_ = pending.byte_count;
   sent_byte_count_ = 0;
   context_.set_phase("encode");
+  if (producer_) return run_attempt(plan, producer_->plan_tasks(plan));
   for (auto& [worker, spec] : pending.specs) *spec.mutable_send_parity()->mutable_plan() = plan;
-  run_attempt(plan, producer_ ? producer_->plan_tasks(plan) : std::move(pending.specs));
+  run_attempt(plan, std::move(pending.specs));
 }
 
 void ParityEncoding::run_attempt(const pb::ParityPlan& plan, TaskSpecs send_specs) {

@@ -33,9 +33,6 @@ struct DiskOperation {
   std::size_t piece_count = 1;
 
   bool is_redundant() const { return request.stall_policy != StallPolicy::kWait; }
-  HeadPosition get_start() const {
-    return is_sync ? HeadPosition{} : HeadPosition{request.file->get_id(), request.offset};
-  }
   HeadPosition get_end() const {
     return is_sync ? HeadPosition{} : HeadPosition{request.file->get_id(), request.offset + size};
   }

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "coordinator/sort/control/read_advisor.h"
+#include "coordinator/sort/forecast/round_forecast.h"
 #include "util/slowness.h"
 
 namespace pipesort::coordinator {
@@ -50,8 +51,7 @@ double find_typical_disk_rate(const RoundMembers& members, const WorkerMap& work
 // A slow disk that has reads left writes nothing, and what it cannot read in time is fetched.
 void predict_remaining_work(const pb::RoundProgress& progress, std::span<const double> rates, double typical_rate,
                             double range_bytes, const plan::SortShape& shape, MergeProgress& merge) {
-  const auto spilled_bytes = static_cast<double>(
-      subtract_saturating(progress.work_bytes(), progress.reread_record_count() * shape.record_size));
+  const double spilled_bytes = get_spilled_bytes(progress, shape.record_size);
   const double merge_bytes = spilled_bytes + range_bytes * (shape.output_replica_count + shape.output_parity_fraction);
   double bytes = (1 - merge.merged_fraction) * merge_bytes;
   double total_rate = 1;
