@@ -7,6 +7,7 @@ its own start. Run it on every host with the same arguments but --first-worker.
 """
 
 import argparse
+import itertools
 import random
 import signal
 import threading
@@ -94,6 +95,16 @@ class FaultInjector:
     def hang_disk(self, worker: int, disk: int) -> None:
         self.set_disk_fault(worker, disk, "hang")
 
+    def stall_disks(self, fraction: float, duration: float) -> None:
+        """Returns after `duration` seconds, so it delays the faults that are due meanwhile."""
+        disks = list(itertools.product(range(self.node_count), range(self.profile.disk_count)))
+        stalled_disks = random.Random(self.seed).sample(disks, int(fraction * len(disks)))
+        for fault, seconds in (("hang", duration), ("none", 0)):
+            for worker, disk in stalled_disks:
+                if worker in self.disks_by_worker:
+                    self.set_disk_fault(worker, disk, fault)
+            time.sleep(seconds)
+
     def restore_disk(self, worker: int, disk: int) -> None:
         self.disk_rates[self.disks_by_worker[worker][disk]] = self.profile.disk_rate
         self.set_disk_fault(worker, disk, "none")
@@ -139,6 +150,9 @@ FAULT_KINDS = {
     "slow-disk": FaultKind("a disk becomes slower", FaultInjector.slow_disk, {**ONE_DISK, "factor": 3.0}),
     "dead-disk": FaultKind("all requests of a disk fail", FaultInjector.fail_disk, ONE_DISK),
     "hung-disk": FaultKind("all requests of a disk block", FaultInjector.hang_disk, ONE_DISK),
+    "stall-disks": FaultKind(
+        "random disks block for `duration` seconds", FaultInjector.stall_disks, {"fraction": 0.5, "duration": 3.0}
+    ),
     "restore-disk": FaultKind("a disk works again at the profile's rate", FaultInjector.restore_disk, ONE_DISK),
     "spread-disks": FaultKind(
         "disk rates are spread evenly over +-percent", FaultInjector.spread_disk_rates, {"percent": 25.0}
