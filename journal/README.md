@@ -54,6 +54,7 @@ called the accumulator.
 ## Slow disks, links and processors
 
 - [reading-around-slow-disks](reading-around-slow-disks.md): Fetching a slow disk's input from replicas or parity.
+- [runs-on-a-slow-disk](runs-on-a-slow-disk.md): Where the time goes when a disk with spilled runs slows down.
 - [slow-links](slow-links.md): Finding the worker whose link or processor is slow.
 - [offload-by-progress](offload-by-progress.md): When a worker writes its output to the disks of others.
 - [stragglers](stragglers.md): The first mechanisms against slow disks, and ordered input. **Partly removed.** Fetching has replaced the stealing of chunks.
@@ -96,6 +97,7 @@ called the accumulator.
 - [cost-model](cost-model.md): The first model of time, and the reservation of space. **Partly removed.** The one model of time has replaced its formulas.
 - [forecast](forecast.md): The forecast of a running sort. **Partly removed.** Its own model of time has been removed.
 - [forecast-pace](forecast-pace.md): Correcting the forecast by the measured pace. **Partly removed.** The forecast no longer decides about recovery.
+- [forecast-errors](forecast-errors.md): When the forecast is more than 10% wrong.
 
 ## Keys and partitions
 
