@@ -56,3 +56,27 @@ and 2.69 s, a ratio of 1.01. Runs of one version differ by up to 40%, so these s
 
 In the second series, the whole script, with the cluster's start, the input and the verification, took about 1.2 s
 longer per cluster on 0.4.0. That version measures the links when a cluster starts, but this was not timed separately.
+
+## A first profile
+
+de27841 and 63dadce ran `ratio --nodes 8 --distribution heavy-keys --parity --input-parity --tls` once each, at the same
+time, under `perf record -F 499` on a shared virtual machine with AVX-512. They reported 14.28 and 16.38 core-seconds per
+GB, a ratio of 1.15. The samples cover the whole script, including the generation of the input and the verification.
+
+| Samples | 0.3.0 | 63dadce |
+| --- | --- | --- |
+| All | 37,541 | 40,543 |
+| Disk threads | 9,253 | 10,523 |
+| Network threads | 13,241 | 13,660 |
+| Sort threads | 2,147 | 2,536 |
+| Parity threads | 1,360 | 1,670 |
+| Disk monitor and link emulator | | 277 |
+| libipsec-mb, in any thread | 1,268 | 1,233 |
+| `_raw_spin_unlock_irqrestore`, `_raw_spin_unlock_irq` and `finish_task_switch`, in any thread | 12,796 | 13,637 |
+
+- libgcrypt is not the cause on this processor, where both versions encrypt with libipsec-mb.
+- The disk threads have 42% of the increase. The suspect is the division of requests into pieces of 50 ms: for each piece,
+  an emulated disk reads its emulation file and sleeps. That was not isolated, and a real disk does not read that file.
+- The three kernel functions, which are typical of wake-ups and context switches, take a third of all samples in both versions.
+
+Nothing was changed as a result.

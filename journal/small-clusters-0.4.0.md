@@ -21,3 +21,23 @@ The times are within about 1% of [those of 0.3.0](performance-0.3.0.md).
 **In 4 of 22 runs, the peak resident size exceeded the `memory` setting of 256 MiB**, by up to 4.3 MiB. In
 [the runs of 0.3.0](measurements-0.3.0.md), no worker had exceeded 248 MiB. The cause was not examined, and neither was whether a cgroup
 would have killed the worker.
+
+## Where the excess is
+
+A later run of `standin --nodes 3 --history 0.9 --tls` on 63dadce reported a peak of 260.6 MiB. The workers' `/proc/PID/smaps` was read every
+3 s, and the mappings were classified by name and size. One worker had this resident memory, in MiB, near the end of the run:
+
+| Mappings | Resident | Budget |
+| --- | --- | --- |
+| The program and its libraries | 23.4 | 28 for this row and the next, with stacks and page tables |
+| Heap | 6.0 | |
+| The arena | 222.0 | 228 for this row and the next |
+| Other anonymous mappings, 8.0 of them in huge pages; 0.8 in a worker early in the run | 10.9 | |
+
+There are two excesses, and **neither is fixed**.
+
+1. The arena and the mappings of `MemoryArena::replace_fragments` hold about 232 MiB instead of at most 228. That function discards free fragments with
+   `MADV_DONTNEED`, and maps as many bytes elsewhere. The fragments keep `MADV_HUGEPAGE`, so probably a huge page fault or `khugepaged` makes
+   them resident again. `withhold` discards pages in the same way. The untested fix is `MADV_NOHUGEPAGE` on a discarded range until it is released.
+2. Code, heap and stacks take about 30 MiB instead of 28. The largest files are the program (6.9), libcrypto (4.0), libipsec-mb (3.4), libprotobuf (2.1) and
+   libstdc++ (1.8). Release 0.3.0 had 23.6 MiB of such pages on the same machine, and reached 255.4 MiB in a sort with parity, so this part is not new.
