@@ -15,6 +15,8 @@ from harness.waiting import wait_until
 DURATIONS_SECONDS = (0.05, 0.5, 1.5, 3, 4)
 RUN_POLL_INTERVAL_SECONDS = 0.05
 RUN_POLL_COUNT = 100
+# A key index has the suffix of a data file, but its loss costs no range. Those of the small input are below this size.
+MAX_KEY_INDEX_BYTES = 20_000
 DESTRUCTIVE_KINDS = ("empty_disks", "old_disks", "corrupt_replicas")
 
 
@@ -155,7 +157,8 @@ class FaultInjector:
 
         def list_output_files():
             new_files = set(self.cluster.list_managed_files()) - old_files
-            return [path for path in new_files if path.is_relative_to(prefix) and path.suffix == ".dat"]
+            paths = [path for path in new_files if path.is_relative_to(prefix) and path.suffix == ".dat"]
+            return [path for path in paths if path.stat().st_size > MAX_KEY_INDEX_BYTES]
 
         start = get_time()
         for path in wait_until(list_output_files, "the faulty worker has written its range"):
