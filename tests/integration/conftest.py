@@ -72,11 +72,17 @@ def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: (not item.get_closest_marker("slow"), not item.get_closest_marker("xdist_group")))
 
 
+def list_saved_clusters(item):
+    """Returns the clusters of chaos runs. These end before the test's assertions, and save their logs in tmp_path."""
+    tmp_path = item.funcargs.get("tmp_path")
+    return [Cluster(directory) for directory in sorted(tmp_path.glob("seed-*"))] if tmp_path else []
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
     report = (yield).get_result()
     if report.failed:
-        for live_cluster in item.config.stash.get(LIVE_CLUSTERS, []):
-            log_directory = FAILED_TEST_DIRECTORY / re.sub(r"\W+", "-", item.name)[:200] / live_cluster.directory.name
-            copy_logs(live_cluster.directory, log_directory)
-            report.sections.append((f"logs, kept in {log_directory}", live_cluster.format_log_tails()))
+        for test_cluster in item.config.stash.get(LIVE_CLUSTERS, []) + list_saved_clusters(item):
+            log_directory = FAILED_TEST_DIRECTORY / re.sub(r"\W+", "-", item.name)[:200] / test_cluster.directory.name
+            copy_logs(test_cluster.directory, log_directory)
+            report.sections.append((f"logs, kept in {log_directory}", test_cluster.format_log_tails()))

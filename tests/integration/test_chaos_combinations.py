@@ -15,7 +15,7 @@ SELECTED_COMBINATIONS = COMBINATIONS + (LONG_RUN_COMBINATIONS if FAULT_COUNT > S
 @pytest.mark.slow
 @pytest.mark.parametrize("combination", SELECTED_COMBINATIONS, ids=lambda combination: combination.name)
 def test_history_is_exact_under_lasting_faults(tmp_path, combination):
-    history = record_combination(tmp_path, combination, SEED, FAULT_COUNT)
+    history = record_combination(tmp_path / f"seed-{SEED}", combination, SEED, FAULT_COUNT)
     print(f"seed={SEED} in {tmp_path}: {history.event_counts}")
     violations = list_violations(history)
     assert not violations, "\n".join(violations)
