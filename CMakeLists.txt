@@ -67,6 +67,9 @@ set_property(SOURCE src/record/tally.cpp src/sort/merge/packed_sorter.cpp src/so
 enable_testing()
 include(GoogleTest)
 add_custom_target(test_programs)
+set(discovery_options DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
+# These tests take 20 to 140 s each under ThreadSanitizer, so CTest starts them first.
+set(long_tests "*HistoryTest.*:*ScaleTest.*:FairQueueTest.*")
 
 # Defines library pipesort_<layer> from src/<layer>, and test program <layer>_test from tests/unit/<layer>.
 # The remaining arguments are the libraries that the layer may use.
@@ -80,7 +83,8 @@ function(add_layer layer)
   target_include_directories(${layer}_test PRIVATE tests/unit)
   target_link_libraries(${layer}_test PRIVATE pipesort_${layer} GTest::gmock GTest::gtest_main)
   add_dependencies(test_programs ${layer}_test)
-  gtest_discover_tests(${layer}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
+  gtest_discover_tests(${layer}_test ${discovery_options} TEST_FILTER ${long_tests} PROPERTIES COST 1000)
+  gtest_discover_tests(${layer}_test ${discovery_options} TEST_FILTER -${long_tests})
 endfunction()
 
 file(GLOB_RECURSE source_files CONFIGURE_DEPENDS src/*.h src/*.cpp)

@@ -3,9 +3,12 @@
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
 JOB_COUNT ?= $(shell nproc)
-# A test runs a cluster of several processes, so one test per two CPUs fills the machine.
+# An integration test runs a cluster of several processes, so one test per two CPUs fills the machine.
 TEST_JOB_COUNT ?= $(shell echo $$(( ($(JOB_COUNT) + 1) / 2 )))
 BINARY = $(abspath $(BUILD_DIRECTORY))/pipesort
+BUILD_UNIT_TESTS = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target test_programs
+RUN_INTEGRATION_TESTS = PIPESORT_BINARY="$(BINARY)" /usr/bin/python3 -m pytest --numprocesses $(TEST_JOB_COUNT) \
+	$(PYTEST_OPTIONS)
 
 .PHONY: build configure test test-all unit-test integration-test demo package clean
 .NOTPARALLEL:
@@ -20,18 +23,22 @@ configure:
 # All unit tests, with a tenth of the simulated fault histories, and the integration tests that are marked "core".
 test: export PIPESORT_SIMULATION_SEED_COUNT = 1000
 test: PYTEST_OPTIONS = -m core
-test: unit-test integration-test
+test: test-all
 
-test-all: unit-test integration-test
+# The integration tests mostly wait, so the unit tests compile meanwhile. The target unit-test reports compiler errors.
+test-all: build
+	scripts/install-packages.sh test
+	nice -n 19 $(BUILD_UNIT_TESTS) >/dev/null 2>&1 & trap wait EXIT; $(RUN_INTEGRATION_TESTS)
+	$(MAKE) unit-test
 
 unit-test: configure
 	scripts/install-packages.sh test
-	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target test_programs
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOB_COUNT) --output-on-failure --timeout 900
+	$(BUILD_UNIT_TESTS)
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --timeout 900
 
 integration-test: build
 	scripts/install-packages.sh test
-	PIPESORT_BINARY="$(BINARY)" /usr/bin/python3 -m pytest --numprocesses $(TEST_JOB_COUNT) $(PYTEST_OPTIONS)
+	$(RUN_INTEGRATION_TESTS)
 
 demo: build
 	scripts/demo.sh "$(BINARY)" "$(BUILD_DIRECTORY)"

@@ -68,3 +68,42 @@ remaining cores for about half of it.
 
 That is 18.2 minutes, and misses the target of 15. The build takes half of the time. On two cores the tests run one at a time, so
 two at a time is the next thing to try; it has not been measured, and it raises the load under the tests' timeouts.
+
+## 0.4.1: compiling while the integration tests wait
+
+`make test` now builds the program, runs the integration tests while the unit tests compile at the lowest priority, and then runs
+one unit test for each CPU. This is a single run of `taskset -c 30,31 make test` on a clean copy of 63dadce with these changes,
+without a compiler cache. Other work used some of the remaining cores.
+
+| Step | 0.4.0, seconds | 0.4.1, seconds |
+| --- | --- | --- |
+| Configuration, and compilation that no test overlaps | 558 | 315 |
+| 92 integration tests | 325 | 359 |
+| Unit tests (1,195 one at a time, then 1,199 two at a time) | 211 | 122 |
+| All | 1,093 | 796 |
+
+That is 13.3 minutes. The overlap gains 209 s, and the parallel unit tests gain 89 s. Two integration tests at a time were not tried,
+because the target is met without raising the load under their timeouts.
+
+### The critical path of `.ci/run`
+
+The stages ran one after the other. These are the times of a run of 0.4.0 on 32 cores.
+
+| Stage | Seconds | Largest part |
+| --- | --- | --- |
+| lint | 11 | |
+| test | 496 | The 841 integration tests that are not marked `core`, 319 s |
+| fuzz | 17 | |
+| tidy | 164 | |
+| address | 162 | Unit tests 69 s, integration tests 92 s |
+| thread | 282 | Unit tests 203 s, of which one test took 136 s and was number 1,153 of 1,199 |
+| All | 1,132 | |
+
+| Change | Projected gain |
+| --- | --- |
+| clang-tidy runs on idle CPUs after the sanitized builds, and the last stage only collects its result | Up to 164 s |
+| CTest starts the longest unit tests first | Up to 67 s in `thread`, and 30 s in `address` |
+
+The projected total is about 870 s. It is not a measurement: the whole script was not run with these changes. The new order of the
+unit tests was observed under ThreadSanitizer. With clang-tidy restricted to one file, the stage `tidy` passed, and failed after a
+naming error was added to that file.
