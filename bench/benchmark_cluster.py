@@ -120,6 +120,15 @@ class LocalCluster(Client, ClusterDirectory):
             raise ValueError(f"loss_fraction={loss_fraction} needs the links of network_rig_benchmark.py")
         write_link_emulation(self.list_disks()[worker_index][0].parent, rate)
 
+    def set_all_link_rates(self, rate: float) -> None:
+        for worker_index in range(len(self.list_processes("worker"))):
+            self.set_link(worker_index, rate)
+
+    def set_all_uplink_rates(self, rack_count: int, rate: float) -> None:
+        for rack_index in range(rack_count):
+            options = ["--rack", rack_index, "--uplink-bandwidth", f"{rate:.0f}B/s"]
+            self.run("cluster", "throttle", "--directory", self.directory, *options)
+
     def set_cpu_quota(self, worker_index: int, core_count: float) -> None:
         """A core_count of zero removes the quota. Needs root."""
         if worker_index not in self.cpu_cgroups:

@@ -134,11 +134,8 @@ def run_benchmark(cluster: LocalCluster, profile: Profile, arguments: argparse.N
         result["repair_seconds"] = time_repair(cluster)
     if arguments.shape != "generated":
         cluster.set_all_disk_rates(0)
-        for index in range(arguments.nodes):
-            cluster.set_link(index, 0)
-        for index in range(arguments.racks or 0):
-            options = ["--directory", cluster.directory, "--rack", index]
-            cluster.run("cluster", "throttle", *options, "--uplink-bandwidth", "0B/s")
+        cluster.set_all_link_rates(0)
+        cluster.set_all_uplink_rates(arguments.racks or 0, 0)
         check_content(cluster, inputs)
     return result
 

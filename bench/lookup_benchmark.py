@@ -73,8 +73,7 @@ class Workload:
 
 def set_rates(cluster: LocalCluster, disk_rate: float, link_rate: float) -> None:
     cluster.set_all_disk_rates(disk_rate)
-    for index in range(len(cluster.list_disks())):
-        cluster.set_link(index, link_rate)
+    cluster.set_all_link_rates(link_rate)
     time.sleep(EMULATION_RELOAD_SECONDS)
 
 

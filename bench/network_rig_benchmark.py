@@ -55,8 +55,7 @@ def parse_arguments() -> tuple[argparse.Namespace, argparse.Namespace]:
 
 def restore_workers(cluster: LocalCluster, profile: Profile) -> float:
     """Ends all link and CPU faults. Returns the seconds until the coordinator has taken every worker back."""
-    for index in range(len(cluster.list_processes("worker"))):
-        cluster.set_link(index, profile.link_rate)
+    cluster.set_all_link_rates(profile.link_rate)
     for index in cluster.cpu_cgroups:
         cluster.set_cpu_quota(index, 0)
     start_time = time.monotonic()

@@ -61,19 +61,16 @@ def draw_faults(seed: int, profile: Profile, arguments: argparse.Namespace) -> l
     return [fault for fault in faults if fault.name not in arguments.without]
 
 
-def format_uplink_rate(profile: Profile, node_count: int) -> str:
-    return f"{profile.link_rate * node_count / RACK_COUNT / OVERSUBSCRIPTION:.0f}B/s"
+def compute_uplink_rate(profile: Profile, node_count: int) -> float:
+    return profile.link_rate * node_count / RACK_COUNT / OVERSUBSCRIPTION
 
 
 def set_rates(cluster: LocalCluster, profile: Profile, has_racks: bool) -> None:
     """Only the sort runs at the profile's rates. Rates of zero remove the limits."""
     node_count = len(cluster.list_disks())
     cluster.set_all_disk_rates(profile.disk_rate)
-    for worker_index in range(node_count):
-        cluster.set_link(worker_index, profile.link_rate)
-    for rack_index in range(RACK_COUNT if has_racks else 0):
-        options = ["--rack", rack_index, "--uplink-bandwidth", format_uplink_rate(profile, node_count)]
-        cluster.run("cluster", "throttle", "--directory", cluster.directory, *options)
+    cluster.set_all_link_rates(profile.link_rate)
+    cluster.set_all_uplink_rates(RACK_COUNT if has_racks else 0, compute_uplink_rate(profile, node_count))
 
 
 def refresh_disk_rates(cluster: LocalCluster) -> None:
@@ -91,7 +88,8 @@ def run_night(binary: Path, seed: int, profile: Profile, arguments: argparse.Nam
     kills = [fault for fault in faults if fault.name == "kill"]
     options: list[object] = ["--nodes", arguments.nodes, "--tls", "--threads", 1]
     if has_racks:
-        options += ["--racks", RACK_COUNT, "--uplink-bandwidth", format_uplink_rate(profile, arguments.nodes)]
+        uplink_rate = compute_uplink_rate(profile, arguments.nodes)
+        options += ["--racks", RACK_COUNT, "--uplink-bandwidth", f"{uplink_rate:.0f}B/s"]
     unthrottled = replace(profile, disk_rate=0, link_rate=0)
 
     cluster = LocalCluster(binary, Path(tempfile.mkdtemp(prefix="pipesort-night-", dir=arguments.directory)))
