@@ -155,6 +155,9 @@ def test_worker_is_lost_while_chunks_are_fetched(cluster, lost_index):
     submit_sort(cluster)
     # The three fast workers own three quarters of the input.
     wait_for_passes(cluster, JOB_ID, 0.78)
+    # A lost owner never reports bytes_fetched. It has fetched if it has scanned much more than its disks have read.
+    owner = cluster.run_json("status", JOB_ID)["nodes"][FAULTY_INDEX]
+    assert 100 * owner["scanned_record_count"] > 2 * sum(disk["bytes_read"] for disk in owner["disks"]) > 0
     cluster.kill("worker", lost_index)
     cluster.throttle_workers(DISK_BANDWIDTH)
     counters = finish_sort(cluster)

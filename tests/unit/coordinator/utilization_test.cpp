@@ -158,6 +158,17 @@ TEST_F(UtilizationTrackerTest, RepeatedShortDelaysAreNoSlowdown) {
   }
 }
 
+TEST_F(UtilizationTrackerTest, HalvedRateIsASlowdownOnlyIfItOutlastsTheRateWindow) {
+  for (int count = 0; count < 10; ++count) {
+    loads_[1].estimate_factor = 0.5;
+    EXPECT_THAT(run_for(3).stragglers(), testing::IsEmpty());
+    loads_[1].estimate_factor = 1;
+    EXPECT_THAT(run_for(1).slowdowns(), testing::IsEmpty());
+  }
+  loads_[1].estimate_factor = 0.5;
+  EXPECT_EQ(run_for(4).slowdowns_size(), 1);
+}
+
 TEST_F(UtilizationTrackerTest, SlowdownOutlastsItsStragglerAndShortInterruptions) {
   for (const auto& [factor, seconds] : {std::pair(1.0, 10), {0.25, 10}, {1, 5}, {0.25, 2}, {1, 60}}) {
     loads_[1].estimate_factor = factor;

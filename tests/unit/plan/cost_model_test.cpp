@@ -269,6 +269,9 @@ TEST(CostModelTest, UplinksCarryParityUnlessItStaysInsideTheRacks) {
   EXPECT_THAT(cluster.predict(scenario).seconds() / seconds, AllOf(Ge(1.7), Le(2)));
   cluster.shape.is_protection_inside_racks = true;
   EXPECT_THAT(cluster.predict(scenario).seconds() / seconds, AllOf(Ge(1.02), Le(1.25)));
+  // The model expects 90% of an uplink's rate. These uplinks deliver a full quarter of their racks' link rates.
+  for (auto& [rack, bytes_per_second] : scenario.uplinks) bytes_per_second /= 0.9;
+  EXPECT_THAT(cluster.predict(scenario).seconds() / seconds, AllOf(Ge(1.02), Le(1.18)));
 }
 
 TEST(CostModelTest, InputParityHidesASlowDiskInALargeCluster) {
