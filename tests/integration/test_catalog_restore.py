@@ -117,11 +117,6 @@ def wait_for_tolerance(cluster, name, tolerance):
     wait_until(lambda: cluster.list_datasets()[name]["tolerated_loss_count"] == tolerance, f"tolerance={tolerance}")
 
 
-def lose_worker(cluster, index):
-    cluster.kill("worker", index)
-    wait_until(lambda: cluster.list_nodes()[f"worker-{index}"]["state"] == "down", f"worker-{index} is down")
-
-
 @pytest.mark.parametrize("node_count", [6, 16])
 def test_parity_dataset_that_was_repaired_after_the_backup_is_available(start_cluster, tmp_path, node_count):
     cluster = start_cluster(nodes=node_count, disks=1, failure_timeout="2s")
@@ -129,7 +124,7 @@ def test_parity_dataset_that_was_repaired_after_the_backup_is_available(start_cl
     expected_records = cluster.get_bytes("input")
     run_catalog_command(cluster, "backup", tmp_path / "backup")
     old_files = list_data_files(cluster)
-    lose_worker(cluster, 1)
+    cluster.kill_workers_and_wait(1)
     cluster.run("repair")
     wait_until(lambda: old_files - list_data_files(cluster), "the replaced parity files are deleted")
 
@@ -143,7 +138,7 @@ def test_parity_dataset_that_was_repaired_after_the_backup_is_available(start_cl
     cluster.run("repair")
     wait_for_tolerance(cluster, "input", 2)
     for index in (0, 2):
-        lose_worker(cluster, index)
+        cluster.kill_workers_and_wait(index)
     assert_same_records(cluster.get_bytes("input"), expected_records)
 
 

@@ -107,11 +107,6 @@ def faulty_cluster(start_cluster):
     return start_cluster(nodes=3, disks=1, failure_timeout="2s")
 
 
-def kill_worker(cluster, index):
-    cluster.kill("worker", index)
-    wait_until(lambda: cluster.list_nodes()[f"worker-{index}"]["state"] == "down", "the worker is down")
-
-
 def start_blocked_replacement(cluster):
     """Returns the staging directory of worker 0 once that has written its files. Worker 2 is throttled."""
     cluster.put_bytes("new", NEW_RECORDS)
@@ -156,7 +151,7 @@ def test_unfinished_replacement_keeps_the_old_export(faulty_cluster):
 def test_worker_that_was_down_removes_the_old_export(faulty_cluster, command):
     cluster = faulty_cluster
     export_old_records(cluster)
-    kill_worker(cluster, 2)
+    cluster.kill_workers_and_wait(2)
     status = cluster.run_json(*command)
     assert status["counters"].get("unexport_deferred", 0) == (command[0] == "unexport")
     assert list_export_directories(cluster, node_pattern="2")
@@ -172,7 +167,7 @@ def test_removal_is_repeated_if_a_later_attempt_has_claimed_the_directory_and_fa
     cluster = faulty_cluster
     export_old_records(cluster)
     [directory] = list_export_directories(cluster, node_pattern="2")
-    kill_worker(cluster, 2)
+    cluster.kill_workers_and_wait(2)
     job_id = cluster.run_json("export", "old", "night", "--replace")["job_id"]
     later_claim = directory / ".attempt-7fffffffffffffff-0000000000000000"
     later_claim.mkdir()
@@ -203,7 +198,7 @@ def test_shared_directory_and_imported_files(faulty_cluster):
     expected_files = snapshot_files(list_export_directories(cluster))
     for is_worker_down in (False, True):
         if is_worker_down:
-            kill_worker(cluster, 2)
+            cluster.kill_workers_and_wait(2)
         for command in (["export", "new", "night", "--replace"], ["unexport", "night"]):
             assert "imported file" in cluster.run(*command, expected_exit_code=EXIT_REFUSED).stderr
     assert snapshot_files(list_export_directories(cluster)) == expected_files

@@ -46,8 +46,7 @@ def test_worker_that_returns_after_a_repair_frees_its_replaced_replicas(start_cl
     data = make_records(100_000)
     cluster.put_bytes("input", data)
     file_count = count_data_files(cluster)
-    cluster.kill("worker", 0)
-    wait_until(lambda: cluster.list_nodes()["worker-0"]["state"] == "down", "the worker is down")
+    cluster.kill_workers_and_wait(0)
     cluster.run("repair")
     assert count_data_files(cluster) > file_count
     cluster.start()

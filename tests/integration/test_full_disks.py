@@ -59,8 +59,7 @@ def test_unfinished_output_of_a_lost_round_does_not_fill_the_disks(start_cluster
 def test_partitions_stay_comparable_while_a_holder_of_the_history_is_down(start_cluster):
     hardware = {"disks": 4, "disk_bandwidth": "5MB/s", "link_bandwidth": "250Mb/s"}
     with provide_history(start_cluster, tonight_record_count=40_000, free_space_factor=3, **hardware) as cluster:
-        cluster.kill("worker", LOST_INDEX)
-        wait_until(lambda: cluster.list_nodes()[f"worker-{LOST_INDEX}"]["state"] == "down", "the worker is down")
+        cluster.kill_workers_and_wait(LOST_INDEX)
         cluster.run(*MERGE, "--job-id", JOB_ID, "--detach")
         record_counts = [node["output_record_count"] for node in finish_merge(cluster)["nodes"]]
     assert max(record_counts) < 4 * min(record_counts)

@@ -36,13 +36,6 @@ def read_files(paths):
     return b"".join(path.read_bytes() for path in paths)
 
 
-def lose_workers(cluster, *indexes):
-    for index in indexes:
-        cluster.kill("worker", index)
-    for index in indexes:
-        wait_until(lambda: cluster.list_nodes()[f"worker-{index}"]["state"] == "down", f"worker-{index} is down")
-
-
 def count_records_by_disk(cluster):
     record_counts = Counter()
     for partition in cluster.run_json("manifest", "input")["partitions"]:
@@ -72,7 +65,7 @@ def test_copy_is_even_and_survives_its_files_and_two_workers(cluster, record_cou
         path.unlink()
     assert cluster.list_datasets()["input"]["tolerated_loss_count"] == 2
     assert cluster.run_json("verify", "input")["checksum"] == status["checksum"]
-    lose_workers(cluster, 1, 3)
+    cluster.kill_workers_and_wait(1, 3)
     assert_same_records(cluster.get_bytes("input"), expected_records, record_size)
 
 
@@ -80,7 +73,7 @@ def test_copy_is_even_and_survives_its_files_and_two_workers(cluster, record_cou
 def test_input_may_be_smaller_than_one_unit_for_each_disk(cluster, record_count):
     paths = write_files(cluster, {2: [record_count]})
     cluster.run(*IMPORT)
-    lose_workers(cluster, 1)
+    cluster.kill_workers_and_wait(1)
     assert cluster.get_bytes("input") == read_files(paths)
 
 
@@ -89,7 +82,7 @@ def test_mirrored_lines_are_copied_without_header_and_with_the_last_terminator(c
     for node_index in (0, 4):
         cluster.write_import_file(node_index, 0, "part-0", b"header\n" + lines[:-1])
     cluster.run(*IMPORT, "--mirrored", "--record-size", 10, "--header-bytes", 7)
-    lose_workers(cluster, 0, 4)
+    cluster.kill_workers_and_wait(0, 4)
     assert_same_records(cluster.get_bytes("input"), lines, 10)
 
 
@@ -122,7 +115,7 @@ def test_import_finishes_after_a_fault(cluster, fault):
     }[fault]()
     cluster.throttle_workers("1GB/s", [1])
     cluster.run("wait", job_id)
-    lose_workers(cluster, 1)
+    cluster.kill_workers_and_wait(1)
     assert_same_records(cluster.get_bytes("input"), read_files(paths))
 
 
@@ -143,7 +136,7 @@ def test_repeated_import_ignores_lost_files_and_workers_but_not_corrections(clus
     paths = [cluster.write_import_file(0, 0, f"part-{index}", records) for index in range(2)]
     job_id = cluster.run_json(*IMPORT)["job_id"]
     paths[0].unlink()
-    lose_workers(cluster, 2)
+    cluster.kill_workers_and_wait(2)
     assert cluster.run_json(*IMPORT)["job_id"] == job_id
     cluster.run("sort", "input", "output")
     assert_same_records(cluster.get_bytes("output"), sort_records(2 * records))

@@ -6,7 +6,6 @@ import pytest
 
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT
 from harness.records import make_records
-from harness.waiting import wait_until
 
 RECORDS = make_records(10)
 
@@ -96,8 +95,7 @@ def test_drained_worker_that_is_down_is_skipped_only_if_a_count_proves_the_input
     for node_index in range(3):
         cluster.write_import_file(node_index, 0, "part", RECORDS)
     cluster.run("nodes", "drain", "worker-2")
-    cluster.kill("worker", 2)
-    wait_until(lambda: cluster.list_nodes()["worker-2"]["state"] == "down", "the worker is down")
+    cluster.kill_workers_and_wait(2)
     arguments = ["import", "input", "--glob", "part"]
     result = cluster.run(*arguments, expected_exit_code=EXIT_FAILED)
     assert "worker-2 is down" in result.stderr and "--expect-records" in result.stderr

@@ -92,7 +92,7 @@ def test_named_reader_finds_keys_through_the_index(cluster):
 def test_lookups_survive_lost_workers_and_repair_restores_the_index(cluster):
     cluster.kill("worker", 1)
     check_lookups(cluster, seed=2)
-    wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "down", "worker-1 is down")
+    cluster.wait_until_down(1)
     check_lookups(cluster, seed=3)
     assert cluster.run_json("repair")["counters"]["key_indexes_restored"] == 1
     assert_lookups_use_indexes(cluster, cluster)
@@ -129,8 +129,7 @@ def test_sort_that_loses_a_worker_in_the_merge_indexes_its_continued_partitions(
         return status["nodes"] and all(node["output_record_count"] > 10_000 for node in status["nodes"])
 
     cluster.wait_for_status("sort", is_merging, "all workers have written output")
-    cluster.kill("worker", 3)
-    wait_until(lambda: cluster.list_nodes()["worker-3"]["state"] == "down", "worker-3 is down")
+    cluster.kill_workers_and_wait(3)
     cluster.throttle_workers("1GB/s")
     cluster.run("wait", "sort")
     cluster.run("repair")

@@ -169,7 +169,7 @@ def test_open_file_is_rebuilt_from_parity_and_follows_a_restart(start_cluster, t
         assert_same_records(b"".join(file.read() for file in files), sort_records(RECORDS))
         for file in files:
             file.close()
-        wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "down", "the worker is down")
+        cluster.wait_until_down(1)
         # This lease lacks the address of the worker.
         directory = os.open(mount / "input", os.O_RDONLY)
         assert get_error_number(lambda: read_partitions(mount / "input")) == errno.EIO

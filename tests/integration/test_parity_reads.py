@@ -41,13 +41,6 @@ def get_condition(cluster):
     return dataset["health"], dataset["tolerated_loss_count"]
 
 
-def kill_workers(cluster, indexes):
-    for index in indexes:
-        cluster.kill("worker", index)
-    names = [f"worker-{index}" for index in indexes]
-    wait_until(lambda: all(cluster.list_nodes()[name]["state"] == "down" for name in names), "the workers are down")
-
-
 def list_stored_files(cluster, pattern="*"):
     dataset_id = cluster.list_datasets()["data"]["dataset_id"]
     return sorted(cluster.directory.glob(f"worker-{pattern}/disk-*/data/{dataset_id}/*.dat"))
@@ -65,7 +58,8 @@ def damage_domains(cluster, domains, faults):
         if faults.get(domain) == "corrupt":
             for path in list_stored_files(cluster, index):
                 corrupt_file(path)
-    kill_workers(cluster, [index for index, domain in enumerate(domains) if faults.get(domain) == "destroyed"])
+    destroyed_indexes = [index for index, domain in enumerate(domains) if faults.get(domain) == "destroyed"]
+    cluster.kill_workers_and_wait(*destroyed_indexes)
 
 
 def assert_every_read_is_exact(cluster, generator):
@@ -122,10 +116,21 @@ def test_two_faulty_domains_lose_nothing_and_repair_restores_full_protection(
     assert (read.exit_code == 0) == (read.stdout == SORTED_RECORDS)
 
 
+def test_sort_is_exact_if_it_is_the_first_to_read_two_corrupt_domains(start_cluster):
+    domains = range(6)
+    cluster = start_with_dataset(start_cluster, domains)
+    damage_domains(cluster, domains, {0: "corrupt", 4: "corrupt"})
+    assert get_condition(cluster) == ("healthy", 2)
+    status = cluster.run_json("sort", "data", "descending", "--key", DESCENDING_KEY, "--replicas", 1)
+    assert status["counters"]["bad_replica"] > 0
+    assert_same_records(cluster.get_bytes("descending"), sort_records(SORTED_RECORDS, key=[DESCENDING_KEY]))
+    wait_until(lambda: get_condition(cluster)[0] == "degraded", "the dataset is degraded")
+
+
 def test_third_loss_makes_the_dataset_unavailable_until_a_worker_returns(start_cluster):
     cluster = start_with_dataset(start_cluster, range(5))
     for index, condition in enumerate([("degraded", 1), ("degraded", 0), ("unavailable", 0)]):
-        kill_workers(cluster, [index])
+        cluster.kill_workers_and_wait(index)
         assert get_condition(cluster) == condition
         assert Api(cluster).get_metrics()['pipesort_dataset_tolerated_losses{dataset="data"}'] == condition[1]
     assert cluster.run("get", "data", "-", expected_exit_code=EXIT_UNAVAILABLE).stdout == b""
@@ -172,9 +177,9 @@ def test_drained_worker_can_be_removed_without_a_loss_of_protection(start_cluste
     assert b'"worker-3"' not in cluster.run("manifest", "data").stdout
     wait_until(lambda: cluster.list_nodes()["worker-3"]["state"] == "drained", "its exports have been listed")
     wait_until(lambda: not list_stored_files(cluster, 3), "the drained worker's files are deleted")
-    kill_workers(cluster, [3])
+    cluster.kill_workers_and_wait(3)
     assert get_condition(cluster) == ("healthy", 2)
-    kill_workers(cluster, [0, 4])
+    cluster.kill_workers_and_wait(0, 4)
     assert_same_records(cluster.get_bytes("data"), SORTED_RECORDS)
 
 
@@ -217,7 +222,7 @@ def test_wrong_parity_byte_reaches_no_reader_and_a_scrub_replaces_it(start_clust
     assert "wrong_parity_found" not in cluster.run_json("repair")["counters"]
     assert cluster.run_json("repair", "--scrub")["counters"]["wrong_parity_found"] == len(groups)
     assert "wrong_parity_found" not in cluster.run_json("repair", "--scrub")["counters"]
-    kill_workers(cluster, [0, 1])
+    cluster.kill_workers_and_wait(0, 1)
     assert_same_records(cluster.get_bytes("data"), SORTED_RECORDS)
 
 
@@ -271,5 +276,5 @@ def test_generated_records_of_any_size_are_rebuilt_while_two_workers_are_paused(
     cluster.run("sort", "data", "sorted", "--exchange", route, "--replicas", 1)
     assert_same_records(cluster.get_bytes("sorted"), sort_records(records, record_size), record_size)
     cluster.run("repair", "--scrub")
-    kill_workers(cluster, [2, 3])
+    cluster.kill_workers_and_wait(2, 3)
     assert_same_records(cluster.get_bytes("data"), records, record_size)

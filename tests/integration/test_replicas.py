@@ -19,11 +19,6 @@ def get_health(cluster, name):
     return cluster.list_datasets()[name]["health"]
 
 
-def kill_worker(cluster, node_index):
-    cluster.kill("worker", node_index)
-    wait_until(lambda: cluster.list_nodes()[f"worker-{node_index}"]["state"] == "down", "the worker is down")
-
-
 def spawn_job_with_progress(cluster, *arguments):
     cluster.run(*arguments, "--job-id", "job", "--detach")
     cluster.wait_for_status("job", lambda status: status["progress"] > 0, "it makes progress")
@@ -57,12 +52,12 @@ def test_repair_restores_replicas_of_a_lost_worker(start_cluster):
     cluster.run("import", "imported", "--glob", "part", "--replicas", 2)
     cluster.run("sort", "uploaded", "sorted")
 
-    kill_worker(cluster, 0)
+    cluster.kill_workers_and_wait(0)
     assert {dataset["health"] for dataset in cluster.list_datasets().values()} == {"degraded"}
     cluster.run("repair")
     assert {dataset["health"] for dataset in cluster.list_datasets().values()} == {"healthy"}
 
-    kill_worker(cluster, 1)
+    cluster.kill_workers_and_wait(1)
     assert_same_records(cluster.get_bytes("uploaded"), data)
     cluster.run("verify", "sorted", "--input", "imported")
 
@@ -79,7 +74,7 @@ def test_repair_rewrites_damaged_replicas(start_cluster, damage):
         else:
             path.write_bytes(path.read_bytes()[::-1])
     cluster.run("repair", *(["--scrub"] if damage == "corrupt" else []))
-    kill_worker(cluster, 1)
+    cluster.kill_workers_and_wait(1)
     assert_same_records(cluster.get_bytes("data"), data)
 
 
@@ -98,14 +93,14 @@ def test_repair_moves_replicas_off_a_failed_disk(start_cluster):
     cluster.set_disk_fault(0, 1, "io_error")
     cluster.run("repair", "--scrub")
     assert get_health(cluster, "data") == "healthy"
-    kill_worker(cluster, 1)
+    cluster.kill_workers_and_wait(1)
     cluster.run("verify", "data")
 
 
 def test_repair_reports_an_unavailable_dataset_and_keeps_it_for_the_returning_worker(start_cluster):
     cluster = start_cluster(nodes=2, disks=1, failure_timeout="2s")
     cluster.run("generate", "data", "--records", 1000, "--replicas", 1)
-    kill_worker(cluster, 1)
+    cluster.kill_workers_and_wait(1)
     assert get_health(cluster, "data") == "unavailable"
     for command in (["repair"], ["verify", "data"]):
         assert "worker-1" in cluster.run(*command, expected_exit_code=EXIT_FAILED).stderr
@@ -160,7 +155,7 @@ def test_import_survives_the_loss_of_a_copy_target(start_cluster, fault):
     getattr(cluster, fault)("worker", 1)
     cluster.run("wait", "job")
     assert get_health(cluster, "data") == "healthy"
-    kill_worker(cluster, 0)
+    cluster.kill_workers_and_wait(0)
     assert_same_records(cluster.get_bytes("data"), data)
 
 
@@ -189,7 +184,7 @@ def test_generate_survives_a_coordinator_restart(start_cluster):
 def test_all_jobs_handle_extreme_record_sizes_in_little_memory(start_cluster, record_size, record_count):
     cluster = start_cluster(nodes=3, disks=8, memory="64MiB", failure_timeout="2s")
     cluster.run("generate", "data", "--records", record_count, "--record-size", record_size)
-    kill_worker(cluster, 0)
+    cluster.kill_workers_and_wait(0)
     cluster.run("repair", "--scrub")
     cluster.run("verify", "data")
     cluster.run("export", "data", "out")

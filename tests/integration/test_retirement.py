@@ -55,8 +55,7 @@ def test_worker_with_an_export_is_neither_drained_nor_removed(cluster):
     cluster.run("repair")
     assert cluster.list_nodes()["worker-1"]["state"] == "draining"
     wait_until(lambda: cluster.list_nodes()["worker-1"]["remaining_exports"] == ["night"], "the export is listed")
-    cluster.kill("worker", 1)
-    wait_until(lambda: cluster.list_nodes()["worker-1"]["state"] == "down", "the worker is down")
+    cluster.kill_workers_and_wait(1)
     assert "[night]" in cluster.run("nodes", "remove", "worker-1", expected_exit_code=EXIT_REFUSED).stderr
     cluster.run("nodes", "remove", "worker-1", "--force")
 

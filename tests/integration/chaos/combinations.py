@@ -15,7 +15,6 @@ from chaos.profiles import MergeSettings, Profile
 from chaos.runner import MERGE_CLIENT_COUNT, observe_cleanup, observe_final_jobs, provide_cluster, repeat_actions
 from chaos.workload import PARITY, Input, Workload
 from harness.small_disks import INITIAL_DISK_BYTES, resize_disk, sum_file_sizes, use_small_disks
-from harness.waiting import wait_until
 
 SORT_OUTPUT = "output-ap"
 LOAD_METHODS = ("import --parity", "put --parity", "put --replicas 2")
@@ -115,8 +114,7 @@ def load_initial_data(workload):
     """Returns the MergeClients."""
     cluster = workload.cluster
     for index in range(workload.profile.empty_worker_count):
-        cluster.kill("worker", index)
-        wait_until(lambda: cluster.list_nodes()[f"worker-{index}"]["state"] == "down", f"worker-{index} is down")
+        cluster.kill_workers_and_wait(index)
     assert workload.load_input(workload.inputs[0]).exit_code == 0
     merges = MergeClients(workload)
     cluster.start()

@@ -212,8 +212,7 @@ def deliver_compressed_file(night):
 def drain_worker_that_has_input(night):
     name = f"worker-{night.worker_index}"
     night.cluster.run("nodes", "drain", name)
-    night.cluster.kill("worker", night.worker_index)
-    wait_until(lambda: night.cluster.list_nodes()[name]["state"] == "down", f"{name} is down")
+    night.cluster.kill_workers_and_wait(night.worker_index)
     night.expect_error(EXIT_INVALID_INPUT, "expected_file_count")
     night.start_script()
     yield

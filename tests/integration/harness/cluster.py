@@ -153,6 +153,16 @@ class Cluster(ClusterDirectory):
         ]
         return "\n".join(tails[:max_log_count])
 
+    def wait_until_down(self, *node_indexes):
+        """Waits until the coordinator has declared these workers down."""
+        for name in (f"worker-{index}" for index in node_indexes):
+            wait_until(lambda: self.list_nodes()[name]["state"] == "down", f"{name} is down")
+
+    def kill_workers_and_wait(self, *node_indexes):
+        for index in node_indexes:
+            self.kill("worker", index)
+        self.wait_until_down(*node_indexes)
+
     def pause(self, role, index):
         """Sends SIGSTOP, and waits until it has taken effect. Until then, threads may still serve requests."""
         pid = self.get_process(role, index)["pid"]
