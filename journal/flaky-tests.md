@@ -99,3 +99,48 @@ The first runs of 0.4.0 under the sanitizers found no race and no memory error. 
 integration tests that are marked `core`; up to 0.3.0 they covered all integration tests. UBSan reported an index of about 10^14 in
 `(use.*kResources[index].get_seconds)()`, inside a loop from 0 to 8. The report came from GCC 12's instrumentation, and
 disappeared when the element was first bound to a reference.
+
+## 0.4.1: the directed loss of output deleted a key index
+
+The chaos profile `slow_network` once lacked the event `finished_ranges_lost`. The fault `lost_output` deleted the first new `.dat`
+files that it saw on the faulty worker. A key index has that suffix too, and can appear before the data file. Its loss costs a
+`task_retried` at the commit, but no range. Random faults usually supplied the missing event, which hid the defect.
+
+| The directed fault alone | Sorts with `finished_ranges_lost` |
+| --- | --- |
+| Deleting the first new files, `slow_network` | 6 of 16 |
+| Deleting only files above 20 kB, `slow_network` | 40 of 40 |
+| The same, the three other profiles with this fault | 24 of 24 |
+
+In `slow_network` the index has 616 bytes and the range 600 kB. The fault still polls: it must delete the file before the throttled
+peers have written theirs, which takes them about a second. The first guess, that the slow peers were evicted and the round
+truncated, was wrong.
+
+The logs of that failure were lost, because a chaos cluster ends before the test's assertions, and only live clusters were copied to
+`build/failed-tests`. The saved logs and `history.json` are now copied too.
+
+## 0.4.1: repetitions under contention
+
+Seven loops of tests and three busy loops shared three cores for about an hour, with the program of 63dadce.
+
+| Test | Runs | Failures |
+| --- | --- | --- |
+| `test_links_and_uplinks_are_measured_at_start_and_by_calibrate` | 547 | 0 |
+| `test_target_of_offloaded_output_is_lost` | 148 with each replica count | 0 |
+| `test_every_number_of_a_job_may_be_extreme` | 96 optimized, 144 under ThreadSanitizer | 0 |
+| The chaos profiles `slow_network` and `small_workers` | 4 each | 1, and no paused process was gone |
+
+So the four old failures still have no known cause. The chaos failure was a different one: two exports were refused with "none of
+worker_count=5 workers is up". For more than 4 s no worker could connect to either coordinator, while all of them kept logging, and the
+leader kept accepting jobs. The injected network faults concerned only two workers. A stall of the one proxy process, which carries
+all those connections, would explain this, but that is not confirmed.
+
+## 0.4.1: five tests that 0.4.0 had made weaker
+
+| Test | Why it had changed | Now |
+| --- | --- | --- |
+| `test_worker_is_lost_while_chunks_are_fetched` | A lost owner never reports `bytes_fetched` | Before the kill, the owner must have scanned more than twice the bytes that its disks have read. One run had 12.8 MB against 1.1 MB |
+| `RepeatedShortDelaysAreNoSlowdown`, 2 s instead of 4 s | The time until a slowdown is reported fell from 5 s to the shared `kRateWindowSeconds` of 3 s, so a delay of 4 s is a slowdown by design | The change was right. A new test checks both sides of the boundary: ten delays of 3 s at half the rate are not reported, and one of 4 s is |
+| `UplinksCarryParityUnlessItStaysInsideTheRacks`, 1.25 instead of 1.18 | The model now expects 90% of an uplink's rate | The bound of 1.18 is asserted again, for uplinks whose 90% equal the old rate |
+| `test_two_faulty_domains_lose_nothing_and_repair_restores_full_protection` waits for the report of corruption | Only a sort that is planned after the report has `input_rebuilt` | The wait was right. A new test covers the other order, in which the sort is the first to read two corrupt domains |
+| `large_sorts`, a hang timeout of 300 s instead of 120 s | The timeout includes the time in the queue, and a sort and a scrub ahead of a job take two minutes together | Unchanged, and not measured again. Restoring 120 s needs a check that excludes the time for which a job is queued behind jobs that make progress |
