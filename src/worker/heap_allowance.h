@@ -29,10 +29,9 @@ class HeapAllowance {
     used_bytes_ += size;
     if (used_bytes_ <= std::max(withheld_bytes_, plan::kSpareTaskHeapBytes)) return;
     plan::check_task_heap(used_bytes_, memory_bytes_);
-    if (!arena_)
+    if (!arena_) {
       throw TaskError(pb::TaskFailure::needs_main_pool, fmt::format("the task needs heap_bytes={}", used_bytes_));
-    if (!arena_)
-      throw TaskError(pb::TaskFailure::needs_main_pool, fmt::format("the task needs heap_bytes={}", used_bytes_));
+    }
     withheld_.push_back(arena_->withhold(round_up(used_bytes_ - withheld_bytes_, kMiB), stop));
     withheld_bytes_ += withheld_.back().size();
   }

@@ -23,9 +23,24 @@ MutableBytes map_memory(std::size_t size) {
 
 std::size_t get_aligned_capacity(std::size_t size) { return round_up(std::max<std::size_t>(size, 1), kIoAlignment); }
 
-void discard_pages(const Buffer& buffer) {
-  const MutableBytes pages = get_whole_pages({buffer.data(), buffer.capacity()}, sysconf(_SC_PAGESIZE));
-  madvise(pages.data(), pages.size(), MADV_DONTNEED);
+// Owns a buffer whose pages are not resident. They must not be eligible for huge pages meanwhile: khugepaged, or a page
+// fault in an adjacent buffer, would make them resident again.
+struct DiscardedBuffer final : BufferOwner {
+  void release(MutableBytes /*memory*/) noexcept override { madvise(pages.data(), pages.size(), MADV_HUGEPAGE); }
+
+  Buffer buffer;
+  MutableBytes pages;
+};
+
+Buffer discard_pages(Buffer buffer) {
+  const auto owner = std::make_shared<DiscardedBuffer>();
+  Buffer discarded(owner, {buffer.data(), buffer.capacity()});
+  owner->pages = get_whole_pages(discarded.get_bytes(), sysconf(_SC_PAGESIZE));
+  madvise(owner->pages.data(), owner->pages.size(), MADV_NOHUGEPAGE);
+  madvise(owner->pages.data(), owner->pages.size(), MADV_DONTNEED);
+  discarded.resize(buffer.size());
+  owner->buffer = std::move(buffer);
+  return discarded;
 }
 
 // Owns a mapping outside the arena, and the unused parts of the arena that pay for it.
@@ -84,9 +99,7 @@ Buffer MemoryArena::try_borrow(std::size_t size) {
 }
 
 Buffer MemoryArena::withhold(std::size_t size, const std::stop_token& stop) {
-  Buffer buffer = allocate(size, stop);
-  discard_pages(buffer);
-  return buffer;
+  return discard_pages(allocate(size, stop));
 }
 
 Buffer MemoryArena::try_allocate(std::size_t size) {
@@ -131,7 +144,7 @@ Buffer MemoryArena::replace_fragments(std::size_t size) {
   const auto mapping = std::make_shared<SeparateMapping>();
   Buffer buffer(mapping, map_memory(capacity));
   for (std::size_t missing_bytes = capacity; missing_bytes > 0; missing_bytes -= mapping->fragments.back().size()) {
-    discard_pages(mapping->fragments.emplace_back(take_first_fit(kIoAlignment, missing_bytes / kIoAlignment)));
+    mapping->fragments.push_back(discard_pages(take_first_fit(kIoAlignment, missing_bytes / kIoAlignment)));
   }
   buffer.resize(size);
   return buffer;

@@ -1,4 +1,6 @@
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -9,6 +11,13 @@
 
 namespace pipesort {
 namespace {
+
+std::size_t count_resident_pages(MutableBytes memory) {
+  const std::size_t page_size = sysconf(_SC_PAGESIZE);
+  std::vector<unsigned char> flags(memory.size() / page_size);
+  EXPECT_EQ(mincore(memory.data(), memory.size(), flags.data()), 0);
+  return std::ranges::count_if(flags, [](unsigned char flag) { return (flag & 1) != 0; });
+}
 
 TEST(MemoryArenaTest, CoalescesReleasedBuffers) {
   const auto arena = std::make_shared<MemoryArena>(3 * kMiB);
@@ -35,6 +44,33 @@ TEST(MemoryArenaTest, AllocatesFromScatteredFreeRangesWithinItsBudget) {
   EXPECT_EQ(arena->get_free_bytes(), kIoAlignment);
   buffers.clear();
   EXPECT_TRUE(arena->try_allocate(3 * kMiB));
+}
+
+TEST(MemoryArenaTest, WithheldPagesStayNonresidentWhenAdjacentBuffersAreWritten) {
+  const auto arena = std::make_shared<MemoryArena>(8 * kMiB);
+  std::vector<Buffer> withheld_buffers;
+  std::vector<Buffer> buffers;
+  while (arena->get_free_bytes() > 0) {
+    withheld_buffers.push_back(arena->withhold(512 * kKiB));
+    buffers.push_back(arena->allocate(512 * kKiB));
+  }
+  for (const Buffer& buffer : buffers) std::ranges::fill(buffer.get_bytes(), std::byte{1});
+  for (const Buffer& buffer : withheld_buffers) EXPECT_EQ(count_resident_pages(buffer.get_bytes()), 0);
+  withheld_buffers.clear();
+  EXPECT_EQ(arena->get_free_bytes(), 4 * kMiB);
+}
+
+TEST(MemoryArenaTest, ReplacedFragmentsStayNonresidentWhenAdjacentBuffersAreWritten) {
+  const auto arena = std::make_shared<MemoryArena>(8 * kMiB);
+  std::vector<Buffer> buffers(16);
+  for (Buffer& buffer : buffers) buffer = arena->allocate(512 * kKiB);
+  std::vector<MutableBytes> fragments;
+  for (std::size_t index = 0; index < buffers.size(); index += 2) {
+    fragments.push_back(std::exchange(buffers[index], {}).get_bytes());
+  }
+  buffers.push_back(arena->allocate(4 * kMiB));
+  for (const Buffer& buffer : buffers) std::ranges::fill(buffer.get_bytes(), std::byte{1});
+  for (const MutableBytes fragment : fragments) EXPECT_EQ(count_resident_pages(fragment), 0);
 }
 
 TEST(MemoryArenaTest, RefusesMoreThanItsCapacity) {
