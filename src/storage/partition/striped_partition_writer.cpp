@@ -87,10 +87,12 @@ void StripedPartitionWriter::submit(Buffer stripe, KnownCrcs block_crcs) {
 void StripedPartitionWriter::start_new_files() {
   for (FileWriter* file : files_) file->start_finish();
   const MutexLock lock(mutex_);
-  for (auto& candidate : candidates_) {
+  for (auto& candidate : std::exchange(candidates_, {})) {
     // The state of a peer's disk is not known here, and each further attempt would cost a stripe.
-    if (!candidate->local_disk_index && candidate->writer->has_failed_replica()) continue;
-    retired_candidates_.push_back(std::exchange(candidate, create_candidate(candidate->targets)));
+    if (candidate->local_disk_index || !candidate->writer->has_failed_replica()) {
+      candidates_.push_back(create_candidate(candidate->targets));
+    }
+    retired_candidates_.push_back(std::move(candidate));
   }
 }
 
@@ -140,7 +142,9 @@ void StripedPartitionWriter::add_candidates(const std::vector<StripeCandidate>& 
   const MutexLock lock(mutex_);
   remote_fraction_ = remote_fraction;
   for (const StripeCandidate& targets : candidates) {
-    if (std::ranges::any_of(candidates_, [&](const auto& existing) { return existing->targets == targets; })) continue;
+    const auto has_targets = [&](const auto& existing) { return existing->targets == targets; };
+    if (std::ranges::any_of(candidates_, has_targets) || std::ranges::any_of(retired_candidates_, has_targets))
+      continue;
     candidates_.push_back(create_candidate(targets));
   }
 }

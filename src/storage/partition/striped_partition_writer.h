@@ -59,7 +59,7 @@ class StripedPartitionWriter {
   // Starts to sync the files. Further stripes go to new ones, so the latest stripe may have been short.
   void start_new_files();
 
-  // Adds the candidates that the writer does not have yet. Those without a local replica together get at most
+  // Adds the candidates that the writer has never had. Those without a local replica together get at most
   // `remote_fraction` of the further stripes.
   void add_candidates(const std::vector<StripeCandidate>& candidates, double remote_fraction = 1);
 

@@ -32,7 +32,7 @@ class SilentPeer {
 
 class ReplicationTest : public StorageTest {
  protected:
-  pb::Partition write_stripes(StripedPartitionWriter& writer, std::string_view bytes) {
+  static void submit_stripes(StripedPartitionWriter& writer, std::string_view bytes) {
     while (!bytes.empty()) {
       Buffer stripe = writer.acquire({});
       stripe.resize(std::min(stripe.size(), bytes.size()));
@@ -40,6 +40,10 @@ class ReplicationTest : public StorageTest {
       bytes.remove_prefix(stripe.size());
       writer.submit(std::move(stripe));
     }
+  }
+
+  static pb::Partition write_stripes(StripedPartitionWriter& writer, std::string_view bytes) {
+    submit_stripes(writer, bytes);
     return writer.finish({});
   }
 
@@ -242,6 +246,19 @@ TEST_F(ReplicationTest, StripesAvoidALostWorker) {
   const pb::Partition partition = write_stripes(writer, records);
   ASSERT_EQ(partition.files_size(), 1);
   EXPECT_THAT(list_holders(partition.files(0)), ElementsAre("second"));
+  EXPECT_TRUE(read_partition(*local, partition) == records);
+}
+
+TEST_F(ReplicationTest, FinishedFileOnPeersGetsNoFurtherStripesAfterTheLossOfOneReplica) {
+  const StripeCandidate remote_candidate{first->get_target(0), second->get_target(0)};
+  StripedPartitionWriter writer = create_striped_writer({remote_candidate});
+  submit_stripes(writer, std::string_view(records).substr(0, 100'100));
+  writer.add_candidates({{local->get_target(0), second->get_target(1)}});
+  writer.drop_worker("second");
+  writer.start_new_files();
+  writer.add_candidates({remote_candidate});
+  const pb::Partition partition = write_stripes(writer, std::string_view(records).substr(100'100));
+  EXPECT_EQ(partition.files(0).record_count(), 1001);
   EXPECT_TRUE(read_partition(*local, partition) == records);
 }
 
