@@ -38,7 +38,8 @@ JobSize get_job_size(const JobContext& context, const pb::JobStatus& status, con
     return {status.record_count() * status.record_size(), status.record_size()};
   JobSize size;
   if (request.has_generate()) {
-    size.record_size = std::max<std::size_t>(request.generate().record_size(), record::kDefaultRecordSize);
+    const std::size_t requested_size = request.generate().record_size();
+    size.record_size = requested_size != 0 ? requested_size : record::kDefaultRecordSize;
     size.byte_count = request.generate().record_count() * size.record_size;
   } else if (request.has_repair()) {
     for (const DatasetPin& dataset : datasets.list_named()) size.add_dataset(dataset->get_header());
