@@ -16,12 +16,15 @@ void watch_database_size(const EtcdOptions& options, const std::function<void(Da
   for (const net::Address& endpoint : options.endpoints) {
     members.emplace_back(EtcdOptions{{endpoint}, options.credentials}, kRequestTimeout);
   }
+  std::vector<std::optional<std::int64_t>> quotas(members.size());
   do {
     std::vector<DatabaseSize> sizes;
-    for (EtcdClient& member : members) {
+    for (std::size_t index = 0; index < members.size(); ++index) {
       if (stop.stop_requested()) return;
       try {
-        sizes.push_back({member.get_database_size(), member.get_quota()});
+        sizes.push_back({members[index].get_database_size(), quotas[index]});
+        // If get_quota() throws, the size is reported with the previous quota.
+        sizes.back().quota_bytes = quotas[index] = members[index].get_quota();
       } catch (const Error& error) {
         spdlog::debug("catalog_size_unknown error={}", quote_log_value(error.what()));
       }

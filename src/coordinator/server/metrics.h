@@ -28,7 +28,9 @@ class Metrics {
   void count_event(const std::string& kind) { events_.Add({{"kind", kind}}).Increment(); }
   void count_worker_message() { worker_messages_.Increment(); }
   void set_catalog_size(catalog::DatabaseSize size) {
-    catalog_quota_.Set(static_cast<double>(size.quota_bytes));
+    // Comparisons with NaN are false, so an unknown quota fires no alert.
+    catalog_quota_.Set(size.quota_bytes ? static_cast<double>(*size.quota_bytes)
+                                        : std::numeric_limits<double>::quiet_NaN());
     catalog_size_.Set(static_cast<double>(size.used_bytes));
   }
   void observe_commit(double seconds) { commit_seconds_.Observe(seconds); }

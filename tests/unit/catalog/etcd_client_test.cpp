@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
+
 #include "catalog/compaction.h"
+#include "catalog/database_size.h"
 #include "catalog/etcd_process.h"
 #include "catalog/etcd_proxy.h"
 #include "util/error.h"
@@ -38,6 +41,22 @@ TEST_F(EtcdClientTest, RecreatedGuardWithEqualVersionRejectsTransaction) {
   ASSERT_EQ(create_guard().version, old_guard.version);
   client.write_if_unchanged(old_guard, {EtcdOperation::make_put(key, "value")});
   EXPECT_FALSE(client.get(key));
+}
+
+TEST_F(EtcdClientTest, DatabaseSizeIsReportedWithoutAQuota) {
+  // The proxy does not forward /metrics, which has the quota.
+  const EtcdProxy proxy(options, [](const std::string&, httplib::Response&) {});
+  std::promise<DatabaseSize> first_size;
+  std::once_flag once;
+  const std::jthread watcher([&](const std::stop_token& stop) {
+    const auto on_size = [&](DatabaseSize size) { std::call_once(once, [&] { first_size.set_value(size); }); };
+    watch_database_size(proxy.get_options().etcd, on_size, stop);
+  });
+  std::future<DatabaseSize> future = first_size.get_future();
+  ASSERT_EQ(future.wait_for(3 * kTimeout), std::future_status::ready);
+  const DatabaseSize size = future.get();
+  EXPECT_GT(size.used_bytes, 0);
+  EXPECT_FALSE(size.quota_bytes);
 }
 
 TEST_F(EtcdClientTest, RevokedLeaseCannotBeRenewed) {
