@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <limits>
 #include <map>
 #include <tuple>
 
@@ -18,6 +19,11 @@ namespace pipesort::cli {
 namespace {
 
 constexpr const char* kAbsent = "-";
+
+// Automatic repairs have the minimum priority.
+std::string format_priority(std::int32_t priority) {
+  return priority == std::numeric_limits<std::int32_t>::min() ? "lowest" : std::to_string(priority);
+}
 
 std::string format_seconds(double seconds) { return format_duration(Seconds(seconds)); }
 
@@ -228,7 +234,7 @@ std::string format_job_list(const pb::JobList& list) {
       {"ID", "KIND", "STATE", "PRIORITY", "SUBMITTED", "ELAPSED", "DATASETS", "SIZE", "DEADLINE", "CLIENT"}};
   for (const pb::JobStatus& job : list.jobs()) {
     rows.push_back({job.job_id(), job.kind(), pb::JobStatus::State_Name(job.state()),
-                    std::to_string(job.request().priority()), format_time(job.submitted_unix_ms()),
+                    format_priority(job.request().priority()), format_time(job.submitted_unix_ms()),
                     format_seconds(job.elapsed_seconds()), format_job_subject(job.request()), format_job_size(job),
                     format_deadline_outcome(job), format_submitter(job)});
   }

@@ -55,6 +55,26 @@ def test_small_jobs_run_beside_a_large_sort(start_cluster):
     assert_same_records(cluster.get_bytes("sorted"), sort_records(SMALL))
 
 
+def test_generate_of_short_records_fits_the_memory_reserve(start_cluster):
+    """The same record count with the default record size exceeds the size limit of a small job."""
+    cluster = start_cluster(nodes=1, disks=1, memory=MEMORY)
+    short = cluster.run_json("generate", "short", "--records", 600_000, "--record-size", 10)
+    default = cluster.run_json("generate", "default", "--records", 600_000)
+    assert short["reserve_bytes"] > 0 and default["reserve_bytes"] == 0
+
+
+def test_automatic_repair_is_listed_with_the_lowest_priority(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, failure_timeout="3s")
+    cluster.configure("coordinator", 0, repair_delay="1s")
+    cluster.restart("coordinator", 0)
+    wait_until(lambda: [node["state"] for node in cluster.run_json("nodes")["nodes"]] == ["up"] * 3, "all are up")
+    cluster.run("generate", "input", "--records", 10_000, "--replicas", 2, "--priority", 7)
+    cluster.kill("worker", 1)
+    wait_until(lambda: b"auto-repair-" in cluster.run("jobs").stdout, "a repair is submitted")
+    rows = [line.split() for line in cluster.run("jobs").stdout.decode().splitlines()[1:]]
+    assert {(row[1], row[3]) for row in rows} == {("repair", "lowest"), ("generate", "7")}
+
+
 def test_import_needs_no_memory_reserve(start_cluster):
     cluster = start_shared_cluster(start_cluster, nodes=3, memory="64MiB")
     cluster.write_import_file(0, 0, "feed.dat", SMALL)

@@ -127,8 +127,8 @@ function showJobLists(jobs) {
   const queue = jobs.filter(isUnfinished).sort((first, second) =>
     (second.state === 'running') - (first.state === 'running') || second.request.priority - first.request.priority);
   fillTable('queue', ['Job', 'Kind', 'State', 'Priority', 'Progress', 'ETA', 'Deadline'], queue.map((job) => [
-    createJobLink(job), job.kind, createBadge(job.state), job.request.priority, formatPercent(job.progress),
-    describeRemainingTime(job), describeDeadline(job)]));
+    createJobLink(job), job.kind, createBadge(job.state), isAutomatic(job) ? 'lowest' : job.request.priority,
+    formatPercent(job.progress), describeRemainingTime(job), describeDeadline(job)]));
   const history = jobs.filter((job) => !isUnfinished(job)).slice(-MAX_HISTORY_ROW_COUNT).reverse();
   const columns = ['Job', 'Kind', 'State', 'Datasets', 'Size', 'Submitted', 'Elapsed', 'Deadline'];
   fillTable('history', columns, history.map((job) => [
