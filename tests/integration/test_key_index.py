@@ -47,13 +47,18 @@ def check_lookups(client, seed, key_count=300):
     assert KEY_PREFIX.decode() not in invocation.stderr
 
 
+def is_index_file(path):
+    """The second key of an index follows the first directly."""
+    return path.read_bytes()[10:13] == KEY_PREFIX
+
+
 def list_index_files(cluster):
     """Returns the dataset's files that hold neither records nor parity."""
     layout = cluster.run_json("manifest", "output")
     files = layout["parity_files"] + [file for partition in layout["partitions"] for file in partition["files"]]
     paths = [Path(location["path"]) for file in files for location in file["locations"]]
     stored_paths = cluster.directory.glob(f"worker-*/disk-*/data/{paths[0].parent.name}/*.dat")
-    return [path for path in stored_paths if path not in paths and path.read_bytes()[10:13] == KEY_PREFIX]
+    return [path for path in stored_paths if path not in paths and is_index_file(path)]
 
 
 def count_read_bytes(cluster):
@@ -107,6 +112,27 @@ def test_corrupt_index_gives_no_wrong_answer_and_is_repaired(cluster):
             file.write((KEY_PREFIX + b"0099999") * 100)
     check_lookups(cluster, seed=5)
     count_read_bytes(cluster)
+    cluster.run("repair")
+    assert_lookups_use_indexes(cluster, cluster)
+
+
+def test_index_that_is_lost_before_the_commit_costs_no_range_and_is_repaired(cluster):
+    cluster.put_bytes("input", b"".join(RECORDS_BY_KEY.values()))
+    old_paths = set(cluster.list_managed_files())
+    # The other workers need about 5 s for their output, and so delay the commit.
+    cluster.throttle_workers("500kB/s", range(1, WORKER_COUNT))
+    cluster.run("sort", "input", "output", "--replace", "--replicas", 1, "--job-id", "sort", "--detach")
+
+    def list_new_index_files():
+        paths = set(cluster.directory.glob("worker-0/disk-*/data/*/*.dat")) - old_paths
+        return [path for path in paths if is_index_file(path)]
+
+    for path in wait_until(list_new_index_files, "worker-0 has written its index"):
+        path.unlink()
+    cluster.throttle_workers("1GB/s")
+    counters = cluster.run_json("wait", "sort")["counters"]
+    assert counters["task_retried"] == 1 and "finished_ranges_lost" not in counters
+    check_lookups(cluster, seed=7)
     cluster.run("repair")
     assert_lookups_use_indexes(cluster, cluster)
 

@@ -154,11 +154,10 @@ def test_worker_is_lost_while_chunks_are_fetched(cluster, lost_index):
     cluster.throttle_workers("200kB/s", [FAULTY_INDEX])
     submit_sort(cluster)
     # The three fast workers own three quarters of the input.
-    wait_for_passes(cluster, JOB_ID, 0.78)
-    # A lost owner never reports bytes_fetched. It has fetched if it has scanned much more than its disks have read.
-    owner = cluster.run_json("status", JOB_ID)["nodes"][FAULTY_INDEX]
-    assert 100 * owner["scanned_record_count"] > 2 * sum(disk["bytes_read"] for disk in owner["disks"]) > 0
+    owner = wait_for_passes(cluster, JOB_ID, 0.78)["nodes"][FAULTY_INDEX]
     cluster.kill("worker", lost_index)
+    # A lost owner never reports bytes_fetched. It has fetched if it has scanned much more than its disks have read.
+    assert 100 * owner["scanned_record_count"] > 2 * sum(disk["bytes_read"] for disk in owner["disks"]) > 0
     cluster.throttle_workers(DISK_BANDWIDTH)
     counters = finish_sort(cluster)
     assert counters["member_lost"] == 1 and (lost_index == FAULTY_INDEX or counters["bytes_fetched"] > 0)

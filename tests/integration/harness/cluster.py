@@ -154,9 +154,12 @@ class Cluster(ClusterDirectory):
         return "\n".join(tails[:max_log_count])
 
     def wait_until_down(self, *node_indexes):
-        """Waits until the coordinator has declared these workers down."""
-        for name in (f"worker-{index}" for index in node_indexes):
-            wait_until(lambda: self.list_nodes()[name]["state"] == "down", f"{name} is down")
+        """Waits until the coordinator lists all these workers as down at the same time."""
+        names = {f"worker-{index}" for index in node_indexes}
+        wait_until(
+            lambda: names <= {name for name, node in self.list_nodes().items() if node["state"] == "down"},
+            f"{sorted(names)} are down",
+        )
 
     def kill_workers_and_wait(self, *node_indexes):
         for index in node_indexes:

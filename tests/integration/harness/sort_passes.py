@@ -13,4 +13,5 @@ def count_passes(status):
 
 
 def wait_for_passes(cluster, job_id, pass_count):
-    cluster.wait_for_status(job_id, lambda status: count_passes(status) > pass_count, f"pass_count > {pass_count}")
+    """Returns the first status of the job that is beyond `pass_count`."""
+    return cluster.wait_for_status(job_id, lambda status: count_passes(status) > pass_count, f"passes > {pass_count}")

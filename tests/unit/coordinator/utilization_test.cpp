@@ -152,7 +152,7 @@ TEST_F(UtilizationTrackerTest, StragglerStaysOneWhenItsWorkMovesElsewhere) {
 TEST_F(UtilizationTrackerTest, RepeatedShortDelaysAreNoSlowdown) {
   for (int count = 0; count < 10; ++count) {
     loads_[1].estimate_factor = 0.2;
-    EXPECT_THAT(run_for(2).stragglers(), testing::IsEmpty());
+    EXPECT_THAT(run_for(3).stragglers(), testing::IsEmpty());
     loads_[1].estimate_factor = 1;
     EXPECT_THAT(run_for(1).slowdowns(), testing::IsEmpty());
   }
