@@ -143,4 +143,20 @@ all those connections, would explain this, but that is not confirmed.
 | `RepeatedShortDelaysAreNoSlowdown`, 2 s instead of 4 s | The time until a slowdown is reported fell from 5 s to the shared `kRateWindowSeconds` of 3 s, so a delay of 4 s is a slowdown by design | The change was right. A new test checks both sides of the boundary: ten delays of 3 s at half the rate are not reported, and one of 4 s is |
 | `UplinksCarryParityUnlessItStaysInsideTheRacks`, 1.25 instead of 1.18 | The model now expects 90% of an uplink's rate | The bound of 1.18 is asserted again, for uplinks whose 90% equal the old rate |
 | `test_two_faulty_domains_lose_nothing_and_repair_restores_full_protection` waits for the report of corruption | Only a sort that is planned after the report has `input_rebuilt` | The wait was right. A new test covers the other order, in which the sort is the first to read two corrupt domains |
-| `large_sorts`, a hang timeout of 300 s instead of 120 s | The timeout includes the time in the queue, and a sort and a scrub ahead of a job take two minutes together | Unchanged, and not measured again. Restoring 120 s needs a check that excludes the time for which a job is queued behind jobs that make progress |
+| `large_sorts`, a hang timeout of 300 s instead of 120 s | The timeout includes the time in the queue, and a sort and a scrub ahead of a job take two minutes together | Restored, see below |
+
+## 0.4.1: an independent reading of those changes
+
+| Change | As strict as before? | Action |
+| --- | --- | --- |
+| The directed loss of output deletes only data files | For ranges, stricter. But its defect had been the only test of a key index that is lost before the commit | `test_index_that_is_lost_before_the_commit_costs_no_range_and_is_repaired` |
+| `kill_workers_and_wait` in 13 files | Yes, except in `test_parity_reads.py`, which had required all workers to be down at once, within one timeout | The shared function does so |
+| The fetch test | Yes, but a further `status` command delayed the kill | The assertion uses the status that triggers the kill |
+| Short delays | The new boundary test halves the rate, while the old test had a fifth | A fifth of the rate for 3 s, instead of 2 s, is not reported either |
+| The uplink bound of 1.18, and the sort of unreported corruption | Yes | None |
+| Saved logs, the order of the CI stages, and the benchmarks' rates | No check changed. CTest's two filters together list each test of `coordinator_test` and `plan_test` once | None |
+
+The limit of 120 s is back in `large_sorts`. The checker applies it to the duration of a command minus the time for which its job
+was queued, which the job's status reports. The 300 s remain as the client's timeout, and so bound starvation. Two gaps remain,
+both within those 300 s: `nodes retire` does not report the queue time of its repair, and a repeated command is credited with the queue time of its earlier attempts.
+One run with seed 7 and four faults passed. Of its 574 commands the longest took 77.5 s, and the longest without the queue was a repair with 60.5 s.

@@ -58,6 +58,12 @@ def test_correct_history_is_accepted(history):
     assert list_violations(history) == []
 
 
+def test_time_in_the_queue_is_no_hang(history, operations):
+    operations["second_sort"].end = 125
+    operations["second_sort"].response["queued_seconds"] = 2
+    assert not list_violations(history)
+
+
 @pytest.mark.parametrize(
     "name, changes, check_name",
     [
@@ -81,6 +87,7 @@ def test_correct_history_is_accepted(history):
         pytest.param("late_cancel", {"response": {"state": "cancelled"}}, "job_outcomes", id="two outcomes"),
         pytest.param("first_sort", {"response": {**TALLY, "record_count": 6}}, "reported_tallies", id="wrong count"),
         pytest.param("next_read", {"exit_code": None}, "termination", id="hung client"),
+        pytest.param("second_sort", {"end": 125}, "termination", id="slow client"),
         pytest.param("next_read", {"exit_code": -11}, "termination", id="crashed client"),
     ],
 )

@@ -4,6 +4,7 @@ import itertools
 import math
 from collections import defaultdict
 
+from chaos.history import HANG_TIMEOUT_SECONDS
 from chaos.linearizability import ABSENT, ANY, PRESENT, Transition, find_impossible_transition
 from chaos.merges import MERGED, REFERENCE
 from harness.program import EXIT_CANCELLED, EXIT_FAILED, EXIT_NOT_FOUND, EXIT_REFUSED, EXIT_UNAVAILABLE
@@ -242,7 +243,9 @@ def check_refusals(history):
 
 def check_termination(history):
     for operation in history.operations:
-        if operation.exit_code is None:
+        active_seconds = operation.end - operation.start - operation.response.get("queued_seconds", 0)
+        # `nodes retire` does not report for how long its repair was queued, so only the client timeout limits it.
+        if operation.exit_code is None or (active_seconds > HANG_TIMEOUT_SECONDS and operation.command != "retire"):
             yield f"the client hung: {operation}"
         elif operation.exit_code not in (*JOB_EXIT_CODES, CLIENT_KILL_EXIT_CODE):
             yield f"unexpected exit_code: {operation}"

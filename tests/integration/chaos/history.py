@@ -4,6 +4,9 @@ import json
 import time
 from dataclasses import asdict, dataclass, field
 
+# A client that runs for longer, not counting the time for which its job is queued, has hung.
+HANG_TIMEOUT_SECONDS = 120
+
 
 @dataclass
 class Operation:
@@ -20,7 +23,7 @@ class Operation:
     # For a job: replace, protection, input, input_protection, and the expected digest, checksum and record_count.
     # For `lookup`: the expected digest in each generation of the merged dataset.
     request: dict = field(default_factory=dict)
-    # For a job: state, checksum, record_count, has_started and has_spilled.
+    # For a job: state, checksum, record_count, has_started, has_spilled and queued_seconds.
     # For `get`: the digest of the output file, if one exists.
     # For `export`, `feed`, `lookup` and `read_export`: that of the result.
     # For `manifest`: the first and last group of each partition, or nothing for an empty one.

@@ -50,7 +50,7 @@ class LastingFaultInjector(FaultInjector):
         wait_until(
             lambda: self.merges.ended_merge_count >= target_count or self.stop.is_set(),
             f"{merge_count=} merges have ended",
-            2 * self.workload.profile.hang_timeout_seconds,
+            2 * self.workload.profile.client_timeout_seconds,
         )
 
     def restore_protection(self, repair_options):
@@ -74,7 +74,7 @@ class LastingFaultInjector(FaultInjector):
         job_ids = list_running_jobs()
         # The checker reports a job that hangs.
         with suppress(AssertionError):
-            wait_until(have_jobs_ended, f"{job_ids} have ended", self.workload.profile.hang_timeout_seconds)
+            wait_until(have_jobs_ended, f"{job_ids} have ended", self.workload.profile.client_timeout_seconds)
         for _ in range(REPAIR_ATTEMPT_COUNT):
             repair = self.workload.run_command("repair", *repair_options)
             if repair.exit_code == 0 or self.stop.wait(1):

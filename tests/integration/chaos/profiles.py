@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass, field
 
+from chaos.history import HANG_TIMEOUT_SECONDS
+
 KEYS = (("0:10",), ("0:10:desc",), ("0:1",), ("5:5", "50:1:desc"))
 
 
@@ -28,8 +30,8 @@ class Profile:
     options: dict = field(default_factory=dict)
     # Whether connections pass a Network. Its one process cannot carry those of many workers.
     has_proxies: bool = True
-    # A client that runs for longer has hung.
-    hang_timeout_seconds: float = 120
+    # A client that runs for longer is killed. Only time in the queue may exceed HANG_TIMEOUT_SECONDS.
+    client_timeout_seconds: float = HANG_TIMEOUT_SECONDS
     io_timeout: str = "3s"
     record_size: int = 100
     keys: tuple = KEYS

@@ -13,6 +13,8 @@ from harness.program import EXIT_NOT_FOUND, EXIT_UNAVAILABLE, assert_no_sanitize
 from harness.records import compute_checksum, make_key_arguments, make_records_with_ties, sort_records
 
 RESPONSE_KEYS = ("state", "checksum", "record_count")
+# The phases in which a job waits for other jobs.
+QUEUED_PHASE_PREFIXES = ("queued", "waiting_to_")
 # A name ends with the protection of all jobs that write it: a replica count, or PARITY.
 PARITY = "p"
 OUTPUT_NAMES = ("output-a1", "output-b1", "output-a2", "output-b2", "output-ap", "output-bp", "output-cp")
@@ -93,7 +95,7 @@ class Workload:
         options = ["--quiet"] if output_file else ["--json", "--quiet"]
         process = self.cluster.spawn(command, *arguments, *options, stdout=output_file or subprocess.PIPE).process
         with suppress(subprocess.TimeoutExpired):
-            process.communicate(timeout=kill_delay_seconds or self.profile.hang_timeout_seconds)
+            process.communicate(timeout=kill_delay_seconds or self.profile.client_timeout_seconds)
         has_hung = process.poll() is None and not kill_delay_seconds
         self.has_hung |= has_hung
         process.kill()
@@ -104,7 +106,11 @@ class Workload:
             document = json.loads(stdout)
             operation.response = {key: document[key] for key in RESPONSE_KEYS if key in document}
             operation.response["has_spilled"] = any(node["spilled_bytes"] for node in document.get("nodes", []))
-            operation.response["has_started"] = "exchange" in document.get("phases", {})
+            phases = document.get("phases", {})
+            operation.response["has_started"] = "exchange" in phases
+            operation.response["queued_seconds"] = sum(
+                seconds for name, seconds in phases.items() if name.startswith(QUEUED_PHASE_PREFIXES)
+            )
             operation.error = document.get("error", {}).get("message", "")
         elif output_file and process.returncode > 0:
             operation.error = stderr.decode(errors="replace").splitlines()[-1]
