@@ -185,7 +185,7 @@ SortPlan plan_route(std::span<const pb::NodeHardware> nodes, const SortShape& sh
   return {.prediction = prediction,
           .costs = round.costs,
           .early_fraction = round.work.exchange.exchange / round.work.exchange.first_read,
-          .output_factor = shape.output_replica_count + shape.output_parity_fraction};
+          .output_factor = shape.get_output_disk_factor()};
 }
 
 // Two hops are considered only where a direct exchange lacks the memory for its batches.

@@ -41,6 +41,9 @@ struct SortShape {
     return input_replica_count > 1 ? 1 : input_column_count;
   }
 
+  // The bytes that are written to disks for each byte of the output.
+  double get_output_disk_factor() const { return output_replica_count + output_parity_fraction; }
+
   // The bytes that a node sends for each byte of its output. A parity accumulator forwards one of a row's two parity
   // units.
   double get_output_link_factor() const {

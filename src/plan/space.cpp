@@ -20,8 +20,7 @@ constexpr double kMinRangeBytes = 8 * kMiB;
 
 // A record occupies a run or, after the merge, the local output. Peers add their replicas or parity.
 double get_disk_bytes_per_record(const SortShape& shape) {
-  return (shape.record_size * (shape.output_replica_count + shape.output_parity_fraction) + record::kOrdinalSize) *
-         kFormatOverheadFactor;
+  return (shape.record_size * shape.get_output_disk_factor() + record::kOrdinalSize) * kFormatOverheadFactor;
 }
 
 }  // namespace

@@ -17,11 +17,6 @@ inline constexpr double kRateWindowSeconds = 3;
 // A dead or hung part has the rate zero. Nothing is slow while `typical_rate` is zero, which means unknown.
 constexpr bool is_slow(double rate, double typical_rate) { return kSlowFactor * rate < typical_rate; }
 
-// Returns the rate to plan with: `rate` if it is slow, and otherwise `typical_rate`, because the difference is noise.
-constexpr double choose_planning_rate(double rate, double typical_rate) {
-  return is_slow(rate, typical_rate) || typical_rate == 0 ? rate : typical_rate;
-}
-
 // Returns the upper median of the positive `rates`, or zero if there are none.
 inline double find_typical_rate(std::vector<double> rates) {
   std::erase_if(rates, [](double rate) { return rate <= 0; });

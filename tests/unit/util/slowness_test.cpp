@@ -9,14 +9,13 @@ TEST(SlownessTest, OnlyRatesBeyondTheMarginAreSlow) {
   const double typical_rate = find_typical_rate({0, 0, 0, 100, 90, 110, 10});
   EXPECT_EQ(typical_rate, 100);
   EXPECT_TRUE(is_slow(0, typical_rate));
-  EXPECT_EQ(choose_planning_rate(60, typical_rate), 60);
-  EXPECT_EQ(choose_planning_rate(70, typical_rate), 100);
-  EXPECT_EQ(choose_planning_rate(300, typical_rate), 100);
+  EXPECT_TRUE(is_slow(60, typical_rate));
+  EXPECT_FALSE(is_slow(70, typical_rate));
 }
 
 TEST(SlownessTest, NothingIsSlowWithoutATypicalRate) {
   EXPECT_FALSE(is_slow(0, find_typical_rate({0, 0})));
-  EXPECT_EQ(choose_planning_rate(7, 0), 7);
+  EXPECT_FALSE(is_slow(7, 0));
 }
 
 TEST(RateMeterTest, ShortStallIsNotSlowButLastingSlowdownIs) {

@@ -52,7 +52,7 @@ double find_typical_disk_rate(const RoundMembers& members, const WorkerMap& work
 void predict_remaining_work(const pb::RoundProgress& progress, std::span<const double> rates, double typical_rate,
                             double range_bytes, const plan::SortShape& shape, MergeProgress& merge) {
   const double spilled_bytes = get_spilled_bytes(progress, shape.record_size);
-  const double merge_bytes = spilled_bytes + range_bytes * (shape.output_replica_count + shape.output_parity_fraction);
+  const double merge_bytes = spilled_bytes + range_bytes * shape.get_output_disk_factor();
   double bytes = (1 - merge.merged_fraction) * merge_bytes;
   double total_rate = 1;
   for (int index = 0; index < std::ssize(rates) && index < progress.backlogs_size(); ++index) {
