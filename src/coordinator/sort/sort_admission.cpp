@@ -318,8 +318,9 @@ SortAdmission plan_admission(const SortParameters& parameters, WorkerList candid
   const std::vector<plan::NodeLocation> locations = list_locations(receivers);
   const bool must_cross_racks = parameters.replaces_input && plan::can_spread_over_racks(locations);
   // The groups of small racks are narrow, and take more space.
-  if (const auto local_shape = plan::choose_rack_local_parity(nodes, locations, shape, scenario);
-      local_shape && !must_cross_racks && ledger.get_space_factor(job_id, get_requirement(*local_shape)) >= 1) {
+  if (const auto local_shape =
+          must_cross_racks ? std::nullopt : plan::choose_rack_local_parity(nodes, locations, shape, scenario);
+      local_shape && ledger.get_space_factor(job_id, get_requirement(*local_shape)) >= 1) {
     shape = *local_shape;
   }
   const plan::SpaceReservation reservation = get_reservation(shape);

@@ -156,15 +156,21 @@ bool SlowMemberDetector::is_removal_faster(std::uint32_t index, const pb::Slowne
       .exchange = progress.scheduled_merged_fraction(),
       .run_read = get_spilled_bytes(progress, shape.record_size) / std::max(1.0, costs.spill().disk_bytes()),
       .output = 1};
-  return plan::is_removal_faster(
-      shape, {.slowness = slowness,
-              .member_count = member_count,
-              .scan_seconds = predict_scan_seconds(),
-              .merge_seconds = plan::predict_time(costs, merge).seconds * share_count / std::max(1.0, range_count),
-              .scanned_fraction = get_scanned_fraction(),
-              .unreceived_fraction = get_rest(progress.received_record_count()),
-              .unmerged_fraction = get_rest(progress.output_record_count()),
-              .has_irreplaceable_input = has_irreplaceable_input(parameters_, context_.get_workers(), name)});
+  const auto is_faster = [&](bool is_irreplaceable) {
+    return plan::is_removal_faster(
+        shape, {.slowness = slowness,
+                .member_count = member_count,
+                .scan_seconds = predict_scan_seconds(),
+                .merge_seconds = plan::predict_time(costs, merge).seconds * share_count / std::max(1.0, range_count),
+                .scanned_fraction = get_scanned_fraction(),
+                .unreceived_fraction = get_rest(progress.received_record_count()),
+                .unmerged_fraction = get_rest(progress.output_record_count()),
+                .has_irreplaceable_input = is_irreplaceable});
+  };
+  // has_irreplaceable_input() visits all parity groups, so it is called only if its result matters.
+  const bool is_faster_if_replaceable = is_faster(false);
+  if (is_faster_if_replaceable == is_faster(true)) return is_faster_if_replaceable;
+  return is_faster_if_replaceable != has_irreplaceable_input(parameters_, context_.get_workers(), name);
 }
 
 }  // namespace pipesort::coordinator
