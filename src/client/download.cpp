@@ -131,7 +131,9 @@ class Downloader {
   ReadSchedule::Options choose_schedule_options(std::size_t section_count) const {
     std::set<std::pair<std::string, std::uint32_t>> disks;
     std::size_t reader_bytes = 0;
+    std::set<int> partition_indexes;
     for (const RecordRange& range : ranges_) {
+      if (!partition_indexes.insert(range.partition_index).second) continue;
       const pb::Partition& partition = manifest_.partitions(range.partition_index);
       reader_bytes = std::max(reader_bytes, get_read_ahead_bytes(partition, manifest_.header().record_size()));
       for (const pb::DataFile& file : partition.files()) {
@@ -163,9 +165,11 @@ class Downloader {
       const std::string& content = range_contents_[section.range_index];
       if (!content.empty()) return copy_records(std::as_bytes(std::span(content)));
       // A reader copies the replicas of all files of its partition, which for each file would take quadratic time.
-      const pb::Partition partition = section.file != nullptr ? storage::make_single_file_partition(*section.file)
-                                                              : manifest_.partitions(range.partition_index);
-      const auto reader = create_reader(partition, range.first_record, range.record_count, reader_bytes, stream_stop);
+      const auto open_reader = [&](const pb::Partition& partition) {
+        return create_reader(partition, range.first_record, range.record_count, reader_bytes, stream_stop);
+      };
+      const auto reader = section.file != nullptr ? open_reader(storage::make_single_file_partition(*section.file))
+                                                  : open_reader(manifest_.partitions(range.partition_index));
       while (const Buffer records = reader->read_next(stream_stop)) copy_records(records.get_bytes());
     };
     const bool needs_reads = std::ranges::any_of(range_contents_, &std::string::empty);

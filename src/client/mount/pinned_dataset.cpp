@@ -1,9 +1,20 @@
 #include "client/mount/pinned_dataset.h"
 
+#include <algorithm>
+
 #include "storage/parity/sources.h"
 #include "util/random_id.h"
 
 namespace pipesort::client {
+namespace {
+
+bool has_equal_entries(const storage::WorkerAddresses& first, const storage::WorkerAddresses& second) {
+  return first.size() == second.size() && std::all_of(first.begin(), first.end(), [&](const auto& entry) {
+           return second.contains(entry.first) && second.at(entry.first) == entry.second;
+         });
+}
+
+}  // namespace
 
 PinnedDataset::PinnedDataset(ApiClient& api, storage::StorageContext context, std::string name,
                              std::uint64_t dataset_id, const std::stop_token& stop)
@@ -12,14 +23,14 @@ PinnedDataset::PinnedDataset(ApiClient& api, storage::StorageContext context, st
       name_(std::move(name)),
       dataset_id_(dataset_id),
       sources_(acquire_sources(stop)),
-      manifest_(sources_->lease->get_message().manifest()) {}
+      manifest_(sources_->manifest) {}
 
 std::shared_ptr<const PinnedDataset::Sources> PinnedDataset::acquire_sources(const std::stop_token& stop) const {
   try {
     const auto lease = std::make_shared<const Lease>(api_, name_, stop);
     const pb::ReadLease& message = lease->get_message();
     if (message.manifest().header().dataset_id() == dataset_id_) {
-      return make_sources(lease, {lease, &message.manifest()}, message.worker_addresses());
+      return make_sources(lease, std::make_shared<pb::Manifest>(message.manifest()), message.worker_addresses());
     }
   } catch (const NotFoundError&) {
     throw StaleDatasetError("dataset {} with dataset_id={} has been removed", name_, format_id(dataset_id_));
@@ -30,7 +41,9 @@ std::shared_ptr<const PinnedDataset::Sources> PinnedDataset::acquire_sources(con
 std::shared_ptr<const PinnedDataset::Sources> PinnedDataset::make_sources(
     std::shared_ptr<const Lease> lease, std::shared_ptr<const pb::Manifest> manifest,
     const storage::WorkerAddresses& addresses) const {
-  auto parity = storage::create_parity_sources(context_, *manifest, addresses);
+  auto parity = manifest->parity_groups().empty()
+                    ? nullptr
+                    : std::make_shared<storage::ParitySources>(context_, manifest, addresses);
   return std::make_shared<const Sources>(Sources{std::move(lease), std::move(manifest), addresses, std::move(parity)});
 }
 
@@ -51,7 +64,7 @@ std::unique_ptr<storage::PartitionReader> PinnedDataset::create_reader(int parti
                                                                        const std::stop_token& stop) const {
   const std::shared_ptr<const Sources> sources = get_sources();
   const storage::PartitionReader::Options options{
-      dataset_id_, manifest_.header().record_size(), first_record, record_count, memory_bytes, sources->parity};
+      dataset_id_, manifest_->header().record_size(), first_record, record_count, memory_bytes, sources->parity};
   return std::make_unique<storage::PartitionReader>(context_, options, sources->manifest->partitions(partition_index),
                                                     sources->addresses, stop);
 }
@@ -68,7 +81,10 @@ bool PinnedDataset::try_renew(bool needs_manifest, const std::stop_token& stop) 
   std::optional<pb::ReadLease> answer = sources->lease->renew(stop, update);
   if (!answer) return false;
   const std::shared_ptr<const pb::Manifest> manifest(answer->release_manifest());
-  set_sources(make_sources(sources->lease, manifest ? manifest : sources->manifest, answer->worker_addresses()));
+  const storage::WorkerAddresses& addresses = answer->worker_addresses();
+  const bool is_unchanged = !manifest && has_equal_entries(addresses, sources->addresses);
+  set_sources(is_unchanged ? sources->copy_with_zero_age()
+                           : make_sources(sources->lease, manifest ? manifest : sources->manifest, addresses));
   return true;
 }
 
@@ -87,7 +103,7 @@ void PinnedDataset::renew_if_due(const std::stop_token& stop) {
   if (sources->age.get_seconds() < lease.get_renewal_interval().count() && !lease.has_new_user()) return;
   if (try_renew(/*needs_manifest=*/false, stop) || try_acquire(stop)) return;
   // The next attempt follows after another interval.
-  set_sources(make_sources(sources->lease, sources->manifest, sources->addresses));
+  set_sources(sources->copy_with_zero_age());
 }
 
 void PinnedDataset::refresh(const std::stop_token& stop) {

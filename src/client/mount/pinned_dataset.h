@@ -22,7 +22,7 @@ class PinnedDataset {
                 const std::stop_token& stop);
 
   // The manifest of the first lease. Only its placement can be outdated.
-  const pb::Manifest& get_manifest() const { return manifest_; }
+  const pb::Manifest& get_manifest() const { return *manifest_; }
   // As of the latest renewal.
   std::shared_ptr<const pb::Manifest> get_latest_manifest() const { return get_sources()->manifest; }
 
@@ -46,6 +46,10 @@ class PinnedDataset {
     storage::WorkerAddresses addresses;
     std::shared_ptr<storage::ParitySources> parity;
     Stopwatch age;
+
+    std::shared_ptr<const Sources> copy_with_zero_age() const {
+      return std::make_shared<const Sources>(Sources{lease, manifest, addresses, parity});
+    }
   };
 
   std::shared_ptr<const Sources> acquire_sources(const std::stop_token& stop) const;
@@ -63,7 +67,7 @@ class PinnedDataset {
   const std::uint64_t dataset_id_;
   mutable Mutex mutex_;
   std::shared_ptr<const Sources> sources_ GUARDED_BY(mutex_);
-  const pb::Manifest manifest_;
+  const std::shared_ptr<const pb::Manifest> manifest_;
 };
 
 }  // namespace pipesort::client
