@@ -1,6 +1,7 @@
 """Output with parity is protected when it is published, whatever happens while it is written."""
 
 import shutil
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -182,6 +183,19 @@ def test_files_on_a_disk_that_fails_or_hangs_in_the_merge_are_rebuilt_without_a_
     cluster.throttle_workers(FAST_BANDWIDTH)
     wait_until(lambda: get_tolerance(cluster) == 2, "the lost parity files are replaced")
     assert_output_survives(cluster, [FAULTY_INDEX, 4])
+
+
+def test_files_are_kept_if_many_disks_hang_together(cluster):
+    start_sort_until_merge(cluster)
+    hung_worker_indexes = range(4)
+    for index in hung_worker_indexes:
+        cluster.set_disk_fault(index, 0, "hang")
+    # A single disk would count as stalled after 5 s.
+    time.sleep(9)
+    for index in hung_worker_indexes:
+        cluster.set_disk_fault(index, 0, "none")
+    assert not {"recovery_round", "output_rebuilt"} & set(finish_sort(cluster))
+    assert_output_survives(cluster, [0, 4])
 
 
 def test_replicas_on_a_disk_that_hangs_in_the_merge_are_copied_before_its_timeout(cluster):

@@ -46,7 +46,7 @@ void DiskSet::run_watchdog(Seconds io_timeout, const std::stop_token& stop) {
 void DiskSet::detect_stalls(std::vector<StallDetector>& detectors) {
   for (std::size_t index = 0; index < disks_.size(); ++index) {
     Disk& disk = *disks_[index];
-    if (!disk.is_usable()) continue;
+    if (!disk.is_usable() || (!disk.is_stalled() && Clock::now() < earliest_stall_time_.load())) continue;
     disk.set_stalled(
         detectors[index].detect_stall(disk.measure_backlog(), get_typical_rate_without(index), Clock::now()));
   }

@@ -35,6 +35,9 @@ class DiskSet {
   // Sum of the current rates of the usable disks.
   double get_bytes_per_second() const;
 
+  // No further disk becomes stalled during the next `duration`.
+  void postpone_stalls(Clock::duration duration) { earliest_stall_time_ = Clock::now() + duration; }
+
  private:
   double get_typical_rate_without(std::size_t disk_index) const;
   void detect_stalls(std::vector<StallDetector>& detectors);
@@ -42,6 +45,7 @@ class DiskSet {
 
   const DiskPolicy policy_;
   std::vector<std::unique_ptr<Disk>> disks_;
+  std::atomic<Clock::time_point> earliest_stall_time_;
   const std::shared_ptr<DeclaredBytes::Counter> declared_write_bytes_ = std::make_shared<DeclaredBytes::Counter>(0);
   // Rotates the choice among equally good disks.
   std::atomic<std::size_t> choice_count_ = 0;

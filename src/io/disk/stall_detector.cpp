@@ -1,6 +1,7 @@
 #include "io/disk/stall_detector.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "util/slowness.h"
 
@@ -11,6 +12,8 @@ namespace {
 constexpr Seconds kRetryInterval{60};
 // Rebuilding a file takes about this many times as long as writing it.
 constexpr double kRebuildTimeFactor = 2;
+// The time constant with which a lasting slowdown becomes the normal rate.
+constexpr double kPeakDecaySeconds = 5;
 
 }  // namespace
 
@@ -27,6 +30,11 @@ bool StallDetector::detect_stall(const DiskBacklog& backlog, double typical_rate
     evidence_time_ = now;
   }
   return evidence_time_ && now - *evidence_time_ < kRetryInterval;
+}
+
+bool CorrelatedSlowdownDetector::detect_slowdown(double quantile_rate, double elapsed_seconds) {
+  peak_rate_ = std::max(quantile_rate, peak_rate_ * std::exp(-elapsed_seconds / kPeakDecaySeconds));
+  return quantile_rate > 0 && is_slow(quantile_rate, peak_rate_);
 }
 
 }  // namespace pipesort::io

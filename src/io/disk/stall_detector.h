@@ -33,4 +33,16 @@ class StallDetector {
   std::optional<Clock::time_point> evidence_time_;
 };
 
+// Decides whether many disks of the cluster have slowed at once. If they all stalled, more files would be discarded
+// than parity or replicas can restore. It does no I/O. Not thread-safe.
+class CorrelatedSlowdownDetector {
+ public:
+  // `quantile_rate` is a quantile of the cluster's disk rates that single disks do not change, or zero if unknown.
+  // `elapsed_seconds` have passed since the previous call.
+  bool detect_slowdown(double quantile_rate, double elapsed_seconds);
+
+ private:
+  double peak_rate_ = 0;
+};
+
 }  // namespace pipesort::io

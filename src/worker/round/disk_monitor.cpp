@@ -9,6 +9,8 @@ namespace {
 constexpr Seconds kMonitorInterval{0.1};
 // The disk's estimate needs this much work to forget an earlier job, which may have been far faster.
 constexpr double kWarmUpSeconds = 0.7;
+// After a correlated slowdown, the last disks need this long to drain their queues and to measure their rates again.
+constexpr std::chrono::seconds kStallPostponement{2};
 
 // Smooths the disk's own estimate, which excludes seeks, but follows single requests.
 class DiskMeter {
@@ -40,11 +42,17 @@ void monitor_disks(Round& round, const std::stop_token& stop) {
     meters.emplace_back(round.context.disks->get_disk(meters.size()));
   std::vector<double> rates(meters.size());
   bool has_asked = false;
+  io::CorrelatedSlowdownDetector slowdown_detector;
   for (Stopwatch stopwatch; !round.state.read([](const RoundState& state) { return state.result.has_value(); });
        sleep_for(kMonitorInterval, stop)) {
     std::ranges::transform(meters, rates.begin(), &DiskMeter::measure_rate);
+    const double seconds = stopwatch.restart();
+    const double low_rate = round.state.read([](const RoundState& state) {
+      return state.machine.get_sender().get_policy().get_advice().low_bytes_per_second();
+    });
+    if (slowdown_detector.detect_slowdown(low_rate, seconds)) round.context.disks->postpone_stalls(kStallPostponement);
     const bool needs_parity_groups = round.state.modify([&](RoundState& state) {
-      state.machine.get_sender().advance_time(stopwatch.restart(), rates);
+      state.machine.get_sender().advance_time(seconds, rates);
       return state.machine.get_sender().needs_parity_groups();
     });
     if (needs_parity_groups && !std::exchange(has_asked, true)) round.context.notify();

@@ -36,5 +36,21 @@ TEST(StallDetectorTest, StallEndsWithAGoodRateOrAfterAMinuteWithoutEvidence) {
   EXPECT_FALSE(detector.detect_stall(idle_disk, kTypicalRate, start + std::chrono::seconds(61)));
 }
 
+TEST(CorrelatedSlowdownDetectorTest, SlowdownLastsWhileDisksHang) {
+  CorrelatedSlowdownDetector detector;
+  EXPECT_FALSE(detector.detect_slowdown(kTypicalRate, 1));
+  // A hung disk's rate is the size of its running request divided by the request's age.
+  for (int seconds = 1; seconds <= 20; ++seconds) EXPECT_TRUE(detector.detect_slowdown(8e6 / seconds, 1)) << seconds;
+  EXPECT_FALSE(detector.detect_slowdown(kTypicalRate, 1));
+}
+
+TEST(CorrelatedSlowdownDetectorTest, LastingOrUnknownRateIsNoSlowdown) {
+  CorrelatedSlowdownDetector detector;
+  detector.detect_slowdown(kTypicalRate, 1);
+  EXPECT_FALSE(detector.detect_slowdown(0, 1));
+  EXPECT_TRUE(detector.detect_slowdown(kTypicalRate / 3, 1));
+  EXPECT_FALSE(detector.detect_slowdown(kTypicalRate / 3, kStallSeconds));
+}
+
 }  // namespace
 }  // namespace pipesort::io

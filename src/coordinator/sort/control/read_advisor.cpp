@@ -18,6 +18,9 @@ constexpr double kMinAdviceIntervalSeconds = 1;
 constexpr double kNotableChange = 0.1;
 // For other members, the disks behind a slow link or processor count as this much slower.
 constexpr double kSlowWorkerFactor = 5;
+// ReadAdvice::low_bytes_per_second ignores this part of the disks, and at least the two that parity can always replace.
+constexpr std::size_t kLowQuantileDivisor = 16;
+constexpr std::size_t kMinLowQuantileIndex = 2;
 
 struct MemberDisk {
   std::uint32_t member_index = 0;
@@ -108,6 +111,8 @@ void ReadAdvisor::compare_disks() {
   // Rebuilding all slower disks at most doubles the reads of the others.
   const std::size_t max_rebuilt_count = disks.size() / std::max(2U, parameters_.shape.input_column_count);
   advice.set_column_bytes_per_second(disks[max_rebuilt_count].bytes_per_second);
+  const std::size_t low_index = std::max(kMinLowQuantileIndex, disks.size() / kLowQuantileDivisor);
+  if (low_index < disks.size()) advice.set_low_bytes_per_second(disks[low_index].bytes_per_second);
   for (MemberDisk& disk : disks) {
     if (workers_.at(members_.get_name(disk.member_index)).slowness) disk.bytes_per_second /= kSlowWorkerFactor;
   }
@@ -171,6 +176,7 @@ bool ReadAdvisor::is_update_due(double seconds) const {
   };
   return differ(advice.typical_bytes_per_second(), sent.typical_bytes_per_second()) ||
          differ(advice.column_bytes_per_second(), sent.column_bytes_per_second()) ||
+         differ(advice.low_bytes_per_second(), sent.low_bytes_per_second()) ||
          advice.has_idle_disks() != sent.has_idle_disks() || list_slow_disks(advice) != list_slow_disks(sent) ||
          !std::ranges::equal(advice_.reread_weights, sent_advice_.reread_weights, are_similar);
 }
