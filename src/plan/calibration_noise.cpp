@@ -3,14 +3,13 @@
 #include <algorithm>
 
 #include "io/disk/disk_limits.h"
+#include "plan/load/disk_spread.h"
 #include "plan/node_model.h"
 #include "util/slowness.h"
 
 namespace pipesort::plan {
 namespace {
 
-// Rates differ by this factor through measurement noise alone. Output offload covers smaller differences that are real.
-constexpr double kDiskRateTolerance = 1.15;
 // A link is measured against two peers, whose speed and load enter the result.
 constexpr double kLinkRateTolerance = 2;
 // A short measurement cannot justify a larger difference from the median.

@@ -5,7 +5,9 @@
 #include <numeric>
 
 #include "plan/calibration_noise.h"
+#include "plan/load/disk_spread.h"
 #include "plan/reread_plan.h"
+#include "util/slowness.h"
 
 namespace pipesort::plan {
 namespace {
@@ -21,6 +23,9 @@ constexpr std::size_t kMeanSizeIndex = 11;
 constexpr std::size_t kDoubleSizeIndex = 16;
 constexpr int kExchangeStepCount = 64;
 constexpr int kBisectionStepCount = 20;
+// With spread rates, a range grows with this power of its member's rate. It is below 1 because memory does not grow, so
+// the further records are also spilled. See journal/spread-disk-rates.md.
+constexpr double kSpreadSizeExponent = 0.8;
 
 // The seconds of one pass of one member at each of kSizeFactors. They do not descend.
 struct PassTimes {
@@ -103,6 +108,52 @@ sort::RereadSchedule predict_typical_schedule(std::span<const NodeModel> models,
                                  models.size());
 }
 
+// Returns sizes that add up to `total_bytes`.
+std::vector<double> scale_sizes(std::vector<double> sizes, double total_bytes) {
+  const double scale = total_bytes / std::reduce(sizes.begin(), sizes.end());
+  for (double& size : sizes) size *= scale;
+  return sizes;
+}
+
+// Returns the ratio of each member's measured disk rate to that of its element of `nodes`. The first reads of a hard
+// disk say nothing about the tracks that its output will get.
+std::vector<double> list_spread_factors(std::span<const pb::NodeHardware> nodes,
+                                        std::span<const pb::MemberCapacity> capacities) {
+  std::vector<double> factors;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    double rate = 0;
+    for (const pb::DiskScan& disk : capacities[index].disk_scans()) rate += disk.bytes_per_second();
+    const bool is_known = rate > 0 && std::ranges::none_of(nodes[index].disks(), &pb::DiskRates::is_hard_disk);
+    factors.push_back(is_known ? std::clamp(rate / get_nominal_rate(nodes[index]), 1 / kSlowFactor, kSlowFactor) : 1);
+  }
+  return factors;
+}
+
+// Returns `sizes` unchanged if the round would not gain, which is so if links or processors limit it.
+std::vector<double> adapt_sizes_to_spread(std::span<const NodeModel> models, const sort::RereadSchedule& schedule,
+                                          std::span<const double> spread_factors, const std::vector<double>& sizes,
+                                          double max_bytes) {
+  const auto predict_seconds = [&](std::span<const double> candidate_sizes) {
+    double exchange_seconds = 0;
+    double merge_seconds = 0;
+    for (std::size_t index = 0; index < models.size(); ++index) {
+      const pb::RoundCosts costs = models[index].get_costs(candidate_sizes[index]);
+      const RoundWork work(models[index].describe_range(candidate_sizes[index]), schedule);
+      const double time_factor = 1 / spread_factors[index];
+      exchange_seconds = std::max(exchange_seconds, predict_time(costs, work.exchange, time_factor).seconds);
+      merge_seconds = std::max(merge_seconds, predict_time(costs, work.merge, time_factor).seconds);
+    }
+    return exchange_seconds + merge_seconds;
+  };
+  std::vector<double> adapted_sizes = sizes;
+  for (std::size_t index = 0; index < sizes.size(); ++index)
+    adapted_sizes[index] *= std::pow(spread_factors[index], kSpreadSizeExponent);
+  adapted_sizes = scale_sizes(adapted_sizes, std::reduce(sizes.begin(), sizes.end()));
+  const bool is_better =
+      std::ranges::max(adapted_sizes) <= max_bytes && predict_seconds(adapted_sizes) < predict_seconds(sizes);
+  return is_better ? adapted_sizes : sizes;
+}
+
 }  // namespace
 
 void RangeReceivers::add_member(pb::NodeHardware hardware, const pb::MemberCapacity& capacity) {
@@ -118,6 +169,7 @@ void RangeReceivers::add_member(pb::NodeHardware hardware, const pb::MemberCapac
   const double slowest_bytes = bytes / disk_count;
   inputs.push_back({{slowest_bytes, slowest_rate}, {bytes - slowest_bytes, rate - slowest_rate}});
   nodes.push_back(std::move(hardware));
+  capacities.push_back(capacity);
 }
 
 std::vector<double> choose_range_sizes(const RangeReceivers& receivers, const SortShape& shape,
@@ -150,12 +202,10 @@ std::vector<double> choose_range_sizes(const RangeReceivers& receivers, const So
     }
   }
   const auto [fastest, slowest] = std::ranges::minmax_element(members, {}, &MemberTimes::get_mean_size_seconds);
-  if (slowest->get_mean_size_seconds() < kMinTimeFactor * fastest->get_mean_size_seconds()) return sizes;
-
-  sizes = find_best_sizes(members, max_bytes / mean_bytes);
-  const double scale = total_bytes / std::reduce(sizes.begin(), sizes.end());
-  for (double& size : sizes) size *= scale;
-  return sizes;
+  if (slowest->get_mean_size_seconds() >= kMinTimeFactor * fastest->get_mean_size_seconds())
+    sizes = scale_sizes(find_best_sizes(members, max_bytes / mean_bytes), total_bytes);
+  if (!has_spread_disk_rates(receivers.capacities)) return sizes;
+  return adapt_sizes_to_spread(models, schedule, list_spread_factors(nodes, receivers.capacities), sizes, max_bytes);
 }
 
 }  // namespace pipesort::plan

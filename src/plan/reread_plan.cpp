@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "plan/load/disk_spread.h"
 #include "plan/ranges/presorted_input.h"
 #include "plan/ranges/range_cuts.h"
 #include "plan/ranges/splitters.h"
@@ -24,6 +25,10 @@ constexpr double kMaxCoarseStepFraction = 1.0 / 6;
 constexpr double kMemoryMargin = 0.01;
 constexpr double kMaxClusteringMargin = 0.05;
 constexpr double kMinRetainedFraction = 1e-3;
+// The part of the spare disk bytes that holds records. The rest is for ordinals, seeks and an uneven division.
+constexpr double kEarlySpillEfficiency = 0.85;
+// A run has only one source, so a smaller gain in the time of the merge does not justify the risk.
+constexpr double kMaxEarlySpillTimeFactor = 0.97;
 
 // With presorted input, the result refers to the records of the other inputs.
 sort::RereadLimits make_reread_limits(const RangeComposition& range, double sorted_bytes, std::size_t member_count) {
@@ -61,6 +66,46 @@ void add_slow_disks(std::span<const pb::SampleSummary> summaries, pb::ResourceUs
     if (summary.capacity().has_other_sources()) continue;
     first_read.set_slowest_disk(std::max(first_read.slowest_disk(), summary.capacity().scan_seconds()));
   }
+}
+
+// Returns the part of every range that fits in memory or can be spilled while the first pass waits for its last disk,
+// or zero if there is no such time. With replicas, the disks finish together.
+double find_early_capacity_fraction(std::span<const pb::SampleSummary> summaries, std::span<const double> record_counts,
+                                    const SortShape& shape) {
+  std::vector<pb::MemberCapacity> capacities;
+  for (const pb::SampleSummary& summary : summaries) capacities.push_back(summary.capacity());
+  if (shape.input_replica_count > 1 || !has_spread_disk_rates(capacities)) return 0;
+  const std::vector<double> spare_bytes = list_spare_disk_bytes(capacities);
+  double fraction = 1;
+  for (std::size_t index = 0; index < capacities.size(); ++index) {
+    if (record_counts[index] == 0) continue;
+    const double bytes =
+        static_cast<double>(capacities[index].retained_bytes()) + kEarlySpillEfficiency * spare_bytes[index];
+    fraction = std::min(fraction, bytes / (record_counts[index] * shape.record_size));
+  }
+  return fraction;
+}
+
+// Returns RereadPlan::early_spill_fraction. Merging a spilled record frees no memory for second reads, so memory has to
+// hold all early records below the last cut.
+double choose_early_spill_fraction(const pb::RereadPlan& plan, double capacity_fraction) {
+  const double retained_fraction = plan.retained_fraction();
+  if (plan.has_presorted_input() || capacity_fraction <= retained_fraction) return 0;
+  const auto choose_schedule = [&](double fraction) {
+    return choose_fastest_schedule(plan.costs(), {plan.step_fraction(), fraction}, plan.is_forced());
+  };
+  const auto predict_merge_seconds = [&](const sort::RereadSchedule& schedule) {
+    return predict_time(plan.costs(), RoundWork({retained_fraction}, schedule).merge).seconds;
+  };
+  const sort::RereadSchedule schedule = choose_schedule(capacity_fraction);
+  const double reread_fraction = schedule.get_reread_fraction();
+  const double low_key_fraction =
+      reread_fraction - schedule.get_withheld_fraction() +
+      (1 - reread_fraction) * sort::get_cut_fraction(schedule.get_step_count(), plan.step_fraction());
+  const bool is_useful = schedule.spilled_fraction < plan.step_fraction() && low_key_fraction <= retained_fraction &&
+                         predict_merge_seconds(schedule) <
+                             kMaxEarlySpillTimeFactor * predict_merge_seconds(choose_schedule(retained_fraction));
+  return is_useful ? capacity_fraction - retained_fraction : 0;
 }
 
 }  // namespace
@@ -102,13 +147,14 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
   add_slow_disks(summaries, *plan.mutable_costs()->mutable_first_read());
   plan.set_retained_fraction(std::ranges::min(limits, {}, &sort::RereadLimits::retained_fraction).retained_fraction *
                              (1 - estimate_clustering_margin(summaries, total_count)));
+  const double early_capacity_fraction = find_early_capacity_fraction(summaries, record_counts, shape);
   for (; plan.step_fraction() <= kMaxCoarseStepFraction;
        plan.set_step_fraction(kCoarseningFactor * plan.step_fraction())) {
-    plan.set_step_count(
-        plan.has_presorted_input()
-            ? count_merge_steps(plan.step_fraction())
-            : choose_fastest_schedule(plan.costs(), {plan.step_fraction(), plan.retained_fraction()}, plan.is_forced())
-                  .get_step_count());
+    plan.set_early_spill_fraction(choose_early_spill_fraction(plan, early_capacity_fraction));
+    const sort::RereadLimits round_limits{plan.step_fraction(), plan.retained_fraction() + plan.early_spill_fraction()};
+    plan.set_step_count(plan.has_presorted_input()
+                            ? count_merge_steps(plan.step_fraction())
+                            : choose_fastest_schedule(plan.costs(), round_limits, plan.is_forced()).get_step_count());
     if (plan.step_count() == 0) break;
     set_cuts(summaries, ranges, record_counts, plan);
     for (int index = 0; index < plan.ranges_size(); ++index) {
@@ -121,12 +167,12 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
 
 sort::RereadSchedule choose_reread_schedule(const pb::RereadPlan& plan, double capacity_factor) {
   if (plan.step_count() == 0) return {};
-  sort::RereadSchedule schedule =
-      choose_fastest_schedule(compress_runs(plan.costs(), std::max(1.0, capacity_factor)),
-                              {.step_fraction = plan.step_fraction(),
-                               .retained_fraction = plan.retained_fraction() * capacity_factor,
-                               .max_merged_fraction = (plan.step_count() - 1e-6) * plan.step_fraction()},
-                              plan.is_forced());
+  sort::RereadSchedule schedule = choose_fastest_schedule(
+      compress_runs(plan.costs(), std::max(1.0, capacity_factor)),
+      {.step_fraction = plan.step_fraction(),
+       .retained_fraction = (plan.retained_fraction() + plan.early_spill_fraction()) * capacity_factor,
+       .max_merged_fraction = (plan.step_count() - 1e-6) * plan.step_fraction()},
+      plan.is_forced());
   // The schedule's spare memory has no room for the presorted records of further steps.
   if (plan.has_presorted_input()) schedule.lookahead_step_count = sort::kLookaheadStepCount;
   return schedule;

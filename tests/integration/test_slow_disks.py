@@ -1,5 +1,7 @@
 """A sort gets the input of a slow, hung or failed disk from replicas or parity, and keeps all its members."""
 
+import itertools
+
 import pytest
 from harness.corruption import corrupt_file
 from harness.records import assert_same_records, make_records_with_ties, sort_records
@@ -135,6 +137,22 @@ def test_worker_whose_runs_are_on_a_bad_disk_gives_up_only_its_range(start_clust
     cluster.throttle_workers("1GB/s")
     counters = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)["counters"]
     assert counters["recovery_round"] == 1 and not {"round_truncated", "task_failed"} & set(counters)
+    cluster.run("verify", "output", "--input=input")
+
+
+def test_faster_workers_get_larger_ranges_and_spill_while_the_slowest_disk_is_read(start_cluster):
+    cluster = start_cluster(nodes=4, disks=4, memory="96MiB", disk_bandwidth="4MB/s", seek_time="0s")
+    cluster.throttle_workers("1GB/s")
+    cluster.run("generate", "input", "--records", 5_600_000, "--replicas", 1, "--seed", 1)
+    for worker_index, disk_index in itertools.product(range(4), range(4)):
+        cluster.throttle(worker_index, disk_index, f"{3000 + 300 * worker_index + 400 * disk_index}kB/s")
+    cluster.run("sort", "input", "output", "--job-id", JOB_ID, "--replicas", 1, "--detach")
+    cluster.wait_for_status(JOB_ID, lambda status: status["phase"] == "merge", "the first pass has ended")
+    cluster.throttle_workers("1GB/s")
+    status = cluster.run_json("wait", JOB_ID, timeout_seconds=WAIT_TIMEOUT_SECONDS)
+    nodes = sorted(status["nodes"], key=lambda node: node["name"])
+    assert nodes[-1]["output_record_count"] > 1.1 * nodes[0]["output_record_count"]
+    assert nodes[-1]["spilled_bytes"] > nodes[0]["spilled_bytes"] > 0 and status["counters"]["bytes_reread"] > 0
     cluster.run("verify", "output", "--input=input")
 
 

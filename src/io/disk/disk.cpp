@@ -134,6 +134,8 @@ pb::DiskRates Disk::get_rates() const { return dispatcher_->get_statistics().cal
 
 double Disk::get_bytes_per_second() const { return dispatcher_->get_statistics().bytes_per_second; }
 
+std::array<double, 2> Disk::get_recent_rates() const { return dispatcher_->get_statistics().recent_rates; }
+
 pb::DiskUsage Disk::get_usage() const {
   pb::DiskUsage usage = dispatcher_->get_statistics().usage;
   for (const auto& dispatcher : list_external_dispatchers()) {

@@ -76,6 +76,8 @@ class Disk {
   bool is_reported_rotational() const { return device_->is_reported_rotational(file_system_id_); }
   // Running estimate of the transfer rate without seeks. It falls while a request is overdue. Always positive.
   double get_bytes_per_second() const;
+  // See RateEstimator::get_recent_rates().
+  std::array<double, 2> get_recent_rates() const;
   // Cumulative since construction. seek_count counts the requests that did not continue the previous one.
   pb::DiskUsage get_usage() const;
 

@@ -370,6 +370,7 @@ DiskDispatcher::Statistics DiskDispatcher::get_statistics() const {
   const MutexLock lock(mutex_);
   Statistics statistics = statistics_;
   statistics.bytes_per_second = get_current_rate();
+  statistics.recent_rates = rate_estimator_.get_recent_rates();
   if (!running_.empty() && failure_.empty()) {
     statistics.usage.set_busy_seconds(statistics.usage.busy_seconds() +
                                       Seconds(Clock::now() - accounted_time_).count());

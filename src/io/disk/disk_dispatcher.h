@@ -28,6 +28,7 @@ class DiskDispatcher : public std::enable_shared_from_this<DiskDispatcher> {
     pb::DiskRates calibrated_rates;
     pb::DiskUsage usage;
     double bytes_per_second = 0;
+    std::array<double, 2> recent_rates{};
     // Of queued and running requests, indexed by IoDirection.
     std::array<std::uint64_t, 2> queued_bytes{};
   };

@@ -33,6 +33,7 @@ void RateEstimator::add_request(std::size_t bytes, double seconds, bool needed_s
   const double decay = (ends_request ? kDecayPerRequest : 1) * std::exp(-seconds / kDecaySeconds);
   weighted_bytes_ = weighted_bytes_ * decay + static_cast<double>(bytes);
   weighted_seconds_ = weighted_seconds_ * decay + seconds - seek_seconds;
+  recent_rates_ = {recent_rates_.back(), static_cast<double>(bytes) / (seconds - seek_seconds)};
 }
 
 double RateEstimator::get_bytes_per_second() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 
 #include "proto/common.pb.h"
@@ -22,11 +23,15 @@ class RateEstimator {
 
   // Always positive.
   double get_bytes_per_second() const;
+  // Returns the rates of the last two requests, or zero for those that are missing. Unlike the estimate, they contain
+  // nothing of the calibration or of an earlier job.
+  std::array<double, 2> get_recent_rates() const { return recent_rates_; }
 
  private:
   double seek_seconds_ = 0;
   double weighted_bytes_ = 0;
   double weighted_seconds_ = 0;
+  std::array<double, 2> recent_rates_{};
 };
 
 }  // namespace pipesort::io

@@ -43,10 +43,13 @@ Prefetcher::Prefetcher(const SortContext& context, ScratchSpace& scratch, std::s
   submit_first_reads(new_run_indexes);
 }
 
+// The merge waits for all of these reads, even if it needs a run only much later. Their sizes stagger the refills,
+// which few runs do not need.
 void Prefetcher::submit_first_reads(std::span<const std::size_t> run_indexes) {
   if (run_indexes.empty()) return;
+  const bool has_few_runs = runs_.size() <= kRequestsPerDisk * context_.disks.get_disk_count();
   const double first_rank = std::ranges::min(next_ranks_);
-  const double rank_step = get_read_horizon() / static_cast<double>(run_indexes.size());
+  const double rank_step = has_few_runs ? 0 : get_read_horizon() / static_cast<double>(run_indexes.size());
   for (std::size_t count = 1; count <= run_indexes.size(); ++count) {
     const std::size_t run_index = run_indexes[count - 1];
     const std::size_t spare_count = count_spare_pages();

@@ -61,7 +61,10 @@ class RunStore::Implementation {
     batch_seconds_ += stopwatch.get_seconds();
   }
 
-  void set_expected_record_count(std::uint64_t record_count) { spiller_.set_expected_record_count(record_count); }
+  void set_expected_record_count(std::uint64_t record_count, std::uint64_t early_spill_record_count) {
+    spiller_.set_expected_record_count(record_count, early_spill_record_count);
+  }
+
   void raise_merge_limit(std::string sort_key) { limit_.raise({context_.format, std::move(sort_key)}); }
 
   void finish_input() {
@@ -166,8 +169,8 @@ MergeResult RunStore::merge(OutputSink& sink, std::size_t extra_memory_bytes, co
   return implementation_->merge(sink, extra_memory_bytes, stop, options);
 }
 
-void RunStore::set_expected_record_count(std::uint64_t record_count) {
-  implementation_->set_expected_record_count(record_count);
+void RunStore::set_expected_record_count(std::uint64_t record_count, std::uint64_t early_spill_record_count) {
+  implementation_->set_expected_record_count(record_count, early_spill_record_count);
 }
 
 void RunStore::raise_merge_limit(std::string sort_key) { implementation_->raise_merge_limit(std::move(sort_key)); }

@@ -49,7 +49,8 @@ std::uint64_t estimate_record_capacity(const record::SortKeyFormat& format, cons
 
 // An external sort of tagged records by sort key, whose merge can run while batches still arrive. Batches are sorted on
 // arrival and stay in memory. A background thread writes them to anonymous files only as fast as new batches need their
-// pages, and once the merge has started, only while that waits at its limit. Thread-safe.
+// pages, unless an early spill is requested, and once the merge has started, only while that waits at its limit.
+// Thread-safe.
 class RunStore {
  public:
   // Waits until `arena` has settings.memory_bytes free. `disks` must outlive the store.
@@ -64,8 +65,9 @@ class RunStore {
   void add_batch(std::span<const Bytes> pages, const std::stop_token& stop);
 
   // Replaces the estimate of all records that are added before merge() starts, those already added included. It is
-  // initially that of settings.expected_bytes. An error costs time only.
-  void set_expected_record_count(std::uint64_t record_count);
+  // initially that of settings.expected_bytes. An error costs time only. The store spills `early_spill_record_count` of
+  // them ahead of demand, in proportion to the records added so far, and takes those with the highest keys.
+  void set_expected_record_count(std::uint64_t record_count, std::uint64_t early_spill_record_count = 0);
 
   // Declares that an add_batch() call has returned for every record whose sort key is below `sort_key`, which may be
   // truncated. The limit is initially the empty string, and never falls. Does not block.

@@ -9,6 +9,10 @@ constexpr std::size_t kBulkSpillDivisor = 32;
 constexpr std::size_t kMinSpillDivisor = 128;
 constexpr std::size_t kSpillGrowthDivisor = 3;
 constexpr std::size_t kMinSpillPageCount = 16;
+// An early spill writes runs of this part of the pool. It ends with this part of the input, so that its last writes do
+// not delay the merge.
+constexpr std::size_t kEarlySpillDivisor = 16;
+constexpr double kEarlySpillInputFraction = 0.9;
 
 // Limits the pages held back for decompression to a fraction of the pool, and with it the fan-in of a spill.
 std::size_t get_max_decode_page_count(std::size_t pool_page_count) {
@@ -40,8 +44,8 @@ SpillAction SpillPolicy::choose_action() const {
   if (state_.merge_state == MergeState::kRunning) return SpillAction::kNone;
   if (state_.merge_state == MergeState::kPreparing) return choose_preparing_action();
   const std::size_t demand = count_batch_demand();
-  return demand > 0 && available_page_count_ < count_reserved_pages() + demand ? choose_freeing_action()
-                                                                               : SpillAction::kNone;
+  const bool lacks_pages = demand > 0 && available_page_count_ < count_reserved_pages() + demand;
+  return lacks_pages || count_early_spill_pages() > 0 ? choose_freeing_action() : SpillAction::kNone;
 }
 
 SpillAction SpillPolicy::choose_freeing_action() const {
@@ -77,7 +81,7 @@ SpillSelection SpillPolicy::select_spill() const {
   std::size_t page_count = 0;
   if (state_.merge_state != MergeState::kPreparing) {
     page_count = std::max(subtract_saturating(count_reserved_pages() + count_batch_demand(), available_page_count_),
-                          count_excess_pages());
+                          is_spilling_early() ? count_early_spill_pages() : count_excess_pages());
   } else if (count_disk_runs() > get_max_fan_in(context_, pool_page_count_)) {
     page_count = pool_page_count_;
   } else {
@@ -90,7 +94,8 @@ SpillSelection SpillPolicy::select_spill() const {
         page_count + count_overrun_pages() + state_.decode_page_count +
         choose_prefetch_page_count(context_, count_disk_runs() + 1, state_.spilled_page_count + page_count);
   } else {
-    selection.page_count = std::max({page_count, state_.spilled_page_count / kSpillGrowthDivisor,
+    const std::size_t unplanned_page_count = is_spilling_early() ? 0 : state_.spilled_page_count;
+    selection.page_count = std::max({page_count, unplanned_page_count / kSpillGrowthDivisor,
                                      pool_page_count_ / kMinSpillDivisor, kMinSpillPageCount});
   }
   return selection;
@@ -125,6 +130,31 @@ std::size_t SpillPolicy::estimate_pages(std::uint64_t record_count) const {
                                   static_cast<double>(state_.stored_record_count + context_.layout.records_per_page));
 }
 
+std::size_t SpillPolicy::estimate_future_write_pages() const {
+  return is_spilling_early()
+             ? subtract_saturating(estimate_pages(state_.early_spill_record_count), state_.spilled_page_count)
+             : estimate_remaining_pages();
+}
+
+// Far more input than expected is spilled in bulk instead.
+bool SpillPolicy::is_spilling_early() const {
+  return state_.early_spill_record_count > 0 && !state_.has_merge_started &&
+         count_overrun_pages() <= pool_page_count_ / kEarlySpillDivisor;
+}
+
+// Returns the pages by which the early spill lags behind the input, or zero if they are too few for a run.
+std::size_t SpillPolicy::count_early_spill_pages() const {
+  if (!is_spilling_early()) return 0;
+  const double progress = std::min(1.0, static_cast<double>(state_.admitted_record_count) / kEarlySpillInputFraction /
+                                            static_cast<double>(state_.expected_record_count + 1));
+  const auto due_count = static_cast<std::uint64_t>(progress * static_cast<double>(state_.early_spill_record_count));
+  const std::size_t page_count =
+      subtract_saturating(subtract_saturating(pool_page_count_, available_page_count_),
+                          estimate_pages(subtract_saturating(state_.admitted_record_count, due_count)));
+  return page_count > pool_page_count_ / (progress < 1 ? kEarlySpillDivisor : kMinSpillDivisor) ? page_count : 0;
+}
+
+// Returns the pages that the rest of the expected input will fill.
 std::size_t SpillPolicy::estimate_remaining_pages() const {
   if (state_.has_merge_started) return 0;
   return estimate_pages(subtract_saturating(state_.expected_record_count, state_.admitted_record_count));
@@ -143,7 +173,7 @@ std::size_t SpillPolicy::count_excess_pages() const {
 }
 
 bool SpillPolicy::is_spilling_in_bulk() const {
-  return !state_.has_merge_started &&
+  return !state_.has_merge_started && !is_spilling_early() &&
          state_.spilled_page_count + count_excess_pages() > pool_page_count_ / kBulkSpillDivisor;
 }
 

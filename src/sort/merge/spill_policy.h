@@ -41,6 +41,8 @@ struct SpillState {
   // Records that will arrive before the merge starts, and those that have got pages.
   std::uint64_t expected_record_count = 0;
   std::uint64_t admitted_record_count = 0;
+  // The expected records that are to be spilled ahead of demand.
+  std::uint64_t early_spill_record_count = 0;
   // Totals of the runs that batches have made.
   std::uint64_t stored_record_count = 0;
   std::size_t stored_page_count = 0;
@@ -84,11 +86,14 @@ class SpillPolicy {
   // Returns the budget for a merge of all runs, while batches can still arrive.
   PrefetchBudget choose_prefetch_budget() const;
   RunDensity measure_density() const;
-  // Returns the pages that the rest of the expected input will fill.
-  std::size_t estimate_remaining_pages() const;
+  // Returns the pages that spills will still write before the merge starts.
+  std::size_t estimate_future_write_pages() const;
 
  private:
   std::size_t estimate_pages(std::uint64_t record_count) const;
+  std::size_t estimate_remaining_pages() const;
+  bool is_spilling_early() const;
+  std::size_t count_early_spill_pages() const;
   std::size_t count_overrun_pages() const;
   std::size_t count_excess_pages() const;
   bool is_spilling_in_bulk() const;

@@ -98,9 +98,10 @@ void Spiller::close_input() {
   monitor_->sorter_wakeup.notify_all();
 }
 
-void Spiller::set_expected_record_count(std::uint64_t record_count) {
+void Spiller::set_expected_record_count(std::uint64_t record_count, std::uint64_t early_spill_record_count) {
   const MutexLock lock(monitor_->mutex);
   state_.expected_record_count = record_count;
+  state_.early_spill_record_count = early_spill_record_count;
   notify_runnable_threads();
 }
 
@@ -197,7 +198,7 @@ void Spiller::lend_runs() {
 void Spiller::begin_spill(MutexLock& lock, const std::stop_token& stop) {
   const SpillPolicy policy = make_policy();
   const SpillSelection selection = policy.select_spill();
-  declared_writes_ = context_.disks.declare_writes(policy.estimate_remaining_pages() * context_.layout.page_size);
+  declared_writes_ = context_.disks.declare_writes(policy.estimate_future_write_pages() * context_.layout.page_size);
   const auto take_runs = selection.takes_oldest_runs ? &RunSet::take_oldest_runs : &RunSet::take_highest_blocks;
   RunSet inputs{.memory_runs = (state_.runs.*take_runs)(selection.page_count, selection.max_decode_page_count)};
   state_.decode_page_count = sum_decode_pages(state_.runs.memory_runs) + inputs.count_decode_pages();

@@ -38,7 +38,7 @@ class Spiller {
   void add_run(MemoryRun run, std::size_t record_count);
   void close_input();
 
-  void set_expected_record_count(std::uint64_t record_count);
+  void set_expected_record_count(std::uint64_t record_count, std::uint64_t early_spill_record_count);
   RunDensity measure_density() const;
 
   // Spills are allowed only while the merge waits at its limit. After that, it must call borrow_runs().

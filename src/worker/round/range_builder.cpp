@@ -11,6 +11,8 @@ namespace {
 
 // A smaller change of the memory's capacity is not announced.
 constexpr double kCapacityTolerance = 0.002;
+// An early spill leaves this part of the memory free for sampling errors, because a later spill stalls all merges.
+constexpr double kEarlySpillMargin = 0.02;
 constexpr Seconds kProgressInterval{0.2};
 
 std::vector<double> list_busy_seconds(io::DiskSet& disks) {
@@ -177,9 +179,13 @@ void RangeBuilder::update_expected_record_count(sort::RunStore& store) const {
   const plan::MergeWindow window{plan_.step_fraction(), plan_.lead_step_count()};
   const auto record_count = static_cast<double>(cuts.record_count());
   const double presorted_fraction = static_cast<double>(cuts.presorted_record_count()) / (record_count + 1);
-  store.set_expected_record_count(
+  const auto expected_count =
       static_cast<std::uint64_t>(record_count * ((1 - presorted_fraction) * (1 - get_withheld_fraction()) +
-                                                 window.get_range_fraction(presorted_fraction))));
+                                                 window.get_range_fraction(presorted_fraction)));
+  const auto retained_count =
+      static_cast<std::uint64_t>((1 - kEarlySpillMargin) * static_cast<double>(store.estimate_record_capacity()));
+  store.set_expected_record_count(
+      expected_count, plan_.early_spill_fraction() > 0 ? subtract_saturating(expected_count, retained_count) : 0);
 }
 
 double RangeBuilder::get_withheld_fraction() const {

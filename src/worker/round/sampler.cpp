@@ -10,6 +10,7 @@
 #include "plan/ranges/splitters.h"
 #include "sort/partition/sample.h"
 #include "util/random_id.h"
+#include "util/slowness.h"
 #include "worker/round/presorted_index.h"
 #include "worker/round/sample_reader.h"
 
@@ -29,6 +30,17 @@ constexpr std::size_t kClusterSplitterBytes = 4 * kMiB;
 constexpr std::size_t kMaxProbeBytes = 64 * kKiB;
 // The disk traffic that one processor can keep up with.
 constexpr double kDiskRatePerThread = 1e9;
+
+// A pause lowers the rate of one request, so the higher one counts. Only the disk's estimate shows an overdue request.
+pb::DiskScan describe_disk_scan(const io::Disk& disk, double bytes) {
+  const auto [lower_rate, higher_rate] = std::ranges::minmax(disk.get_recent_rates());
+  pb::DiskScan scan;
+  scan.set_bytes(bytes);
+  const double estimate = disk.get_bytes_per_second();
+  scan.set_bytes_per_second(higher_rate == 0 || is_slow(estimate, higher_rate) ? estimate : higher_rate);
+  scan.set_noise_factor(lower_rate > 0 ? higher_rate / lower_rate : HUGE_VAL);
+  return scan;
+}
 
 class Sampler {
  public:
@@ -181,13 +193,16 @@ class Sampler {
     capacity.set_retained_bytes(plan::estimate_retained_bytes(round_.format, round_.settings, round_.shape));
     capacity.set_has_other_sources(round_.input.has_other_sources());
     capacity.set_scan_bytes(scan_record_count_ * round_.spec.record_size());
-    std::vector<double> scan_seconds(disks.get_disk_count());
+    std::vector<double> scan_bytes(disks.get_disk_count());
     for (std::size_t index = 0; index < round_.input.get_file_count(); ++index) {
-      const std::size_t disk_index = round_.input.get_disk_index(index);
-      const auto bytes = static_cast<double>(round_.input.get_file(index).record_count() * round_.spec.record_size());
-      scan_seconds.at(disk_index) += bytes / get_disk_rate(disk_index);
+      scan_bytes.at(round_.input.get_disk_index(index)) +=
+          static_cast<double>(round_.input.get_file(index).record_count() * round_.spec.record_size());
     }
-    capacity.set_scan_seconds(std::ranges::max(scan_seconds));
+    for (std::size_t index = 0; index < scan_bytes.size(); ++index) {
+      capacity.set_scan_seconds(std::max(capacity.scan_seconds(), scan_bytes[index] / get_disk_rate(index)));
+      if (const io::Disk& disk = disks.get_disk(index); disk.is_usable())
+        *capacity.add_disk_scans() = describe_disk_scan(disk, scan_bytes[index]);
+    }
     spdlog::info("capacity_measured disk_bytes_per_second={:.0f} link_bytes_per_second={:.0f} scan_seconds={:.1f}",
                  capacity.disk_bytes_per_second(), capacity.link_bytes_per_second(), capacity.scan_seconds());
     return capacity;

@@ -83,6 +83,15 @@ TEST(RateEstimatorTest, ExcludesSeeksAndNoticesASlowdownWithinFourRequests) {
   EXPECT_LT(estimator.get_bytes_per_second(), 9e6);
 }
 
+TEST(RateEstimatorTest, RecentRatesAreThoseOfTheLastTwoRequests) {
+  RateEstimator estimator;
+  estimator.add_request(2'000'000, 0.125, /*needed_seek=*/false);
+  EXPECT_EQ(estimator.get_recent_rates(), (std::array{0.0, 16e6}));
+  estimator.add_request(2'000'000, 0.25, /*needed_seek=*/false);
+  estimator.add_request(3'000'000, 0.25, /*needed_seek=*/false);
+  EXPECT_EQ(estimator.get_recent_rates(), (std::array{8e6, 12e6}));
+}
+
 // Returns the number of writes of 1 byte that each disk gets, if none completes meanwhile.
 std::vector<int> place_writes(std::vector<DiskLoad> loads, int write_count, std::uint64_t future_bytes,
                               DiskPolicy policy = DiskPolicy::kTimeSliced) {

@@ -80,7 +80,7 @@ class MergeLimitTest : public RunStoreTest {
 
   // Sorts as the senders of a cluster would with room for `capacity` records: each step's records arrive in full
   // before the limit passes its cut point, and the store never has more than `capacity` that it cannot merge.
-  MergeResult sort_with_rereads(std::size_t capacity) {
+  MergeResult sort_with_rereads(std::size_t capacity, std::size_t early_spill_count = 0) {
     constexpr std::size_t kStepCount = 16;
     const std::size_t record_count = ranks_.size();
     const std::size_t step_size = (record_count - capacity) / kStepCount + 1;
@@ -93,7 +93,7 @@ class MergeLimitTest : public RunStoreTest {
         ++count;
       }
     }
-    store_->set_expected_record_count(std::ranges::count(steps, 0));
+    store_->set_expected_record_count(std::ranges::count(steps, 0), early_spill_count);
     for (std::size_t step = 0; step <= kStepCount; ++step) {
       add_selected([&](std::size_t ordinal, std::size_t /*rank*/) { return steps[ordinal] == step; });
       if (step == 0) start_merge(1000);
@@ -167,6 +167,8 @@ TEST_P(SeededMergeLimitTest, MatchesStableSortForRandomLimitsAndSettings) {
                            draw_between(random, 0, std::min<std::size_t>(record_size * 3 / (1 + seed % 5), 5000)),
                            256));
   open_store(draw_settings(random, format_, tagged_.size()), draw_between(random, 1, 3));
+
+  if (seed % 4 == 3) store_->set_expected_record_count(record_count / (1 + seed % 3), record_count / 4);
 
   std::vector<std::string> limits(draw_between(random, 1, 20));
   for (std::string& limit : limits) {
@@ -281,6 +283,32 @@ TEST_F(MergeLimitTest, AnExcessOverTheCapacityIsSpilledOnce) {
   EXPECT_GT(result.spilled_bytes, 0);
   EXPECT_LT(result.spilled_bytes, excess_count * format_.get_record_size() * 5 / 4);
   EXPECT_EQ(store_->get_progress_bytes(), result.spilled_bytes);
+}
+
+TEST_F(MergeLimitTest, AnEarlySpillStartsBeforeMemoryIsFull) {
+  constexpr std::size_t kRecordCount = 600'000;
+  set_records(record::generate_records({.record_count = kRecordCount}));
+  open_store(kWorkerSettings);
+  ASSERT_LT(kRecordCount / 2, store_->estimate_record_capacity());
+  store_->set_expected_record_count(kRecordCount, /*early_spill_record_count=*/kRecordCount / 3);
+  add_selected([](std::size_t ordinal, std::size_t /*rank*/) { return ordinal < kRecordCount / 2; });
+  const Stopwatch stopwatch;
+  while (store_->get_progress_bytes() < tagged_.size() / 8 && stopwatch.get_seconds() < 30)
+    sleep_for(Seconds(0.01), {});
+  EXPECT_GE(store_->get_progress_bytes(), tagged_.size() / 8);
+  EXPECT_LT(store_->get_progress_bytes(), tagged_.size() / 4);
+}
+
+// Whole batches on disk would free too little memory for the second reads, and force further spills.
+TEST_F(MergeLimitTest, AnEarlySpillAddsToTheCapacityForRereading) {
+  set_records(record::generate_records({.record_count = 1'000'000}));
+  RunStoreSettings settings = kWorkerSettings;
+  settings.expected_bytes = tagged_.size();
+  open_store(settings);
+  constexpr std::size_t kEarlySpillCount = 200'000;
+  const MergeResult result =
+      sort_with_rereads(store_->estimate_record_capacity() * 98 / 100 + kEarlySpillCount, kEarlySpillCount);
+  EXPECT_LT(result.spilled_bytes, kEarlySpillCount * format_.get_tagged_size() * 11 / 10);
 }
 
 }  // namespace
