@@ -27,7 +27,8 @@ struct DiskOperation {
   std::size_t size = 0;
   Clock::time_point submit_time;
   DiskCallback callback;
-  // It is a piece of a longer request, but not the last.
+  // It is a piece of a longer request, but not the first, or not the last.
+  bool has_previous_piece = false;
   bool has_next_piece = false;
   // Of that request.
   std::size_t piece_count = 1;

@@ -58,8 +58,11 @@ std::uint64_t EmulatedDevice::get_available_bytes(const std::filesystem::path& d
 }
 
 // Compares contents, because two rewrites can leave the same size, inode and timestamp.
-DiskEmulation EmulatedDevice::reload_emulation() {
+DiskEmulation EmulatedDevice::reload_emulation(Clock::duration max_age) {
   const MutexLock lock(mutex_);
+  const Clock::time_point now = time_source_->get_time();
+  if (now - reload_time_ < max_age) return emulation_;
+  reload_time_ = now;
   try {
     std::string text = read_small_file(emulation_file_);
     if (text != emulation_text_) {
@@ -76,7 +79,8 @@ DiskEmulation EmulatedDevice::reload_emulation() {
 }
 
 DiskEmulation EmulatedDevice::apply_fault(const DiskOperation& operation, const std::stop_token& stop) {
-  DiskEmulation emulation = reload_emulation();
+  // Reading the file for each piece would take 2% of the CPU time of a throttled sort.
+  DiskEmulation emulation = operation.has_previous_piece ? reload_emulation(kRatePollInterval) : reload_emulation();
   while (emulation.fault == DiskFault::kHang) {
     time_source_->sleep_until(time_source_->get_time() + kHangPollInterval, stop);
     emulation = reload_emulation();

@@ -37,7 +37,8 @@ class EmulatedDevice final : public Device {
   std::uint64_t get_available_bytes(const std::filesystem::path& directory) override;
 
  private:
-  DiskEmulation reload_emulation();
+  // Reads the file again, unless the previous read was less than `max_age` ago.
+  DiskEmulation reload_emulation(Clock::duration max_age = {});
   DiskEmulation apply_fault(const DiskOperation& operation, const std::stop_token& stop);
   // Returns the time at which `operation` is due.
   Clock::time_point reserve_head(const DiskOperation& operation, const DiskEmulation& emulation);
@@ -53,6 +54,7 @@ class EmulatedDevice final : public Device {
   DiskEmulation emulation_ GUARDED_BY(mutex_);
   // Contents of the file from which emulation_ was parsed.
   std::string emulation_text_ GUARDED_BY(mutex_);
+  Clock::time_point reload_time_ GUARDED_BY(mutex_);
   std::string reload_error_ GUARDED_BY(mutex_);
   HeadPosition head_position_ GUARDED_BY(mutex_);
   Clock::time_point head_free_time_ GUARDED_BY(mutex_);

@@ -56,6 +56,7 @@ std::vector<DiskOperation> split_operation(DiskOperation operation, double bytes
       pieces.back().request.spans.push_back(span.first(size));
       pieces.back().size += size;
       operation.request.offset += size;
+      operation.has_previous_piece = true;
       span = span.subspan(size);
     }
   }

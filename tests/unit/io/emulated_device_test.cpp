@@ -103,6 +103,19 @@ TEST_F(EmulatedDeviceTest, AppliesARewrittenFileAndIgnoresAnInvalidOne) {
   EXPECT_EQ(measure_write_ms(0), 0);
 }
 
+TEST_F(EmulatedDeviceTest, LaterPiecesOfARequestReadTheFileOnlyTwicePerSecond) {
+  const auto measure_piece_ms = [&](std::uint64_t block_index) {
+    DiskOperation piece = make_operation(IoDirection::kWrite, block_index);
+    piece.has_previous_piece = true;
+    return measure_ms({piece});
+  };
+  measure_write_ms(0);
+  emulate_disk({.bytes_per_second = 50 * kIoAlignment});
+  EXPECT_EQ(measure_piece_ms(1), 10);
+  time->now += 500ms;
+  EXPECT_EQ(measure_piece_ms(2), 20);
+}
+
 TEST_F(EmulatedDeviceTest, RestOfALongOperationHasTheNewRate) {
   emulate_disk({.bytes_per_second = kIoAlignment / 16.0});
   time->on_sleep = [&, change_time = time->now + 4s] {
