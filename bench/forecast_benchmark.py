@@ -55,6 +55,8 @@ SCENARIOS = {
     "slow-disk-replicated": f"{REPLICATED} --fault slow-disk --fault-seconds 10",
     "slow-node-10": "ratio --fault slow-node --fault-seconds 10",
     "slow-node-replicated": f"{REPLICATED} --fault slow-node --fault-seconds 30",
+    "slow-sender": "ratio --fault slow-link",
+    "slow-sender-parity": f"{PARITY} --fault slow-link",
     "slow-quarter": f"{REPLICATED} --fault slow-quarter",
     "slow-cluster": "ratio --fault slow-cluster --fault-seconds 10",
     "standin-slow-disk": "standin --fault slow-disk --fault-seconds 20",

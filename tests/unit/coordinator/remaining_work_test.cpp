@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <span>
+
 namespace pipesort::coordinator {
 namespace {
 
@@ -48,10 +50,34 @@ TEST_F(RemainingWorkTest, SlowDiskPacesBothPassesOfUnreplicatedInput) {
   EXPECT_TRUE(estimate_work_seconds(work_, rates_).has_laggard(1.5));
 }
 
+TEST_F(RemainingWorkTest, FinalOutputDoesNotHideTheWaitForTheLastSecondReads) {
+  for (MemberWork& member : work_.members) {
+    member = {.member_index = member.member_index,
+              .disks = {2, {.second_read_bytes = 5}},
+              .output_bytes = 100,
+              .final_output_bytes = 90};
+  }
+  EXPECT_FALSE(estimate_work_seconds(work_, rates_).has_laggard(1));
+  rates_[2][1].current = 0.25;
+  EXPECT_TRUE(estimate_work_seconds(work_, rates_).has_laggard(1));
+}
+
 TEST_F(RemainingWorkTest, SlowDiskOfReplicatedInputCostsItsShareOfTheBandwidth) {
   rates_[2][1].current = 0.25;
   work_.reads_per_moved_byte = 1;
   EXPECT_DOUBLE_EQ(estimate_seconds(), 200 * 8 / 7.25);
+}
+
+TEST_F(RemainingWorkTest, ScansOfOtherMembersDoNotShortenThatOfASlowSender) {
+  work_.costs.mutable_exchange()->set_slow_sender(1000);
+  work_.early_fraction = 0.5;
+  for (MemberWork& member : work_.members) member.unreceived_fraction = member.unscanned_fraction = 1;
+  EXPECT_DOUBLE_EQ(predict_mean_seconds(work_).scan, 500);
+  for (MemberWork& member : std::span(work_.members).subspan(1)) {
+    member.disks.assign(2, {.second_read_bytes = 50});
+    member.unscanned_fraction = 0;
+  }
+  EXPECT_DOUBLE_EQ(predict_mean_seconds(work_).scan, 500);
 }
 
 TEST_F(RemainingWorkTest, NoPeerReadsTheRunsOfASlowDisk) {

@@ -51,6 +51,7 @@ PassSeconds predict_mean_seconds(const RemainingWork& work, double disk_time_fac
   std::array<plan::Work, 2> merge;
   double run_read = 0;
   double exchange = 0;
+  double max_unscanned_fraction = 0;
   for (const MemberWork& member : work.members) {
     for (const DiskWork& disk : member.disks) {
       scan.first_read += disk.first_read_bytes / input_bytes;
@@ -62,13 +63,16 @@ PassSeconds predict_mean_seconds(const RemainingWork& work, double disk_time_fac
     merge[0].output += (member.output_bytes - member.final_output_bytes) / output_bytes;
     merge[1].output += member.final_output_bytes / output_bytes;
     exchange += member.unreceived_fraction / member_count;
+    max_unscanned_fraction = std::max(max_unscanned_fraction, member.unscanned_fraction);
   }
-  scan.exchange =
-      std::min(exchange, merge[0].second_read > 0 ? work.early_fraction * scan.first_read : scan.first_read);
+  const double early_fraction = merge[0].second_read > 0 ? work.early_fraction : 1;
+  scan.exchange = std::min(exchange, early_fraction * scan.first_read);
+  // The other members finish their scans long before a slow sender. In the merge, the steps keep all of them together.
+  const double slow_sender_seconds = work.costs.exchange().slow_sender() * early_fraction * max_unscanned_fraction;
   merge[0].exchange = exchange - scan.exchange;
   const double output = merge[0].output + merge[1].output;
   for (plan::Work& part : merge) part.run_read = output > 0 ? (run_read + scan.spill) * part.output / output : 0;
-  return {plan::predict_time(work.costs, scan, disk_time_factor).seconds,
+  return {std::max(slow_sender_seconds, plan::predict_time(work.costs, scan, disk_time_factor).seconds),
           plan::predict_time(work.costs, merge, disk_time_factor).seconds};
 }
 
@@ -80,8 +84,11 @@ double WorkSeconds::get_total(double scan_factor, double merge_factor) const {
 
 bool WorkSeconds::has_laggard(double time_factor) const {
   const auto pass = mean.scan > 0 ? &PassSeconds::scan : &PassSeconds::merge;
-  return slowest.*pass > 0 &&
-         is_slow(std::max(mean.*pass, time_factor * model.*pass) / slowest.*pass, /*typical_rate=*/1);
+  // The final output would hide that the last second reads wait for one disk.
+  const double later_seconds = mean.scan > 0 ? 0 : final_seconds;
+  const double slowest_seconds = slowest.*pass - later_seconds;
+  const double mean_seconds = std::max(mean.*pass, time_factor * model.*pass) - later_seconds;
+  return slowest_seconds > 0 && is_slow(mean_seconds / slowest_seconds, /*typical_rate=*/1);
 }
 
 RemainingWork correct_spills(RemainingWork start, const RemainingWork& end) {
@@ -108,11 +115,12 @@ WorkSeconds estimate_work_seconds(const RemainingWork& work, const RoundRates& r
   }
   if (total_rate.current == 0) return {};
   // No merge can write its final output while second reads are missing.
+  const double final_seconds = final_output_bytes / total_rate.current;
   WorkSeconds seconds{.model = predict_mean_seconds(work),
                       .mean = predict_mean_seconds(work, total_rate.calibrated / total_rate.current),
                       .slowest = {plan::predict_read_seconds(first_reads, work.reads_per_moved_byte),
-                                  plan::predict_read_seconds(second_reads, work.reads_per_moved_byte) +
-                                      final_output_bytes / total_rate.current}};
+                                  plan::predict_read_seconds(second_reads, work.reads_per_moved_byte) + final_seconds},
+                      .final_seconds = final_seconds};
   for (const MemberWork& member : work.members) {
     const PassSeconds own =
         estimate_member_seconds(member, rates[member.member_index], std::isfinite(work.reads_per_moved_byte));

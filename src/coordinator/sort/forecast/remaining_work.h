@@ -35,6 +35,8 @@ struct MemberWork {
   double final_output_bytes = 0;
   // The records that the member has still to receive, as a part of a mean range.
   double unreceived_fraction = 0;
+  // The part of its own input that it has still to read for the first time.
+  double unscanned_fraction = 0;
 };
 
 struct RemainingWork {
@@ -70,6 +72,8 @@ struct WorkSeconds {
   PassSeconds mean;
   // What the slowest disk or member needs for the work that no other can take over.
   PassSeconds slowest;
+  // The part of each merge time that follows the last second read.
+  double final_seconds = 0;
 
   // The work of each pass has gone this many times slower than the model says. Low current rates show the same delay,
   // so the larger of the two counts.

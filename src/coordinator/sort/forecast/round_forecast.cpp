@@ -203,13 +203,16 @@ MemberWork RoundForecast::describe_member(std::uint32_t index, double range_byte
   for (const DiskHistory& disk : disks) {
     member.disks.push_back({.run_bytes = run_bytes * (disk.spilled_bytes + 1) / total_weight});
   }
-  const double reread_fraction = progress.scheduled_reread_fraction();
+  double unscanned_bytes = 0;
   for (int disk_index = 0; disk_index < std::min<int>(progress.backlogs_size(), std::ssize(disks)); ++disk_index) {
     DiskWork& disk = member.disks[disk_index];
     disk.first_read_bytes = static_cast<double>(progress.backlogs(disk_index).first_read_bytes());
     disk.second_read_bytes = static_cast<double>(progress.backlogs(disk_index).second_read_bytes());
-    member.withheld_bytes += reread_fraction * disk.first_read_bytes;
+    unscanned_bytes += disk.first_read_bytes;
   }
+  member.withheld_bytes = progress.scheduled_reread_fraction() * unscanned_bytes;
+  member.unscanned_fraction =
+      unscanned_bytes / std::max(1.0, unscanned_bytes + get_bytes(progress.scanned_record_count()));
   if (!progress.is_sealed() && progress.scheduled_merged_fraction() > 0) {
     member.final_output_bytes =
         std::min<double>(unmerged_fraction, 1 - progress.scheduled_merged_fraction()) * output_bytes;
