@@ -166,6 +166,7 @@ pb::RoundCosts NodeModel::get_costs(double range_bytes) const {
   const SpillEstimate spill = estimate_spill(range_bytes - retained_bytes_ * compression_ratio_);
   pb::RoundCosts costs;
   *costs.mutable_first_read() = get_first_read_use();
+  *costs.mutable_rebuild() = get_rebuild_use();
   *costs.mutable_second_read() = get_second_read_use();
   *costs.mutable_exchange() = get_exchange_use(range_bytes, compression_ratio_ > 1 && spill.run_count > 0);
   *costs.mutable_spill() = get_spill_use(range_bytes);
@@ -176,14 +177,16 @@ pb::RoundCosts NodeModel::get_costs(double range_bytes) const {
 
 RangeComposition NodeModel::describe_range(double range_bytes) const {
   const double retained_fraction = retained_bytes_ * compression_ratio_ / (range_bytes + 1);
-  if (!has_presorted_input()) return {.retained_fraction = retained_fraction};
+  if (!has_presorted_input())
+    return {.retained_fraction = retained_fraction, .rebuilt_fraction = shape_.rebuilt_fraction};
   const double fraction = shape_.presorted_fraction;
   const double window_fraction = choose_merge_window(fraction, retained_fraction).get_range_fraction(fraction);
   // What a window has beyond the memory is spilled.
   return {.retained_fraction = retained_fraction,
           .presorted_fraction = fraction,
           .streamed_fraction =
-              std::max(0.0, fraction - window_fraction) * std::min(1.0, retained_fraction / window_fraction)};
+              std::max(0.0, fraction - window_fraction) * std::min(1.0, retained_fraction / window_fraction),
+          .rebuilt_fraction = shape_.rebuilt_fraction};
 }
 
 // Follows the sort engine: runs are as large as its memory, and it trades retained records for prefetch buffers until
@@ -239,7 +242,24 @@ pb::ResourceUse NodeModel::get_first_read_use() const {
   use.set_slowest_disk(conditions_.cluster_read_seconds * seek_factor);
   // The faster disks spend the rest of that time on the input of the slower ones.
   if (shape_.has_protected_input()) use.set_disks(use.slowest_disk());
-  add_rebuilding(use);
+  return use;
+}
+
+// The members rebuild first, and then scan what they have not served meanwhile.
+pb::ResourceUse NodeModel::get_rebuild_use() const {
+  const RebuildLoad load = estimate_rebuild_load(shape_, shape_.rebuilt_fraction, round_shape_.member_count);
+  if (load.max_reads == 0) return {};
+  const double stored_bytes = conditions_.input_bytes * (1 - shape_.rebuilt_fraction);
+  // There is one share for each disk, and its next piece waits for the slowest column, so half of the columns are in
+  // flight. In a closed queueing network, disks with q requests each are busy for q / (q + 1) of the time.
+  const double request_count = (shape_.input_column_count + 1) / 2.0 * load.max_reads / load.mean_reads;
+  const double read_rate =
+      request_count / (request_count + 1) * get_read_rate(static_cast<double>(settings_.rebuild.piece_bytes));
+  const double saved_bytes = conditions_.input_bytes - stored_bytes * (1 - load.shared_fraction);
+  pb::ResourceUse use;
+  use.set_disks(load.max_reads * stored_bytes / std::min(read_rate, link_rate_) -
+                saved_bytes / get_read_rate(get_extent_bytes()));
+  add_traffic(load.max_reads * stored_bytes, load.mean_reads * stored_bytes, use);
   return use;
 }
 
@@ -305,22 +325,6 @@ pb::ResourceUse NodeModel::get_output_use(double range_bytes) const {
 void NodeModel::add_scan(pb::ResourceUse& use) const {
   add_reads(conditions_.input_bytes, get_extent_bytes(), use);
   add_core_seconds(get_cpu_seconds(conditions_.input_bytes, kScanPerByte, kScanPerRecord), use);
-}
-
-// The members rebuild first, and then scan what they have not served meanwhile.
-void NodeModel::add_rebuilding(pb::ResourceUse& use) const {
-  const RebuildLoad load = estimate_rebuild_load(shape_, shape_.rebuilt_fraction, round_shape_.member_count);
-  if (load.max_reads == 0) return;
-  const double stored_bytes = conditions_.input_bytes * (1 - shape_.rebuilt_fraction);
-  // There is one share for each disk, and its next piece waits for the slowest column, so half of the columns are in
-  // flight. In a closed queueing network, disks with q requests each are busy for q / (q + 1) of the time.
-  const double request_count = (shape_.input_column_count + 1) / 2.0 * load.max_reads / load.mean_reads;
-  const double read_rate =
-      request_count / (request_count + 1) * get_read_rate(static_cast<double>(settings_.rebuild.piece_bytes));
-  const double saved_bytes = conditions_.input_bytes - stored_bytes * (1 - load.shared_fraction);
-  use.set_disks(use.disks() + load.max_reads * stored_bytes / std::min(read_rate, link_rate_) -
-                saved_bytes / get_read_rate(get_extent_bytes()));
-  add_traffic(load.max_reads * stored_bytes, load.mean_reads * stored_bytes, use);
 }
 
 void NodeModel::add_reads(double bytes, double request_bytes, pb::ResourceUse& use) const {

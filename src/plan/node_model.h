@@ -60,13 +60,13 @@ class NodeModel {
 
  private:
   pb::ResourceUse get_first_read_use() const;
+  pb::ResourceUse get_rebuild_use() const;
   pb::ResourceUse get_second_read_use() const;
   pb::ResourceUse get_exchange_use(double range_bytes, bool is_compressed) const;
   pb::ResourceUse get_spill_use(double range_bytes) const;
   pb::ResourceUse get_run_read_use(double range_bytes, const SpillEstimate& spill) const;
   pb::ResourceUse get_output_use(double range_bytes) const;
   void add_scan(pb::ResourceUse& use) const;
-  void add_rebuilding(pb::ResourceUse& use) const;
 
   void add_reads(double bytes, double request_bytes, pb::ResourceUse& use) const;
   void add_writes(double bytes, std::size_t request_bytes, pb::ResourceUse& use) const;

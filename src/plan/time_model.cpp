@@ -36,6 +36,7 @@ struct Activity {
 };
 
 constexpr Activity kActivities[] = {{&Work::first_read, &RoundCosts::first_read, &RoundCosts::mutable_first_read},
+                                    {&Work::rebuild, &RoundCosts::rebuild, &RoundCosts::mutable_rebuild},
                                     {&Work::second_read, &RoundCosts::second_read, &RoundCosts::mutable_second_read},
                                     {&Work::exchange, &RoundCosts::exchange, &RoundCosts::mutable_exchange},
                                     {&Work::spill, &RoundCosts::spill, &RoundCosts::mutable_spill},
@@ -82,10 +83,11 @@ WorkTime predict_time(const RoundCosts& costs, std::span<const Work> parts, doub
 }
 
 RoundWork::RoundWork(const RangeComposition& range, const sort::RereadSchedule& schedule) {
-  const double unsorted_fraction = 1 - range.presorted_fraction;
+  const double scheduled_fraction = (1 - range.presorted_fraction) * (1 - range.rebuilt_fraction);
   const double streamed_fraction = range.streamed_fraction;
-  const double early_fraction = 1 - streamed_fraction - unsorted_fraction * schedule.get_withheld_fraction();
+  const double early_fraction = 1 - streamed_fraction - scheduled_fraction * schedule.get_withheld_fraction();
   exchange = {.first_read = 1 - streamed_fraction,
+              .rebuild = 1 - streamed_fraction,
               .exchange = early_fraction,
               .spill = std::max(0.0, early_fraction - range.retained_fraction)};
 
@@ -97,14 +99,15 @@ RoundWork::RoundWork(const RangeComposition& range, const sort::RereadSchedule& 
     const bool has_steps = &part != &merge.back();
     const double length = has_steps ? schedule.merged_fraction / (kMergePartCount - 1) : 1 - schedule.merged_fraction;
     part = {.first_read = streamed_fraction * length,
+            .rebuild = streamed_fraction * length,
             .exchange = streamed_fraction * length,
             .run_read = exchange.spill * length,
             .output = length};
     if (!has_steps) break;
     done.merged_fraction += length;
     const double previous_fraction = std::exchange(reread_fraction, done.get_reread_fraction());
-    part.second_read = unsorted_fraction * (reread_fraction - previous_fraction);
-    part.exchange += unsorted_fraction * schedule.resend_ratio * length;
+    part.second_read = scheduled_fraction * (reread_fraction - previous_fraction);
+    part.exchange += scheduled_fraction * schedule.resend_ratio * length;
   }
 }
 

@@ -7,14 +7,16 @@
 #include "proto/time_model.pb.h"
 #include "sort/partition/reread_schedule.h"
 
-// The one model of time, which the planner, `plan` and the forecast share. A round consists of six activities, each of
-// which occupies some resources of a member in proportion to its amount (pb::RoundCosts). The stages overlap, so work
-// takes as long as its busiest resource. NodeModel derives the costs from the hardware.
+// The one model of time, which the planner, `plan` and the forecast share. A round consists of seven activities, each
+// of which occupies some resources of a member in proportion to its amount (pb::RoundCosts). The stages overlap, so
+// work takes as long as its busiest resource. NodeModel derives the costs from the hardware.
 namespace pipesort::plan {
 
 // The amount of each activity of pb::RoundCosts, as a part of the member's input or range.
 struct Work {
   double first_read = 0;
+  // As a part of the lost input.
+  double rebuild = 0;
   double second_read = 0;
   double exchange = 0;
   double spill = 0;
@@ -42,6 +44,8 @@ struct RangeComposition {
   // From inputs that are sorted already, and those of them that are first read during the merge.
   double presorted_fraction = 0;
   double streamed_fraction = 0;
+  // Rebuilt from parity. These records are never withheld, because a second read would have to rebuild them again.
+  double rebuilt_fraction = 0;
 };
 
 // The work of a member in the two passes of a round.

@@ -142,6 +142,12 @@ void ChunkQueue::add_presorted_files(const PresortedIndex& index, const pb::Roun
   }
 }
 
+std::uint64_t ChunkQueue::count_share_records() const {
+  std::uint64_t record_count = 0;
+  for (const ChunkRead& read : share_reads_) record_count += read.chunk.record_count;
+  return record_count;
+}
+
 // A member scans those files from the reads that it serves. Its disks read the other files meanwhile.
 void ChunkQueue::postpone_rebuild_sources() {
   for (std::size_t index = 0; index < queues_.size(); ++index) {

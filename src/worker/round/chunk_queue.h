@@ -69,6 +69,7 @@ class ChunkQueue {
   // The chunks of shares need no disk, and are all in step 0. peek_share() returns null if there is none.
   const ChunkRead* peek_share() const { return share_reads_.empty() ? nullptr : &share_reads_.front(); }
   void remove_share() { share_reads_.pop_front(); }
+  std::uint64_t count_share_records() const;
   // Call it when the ranges arrive.
   void postpone_rebuild_sources();
 

@@ -205,6 +205,7 @@ void SendMachine::fill_progress(pb::RoundProgress& progress) const {
   progress.set_scanned_record_count(tally_.record_count);
   progress.set_reread_record_count(late_record_count_);
   progress.set_pending_reread_record_count(queue_.get_second_read_bytes() / input_.get_spec().record_size());
+  progress.set_pending_rebuild_record_count(queue_.count_share_records());
   progress.set_scheduled_reread_fraction(static_cast<float>(schedule_.get_reread_fraction()));
   progress.set_scheduled_merged_fraction(static_cast<float>(schedule_.merged_fraction));
   progress.clear_backlogs();

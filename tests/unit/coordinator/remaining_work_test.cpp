@@ -80,6 +80,14 @@ TEST_F(RemainingWorkTest, ScansOfOtherMembersDoNotShortenThatOfASlowSender) {
   EXPECT_DOUBLE_EQ(predict_mean_seconds(work_).scan, 500);
 }
 
+TEST_F(RemainingWorkTest, RebuildingCostsTimeOnlyWhileLostInputIsLeft) {
+  work_.costs.mutable_rebuild()->set_disks(60);
+  work_.rebuild_bytes = 4 * 40;
+  EXPECT_DOUBLE_EQ(predict_mean_seconds(work_).scan, 100);
+  for (MemberWork& member : work_.members) member.rebuild_bytes = 20;
+  EXPECT_DOUBLE_EQ(predict_mean_seconds(work_).scan, 100 + 10 + 60 / 2);
+}
+
 TEST_F(RemainingWorkTest, NoPeerReadsTheRunsOfASlowDisk) {
   for (MemberWork& member : work_.members) member.disks.assign(2, {.run_bytes = 50});
   rates_[2][1].current = 0.25;

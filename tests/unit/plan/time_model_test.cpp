@@ -58,6 +58,14 @@ TEST(TimeModelTest, PassesExchangeAndOutputEveryRecordOnce) {
   EXPECT_DOUBLE_EQ(sum.run_read, sum.spill);
 }
 
+TEST(TimeModelTest, RebuiltRecordsAreSpilledInsteadOfWithheld) {
+  const sort::RereadSchedule schedule = choose_schedule(make_costs(0), 0.4);
+  const RoundWork healthy({.retained_fraction = 0.4}, schedule);
+  const RoundWork rebuilding({.retained_fraction = 0.4, .rebuilt_fraction = 0.25}, schedule);
+  EXPECT_NEAR(rebuilding.exchange.spill - healthy.exchange.spill, 0.25 * schedule.get_withheld_fraction(), 1e-9);
+  EXPECT_DOUBLE_EQ(rebuilding.merge[0].second_read, 0.75 * healthy.merge[0].second_read);
+}
+
 TEST(TimeModelTest, CompressibleRecordsAreSpilled) {
   EXPECT_GT(choose_schedule(make_costs(0), 0.8).get_step_count(), 0);
   EXPECT_EQ(choose_schedule(compress_runs(make_costs(0), 2.5), 0.8).get_step_count(), 0);

@@ -104,6 +104,7 @@ TEST(SendMachineTest, SharesDoNotOccupyADisk) {
   for (std::uint64_t index = 0; index < kChunkCount; ++index) {
     EXPECT_FALSE(input.is_share(queue.take(0).chunk.file_index));
     ASSERT_NE(queue.peek_share(), nullptr);
+    EXPECT_EQ(queue.count_share_records(), kChunkCount - index);
     queue.remove_share();
   }
 }

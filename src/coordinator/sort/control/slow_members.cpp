@@ -134,7 +134,7 @@ double SlowMemberDetector::predict_scan_seconds() const {
   const double rate_factor = get_uplink_rate_factor();
   const pb::RoundCosts costs = plan::scale_uplink_rate(progress_.round().costs(), rate_factor);
   // The scan gains at most rate_factor, and less if another resource becomes the bottleneck.
-  return std::clamp(plan::predict_time(costs, plan::Work{.first_read = 1, .exchange = 1}).seconds,
+  return std::clamp(plan::predict_time(costs, plan::Work{.first_read = 1, .rebuild = 1, .exchange = 1}).seconds,
                     planned_seconds / rate_factor, planned_seconds);
 }
 

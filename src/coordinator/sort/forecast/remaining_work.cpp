@@ -58,6 +58,8 @@ PassSeconds predict_mean_seconds(const RemainingWork& work, double disk_time_fac
       merge[0].second_read += disk.second_read_bytes / input_bytes;
       run_read += disk.run_bytes / run_bytes;
     }
+    scan.first_read += member.rebuild_bytes / input_bytes;
+    scan.rebuild += member.rebuild_bytes / std::max(1.0, work.rebuild_bytes);
     scan.spill += member.spill_bytes / run_bytes;
     merge[0].second_read += member.withheld_bytes / input_bytes;
     merge[0].output += (member.output_bytes - member.final_output_bytes) / output_bytes;

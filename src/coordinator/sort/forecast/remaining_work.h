@@ -24,6 +24,8 @@ struct DiskWork {
 struct MemberWork {
   std::uint32_t member_index = 0;
   std::vector<DiskWork> disks;
+  // Lost input that it has still to rebuild from parity.
+  double rebuild_bytes = 0;
   // The second reads that the remaining first reads will add. A disk that falls behind the member's others gets none.
   double withheld_bytes = 0;
   // Runs that are not written yet, and those that are.
@@ -48,6 +50,8 @@ struct RemainingWork {
   // What a mean member reads once, and writes as output, in the whole round.
   double input_bytes = 1;
   double output_bytes = 1;
+  // What all members rebuild in the whole round.
+  double rebuild_bytes = 0;
   // The part of its records that a first read before the merge sends.
   double early_fraction = 1;
 };

@@ -53,11 +53,7 @@ double RoundForecast::update_estimate(const plan::SortPlan& model) {
     snapshot_.reset();
   }
   measure_pace(work, seconds, plan::get_phase(model.prediction, is_merging_ ? "merge" : "exchange"));
-  // A scan's bytes have one price, but the disks rebuild the first ones far more slowly than they read the rest.
-  const bool is_rebuilding = !is_merging_ && has_bottleneck(model.prediction, "exchange", "disk") &&
-                             !progress_.round().rebuilt_shares().empty();
-  if (!is_rebuilding)
-    later_time_factor_ = pace_->get_later_time_factor(has_bottleneck(model.prediction, "merge", "disk"));
+  later_time_factor_ = pace_->get_later_time_factor(has_bottleneck(model.prediction, "merge", "disk"));
   const double time_factor = pace_->get_time_factor();
   return seconds.get_total(time_factor, is_merging_ ? time_factor : later_time_factor_) +
          plan::get_phase(model.prediction, "commit").seconds();
@@ -159,6 +155,7 @@ RemainingWork RoundForecast::describe_work(const plan::SortPlan& model) const {
                      .input_bytes = std::max(1.0, parameters_.shape.get_bytes() / members_.get_count()),
                      .output_bytes = mean_range_bytes * model.output_factor,
                      .early_fraction = model.early_fraction};
+  for (const pb::RebuiltShare& share : plan.rebuilt_shares()) work.rebuild_bytes += get_bytes(share.record_count());
   for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
     if (!members_.is_active(index)) continue;
     double range_bytes = std::ranges::binary_search(receiver_indexes, index) ? mean_range_bytes : 0;
@@ -183,7 +180,9 @@ MemberWork RoundForecast::describe_member(std::uint32_t index, double range_byte
           ? 0
           : std::max(0.0, 1 - get_bytes(progress.output_record_count()) / std::max(1.0, range_bytes));
   const double output_bytes = range_bytes * output_factor;
-  MemberWork member{.member_index = index, .output_bytes = unmerged_fraction * output_bytes};
+  MemberWork member{.member_index = index,
+                    .rebuild_bytes = get_bytes(progress.pending_rebuild_record_count()),
+                    .output_bytes = unmerged_fraction * output_bytes};
 
   const double spilled_bytes = get_spilled_bytes(progress, parameters_.shape.record_size);
   member.spilled_bytes = spilled_bytes;
