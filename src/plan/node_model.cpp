@@ -250,9 +250,12 @@ pb::ResourceUse NodeModel::get_rebuild_use() const {
   const RebuildLoad load = estimate_rebuild_load(shape_, shape_.rebuilt_fraction, round_shape_.member_count);
   if (load.max_reads == 0) return {};
   const double stored_bytes = conditions_.input_bytes * (1 - shape_.rebuilt_fraction);
-  // There is one share for each disk, and its next piece waits for the slowest column, so half of the columns are in
-  // flight. In a closed queueing network, disks with q requests each are busy for q / (q + 1) of the time.
-  const double request_count = (shape_.input_column_count + 1) / 2.0 * load.max_reads / load.mean_reads;
+  // There is one share for each disk, and its next piece waits for the slowest of k columns. With exponential response
+  // times that takes 1 + 1/2 + ... + 1/k times the mean, which divides the k requests in flight.
+  double harmonic_number = 0;
+  for (std::uint32_t index = 1; index <= shape_.input_column_count; ++index) harmonic_number += 1.0 / index;
+  // In a closed queueing network, disks with q requests each are busy for q / (q + 1) of the time.
+  const double request_count = shape_.input_column_count / harmonic_number * load.max_reads / load.mean_reads;
   const double read_rate =
       request_count / (request_count + 1) * get_read_rate(static_cast<double>(settings_.rebuild.piece_bytes));
   const double saved_bytes = conditions_.input_bytes - stored_bytes * (1 - load.shared_fraction);

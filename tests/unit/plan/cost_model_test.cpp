@@ -191,6 +191,19 @@ TEST(CostModelTest, RebuildingNarrowRowsLeavesTheDisksIdleMoreOften) {
   EXPECT_THAT(predict_seconds_per_read(6) / predict_seconds_per_read(16), AllOf(Ge(1.05), Le(1.25)));
 }
 
+TEST(CostModelTest, RebuildingOneRingReadsAtThreeQuartersOfTheRateOfAScan) {
+  Cluster cluster("ratio", 16);
+  assume_input_parity(cluster.nodes, cluster.shape);
+  const double scan_seconds = get_phase(cluster.predict(), "exchange").seconds();
+  cluster.nodes.pop_back();
+  cluster.shape.sorted_fraction = cluster.shape.rebuilt_fraction = 1.0 / 16;
+  const RebuildLoad load = estimate_rebuild_load(cluster.shape, cluster.shape.rebuilt_fraction, 15);
+  const double rebuild_seconds =
+      get_phase(cluster.predict(), "exchange").seconds() - (1 - load.shared_fraction) * scan_seconds;
+  // The measured rates are in journal/forecast-errors.md.
+  EXPECT_NEAR(load.max_reads * scan_seconds / rebuild_seconds, 0.75, 0.03);
+}
+
 TEST(CostModelTest, PhasesOfASortInMemoryTransferTheInputAndTheReplicas) {
   Cluster cluster("ratio", 8);
   cluster.shape = {.record_count = 8'000'000, .output_replica_count = 2};
@@ -245,7 +258,7 @@ TEST(CostModelTest, FewMachinesRereadAndSpill) {
   EXPECT_GT(cluster.predict().spilled_bytes_per_node(), 100e9);
 }
 
-TEST(CostModelTest, RecoveryRoundTakesLongerTheMoreItSortsAndSpillsNothing) {
+TEST(CostModelTest, RecoveryRoundTakesLongerTheMoreItSortsAndSpillsOnlyRebuiltInput) {
   Cluster cluster("ledger", 32);
   cluster.add_parity();
   cluster.nodes.pop_back();
@@ -255,7 +268,8 @@ TEST(CostModelTest, RecoveryRoundTakesLongerTheMoreItSortsAndSpillsNothing) {
     cluster.shape.sorted_fraction = part_count / 32.0;
     const pb::Prediction prediction = cluster.predict();
     EXPECT_GT(prediction.seconds(), std::exchange(previous_seconds, prediction.seconds()));
-    EXPECT_EQ(prediction.spilled_bytes_per_node(), 0) << part_count;
+    const double rebuilt_bytes = cluster.shape.get_bytes() * cluster.shape.rebuilt_fraction / 31;
+    EXPECT_LE(prediction.spilled_bytes_per_node(), part_count <= 16 ? 0 : rebuilt_bytes) << part_count;
   }
 }
 
