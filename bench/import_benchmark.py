@@ -5,12 +5,14 @@ import argparse
 import json
 import random
 import tempfile
+import threading
 import time
 import zlib
+from dataclasses import replace
 from pathlib import Path
 from typing import IO
 
-from benchmark_cluster import Document, LocalCluster
+from benchmark_cluster import Document, LocalCluster, write_disk_emulation
 from import_files import GLOB, RECORD_SIZE, DiskInput, plan_inputs, write_inputs
 from profiles import PROFILES, SEEK_SECONDS, Profile
 
@@ -21,6 +23,8 @@ SHAPES = {
     "generated": "no import, but `generate --parity` of as many records",
 }
 MAX_RING_SIZE = 16
+# In the list of all disks.
+SLOW_DISK_INDEX = 5
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -32,6 +36,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--racks", type=int, help="needs --uplink-mb")
     parser.add_argument("--uplink-mb", type=float, help="the rate of each rack's uplink in MB/s")
+    parser.add_argument("--slow-factor", type=float, default=1, help="one disk becomes this many times slower")
+    parser.add_argument("--slow-at", type=float, default=0, help="the second of the import at which it does")
+    parser.add_argument("--slow-disk-input", type=float, help="the size of its files, as a multiple of the mean")
+    parser.add_argument("--rate-factor", type=float, default=1, help="multiplies the profile's disk and link rates")
     parser.add_argument("--repair", action="store_true", help="then kill a worker, and time the repair")
     parser.add_argument("--seed", type=int, default=random.randrange(2**32))
     parser.add_argument("--directory", type=Path, default=Path("/dev/shm"))
@@ -44,6 +52,9 @@ def apply_shape(inputs: list[DiskInput], profile: Profile, arguments: argparse.N
     weights = [generator.random() if arguments.shape == "unequal" else 1.0 for _ in inputs]
     if arguments.shape == "one-worker":
         weights[:profile.disk_count] = [(arguments.nodes - 1) / 3] * profile.disk_count
+    if arguments.slow_disk_input is not None:
+        other_weight = sum(weights) - weights[SLOW_DISK_INDEX]
+        weights[SLOW_DISK_INDEX] = arguments.slow_disk_input * other_weight / (len(weights) - arguments.slow_disk_input)
     for disk_input, weight in zip(inputs, weights):
         disk_input.byte_count *= weight * len(weights) / sum(weights)
         if arguments.file_kb:
@@ -60,6 +71,10 @@ def compute_bounds(inputs: list[DiskInput], profile: Profile, arguments: argpars
         "disk": read_seconds + written_bytes / profile.disk_count / profile.disk_rate,
         "link": (written_bytes + max_worker_bytes - profile.input_bytes) / profile.link_rate,
     }
+    # A slow disk need not write, but it has the only copy of the part of its files that is still unread.
+    unread_bytes = inputs[SLOW_DISK_INDEX].byte_count * (1 - arguments.slow_at / bounds["disk"])
+    if unread_bytes > 0:
+        bounds["slow_disk"] = arguments.slow_at + arguments.slow_factor * unread_bytes / profile.disk_rate
     if arguments.racks:
         # With rings across the racks, one in rack_count of the holders is in the sender's rack.
         parity_bytes = written_bytes * arguments.nodes / arguments.racks * (1 - 1 / arguments.racks)
@@ -119,7 +134,11 @@ def run_benchmark(cluster: LocalCluster, profile: Profile, arguments: argparse.N
     else:
         write_inputs(inputs)
         options = ["--parity", "--glob", GLOB, "--record-format", arguments.record_format]
+        slow_rate = profile.disk_rate / arguments.slow_factor
+        fault = threading.Timer(arguments.slow_at, write_disk_emulation, (inputs[SLOW_DISK_INDEX].disk, slow_rate))
+        fault.start()
         status = cluster.run_json("import", "input", *options)
+        fault.join()
     bottleneck, bound = max(compute_bounds(inputs, profile, arguments).items(), key=lambda entry: entry[1])
     disks = [disk for node in status["nodes"] for disk in node["disks"]]
     result = {
@@ -128,6 +147,7 @@ def run_benchmark(cluster: LocalCluster, profile: Profile, arguments: argparse.N
         "over_bound": round(status["elapsed_seconds"] / bound, 3),
         "phases": {name: round(seconds, 1) for name, seconds in status["phases"].items()},
         "busiest_disk": max(disks, key=lambda disk: float(disk["busy_seconds"])),
+        "counters": status["counters"],
         **measure_layout(cluster, total_bytes),
     }
     if arguments.repair:
@@ -143,6 +163,8 @@ def run_benchmark(cluster: LocalCluster, profile: Profile, arguments: argparse.N
 def main() -> None:
     arguments = parse_arguments()
     profile = PROFILES[arguments.profile]
+    factor = arguments.rate_factor
+    profile = replace(profile, disk_rate=factor * profile.disk_rate, link_rate=factor * profile.link_rate)
     cluster = LocalCluster(arguments.binary, Path(tempfile.mkdtemp(prefix="pipesort-", dir=arguments.directory)))
     racks = ["--racks", arguments.racks, "--uplink-bandwidth", f"{arguments.uplink_mb}MB/s"] if arguments.racks else []
     try:

@@ -10,6 +10,9 @@
 namespace pipesort::coordinator {
 namespace {
 
+// Files on fallback targets have no reservation, so such a disk needs room for this multiple of its own files.
+constexpr std::uint64_t kFallbackSpaceFactor = 2;
+
 // Throws Error if no holder is up.
 pb::DataFile describe_range(const SourceRange& range, const std::string& reader, std::size_t record_size,
                             const WorkerMap& workers) {
@@ -68,6 +71,19 @@ void Ingest::place_within_space(const std::function<void(const ReplicaPlacement&
   };
   const DiskIdSet full_disks = find_full_disks(context_, header_.parity_count() + 1, plan_space, failed_workers_);
   place_files(make_nonempty_placement(context_.get_workers(), failed_workers_, full_disks));
+  assign_fallback_targets(files_, header_.record_size(), context_.get_workers(), find_disks_without_spare_space());
+}
+
+DiskIdSet Ingest::find_disks_without_spare_space() const {
+  const auto plan_space = [this](const DiskIdSet& full_disks) {
+    SpaceRequirement space;
+    for (const IngestFile& file : files_) {
+      if (full_disks.contains({file.target.worker(), file.target.disk_index()})) continue;
+      add_required_space(space, file.target, kFallbackSpaceFactor * file.record_count * header_.record_size());
+    }
+    return std::optional(space);
+  };
+  return context_.get_space_ledger().find_full_disks(context_.get_job_id(), plan_space);
 }
 
 SpaceRequirement Ingest::compute_space() const {
@@ -110,6 +126,10 @@ TaskSpecs Ingest::plan_tasks(const pb::ParityPlan* parity) const {
     entry.set_file_id(copies_[index].file_id);
     entry.set_disk_index(file.target.disk_index());
     entry.set_layout_index(file.rank * layout_count / rank_count);
+    if (file.fallback_target && !failed_workers_.contains(file.fallback_target->worker())) {
+      const std::string& worker = (*entry.mutable_fallback_target() = *file.fallback_target).worker();
+      (*spec.mutable_worker_addresses())[worker] = workers.at(worker).address;
+    }
     for (const SourceRange& range : file.ranges) {
       pb::DataFile& source = *entry.mutable_source()->add_files() =
           describe_range(range, file.target.worker(), header_.record_size(), workers);
@@ -128,15 +148,25 @@ TaskSpecs Ingest::plan_tasks(const pb::ParityPlan* parity) const {
 
 void Ingest::record_results(const TaskOutcomes& outcomes) {
   if (std::string failure = describe_first_failure(outcomes); !failure.empty()) failure_ = std::move(failure);
+  std::map<DiskId, int> redirected_counts;
   for (const auto& [worker, outcome] : outcomes) {
     for (const pb::FileResult& result : outcome.report.dataset_result().files()) {
       if (result.failure().empty()) {
-        copies_[indexes_by_file_id_.at(result.file_id())].tally = record::Tally::from_message(result.tally());
+        const std::size_t index = indexes_by_file_id_.at(result.file_id());
+        copies_[index].tally = record::Tally::from_message(result.tally());
+        if (!result.has_fallback_target()) continue;
+        ++redirected_counts[{worker, files_[index].target.disk_index()}];
+        files_[index].target = result.fallback_target();
         continue;
       }
       failure_ = attribute_error(worker, result.failure());
       if (!result.is_source_unavailable()) failed_workers_.insert(worker);
     }
+  }
+  for (const auto& [disk, file_count] : redirected_counts) {
+    context_.add_event("output_offloaded",
+                       fmt::format("worker {} disk {} is slow, so other disks store file_count={} of its files",
+                                   disk.first, disk.second, file_count));
   }
 }
 
@@ -153,6 +183,8 @@ void Ingest::continue_copies() {
   }
   if (std::ranges::all_of(copies_, [](const Copy& copy) { return copy.tally.has_value(); })) return commit();
   retries_.record_failure(failure_);
+  // Otherwise the placement would use the full disks too.
+  if (make_placement(workers, failed_workers_).get_nodes().empty()) failed_workers_.clear();
   place_within_space([&](const ReplicaPlacement& placement) { place_ingest_files(moving_files, placement, workers); });
   context_.reserve_space(compute_space());
   context_.set_phase("copy");

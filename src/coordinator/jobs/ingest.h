@@ -29,9 +29,10 @@ class Ingest {
     std::optional<record::Tally> tally;
   };
 
-  // Calls `place_files` until the uncopied files fit.
+  // Calls `place_files` until the uncopied files fit, and then assigns the fallback targets.
   void place_within_space(const std::function<void(const ReplicaPlacement&)>& place_files);
   SpaceRequirement compute_space() const;
+  DiskIdSet find_disks_without_spare_space() const;
   // Lists each file on its target.
   pb::Manifest make_manifest() const;
   // Returns the tasks for the uncopied files. `parity` may be null.

@@ -1,8 +1,10 @@
 #include "coordinator/jobs/ingest_layout.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
+#include "coordinator/tasks/worker_selection.h"
 #include "plan/parity_settings.h"
 #include "storage/parity/codec.h"
 #include "util/numeric.h"
@@ -111,6 +113,39 @@ std::vector<std::uint64_t> choose_end_ordinals(const std::vector<ImportSource>& 
 
 double divide_or_zero(double bytes, double rate) { return rate > 0 ? bytes / rate : 0; }
 
+// At the calibrated rates.
+struct IngestLoad {
+  // Without the slow disks.
+  std::map<DiskId, double> disk_seconds;
+  std::map<std::string, double> link_seconds;
+};
+
+IngestLoad estimate_ingest_load(std::span<const IngestFile> files, std::size_t record_size, const WorkerMap& workers) {
+  const double parity_fraction = plan::estimate_parity_fraction(
+      std::max<std::size_t>(count_writable_failure_domains(workers), storage::kMaxParityCount + 1));
+  IngestLoad load;
+  const auto add_transfer = [&](const pb::Replica& replica, double bytes, bool is_write, bool is_sent) {
+    const pb::NodeHardware& hardware = workers.at(replica.worker()).hardware;
+    if (is_sent) load.link_seconds[replica.worker()] += divide_or_zero(bytes, hardware.link_bytes_per_second());
+    if (replica.imported().is_external() || std::cmp_greater_equal(replica.disk_index(), hardware.disks_size())) return;
+    const pb::DiskRates& rates = hardware.disks(static_cast<int>(replica.disk_index()));
+    load.disk_seconds[{replica.worker(), replica.disk_index()}] +=
+        rates.seek_seconds() +
+        divide_or_zero(bytes, is_write ? rates.write_bytes_per_second() : rates.read_bytes_per_second());
+  };
+  for (const IngestFile& file : files) {
+    add_transfer(file.target, static_cast<double>(file.record_count * record_size) * (1 + parity_fraction),
+                 /*is_write=*/true, /*is_sent=*/true);
+    for (const SourceRange& range : file.ranges) {
+      const pb::Replica& holder = *range.list_holders(file.target.worker()).front();
+      add_transfer(holder, static_cast<double>(range.record_count * record_size), /*is_write=*/false,
+                   holder.worker() != file.target.worker());
+    }
+  }
+  for (const DiskId& disk : select_slow_disks(workers)) load.disk_seconds.erase(disk);
+  return load;
+}
+
 }  // namespace
 
 std::vector<const pb::Replica*> SourceRange::list_holders(const std::string& worker) const {
@@ -180,30 +215,45 @@ void place_ingest_files(std::span<IngestFile* const> files, const ReplicaPlaceme
   }
 }
 
-double estimate_bottleneck_seconds(std::span<const IngestFile> files, std::size_t record_size,
-                                   const WorkerMap& workers) {
-  const double parity_fraction = plan::estimate_parity_fraction(
-      std::max<std::size_t>(count_writable_failure_domains(workers), storage::kMaxParityCount + 1));
-  std::map<DiskId, double> disk_seconds;
-  std::map<std::string, double> link_seconds;
-  const auto add_transfer = [&](const pb::Replica& replica, double bytes, bool is_write, bool is_sent) {
-    const pb::NodeHardware& hardware = workers.at(replica.worker()).hardware;
-    if (is_sent) link_seconds[replica.worker()] += divide_or_zero(bytes, hardware.link_bytes_per_second());
-    if (replica.imported().is_external() || std::cmp_greater_equal(replica.disk_index(), hardware.disks_size())) return;
-    const pb::DiskRates& rates = hardware.disks(static_cast<int>(replica.disk_index()));
-    disk_seconds[{replica.worker(), replica.disk_index()}] +=
-        rates.seek_seconds() +
-        divide_or_zero(bytes, is_write ? rates.write_bytes_per_second() : rates.read_bytes_per_second());
-  };
-  for (const IngestFile& file : files) {
-    add_transfer(file.target, static_cast<double>(file.record_count * record_size) * (1 + parity_fraction),
-                 /*is_write=*/true, /*is_sent=*/true);
-    for (const SourceRange& range : file.ranges) {
-      const pb::Replica& holder = *range.list_holders(file.target.worker()).front();
-      add_transfer(holder, static_cast<double>(range.record_count * record_size), /*is_write=*/false,
-                   holder.worker() != file.target.worker());
+void assign_fallback_targets(std::span<IngestFile> files, std::size_t record_size, const WorkerMap& workers,
+                             const DiskIdSet& full_disks) {
+  const std::map<DiskId, double> disk_seconds = estimate_ingest_load(files, record_size, workers).disk_seconds;
+  std::map<DiskId, std::vector<IngestFile*>> files_by_target;
+  for (IngestFile& file : files) files_by_target[{file.target.worker(), file.target.disk_index()}].push_back(&file);
+  std::map<std::string, std::vector<DiskId>> candidates_by_rack;
+  std::size_t max_file_count = 0;
+  for (const auto& [disk, own_files] : files_by_target) {
+    const WorkerInfo& worker = workers.at(disk.first);
+    max_file_count = std::max(max_file_count, own_files.size());
+    if (disk_seconds.contains(disk) && !full_disks.contains(disk) && worker.accepts_data() && !worker.slowness)
+      candidates_by_rack[worker.rack].push_back(disk);
+  }
+  for (auto& [rack, candidates] : candidates_by_rack) {
+    std::ranges::stable_sort(candidates, {}, [&](const DiskId& disk) { return disk_seconds.at(disk); });
+    candidates.resize(std::min(candidates.size(), std::max(candidates.size() / 2, max_file_count + 1)));
+    // Consecutive candidates belong to different workers.
+    std::ranges::sort(candidates, {}, [](const DiskId& disk) { return std::tie(disk.second, disk.first); });
+  }
+  std::map<std::string, std::size_t> next_indexes;
+  for (const auto& [disk, own_files] : files_by_target) {
+    const std::string& rack = workers.at(disk.first).rack;
+    const std::vector<DiskId>& candidates = candidates_by_rack[rack];
+    std::size_t& index = next_indexes[rack];
+    for (IngestFile* file : own_files) {
+      file->fallback_target.reset();
+      for (std::size_t count = 0; count < candidates.size() && !file->fallback_target; ++count) {
+        const DiskId& candidate = candidates[index++ % candidates.size()];
+        if (candidate == disk) continue;
+        file->fallback_target.emplace().set_worker(candidate.first);
+        file->fallback_target->set_disk_index(candidate.second);
+      }
     }
   }
+}
+
+double estimate_bottleneck_seconds(std::span<const IngestFile> files, std::size_t record_size,
+                                   const WorkerMap& workers) {
+  const auto [disk_seconds, link_seconds] = estimate_ingest_load(files, record_size, workers);
   double max_seconds = 0;
   double mean_seconds = 0;
   for (const auto& [disk, seconds] : disk_seconds) {

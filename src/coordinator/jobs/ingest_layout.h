@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -28,6 +29,8 @@ struct IngestFile {
   pb::Replica target;
   // Its position among the files of the target disk. All disks write the files of one rank at about the same time.
   std::uint32_t rank = 0;
+  // Receives the file if the worker finds that the target disk is slow.
+  std::optional<pb::Replica> fallback_target;
 };
 
 // Cuts the concatenation of `sources` into files of nearly equal size, and mostly of whole parity units, as many for
@@ -42,7 +45,13 @@ std::vector<IngestFile> cut_ingest_files(const std::vector<ImportSource>& source
 void place_ingest_files(std::span<IngestFile* const> files, const ReplicaPlacement& placement,
                         const WorkerMap& workers);
 
-// Returns the time of the busiest disk or link if it is clearly above that of the average disk, and otherwise 0.
+// Spreads the fallback targets of each disk's files over the least loaded half of the target disks in its rack. Those
+// exclude `full_disks`, slow disks and slow workers.
+void assign_fallback_targets(std::span<IngestFile> files, std::size_t record_size, const WorkerMap& workers,
+                             const DiskIdSet& full_disks);
+
+// Returns the time of the busiest disk or link if it is clearly above that of the average disk, and otherwise 0. Slow
+// disks do not count: pacing all others by one that may recover would only delay the job.
 double estimate_bottleneck_seconds(std::span<const IngestFile> files, std::size_t record_size,
                                    const WorkerMap& workers);
 

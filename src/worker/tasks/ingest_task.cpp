@@ -3,10 +3,12 @@
 
 #include "record/tally.h"
 #include "storage/files/buffers.h"
+#include "storage/files/file_store.h"
 #include "storage/files/manifest_layout.h"
 #include "storage/parity/sender.h"
 #include "util/concurrency/buffer_pool.h"
 #include "util/concurrency/wait.h"
+#include "util/slowness.h"
 #include "worker/tasks/replica_write_queue.h"
 
 namespace pipesort::worker {
@@ -18,8 +20,21 @@ constexpr std::size_t kMaxStreamBytes = 256 * kMiB;
 // A paced disk leads by this part of the time, so that the last writes and syncs of the others overlap the
 // bottleneck's.
 constexpr double kPaceLeadFraction = 0.05;
+// A slow disk that needs less time for its remaining files keeps them, which keeps the dataset even.
+constexpr double kMinFallbackSeconds = 2;
 
-using IngestedFiles = std::vector<const pb::IngestTask::File*>;
+// The files that are planned for one disk. Any thread may take the next one.
+struct IngestQueue {
+  std::vector<const pb::IngestTask::File*> files;
+  // The bytes before each file, and then the total.
+  std::vector<std::uint64_t> offsets = {0};
+  std::atomic<std::size_t> next_index = 0;
+  // The disk is slow, and would delay the job.
+  std::atomic<bool> needs_fallback = false;
+};
+
+// By disk index.
+using IngestQueues = std::map<std::uint32_t, IngestQueue>;
 
 // What the disks of one task share.
 struct ParityOutput {
@@ -39,43 +54,57 @@ struct ParityOutput {
 class DiskIngest {
  public:
   // `parity` may be null.
-  DiskIngest(TaskRun& run, ParityOutput* parity, std::size_t disk_count, const std::stop_token& stop)
+  DiskIngest(TaskRun& run, IngestQueues& queues, std::uint32_t disk_index, ParityOutput* parity,
+             const std::stop_token& stop)
       : run_(run),
         task_(run.get_spec().ingest()),
+        queues_(queues),
+        disk_index_(disk_index),
         parity_(parity),
         stop_(stop),
         record_size_(run.get_spec().record_size()),
-        stream_bytes_(run.get_stream_memory_bytes(2 * disk_count, kMaxStreamBytes)),
+        stream_bytes_(run.get_stream_memory_bytes(2 * queues.size(), kMaxStreamBytes)),
         unit_bytes_(record_size_ * std::max<std::uint64_t>(1, task_.parity().unit_record_count())),
         buffer_bytes_(std::max<std::size_t>(unit_bytes_, round_down(stream_bytes_ / kBufferCount, unit_bytes_))),
         pool_(std::make_shared<BufferPool>(run.get_context().storage.arena, buffer_bytes_,
                                            std::max<std::size_t>(2, stream_bytes_ / buffer_bytes_), stop)) {}
 
-  void write_files(const IngestedFiles& files) {
-    for (const pb::IngestTask::File* file : files)
-      total_bytes_ += storage::count_records(file->source()) * record_size_;
-    ReplicaWriteQueue writes(run_, stop_);
-    for (const pb::IngestTask::File* file : files) {
-      writes.write_file(run_.get_file_info(file->file_id(), storage::count_records(file->source())), /*worker=*/"",
-                        file->disk_index(), [&](storage::FileWriter& writer, pb::FileResult& result) {
-                          *result.mutable_tally() = copy_records(*file, writer).to_message();
-                        });
+  // Writes the files of its own disk, and then those that slow disks have not started: a single stream would be too
+  // slow for them, because it shares each fallback target with that disk's own stream.
+  void write_files() {
+    while (write_next_file(queues_.at(disk_index_))) {
     }
-    writes.finish();
+    for (auto& [disk_index, queue] : queues_) {
+      while (queue.needs_fallback && write_next_file(queue)) {
+      }
+    }
+    writes_.finish();
   }
 
  private:
-  record::Tally copy_records(const pb::IngestTask::File& file, storage::FileWriter& writer) {
+  // Returns false if `queue` is empty.
+  bool write_next_file(IngestQueue& queue) {
+    const std::size_t index = queue.next_index++;
+    if (index >= queue.files.size()) return false;
+    writes_.write_file(queue.files[index]->file_id(),
+                       [&](pb::FileResult& result) { return copy_records(queue, index, result); });
+    return true;
+  }
+
+  std::unique_ptr<storage::FileWriter> copy_records(const IngestQueue& queue, std::size_t index,
+                                                    pb::FileResult& result) {
+    const pb::IngestTask::File& file = *queue.files[index];
     storage::PartitionReader reader(
         run_.get_context().storage,
         {.dataset_id = run_.get_spec().dataset_id(), .record_size = record_size_, .memory_bytes = stream_bytes_},
         file.source(), run_.get_spec().worker_addresses(), stop_);
-    const std::uint64_t file_bytes = storage::count_records(file.source()) * record_size_;
+    const std::uint64_t file_bytes = queue.offsets[index + 1] - queue.offsets[index];
+    std::unique_ptr<storage::FileWriter> writer;
     record::Tally tally;
     Buffer input;
     Bytes unread;
     for (std::uint64_t offset = 0; offset < file_bytes; offset += buffer_bytes_) {
-      wait_for_pace();
+      wait_for_pace(static_cast<double>(queue.offsets[index] + offset) / static_cast<double>(queue.offsets.back()));
       Buffer output = pool_->acquire(stop_);
       output.resize(std::min<std::uint64_t>(buffer_bytes_, file_bytes - offset));
       for (MutableBytes unfilled = output.get_bytes(); !unfilled.empty();) {
@@ -90,28 +119,60 @@ class DiskIngest {
         unread = unread.subspan(size);
         unfilled = unfilled.subspan(size);
       }
-      copied_bytes_ += output.size();
       run_.add_processed_bytes(output.size());
-      writer.append(parity_ != nullptr ? send_units(file, offset, std::move(output)) : std::move(output));
+      update_fallback_need();
+      // Only after the first read, which reveals whether a disk that was idle is slow.
+      if (!writer) writer = create_writer(queue, file, result);
+      writer->append(parity_ != nullptr ? send_units(file, result, offset, std::move(output)) : std::move(output));
     }
-    return tally;
+    *result.mutable_tally() = tally.to_message();
+    return writer;
+  }
+
+  std::unique_ptr<storage::FileWriter> create_writer(const IngestQueue& queue, const pb::IngestTask::File& file,
+                                                     pb::FileResult& result) const {
+    const storage::DataFileInfo info = run_.get_file_info(file.file_id(), storage::count_records(file.source()));
+    if (!queue.needs_fallback || !file.has_fallback_target())
+      return writes_.create_writer(info, /*worker=*/"", file.disk_index());
+    const pb::Replica& target = *result.mutable_fallback_target() = file.fallback_target();
+    return writes_.create_writer(info, target.worker(), target.disk_index());
+  }
+
+  // A disk's current rate follows its last few requests, so it must also have been slow for most of the recent time.
+  void update_fallback_need() {
+    const io::DiskSet& disks = run_.get_context().storage.store->get_disks();
+    const bool is_slow_now = disks.is_disk_slow(disk_index_);
+    const double seconds = stopwatch_.get_seconds();
+    const double interval_seconds = seconds - std::exchange(update_seconds_, seconds);
+    slow_time_fraction_.add_sample(is_slow_now ? interval_seconds : 0, interval_seconds);
+    IngestQueue& queue = queues_.at(disk_index_);
+    const std::size_t current_index = std::min<std::size_t>(queue.next_index, queue.files.size()) - 1;
+    // Each byte is read and written.
+    const double remaining_seconds = 2 * static_cast<double>(queue.offsets.back() - queue.offsets[current_index]) /
+                                     disks.get_disk(disk_index_).get_bytes_per_second();
+    queue.needs_fallback = is_slow_now && slow_time_fraction_.get_rate() > 0.5 &&
+                           remaining_seconds > std::max(kMinFallbackSeconds, task_.pace_seconds() - seconds);
   }
 
   // Parity rows close incomplete if some workers run far ahead of the others.
-  void wait_for_pace() const {
-    const double fraction = static_cast<double>(copied_bytes_) / static_cast<double>(total_bytes_) - kPaceLeadFraction;
-    const double seconds = fraction * task_.pace_seconds() - stopwatch_.get_seconds();
+  void wait_for_pace(double copied_fraction) const {
+    const double seconds = (copied_fraction - kPaceLeadFraction) * task_.pace_seconds() - stopwatch_.get_seconds();
     if (seconds > 0) sleep_unless_stopped(Seconds(seconds), stop_);
   }
 
   // Returns the same bytes for the file.
-  Buffer send_units(const pb::IngestTask::File& file, std::uint64_t offset, Buffer units) {
+  Buffer send_units(const pb::IngestTask::File& file, const pb::FileResult& result, std::uint64_t offset,
+                    Buffer units) {
     const auto owner = std::make_shared<const Buffer>(std::move(units));
-    parity_->sender.send_units({.file_id = file.file_id(),
-                                .worker = run_.get_context().name,
-                                .layout_index = file.layout_index(),
-                                .expected_unit_count = parity_->layout_unit_counts[file.layout_index()]},
-                               offset / unit_bytes_, owner, owner->get_bytes());
+    const std::string& holder =
+        result.has_fallback_target() ? result.fallback_target().worker() : run_.get_context().name;
+    parity_->sender.send_units(
+        {.file_id = file.file_id(),
+         .worker = holder,
+         .layout_index = file.layout_index(),
+         .expected_unit_count =
+             holder == run_.get_context().name ? parity_->layout_unit_counts[file.layout_index()] : 0},
+        offset / unit_bytes_, owner, owner->get_bytes());
     // FileWriter moves unaligned bytes within their buffer, so it needs its own.
     const bool is_aligned = offset % kIoAlignment == 0;
     Buffer bytes =
@@ -123,6 +184,8 @@ class DiskIngest {
 
   TaskRun& run_;
   const pb::IngestTask& task_;
+  IngestQueues& queues_;
+  const std::uint32_t disk_index_;
   ParityOutput* const parity_;
   const std::stop_token stop_;
   const std::size_t record_size_;
@@ -131,20 +194,30 @@ class DiskIngest {
   const std::size_t buffer_bytes_;
   const std::shared_ptr<BufferPool> pool_;
   const Stopwatch stopwatch_;
-  std::uint64_t total_bytes_ = 0;
-  std::uint64_t copied_bytes_ = 0;
+  ReplicaWriteQueue writes_{run_, stop_};
+  RateMeter slow_time_fraction_;
+  double update_seconds_ = 0;
 };
 
 }  // namespace
 
 void run_ingest_task(TaskRun& run, const std::stop_token& stop) {
   const pb::IngestTask& task = run.get_spec().ingest();
-  DiskQueues<const pb::IngestTask::File*> queues;
-  for (const pb::IngestTask::File& file : task.files()) queues[file.disk_index()].push_back(&file);
+  IngestQueues queues;
+  for (const pb::IngestTask::File& file : task.files()) {
+    IngestQueue& queue = queues[file.disk_index()];
+    queue.files.push_back(&file);
+    queue.offsets.push_back(queue.offsets.back() +
+                            storage::count_records(file.source()) * run.get_spec().record_size());
+  }
   const auto parity = task.has_parity() ? std::make_unique<ParityOutput>(run.get_context().storage, task) : nullptr;
-  process_disk_queues(queues, stop, [&](const IngestedFiles& files, const std::stop_token& queue_stop) {
-    DiskIngest(run, parity.get(), queues.size(), queue_stop).write_files(files);
-  });
+  ThreadGroup threads(stop);
+  for (const auto& entry : queues) {
+    threads.spawn("dataset_task", [&](const std::stop_token& thread_stop) {
+      DiskIngest(run, queues, entry.first, parity.get(), thread_stop).write_files();
+    });
+  }
+  threads.join();
   if (parity) parity->sender.wait_until_sent(stop);
 }
 

@@ -13,24 +13,39 @@ constexpr std::size_t kMaxSyncingFileCount = 4;
 
 void ReplicaWriteQueue::write_file(const storage::DataFileInfo& file, const std::string& worker,
                                    std::uint32_t disk_index, const Producer& produce, const pb::FilePart& part) {
+  write_file(file.file_id, [&](pb::FileResult& result) {
+    std::unique_ptr<storage::FileWriter> writer = create_writer(file, worker, disk_index, part);
+    produce(*writer, result);
+    return writer;
+  });
+}
+
+void ReplicaWriteQueue::write_file(std::uint64_t file_id,
+                                   const std::function<std::unique_ptr<storage::FileWriter>(pb::FileResult&)>& write) {
   if (syncing_files_.size() == kMaxSyncingFileCount) finish_oldest_file();
-  const WorkerContext& context = run_.get_context();
   try {
-    const std::vector<storage::ReplicaTarget> targets = {
-        worker.empty() ? storage::ReplicaTarget{.worker = context.name, .disk_index = disk_index}
-                       : storage::ReplicaTarget{worker, run_.get_spec().worker_addresses().at(worker), disk_index}};
-    SyncingFile entry{.writer = std::make_unique<storage::FileWriter>(context.storage, file, targets,
-                                                                      storage::Redundancy::kNone, part)};
-    entry.result.set_file_id(file.file_id);
-    produce(*entry.writer, entry.result);
+    SyncingFile entry;
+    entry.result.set_file_id(file_id);
+    entry.writer = write(entry.result);
     entry.writer->start_finish();
     syncing_files_.push_back(std::move(entry));
   } catch (const record::InvalidRecordError&) {
     throw;
   } catch (const Error& error) {
     throw_if_cancelled(stop_);
-    run_.add_file_failure(file.file_id, error);
+    run_.add_file_failure(file_id, error);
   }
+}
+
+std::unique_ptr<storage::FileWriter> ReplicaWriteQueue::create_writer(const storage::DataFileInfo& file,
+                                                                      const std::string& worker,
+                                                                      std::uint32_t disk_index,
+                                                                      const pb::FilePart& part) const {
+  const WorkerContext& context = run_.get_context();
+  const std::vector<storage::ReplicaTarget> targets = {
+      worker.empty() ? storage::ReplicaTarget{.worker = context.name, .disk_index = disk_index}
+                     : storage::ReplicaTarget{worker, run_.get_spec().worker_addresses().at(worker), disk_index}};
+  return std::make_unique<storage::FileWriter>(context.storage, file, targets, storage::Redundancy::kNone, part);
 }
 
 void ReplicaWriteQueue::finish() {

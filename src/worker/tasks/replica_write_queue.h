@@ -22,6 +22,12 @@ class ReplicaWriteQueue {
   void write_file(const storage::DataFileInfo& file, const std::string& worker, std::uint32_t disk_index,
                   const Producer& produce, const pb::FilePart& part = {});
 
+  // The same for a caller that chooses the disk late. `write` returns a result of create_writer() with all records.
+  void write_file(std::uint64_t file_id,
+                  const std::function<std::unique_ptr<storage::FileWriter>(pb::FileResult&)>& write);
+  std::unique_ptr<storage::FileWriter> create_writer(const storage::DataFileInfo& file, const std::string& worker,
+                                                     std::uint32_t disk_index, const pb::FilePart& part = {}) const;
+
   // Waits for all syncs. Throws CancelledError.
   void finish();
 

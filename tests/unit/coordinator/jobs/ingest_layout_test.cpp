@@ -26,7 +26,10 @@ class IngestLayoutTest : public testing::Test {
       worker.name = worker.failure_domain = fmt::format("w{:03}", number / 4);
       worker.rack = std::to_string(number / 4 % 10);
       worker.is_live = true;
-      worker.disks.emplace_back();
+      worker.disks.emplace_back().set_current_bytes_per_second(2e8);
+      pb::DiskRates& rates = *worker.hardware.add_disks();
+      rates.set_read_bytes_per_second(2e8);
+      rates.set_write_bytes_per_second(2e8);
       sources.push_back({count_records(number), {pb::Replica()}});
       sources.back().holders[0].set_worker(worker.name);
       sources.back().holders[0].set_disk_index(number % 4);
@@ -77,6 +80,31 @@ TEST_F(IngestLayoutTest, UnequalFilesMoveOnlyTheirExcessAndMostlyWithinTheirRack
   lay_out([&](std::uint32_t) { return random() % (2 * kMeanRecordCount); });
   EXPECT_NEAR(moved_share, 0.26, 0.02);
   EXPECT_LT(uplink_share, 0.04);
+}
+
+TEST_F(IngestLayoutTest, FallbackTargetsAreDistinctLightlyLoadedDisksOfTheRack) {
+  lay_out([](std::uint32_t number) { return number % 4 == 3 ? 2 * kMeanRecordCount : kMeanRecordCount; });
+  workers.at("w010").disks[0].set_current_bytes_per_second(2e7);
+  workers.at("w020").slowness.emplace();
+  assign_fallback_targets(files, /*record_size=*/100, workers, /*full_disks=*/{{"w030", 0}});
+  std::map<DiskId, DiskIdSet> fallbacks;
+  for (const IngestFile& file : files) {
+    ASSERT_TRUE(file.fallback_target);
+    const DiskId target(file.target.worker(), file.target.disk_index());
+    const DiskId fallback(file.fallback_target->worker(), file.fallback_target->disk_index());
+    ASSERT_TRUE(fallback != target && fallbacks[target].insert(fallback).second);
+    ASSERT_EQ(workers.at(fallback.first).rack, workers.at(target.first).rack);
+    ASSERT_NE(fallback.second, 3);
+    ASSERT_TRUE(fallback != DiskId("w010", 0) && fallback.first != "w020" && fallback != DiskId("w030", 0));
+  }
+}
+
+TEST_F(IngestLayoutTest, SlowDiskDoesNotSetThePace) {
+  lay_out([](std::uint32_t) { return kMeanRecordCount; });
+  workers.at("w010").hardware.mutable_disks(0)->set_write_bytes_per_second(2e7);
+  EXPECT_GT(estimate_bottleneck_seconds(files, /*record_size=*/100, workers), 1000);
+  workers.at("w010").disks[0].set_current_bytes_per_second(2e7);
+  EXPECT_LT(estimate_bottleneck_seconds(files, /*record_size=*/100, workers), 300);
 }
 
 TEST_F(IngestLayoutTest, OneFileIsSpreadOverAllDisks) {
