@@ -4,9 +4,11 @@
 #include <tuple>
 #include <utility>
 
+#include "coordinator/health/racks.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "plan/parity_settings.h"
 #include "storage/parity/codec.h"
+#include "storage/parity/ring_assignment.h"
 #include "util/numeric.h"
 
 namespace pipesort::coordinator {
@@ -15,6 +17,12 @@ namespace {
 constexpr std::size_t kMaxTriedHolderCount = 3;
 // The open rows of the parity accumulators absorb a smaller difference.
 constexpr double kMinBottleneckFactor = 1.05;
+// Of a rack's bytes. Fewer moved bytes need no room on its uplink.
+constexpr double kMinMovedFraction = 0.01;
+// The rest lets the moved files catch up with the lead that the other disks start with.
+constexpr double kMaxUplinkUtilization = 0.9;
+// Consecutive multiples of this are spread evenly over the 32-bit integers.
+constexpr std::uint32_t kGoldenFraction = 0x9E3779B9;
 
 // The ranks of one disk that have no file yet.
 struct TargetDisk {
@@ -38,6 +46,8 @@ struct TargetDisk {
 struct MovingFile {
   IngestFile* file = nullptr;
   const WorkerInfo* origin = nullptr;
+  // Set by interleave_ranks().
+  std::size_t index_in_rank = 0;
 };
 
 // Returns false if none of `disks` is eligible.
@@ -61,18 +71,41 @@ bool place_moving_file(IngestFile& file, std::vector<TargetDisk*>& disks, Predic
   return true;
 }
 
-void place_moving_files(std::vector<MovingFile> files, std::vector<TargetDisk*> disks) {
-  // The last files in this order have to leave their rack. Multiples of the golden ratio spread them over the ranks.
-  constexpr std::uint32_t kGoldenFraction = 0x9E3779B9;
-  std::ranges::stable_sort(files, {}, [](const MovingFile& moving) { return moving.file->rank * kGoldenFraction; });
-  const auto place_near = [&](auto is_near) {
-    std::erase_if(files, [&](const MovingFile& moving) {
-      return place_moving_file(*moving.file, disks, std::bind_front(is_near, std::cref(*moving.origin)));
-    });
-  };
-  place_near([](const WorkerInfo& origin, const WorkerInfo& target) { return &origin == &target; });
-  place_near([](const WorkerInfo& origin, const WorkerInfo& target) { return origin.rack == target.rack; });
-  place_near([](const WorkerInfo&, const WorkerInfo&) { return true; });
+// Orders `files` so that in each suffix, the files of one `group` are spread evenly over the ranks.
+void interleave_ranks(std::vector<MovingFile>& files, const std::string WorkerInfo::*group) {
+  std::map<std::pair<std::string_view, std::uint32_t>, std::size_t> counts;
+  for (MovingFile& moving : files) moving.index_in_rank = counts[{moving.origin->*group, moving.file->rank}]++;
+  std::ranges::stable_sort(files, std::greater(), [](const MovingFile& moving) {
+    return std::pair(moving.index_in_rank, moving.file->rank * kGoldenFraction);
+  });
+}
+
+// Places files within their `group`, which is the worker's name or its rack, and leaves the others in `files`. Those
+// cross its link or uplink, which would idle during some ranks and delay the others unless all ranks have equally many.
+void place_within_group(std::vector<MovingFile>& files, std::vector<TargetDisk*>& disks,
+                        const std::string WorkerInfo::*group) {
+  interleave_ranks(files, group);
+  std::erase_if(files, [&](const MovingFile& moving) {
+    return place_moving_file(*moving.file, disks,
+                             [&](const WorkerInfo& target) { return target.*group == moving.origin->*group; });
+  });
+}
+
+// Each rack with room takes its files at regular intervals from the rest, in the order of their ranks.
+void place_across_racks(std::vector<MovingFile> files, const std::vector<TargetDisk*>& disks) {
+  std::map<std::string_view, std::vector<TargetDisk*>> disks_by_rack;
+  for (TargetDisk* disk : disks) disks_by_rack[disk->worker->rack].push_back(disk);
+  std::multimap<double, std::vector<TargetDisk*>*> vacancies;
+  for (auto& [rack, rack_disks] : disks_by_rack) {
+    std::size_t count = 0;
+    for (const TargetDisk* disk : rack_disks) count += disk->free_ranks.size() - disk->staying_files.size();
+    for (std::size_t index = 0; index < count; ++index)
+      vacancies.emplace((static_cast<double>(index) + 0.5) / static_cast<double>(count), &rack_disks);
+  }
+  std::ranges::stable_sort(files, {}, [](const MovingFile& moving) { return moving.file->rank; });
+  auto vacancy = vacancies.begin();
+  for (const MovingFile& moving : files)
+    place_moving_file(*moving.file, *(vacancy++)->second, [](const WorkerInfo&) { return true; });
 }
 
 std::uint64_t choose_file_count(const pb::DatasetHeader& header, const ReplicaPlacement& placement) {
@@ -113,6 +146,51 @@ std::vector<std::uint64_t> choose_end_ordinals(const std::vector<ImportSource>& 
 
 double divide_or_zero(double bytes, double rate) { return rate > 0 ? bytes / rate : 0; }
 
+double estimate_ingest_parity_fraction(const WorkerMap& workers) {
+  return plan::estimate_parity_fraction(
+      std::max<std::size_t>(count_writable_failure_domains(workers), storage::kMaxParityCount + 1));
+}
+
+// Returns the time of the busiest uplink that carries moved files. Unless the pace leaves them room, the many
+// connections of the parity take its bandwidth, and the few disks that wait for those files finish long after the rest.
+double estimate_uplink_seconds(std::span<const IngestFile> files, std::size_t record_size, const WorkerMap& workers) {
+  struct RackBytes {
+    double written = 0;
+    double moved_in = 0;
+    double moved_out = 0;
+  };
+  std::map<std::string, RackBytes> racks;
+  for (const IngestFile& file : files) {
+    const std::string& target_rack = workers.at(file.target.worker()).rack;
+    for (const SourceRange& range : file.ranges) {
+      const std::string& source_rack = workers.at(range.list_holders(file.target.worker()).front()->worker()).rack;
+      const auto bytes = static_cast<double>(range.record_count * record_size);
+      racks[target_rack].written += bytes;
+      if (source_rack == target_rack) continue;
+      racks[target_rack].moved_in += bytes;
+      racks[source_rack].moved_out += bytes;
+    }
+  }
+  const std::vector<const WorkerInfo*> members = list_writable_workers(workers);
+  // An accumulator forwards one of a row's two parity units.
+  const double parity_factor = 1 + estimate_ingest_parity_fraction(workers) / 2;
+  // A ring then has at most one other worker of the sender's rack.
+  const double max_local_fraction =
+      can_parity_survive_rack_loss(workers) ? 1.0 / (storage::kMaxRingDomainCount - 1) : 1;
+  double max_seconds = 0;
+  for (const auto& [rack, rate] : find_uplink_rates(members)) {
+    const RackBytes& bytes = racks[rack];
+    const double moved_bytes = std::max(bytes.moved_in, bytes.moved_out);
+    if (moved_bytes <= kMinMovedFraction * bytes.written) continue;
+    const double local_fraction =
+        divide_or_zero(static_cast<double>(std::ranges::count(members, rack, &WorkerInfo::rack) - 1),
+                       static_cast<double>(members.size() - 1));
+    const double parity_bytes = bytes.written * parity_factor * (1 - std::min(local_fraction, max_local_fraction));
+    max_seconds = std::max(max_seconds, divide_or_zero(parity_bytes + moved_bytes, kMaxUplinkUtilization * rate));
+  }
+  return max_seconds;
+}
+
 // At the calibrated rates.
 struct IngestLoad {
   // Without the slow disks.
@@ -121,8 +199,7 @@ struct IngestLoad {
 };
 
 IngestLoad estimate_ingest_load(std::span<const IngestFile> files, std::size_t record_size, const WorkerMap& workers) {
-  const double parity_fraction = plan::estimate_parity_fraction(
-      std::max<std::size_t>(count_writable_failure_domains(workers), storage::kMaxParityCount + 1));
+  const double parity_fraction = estimate_ingest_parity_fraction(workers);
   IngestLoad load;
   const auto add_transfer = [&](const pb::Replica& replica, double bytes, bool is_write, bool is_sent) {
     const pb::NodeHardware& hardware = workers.at(replica.worker()).hardware;
@@ -194,11 +271,14 @@ void place_ingest_files(std::span<IngestFile* const> files, const ReplicaPlaceme
     files_by_origin[{holder.worker(), holder.disk_index()}].push_back(file);
   }
   std::vector<MovingFile> moving_files;
+  std::uint32_t disk_number = 0;
   for (auto& [origin, own_files] : files_by_origin) {
     const std::size_t staying_count = disks.contains(origin) ? std::min(rank_count, own_files.size()) : 0;
     const std::span leaving_files = std::span(own_files).subspan(staying_count);
+    // The phase keeps the disks with few leaving files from all choosing the same ranks.
+    const std::size_t phase = (std::uint64_t{disk_number++ * kGoldenFraction} * rank_count) >> 32;
     for (std::size_t index = 0; index < leaving_files.size(); ++index) {
-      leaving_files[index]->rank = index * rank_count / leaving_files.size();
+      leaving_files[index]->rank = (index * rank_count + phase) / leaving_files.size();
       moving_files.push_back({leaving_files[index], &workers.at(origin.first)});
     }
     own_files.resize(staying_count);
@@ -209,7 +289,9 @@ void place_ingest_files(std::span<IngestFile* const> files, const ReplicaPlaceme
     for (std::uint32_t rank = 0; rank < rank_count; ++rank) disk.free_ranks.push_back(rank);
     if (!disk.is_full()) open_disks.push_back(&disk);
   }
-  place_moving_files(std::move(moving_files), std::move(open_disks));
+  place_within_group(moving_files, open_disks, &WorkerInfo::name);
+  place_within_group(moving_files, open_disks, &WorkerInfo::rack);
+  place_across_racks(std::move(moving_files), open_disks);
   for (auto& [id, disk] : disks) {
     for (IngestFile* file : disk.staying_files) disk.assign_rank(*file, disk.free_ranks.front());
   }
@@ -261,6 +343,7 @@ double estimate_bottleneck_seconds(std::span<const IngestFile> files, std::size_
     mean_seconds += seconds / static_cast<double>(disk_seconds.size());
   }
   for (const auto& [worker, seconds] : link_seconds) max_seconds = std::max(max_seconds, seconds);
+  max_seconds = std::max(max_seconds, estimate_uplink_seconds(files, record_size, workers));
   return max_seconds > kMinBottleneckFactor * mean_seconds ? max_seconds : 0;
 }
 

@@ -50,8 +50,8 @@ void place_ingest_files(std::span<IngestFile* const> files, const ReplicaPlaceme
 void assign_fallback_targets(std::span<IngestFile> files, std::size_t record_size, const WorkerMap& workers,
                              const DiskIdSet& full_disks);
 
-// Returns the time of the busiest disk or link if it is clearly above that of the average disk, and otherwise 0. Slow
-// disks do not count: pacing all others by one that may recover would only delay the job.
+// Returns the time of the busiest disk, link or uplink if it is clearly above that of the average disk, and otherwise
+// 0. Slow disks do not count: pacing all others by one that may recover would only delay the job.
 double estimate_bottleneck_seconds(std::span<const IngestFile> files, std::size_t record_size,
                                    const WorkerMap& workers);
 

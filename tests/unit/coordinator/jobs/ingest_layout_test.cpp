@@ -82,6 +82,41 @@ TEST_F(IngestLayoutTest, UnequalFilesMoveOnlyTheirExcessAndMostlyWithinTheirRack
   EXPECT_LT(uplink_share, 0.04);
 }
 
+TEST_F(IngestLayoutTest, FilesThatChangeRacksAreSpreadOverTheRanks) {
+  std::mt19937_64 random(1);
+  lay_out([&](std::uint32_t) { return random() % (2 * kMeanRecordCount); });
+  std::map<std::string, std::array<int, 16>> sent_counts;
+  std::map<std::string, std::array<int, 16>> received_counts;
+  for (const IngestFile& file : files) {
+    const SourceRange range = std::ranges::max(file.ranges, {}, &SourceRange::record_count);
+    const std::string& source_rack = workers.at(range.source->holders[0].worker()).rack;
+    const std::string& target_rack = workers.at(file.target.worker()).rack;
+    if (source_rack == target_rack) continue;
+    ++sent_counts[source_rack].at(file.rank);
+    ++received_counts[target_rack].at(file.rank);
+  }
+  ASSERT_FALSE(sent_counts.empty());
+  for (const auto& counts_by_rack : {sent_counts, received_counts}) {
+    for (const auto& [rack, counts] : counts_by_rack) {
+      const double mean_count = std::reduce(counts.begin(), counts.end()) / 16.0;
+      EXPECT_LE(std::ranges::max(counts), 1.4 * mean_count + 3) << "rack=" << rack;
+    }
+  }
+}
+
+TEST_F(IngestLayoutTest, PaceLeavesRoomOnTheUplinkForMovedFiles) {
+  // Rack 0 sends 0.36 TB of its files, and 4 TB for the parity.
+  lay_out([](std::uint32_t number) { return kMeanRecordCount * (number / 4 % 10 == 0 ? 109 : 99) / 100; });
+  for (auto& [name, worker] : workers) worker.hardware.set_uplink_bytes_per_second(1e10);
+  EXPECT_NEAR(estimate_bottleneck_seconds(files, /*record_size=*/100, workers), 436 / 0.9, 10);
+}
+
+TEST_F(IngestLayoutTest, UplinksSetNoPaceWithoutMovedFiles) {
+  lay_out([](std::uint32_t) { return kMeanRecordCount; });
+  for (auto& [name, worker] : workers) worker.hardware.set_uplink_bytes_per_second(1e10);
+  EXPECT_EQ(estimate_bottleneck_seconds(files, /*record_size=*/100, workers), 0);
+}
+
 TEST_F(IngestLayoutTest, FallbackTargetsAreDistinctLightlyLoadedDisksOfTheRack) {
   lay_out([](std::uint32_t number) { return number % 4 == 3 ? 2 * kMeanRecordCount : kMeanRecordCount; });
   workers.at("w010").disks[0].set_current_bytes_per_second(2e7);
