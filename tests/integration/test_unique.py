@@ -2,17 +2,16 @@
 
 from random import Random
 
-import numpy
 import pytest
 from harness.api import Api
 from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, run_pipesort
 from harness.records import (
     assert_same_records,
     compute_checksum,
+    keep_unique_records,
     make_key_arguments,
     make_records,
-    sort_records,
-    split_records,
+    make_records_with_duplicates,
 )
 from harness.sort_passes import SECOND_PASS, wait_for_passes
 from harness.typed_keys import Field, draw_records, sort_by_values
@@ -20,23 +19,6 @@ from harness.typed_keys import Field, draw_records, sort_by_values
 MODES = ["first", "last"]
 JOB_ID = "nightly"
 SLOW_BANDWIDTH = "2MB/s"
-
-
-def make_records_with_duplicates(record_count, key_size=10):
-    """Two keys have 30% of the records each, so that ranges divide them. The others have about two."""
-    generator = numpy.random.default_rng(record_count)
-    records = generator.integers(0, 256, (record_count, 100), dtype=numpy.uint8)
-    keys = generator.integers(0, 256, (record_count // 5, key_size), dtype=numpy.uint8)
-    keys[:2, 0] = [0x50, 0xB0]
-    key_indexes = generator.integers(0, len(keys), record_count)
-    records[:, :key_size] = keys[numpy.where(generator.random(record_count) < 0.6, key_indexes % 2, key_indexes)]
-    return records.tobytes()
-
-
-def keep_unique_records(data, mode, key_size=10):
-    records = split_records(sort_records(data, key=[f"0:{key_size}"]))
-    is_new_key = (records[1:, :key_size] != records[:-1, :key_size]).any(axis=1)
-    return records[numpy.concatenate([[True], is_new_key] if mode == "first" else [is_new_key, [True]])].tobytes()
 
 
 def assert_result_describes(result, data, expected, record_size=100):

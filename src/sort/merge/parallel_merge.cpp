@@ -13,15 +13,28 @@ void ParallelMerge::start_range(const UniqueOptions& unique) {
   reserved_record_count_ = 0;
 }
 
-void ParallelMerge::merge_below(const MergeLimit& limit, const std::stop_token& stop) {
-  auto [runs, budget] = spiller_.borrow_runs(limit, stop);
+std::optional<MergeLimit> ParallelMerge::merge_below(const MergeLimit& limit, const std::stop_token& stop) {
+  RunSet runs;
   std::optional<Prefetcher> prefetcher;
   std::optional<RunMerger> merger;
   ThreadGroup threads(stop);
-  const Stopwatch stopwatch;
-  prefetcher.emplace(context_, spiller_.get_scratch_space(), runs.disk_runs, budget, threads.get_stop_token());
-  merger.emplace(context_, runs.memory_runs, &*prefetcher, limit, threads.get_stop_token());
-  report_.merge_seconds += stopwatch.get_seconds();
+  // An interruption cancels only the reading of runs, so the slices that have been cut are still written.
+  std::stop_source reading;
+  const auto stop_reading = [&] { reading.request_stop(); };
+  const std::stop_callback forward_stop(threads.get_stop_token(), stop_reading);
+  const std::stop_callback forward_interruption(interruption_, stop_reading);
+  try {
+    BorrowedRuns borrowed = spiller_.borrow_runs(limit, reading.get_token());
+    runs = std::move(borrowed.runs);
+    const Stopwatch stopwatch;
+    prefetcher.emplace(context_, spiller_.get_scratch_space(), runs.disk_runs, borrowed.budget, reading.get_token());
+    merger.emplace(context_, runs.memory_runs, &*prefetcher, limit, reading.get_token());
+    report_.merge_seconds += stopwatch.get_seconds();
+  } catch (const CancelledError&) {
+    throw_if_cancelled(stop);
+    if (!interruption_.stop_requested()) throw;
+    return std::nullopt;
+  }
   spiller_.report_merge_progress(prefetcher->get_held_page_count());
   {
     const MutexLock lock(cut_mutex_);
@@ -34,7 +47,21 @@ void ParallelMerge::merge_below(const MergeLimit& limit, const std::stop_token& 
   threads.join();
   report_.read_wait_seconds += prefetcher->get_wait_seconds();
   report_.merge_seconds -= prefetcher->get_wait_seconds();
-  spiller_.return_runs(std::move(runs));
+  if (merger->is_finished()) {
+    spiller_.return_runs(std::move(runs));
+    return limit;
+  }
+  if (merger->get_last_bound().empty()) return std::nullopt;
+  return end_output_at(merger->get_last_bound().data());
+}
+
+// A bound inside a key promises a record of that key on the side of the one that is kept; see UniqueOptions. Only
+// `last_record` is known to exist, so under `last` it stays above the bound.
+MergeLimit ParallelMerge::end_output_at(const std::byte* last_record) {
+  const bool is_excluded = unique_filter_ && unique_filter_->get_mode() == pb::last;
+  if (is_excluded) unique_filter_->discard_held_record();
+  const std::uint64_t ordinal = record::load_ordinal(last_record + context_.format.get_record_size());
+  return {context_.format, context_.format.encode(last_record, is_excluded ? ordinal : ordinal + 1)};
 }
 
 OutputSummary ParallelMerge::finish_range(const MergeLimit& limit, const std::stop_token& stop) {
@@ -82,7 +109,12 @@ std::optional<std::uint64_t> ParallelMerge::cut_slice(RunMerger& merger, MergeSl
   // The flag stays set after an exception, which keeps the other threads out of the merger.
   if (std::exchange(has_ended_, true)) return std::nullopt;
   const Stopwatch stopwatch;
-  merger.cut_slice(slice);
+  try {
+    merger.cut_slice(slice);
+  } catch (const CancelledError&) {
+    if (!interruption_.stop_requested()) throw;
+    return std::nullopt;
+  }
   report_.merge_seconds += stopwatch.get_seconds();
   has_ended_ = merger.is_finished();
   return cut_slice_count_++;

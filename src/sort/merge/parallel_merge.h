@@ -22,15 +22,17 @@ struct MergeReport {
 // CancelledError, and the errors of the sink. Not thread-safe.
 class ParallelMerge {
  public:
-  // The arguments must outlive the merge.
-  ParallelMerge(const SortContext& context, Spiller& spiller, OutputSink& sink)
-      : context_(context), spiller_(spiller), sink_(sink) {}
+  // The arguments must outlive the merge. A request on `interruption` ends merge_below() without waiting for a run.
+  ParallelMerge(const SortContext& context, Spiller& spiller, OutputSink& sink, std::stop_token interruption)
+      : context_(context), spiller_(spiller), sink_(sink), interruption_(std::move(interruption)) {}
 
   // Starts the output of unique.range.
   void start_range(const UniqueOptions& unique);
 
-  // Borrows all runs, moves their records below `limit` to the output, and returns the rest to the spiller.
-  void merge_below(const MergeLimit& limit, const std::stop_token& stop);
+  // Borrows all runs, moves their records below `limit` to the output, and returns the rest to the spiller. Returns
+  // the limit that the output has reached. After an interruption that may be lower than `limit`, or nothing if it has
+  // not risen. Then the runs are discarded, and only finish_range() may follow.
+  std::optional<MergeLimit> merge_below(const MergeLimit& limit, const std::stop_token& stop);
 
   // Submits the last stripe of the range. `limit` is the highest that the merge has reached.
   OutputSummary finish_range(const MergeLimit& limit, const std::stop_token& stop);
@@ -41,6 +43,7 @@ class ParallelMerge {
   void merge_slices(RunMerger& merger, const Prefetcher& prefetcher, std::size_t thread_index,
                     const std::stop_token& stop);
   std::optional<std::uint64_t> cut_slice(RunMerger& merger, MergeSlice& slice);
+  MergeLimit end_output_at(const std::byte* last_record);
   std::uint64_t reserve_output(std::uint64_t slice_index, const std::function<std::size_t()>& count_records,
                                const std::stop_token& stop);
   void write_selection(std::uint64_t first_index, const UniqueFilter::Selection& selection, OutputTimes& times,
@@ -49,6 +52,7 @@ class ParallelMerge {
   const SortContext& context_;
   Spiller& spiller_;
   OutputSink& sink_;
+  const std::stop_token interruption_;
   std::unique_ptr<OutputWriter> writer_;
   // It joins the slices under output_mutex_.
   std::optional<UniqueFilter> unique_filter_;

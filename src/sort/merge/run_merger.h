@@ -30,6 +30,9 @@ class RunMerger {
   void cut_slice(MergeSlice& slice);
 
   bool is_finished() const { return is_finished_; }
+  // Returns the highest tagged record of the slices so far, or nothing. It also holds after cut_slice() has thrown, but
+  // not once is_finished().
+  Bytes get_last_bound() const { return last_bound_; }
 
  private:
   // The record that represents a run in the tree.
@@ -98,7 +101,6 @@ class RunMerger {
   std::weak_ptr<MergeSlice::UsedPages> last_used_pages_;
   // Room for the pivot of each cursor.
   std::vector<std::byte> unpacked_pivots_;
-  // Copy of the last tagged record of the previous slice.
   std::vector<std::byte> last_bound_;
   bool is_finished_ = false;
   PivotTree tree_;

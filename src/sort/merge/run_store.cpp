@@ -77,17 +77,22 @@ class RunStore::Implementation {
     spiller_.close_input();
   }
 
+  void interrupt_merge() {
+    abandon_input();
+    interruption_.request_stop();
+  }
+
   MergeResult merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop,
                     const MergeOptions& options) try {
     context_.pool->grow(extra_memory_bytes / context_.layout.page_size, stop);
-    ParallelMerge merge(context_, spiller_, sink);
-    std::vector<OutputSummary> outputs = merge_ranges(merge, options, stop);
+    ParallelMerge merge(context_, spiller_, sink, interruption_.get_token());
+    MergeResult result = merge_ranges(merge, options, stop);
     const SpillStatistics spill = spiller_.finish();
     const MutexLock lock(mutex_);
-    return {.outputs = std::move(outputs),
-            .run_count = spill.run_count,
-            .spilled_bytes = get_progress_bytes(),
-            .stage_times = make_stage_times(spill, merge.get_report())};
+    result.run_count = spill.run_count;
+    result.spilled_bytes = get_progress_bytes();
+    result.stage_times = make_stage_times(spill, merge.get_report());
+    return result;
   } catch (...) {
     spiller_.report_merge_error(std::current_exception());
     throw;
@@ -106,24 +111,23 @@ class RunStore::Implementation {
   }
 
  private:
-  std::vector<OutputSummary> merge_ranges(ParallelMerge& merge, const MergeOptions& options,
-                                          const std::stop_token& stop) {
-    std::vector<OutputSummary> outputs;
+  MergeResult merge_ranges(ParallelMerge& merge, const MergeOptions& options, const std::stop_token& stop) {
+    MergeResult result;
     MergeLimit reached(context_.format, {});
     for (const pb::KeyRange& range : options.ranges) {
       const MergeLimit end = &range == &options.ranges.back() ? MergeLimit::make_infinite(context_.format)
                                                               : MergeLimit(context_.format, range.upper());
       merge.start_range({options.unique, range});
-      while (end.is_above(reached)) {
+      while (end.is_above(reached) && !interruption_.stop_requested()) {
         const std::optional<MergeLimit> limit = limit_.wait_until_above(reached, stop);
         if (!limit) break;
-        reached = limit->is_above(end) ? end : *limit;
-        merge.merge_below(reached, stop);
+        reached = merge.merge_below(limit->is_above(end) ? end : *limit, stop).value_or(reached);
       }
-      outputs.push_back(merge.finish_range(reached, stop));
+      result.outputs.push_back(merge.finish_range(reached, stop));
       if (end.is_above(reached)) break;
     }
-    return outputs;
+    if (!reached.is_infinite()) result.cut = reached.get_sort_key();
+    return result;
   }
 
   std::unique_ptr<BatchSorter> take_idle_sorter() {
@@ -147,6 +151,7 @@ class RunStore::Implementation {
   const SortContext context_;
   Spiller spiller_;
   SharedMergeLimit limit_;
+  std::stop_source interruption_;
   Mutex mutex_;
   // Sorters keep their heap memory and compression statistics from batch to batch.
   std::vector<std::unique_ptr<BatchSorter>> idle_sorters_ GUARDED_BY(mutex_);
@@ -178,6 +183,8 @@ void RunStore::raise_merge_limit(std::string sort_key) { implementation_->raise_
 void RunStore::finish_input() { implementation_->finish_input(); }
 
 void RunStore::abandon_input() { implementation_->abandon_input(); }
+
+void RunStore::interrupt_merge() { implementation_->interrupt_merge(); }
 
 std::uint64_t RunStore::estimate_record_capacity() const { return implementation_->estimate_record_capacity(); }
 

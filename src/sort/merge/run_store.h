@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <stop_token>
 #include <string>
@@ -28,6 +29,8 @@ struct MergeOptions {
 struct MergeResult {
   // One for each range, up to the one in which the merge has ended.
   std::vector<OutputSummary> outputs;
+  // Present if the merge has ended early. The outputs then cover exactly the records below this sort key.
+  std::optional<std::string> cut;
   // Runs written to disk, and their stored bytes. Both include intermediate merges.
   std::uint32_t run_count = 0;
   std::uint64_t spilled_bytes = 0;
@@ -80,10 +83,14 @@ class RunStore {
   // finish_input(), only the first call has an effect.
   void abandon_input();
 
+  // Makes merge() end after the records that it has already read, without waiting for a run on disk, and discards all
+  // others. Does not block. It also works after finish_input() and abandon_input().
+  void interrupt_merge();
+
   // Writes the records to `sink` in order, without their ordinals. It waits at the merge limit, and returns after
-  // finish_input() or abandon_input(). Call it once. It first takes `extra_memory_bytes` more from the arena, waiting
-  // until they are free. Throws ProofError if a sort key is repeated or the output is out
-  // of order, CorruptionError if a run fails its checksum, IoError, and CancelledError.
+  // finish_input(), abandon_input() or interrupt_merge(). Call it once. It first takes `extra_memory_bytes` more from
+  // the arena, waiting until they are free. Throws ProofError if a sort key is repeated or the output is out of order,
+  // CorruptionError if a run fails its checksum, IoError, and CancelledError.
   MergeResult merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop,
                     const MergeOptions& options = {});
 

@@ -33,10 +33,14 @@ class UniqueFilter {
   // the number of its records. Call it for one slice at a time, in their order.
   std::size_t join(Selection& selection);
 
+  // Leaves the record that is held back to a later range: it is neither returned nor counted as dropped.
+  void discard_held_record() { held_record_.clear(); }
+
   // Returns the record that is held back, unless it is dropped. A finite `limit` replaces the upper bound of the
   // range. Call it once, after all slices.
   Selection finish(const MergeLimit& limit);
 
+  pb::UniqueMode get_mode() const { return options_.mode; }
   const pb::DroppedRecords& get_dropped_records() const { return dropped_; }
 
  private:

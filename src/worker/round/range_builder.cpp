@@ -34,10 +34,16 @@ pb::FinishedRange make_finished_range(const sort::OutputSummary& output, pb::Par
   return finished;
 }
 
-// With one source, the next round would have to scan that disk.
-void check_run_disks(Round& round, const sort::RunStore& store, double merge_seconds,
-                     std::uint64_t remaining_record_count, SlowRunDetector& detector) {
-  if (!round.input.has_other_sources()) return;
+bool has_redundant_output(const Round& round) {
+  const auto has_replicas = [](const pb::OutputCandidate& candidate) { return candidate.targets_size() > 1; };
+  return round.settings.parity_row_count > 0 || std::ranges::all_of(round.spec.output_candidates(), has_replicas);
+}
+
+// Returns whether it has interrupted the merge.
+bool check_run_disks(Round& round, sort::RunStore& store, double merge_seconds, std::uint64_t remaining_record_count,
+                     SlowRunDetector& detector) {
+  // With one source, the next round would have to scan that disk.
+  if (!round.input.has_other_sources()) return false;
   std::vector<std::uint64_t> run_bytes(round.context.disks->get_disk_count());
   for (std::size_t index = 0; index < run_bytes.size(); ++index) run_bytes[index] = store.get_run_bytes(index);
   const std::optional<std::size_t> disk_index = round.state.modify([&](RoundState& state) {
@@ -45,24 +51,31 @@ void check_run_disks(Round& round, const sort::RunStore& store, double merge_sec
     for (std::size_t index = 0; index < run_bytes.size(); ++index) policy.set_run_bytes(index, run_bytes[index]);
     return detector.find_slow_disk(merge_seconds, policy, run_bytes, remaining_record_count * round.spec.record_size());
   });
-  if (!disk_index) return;
-  throw io::DiskFailedError("disk {} would need longer for run_bytes={} than another round",
-                            round.context.disks->get_disk(*disk_index).get_directory().string(),
-                            run_bytes[*disk_index]);
+  if (!disk_index) return false;
+  const std::string reason =
+      fmt::format("disk {} would need longer for run_bytes={} than another round",
+                  round.context.disks->get_disk(*disk_index).get_directory().string(), run_bytes[*disk_index]);
+  // The only copy of some output would have to be synced on that disk, which may hang.
+  if (!has_redundant_output(round)) throw io::DiskFailedError("{}", reason);
+  round.state.modify([&](RoundState& state) { state.machine.abandon_ranges(reason); });
+  store.interrupt_merge();
+  return true;
 }
 
 }  // namespace
 
 // A failure of the task would truncate the round, and the other members would lose their spilled runs too.
-pb::RoundResult RangeBuilder::build(const std::stop_token& stop) {
+void RangeBuilder::build(const std::stop_token& stop) {
+  Output output;
   try {
-    return sort_ranges(stop);
+    output = sort_ranges(stop);
   } catch (const io::DiskFailedError& error) {
     if (const MutexLock lock(mutex_); !merge_stopwatch_) throw;
     round_.state.modify([&](RoundState& state) { state.machine.abandon_ranges(error.what()); });
   }
-  discard_records(stop);
-  return {};
+  if (round_.state.read([](const RoundState& state) { return state.machine.has_abandoned_ranges(); }))
+    discard_records(stop);
+  round_.state.modify([&](RoundState& state) { state.machine.finish_merge(std::move(output.result), output.cut); });
 }
 
 void RangeBuilder::discard_records(const std::stop_token& stop) {
@@ -73,7 +86,7 @@ void RangeBuilder::discard_records(const std::stop_token& stop) {
   round_.state.wait(threads.get_stop_token(), [](const RoundState& state) { return !state.machine.expects_records(); });
 }
 
-pb::RoundResult RangeBuilder::sort_ranges(const std::stop_token& stop) {
+RangeBuilder::Output RangeBuilder::sort_ranges(const std::stop_token& stop) {
   const sort::RunStoreSettings settings = plan::make_run_store_settings(round_.settings, round_.shape);
   sort::RunStore store(round_.format, round_.context.storage.arena, *round_.context.disks, settings, stop);
   round_.has_run_store = true;
@@ -81,7 +94,7 @@ pb::RoundResult RangeBuilder::sort_ranges(const std::stop_token& stop) {
   planned_record_capacity_ = sort::estimate_record_capacity(round_.format, settings);
   update_expected_record_count(store);
 
-  std::optional<pb::RoundResult> result;
+  std::optional<Output> output;
   // After a truncation the other threads wait for records that never come.
   std::stop_source merged;
   const std::stop_callback forward_stop(stop, [&] { merged.request_stop(); });
@@ -92,15 +105,15 @@ pb::RoundResult RangeBuilder::sort_ranges(const std::stop_token& stop) {
   threads.spawn("progress", std::bind_front(&RangeBuilder::follow_progress, this, std::ref(store)));
   threads.spawn("merge-limit", std::bind_front(&RangeBuilder::follow_merge_limit, this, std::ref(store)));
   threads.spawn("merge", [&](const std::stop_token& thread_stop) {
-    result = merge_runs(store, thread_stop);
+    output = merge_runs(store, thread_stop);
     merged.request_stop();
   });
   try {
     threads.join();
   } catch (const CancelledError&) {
-    if (!result) throw;
+    if (!output) throw;
   }
-  return std::move(result).value();
+  return std::move(output).value();
 }
 
 void RangeBuilder::fill_progress(pb::RoundProgress& progress) const {
@@ -111,7 +124,7 @@ void RangeBuilder::fill_progress(pb::RoundProgress& progress) const {
 }
 
 // The store exists only during build(), so the control thread gets a copy of its counters.
-void RangeBuilder::follow_progress(const sort::RunStore& store, const std::stop_token& stop) {
+void RangeBuilder::follow_progress(sort::RunStore& store, const std::stop_token& stop) {
   SlowRunDetector detector(round_.get_bytes_per_member());
   while (sleep_unless_stopped(kProgressInterval, stop)) {
     const MutexLock lock(mutex_);
@@ -127,8 +140,8 @@ void RangeBuilder::follow_progress(const sort::RunStore& store, const std::stop_
     std::ranges::sort(busy_seconds);
     store_progress_.set_merge_disk_seconds(busy_seconds[busy_seconds.size() / 2]);
     const std::uint64_t record_count = std::max(received_record_count_.load(), get_planned_record_count());
-    check_run_disks(round_, store, store_progress_.merge_seconds(),
-                    subtract_saturating(record_count, output_record_count_.load()), detector);
+    const std::uint64_t remaining_record_count = subtract_saturating(record_count, output_record_count_.load());
+    if (check_run_disks(round_, store, store_progress_.merge_seconds(), remaining_record_count, detector)) return;
   }
 }
 
@@ -211,7 +224,7 @@ void RangeBuilder::follow_merge_limit(sort::RunStore& store, const std::stop_tok
   }
 }
 
-pb::RoundResult RangeBuilder::merge_runs(sort::RunStore& store, const std::stop_token& stop) {
+RangeBuilder::Output RangeBuilder::merge_runs(sort::RunStore& store, const std::stop_token& stop) {
   const bool has_output = round_.state.wait_and_modify(
       stop, [](const RoundState& state) { return state.machine.can_start_merge(); },
       [](RoundState& state) { return state.machine.start_merge(); });
@@ -244,7 +257,7 @@ pb::RoundResult RangeBuilder::merge_runs(sort::RunStore& store, const std::stop_
   result.set_run_count(merged.run_count);
   result.set_spilled_bytes(merged.spilled_bytes);
   result.mutable_stage_times()->Add(merged.stage_times.begin(), merged.stage_times.end());
-  return result;
+  return {std::move(result), merged.cut};
 }
 
 }  // namespace pipesort::worker

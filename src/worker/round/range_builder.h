@@ -15,16 +15,23 @@ class RangeBuilder {
   // The arguments must outlive the builder.
   RangeBuilder(Round& round, exchange::Exchange& exchange) : round_(round), exchange_(exchange) {}
 
-  // Returns the argument of RoundMachine::finish_merge(). Call it once, after the ranges have arrived.
-  // If a disk with runs fails or becomes too slow during the merge, the result has no ranges.
-  // Throws TaskError if the range outgrows its reserved space, and the errors of RunStore and of the output's writer.
-  pb::RoundResult build(const std::stop_token& stop);
+  // Ends with RoundMachine::finish_merge(). Call it once, after the ranges have arrived. If a disk with runs becomes
+  // too slow during the merge, redundant output is truncated there. Other output is discarded, as is all if the disk
+  // fails. Throws TaskError if the range outgrows its reserved space, and the errors of RunStore and of the output's
+  // writer.
+  void build(const std::stop_token& stop);
 
   // Thread-safe.
   void fill_progress(pb::RoundProgress& progress) const;
 
  private:
-  pb::RoundResult sort_ranges(const std::stop_token& stop);
+  // The arguments of RoundMachine::finish_merge().
+  struct Output {
+    pb::RoundResult result;
+    std::optional<std::string> cut;
+  };
+
+  Output sort_ranges(const std::stop_token& stop);
   void discard_records(const std::stop_token& stop);
   void receive_batches(sort::RunStore& store, const std::stop_token& stop);
   void count_received_records(std::uint64_t record_count);
@@ -33,9 +40,9 @@ class RangeBuilder {
   void update_expected_record_count(sort::RunStore& store) const;
   double get_withheld_fraction() const;
   std::uint64_t get_planned_record_count() const;
-  void follow_progress(const sort::RunStore& store, const std::stop_token& stop);
+  void follow_progress(sort::RunStore& store, const std::stop_token& stop);
   void follow_merge_limit(sort::RunStore& store, const std::stop_token& stop);
-  pb::RoundResult merge_runs(sort::RunStore& store, const std::stop_token& stop);
+  Output merge_runs(sort::RunStore& store, const std::stop_token& stop);
 
   Round& round_;
   exchange::Exchange& exchange_;

@@ -123,19 +123,16 @@ void RoundMachine::abandon_ranges(std::string reason) {
   start_sync();
 }
 
-void RoundMachine::finish_merge(pb::RoundResult output) {
-  const OutputEnd limit = get_merge_limit();
-  assert(limit.kind != OutputEnd::Kind::kOpen || output.finished_ranges().empty());
-  const bool is_truncated = limit.kind == OutputEnd::Kind::kTruncated;
+void RoundMachine::finish_merge(pb::RoundResult output, const std::optional<std::string>& cut) {
   auto& ranges = *output.mutable_finished_ranges();
-  while (is_truncated && !ranges.empty() && own_ranges_.at(ranges.size() - 1).lower() >= limit.sort_key)
-    ranges.RemoveLast();
+  assert(cut || ranges.empty() || get_merge_limit().kind == OutputEnd::Kind::kComplete);
+  while (cut && !ranges.empty() && own_ranges_.at(ranges.size() - 1).lower() >= *cut) ranges.RemoveLast();
   for (int index = 0; index < ranges.size(); ++index) {
     pb::KeyRange& range = *ranges[index].mutable_range() = own_ranges_.at(index);
-    if (!is_truncated || !sort::is_below_upper_bound(limit.sort_key, range)) continue;
+    if (!cut || !sort::is_below_upper_bound(*cut, range)) continue;
     ranges[index].set_is_truncated(true);
     ranges[index].set_planned_upper(range.upper());
-    range.set_upper(limit.sort_key);
+    range.set_upper(*cut);
   }
   output_ = std::move(output);
 }

@@ -61,12 +61,14 @@ class RoundMachine {
   bool can_start_merge() const;
   // Returns false if the member has no output in this round. Then finish_merge() follows at once.
   bool start_merge();
-  // The merge cannot go on. finish_merge() follows without output, once expects_records() is false.
+  // The merge does not go on, and later records are discarded. finish_merge() follows once expects_records() is false.
   void abandon_ranges(std::string reason);
+  bool has_abandoned_ranges() const { return !abandonment_reason_.empty(); }
   bool expects_records() const { return !update_.is_truncated() && !status_.is_sealed(); }
   void start_sync() { phase_ = pb::RoundProgress::sync; }
-  // `output` has an entry, without bounds, for each own range up to the one in which the merge has ended.
-  void finish_merge(pb::RoundResult output);
+  // `output` has an entry, without bounds, for each own range up to the one in which the merge has ended. If
+  // it has ended early, the output covers the records below `cut`.
+  void finish_merge(pb::RoundResult output, const std::optional<std::string>& cut = std::nullopt);
 
   // The result is due once the output is synced, and the other members have all that this one has to send.
   bool has_result() const;

@@ -139,8 +139,7 @@ class RoundTask final : public Task {
  private:
   void build_result(const std::stop_token& stop) {
     sample_until_ranges_arrive(round_, stop);
-    pb::RoundResult output = pipeline_->builder.build(stop);
-    round_.state.modify([&](RoundState& state) { state.machine.finish_merge(std::move(output)); });
+    pipeline_->builder.build(stop);
     round_.state.wait_and_modify(
         stop, [](const RoundState& state) { return state.machine.has_result(); },
         [&](RoundState& state) {

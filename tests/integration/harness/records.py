@@ -49,6 +49,23 @@ def sort_records(data, record_size=DEFAULT_RECORD_SIZE, key=DEFAULT_KEY):
     return records[numpy.argsort(keys, kind="stable")].tobytes()
 
 
+def make_records_with_duplicates(record_count, key_size=10):
+    """Two keys have 30% of the records each, so that ranges divide them. The others have about two."""
+    generator = numpy.random.default_rng(record_count)
+    records = generator.integers(0, 256, (record_count, 100), dtype=numpy.uint8)
+    keys = generator.integers(0, 256, (record_count // 5, key_size), dtype=numpy.uint8)
+    keys[:2, 0] = [0x50, 0xB0]
+    key_indexes = generator.integers(0, len(keys), record_count)
+    records[:, :key_size] = keys[numpy.where(generator.random(record_count) < 0.6, key_indexes % 2, key_indexes)]
+    return records.tobytes()
+
+
+def keep_unique_records(data, mode, key_size=10):
+    records = split_records(sort_records(data, key=[f"0:{key_size}"]))
+    is_new_key = (records[1:, :key_size] != records[:-1, :key_size]).any(axis=1)
+    return records[numpy.concatenate([[True], is_new_key] if mode == "first" else [is_new_key, [True]])].tobytes()
+
+
 def compute_checksum(data, record_size=DEFAULT_RECORD_SIZE):
     """Returns the sum of the CRC-32 of each record, as valsort prints it."""
     return f"{sum(zlib.crc32(data[offset:offset + record_size]) for offset in range(0, len(data), record_size)):x}"

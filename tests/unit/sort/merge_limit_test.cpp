@@ -4,6 +4,7 @@
 
 #include "record/generator.h"
 #include "sort/merge/shared_merge_limit.h"
+#include "sort/partition/key_range.h"
 #include "sort/run_store_fixture.h"
 #include "sort/runs/merge_limit.h"
 #include "util/concurrency/wait.h"
@@ -203,6 +204,110 @@ TEST_P(SeededMergeLimitTest, MatchesStableSortForRandomLimitsAndSettings) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SeededMergeLimitTest, testing::Range<std::uint64_t>(0, 48));
+
+// Calls `on_stripe` with the number of each submitted stripe.
+class ObservedSink : public CollectingSink {
+ public:
+  ObservedSink(std::size_t record_size, std::size_t stripe_record_count, std::function<void(std::size_t)> on_stripe)
+      : CollectingSink(record_size, stripe_record_count), on_stripe_(std::move(on_stripe)) {}
+
+  void submit(Buffer stripe, KnownCrcs block_crcs, const std::stop_token& stop) override {
+    CollectingSink::submit(std::move(stripe), block_crcs, stop);
+    on_stripe_(get_submitted_stripe_count());
+  }
+
+ private:
+  const std::function<void(std::size_t)> on_stripe_;
+};
+
+class InterruptedMergeTest : public MergeLimitTest, public testing::WithParamInterface<pb::UniqueMode> {
+ protected:
+  // Merges the records from `lower` on in a new store, which is interrupted at its third stripe.
+  MergeResult merge_rest(const std::string& lower, std::size_t stripe_record_count, Random& random,
+                         ByteVector& output) {
+    open_store(draw_settings(random, format_, tagged_.size()));
+    const std::size_t first_rank = count_records_below(lower);
+    add_selected([&](std::size_t /*ordinal*/, std::size_t rank) { return rank >= first_rank; });
+    store_->finish_input();
+    ObservedSink sink(format_.get_record_size(), stripe_record_count, [&](std::size_t stripe_count) {
+      if (stripe_count == 3) store_->interrupt_merge();
+    });
+    MergeResult result = store_->merge(sink, 0, {}, {GetParam(), {make_key_range(lower, "")}});
+    output.insert(output.end(), sink.get_records().begin(), sink.get_records().end());
+    return result;
+  }
+
+  ByteVector select_expected_records() const {
+    const auto get_record = [&](std::size_t rank) { return &sorted_[rank * format_.get_tagged_size()]; };
+    ByteVector expected;
+    for (std::size_t rank = 0; rank < ranks_.size(); ++rank) {
+      const std::size_t other_rank = GetParam() == pb::first ? rank - 1 : rank + 1;
+      if (GetParam() == pb::keep_all || other_rank >= ranks_.size() ||
+          format_.compare_keys(get_record(rank), get_record(other_rank)) != 0) {
+        expected.insert(expected.end(), get_record(rank), get_record(rank) + format_.get_record_size());
+      }
+    }
+    return expected;
+  }
+};
+
+TEST_P(InterruptedMergeTest, OutputsOfConsecutiveCutsEqualOneWholeMerge) {
+  std::size_t cut_count = 0;
+  for (std::uint64_t seed = 0; seed < 3; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Random random(seed);
+    // A key has about one record, or 1.5, or 15.
+    constexpr std::array<std::size_t, 3> kByteValueCounts = {256, 30, 14};
+    format_ = record::SortKeyFormat(100, {{.offset = 0, .length = 3, .descending = seed % 2 == 1}});
+    set_records(draw_records(random, 100, 40'000, 1000, kByteValueCounts[seed]));
+    const ByteVector expected = select_expected_records();
+    ByteVector output;
+    record::Tally tally;
+    for (std::optional<std::string> lower = ""; lower; ++cut_count) {
+      const MergeResult result = merge_rest(*lower, expected.size() / format_.get_record_size() / 20, random, output);
+      tally += result.outputs.at(0).tally;
+      tally += record::Tally::from_message(result.outputs.at(0).dropped.tally());
+      lower = result.cut;
+      ASSERT_EQ(tally.record_count, lower ? count_records_below(*lower) : ranks_.size());
+    }
+    EXPECT_TRUE(output == expected);
+  }
+  EXPECT_GT(cut_count, 9);
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, InterruptedMergeTest, testing::Values(pb::keep_all, pb::first, pb::last));
+
+TEST_F(MergeLimitTest, InterruptionDoesNotWaitForAHungDisk) {
+  set_records(record::generate_records({.record_count = 200'000}));
+  open_store_with_disk_fault(io::DiskFault::kNone);
+  add_records(tagged_);
+  start_merge(1000);
+  store_->raise_merge_limit(get_sort_key(20'000));
+  wait_for_stripes(20);
+  io::write_disk_emulation(directory_.get_path() / "emulation", {.fault = io::DiskFault::kHang});
+  store_->finish_input();
+  ASSERT_EQ(merge_.wait_for(Seconds(0.2)), std::future_status::timeout);
+  store_->interrupt_merge();
+  merge_.wait();
+  const std::size_t record_count = sink_->get_records().size() / format_.get_record_size();
+  EXPECT_EQ(count_records_below(finish_merge(record_count).cut.value()), record_count);
+  EXPECT_GE(record_count, 20'000);
+  EXPECT_TRUE(disks_->get_disk(0).is_usable());
+}
+
+TEST_F(MergeLimitTest, InterruptionAtTheLimitDiscardsLaterBatches) {
+  set_records(record::generate_records({.record_count = 100'000}));
+  open_store(kSmallSettings);
+  add_selected([](std::size_t /*ordinal*/, std::size_t rank) { return rank < 1500; });
+  start_merge(1000);
+  store_->raise_merge_limit(get_sort_key(1000));
+  wait_for_stripes(1);
+  store_->interrupt_merge();
+  add_selected([](std::size_t /*ordinal*/, std::size_t rank) { return rank >= 1500; });
+  store_->finish_input();
+  EXPECT_EQ(count_records_below(finish_merge(1000).cut.value()), 1000);
+  EXPECT_EQ(store_->get_progress_bytes(), 0);
+}
 
 TEST_F(MergeLimitTest, RejectsARecordBelowTheLimit) {
   set_records(record::generate_records({.record_count = 1000}));

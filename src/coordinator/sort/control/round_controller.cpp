@@ -54,7 +54,7 @@ void RoundController::handle_report(std::uint32_t index, const pb::TaskReport& r
   if (const std::string& reason = report.round_progress().abandonment_reason();
       !reason.empty() && members_.get_progress(index).abandonment_reason().empty()) {
     progress_.set_last_fault(
-        fmt::format("worker {} leaves its ranges to the next round: {}", members_.get_name(index), reason));
+        fmt::format("worker {} leaves its unfinished ranges to the next round: {}", members_.get_name(index), reason));
     context_.add_event("ranges_abandoned", progress_.last_fault());
   }
   const bool has_asked = members_.get_progress(index).needs_parity_groups();

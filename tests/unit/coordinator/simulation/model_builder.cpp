@@ -35,7 +35,7 @@ bool ModelBuilder::advance() {
     merge_records();
   } else if (stage_ == Stage::kSync && !is_discarding && ++sync_substep_count_ > kSubstepCount &&
              world.choose_percent(30)) {
-    member_.machine.finish_merge(std::move(result_));
+    member_.machine.finish_merge(std::move(result_), cut_);
     member_.has_running_merge = false;
     stage_ = Stage::kFinished;
   }
@@ -107,7 +107,10 @@ void ModelBuilder::merge_records() {
   if (std::ranges::any_of(member_.worker.disks, &ModelDisk::has_failed) && member_.world.choose_percent(1)) {
     member_.machine.abandon_ranges("a disk with runs has failed");
     stage_ = Stage::kSync;
-    return;
+    // Half of these merges are interrupted, and keep their output.
+    if (output_.size() % 2 == 0) return;
+    cut_ = encode_sort_key(output_.back().first + 1);
+    return write_output();
   }
   if (is_merge_held()) return;
   for (std::size_t count = member_.world.choose(4); count > 0 && can_output(); --count) {
@@ -121,6 +124,11 @@ void ModelBuilder::merge_records() {
   if (output_.size() < expected_output_.size() && is_below_limit(expected_output_[output_.size()].first)) {
     throw InvariantViolation("a merge has ended before all its records had arrived");
   }
+  if (limit_.kind == LimitKind::kTruncated) cut_ = limit_.sort_key;
+  write_output();
+}
+
+void ModelBuilder::write_output() {
   for (const pb::KeyRange& range : member_.machine.get_own_ranges()) {
     TaggedRecords records = output_;
     std::erase_if(records, [&](const auto& entry) { return !contains_key(range, entry.first); });

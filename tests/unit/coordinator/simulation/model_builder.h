@@ -29,6 +29,7 @@ class ModelBuilder {
   void start_merge();
   bool is_merge_held() const;
   void merge_records();
+  void write_output();
   bool is_below_limit(std::uint64_t sort_key) const;
   pb::FinishedRange write_range(TaggedRecords records);
   void write_replicas(const pb::OutputCandidate& candidate, pb::DataFile& file) const;
@@ -44,6 +45,7 @@ class ModelBuilder {
   TaggedRecords expected_output_;
   TaggedRecords output_;
   pb::RoundResult result_;
+  std::optional<std::string> cut_;
   std::uint64_t received_record_count_ = 0;
   // The sync lasts at least one step, so that a test can stop in it.
   int sync_substep_count_ = 0;
