@@ -20,11 +20,11 @@
 namespace pipesort::plan {
 namespace {
 
-// Code, stacks and heap of a worker, and the kernel's page tables.
-constexpr std::size_t kProcessOverheadBytes = 20 * kMiB;
+// Code, stacks and heap of a worker, and the kernel's page tables. The program and its libraries alone take 22 MiB.
+constexpr std::size_t kProcessOverheadBytes = 23 * kMiB;
 // Beyond the memory of a small worker, mainly the page tables grow, by 1/512.
 constexpr std::size_t kSmallMemoryBytes = 256 * kMiB;
-constexpr std::size_t kMemoryPerOverheadByte = 32;
+constexpr std::size_t kMemoryPerOverheadByte = 40;
 constexpr std::size_t kLargeMemoryPerOverheadByte = 192;
 // A member's entries in the round's plan.
 constexpr std::size_t kMemberOverheadBytes = 1 * kKiB;

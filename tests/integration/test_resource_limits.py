@@ -28,3 +28,10 @@ def test_sort_succeeds_with_the_memory_that_its_refusal_names(start_cluster):
     cluster.put_bytes("input", data, "--record-size", record_size)
     cluster.run("sort", "input", "output")
     assert_same_records(cluster.get_bytes("output"), sort_records(data, record_size=record_size), record_size)
+
+
+def test_peak_rss_of_a_spilling_sort_stays_within_the_memory_setting(start_cluster):
+    cluster = start_cluster(nodes=3, disks=2, memory="64MiB", tls=True)
+    cluster.run("generate", "input", "--records", 3_000_000, "--replicas", 2)
+    status = cluster.run_json("sort", "input", "output", "--replicas", 2)
+    assert max(node["peak_rss_bytes"] for node in status["nodes"]) <= 64 << 20
