@@ -125,7 +125,7 @@ void RangeBuilder::fill_progress(pb::RoundProgress& progress) const {
 
 // The store exists only during build(), so the control thread gets a copy of its counters.
 void RangeBuilder::follow_progress(sort::RunStore& store, const std::stop_token& stop) {
-  SlowRunDetector detector(round_.get_bytes_per_member());
+  SlowRunDetector detector(round_.get_bytes_per_member(), round_.spec.members().size());
   while (sleep_unless_stopped(kProgressInterval, stop)) {
     const MutexLock lock(mutex_);
     store_progress_.set_work_bytes(store.get_progress_bytes());

@@ -7,10 +7,13 @@
 namespace pipesort::worker {
 namespace {
 
-// Another round takes a scan, and about this much more for its sample, merge and parity.
-constexpr double kRoundTimeFactor = 1.3;
-constexpr double kMinRoundSeconds = 10;
-// A slowdown must have lasted for this part of that time. Short ones pass.
+// Another round samples and scans the input, and fetches that of the slow disk, in this multiple of the reading time.
+// The factors are fitted in journal/runs-on-a-slow-disk.md.
+constexpr double kScanTimeFactor = 1.4;
+constexpr double kMinScanSeconds = 10;
+// It spills and reads the rest, and writes it with its protection, in this multiple of the writing time.
+constexpr double kRestTimeFactor = 4;
+// A slowdown must have lasted for this part of the scan's time. Short ones pass.
 constexpr double kEvidenceFraction = 0.2;
 
 }  // namespace
@@ -22,16 +25,17 @@ std::optional<std::size_t> SlowRunDetector::find_slow_disk(double seconds, const
   const double peer_rate = policy.get_advice().column_bytes_per_second();
   if (peer_rate == 0) return std::nullopt;
   const double member_rate = peer_rate * static_cast<double>(run_bytes.size());
-  const double round_seconds =
-      std::max(kMinRoundSeconds, kRoundTimeFactor * static_cast<double>(input_bytes_) / member_rate);
+  const double scan_seconds =
+      std::max(kMinScanSeconds, kScanTimeFactor * static_cast<double>(input_bytes_) / member_rate);
+  const double round_seconds = scan_seconds + kRestTimeFactor * static_cast<double>(remaining_output_bytes) /
+                                                  (member_rate * static_cast<double>(member_count_));
   const double merge_seconds =
       static_cast<double>(std::reduce(run_bytes.begin(), run_bytes.end(), remaining_output_bytes)) / member_rate;
   for (std::size_t index = 0; index < run_bytes.size(); ++index) {
     const double rate = policy.get_disk_rate(index);
     if (!is_slow(rate, peer_rate) || static_cast<double>(run_bytes[index]) <= rate * (merge_seconds + round_seconds))
       continue;
-    const bool has_lasted =
-        seconds - healthy_seconds_ > std::max(kRateWindowSeconds, kEvidenceFraction * round_seconds);
+    const bool has_lasted = seconds - healthy_seconds_ > std::max(kRateWindowSeconds, kEvidenceFraction * scan_seconds);
     return has_lasted ? std::optional(index) : std::nullopt;
   }
   healthy_seconds_ = seconds;

@@ -8,11 +8,13 @@
 namespace pipesort::worker {
 
 // A spilled run has one source. This finds out whether a disk that has slowed would need longer for its runs than
-// another round needs to sort the member's ranges again. It does no I/O. Not thread-safe.
+// another round needs to sort the rest of the member's ranges. It does no I/O. Not thread-safe.
 class SlowRunDetector {
  public:
-  // A member's share of the round's input, which another round would scan again.
-  explicit SlowRunDetector(std::uint64_t input_bytes) : input_bytes_(input_bytes) {}
+  // `input_bytes` is a member's share of the round's input, which another round would scan again. That round would
+  // divide the rest among `member_count` members.
+  SlowRunDetector(std::uint64_t input_bytes, std::size_t member_count)
+      : input_bytes_(input_bytes), member_count_(member_count) {}
 
   // Call it periodically with the time of the merge. `run_bytes` are the unread ones of each disk. Returns such a disk
   // once its slowdown has lasted.
@@ -22,6 +24,7 @@ class SlowRunDetector {
 
  private:
   const std::uint64_t input_bytes_;
+  const std::size_t member_count_;
   // The latest time at which going on was faster.
   double healthy_seconds_ = 0;
 };

@@ -162,7 +162,7 @@ TEST_F(FetchTest, SlowDiskLeavesItsTimeToItsRuns) {
 TEST_F(FetchTest, RangeIsGivenUpOnlyIfItsRunsStaySlowerThanAnotherRound) {
   // A typical disk needs 100 s for the input, for the runs, and for the output.
   constexpr std::uint64_t kBytes = 1'000'000;
-  SlowRunDetector detector(kBytes);
+  SlowRunDetector detector(kBytes, /*member_count=*/400);
   const auto is_given_up = [&](double seconds, double disk_rate) {
     return detector.find_slow_disk(seconds, start_scan(disk_rate).get_policy(), std::array{kBytes}, kBytes).has_value();
   };
@@ -171,6 +171,17 @@ TEST_F(FetchTest, RangeIsGivenUpOnlyIfItsRunsStaySlowerThanAnotherRound) {
   EXPECT_FALSE(is_given_up(120, kTypicalRate));
   EXPECT_FALSE(is_given_up(140, kTypicalRate / 10));
   EXPECT_TRUE(is_given_up(150, kTypicalRate / 10));
+}
+
+TEST_F(FetchTest, SmallClusterWaitsLongerForRunsBecauseFewerMembersShareTheRest) {
+  // The slow disk needs 400 s. The other members need 200 s more, and then 140 s for the scan of another round.
+  constexpr std::uint64_t kBytes = 1'000'000;
+  const SourcePolicy& policy = start_scan(kTypicalRate / 4).get_policy();
+  const auto is_given_up = [&](std::size_t member_count) {
+    return SlowRunDetector(kBytes, member_count).find_slow_disk(100, policy, std::array{kBytes}, kBytes).has_value();
+  };
+  EXPECT_TRUE(is_given_up(400));
+  EXPECT_FALSE(is_given_up(4));
 }
 
 TEST(ChunkBuffersTest, EarlyBuffersTakeMemoryOnlyWhileReadsUseThem) {
