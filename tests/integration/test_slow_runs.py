@@ -1,4 +1,4 @@
-"""A worker whose spilled runs are on a slow disk keeps what it has merged, and the next round sorts the rest."""
+"""A worker whose spilled runs are on a bad disk keeps what it has merged, and the next round sorts the rest."""
 
 import pytest
 from harness.records import assert_same_records, keep_unique_records, make_records_with_duplicates, sort_records
@@ -15,9 +15,9 @@ def count_output_records(status):
 
 def start_sort(start_cluster, data, *options):
     """Returns the cluster once the faulty worker has merged some records."""
-    cluster = start_cluster(nodes=4, disks=2, memory="48MiB", failure_timeout="3s")
+    cluster = start_cluster(nodes=4, disks=3, memory="48MiB", failure_timeout="3s")
     cluster.put_bytes("input", data, "--replicas", 2)
-    cluster.throttle_workers("12MB/s")
+    cluster.throttle_workers("8MB/s")
     cluster.run("sort", "input", "output", "--job-id", JOB_ID, *options, "--detach")
     cluster.wait_for_status(JOB_ID, count_output_records, "the merge has begun")
     return cluster
@@ -37,20 +37,25 @@ def finish_sort(cluster, expected_records):
 
 
 @pytest.mark.parametrize(
-    "options, key_size, unique",
+    "fault, options, key_size, unique",
     [
-        (["--parity"], 10, None),
-        (["--replicas=2", "--exchange=direct", "--group-prefix=1"], 10, None),
-        (["--replicas=2"], 62, "first"),
-        (["--parity"], 10, "last"),
+        ("slow", ["--parity"], 10, None),
+        ("slow", ["--replicas=2", "--exchange=direct", "--group-prefix=1"], 10, None),
+        ("slow", ["--replicas=2"], 62, "first"),
+        ("slow", ["--parity"], 10, "last"),
+        ("io_error", ["--parity"], 10, None),
+        ("io_error", ["--replicas=2"], 10, "last"),
     ],
-    ids=["parity", "groups", "first", "last"],
+    ids=["parity", "groups", "first", "last", "failed-parity", "failed-last"],
 )
-def test_merged_output_is_kept(start_cluster, options, key_size, unique):
+def test_merged_output_is_kept(start_cluster, fault, options, key_size, unique):
     data = make_records_with_duplicates(RECORD_COUNT, key_size)
     key = f"0:{key_size}"
     cluster = start_sort(start_cluster, data, *options, "--key", key, *["--unique", unique] * bool(unique))
-    cluster.throttle(FAULTY_INDEX, 0, "100kB/s")
+    if fault == "slow":
+        cluster.throttle(FAULTY_INDEX, 0, "100kB/s")
+    else:
+        cluster.set_disk_fault(FAULTY_INDEX, 0, fault)
     assert count_output_records(wait_for_event(cluster, "recovery_round")) > 0
     counters = finish_sort(cluster, keep_unique_records(data, unique, key_size) if unique else sort_records(data))
     assert counters["ranges_abandoned"] == counters["recovery_round"] == 1

@@ -23,18 +23,15 @@ std::optional<MergeLimit> ParallelMerge::merge_below(const MergeLimit& limit, co
   const auto stop_reading = [&] { reading.request_stop(); };
   const std::stop_callback forward_stop(threads.get_stop_token(), stop_reading);
   const std::stop_callback forward_interruption(interruption_, stop_reading);
-  try {
+  const bool has_merger = try_read_runs([&] {
     BorrowedRuns borrowed = spiller_.borrow_runs(limit, reading.get_token());
     runs = std::move(borrowed.runs);
     const Stopwatch stopwatch;
     prefetcher.emplace(context_, spiller_.get_scratch_space(), runs.disk_runs, borrowed.budget, reading.get_token());
     merger.emplace(context_, runs.memory_runs, &*prefetcher, limit, reading.get_token());
     report_.merge_seconds += stopwatch.get_seconds();
-  } catch (const CancelledError&) {
-    throw_if_cancelled(stop);
-    if (!interruption_.stop_requested()) throw;
-    return std::nullopt;
-  }
+  });
+  if (!has_merger) return std::nullopt;
   spiller_.report_merge_progress(prefetcher->get_held_page_count());
   {
     const MutexLock lock(cut_mutex_);
@@ -53,6 +50,19 @@ std::optional<MergeLimit> ParallelMerge::merge_below(const MergeLimit& limit, co
   }
   if (merger->get_last_bound().empty()) return std::nullopt;
   return end_output_at(merger->get_last_bound().data());
+}
+
+// Returns false if the merge was interrupted.
+bool ParallelMerge::try_read_runs(const std::function<void()>& read_runs) {
+  try {
+    read_runs();
+    return true;
+  } catch (const io::DiskFailedError& error) {
+    on_disk_failure_(error);
+  } catch (const CancelledError&) {
+    if (!interruption_.stop_requested()) throw;
+  }
+  return false;
 }
 
 // A bound inside a key promises a record of that key on the side of the one that is kept; see UniqueOptions. Only
@@ -109,12 +119,7 @@ std::optional<std::uint64_t> ParallelMerge::cut_slice(RunMerger& merger, MergeSl
   // The flag stays set after an exception, which keeps the other threads out of the merger.
   if (std::exchange(has_ended_, true)) return std::nullopt;
   const Stopwatch stopwatch;
-  try {
-    merger.cut_slice(slice);
-  } catch (const CancelledError&) {
-    if (!interruption_.stop_requested()) throw;
-    return std::nullopt;
-  }
+  if (!try_read_runs([&] { merger.cut_slice(slice); })) return std::nullopt;
   report_.merge_seconds += stopwatch.get_seconds();
   has_ended_ = merger.is_finished();
   return cut_slice_count_++;

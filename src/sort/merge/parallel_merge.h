@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/io_error.h"
 #include "sort/merge/output_writer.h"
 #include "sort/merge/spiller.h"
 #include "sort/merge/unique_filter.h"
@@ -23,8 +24,14 @@ struct MergeReport {
 class ParallelMerge {
  public:
   // The arguments must outlive the merge. A request on `interruption` ends merge_below() without waiting for a run.
-  ParallelMerge(const SortContext& context, Spiller& spiller, OutputSink& sink, std::stop_token interruption)
-      : context_(context), spiller_(spiller), sink_(sink), interruption_(std::move(interruption)) {}
+  // `on_disk_failure` gets the error of a run's disk, and must throw or make that request.
+  ParallelMerge(const SortContext& context, Spiller& spiller, OutputSink& sink, std::stop_token interruption,
+                std::function<void(const io::DiskFailedError&)> on_disk_failure)
+      : context_(context),
+        spiller_(spiller),
+        sink_(sink),
+        interruption_(std::move(interruption)),
+        on_disk_failure_(std::move(on_disk_failure)) {}
 
   // Starts the output of unique.range.
   void start_range(const UniqueOptions& unique);
@@ -43,6 +50,7 @@ class ParallelMerge {
   void merge_slices(RunMerger& merger, const Prefetcher& prefetcher, std::size_t thread_index,
                     const std::stop_token& stop);
   std::optional<std::uint64_t> cut_slice(RunMerger& merger, MergeSlice& slice);
+  bool try_read_runs(const std::function<void()>& read_runs);
   MergeLimit end_output_at(const std::byte* last_record);
   std::uint64_t reserve_output(std::uint64_t slice_index, const std::function<std::size_t()>& count_records,
                                const std::stop_token& stop);
@@ -53,6 +61,7 @@ class ParallelMerge {
   Spiller& spiller_;
   OutputSink& sink_;
   const std::stop_token interruption_;
+  const std::function<void(const io::DiskFailedError&)> on_disk_failure_;
   std::unique_ptr<OutputWriter> writer_;
   // It joins the slices under output_mutex_.
   std::optional<UniqueFilter> unique_filter_;

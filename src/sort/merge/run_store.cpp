@@ -85,7 +85,10 @@ class RunStore::Implementation {
   MergeResult merge(OutputSink& sink, std::size_t extra_memory_bytes, const std::stop_token& stop,
                     const MergeOptions& options) try {
     context_.pool->grow(extra_memory_bytes / context_.layout.page_size, stop);
-    ParallelMerge merge(context_, spiller_, sink, interruption_.get_token());
+    ParallelMerge merge(context_, spiller_, sink, interruption_.get_token(), [&](const io::DiskFailedError& error) {
+      options.on_disk_failure(error);
+      interrupt_merge();
+    });
     MergeResult result = merge_ranges(merge, options, stop);
     const SpillStatistics spill = spiller_.finish();
     const MutexLock lock(mutex_);

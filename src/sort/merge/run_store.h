@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -8,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "io/io_error.h"
 #include "proto/sort_round.pb.h"
 #include "record/sort_key.h"
 #include "sort/merge/output_sink.h"
@@ -24,6 +26,11 @@ struct MergeOptions {
   pb::UniqueMode unique = pb::keep_all;
   // At least one. They ascend, and contain all records. Each starts a new stripe.
   std::vector<pb::KeyRange> ranges{1};
+  // Gets the error if a run cannot be read because its disk has failed. Unless it throws, the merge then ends as after
+  // RunStore::interrupt_merge().
+  std::function<void(const io::DiskFailedError&)> on_disk_failure = [](const io::DiskFailedError& error) {
+    throw error;
+  };
 };
 
 struct MergeResult {

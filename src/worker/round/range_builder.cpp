@@ -34,9 +34,12 @@ pb::FinishedRange make_finished_range(const sort::OutputSummary& output, pb::Par
   return finished;
 }
 
-bool has_redundant_output(const Round& round) {
+// Throws `error` if the merged output cannot be kept: its only copy would have to be synced on the bad disk.
+void abandon_unmerged_records(Round& round, const io::DiskFailedError& error) {
   const auto has_replicas = [](const pb::OutputCandidate& candidate) { return candidate.targets_size() > 1; };
-  return round.settings.parity_row_count > 0 || std::ranges::all_of(round.spec.output_candidates(), has_replicas);
+  if (round.settings.parity_row_count == 0 && !std::ranges::all_of(round.spec.output_candidates(), has_replicas))
+    throw error;
+  round.state.modify([&](RoundState& state) { state.machine.abandon_ranges(error.what()); });
 }
 
 // Returns whether it has interrupted the merge.
@@ -52,12 +55,10 @@ bool check_run_disks(Round& round, sort::RunStore& store, double merge_seconds, 
     return detector.find_slow_disk(merge_seconds, policy, run_bytes, remaining_record_count * round.spec.record_size());
   });
   if (!disk_index) return false;
-  const std::string reason =
-      fmt::format("disk {} would need longer for run_bytes={} than another round",
-                  round.context.disks->get_disk(*disk_index).get_directory().string(), run_bytes[*disk_index]);
-  // The only copy of some output would have to be synced on that disk, which may hang.
-  if (!has_redundant_output(round)) throw io::DiskFailedError("{}", reason);
-  round.state.modify([&](RoundState& state) { state.machine.abandon_ranges(reason); });
+  abandon_unmerged_records(
+      round,
+      io::DiskFailedError("disk {} would need longer for run_bytes={} than another round",
+                          round.context.disks->get_disk(*disk_index).get_directory().string(), run_bytes[*disk_index]));
   store.interrupt_merge();
   return true;
 }
@@ -245,7 +246,8 @@ RangeBuilder::Output RangeBuilder::merge_runs(sort::RunStore& store, const std::
       plan_.lead_step_count() > 0 ? 0 : std::max(received_record_count_.load(), get_planned_record_count());
   PartitionSink sink(round_, declared_record_count, output_record_count_, stop);
   const sort::MergeOptions options{
-      round_.spec.unique(), round_.state.read([](const RoundState& state) { return state.machine.get_own_ranges(); })};
+      round_.spec.unique(), round_.state.read([](const RoundState& state) { return state.machine.get_own_ranges(); }),
+      std::bind_front(abandon_unmerged_records, std::ref(round_))};
   const sort::MergeResult merged = store.merge(sink, round_.settings.merge_extra_bytes, stop, options);
   round_.state.modify([](RoundState& state) { state.machine.start_sync(); });
   round_.context.notify();

@@ -15,10 +15,9 @@ class RangeBuilder {
   // The arguments must outlive the builder.
   RangeBuilder(Round& round, exchange::Exchange& exchange) : round_(round), exchange_(exchange) {}
 
-  // Ends with RoundMachine::finish_merge(). Call it once, after the ranges have arrived. If a disk with runs becomes
-  // too slow during the merge, redundant output is truncated there. Other output is discarded, as is all if the disk
-  // fails. Throws TaskError if the range outgrows its reserved space, and the errors of RunStore and of the output's
-  // writer.
+  // Ends with RoundMachine::finish_merge(). Call it once, after the ranges have arrived. If a disk with runs fails or
+  // becomes too slow during the merge, redundant output is truncated there, and other output is discarded.
+  // Throws TaskError if the range outgrows its reserved space, and the errors of RunStore and of the output's writer.
   void build(const std::stop_token& stop);
 
   // Thread-safe.

@@ -60,6 +60,11 @@ class MergeLimitTest : public RunStoreTest {
   // Waits for the merge, and expects that it has written the first `record_count` records.
   MergeResult finish_merge(std::size_t record_count) {
     MergeResult result = merge_.get();
+    expect_first_records(record_count, *sink_, result);
+    return result;
+  }
+
+  void expect_first_records(std::size_t record_count, const CollectingSink& sink, const MergeResult& result) const {
     ByteVector expected;
     record::Tally expected_tally;
     for (std::size_t rank = 0; rank < record_count; ++rank) {
@@ -67,9 +72,8 @@ class MergeLimitTest : public RunStoreTest {
       expected.insert(expected.end(), record.begin(), record.end());
       expected_tally.add_consecutive(record, record.size(), get_ordinal(rank));
     }
-    EXPECT_TRUE(sink_->get_records() == expected);
+    EXPECT_TRUE(sink.get_records() == expected);
     EXPECT_EQ(result.outputs.front().tally, expected_tally);
-    return result;
   }
 
   // Waits until the merge has ended, or has written `stripe_count` stripes.
@@ -293,6 +297,24 @@ TEST_F(MergeLimitTest, InterruptionDoesNotWaitForAHungDisk) {
   EXPECT_EQ(count_records_below(finish_merge(record_count).cut.value()), record_count);
   EXPECT_GE(record_count, 20'000);
   EXPECT_TRUE(disks_->get_disk(0).is_usable());
+}
+
+TEST_F(MergeLimitTest, KeepsItsOutputIfTheFailureOfADiskIsHandled) {
+  set_records(record::generate_records({.record_count = 200'000}));
+  open_store_with_disk_fault(io::DiskFault::kNone);
+  add_records(tagged_);
+  store_->finish_input();
+  ObservedSink sink(format_.get_record_size(), 1000, [&](std::size_t stripe_count) {
+    if (stripe_count == 20)
+      io::write_disk_emulation(directory_.get_path() / "emulation", {.fault = io::DiskFault::kIoError});
+  });
+  int failure_count = 0;
+  const MergeResult result =
+      store_->merge(sink, 0, {}, {.on_disk_failure = [&](const io::DiskFailedError& /*error*/) { ++failure_count; }});
+  EXPECT_EQ(failure_count, 1);
+  const std::size_t record_count = count_records_below(result.cut.value());
+  EXPECT_GE(record_count, 20'000);
+  expect_first_records(record_count, sink, result);
 }
 
 TEST_F(MergeLimitTest, InterruptionAtTheLimitDiscardsLaterBatches) {
