@@ -72,3 +72,31 @@ a source file alone while its member has shares left. On `standin` the shared by
 improve, because its links limit it.
 
 Seen and left: the last parity groups of a recovery round are encoded for 0.9 to 1.9 s before the commit, and once for 7.2 s after two losses.
+
+## Comparison with 0.3.0 on `standin`
+
+The old mechanisms could go only if the rule is at most 20% slower on `standin`, where the runs are spilled and a truncation discards them.
+Commits de27841 (0.3.0) and a97bc55 (0.4.0 and three small commits) ran alternately, three times each, on a virtual machine with 32 AMD EPYC
+cores that ran nothing else. Disks and links were emulated. Each version used its own script:
+
+```sh
+bench/sort_benchmark.py standin --nodes 6 --distribution heavy-keys --parity --input-parity \
+  --fault destroy --fault-seconds SECONDS --directory /dev/shm
+```
+
+The two moments ran at the same time, as two clusters. Every sort had a new seed, and every output was verified.
+
+| Loss at | 0.3.0, s | The rule, s | Ratio of the medians |
+| --- | --- | --- | --- |
+| 45 s, late in the first pass | 234.5, 234.9, 238.0 | 236.0, 238.0, 239.7 | 1.013 |
+| 80 s, in the middle of the merge | 218.9, 217.0, 218.9 | 229.4, 229.6, 230.3 | 1.049 |
+
+The limit holds at both moments. The single earlier comparison at 45 s had the rule 2% faster, which these runs do not confirm.
+
+- **At 45 s** both versions repeat the whole sort on five workers, and their phases agree within 3 s.
+- **At 80 s** the survivors of 0.3.0 merged to the end, and its second round sorted one range. The rule truncates, so its second round also sorts
+  the survivors' rests. It saved 38 s in the first round and spent 50 s more in the second.
+- Both published with reduced parity after a loss at 80 s. The repair took 47.3 to 47.5 s on 0.3.0 and 20.6 to 21.7 s with the rule,
+  so the rule reaches full protection about 15 s sooner.
+
+A loss at the very start of the merge discards the most runs, and was not measured.
