@@ -9,9 +9,9 @@ namespace pipesort::exchange {
 // The event loop's side of an Exchange: one session for each hop, and the relay between them. Member indexes are those
 // of the round. For event loop handlers only.
 //
-// The relay forwards its receive pages without a copy, and an end marker once its own senders have all finished.
-// The two hops share no connection and
-// no pool, and the second never waits for the first, so back-pressure cannot form a cycle.
+// The relay forwards its receive pages without a copy, and an end marker once its own senders have all finished. The
+// two hops share no connection and no pool, and the second never waits for the first, so back-pressure cannot form a
+// cycle.
 class ExchangeHops {
  public:
   // `relay_pool` is null in a direct exchange. Starts to connect, and closes the connections that the round does not

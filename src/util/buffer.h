@@ -34,7 +34,6 @@ class Buffer {
   }
 
   explicit operator bool() const { return owner_ != nullptr; }
-  const BufferOwner* get_owner() const { return owner_.get(); }
   std::byte* data() const { return memory_.data(); }
   std::size_t size() const { return size_; }
   std::size_t capacity() const { return memory_.size(); }

@@ -54,7 +54,7 @@ class RecordSorter {
   // Serves as scratch memory until the entries are sorted.
   std::vector<const std::byte*> sorted_records_;
   std::vector<Group> pending_groups_;
-  // Exceeds every index, and so also serves as the entry of a dropped record.
+  // The low bits of an entry, which hold its index in records_.
   std::uint64_t index_mask_ = 0;
 };
 

@@ -74,7 +74,6 @@ class SendMachine {
   // The last marker has been taken.
   bool is_finished() const { return marker_ == exchange::kAllSteps; }
 
-  const ChunkQueue& get_queue() const { return queue_; }
   // Returns the bytes that writes should be placed around. Before the merge those are only the first reads, which all
   // disks should finish together. With lead steps they are only the reads in those, because the disks with the most to
   // read change every few steps.

@@ -23,7 +23,6 @@ void SourcePolicy::advance_time(double seconds, std::span<const double> disk_rat
 }
 
 void SourcePolicy::add_pending_read(const ChunkRead& read) {
-  if (input_.is_share(read.chunk.file_index)) return;
   const std::size_t disk_index = input_.get_disk_index(read.chunk.file_index);
   const std::uint64_t bytes = input_.get_size(read.chunk);
   const double seconds = is_late(disk_index, read.step, bytes / 2) ? 0 : estimate_read_seconds(disk_index, bytes);
@@ -42,8 +41,6 @@ bool SourcePolicy::is_stalled(std::size_t disk_index) const {
 bool SourcePolicy::has_faster_source(std::size_t file_index) const {
   const std::size_t disk_index = input_.get_disk_index(file_index);
   if (!is_disk_slow(disk_index)) return false;
-  // A share needs only the threads of its disk.
-  if (input_.is_share(file_index)) return true;
   if (input_.is_fetched_from_parity(file_index))
     return is_slow(get_disk_rate(disk_index), advice_.column_bytes_per_second());
   // is_stalled() does not see the sampler's reads, so a hung disk also yields to a replica that is less slow.
