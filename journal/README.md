@@ -175,6 +175,7 @@ called the accumulator.
 ## The code
 
 - [design-review](design-review.md): Duplicated and unused code.
+- [data-path-review-0.4.0](data-path-review-0.4.0.md): A reading of the changes of 0.4.0 to the worker, storage, sort, exchange and I/O layers.
 - [restructuring](restructuring.md): Whether dividing the code into layers changed its speed.
 - [thread-safety-annotations](thread-safety-annotations.md): Having the compiler check locks.
 - [build-and-ci-time](build-and-ci-time.md): The time of the build and of CI.

@@ -79,4 +79,40 @@ GB, a ratio of 1.15. The samples cover the whole script, including the generatio
   an emulated disk reads its emulation file and sleeps. That was not isolated, and a real disk does not read that file.
 - The three kernel functions, which are typical of wake-ups and context switches, take a third of all samples in both versions.
 
-Nothing was changed as a result.
+## A profile of the sort alone
+
+`perf record -F 999` was attached to the workers only while they sorted, and a second instance counted context switches.
+0.3.0 and a build shortly after 0.4.0 ran `ratio --nodes 8 --tls` at the same time on a shared virtual machine, and reported 9.45
+and 11.32 core-seconds per GB. A sample is about a millisecond.
+
+| Threads | Samples, 0.3.0 | Samples, later build | Context switches, 0.3.0 | Context switches, later build |
+| --- | --- | --- | --- | --- |
+| Disk | 6,361 | 8,874 | 16,000 | 40,200 |
+| Disk monitor, link emulator, watchdog and heartbeats | 339 | 1,223 | 1,100 | 8,500 |
+| Network, with the link monitor | 9,430 | 9,746 | 87,300 | 90,800 |
+| Read, partition, sort and merge, without the sort threads' page faults | 7,778 | 7,907 | 33,600 | 32,400 |
+| Those page faults | 3,427 | 4,625 | | |
+
+- **The work per byte has not grown. The number of wake-ups per second has**, and each costs about 0.1 ms on this machine.
+  A busy disk completes a piece every 50 ms at any rate, and the monitors run 4 to 10 times per second.
+- The page faults zero the same number of huge pages in both versions. Their time probably depends on the host.
+- Reading the emulation file for each piece took about 650 of the disk threads' 2,500 further samples. The later pieces of a
+  request now reuse the settings for up to 0.5 s. In a second pair of profiles, with parity, `openat` in the disk threads then
+  had 462 samples against 417 on 0.3.0, instead of 759 against 287. That is a gain of about 2%, which is less than the spread of the runs.
+
+## Result
+
+de27841 and the build with that change ran alternately on a machine that ran nothing else, after one warm-up run each.
+The table gives core-seconds per GB.
+
+| Arguments, with `--distribution heavy-keys --tls` | 0.3.0 | Later build | Ratio of the medians |
+| --- | --- | --- | --- |
+| `ratio --nodes 8 --parity --input-parity`, 5 MB/s per disk | 10.92, 11.95, 11.14 | 12.90, 13.69, 13.89 | 1.23 |
+| `fullspeed --nodes 3`, 200 MB/s per disk | 4.08, 3.99, 4.72 | 4.17, 4.60, 4.68 | 1.13 |
+
+**The increase remains.** On `ratio` it is 1.5% of one core per worker. That profile moves 40 times fewer bytes per second
+than the real machines, so a cost per second weighs 40 times more in it. On `fullspeed`, 1.5% of a core would be 0.05
+core-seconds per GB. The ranges of that row overlap, and three runs can neither confirm nor exclude an increase there.
+
+Two ways to remove the wake-ups were rejected without a trial. Longer pieces would delay lookups, small jobs and the
+detection of a stalled disk. An emulated disk that slept once per request would no longer behave like a real one.
