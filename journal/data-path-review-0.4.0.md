@@ -23,8 +23,8 @@ rebuilt shares. With a slow disk, it made the sampler repeat reads of a share wi
 - The writer of each part of a rebuilt file reports success, even if the target has restarted between two parts and has
   no file. The coordinator confirms replicas after their copies, which finds that. Only the last attempt of a repair is not
   followed by that confirmation.
-- Lookups bypass `SlowDiskGate`, and their reserve has two buffers. While the arena is full, two lookups on a hung disk
-  could delay those on the worker's other disks. This was not reproduced.
+- Lookups bypass `SlowDiskGate`, and their reserve holds only two of the largest. While the arena is full, lookups on a hung
+  disk could delay those on the worker's other disks. This was not reproduced.
 
 ## Unused and repeated code
 
