@@ -89,7 +89,7 @@ With all rates spread by 25%, the target was 1.08 H, or 72.1 s. Dividing the sec
 | Rebuild from parity for every disk below 87% of the median rate | 85.9 | Fetching 0.5 GB took 3.7 GB of columns, and the first pass took 37.7 s |
 | Spill while waiting for the slowest disk, and read less again: 1.8 GB and 3.2 GB of 12.8 | 73.7, 74.1 | It gains 2% and still misses. It also puts runs on every disk, so a disk that slows later costs another round |
 
-The remedy would be to place the input by the disks' rates when it is written.
+The remedy seemed to be to place the input by the disks' rates when it is written. [A later change](spread-disk-rates.md) met the target without that.
 
 ## Measurements
 

@@ -60,3 +60,28 @@ request is overdue, so few stripes and rows are sent to it.
   one. The runs above are too short to show that. Targets and sources therefore have to be chosen by the disks' rates as well.
 - The emulated hang blocks only queued requests. On a real hung disk, creating or truncating a file can block too. No file is created on a stalled disk, but a call
   that began in the first 5 s waits for the kernel.
+
+## Many disks at once
+
+One of the 114 runs of the [fault table](night-on-400-machines.md) took 124 s, because the real disk under 16 workers paused. Each worker judges a disk only against its own
+other disks, so many discarded their files together, which is more than parity can rebuild.
+
+| Option | Verdict |
+| --- | --- |
+| The coordinator permits each stall, at most two in a ring | Exact, but a hung write would then depend on a leader, and the rings change with each segment. On paper |
+| No stall while the advice lists more than two slow disks | An ordinary night has that many from its start. On paper |
+| No further stall while a low quantile of the disks' rates is far below its recent peak | Kept. The peak decays with a time constant of 5 s, so a lasting slowdown, or stale advice, ends the postponement by itself |
+
+The first version used the quantile that limits rebuilding. For input without parity that is the median, so it would have missed half of the disks hanging. The advice now has its own, at a sixteenth.
+
+`--fault slow-disk:factor=100@47 --fault stall-disks:duration=6@50` also blocks half of the disks for 6 s. One verified run each:
+
+| Build | Seconds | Stalls | Repair of the output |
+| --- | --- | --- | --- |
+| Before | 178.8 | 41 | A recovery round of 61 s, and 32 s of encoding |
+| After | 85.4 | 2, both of the slow disk | Two files rebuilt in 2.3 s |
+
+That is still 8 s more than the pause and the slow disk cost separately. The merges resumed only 12 s after the pause, while the members fetched 119 MB from parity. The rate
+estimates of the paused disks stay low for some seconds, which probably caused that. The slow disk's first stall also ended after 2 s, because it no longer looked slow beside its hung neighbors.
+
+Between three disks and a sixteenth of them, files are still discarded, and a round follows if three of them share a row.
