@@ -101,3 +101,13 @@ def test_job_without_input_has_no_slack_and_fails_with_advice(start_cluster):
     assert find_row(cluster.run("nodes").stdout, "worker-0")["VERSION"] == version
     nodes = cluster.run_json("nodes")
     assert {nodes["coordinator_version"], *(node["version"] for node in nodes["nodes"])} == {version}
+
+
+def test_forecast_of_the_merge_counts_a_slow_link_that_has_to_stay(start_cluster):
+    cluster = start_cluster(nodes=4, disks=1, disk_bandwidth="10MB/s", link_bandwidth="100MB/s")
+    cluster.run("generate", "input", "--records", 1_200_000, "--replicas", 1)
+    cluster.throttle_link(1, "500kB/s")
+    cluster.run("sort", "input", "output", "--replicas", 4, "--job-id", "sort", "--detach")
+    # That link has to receive the three other ranges of 30 MB, which takes 180 s. The disks need 15 s for all.
+    status = cluster.wait_for_status("sort", lambda status: status["remaining_seconds"] > 90, "the link is counted")
+    assert status["phase"] == "exchange"

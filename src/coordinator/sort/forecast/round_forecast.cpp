@@ -7,12 +7,15 @@
 #include "coordinator/sort/sort_progress.h"
 #include "io/disk/rate_estimator.h"
 #include "plan/calibration_noise.h"
+#include "record/sort_key.h"
 
 namespace pipesort::coordinator {
 namespace {
 
 // A worker's own estimate covers only its last few requests.
 constexpr double kRateDecaySeconds = 3;
+// Under TCP, the rate of a congested link varies by a quarter between windows of kRateWindowSeconds.
+constexpr double kLinkWindowSeconds = 120;
 // Within this part of the failure timeout, every member that runs has reported.
 constexpr double kReportTimeoutFraction = 0.25;
 // From this part of the records on, the received ones show the sizes of the ranges.
@@ -39,6 +42,7 @@ double get_spilled_bytes(const pb::RoundProgress& progress, std::uint32_t record
 double RoundForecast::update_estimate(const plan::SortPlan& model) {
   const double elapsed_seconds = context_.get_seconds() - std::exchange(update_seconds_, context_.get_seconds());
   const RoundRates rates = update_disks(elapsed_seconds);
+  update_slow_links(elapsed_seconds);
   const int lost_count = progress_.round().lost_member_indexes_size();
   if (work_ && work_->members.size() + lost_count != members_.get_count()) {
     snapshot_.reset();
@@ -136,6 +140,39 @@ RoundRates RoundForecast::update_disks(double elapsed_seconds) {
   return rates;
 }
 
+void RoundForecast::update_slow_links(double elapsed_seconds) {
+  for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
+    if (!members_.is_active(index)) continue;
+    const WorkerInfo& worker = get_worker(index);
+    if (!worker.slowness || worker.slowness->part() != pb::Slowness::link) continue;
+    const auto [entry, is_new] = slow_links_.try_emplace(index, kLinkWindowSeconds);
+    RateMeter& meter = entry->second;
+    // The link may have been idle since it was marked.
+    if (is_new) meter.add_sample(worker.slowness->bytes_per_second(), /*busy_seconds=*/1);
+    const double seconds = std::min(elapsed_seconds, kRateWindowSeconds);
+    for (const WorkerLoad::Part part : {WorkerLoad::kSend, WorkerLoad::kReceive}) {
+      const PartMeans means = worker.load.get_means(part);
+      meter.add_sample(seconds * means.bytes_per_second, seconds * means.busy_fraction);
+    }
+  }
+}
+
+void RoundForecast::add_slow_link(const MemberWork& member, double range_bytes, pb::RoundCosts& costs) const {
+  const auto link = slow_links_.find(member.member_index);
+  if (link == slow_links_.end() || link->second.get_rate() == 0) return;
+  const plan::SortShape& shape = parameters_.shape;
+  double input_bytes = get_bytes(members_.get_progress(member.member_index).scanned_record_count());
+  for (const DiskWork& disk : member.disks) input_bytes += disk.first_read_bytes;
+  const double sent_bytes = input_bytes * (1 - get_bytes(count_finished_records(progress_)) / shape.get_bytes());
+  const double exchange_bytes = (std::max(sent_bytes, range_bytes) - range_bytes / members_.get_count()) *
+                                (1 + static_cast<double>(record::kOrdinalSize) / shape.record_size);
+  const auto raise_seconds = [&](pb::ResourceUse& use, double bytes) {
+    use.set_slow_sender(std::max(use.slow_sender(), bytes / link->second.get_rate()));
+  };
+  raise_seconds(*costs.mutable_exchange(), exchange_bytes);
+  raise_seconds(*costs.mutable_output(), range_bytes * shape.get_output_link_factor());
+}
+
 RemainingWork RoundForecast::describe_work(const plan::SortPlan& model) const {
   const pb::RoundPlan& plan = progress_.round();
   const std::vector<std::uint32_t> receiver_indexes = list_receiver_indexes(plan);
@@ -155,6 +192,8 @@ RemainingWork RoundForecast::describe_work(const plan::SortPlan& model) const {
                      .input_bytes = std::max(1.0, parameters_.shape.get_bytes() / members_.get_count()),
                      .output_bytes = mean_range_bytes * model.output_factor,
                      .early_fraction = model.early_fraction};
+  // The model's time for a slow link rests on one short measurement.
+  if (!slow_links_.empty()) work.costs.mutable_exchange()->clear_slow_sender();
   for (const pb::RebuiltShare& share : plan.rebuilt_shares()) work.rebuild_bytes += get_bytes(share.record_count());
   for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
     if (!members_.is_active(index)) continue;
@@ -165,6 +204,7 @@ RemainingWork RoundForecast::describe_work(const plan::SortPlan& model) const {
     }
     const double spill_bytes = mean_spill_bytes > 0 ? mean_spill_bytes + range_bytes - mean_range_bytes : 0;
     work.members.push_back(describe_member(index, range_bytes, spill_bytes, model.output_factor));
+    add_slow_link(work.members.back(), range_bytes, work.costs);
     work.members.back().unreceived_fraction =
         std::max(0.0, range_bytes - get_bytes(members_.get_progress(index).received_record_count())) / mean_range_bytes;
   }

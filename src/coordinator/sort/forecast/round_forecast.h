@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -7,6 +8,7 @@
 #include "coordinator/sort/forecast/remaining_work.h"
 #include "coordinator/sort/round_members.h"
 #include "plan/cost_model.h"
+#include "util/slowness.h"
 
 namespace pipesort::coordinator {
 
@@ -57,6 +59,9 @@ class RoundForecast {
   const WorkerInfo& get_worker(std::uint32_t index) const;
   double get_bytes(std::uint64_t record_count) const;
   RoundRates update_disks(double elapsed_seconds);
+  void update_slow_links(double elapsed_seconds);
+  // Raises `costs` to the times of the link of `member`, if that is slow. Its range has `range_bytes`.
+  void add_slow_link(const MemberWork& member, double range_bytes, pb::RoundCosts& costs) const;
   RemainingWork describe_work(const plan::SortPlan& model) const;
   // The member's range has `range_bytes`, of which it is expected to spill `spill_bytes`.
   MemberWork describe_member(std::uint32_t index, double range_bytes, double spill_bytes, double output_factor) const;
@@ -70,6 +75,8 @@ class RoundForecast {
   const RoundMembers& members_;
   // By member index and disk index.
   std::vector<std::vector<DiskHistory>> disks_;
+  // By member index, for the workers that are marked as slow. Both directions count together.
+  std::map<std::uint32_t, RateMeter> slow_links_;
   // Of the current pass.
   std::optional<PaceEstimator> pace_;
   bool is_merging_ = false;
