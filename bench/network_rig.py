@@ -79,14 +79,15 @@ class NetworkRig:
         return device, port
 
     def limit_link(self, link: tuple[Device, Device], rate: float, loss_fraction: float = 0) -> None:
-        """Limits each direction of an element of `links` or `uplinks` to `rate` bytes of TCP payload per second."""
+        """Limits each direction of a link or uplink to `rate` bytes of TCP payload per second; zero means no limit."""
         frame_bytes = self.mtu + ETHERNET_HEADER_BYTES
         wire_rate = rate * frame_bytes / (self.mtu - TCP_HEADER_BYTES)
         burst_bytes = 3 * frame_bytes if loss_fraction else max(2 * frame_bytes, BURST_SECONDS * wire_rate)
         bucket = f"tbf rate {wire_rate:.0f}bps burst {burst_bytes:.0f} latency {self.queue_seconds * 1000:.0f}ms"
         for end in link:
             run_tool("tc", end.namespace, f"qdisc replace dev {end.name} root handle 9: pfifo")
-            run_tool("tc", end.namespace, f"qdisc replace dev {end.name} root handle 1: {bucket}")
+            if rate:
+                run_tool("tc", end.namespace, f"qdisc replace dev {end.name} root handle 1: {bucket}")
             if loss_fraction:
                 self.add_loss(end, loss_fraction, burst_bytes + self.queue_seconds * wire_rate)
 
@@ -118,8 +119,7 @@ class NamespaceCluster(LocalCluster):
     def start_hosts(self, profile_name: str, profile: Profile, uplink_rate: float) -> None:
         """`profile` may override the named one's values. An uplink_rate of zero sets no limit."""
         self.rig.create_namespaces()
-        for uplink in self.rig.uplinks if uplink_rate else []:
-            self.rig.limit_link(uplink, uplink_rate)
+        self.set_all_uplink_rates(len(self.rig.uplinks), uplink_rate)
         credentials = self.directory / "credentials"
         self.run("credentials", "create", "--directory", credentials, "--host", CORE_ADDRESS, "--host", "127.0.0.1")
         binary = self.directory / "bin" / "pipesort"
@@ -144,6 +144,10 @@ class NamespaceCluster(LocalCluster):
 
     def set_link(self, worker_index: int, rate: float, loss_fraction: float = 0) -> None:
         self.rig.limit_link(self.rig.links[worker_index], rate, loss_fraction)
+
+    def set_all_uplink_rates(self, rack_count: int, rate: float) -> None:
+        for uplink in self.rig.uplinks[:rack_count]:
+            self.rig.limit_link(uplink, rate)
 
     def stop(self) -> None:
         for role in ("worker", "coordinator", "etcd"):

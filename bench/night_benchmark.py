@@ -6,6 +6,7 @@ one that turns 10 times slower in the merge, one link at a tenth, and one machin
 input is `heavy-keys`, loaded by `import --parity`, and has been repaired since that machine went down. The sort has
 default settings, and its output is verified.
 
+With --mtu, each worker has a network namespace, and the kernel limits the links, so that packets are queued and lost.
 A version without racks gets neither uplinks nor the slow link, and generates its input with parity.
 Prints one line of JSON for each night, and then the median and the worst time of each binary. Exits with 1 if a night
 has failed.
@@ -15,22 +16,22 @@ import argparse
 import json
 import math
 import random
+import shutil
 import statistics
 import sys
 import tempfile
-import time
 from dataclasses import replace
 from pathlib import Path
 
 from benchmark_cluster import Client, Document, LocalCluster
 from faults import Fault, FaultInjector, draw_night
 from import_files import GLOB, plan_inputs, write_inputs
+from network_rig import NamespaceCluster, NetworkRig
 from profiles import PROFILES, RECORD_SIZE, Profile, scale_profile
 from sort_benchmark import inject_early_faults, run_with_faults, summarize
 
 RACK_COUNT = 8
 OVERSUBSCRIPTION = 3
-RATE_REFRESH_SECONDS = 6
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -43,9 +44,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--nights", type=int, default=1, help="number of consecutive seeds")
     parser.add_argument("--destroy", action="store_true", help="another machine is destroyed in the merge")
     parser.add_argument("--without", action="append", default=[], metavar="NAME", help="omit a kind of fault, or racks")
+    parser.add_argument("--mtu", type=int, help="let the kernel limit links and uplinks (network_rig.py); needs root")
+    parser.add_argument("--queue-ms", type=float, default=20, help="with --mtu, the longest wait in a link's queue")
     parser.add_argument("--binary", type=Path, action="append", help="repeat it to alternate between versions")
     parser.add_argument("--directory", type=Path, help="parent of the cluster's directory")
     parser.add_argument("--status-directory", type=Path, help="receives the whole status of each sort")
+    parser.add_argument("--log-directory", type=Path, help="receives the logs of all processes")
     parser.set_defaults(record_size=RECORD_SIZE, distribution="heavy-keys", output_replicas=1, largest_file=None)
     return parser.parse_args()
 
@@ -73,11 +77,13 @@ def set_rates(cluster: LocalCluster, profile: Profile, has_racks: bool) -> None:
     cluster.set_all_uplink_rates(RACK_COUNT if has_racks else 0, compute_uplink_rate(profile, node_count))
 
 
-def refresh_disk_rates(cluster: LocalCluster) -> None:
-    """The workers' running estimates of their disks' rates are those of the unthrottled import until they read."""
-    cluster.run("sort", "input", "cancelled", "--job-id", "cancelled", "--detach")
-    time.sleep(RATE_REFRESH_SECONDS)
-    cluster.run("cancel", "cancelled")
+def start_cluster(cluster: LocalCluster, profile: Profile, arguments: argparse.Namespace, has_racks: bool) -> None:
+    uplink_rate = compute_uplink_rate(profile, arguments.nodes) if has_racks else 0
+    if isinstance(cluster, NamespaceCluster):
+        cluster.start_hosts(arguments.profile, profile, uplink_rate)
+    else:
+        racks = ["--racks", RACK_COUNT, "--uplink-bandwidth", f"{uplink_rate:.0f}B/s"] if has_racks else []
+        cluster.start_with_profile(profile, "--nodes", arguments.nodes, "--tls", "--threads", 1, *racks)
 
 
 def run_night(binary: Path, seed: int, profile: Profile, arguments: argparse.Namespace) -> Document:
@@ -86,15 +92,15 @@ def run_night(binary: Path, seed: int, profile: Profile, arguments: argparse.Nam
     has_racks = supports_racks and "racks" not in arguments.without
     faults = [fault for fault in draw_faults(seed, profile, arguments) if supports_racks or fault.name != "slow-link"]
     kills = [fault for fault in faults if fault.name == "kill"]
-    options: list[object] = ["--nodes", arguments.nodes, "--tls", "--threads", 1]
-    if has_racks:
-        uplink_rate = compute_uplink_rate(profile, arguments.nodes)
-        options += ["--racks", RACK_COUNT, "--uplink-bandwidth", f"{uplink_rate:.0f}B/s"]
     unthrottled = replace(profile, disk_rate=0, link_rate=0)
 
-    cluster = LocalCluster(binary, Path(tempfile.mkdtemp(prefix="pipesort-night-", dir=arguments.directory)))
-    cluster.start_with_profile(profile, *options)
+    directory = Path(tempfile.mkdtemp(prefix="pipesort-night-", dir=arguments.directory))
+    cluster = LocalCluster(binary, directory)
+    if arguments.mtu:
+        rig = NetworkRig(arguments.nodes, RACK_COUNT if has_racks else 1, arguments.mtu, arguments.queue_ms / 1000)
+        cluster = NamespaceCluster(binary, directory, rig)
     try:
+        start_cluster(cluster, profile, arguments, has_racks)
         set_rates(cluster, unthrottled, has_racks)
         if supports_racks:
             write_inputs(plan_inputs(cluster, profile.input_bytes, seed))
@@ -107,13 +113,16 @@ def run_night(binary: Path, seed: int, profile: Profile, arguments: argparse.Nam
         inject_early_faults(injector, kills)
         cluster.run("repair")
         set_rates(cluster, profile, has_racks)
-        refresh_disk_rates(cluster)
+        # The unthrottled import has raised the estimates of all rates. This precedes the slow parts.
+        cluster.run("calibrate")
         later_faults = [fault for fault in faults if fault not in kills]
         status = run_with_faults(injector, later_faults, ["sort", "input", "output", "--json"])
         set_rates(cluster, unthrottled, has_racks)
         cluster.run("verify", "output", "--input", "input")
         return {**status, "faults": [str(fault) for fault in faults]}
     finally:
+        for log in directory.glob("*.log") if arguments.log_directory else []:
+            shutil.copy(log, arguments.log_directory)
         cluster.destroy()
 
 
