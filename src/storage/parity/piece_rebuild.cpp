@@ -13,7 +13,8 @@ namespace {
 
 constexpr int kSkippedCost = 1;
 constexpr int kSuspectCost = kSkippedCost + kMaxSlowDiskCount + 1;
-constexpr int kErasureCost = 2 * kSuspectCost * (kMaxColumnCount + 1);
+constexpr int kDisconnectedCost = 2 * kSuspectCost;
+constexpr int kErasureCost = kDisconnectedCost * (kMaxColumnCount + 1);
 // A column is late only after this multiple of the time that the piece has taken before.
 constexpr double kLateColumnFactor = 3;
 
@@ -45,7 +46,8 @@ PieceRebuild::Source PieceRebuild::make_source(const UnitPosition& position, int
     const std::uint64_t unit_index = piece_.offset / sources_.get_index().get_unit_size();
     source.cost = sources_.is_skipped(piece_.file->id(), unit_index, column_index) ? kSkippedCost : 0;
     if (const int rank = sources_.get_slowness_rank(*replica); rank > 0) source.cost = kSkippedCost + rank;
-    if (sources_.is_suspect(*replica)) source.cost += kSuspectCost;
+    if (sources_.is_suspect(*replica) || late_replicas_.contains(replica)) source.cost += kSuspectCost;
+    if (disconnected_replicas_.contains(replica)) source.cost = kDisconnectedCost;
     break;
   }
   return source;
@@ -125,7 +127,7 @@ bool PieceRebuild::wait_or_replace_column(Seconds timeout, const std::stop_token
     return true;
   const auto is_pending = [&](const std::unique_ptr<PieceRead>& read) { return !read->wait_for(Seconds(0), stop); };
   if (std::cmp_greater(std::ranges::count_if(reads_, is_pending), kMaxParityCount)) return false;
-  sources_.set_suspect(*source.replica, true);
+  late_replicas_.insert(source.replica);
   choose_plan();
   return false;
 }
@@ -145,7 +147,8 @@ Buffer PieceRebuild::advance(BufferPool& pool, const std::stop_token& stop) {
     throw;
   } catch (const Error& error) {
     if (plan_->parity_mask != 0) last_failure_ = error.what();
-    failed_replicas_.insert(source.replica);
+    if (!sources_.is_unreachable(*source.replica) || !disconnected_replicas_.insert(source.replica).second)
+      failed_replicas_.insert(source.replica);
     sources_.set_suspect(*source.replica, true);
     choose_plan();
     return {};

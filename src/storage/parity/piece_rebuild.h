@@ -44,14 +44,14 @@ class PieceRebuild {
   bool has_pending_read() const { return !reads_.empty(); }
 
   // Waits for the oldest read, if any. Returns false if that exceeds `timeout`, or a multiple of the piece's age.
-  // Unless more reads are pending than parity could replace, its replica then becomes suspect, and the rebuild starts
+  // Unless more reads are pending than parity could replace, this piece then treats its replica as suspect, and starts
   // over with the cheapest columns. Throws CancelledError.
   bool wait_or_replace_column(Seconds timeout, const std::stop_token& stop);
 
   // Waits for one read. Returns an empty buffer until the piece is complete, and then `output` with the piece at its
-  // start. A column that fails, or parity that does not give the cells' checksums, is replaced by another. The last
-  // resort is the piece's own replica, which may be damaged elsewhere. Throws UnavailableError if none is left, and
-  // CancelledError.
+  // start. A column whose connection fails is read once more if no other can replace it. A column that fails, or parity
+  // that does not give the cells' checksums, is replaced by another. The last resort is the piece's own replica, which
+  // may be damaged elsewhere. Throws UnavailableError if none is left, and CancelledError.
   Buffer advance(BufferPool& pool, const std::stop_token& stop);
 
  private:
@@ -60,7 +60,7 @@ class PieceRebuild {
     FileRange range;
     // Null if the column is an erasure or all zeros.
     const pb::Replica* replica = nullptr;
-    // Ascending: a sound replica (0), a skipped one, a suspect one, an erasure.
+    // Ascending: a sound replica (0), a skipped one, a suspect one, a disconnected one, an erasure.
     int cost = 0;
     std::uint8_t coefficient = 0;
   };
@@ -92,6 +92,10 @@ class PieceRebuild {
   std::size_t size_ = 0;
 
   std::set<const pb::Replica*> failed_replicas_;
+  // Only this piece avoids them. Most are healthy, and later pieces would otherwise prefer a slow disk for ever.
+  std::set<const pb::Replica*> late_replicas_;
+  // Those whose connection has failed once.
+  std::set<const pb::Replica*> disconnected_replicas_;
   std::set<std::pair<const pb::ParityGroup*, unsigned>> failed_parity_masks_;
   std::string last_failure_ = "too many of its columns have no replica on a live worker";
 

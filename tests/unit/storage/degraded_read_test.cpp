@@ -5,6 +5,7 @@
 #include <numeric>
 #include <random>
 
+#include "net/tcp_proxy.h"
 #include "storage/parity/codec.h"
 #include "storage/parity/piece_rebuild.h"
 #include "storage/parity/scrub.h"
@@ -237,6 +238,52 @@ TEST_F(DegradedReadTest, NoColumnIsReplacedWhileAllAreLate) {
   EXPECT_FALSE(rebuild.wait_or_replace_column(Seconds(0.01), {}));
   EXPECT_TRUE(rebuild.has_pending_read());
   for (const pb::DataFile* file : list_files(manifest)) EXPECT_FALSE(sources->is_suspect(file->replicas(0)));
+}
+
+TEST_F(DegradedReadTest, LateColumnIsReplacedOnlyForOnePiece) {
+  write_dataset({.node_count = 5, .record_size = 100, .unit_record_count = 1000, .seed = 1});
+  const pb::DataFile& file = manifest_.partitions(0).files(0);
+  const StorageContext& context = get_holder(file).context;
+  const auto pool = std::make_shared<BufferPool>(context.arena, get_rebuild_capacity(100), kRebuildBufferCount);
+  int replaced_count = 0;
+  for (const std::string worker : {"w1", "w2", "w3", "w4"}) {
+    net::TcpProxy proxy(net::parse_address(addresses.at(worker)).port);
+    proxy.is_paused = true;
+    WorkerAddresses proxied_addresses = addresses;
+    proxied_addresses[worker] = proxy.get_address();
+    const auto sources = create_parity_sources(context, manifest_, proxied_addresses);
+    PieceRebuild rebuild(*sources, {sources->get_index().find_file(file.id()), 0, 100}, pool->acquire({}));
+    Buffer piece;
+    while (!piece) {
+      rebuild.start_reads(*pool);
+      if (rebuild.wait_or_replace_column(Seconds(0.2), {})) piece = rebuild.advance(*pool, {});
+    }
+    EXPECT_EQ(net::convert_to_string(piece), contents_.at(file.id()).substr(0, 100));
+    replaced_count += proxy.connection_count;
+    for (const pb::DataFile* source : list_files(sources->get_index().get_manifest()))
+      EXPECT_FALSE(sources->is_suspect(source->replicas(0)));
+  }
+  EXPECT_GT(replaced_count, 0);
+}
+
+TEST_F(DegradedReadTest, ColumnWithoutReplacementIsReadAgainAfterItsConnectionFails) {
+  write_dataset({.node_count = 5, .record_size = 100, .unit_record_count = 1000, .seed = 1});
+  const pb::DataFile& file = manifest_.partitions(0).files(0);
+  addresses.erase("w0");
+  std::deque<net::TcpProxy> proxies;
+  for (auto& [worker, address] : addresses) {
+    proxies.emplace_back(net::parse_address(address).port).disconnect_offset = 1;
+    address = proxies.back().get_address();
+  }
+  StorageContext context = get_holder(file).context;
+  context.store = nullptr;
+  const auto sources = create_parity_sources(context, manifest_, addresses);
+  const auto pool = std::make_shared<BufferPool>(context.arena, get_rebuild_capacity(100), kRebuildBufferCount);
+  PieceRebuild rebuild(*sources, {sources->get_index().find_file(file.id()), 0, 100}, pool->try_acquire());
+  Buffer piece;
+  while (!piece) piece = rebuild.advance(*pool, {});
+  EXPECT_EQ(net::convert_to_string(piece), contents_.at(file.id()).substr(0, 100));
+  EXPECT_TRUE(std::ranges::any_of(proxies, [](const net::TcpProxy& proxy) { return proxy.connection_count == 2; }));
 }
 
 TEST_F(DegradedReadTest, SkippedColumnIsReadOnlyIfAnotherSourceFails) {
