@@ -59,7 +59,7 @@ pb::RereadPlan plan_spread_round(const std::vector<pb::MemberCapacity>& capaciti
       summary.mutable_quantiles()->append({static_cast<char>(index), static_cast<char>(summaries.size())});
     *summary.mutable_capacity() = capacity;
   }
-  const std::vector nodes(kSpreadMemberCount, find_profile("ratio").to_hardware());
+  const std::vector nodes(capacities.size(), find_profile("ratio").to_hardware());
   return plan_rereading(summaries, select_ranges(summaries, std::vector<pb::KeyRange>(1)), shape,
                         plan_sort(nodes, shape, {}).costs);
 }
@@ -110,6 +110,15 @@ TEST(DiskSpreadTest, SendersWithholdLessByWhatTheSlowestMemberCanSpill) {
   const sort::RereadSchedule schedule = choose_reread_schedule(plan, /*capacity_factor=*/1);
   EXPECT_NEAR(schedule.get_withheld_fraction(), 1 - plan.retained_fraction() - plan.early_spill_fraction(), 0.005);
   EXPECT_NEAR(schedule.resend_ratio, 1, 0.01);
+}
+
+TEST(DiskSpreadTest, NoEarlySpillIfSomeDiskWillProbablyBecomeSlow) {
+  std::vector<pb::MemberCapacity> members;
+  for (const pb::MemberCapacity& member : make_spread_capacities(0.25))
+    members.insert(members.end(), 400 / kSpreadMemberCount, member);
+  const pb::RereadPlan plan = plan_spread_round(members, {.record_count = members.size() * 4'200'000});
+  EXPECT_GT(plan.step_count(), 0);
+  EXPECT_EQ(plan.early_spill_fraction(), 0);
 }
 
 TEST(DiskSpreadTest, NoEarlySpillWithNoiseReplicasOrLittleToGain) {
