@@ -54,6 +54,11 @@ void ControlLink::request_heartbeat() {
   event_arrived_.notify_one();
 }
 
+double ControlLink::get_timeout_factor() const {
+  const Seconds timeout = get_timeout_fraction(1);
+  return transport_.get_delay_monitor().get_extended_timeout(timeout) / timeout;
+}
+
 std::string ControlLink::run_connection(const std::string& address, const std::stop_token& stop) {
   is_registered_ = false;
   const std::unique_ptr<net::Channel> channel = connect(address);
@@ -78,7 +83,7 @@ std::string ControlLink::run_connection(const std::string& address, const std::s
       transport_.get_delay_monitor().record_local_delay(lateness);
     }
     const Seconds silence = events.messages.empty() ? now - last_message_time : Seconds(0);
-    if (silence <= kSilenceFraction * transport_.get_delay_monitor().get_extended_timeout(failure_timeout_)) {
+    if (silence <= get_timeout_fraction(kSilenceFraction * get_timeout_factor())) {
       if (is_periodic || events.is_heartbeat_requested) send_heartbeat(*channel, is_periodic);
     } else if (coordinators_.size() > 1 || silence > kMaxTimeoutFactor * failure_timeout_) {
       return fmt::format("no message for {:.1f} s", silence.count());

@@ -47,6 +47,9 @@ class ControlLink {
   // Sends a heartbeat as soon as possible. Thread-safe, and does not block.
   void request_heartbeat();
 
+  // Returns the factor by which overload now extends the failure timeout.
+  double get_timeout_factor() const;
+
  private:
   struct Events {
     std::deque<pb::CoordinatorMessage> messages;

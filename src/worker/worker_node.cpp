@@ -129,7 +129,7 @@ void WorkerNode::attach_disk(std::size_t disk_index) {
 // memory.
 void WorkerNode::reclaim_transfer_memory() {
   if (peer_service_.take_memory_shortage() || arena_->has_waiting_allocation() || parity_service_.has_accumulator()) {
-    net::close_stalled_callers(transport_, kWorkerHeartbeatsPerTimeout);
+    net::close_stalled_callers(transport_, static_cast<int>(kWorkerHeartbeatsPerTimeout * link_.get_timeout_factor()));
   }
 }
 

@@ -168,11 +168,6 @@ double find_uplink_limit(Workers workers) {
   return limit;
 }
 
-bool are_uplinks_busy(Workers workers) {
-  return !workers.empty() &&
-         find_typical_parts(workers)[WorkerLoad::kSend].bytes_per_second > kBusyFraction * find_uplink_limit(workers);
-}
-
 SlowParts find_slow_parts(Workers workers) {
   const PartJudge judge(workers);
   std::map<std::string, std::vector<const WorkerInfo*>> racks;

@@ -28,9 +28,6 @@ SlowParts find_slow_parts(std::span<const WorkerInfo* const> workers);
 // Returns the rate at which the slowest measured uplink lets each worker send to all others. Infinite without racks.
 double find_uplink_limit(std::span<const WorkerInfo* const> workers);
 
-// Returns whether the typical worker now sends at almost that rate.
-bool are_uplinks_busy(std::span<const WorkerInfo* const> workers);
-
 // Returns the part's rate as a fraction of the needed one.
 inline double get_pace(const pb::Slowness& slowness) {
   return slowness.bytes_per_second() / slowness.needed_bytes_per_second();

@@ -214,7 +214,7 @@ void RpcDispatcher::close_stalled_connections(int max_check_count) {
     const bool is_stalled =
         std::exchange(served.byte_count, byte_count) == byte_count && connection->is_waiting_for_peer();
     served.stalled_check_count = is_stalled ? served.stalled_check_count + 1 : 0;
-    if (served.stalled_check_count != max_check_count) continue;
+    if (served.stalled_check_count < max_check_count) continue;
     spdlog::warn("stalled_caller_disconnected check_count={}", max_check_count);
     connection->close();
   }

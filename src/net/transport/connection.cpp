@@ -197,9 +197,6 @@ bool Connection::advance_handshake() {
     return false;
   }
   request_ = setup_->handshake->get_request();
-  if (request_.service == Service::kExchange || request_.service == Service::kChannel) {
-    limit_retransmission_timeout(socket_.native_handle(), request_.service == Service::kChannel);
-  }
   if (context_.uplink && context_.uplink->get_rack_id() != setup_->handshake->get_peer_rack_id()) {
     send_route_.uplink = &context_.uplink->get_send_link();
     receive_route_.uplink = &context_.uplink->get_receive_link();
@@ -288,7 +285,8 @@ bool Connection::is_waiting_for_peer() const { return is_reading_paused_ ? write
 TransferSample Connection::sample_transfers(Clock::time_point now) {
   if (!reader_) return {};
   const TransferSample sample{.is_sending = is_waiting_for_send_link_,
-                              .is_receiving = !is_reading_paused_ && !reader_->is_between_frames()};
+                              .is_receiving = !is_reading_paused_ && !reader_->is_between_frames(),
+                              .passes_uplink = send_route_.uplink != nullptr};
   return sampler_.complete_sample(sample, socket_.native_handle(), sent_byte_count_ + received_byte_count_, now);
 }
 

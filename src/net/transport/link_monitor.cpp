@@ -2,6 +2,7 @@
 
 #include "net/transport/transport_core.h"
 #include "util/numeric.h"
+#include "util/overload.h"
 
 namespace pipesort::net {
 namespace {
@@ -10,6 +11,8 @@ constexpr std::chrono::milliseconds kSampleInterval{100};
 // A thousand idle workers may share one machine.
 constexpr std::chrono::milliseconds kIdleSampleInterval{500};
 constexpr std::uint64_t kMaxIdleSampleBytes = 16 * kKiB;
+// Timeouts last at least this many times as long as the longest recent stall that ended. One to a dead peer never ends.
+constexpr double kStallsPerTimeout = 10;
 
 void add_sample(pb::PartLoad& load, std::uint64_t total_bytes, int transfer_count, double seconds) {
   load.set_bytes(total_bytes);
@@ -40,20 +43,38 @@ void LinkMonitor::take_sample() {
   const Clock::time_point now = Clock::now();
   int send_count = 0;
   int receive_count = 0;
+  Seconds max_stall{0};
   for (const std::shared_ptr<Connection>& connection : transport_.get_core().context.connections) {
     const TransferSample sample = connection->sample_transfers(now);
     send_count += sample.is_sending ? 1 : 0;
     receive_count += sample.is_receiving ? 1 : 0;
+    max_stall = std::max(max_stall, sample.ended_stall);
+    if (!sample.passes_uplink || sample.retransmitted_bytes == 0) continue;
+    uplink_interval_.retransmitted_bytes += sample.retransmitted_bytes;
+    retransmitting_connections_.insert(connection.get());
   }
+  transport_.get_delay_monitor().record_local_delay(max_stall * kStallsPerTimeout / kDelaysPerTimeout);
   const LinkUsage usage = transport_.get_link_usage();
   const std::uint64_t previous_count = std::exchange(byte_count_, usage.bytes_sent + usage.bytes_received);
   const bool is_idle = send_count + receive_count == 0 && byte_count_ - previous_count <= kMaxIdleSampleBytes;
   timer_.value().start(now + (is_idle ? kIdleSampleInterval : kSampleInterval), [this] { take_sample(); });
 
   const double seconds = stopwatch_.restart();
+  uplink_interval_.seconds += seconds;
+  if (uplink_interval_.seconds >= UplinkPacer::kIntervalSeconds) update_uplink_rate(usage.uplink_bytes_sent);
   const MutexLock lock(mutex_);
   add_sample(*load_.mutable_send(), usage.bytes_sent, send_count, seconds);
   add_sample(*load_.mutable_receive(), usage.bytes_received, receive_count, seconds);
+}
+
+void LinkMonitor::update_uplink_rate(std::uint64_t sent_byte_count) {
+  UplinkInterval interval = std::exchange(uplink_interval_, {});
+  interval.sent_bytes = sent_byte_count - std::exchange(uplink_byte_count_, sent_byte_count);
+  interval.retransmitting_connection_count = std::exchange(retransmitting_connections_, {}).size();
+  const ConnectionContext& context = transport_.get_core().context;
+  // The rate of an emulated uplink is that of the whole rack.
+  if (context.uplink && context.options.uplink_state_file.empty())
+    context.uplink->get_send_link().set_rate(uplink_pacer_.update_rate(interval));
 }
 
 }  // namespace pipesort::net

@@ -51,9 +51,11 @@ void set_socket_options(int descriptor, bool is_channel_client) {
   // Behind a full queue, a connection with a small window loses several retransmissions in a row. With this, the first
   // six do not double the wait for the next.
   set_socket_option(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
-  if (is_channel_client) {
-    set_socket_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, kChannelAcknowledgementTimeoutMs);
-  }
+  // Kernels before 6.15 refuse this, and keep their exponential backoff.
+  setsockopt(descriptor, IPPROTO_TCP, kTcpRtoMaxMs, &kMaxRetransmissionTimeoutMs, sizeof(int));
+  // Without this, the kernel would give up after 15 of those short timeouts.
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT,
+                    is_channel_client ? kChannelAcknowledgementTimeoutMs : kDefaultAcknowledgementTimeoutMs);
 }
 
 void detect_half_open_connection(int descriptor) {
@@ -75,13 +77,6 @@ void avoid_bbr(int descriptor) {
   if (has_warned.test_and_set()) return;
   spdlog::warn("bbr_not_replaced error={} advice={}", quote_log_value(describe_errno()),
                quote_log_value("add cubic to net.ipv4.tcp_allowed_congestion_control"));
-}
-
-void limit_retransmission_timeout(int descriptor, bool is_channel) {
-  if (setsockopt(descriptor, IPPROTO_TCP, kTcpRtoMaxMs, &kMaxRetransmissionTimeoutMs, sizeof(int)) != 0) return;
-  // The kernel now gives up after 15 short timeouts. A channel is simply opened again, but an exchange would lose
-  // pages.
-  if (!is_channel) set_socket_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, kDefaultAcknowledgementTimeoutMs);
 }
 
 bool try_start_pacing(int descriptor) {

@@ -15,11 +15,6 @@ void detect_half_open_connection(int descriptor);
 // The socket must be listening or not yet connected: once BBR has started, its pacing timer outlasts the replacement.
 void avoid_bbr(int descriptor);
 
-// Ends TCP's exponential backoff at one second, on Linux 6.15 and later. All members of an exchange wait for its last
-// connection, which could otherwise stay silent for many seconds after the congestion has ended. Throws
-// UnavailableError.
-void limit_retransmission_timeout(int descriptor, bool is_channel);
-
 // Turns on TCP's pacing if the connection has lost packets, and then returns true. Without it, each grant leaves as a
 // burst that overflows a small switch buffer. Its timers cost CPU time, so a network without losses is not paced.
 bool try_start_pacing(int descriptor);

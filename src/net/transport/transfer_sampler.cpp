@@ -1,7 +1,9 @@
 #include "net/transport/transfer_sampler.h"
 
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <utility>
@@ -14,6 +16,9 @@ constexpr std::chrono::seconds kDeadConnectionTime{10};
 // A receiver may delay its acknowledgement of this many segments for this long.
 constexpr std::uint32_t kDelayedSegmentCount = 2;
 constexpr std::uint32_t kAcknowledgementDelayMs = 50;
+// Grants and requests are smaller. They wait for the round trip, however fast the link is, so a worker that only
+// receives from many peers would seem to have a busy link that sends almost nothing.
+constexpr int kMinTransferBytes = 4096;
 
 }  // namespace
 
@@ -23,16 +28,28 @@ TransferSample TransferSampler::complete_sample(TransferSample sample, int descr
     change_time_ = now;
     may_have_unacknowledged_bytes_ = true;
   }
-  if (now - change_time_ > kDeadConnectionTime) return {};
-  if (sample.is_sending || !may_have_unacknowledged_bytes_) return sample;
+  const bool is_dead = now - change_time_ > kDeadConnectionTime;
+  if (is_dead) sample = {};
+  if (!may_have_unacknowledged_bytes_) return sample;
   tcp_info info{};
   socklen_t size = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
   may_have_unacknowledged_bytes_ = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0;
+  sample.retransmitted_bytes =
+      info.tcpi_bytes_retrans - std::exchange(retransmitted_byte_count_, info.tcpi_bytes_retrans);
+  // The kernel resets this count when new data is acknowledged.
+  if (info.tcpi_retransmits > 0) {
+    stall_start_time_ = stall_start_time_.value_or(now);
+  } else {
+    sample.ended_stall = now - std::exchange(stall_start_time_, std::nullopt).value_or(now);
+  }
+  int pending_bytes = 0;
+  if (info.tcpi_unacked > 0) ioctl(descriptor, SIOCOUTQ, &pending_bytes);
+  if (is_dead || pending_bytes < kMinTransferBytes) return sample;
   // No segment is in flight while the receiver's window is closed.
-  sample.is_sending = info.tcpi_unacked > kDelayedSegmentCount ||
-                      (info.tcpi_unacked > 0 && (info.tcpi_notsent_bytes > 0 || info.tcpi_retrans > 0 ||
-                                                 info.tcpi_last_data_sent > kAcknowledgementDelayMs));
+  sample.is_sending |= info.tcpi_unacked > kDelayedSegmentCount ||
+                       (info.tcpi_unacked > 0 && (info.tcpi_notsent_bytes > 0 || info.tcpi_retrans > 0 ||
+                                                  info.tcpi_last_data_sent > kAcknowledgementDelayMs));
   return sample;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "util/clock.h"
 
@@ -10,6 +11,11 @@ namespace pipesort::net {
 struct TransferSample {
   bool is_sending = false;
   bool is_receiving = false;
+  bool passes_uplink = false;
+  // Since the previous sample.
+  std::uint64_t retransmitted_bytes = 0;
+  // The duration of a series of retransmission timeouts that the peer has ended since the previous sample.
+  Seconds ended_stall{0};
 };
 
 // Adds what the kernel knows to the samples of one TCP connection. Not thread-safe.
@@ -21,7 +27,9 @@ class TransferSampler {
 
  private:
   std::uint64_t byte_count_ = 0;
+  std::uint64_t retransmitted_byte_count_ = 0;
   Clock::time_point change_time_;
+  std::optional<Clock::time_point> stall_start_time_;
   bool may_have_unacknowledged_bytes_ = false;
 };
 

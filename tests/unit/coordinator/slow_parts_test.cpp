@@ -122,23 +122,6 @@ TEST(SlowPartsTest, LateRackIsBlamedOnItsUplink) {
   EXPECT_THAT(parts.workers, IsEmpty());
 }
 
-TEST(SlowPartsTest, UplinksAreBusyOnlyNearTheirMeasuredRate) {
-  const auto are_busy = [](double send_rate, double uplink_rate) {
-    std::vector<WorkerInfo> workers(400);
-    std::vector<const WorkerInfo*> pointers;
-    for (WorkerInfo& worker : workers) {
-      worker = make_worker(pointers.size(), {send_rate});
-      worker.hardware.set_uplink_bytes_per_second(uplink_rate);
-      pointers.push_back(&worker);
-    }
-    return are_uplinks_busy(pointers);
-  };
-  EXPECT_TRUE(are_busy(11e6, 500e6));
-  EXPECT_FALSE(are_busy(3e6, 500e6));
-  EXPECT_FALSE(are_busy(11e6, 1500e6));
-  EXPECT_FALSE(are_busy(11e6, 0));
-}
-
 TEST(SlowPartsTest, StarvedProcessorIsBlamedInsteadOfItsLateLink) {
   std::vector<SteadyLoad> loads(32, kWaiting);
   loads[7] = {3e6, 20, 0.2, 1, 5};

@@ -1,5 +1,7 @@
 #include "net/transport/link_monitor.h"
 
+#include <linux/filter.h>
+
 #include <asio/ip/tcp.hpp>
 
 #include "net/network_fixture.h"
@@ -26,14 +28,64 @@ TEST_F(LinkMonitorTest, TransferOverALimitedLinkKeepsBothEndsBusy) {
   EXPECT_GT(receiver_load.receive().bytes(), 0);
 }
 
-TEST(TransferSamplerTest, BackPressureIsNoTransfer) {
-  using asio::ip::tcp;
+struct SocketPair {
+  SocketPair() {
+    asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+    sender.connect(acceptor.local_endpoint());
+    acceptor.accept(receiver);
+    sender.non_blocking(true);
+  }
+
+  // The receiver drops all packets while `is_lossy`.
+  void set_loss(bool is_lossy) {
+    sock_filter instruction{.code = BPF_RET | BPF_K, .k = is_lossy ? 0 : UINT32_MAX};
+    const sock_fprog program{.len = 1, .filter = &instruction};
+    ASSERT_EQ(setsockopt(receiver.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)), 0);
+  }
+
   asio::io_context context;
-  tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
-  tcp::socket sender(context);
-  sender.connect(acceptor.local_endpoint());
-  const tcp::socket receiver = acceptor.accept();
-  sender.non_blocking(true);
+  asio::ip::tcp::socket sender{context};
+  asio::ip::tcp::socket receiver{context};
+};
+
+TEST(TransferSamplerTest, StallIsReportedOnlyWhenThePeerEndsIt) {
+  SocketPair sockets;
+  sockets.set_loss(true);
+  const std::size_t byte_count = sockets.sender.write_some(asio::buffer("lost"));
+  TransferSampler sampler;
+  const Clock::time_point start_time = Clock::now();
+  const auto take_sample = [&](Clock::time_point time) {
+    return sampler.complete_sample({}, sockets.sender.native_handle(), byte_count, time);
+  };
+  // The first retransmission may be a loss probe, which is no timeout.
+  std::uint64_t retransmitted_bytes = 0;
+  ASSERT_TRUE(
+      poll_until([&] { return (retransmitted_bytes += take_sample(start_time).retransmitted_bytes) > byte_count; }));
+  const Clock::time_point end_time = start_time + std::chrono::seconds(30);
+  EXPECT_EQ(take_sample(end_time).ended_stall.count(), 0);
+  sockets.set_loss(false);
+  EXPECT_TRUE(poll_until([&] { return take_sample(end_time).ended_stall == end_time - start_time; }));
+  EXPECT_EQ(take_sample(end_time).ended_stall.count(), 0);
+}
+
+TEST(TransferSamplerTest, UnacknowledgedControlFramesAreNoTransfer) {
+  SocketPair sockets;
+  sockets.sender.set_option(asio::ip::tcp::no_delay(true));
+  sockets.set_loss(true);
+  TransferSampler sampler;
+  std::uint64_t byte_count = 0;
+  const auto is_sending = [&] {
+    return sampler.complete_sample({}, sockets.sender.native_handle(), byte_count, Clock::now()).is_sending;
+  };
+  for (int index = 0; index < 5; ++index) byte_count += sockets.sender.write_some(asio::buffer("grant"));
+  EXPECT_FALSE(is_sending());
+  byte_count += sockets.sender.write_some(asio::buffer(std::string(16 * kKiB, 'x')));
+  EXPECT_TRUE(is_sending());
+}
+
+TEST(TransferSamplerTest, BackPressureIsNoTransfer) {
+  SocketPair sockets;
+  asio::ip::tcp::socket& sender = sockets.sender;
   const std::string bytes(kMiB, 'x');
   std::uint64_t byte_count = 0;
   TransferSampler sampler;

@@ -55,12 +55,9 @@ std::vector<BrokenLink> FaultDetector::collect_broken_links() {
   const bool needs_evidence = is_tie(links) && std::ranges::all_of(links, [&](const BrokenLink& link) {
                                 return membership.is_connected(members_.get_name(link.second));
                               });
-  // A link that is really broken soon stops the exchange, and so ends this.
-  const bool has_busy_uplinks =
-      !links.empty() && are_uplinks_busy(list_member_workers(progress_.round(), context_.get_workers()));
   links = link_history_.confirm_links(links, context_.get_seconds(), [&](std::uint32_t index) {
-    // Behind a congested link or uplink, single connections stall in TCP's exponential backoff.
-    if (has_busy_uplinks || slow_detector_.is_congested(index)) return (kMaxTimeoutFactor - 1) * timeout_seconds;
+    // Behind a congested link, single connections stall in TCP's exponential backoff.
+    if (slow_detector_.is_congested(index)) return (kMaxTimeoutFactor - 1) * timeout_seconds;
     return std::max(membership.get_timeout_seconds(members_.get_name(index)) - timeout_seconds,
                     needs_evidence ? kTieDelayFraction * timeout_seconds : 0);
   });
