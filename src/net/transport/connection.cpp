@@ -285,8 +285,7 @@ bool Connection::is_waiting_for_peer() const { return is_reading_paused_ ? write
 TransferSample Connection::sample_transfers(Clock::time_point now) {
   if (!reader_) return {};
   const TransferSample sample{.is_sending = is_waiting_for_send_link_,
-                              .is_receiving = !is_reading_paused_ && !reader_->is_between_frames(),
-                              .passes_uplink = send_route_.uplink != nullptr};
+                              .is_receiving = !is_reading_paused_ && !reader_->is_between_frames()};
   return sampler_.complete_sample(sample, socket_.native_handle(), sent_byte_count_ + received_byte_count_, now);
 }
 

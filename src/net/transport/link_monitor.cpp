@@ -49,9 +49,6 @@ void LinkMonitor::take_sample() {
     send_count += sample.is_sending ? 1 : 0;
     receive_count += sample.is_receiving ? 1 : 0;
     max_stall = std::max(max_stall, sample.ended_stall);
-    if (!sample.passes_uplink || sample.retransmitted_bytes == 0) continue;
-    uplink_interval_.retransmitted_bytes += sample.retransmitted_bytes;
-    retransmitting_connections_.insert(connection.get());
   }
   transport_.get_delay_monitor().record_local_delay(max_stall * kStallsPerTimeout / kDelaysPerTimeout);
   const LinkUsage usage = transport_.get_link_usage();
@@ -60,21 +57,9 @@ void LinkMonitor::take_sample() {
   timer_.value().start(now + (is_idle ? kIdleSampleInterval : kSampleInterval), [this] { take_sample(); });
 
   const double seconds = stopwatch_.restart();
-  uplink_interval_.seconds += seconds;
-  if (uplink_interval_.seconds >= UplinkPacer::kIntervalSeconds) update_uplink_rate(usage.uplink_bytes_sent);
   const MutexLock lock(mutex_);
   add_sample(*load_.mutable_send(), usage.bytes_sent, send_count, seconds);
   add_sample(*load_.mutable_receive(), usage.bytes_received, receive_count, seconds);
-}
-
-void LinkMonitor::update_uplink_rate(std::uint64_t sent_byte_count) {
-  UplinkInterval interval = std::exchange(uplink_interval_, {});
-  interval.sent_bytes = sent_byte_count - std::exchange(uplink_byte_count_, sent_byte_count);
-  interval.retransmitting_connection_count = std::exchange(retransmitting_connections_, {}).size();
-  const ConnectionContext& context = transport_.get_core().context;
-  // The rate of an emulated uplink is that of the whole rack.
-  if (context.uplink && context.options.uplink_state_file.empty())
-    context.uplink->get_send_link().set_rate(uplink_pacer_.update_rate(interval));
 }
 
 }  // namespace pipesort::net

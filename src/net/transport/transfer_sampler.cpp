@@ -35,8 +35,6 @@ TransferSample TransferSampler::complete_sample(TransferSample sample, int descr
   socklen_t size = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
   may_have_unacknowledged_bytes_ = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0;
-  sample.retransmitted_bytes =
-      info.tcpi_bytes_retrans - std::exchange(retransmitted_byte_count_, info.tcpi_bytes_retrans);
   // The kernel resets this count when new data is acknowledged.
   if (info.tcpi_retransmits > 0) {
     stall_start_time_ = stall_start_time_.value_or(now);

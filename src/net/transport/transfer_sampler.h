@@ -11,9 +11,6 @@ namespace pipesort::net {
 struct TransferSample {
   bool is_sending = false;
   bool is_receiving = false;
-  bool passes_uplink = false;
-  // Since the previous sample.
-  std::uint64_t retransmitted_bytes = 0;
   // The duration of a series of retransmission timeouts that the peer has ended since the previous sample.
   Seconds ended_stall{0};
 };
@@ -27,7 +24,6 @@ class TransferSampler {
 
  private:
   std::uint64_t byte_count_ = 0;
-  std::uint64_t retransmitted_byte_count_ = 0;
   Clock::time_point change_time_;
   std::optional<Clock::time_point> stall_start_time_;
   bool may_have_unacknowledged_bytes_ = false;

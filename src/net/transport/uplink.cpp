@@ -17,7 +17,7 @@ constexpr std::chrono::seconds kMaxQueueTime{1};
 Uplink::Uplink(EventLoop& loop, std::string_view rack, const std::filesystem::path& state_file)
     : rack_id_(std::max(1U, compute_crc32(std::as_bytes(std::span(rack))))),
       state_(state_file.empty() ? std::make_shared<State>() : map_state(state_file)),
-      send_link_(loop, /*bytes_per_second=*/0, state_file.empty() ? nullptr : &state_->send_busy_until),
+      send_link_(loop, /*bytes_per_second=*/0, &state_->send_busy_until),
       receive_link_(loop, /*bytes_per_second=*/0, &state_->receive_busy_until) {}
 
 std::shared_ptr<Uplink::State> Uplink::map_state(const std::filesystem::path& state_file) {

@@ -57,10 +57,13 @@ TEST(TransferSamplerTest, StallIsReportedOnlyWhenThePeerEndsIt) {
   const auto take_sample = [&](Clock::time_point time) {
     return sampler.complete_sample({}, sockets.sender.native_handle(), byte_count, time);
   };
-  // The first retransmission may be a loss probe, which is no timeout.
-  std::uint64_t retransmitted_bytes = 0;
-  ASSERT_TRUE(
-      poll_until([&] { return (retransmitted_bytes += take_sample(start_time).retransmitted_bytes) > byte_count; }));
+  ASSERT_TRUE(poll_until([&] {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(sockets.sender.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info.tcpi_retransmits > 0;
+  }));
+  take_sample(start_time);
   const Clock::time_point end_time = start_time + std::chrono::seconds(30);
   EXPECT_EQ(take_sample(end_time).ended_stall.count(), 0);
   sockets.set_loss(false);
