@@ -204,7 +204,9 @@ std::vector<double> choose_range_sizes(const RangeReceivers& receivers, const So
   const auto [fastest, slowest] = std::ranges::minmax_element(members, {}, &MemberTimes::get_mean_size_seconds);
   if (slowest->get_mean_size_seconds() >= kMinTimeFactor * fastest->get_mean_size_seconds())
     sizes = scale_sizes(find_best_sizes(members, max_bytes / mean_bytes), total_bytes);
-  if (!has_spread_disk_rates(receivers.capacities)) return sizes;
+  // Without an early spill, the largest range would raise the second reads of all members.
+  const bool can_spill_early = shape.input_replica_count == 1 && shape.presorted_fraction == 0;
+  if (!has_spread_disk_rates(receivers.capacities) || (schedule.get_step_count() > 0 && !can_spill_early)) return sizes;
   return adapt_sizes_to_spread(models, schedule, list_spread_factors(nodes, receivers.capacities), sizes, max_bytes);
 }
 

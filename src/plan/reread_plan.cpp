@@ -27,9 +27,7 @@ constexpr double kMaxClusteringMargin = 0.05;
 constexpr double kMinRetainedFraction = 1e-3;
 // The part of the spare disk bytes that holds records. The rest is for ordinals, seeks and an uneven division.
 constexpr double kEarlySpillEfficiency = 0.85;
-// A run has only one source, so a disk that becomes slow during the merge costs another scan. We expect that in each
-// sort on this many disks. See journal/saturated-uplinks.md.
-constexpr double kDiskCountPerSlowdown = 1600;
+// A run has only one source, so a smaller gain in the time of the merge does not justify the risk.
 constexpr double kMaxEarlySpillTimeFactor = 0.97;
 
 // With presorted input, the result refers to the records of the other inputs.
@@ -90,7 +88,7 @@ double find_early_capacity_fraction(std::span<const pb::SampleSummary> summaries
 
 // Returns RereadPlan::early_spill_fraction. Merging a spilled record frees no memory for second reads, so memory has to
 // hold all early records below the last cut.
-double choose_early_spill_fraction(const pb::RereadPlan& plan, double capacity_fraction, double disk_count) {
+double choose_early_spill_fraction(const pb::RereadPlan& plan, double capacity_fraction) {
   const double retained_fraction = plan.retained_fraction();
   if (plan.has_presorted_input() || capacity_fraction <= retained_fraction) return 0;
   const auto choose_schedule = [&](double fraction) {
@@ -104,12 +102,9 @@ double choose_early_spill_fraction(const pb::RereadPlan& plan, double capacity_f
   const double low_key_fraction =
       reread_fraction - schedule.get_withheld_fraction() +
       (1 - reread_fraction) * sort::get_cut_fraction(schedule.get_step_count(), plan.step_fraction());
-  const double risk_seconds =
-      disk_count / kDiskCountPerSlowdown * predict_time(plan.costs(), Work{.first_read = 1}).seconds;
-  const double plain_seconds = predict_merge_seconds(choose_schedule(retained_fraction));
   const bool is_useful = schedule.spilled_fraction < plan.step_fraction() && low_key_fraction <= retained_fraction &&
                          predict_merge_seconds(schedule) <
-                             std::min(kMaxEarlySpillTimeFactor * plain_seconds, plain_seconds - risk_seconds);
+                             kMaxEarlySpillTimeFactor * predict_merge_seconds(choose_schedule(retained_fraction));
   return is_useful ? capacity_fraction - retained_fraction : 0;
 }
 
@@ -153,11 +148,9 @@ pb::RereadPlan plan_rereading(std::span<const pb::SampleSummary> summaries, std:
   plan.set_retained_fraction(std::ranges::min(limits, {}, &sort::RereadLimits::retained_fraction).retained_fraction *
                              (1 - estimate_clustering_margin(summaries, total_count)));
   const double early_capacity_fraction = find_early_capacity_fraction(summaries, record_counts, shape);
-  double disk_count = 0;
-  for (const pb::SampleSummary& summary : summaries) disk_count += summary.capacity().disk_scans_size();
   for (; plan.step_fraction() <= kMaxCoarseStepFraction;
        plan.set_step_fraction(kCoarseningFactor * plan.step_fraction())) {
-    plan.set_early_spill_fraction(choose_early_spill_fraction(plan, early_capacity_fraction, disk_count));
+    plan.set_early_spill_fraction(choose_early_spill_fraction(plan, early_capacity_fraction));
     const sort::RereadLimits round_limits{plan.step_fraction(), plan.retained_fraction() + plan.early_spill_fraction()};
     plan.set_step_count(plan.has_presorted_input()
                             ? count_merge_steps(plan.step_fraction())

@@ -9,6 +9,9 @@ namespace {
 
 // With fewer disks, two or three outliers would decide a quartile.
 constexpr std::size_t kMinSpreadDiskCount = 16;
+// The remedy puts runs on all disks, so a disk that slows during the merge costs another round, five times the gain. We
+// expect that in each sort on 1,600 disks. See journal/spread-disk-rates.md.
+constexpr std::size_t kMaxSpreadDiskCount = 200;
 
 // Returns a field of the disks that have input.
 std::vector<double> list_scan_values(std::span<const pb::MemberCapacity> members,
@@ -26,7 +29,7 @@ std::vector<double> list_scan_values(std::span<const pb::MemberCapacity> members
 
 bool has_spread_disk_rates(std::span<const pb::MemberCapacity> members) {
   std::vector<double> rates = list_scan_values(members, &pb::DiskScan::bytes_per_second);
-  if (rates.size() < kMinSpreadDiskCount) return false;
+  if (rates.size() < kMinSpreadDiskCount || rates.size() > kMaxSpreadDiskCount) return false;
   // A shorter scan has little to gain, and its first reads may have come from a cache.
   if (find_median(list_scan_values(members, &pb::DiskScan::bytes)) < kRateWindowSeconds * find_median(rates))
     return false;

@@ -13,7 +13,7 @@ namespace pipesort::plan {
 inline constexpr double kDiskRateTolerance = 1.15;
 
 // Returns whether the quartiles of the rates in `disk_scans` differ by more than kDiskRateTolerance, and by far more
-// than consecutive requests of one disk. Outliers do not affect that.
+// than consecutive requests of one disk. Outliers do not affect that. Returns false for a large cluster.
 bool has_spread_disk_rates(std::span<const pb::MemberCapacity> members);
 
 // Returns the bytes that each member's disks can transfer beside their input, until the last disk has read its own.

@@ -36,12 +36,12 @@ std::vector<pb::MemberCapacity> make_spread_capacities(double spread_fraction, d
 }
 
 // Returns the range sizes as multiples of their mean.
-std::vector<double> choose_size_factors(double spread_fraction, const pb::NodeHardware& hardware,
-                                        double max_factor = 2) {
+std::vector<double> choose_size_factors(double spread_fraction, const pb::NodeHardware& hardware, double max_factor = 2,
+                                        const SortShape& shape = kSpreadShape) {
   RangeReceivers receivers;
   for (const pb::MemberCapacity& capacity : make_spread_capacities(spread_fraction))
     receivers.add_member(hardware, capacity);
-  std::vector<double> sizes = choose_range_sizes(receivers, kSpreadShape, {}, pb::ExchangeRoute::deferred,
+  std::vector<double> sizes = choose_range_sizes(receivers, shape, {}, pb::ExchangeRoute::deferred,
                                                  kSpreadShape.get_bytes(), max_factor * kSpreadInputBytes);
   for (double& size : sizes) size /= kSpreadInputBytes;
   return sizes;
@@ -59,7 +59,7 @@ pb::RereadPlan plan_spread_round(const std::vector<pb::MemberCapacity>& capaciti
       summary.mutable_quantiles()->append({static_cast<char>(index), static_cast<char>(summaries.size())});
     *summary.mutable_capacity() = capacity;
   }
-  const std::vector nodes(capacities.size(), find_profile("ratio").to_hardware());
+  const std::vector nodes(kSpreadMemberCount, find_profile("ratio").to_hardware());
   return plan_rereading(summaries, select_ranges(summaries, std::vector<pb::KeyRange>(1)), shape,
                         plan_sort(nodes, shape, {}).costs);
 }
@@ -69,6 +69,13 @@ TEST(DiskSpreadTest, NoiseAndOutliersAreNoSpread) {
   EXPECT_FALSE(has_spread_disk_rates(make_spread_capacities(0.25, /*noise_factor=*/1.15)));
   std::vector<pb::MemberCapacity> members = make_spread_capacities(0.1);
   for (pb::DiskScan& disk : *members.front().mutable_disk_scans()) disk.set_bytes_per_second(kSpreadDiskRate / 10);
+  EXPECT_FALSE(has_spread_disk_rates(members));
+}
+
+TEST(DiskSpreadTest, SpreadIsIgnoredIfSomeDiskWillProbablyBecomeSlow) {
+  std::vector<pb::MemberCapacity> members;
+  for (const pb::MemberCapacity& member : make_spread_capacities(0.25))
+    members.insert(members.end(), 400 / kSpreadMemberCount, member);
   EXPECT_FALSE(has_spread_disk_rates(members));
 }
 
@@ -90,11 +97,14 @@ TEST(DiskSpreadTest, RangesFollowSpreadRates) {
   EXPECT_NEAR(factors.back(), 1.1, 0.01);
 }
 
-TEST(DiskSpreadTest, RangesStayEqualWithNoiseSlowLinksHardDisksOrLittleSpace) {
+TEST(DiskSpreadTest, RangesStayEqualWithNoiseReplicasSlowLinksHardDisksOrLittleSpace) {
   const auto are_equal = testing::Each(testing::DoubleNear(1, 1e-6));
   const pb::NodeHardware hardware = find_profile("ratio").to_hardware();
   EXPECT_THAT(choose_size_factors(0.1, hardware), are_equal);
   EXPECT_THAT(choose_size_factors(0.25, hardware, /*max_factor=*/1.05), are_equal);
+  SortShape replicated_shape = kSpreadShape;
+  replicated_shape.input_replica_count = 2;
+  EXPECT_THAT(choose_size_factors(0.25, hardware, /*max_factor=*/2, replicated_shape), are_equal);
   pb::NodeHardware slow_link_hardware = hardware;
   slow_link_hardware.set_link_bytes_per_second(kSpreadDiskRate / 2);
   EXPECT_THAT(choose_size_factors(0.25, slow_link_hardware), are_equal);
@@ -110,15 +120,6 @@ TEST(DiskSpreadTest, SendersWithholdLessByWhatTheSlowestMemberCanSpill) {
   const sort::RereadSchedule schedule = choose_reread_schedule(plan, /*capacity_factor=*/1);
   EXPECT_NEAR(schedule.get_withheld_fraction(), 1 - plan.retained_fraction() - plan.early_spill_fraction(), 0.005);
   EXPECT_NEAR(schedule.resend_ratio, 1, 0.01);
-}
-
-TEST(DiskSpreadTest, NoEarlySpillIfSomeDiskWillProbablyBecomeSlow) {
-  std::vector<pb::MemberCapacity> members;
-  for (const pb::MemberCapacity& member : make_spread_capacities(0.25))
-    members.insert(members.end(), 400 / kSpreadMemberCount, member);
-  const pb::RereadPlan plan = plan_spread_round(members, {.record_count = members.size() * 4'200'000});
-  EXPECT_GT(plan.step_count(), 0);
-  EXPECT_EQ(plan.early_spill_fraction(), 0);
 }
 
 TEST(DiskSpreadTest, NoEarlySpillWithNoiseReplicasOrLittleToGain) {
