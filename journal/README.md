@@ -147,8 +147,8 @@ called the accumulator.
 
 - [last-seconds](last-seconds.md): Where the time beyond the disks' work goes on 400 machines.
 - [night-on-400-machines](night-on-400-machines.md): The pilot, the healthy night, and two ordinary nights that did not finish.
+- [saturated-uplinks](saturated-uplinks.md): That night on 200 local workers behind real queues, and why healthy links were blamed.
 - [ordinary-night](ordinary-night.md): Racks, slow disks, a slow link and a lost machine together, over 20 seeds.
-- [night-on-400-machines](night-on-400-machines.md): The first attempts on 400 machines, and a verified run on 100.
 - [scaling-separate-machines](scaling-separate-machines.md): Bottlenecks on hundreds of separate machines.
 - [scaling-one-machine](scaling-one-machine.md): 1,000 workers on one machine.
 - [measurements-0.2.0](measurements-0.2.0.md): All benchmark tables of release 0.2.0.

@@ -73,3 +73,16 @@ input again. The sort gains 5.6 s on average and loses 28.6 s in that case, so t
 for 128 disks, and doubtful for 1,600. Range sizes by rate also make the fastest members spill a little. Their gain alone, 2.5 s by the model, was not measured.
 
 Not tried: keeping the early runs of only a few disks of each worker, or sending the spilled key range again from the second reads, which would need no further round.
+
+## Only on up to 200 disks
+
+The [ordinary night](saturated-uplinks.md) has both spread rates and a disk that slows in the merge, and the early spill cost it about 15 s of 124.
+
+| Option | Result |
+| --- | --- |
+| Spill early only if the gain exceeds a scan times the disk count over 1,600 (ad2b508) | Large clusters would keep the range sizes alone |
+| Range sizes alone, without any code for the early spill | **78.8 s** on `spread-disks`, one run, which is slower than the 76 s of equal ranges. The model's gain was wrong: the largest range sets the schedule, and 13.1 GB were read again instead of 11.5 |
+| Remove both | Misses the target by 5.3% |
+| Use both on up to 200 disks, and neither on more | Kept. At one slowdown per sort on 1,600 disks, the break-even is about 270 |
+
+For the same reason, ranges stay equal if the sort rereads but cannot spill early, which is so for input with replicas or a sorted history.
