@@ -156,6 +156,29 @@ class ParityPreCommitTest : public ParityTasksTest {
     return result;
   }
 
+  // Removes one file of w3 that is large enough for four parts, and returns its replica.
+  FakeJobContext::ReplicaId remove_large_file() {
+    manifest_.mutable_header()->set_record_size(2048);
+    pb::DataFile& file = *manifest_.mutable_partitions(3)->mutable_files(0);
+    file.clear_replicas();
+    context_.stored_replicas.erase({"w3", file.id()});
+    return {"w3", file.id()};
+  }
+
+  // The target of the first `restart_count` rebuilds has no file, although all parts succeed.
+  PreCommitResult run_pre_commit_with_restarts(int restart_count) {
+    const FakeJobContext::ReplicaId replica = remove_large_file();
+    PreCommitResult result;
+    PreCommit pre_commit(context_);
+    pre_commit.start(manifest_, [&](PreCommitResult outcome) { result = std::move(outcome); });
+    while (context_.get_pending_task_count() > 0) {
+      const bool should_restart = context_.event_counts["output_rebuilt"] < restart_count;
+      context_.run_next_task();
+      if (should_restart) context_.stored_replicas.erase(replica);
+    }
+    return result;
+  }
+
   FakeJobContext context_{20};
 };
 
@@ -165,6 +188,28 @@ TEST_F(ParityPreCommitTest, RebuildsTheOutputOfALostWorker) {
   EXPECT_THAT(result.lost_file_ids, testing::IsEmpty());
   EXPECT_EQ(context_.event_counts["output_rebuilt"], 1);
   expect_replicated(context_, result.manifest, 1);
+}
+
+TEST_F(ParityPreCommitTest, RebuildsAFileAgainWhoseTargetHasRestartedBetweenItsParts) {
+  const PreCommitResult result = run_pre_commit_with_restarts(1);
+  EXPECT_EQ(context_.executed_task_counts[pb::DatasetTaskSpec::kCopy], 2 * 4);
+  ASSERT_EQ(result.manifest.partitions_size(), kMemberCount);
+  expect_replicated(context_, result.manifest, 1);
+}
+
+TEST_F(ParityPreCommitTest, FailsIfTheTargetRestartsBetweenThePartsOfEveryAttempt) {
+  EXPECT_THAT([&] { run_pre_commit_with_restarts(100); }, throws_error(ErrorCode::kFailed, "missing"));
+}
+
+// No confirmation follows the last attempt of a repair, so the success of a copy must prove that its file is complete.
+TEST_F(ParityPreCommitTest, RepairDoesNotRebuildAFileInParts) {
+  remove_large_file();
+  context_.dataset = manifest_;
+  pb::JobRequest request;
+  request.mutable_repair();
+  context_.run_job(request);
+  EXPECT_EQ(context_.executed_task_counts[pb::DatasetTaskSpec::kCopy], 1);
+  expect_replicated(context_, context_.dataset, 1);
 }
 
 TEST_F(ParityPreCommitTest, MovesFilesOffAnUnresponsiveDiskWithinTheirWorker) {
