@@ -18,9 +18,10 @@ inline constexpr std::size_t kPeerServiceReserveBytes = 4 * kMiB;
 
 // The most file bytes in one request.
 inline constexpr std::size_t kMaxTransferSize = kPeerServiceReserveBytes - kChecksumBlockSize;
-// A client's read of at most this many bytes is a lookup. It has a work class and a memory reserve of its own.
+// A client's read of at most this many bytes is a lookup. Lookups have their own work class and memory reserves.
 inline constexpr std::size_t kMaxLookupSize = 224 * kKiB;
-inline constexpr std::size_t kLookupReserveBytes = 2 * get_read_capacity(kMaxLookupSize);
+// Of each disk, so that the lookups of a hung disk cannot hold the memory that those of the other disks need.
+inline constexpr std::size_t kLookupReserveBytes = get_read_capacity(kMaxLookupSize);
 static_assert(get_read_capacity(kMaxTransferSize) <= kPeerServiceReserveBytes);
 
 }  // namespace pipesort::storage

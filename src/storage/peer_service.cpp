@@ -38,12 +38,13 @@ constexpr std::size_t kThreadCountPerDisk = 2;
 // concerned.
 class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
  public:
-  Handlers(FileStore& store, std::shared_ptr<MemoryArena> arena)
+  Handlers(FileStore& store, const std::shared_ptr<MemoryArena>& arena)
       : store_(store),
         readers_(store, arena->get_capacity() / kArenaBytesPerCachedByte),
-        memory_(std::make_shared<TransferMemory>(arena)),
-        lookup_memory_(std::make_shared<TransferMemory>(std::move(arena), kLookupReserveBytes)) {
-    for (std::size_t index = 0; index < store.get_disks().get_disk_count(); ++index) {
+        memory_(std::make_shared<TransferMemory>(arena)) {
+    const std::size_t disk_count = store.get_disks().get_disk_count();
+    for (std::size_t index = 0; index < disk_count; ++index) {
+      lookup_memories_.push_back(std::make_shared<TransferMemory>(arena, kLookupReserveBytes, disk_count));
       disk_threads_.emplace_back(kThreadCountPerDisk);
       read_gates_.emplace_back(store.get_disks(), index);
     }
@@ -51,9 +52,12 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
 
   // The caller's requests are overdue. A paused peer may be holding the reserve while the arena has room again.
   void handle_probe(const Call& call) {
-    memory_->serve_requests();
-    lookup_memory_->serve_requests();
-    if (memory_->has_waiting_request() || lookup_memory_->has_waiting_request()) has_memory_shortage_ = true;
+    const auto serve_requests = [this](const std::shared_ptr<TransferMemory>& memory) {
+      memory->serve_requests();
+      if (memory->has_waiting_request()) has_memory_shortage_ = true;
+    };
+    serve_requests(memory_);
+    std::ranges::for_each(lookup_memories_, serve_requests);
     call->reply(pb::EmptyReply());
   }
 
@@ -154,7 +158,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
 
   void shut_down() {
     for (SlowDiskGate& gate : read_gates_) gate.clear();
-    lookup_memory_->clear();
+    for (const auto& memory : lookup_memories_) memory->clear();
     memory_->clear();
     for (ThreadPool& threads : disk_threads_) threads.shut_down();
     abort_writes([](const pb::ReplicaWrite&) { return true; });
@@ -194,7 +198,7 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
                  });
     };
     try {
-      (gate != nullptr ? memory_ : lookup_memory_)
+      (gate != nullptr ? memory_ : lookup_memories_[request.replica().disk_index()])
           ->request(get_read_capacity(request.record_count() * request.record_size()), on_buffer);
     } catch (const Error&) {
       call->fail(std::current_exception());
@@ -299,7 +303,8 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   ReadPermissions read_permissions_;
   ReaderCache readers_;
   const std::shared_ptr<TransferMemory> memory_;
-  const std::shared_ptr<TransferMemory> lookup_memory_;
+  // By disk index.
+  std::vector<std::shared_ptr<TransferMemory>> lookup_memories_;
   std::atomic<bool> has_memory_shortage_ = false;
   std::deque<SlowDiskGate> read_gates_;
   std::deque<ThreadPool> disk_threads_;
@@ -308,8 +313,8 @@ class PeerService::Handlers : public std::enable_shared_from_this<Handlers> {
   std::map<std::uint64_t, UnfinishedFile> unfinished_files_ GUARDED_BY(mutex_);
 };
 
-PeerService::PeerService(net::Transport& transport, FileStore& store, std::shared_ptr<MemoryArena> arena)
-    : handlers_(std::make_shared<Handlers>(store, std::move(arena))) {
+PeerService::PeerService(net::Transport& transport, FileStore& store, const std::shared_ptr<MemoryArena>& arena)
+    : handlers_(std::make_shared<Handlers>(store, arena)) {
   using enum net::ClientRole;
   methods_.emplace_back(transport, kProbeMethodId, std::bind_front(&Handlers::handle_probe, handlers_), kReader);
   methods_.emplace_back(transport, kWriteFileMethodId, std::bind_front(&Handlers::handle_write, handlers_), kWriter);

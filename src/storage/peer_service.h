@@ -15,7 +15,7 @@ class PeerService {
  public:
   // Takes kPeerServiceReserveBytes from `arena`. `transport` and `store` must outlive the service, and `transport` must
   // also outlive the store's disks.
-  PeerService(net::Transport& transport, FileStore& store, std::shared_ptr<MemoryArena> arena);
+  PeerService(net::Transport& transport, FileStore& store, const std::shared_ptr<MemoryArena>& arena);
   ~PeerService();
 
   // Refuses later reads under the leases that have ended.

@@ -18,14 +18,15 @@ void check_waiting_count(std::size_t waiting_count) {
 }
 
 TransferMemory::TransferMemory(std::shared_ptr<MemoryArena> arena)
-    : TransferMemory(std::move(arena), kPeerServiceReserveBytes) {
+    : TransferMemory(std::move(arena), kPeerServiceReserveBytes, /*instance_count=*/1) {
   allowance_ = arena_->withhold(kPeerServiceReserveBytes);
 }
 
-TransferMemory::TransferMemory(std::shared_ptr<MemoryArena> arena, std::size_t reserve_bytes)
+TransferMemory::TransferMemory(std::shared_ptr<MemoryArena> arena, std::size_t reserve_bytes,
+                               std::size_t instance_count)
     : arena_(std::move(arena)),
       reserve_(std::make_shared<MemoryArena>(reserve_bytes)),
-      max_borrowed_bytes_(std::min(arena_->get_capacity() / 2, kGiB)) {}
+      max_borrowed_bytes_(std::min(arena_->get_capacity() / 2, kGiB) / instance_count) {}
 
 void TransferMemory::request(std::size_t size, Callback callback) {
   if (size > reserve_->get_capacity()) {

@@ -21,8 +21,9 @@ class TransferMemory final : public std::enable_shared_from_this<TransferMemory>
 
   // Use std::make_shared. Takes kPeerServiceReserveBytes from `arena` for its lifetime.
   explicit TransferMemory(std::shared_ptr<MemoryArena> arena);
-  // The same with a small reserve outside the arena.
-  TransferMemory(std::shared_ptr<MemoryArena> arena, std::size_t reserve_bytes);
+  // The same with a small reserve outside the arena. `instance_count` objects share the limit on borrowed bytes
+  // equally.
+  TransferMemory(std::shared_ptr<MemoryArena> arena, std::size_t reserve_bytes, std::size_t instance_count);
 
   // Throws InvalidInputError if `size` exceeds the reserve, and UnavailableError if too many requests
   // wait.

@@ -61,6 +61,13 @@ TEST_F(BusyPeerServiceTest, ReadsOfAHungDiskLeaveMemoryForTheOtherDisks) {
   EXPECT_TRUE(server->disks.get_disk(0).is_usable()) << "the read has waited for io_timeout";
 }
 
+TEST_F(BusyPeerServiceTest, LookupsOfAHungDiskLeaveMemoryForLookupsOfTheOtherDisks) {
+  start_hanging_read(kMaxLookupSize);
+  for (int count = 0; count < 8; ++count) start_read(0, kMaxLookupSize);
+  EXPECT_EQ(net::convert_to_string(start_read(1, kMaxLookupSize).wait({})), bytes.substr(0, kMaxLookupSize));
+  EXPECT_TRUE(server->disks.get_disk(0).is_usable()) << "the read has waited for io_timeout";
+}
+
 class FilePartTest : public StorageTest {
  protected:
   void write_part(std::size_t part_index) const {
@@ -74,6 +81,9 @@ class FilePartTest : public StorageTest {
     writer.append(copy_to_buffer(bytes));
     writer.finish({});
   }
+
+  // Discards the unfinished files, as a restart of the worker does.
+  void restart_service() const { server->service.emplace(server->transport, server->store, server->arena); }
 
   static constexpr std::uint64_t kFileId = 1;
   static constexpr std::size_t kPartSize = 25 * kChecksumBlockSize;
@@ -92,6 +102,18 @@ TEST_F(FilePartTest, FileIsCompleteOnceAllPartsHaveArrivedInAnyOrder) {
   file.set_record_count(records.size() / 100);
   file.add_replicas()->set_worker("server");
   EXPECT_EQ(read_file(*client, file), records);
+}
+
+TEST_F(FilePartTest, ConfirmationFailsIfTheTargetHasRestartedBetweenSuccessfulParts) {
+  write_part(0);
+  restart_service();
+  write_part(1);
+  write_part(2);
+  EXPECT_TRUE(server->list_file_ids().empty());
+  pb::Replica replica;
+  replica.set_worker("server");
+  EXPECT_THROW(server->store.confirm_replica({kDatasetId, kFileId, 100, records.size() / 100}, replica),
+               BadReplicaError);
 }
 
 }  // namespace
