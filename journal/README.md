@@ -111,7 +111,7 @@ called the accumulator.
 
 - [input-checks](input-checks.md): Refusing files that are not a finished set of records.
 - [import-and-export](import-and-export.md): What `import` and `export` refuse.
-- [import-with-parity](import-with-parity.md): Copying imported files into an evenly spread dataset with parity.
+- [import-with-parity](import-with-parity.md): Copying imported files into an evenly spread dataset with parity, also with a slow disk or saturated uplinks.
 - [export-fencing](export-fencing.md): Keeping a paused worker from damaging an export.
 - [export-replacement-and-removal](export-replacement-and-removal.md): Replacing and removing exports.
 - [mount](mount.md): Datasets as read-only files.
