@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <span>
-
 namespace pipesort::coordinator {
 namespace {
 
@@ -68,16 +66,11 @@ TEST_F(RemainingWorkTest, SlowDiskOfReplicatedInputCostsItsShareOfTheBandwidth) 
   EXPECT_DOUBLE_EQ(estimate_seconds(), 200 * 8 / 7.25);
 }
 
-TEST_F(RemainingWorkTest, ScansOfOtherMembersDoNotShortenThatOfASlowSender) {
-  work_.costs.mutable_exchange()->set_slow_sender(1000);
-  work_.early_fraction = 0.5;
-  for (MemberWork& member : work_.members) member.unreceived_fraction = member.unscanned_fraction = 1;
-  EXPECT_DOUBLE_EQ(predict_mean_seconds(work_).scan, 500);
-  for (MemberWork& member : std::span(work_.members).subspan(1)) {
-    member.disks.assign(2, {.second_read_bytes = 50});
-    member.unscanned_fraction = 0;
-  }
-  EXPECT_DOUBLE_EQ(predict_mean_seconds(work_).scan, 500);
+TEST_F(RemainingWorkTest, SlowLinkPacesBothPassesExceptForTheFinalOutput) {
+  work_.members[2].link_seconds = {.scan = 500, .merge = 300};
+  EXPECT_DOUBLE_EQ(estimate_seconds(), 500 + 300 + 20);
+  EXPECT_DOUBLE_EQ(estimate_seconds(/*time_factor=*/1.5), estimate_seconds());
+  EXPECT_TRUE(estimate_work_seconds(work_, rates_).has_laggard(1));
 }
 
 TEST_F(RemainingWorkTest, RebuildingCostsTimeOnlyWhileLostInputIsLeft) {

@@ -51,7 +51,6 @@ PassSeconds predict_mean_seconds(const RemainingWork& work, double disk_time_fac
   std::array<plan::Work, 2> merge;
   double run_read = 0;
   double exchange = 0;
-  double max_unscanned_fraction = 0;
   for (const MemberWork& member : work.members) {
     for (const DiskWork& disk : member.disks) {
       scan.first_read += disk.first_read_bytes / input_bytes;
@@ -65,16 +64,13 @@ PassSeconds predict_mean_seconds(const RemainingWork& work, double disk_time_fac
     merge[0].output += (member.output_bytes - member.final_output_bytes) / output_bytes;
     merge[1].output += member.final_output_bytes / output_bytes;
     exchange += member.unreceived_fraction / member_count;
-    max_unscanned_fraction = std::max(max_unscanned_fraction, member.unscanned_fraction);
   }
   const double early_fraction = merge[0].second_read > 0 ? work.early_fraction : 1;
   scan.exchange = std::min(exchange, early_fraction * scan.first_read);
-  // The other members finish their scans long before a slow sender. In the merge, the steps keep all of them together.
-  const double slow_sender_seconds = work.costs.exchange().slow_sender() * early_fraction * max_unscanned_fraction;
   merge[0].exchange = exchange - scan.exchange;
   const double output = merge[0].output + merge[1].output;
   for (plan::Work& part : merge) part.run_read = output > 0 ? (run_read + scan.spill) * part.output / output : 0;
-  return {std::max(slow_sender_seconds, plan::predict_time(work.costs, scan, disk_time_factor).seconds),
+  return {plan::predict_time(work.costs, scan, disk_time_factor).seconds,
           plan::predict_time(work.costs, merge, disk_time_factor).seconds};
 }
 
@@ -126,7 +122,8 @@ WorkSeconds estimate_work_seconds(const RemainingWork& work, const RoundRates& r
   for (const MemberWork& member : work.members) {
     const PassSeconds own =
         estimate_member_seconds(member, rates[member.member_index], std::isfinite(work.reads_per_moved_byte));
-    seconds.slowest = {std::max(seconds.slowest.scan, own.scan), std::max(seconds.slowest.merge, own.merge)};
+    seconds.slowest = {std::max({seconds.slowest.scan, own.scan, member.link_seconds.scan}),
+                       std::max({seconds.slowest.merge, own.merge, member.link_seconds.merge + final_seconds})};
   }
   return seconds;
 }

@@ -37,8 +37,8 @@ struct MemberWork {
   double final_output_bytes = 0;
   // The records that the member has still to receive, as a part of a mean range.
   double unreceived_fraction = 0;
-  // The part of its own input that it has still to read for the first time.
-  double unscanned_fraction = 0;
+  // What its link needs for the rest of each pass, if it is slow.
+  PassSeconds link_seconds;
 };
 
 struct RemainingWork {

@@ -42,7 +42,7 @@ double get_spilled_bytes(const pb::RoundProgress& progress, std::uint32_t record
 double RoundForecast::update_estimate(const plan::SortPlan& model) {
   const double elapsed_seconds = context_.get_seconds() - std::exchange(update_seconds_, context_.get_seconds());
   const RoundRates rates = update_disks(elapsed_seconds);
-  update_slow_links(elapsed_seconds);
+  update_links(elapsed_seconds);
   const int lost_count = progress_.round().lost_member_indexes_size();
   if (work_ && work_->members.size() + lost_count != members_.get_count()) {
     snapshot_.reset();
@@ -140,37 +140,49 @@ RoundRates RoundForecast::update_disks(double elapsed_seconds) {
   return rates;
 }
 
-void RoundForecast::update_slow_links(double elapsed_seconds) {
+void RoundForecast::update_links(double elapsed_seconds) {
+  links_.resize(members_.get_count());
   for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
     if (!members_.is_active(index)) continue;
     const WorkerInfo& worker = get_worker(index);
+    LinkHistory& link = links_[index];
+    if (!link.initial_sent_bytes) link.initial_sent_bytes = static_cast<double>(worker.usage.link_bytes_sent());
+    link.sent_bytes = static_cast<double>(worker.usage.link_bytes_sent()) - *link.initial_sent_bytes;
     if (!worker.slowness || worker.slowness->part() != pb::Slowness::link) continue;
-    const auto [entry, is_new] = slow_links_.try_emplace(index, kLinkWindowSeconds);
-    RateMeter& meter = entry->second;
     // The link may have been idle since it was marked.
-    if (is_new) meter.add_sample(worker.slowness->bytes_per_second(), /*busy_seconds=*/1);
+    if (!link.slow_rate) link.slow_rate.emplace(kLinkWindowSeconds).add_sample(worker.slowness->bytes_per_second(), 1);
     const double seconds = std::min(elapsed_seconds, kRateWindowSeconds);
     for (const WorkerLoad::Part part : {WorkerLoad::kSend, WorkerLoad::kReceive}) {
       const PartMeans means = worker.load.get_means(part);
-      meter.add_sample(seconds * means.bytes_per_second, seconds * means.busy_fraction);
+      link.slow_rate->add_sample(seconds * means.bytes_per_second, seconds * means.busy_fraction);
     }
   }
 }
 
-void RoundForecast::add_slow_link(const MemberWork& member, double range_bytes, pb::RoundCosts& costs) const {
-  const auto link = slow_links_.find(member.member_index);
-  if (link == slow_links_.end() || link->second.get_rate() == 0) return;
+// Reads do not show how much a member has sent, because some chunks withhold much more than others.
+PassSeconds RoundForecast::estimate_link_seconds(const MemberWork& member, double range_bytes,
+                                                 const plan::SortPlan& model) const {
+  const LinkHistory& link = links_[member.member_index];
+  if (!link.slow_rate || link.slow_rate->get_rate() == 0) return {};
   const plan::SortShape& shape = parameters_.shape;
-  double input_bytes = get_bytes(members_.get_progress(member.member_index).scanned_record_count());
-  for (const DiskWork& disk : member.disks) input_bytes += disk.first_read_bytes;
-  const double sent_bytes = input_bytes * (1 - get_bytes(count_finished_records(progress_)) / shape.get_bytes());
-  const double exchange_bytes = (std::max(sent_bytes, range_bytes) - range_bytes / members_.get_count()) *
-                                (1 + static_cast<double>(record::kOrdinalSize) / shape.record_size);
-  const auto raise_seconds = [&](pb::ResourceUse& use, double bytes) {
-    use.set_slow_sender(std::max(use.slow_sender(), bytes / link->second.get_rate()));
-  };
-  raise_seconds(*costs.mutable_exchange(), exchange_bytes);
-  raise_seconds(*costs.mutable_output(), range_bytes * shape.get_output_link_factor());
+  double first_read_bytes = 0;
+  double second_read_bytes = 0;
+  for (const DiskWork& disk : member.disks) {
+    first_read_bytes += disk.first_read_bytes;
+    second_read_bytes += disk.second_read_bytes;
+  }
+  const double sent_per_input_byte = (1 - get_bytes(count_finished_records(progress_)) / shape.get_bytes()) *
+                                     (1 - range_bytes / shape.get_bytes()) *
+                                     (1 + static_cast<double>(record::kOrdinalSize) / shape.record_size);
+  const double input_bytes =
+      first_read_bytes + get_bytes(members_.get_progress(member.member_index).scanned_record_count());
+  const double total_bytes = sent_per_input_byte * input_bytes + shape.get_output_link_factor() * range_bytes;
+  // The limit matters to a new leader, which has not seen the earlier traffic.
+  const double max_bytes = sent_per_input_byte * (first_read_bytes + second_read_bytes) +
+                           shape.get_output_link_factor() * member.output_bytes / model.output_factor;
+  const double bytes = std::clamp(total_bytes - link.sent_bytes, 0.0, max_bytes);
+  const double scan_bytes = std::min(bytes, sent_per_input_byte * model.early_fraction * first_read_bytes);
+  return {scan_bytes / link.slow_rate->get_rate(), (bytes - scan_bytes) / link.slow_rate->get_rate()};
 }
 
 RemainingWork RoundForecast::describe_work(const plan::SortPlan& model) const {
@@ -192,8 +204,8 @@ RemainingWork RoundForecast::describe_work(const plan::SortPlan& model) const {
                      .input_bytes = std::max(1.0, parameters_.shape.get_bytes() / members_.get_count()),
                      .output_bytes = mean_range_bytes * model.output_factor,
                      .early_fraction = model.early_fraction};
-  // The model's time for a slow link rests on one short measurement.
-  if (!slow_links_.empty()) work.costs.mutable_exchange()->clear_slow_sender();
+  // MemberWork::link_seconds replaces it, because the progress of a slow sender is not that of a mean member.
+  work.costs.mutable_exchange()->clear_slow_sender();
   for (const pb::RebuiltShare& share : plan.rebuilt_shares()) work.rebuild_bytes += get_bytes(share.record_count());
   for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
     if (!members_.is_active(index)) continue;
@@ -204,7 +216,7 @@ RemainingWork RoundForecast::describe_work(const plan::SortPlan& model) const {
     }
     const double spill_bytes = mean_spill_bytes > 0 ? mean_spill_bytes + range_bytes - mean_range_bytes : 0;
     work.members.push_back(describe_member(index, range_bytes, spill_bytes, model.output_factor));
-    add_slow_link(work.members.back(), range_bytes, work.costs);
+    work.members.back().link_seconds = estimate_link_seconds(work.members.back(), range_bytes, model);
     work.members.back().unreceived_fraction =
         std::max(0.0, range_bytes - get_bytes(members_.get_progress(index).received_record_count())) / mean_range_bytes;
   }
@@ -242,16 +254,13 @@ MemberWork RoundForecast::describe_member(std::uint32_t index, double range_byte
   for (const DiskHistory& disk : disks) {
     member.disks.push_back({.run_bytes = run_bytes * (disk.spilled_bytes + 1) / total_weight});
   }
-  double unscanned_bytes = 0;
+  const double reread_fraction = progress.scheduled_reread_fraction();
   for (int disk_index = 0; disk_index < std::min<int>(progress.backlogs_size(), std::ssize(disks)); ++disk_index) {
     DiskWork& disk = member.disks[disk_index];
     disk.first_read_bytes = static_cast<double>(progress.backlogs(disk_index).first_read_bytes());
     disk.second_read_bytes = static_cast<double>(progress.backlogs(disk_index).second_read_bytes());
-    unscanned_bytes += disk.first_read_bytes;
+    member.withheld_bytes += reread_fraction * disk.first_read_bytes;
   }
-  member.withheld_bytes = progress.scheduled_reread_fraction() * unscanned_bytes;
-  member.unscanned_fraction =
-      unscanned_bytes / std::max(1.0, unscanned_bytes + get_bytes(progress.scanned_record_count()));
   if (!progress.is_sealed() && progress.scheduled_merged_fraction() > 0) {
     member.final_output_bytes =
         std::min<double>(unmerged_fraction, 1 - progress.scheduled_merged_fraction()) * output_bytes;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -44,6 +43,14 @@ class RoundForecast {
     double merge_read_bytes = 0;
   };
 
+  struct LinkHistory {
+    // NodeUsage.link_bytes_sent at the first update, and the growth since.
+    std::optional<double> initial_sent_bytes;
+    double sent_bytes = 0;
+    // Of both directions, since the worker was marked as slow.
+    std::optional<RateMeter> slow_rate;
+  };
+
   // The state of the active members, as they have reported it.
   struct Snapshot {
     RemainingWork work;
@@ -59,9 +66,9 @@ class RoundForecast {
   const WorkerInfo& get_worker(std::uint32_t index) const;
   double get_bytes(std::uint64_t record_count) const;
   RoundRates update_disks(double elapsed_seconds);
-  void update_slow_links(double elapsed_seconds);
-  // Raises `costs` to the times of the link of `member`, if that is slow. Its range has `range_bytes`.
-  void add_slow_link(const MemberWork& member, double range_bytes, pb::RoundCosts& costs) const;
+  void update_links(double elapsed_seconds);
+  // Returns zeros unless the link of `member` is slow. Its range has `range_bytes`.
+  PassSeconds estimate_link_seconds(const MemberWork& member, double range_bytes, const plan::SortPlan& model) const;
   RemainingWork describe_work(const plan::SortPlan& model) const;
   // The member's range has `range_bytes`, of which it is expected to spill `spill_bytes`.
   MemberWork describe_member(std::uint32_t index, double range_bytes, double spill_bytes, double output_factor) const;
@@ -75,8 +82,8 @@ class RoundForecast {
   const RoundMembers& members_;
   // By member index and disk index.
   std::vector<std::vector<DiskHistory>> disks_;
-  // By member index, for the workers that are marked as slow. Both directions count together.
-  std::map<std::uint32_t, RateMeter> slow_links_;
+  // By member index.
+  std::vector<LinkHistory> links_;
   // Of the current pass.
   std::optional<PaceEstimator> pace_;
   bool is_merging_ = false;
