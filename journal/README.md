@@ -98,7 +98,7 @@ called the accumulator.
 - [cost-model](cost-model.md): The first model of time, and the reservation of space. **Partly removed.** The one model of time has replaced its formulas.
 - [forecast](forecast.md): The forecast of a running sort. **Partly removed.** Its own model of time has been removed.
 - [forecast-pace](forecast-pace.md): Correcting the forecast by the measured pace. **Partly removed.** The forecast no longer decides about recovery.
-- [forecast-errors](forecast-errors.md): When the forecast is more than 10% wrong.
+- [forecast-errors](forecast-errors.md): Why the forecast was more than 10% wrong with a slow disk, a slow link or rebuilt input.
 
 ## Keys and partitions
 

@@ -116,6 +116,21 @@ On 32 separate one-core machines, with an earlier build whose rebuilding scan to
 With one-copy input the link must send 445 MB with ordinals, which takes 142.5 s. The first job took 158.1 and 158.3 s (1.11 x, a miss of the 1.10), and the next 154.4 s (1.08 x). The link
 is useless for the 5 s before the round ends, and idle in the merge after the last step. Modelling the slow sender in the plan was meant to shorten that tail. Its own gain was not isolated: 16 workers took 163.6 and 157.6 s without it.
 
+A later run with a trace, on 32 cores, took 156.7 s (1.0995 x) with no change to this path, so the target lies within the variation between runs:
+
+| Seconds | What happens |
+| --- | --- |
+| 4.8 | The first round: 0.8 s of sampling, and 4 s until the link is judged slow, of which 3 s are `kRateWindowSeconds` |
+| 0.8 | The sample of the second round |
+| 143.6 | The link is saturated, and sends about 448 MB |
+| 7.5 | The last step arrives when 80% is merged. The rest of the output and the sync follow |
+
+No cure was built. These were rejected on paper:
+
+- A shorter detection would break the one definition of "slow", whose window already protects healthy workers. A probe of all links before each sort would cost every healthy job a second.
+- The last step cannot simply come later. The limit of 90% does not bind: second reads get so dense near the end that the disks would pace the merge.
+- A schedule of its own for the slow sender, up to 90%, would shorten the tail by 2.6 s, of which its dense second reads would lose about half. That is under 1%, for a second kind of schedule.
+
 The percentage that `status` gives for a processor is too low in the first seconds of a job (2 to 9% for a quota of a quarter), probably because the worker then spends its quota on setting up the round.
 
 The new files have 1376 lines. Two noise tolerances in `plan/calibration_noise.cpp` remain beside the one margin, because they filter calibrations for proportional range sizes.
