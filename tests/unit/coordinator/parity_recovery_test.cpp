@@ -81,6 +81,10 @@ TEST_F(ParityRecoveryTest, OutputOfAWorkerThatIsLostAfterItsRangeIsRebuiltWithou
   cluster_.run_for(10 * kStepSeconds);
   cluster_.stop_worker(3);
   cluster_.get_worker(0).is_merge_slow = false;
+  cluster_.run_until("the output is rebuilt", [&] { return get_leader().get_job_status("sort").phase() == "rebuild"; });
+  // The forecast includes no further round.
+  const pb::JobStatus rebuilding = get_leader().get_job_status("sort");
+  EXPECT_LT(rebuilding.remaining_seconds(), rebuilding.prediction().seconds());
   const pb::JobStatus status = expect_success();
   EXPECT_EQ(status.recovery_round_count(), 0);
   EXPECT_EQ(get_counter(status, "output_rebuilt"), 1);

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "coordinator/sort/avoided_workers.h"
 #include "coordinator/sort/sort_progress.h"
 #include "coordinator/tasks/job_support.h"
 #include "plan/cost_model.h"
@@ -123,7 +124,8 @@ double SortForecast::count_finished_records_after_round() const {
   const auto record_count = static_cast<double>(parameters_.shape.record_count);
   double finished_count = 0;
   for (const pb::FinishedRange& finished : progress_.finished_ranges()) {
-    if (is_range_unreachable(finished, context_.get_workers())) continue;
+    // Output with parity is rebuilt before the commit.
+    if (!parameters_.shape.has_output_parity && is_range_unreachable(finished, context_.get_workers())) continue;
     finished_count += static_cast<double>(finished.partition().tally().record_count());
   }
   if (!round_) return finished_count;
@@ -165,10 +167,11 @@ void SortForecast::update_next_round() {
   const bool needs_round = finished_count < static_cast<double>(parameters_.shape.record_count);
   restoration_seconds_ = predict_restoration_seconds();
   lacks_input_ = needs_round && find_unmet_precondition(parameters_, context_.get_workers());
-  next_round_seconds_ = needs_round ? plan_round(list_writable_workers(context_.get_workers()), finished_count,
-                                                 parameters_.shape.exchange_route)
-                                          .prediction.seconds()
-                                    : 0;
+  next_round_seconds_ = 0;
+  if (!needs_round) return;
+  const std::vector<const WorkerInfo*> receivers =
+      list_sort_candidates(parameters_, context_.get_workers(), context_.get_space_ledger(), context_.get_job_id());
+  next_round_seconds_ = plan_round(receivers, finished_count, parameters_.shape.exchange_route).prediction.seconds();
 }
 
 }  // namespace pipesort::coordinator
