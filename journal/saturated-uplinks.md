@@ -31,8 +31,16 @@ Builds and tests ran beside the first three.
 | The same with queues of 3 ms | 125.9 | 0 | |
 | The bytes in flight come from `SIOCOUTQ` | 123.7 | 0 | Tails of 12 s in the first pass and 15 s in the merge |
 | A late column is avoided only for one piece; no early spill | 109.9 | 0 | No healthy link was named |
-| The same with an MTU of 60,000 and queues of 100 ms | 112.9 | 0 | |
-| The same with an MTU of 60,000 and queues of 2 ms | 120.1 | 0 | Up to 2.3% of an uplink's packets were dropped, and two peers were briefly reported as unreachable |
+| The same, with equal range sizes too | 110.9 | 0 | |
+| The same, and another worker is destroyed at 70 s | 170.7 | 0 | Detected after 9.7 s. The third round took the two-hop route |
+| The row of 109.9 s with an MTU of 60,000 and queues of 100 ms | 112.9 | 0 | |
+| The same with queues of 2 ms | 120.1 | 0 | Up to 2.3% of an uplink's packets were dropped, and two peers were briefly reported as unreachable |
+
+One night with `--nodes 400 --input-mb 52 --memory-mb 130 --seed 302` took 154.3 s, against 109.9 s predicted, and was verified. It removed only the slow link, named no healthy one, and
+had no further round. Its input fits in memory and takes the two-hop route, and compilation ran beside it, so it shows robustness and not the time of the real night.
+
+The run with a destroyed worker also showed two errors of the forecast. It counted another round for a finished range whose file parity would rebuild, which was 100 s too much until the
+end. And it planned the next round with the avoided slow worker, which gave 572 s for one sample of the status. Both are fixed; only the first has a test.
 
 ## What was wrong
 
