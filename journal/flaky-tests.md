@@ -160,3 +160,15 @@ The limit of 120 s is back in `large_sorts`. The checker applies it to the durat
 was queued, which the job's status reports. The 300 s remain as the client's timeout, and so bound starvation. Two gaps remain,
 both within those 300 s: `nodes retire` does not report the queue time of its repair, and a repeated command is credited with the queue time of its earlier attempts.
 One run with seed 7 and four faults passed. Of its 574 commands the longest took 77.5 s, and the longest without the queue was a repair with 60.5 s.
+
+## 0.4.1: an import test that depended on a race
+
+`test_slow_disk_is_read_once_and_its_share_is_written_elsewhere` failed in the first whole run of the checks, for the slow disk without input:
+the job had no event `output_offloaded`. With 16 loops at once beside the sanitizer tests, 7 of 32 runs failed.
+
+I guessed that contention had lowered the rate of the healthy disk. A trace of each decision showed otherwise. The copy had only one file for each disk, and a file that has
+been started never moves. So the test passed only if a write of parity happened to reveal the slow disk before that file's first buffer. It never exercised what its comment claimed,
+that the write of a first file moves the later ones.
+
+That case now has three files for each disk, and write buffers that are smaller than one file. Its assertions are unchanged, so the disk may keep one file of three, where it could keep
+none of one. All 48 runs under the same load passed. In 14 of them the disk was not yet known to be slow at the first buffer. By the second file it had been slow for at least 88% of the time, against a threshold of 50%.

@@ -95,17 +95,26 @@ def test_invalid_request_or_line_is_refused_and_leaves_no_files(cluster):
     wait_until(lambda: cluster.list_managed_files() == [], "the copies are deleted")
 
 
-def start_import_with_slow_disk(start_cluster, slow_record_count):
+def start_import_with_slow_disk(start_cluster, slow_record_count=250_000, record_count=250_000, **options):
     """Returns the cluster, the job's ID and its files. Disk 1 of worker 1 has turned slow since its last request."""
-    cluster = start_cluster(nodes=WORKER_COUNT, disks=DISK_COUNT, failure_timeout="2s", disk_bandwidth="60MB/s")
-    paths = write_files(cluster, {index: [250_000] for index in range(10)} | {3: [slow_record_count]})
+    cluster = start_cluster(
+        nodes=WORKER_COUNT, disks=DISK_COUNT, failure_timeout="2s", disk_bandwidth="60MB/s", **options
+    )
+    paths = write_files(cluster, {index: [record_count] for index in range(10)} | {3: [slow_record_count]})
     cluster.throttle(1, 1, "8MB/s")
     return cluster, cluster.run_json(*IMPORT, "--detach")["job_id"], paths
 
 
-@pytest.mark.parametrize("slow_record_count", [250_000, 0])
-def test_slow_disk_is_read_once_and_its_share_is_written_elsewhere(start_cluster, slow_record_count):
-    cluster, job_id, paths = start_import_with_slow_disk(start_cluster, slow_record_count)
+@pytest.mark.parametrize(
+    "slow_record_count, options",
+    [
+        pytest.param(250_000, {}, id="with-input"),
+        # The copy has three files for each disk, and the first exceeds the write buffers.
+        pytest.param(0, {"record_count": 400_000, "memory": "96MiB"}, id="without-input"),
+    ],
+)
+def test_slow_disk_is_read_once_and_its_share_is_written_elsewhere(start_cluster, slow_record_count, options):
+    cluster, job_id, paths = start_import_with_slow_disk(start_cluster, slow_record_count, **options)
     status = cluster.run_json("wait", job_id)
     assert "task_retried" not in status["counters"] and status["counters"]["output_offloaded"] >= 1
     assert status["nodes"][1]["disks"][1]["bytes_read"] < 1.1 * 100 * slow_record_count + 2**20
@@ -118,7 +127,7 @@ def test_slow_disk_is_read_once_and_its_share_is_written_elsewhere(start_cluster
 
 
 def test_import_with_a_slow_disk_finishes_after_its_fallback_targets_fill_up(start_cluster):
-    cluster, job_id, paths = start_import_with_slow_disk(start_cluster, 250_000)
+    cluster, job_id, paths = start_import_with_slow_disk(start_cluster)
     cluster.wait_for_status(job_id, lambda status: status["progress"] > 0.9, "only the slow disk has files left")
     for node_index in (0, 2, 3, 4):
         cluster.set_disk_fault(node_index, 0, "no_space")
