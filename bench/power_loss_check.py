@@ -3,6 +3,9 @@
 
 On the first host, run `prepare` once, then `load`. Cut the power, restart the hosts, and run `check`. Repeat from
 `load`. Finally run `list-exports` on every host, and `check-exports` with all their outputs concatenated on stdin.
+Instead of `load`, `run-fault` runs one job with a fault of the first host's worker, and returns when it is time to cut
+the power. Sorts must spill for that, so start the hosts with the profile `ratio`, three disks and 48 MiB of memory.
+The fault `slow-import` needs one earlier `write-import-files` on every host.
 --history records each command and its outcome, so it must be on storage that the power loss does not affect.
 """
 
@@ -15,12 +18,14 @@ import random
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache
 from pathlib import Path
 
-from benchmark_cluster import Document
-from profiles import RECORD_SIZE
+from benchmark_cluster import Document, write_disk_emulation
+from cluster_directory import ClusterDirectory
+from profiles import PROFILES, RECORD_SIZE
 
 KEY_SIZE = 2
 SORT_OPTIONS = ["--key", f"0:{KEY_SIZE}", "--parity"]
@@ -33,11 +38,35 @@ Source = tuple[int, int]
 SORT_SOURCE = (1, 2_000_000)
 SMALL_SOURCE = (2, 100_000)
 FEED_RECORD_COUNT = 40_000
+IMPORT_FILE_NAME = "bulk"
+IMPORT_FILE_RECORD_COUNT = 100_000
+POLL_SECONDS = 0.1
+# The event that proves that a fault has had its effect.
+FAULT_EVENTS = {
+    "lost-worker": "round_truncated",
+    "slow-runs": "ranges_abandoned",
+    "failed-runs": "ranges_abandoned",
+    "slow-import": "output_offloaded",
+}
 
 
 def generate_records(source: Source) -> bytes:
     seed, record_count = source
     return random.Random(seed).randbytes(record_count * RECORD_SIZE)
+
+
+def generate_import_file(worker: str, disk_index: int) -> bytes:
+    return random.Random(f"{worker} {disk_index}").randbytes(IMPORT_FILE_RECORD_COUNT * RECORD_SIZE)
+
+
+def write_synced_file(path: Path, data: bytes) -> None:
+    with path.open("wb", buffering=0) as file:
+        file.write(data)
+        os.fsync(file.fileno())
+
+
+def has_first_worker_merged(status: Document) -> bool:
+    return any(node["output_record_count"] for node in status["nodes"] if node["name"] == "worker-0")
 
 
 def split_records(data: bytes) -> list[bytes]:
@@ -54,6 +83,7 @@ def sort_records(*sources: Source) -> bytes:
 class PowerLossCheck:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
+        self.first_disk: Path = arguments.directory / "worker-0/disk-0"
         self.failure_count = 0
 
     def run_client(self, *command: str, stdin: bytes = b"") -> subprocess.CompletedProcess[bytes]:
@@ -89,9 +119,7 @@ class PowerLossCheck:
         if kind == "put":
             self.run_job(kind, seed, "put", name, "-", PROTECTIONS[seed % len(PROTECTIONS)], stdin=feed)
         elif kind == "import":
-            with (self.arguments.directory / "worker-0/disk-0/import" / name).open("wb", buffering=0) as file:
-                file.write(feed)
-                os.fsync(file.fileno())
+            write_synced_file(self.first_disk / "import" / name, feed)
             self.run_job(kind, seed, "import", name, "--glob", name, "--worker", "worker-0", "--parity")
         elif kind == "sort":
             self.run_job(kind, seed, "sort", "input", name, *SORT_OPTIONS)
@@ -111,6 +139,57 @@ class PowerLossCheck:
     def run_load(self) -> None:
         with ThreadPoolExecutor(len(self.arguments.kinds)) as executor:
             list(executor.map(self.repeat_operation, self.arguments.kinds))
+
+    def wait_for_status(self, job_id: str, predicate: Callable[[Document], bool]) -> Document:
+        """Returns the first status that satisfies `predicate` or is final."""
+        while (status := self.query_document("status", job_id))["state"] not in FINAL_STATES and not predicate(status):
+            time.sleep(POLL_SECONDS)
+        return status
+
+    def submit_job_with_fault(self, job_id: str, seed: int) -> None:
+        options = ["--job-id", job_id, "--detach"]
+        if self.arguments.fault == "slow-import":
+            write_disk_emulation(self.first_disk, PROFILES["ratio"].disk_rate / 8)
+            self.append_history(job_id, kind="bulk-import", seed=seed, state="submitted")
+            self.run_client("import", job_id, "--glob", IMPORT_FILE_NAME, "--parity", *options).check_returncode()
+            return
+        self.append_history(job_id, kind="sort", seed=seed, state="submitted")
+        options += ["--exchange", "deferred"] if self.arguments.fault == "lost-worker" else []
+        self.run_client("sort", "input", job_id, *SORT_OPTIONS, *options).check_returncode()
+        self.wait_for_status(job_id, has_first_worker_merged)
+        if self.arguments.fault == "slow-runs":
+            write_disk_emulation(self.first_disk, PROFILES["ratio"].disk_rate / 100)
+            self.wait_for_status(job_id, lambda status: "ranges_abandoned" in status["counters"])
+            write_disk_emulation(self.first_disk, PROFILES["ratio"].disk_rate / 10)
+        elif self.arguments.fault == "failed-runs":
+            with (self.first_disk / "emulation.toml").open("a") as file:
+                file.write('fault = "io_error"\n')
+        else:
+            ClusterDirectory(self.arguments.directory).kill("worker", 0)
+
+    def run_fault(self) -> None:
+        seed = random.getrandbits(32)
+        job_id = f"{self.arguments.fault}-{seed}"
+        self.submit_job_with_fault(job_id, seed)
+        until = self.arguments.until
+        status = self.wait_for_status(job_id, lambda status: until == status["phase"] or until in status["counters"])
+        self.record_outcome(job_id, status, "unknown")
+        print(job_id, status["state"], status["phase"], status["progress"], status["counters"])
+        print("output_record_counts", [node["output_record_count"] for node in status["nodes"]])
+        event = FAULT_EVENTS[self.arguments.fault]
+        self.check_condition(event in status["counters"], f"{job_id} has no event {event}")
+        expected_state = "running" if until else "succeeded"
+        self.check_condition(status["state"] == expected_state, f"{job_id} is not {expected_state}")
+
+    def write_import_files(self) -> None:
+        for disk in self.arguments.directory.glob("worker-*/disk-*"):
+            data = generate_import_file(disk.parent.name, int(disk.name.removeprefix("disk-")))
+            write_synced_file(disk / "import" / IMPORT_FILE_NAME, data)
+
+    def concatenate_import_files(self) -> bytes:
+        nodes = self.query_document("nodes")["nodes"]
+        disks = [(node["name"], disk_index) for node in nodes for disk_index in range(len(node["disks"]))]
+        return b"".join(itertools.starmap(generate_import_file, disks))
 
     def prepare_datasets(self) -> None:
         for name, source in [("input", SORT_SOURCE), ("small", SMALL_SOURCE)]:
@@ -153,8 +232,12 @@ class PowerLossCheck:
         """Compares all datasets with the model, scrubs them, and removes those that no later job reads."""
         self.resolve_interrupted_jobs()
         health = {dataset["name"]: dataset["health"] for dataset in self.query_document("ls")["datasets"]}
-        self.check_condition(set(health.values()) == {"healthy"}, f"ls: {health}")
         jobs = self.read_jobs()
+        # Such an output is degraded until its automatic repair has ended.
+        reduced_names = {job["job_id"] for job in jobs if "parity_reduced" in job["events"]}
+        for name, state in health.items():
+            is_expected = state == "healthy" or (state == "degraded" and name in reduced_names)
+            self.check_condition(is_expected, f"ls: {name} is {state}")
         merges = [job for job in jobs if job["kind"] == "merge" and job["state"] == "succeeded"]
         self.check_sorted_dataset("history", SMALL_SOURCE, *[(job["seed"], FEED_RECORD_COUNT) for job in merges])
         self.check_sorted_dataset("reference", SMALL_SOURCE)
@@ -162,9 +245,11 @@ class PowerLossCheck:
         self.check_dataset("small", generate_records(SMALL_SOURCE))
         removable_names = []
         for job in jobs:
-            if job["kind"] not in ["put", "feed", "import", "sort"]:
+            if job["kind"] not in ["put", "feed", "import", "bulk-import", "sort"]:
                 continue
             name = job["job_id"]
+            if name.startswith(tuple(FAULT_EVENTS)):
+                self.check_condition(job["state"] == "succeeded", f"{name} has not succeeded: job={job}")
             is_expected = job["state"] == "succeeded" and not job.get("is_removed")
             self.check_condition((name in health) == is_expected, f"{name}: is_listed={name in health}, job={job}")
             if not is_expected:
@@ -173,6 +258,8 @@ class PowerLossCheck:
             if job["kind"] == "sort":
                 self.check_sorted_dataset(name, SORT_SOURCE)
                 print(name, "partition_count", len(self.query_document("manifest", name)["partitions"]), job["events"])
+            elif job["kind"] == "bulk-import":
+                self.check_dataset(name, self.concatenate_import_files())
             else:
                 self.check_dataset(name, generate_records((job["seed"], FEED_RECORD_COUNT)))
         scrub = self.query_document("repair", "--scrub")
@@ -210,6 +297,8 @@ class PowerLossCheck:
 ACTIONS = {
     "prepare": PowerLossCheck.prepare_datasets,
     "load": PowerLossCheck.run_load,
+    "write-import-files": PowerLossCheck.write_import_files,
+    "run-fault": PowerLossCheck.run_fault,
     "check": PowerLossCheck.check_cluster,
     "list-exports": PowerLossCheck.list_exports,
     "check-exports": PowerLossCheck.check_exports,
@@ -225,6 +314,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--history", type=Path, required=True)
     parser.add_argument("--kinds", nargs="+", choices=[*kinds, "repair"], default=kinds, help="one client for each")
     parser.add_argument("--job-count", type=int, default=30, help="jobs for each client")
+    parser.add_argument("--fault", choices=FAULT_EVENTS, default="lost-worker")
+    parser.add_argument("--until", help="the phase or counter at which run-fault returns; default: the job's end")
     return parser.parse_args()
 
 
