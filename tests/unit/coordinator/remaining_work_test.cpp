@@ -78,7 +78,7 @@ TEST_F(RemainingWorkTest, RebuildingCostsTimeOnlyWhileLostInputIsLeft) {
   work_.rebuild_bytes = 4 * 40;
   EXPECT_DOUBLE_EQ(predict_mean_seconds(work_).scan, 100);
   for (MemberWork& member : work_.members) member.rebuild_bytes = 20;
-  EXPECT_DOUBLE_EQ(predict_mean_seconds(work_).scan, 100 + 10 + 60 / 2);
+  EXPECT_DOUBLE_EQ(predict_mean_seconds(work_).scan, 100 + 10 + 60.0 / 2);
 }
 
 TEST_F(RemainingWorkTest, NoPeerReadsTheRunsOfASlowDisk) {
