@@ -3,6 +3,7 @@
 #include <linux/filter.h>
 
 #include <asio/ip/tcp.hpp>
+#include <future>
 
 #include "net/network_fixture.h"
 #include "net/rpc/link_calibration.h"
@@ -28,6 +29,37 @@ TEST_F(LinkMonitorTest, TransferOverALimitedLinkKeepsBothEndsBusy) {
   EXPECT_GT(receiver_load.receive().bytes(), 0);
 }
 
+// The socket drops all incoming packets while `is_lossy`.
+void set_socket_loss(int descriptor, bool is_lossy) {
+  sock_filter instruction{.code = BPF_RET | BPF_K, .k = is_lossy ? 0 : UINT32_MAX};
+  const sock_fprog program{.len = 1, .filter = &instruction};
+  ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)), 0);
+}
+
+// The same for all sockets of this process with the local `port`.
+void set_port_loss(std::uint16_t port, bool is_lossy) {
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    sockaddr_in address{};
+    socklen_t size = sizeof(address);
+    getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size);
+    if (address.sin_family == AF_INET && ntohs(address.sin_port) == port) set_socket_loss(descriptor, is_lossy);
+  }
+}
+
+TEST_F(LinkMonitorTest, EndedStallExtendsTheSendersTimeouts) {
+  const std::unique_ptr<Transport> sender = create_transport({.link_bytes_per_second = 2e6});
+  const std::unique_ptr<Transport> receiver = create_transport();
+  const LinkMonitor monitor(*sender);
+  const std::future<double> transfer = std::async(
+      std::launch::async, [&] { return measure_link_rate(*sender, get_address(*receiver), std::chrono::seconds(3)); });
+  ASSERT_TRUE(poll_until([&] { return receiver->get_link_usage().bytes_received > 64 * kKiB; }));
+  set_port_loss(receiver->get_listen_address().port, true);
+  std::this_thread::sleep_for(std::chrono::seconds(3));
+  set_port_loss(receiver->get_listen_address().port, false);
+  EXPECT_TRUE(poll_until([&] { return sender->get_delay_monitor().get_extended_timeout(Seconds(10)) > Seconds(15); }));
+}
+
 struct SocketPair {
   SocketPair() {
     asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
@@ -36,12 +68,7 @@ struct SocketPair {
     sender.non_blocking(true);
   }
 
-  // The receiver drops all packets while `is_lossy`.
-  void set_loss(bool is_lossy) {
-    sock_filter instruction{.code = BPF_RET | BPF_K, .k = is_lossy ? 0 : UINT32_MAX};
-    const sock_fprog program{.len = 1, .filter = &instruction};
-    ASSERT_EQ(setsockopt(receiver.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)), 0);
-  }
+  void set_loss(bool is_lossy) { set_socket_loss(receiver.native_handle(), is_lossy); }
 
   asio::io_context context;
   asio::ip::tcp::socket sender{context};

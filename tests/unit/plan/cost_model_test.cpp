@@ -268,8 +268,9 @@ TEST(CostModelTest, RecoveryRoundTakesLongerTheMoreItSortsAndSpillsOnlyRebuiltIn
     cluster.shape.sorted_fraction = part_count / 32.0;
     const pb::Prediction prediction = cluster.predict();
     EXPECT_GT(prediction.seconds(), std::exchange(previous_seconds, prediction.seconds()));
-    const double rebuilt_bytes = cluster.shape.get_bytes() * cluster.shape.rebuilt_fraction / 31;
-    EXPECT_LE(prediction.spilled_bytes_per_node(), part_count <= 16 ? 0 : rebuilt_bytes) << part_count;
+    // Senders never withhold rebuilt records. Memory has room for those of 23 parts.
+    const double rebuilt_bytes_per_part = cluster.shape.get_bytes() * cluster.shape.rebuilt_fraction / 31 / 32;
+    EXPECT_LE(prediction.spilled_bytes_per_node(), std::max(0, part_count - 23) * rebuilt_bytes_per_part) << part_count;
   }
 }
 
