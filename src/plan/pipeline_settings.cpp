@@ -21,10 +21,12 @@ namespace pipesort::plan {
 namespace {
 
 // Code, stacks and heap of a worker, and the kernel's page tables. The program and its libraries alone take 22 MiB.
-constexpr std::size_t kProcessOverheadBytes = 23 * kMiB;
+constexpr std::size_t kProcessOverheadBytes = 26 * kMiB;
+// A sort needs this much, so the smallest workers get it at the expense of that overhead.
+constexpr std::size_t kMinArenaBytes = 23 * kMiB;
 // Beyond the memory of a small worker, mainly the page tables grow, by 1/512.
 constexpr std::size_t kSmallMemoryBytes = 256 * kMiB;
-constexpr std::size_t kMemoryPerOverheadByte = 40;
+constexpr std::size_t kMemoryPerOverheadByte = 75;
 constexpr std::size_t kLargeMemoryPerOverheadByte = 192;
 // A member's entries in the round's plan.
 constexpr std::size_t kMemberOverheadBytes = 1 * kKiB;
@@ -250,10 +252,9 @@ std::size_t get_arena_bytes(std::size_t memory_bytes) {
     throw InvalidInputError("memory={} bytes is below the minimum of {} bytes", memory_bytes, kMinWorkerMemoryBytes);
   }
   const std::size_t small_bytes = std::min(memory_bytes, kSmallMemoryBytes);
-  return round_down(memory_bytes - get_reserve_bytes(memory_bytes) - kProcessOverheadBytes -
-                        small_bytes / kMemoryPerOverheadByte -
-                        (memory_bytes - small_bytes) / kLargeMemoryPerOverheadByte,
-                    kMiB);
+  const std::size_t overhead_bytes = kProcessOverheadBytes + small_bytes / kMemoryPerOverheadByte +
+                                     (memory_bytes - small_bytes) / kLargeMemoryPerOverheadByte;
+  return std::max(kMinArenaBytes, round_down(memory_bytes - get_reserve_bytes(memory_bytes) - overhead_bytes, kMiB));
 }
 
 // A partitioner keeps one open page per member, so pages shrink as the cluster grows. Small pages cost more CPU time.

@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "io/small_file.h"
 #include "util/numeric.h"
 
 namespace pipesort::worker {
@@ -9,6 +10,14 @@ namespace {
 
 double convert_to_seconds(const timeval& time) {
   return Seconds(std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec)).count();
+}
+
+// ru_maxrss would include the memory of the parent process before execve(). Returns zero without /proc.
+std::uint64_t read_peak_rss_bytes() {
+  constexpr std::string_view kField = "\nVmHWM:";
+  const std::string status = io::try_read_small_file("/proc/self/status");
+  const std::size_t index = status.find(kField);
+  return index == std::string::npos ? 0 : std::stoull(status.substr(index + kField.size())) * kKiB;
 }
 
 }  // namespace
@@ -26,7 +35,7 @@ pb::NodeUsage measure_usage(const io::DiskSet& disks, const net::Transport& tran
   rusage process{};
   getrusage(RUSAGE_SELF, &process);
   usage.set_cpu_seconds(convert_to_seconds(process.ru_utime) + convert_to_seconds(process.ru_stime));
-  usage.set_peak_rss_bytes(process.ru_maxrss * kKiB);
+  usage.set_peak_rss_bytes(read_peak_rss_bytes());
   return usage;
 }
 

@@ -35,3 +35,13 @@ def test_peak_rss_of_a_spilling_sort_stays_within_the_memory_setting(start_clust
     cluster.run("generate", "input", "--records", 3_000_000, "--replicas", 2)
     status = cluster.run_json("sort", "input", "output", "--replicas", 2)
     assert max(node["peak_rss_bytes"] for node in status["nodes"]) <= 64 << 20
+
+
+def test_peak_rss_excludes_the_process_that_started_the_worker(start_cluster):
+    cluster = start_cluster(nodes=1, disks=1, memory="64MiB", failure_timeout="2s")
+    parent_memory = b"x" * (256 << 20)
+    cluster.kill_workers_and_wait(0)
+    cluster.start_process("worker", 0)
+    cluster.start()
+    [node] = cluster.run_json("generate", "input", "--records", 1000)["nodes"]
+    assert 1 << 20 < node["peak_rss_bytes"] < len(parent_memory)
