@@ -18,6 +18,9 @@ class ResumableJobContext : public JobContext {
   virtual bool try_acquire_budget() = 0;
   // For a job without tasks. Gives up its memory budget, its place in the queue for one, and its reserved space.
   virtual void release_budget() = 0;
+  // For a job without tasks. Declares that it needs no placement before that of get_input(), so that the files which a
+  // repair has replaced can be deleted.
+  virtual void acknowledge_input_placement() = 0;
 
   // Starts a task, or takes over one that an earlier leader has started.
   virtual void add_task(TaskDefinition definition) = 0;

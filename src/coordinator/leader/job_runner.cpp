@@ -54,11 +54,15 @@ JobRunner::JobRunner(ClusterState& cluster, pb::JobRecord record, bool& needs_sc
 void JobRunner::pin_inputs() {
   pins_.clear();
   placement_versions_.clear();
-  for (const auto& [name, dataset_id] : record_.input_dataset_ids()) {
+  for (const auto& [name, dataset_id] : record_.input_dataset_ids())
     pins_.push_back(cluster_.datasets.find_by_id(dataset_id));
-    // The tasks that an earlier leader has started may use an earlier placement.
-    if (!is_running()) placement_versions_.push_back(pins_.back()->acknowledge_placement());
-  }
+  // The tasks that an earlier leader has started may use an earlier placement.
+  if (!is_running()) acknowledge_input_placement();
+}
+
+void JobRunner::acknowledge_input_placement() {
+  placement_versions_.clear();
+  for (const DatasetPin& pin : pins_) placement_versions_.push_back(pin->acknowledge_placement());
 }
 
 JobRunner::~JobRunner() { cluster_.space.release_space(record_.status().job_id()); }

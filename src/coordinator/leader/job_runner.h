@@ -91,6 +91,7 @@ class JobRunner final : public ResumableJobContext {
   void reserve_space(const SpaceRequirement& requirement) override;
   bool try_acquire_budget() override;
   void release_budget() override;
+  void acknowledge_input_placement() override;
   TaskId start_task(const std::string& worker, pb::TaskSpec spec, TaskCallback callback) override;
   void add_task(TaskDefinition definition) override;
   void send_update(TaskId task_id) override { cluster_.tasks.send_update(task_id); }

@@ -187,6 +187,21 @@ TEST_F(DatasetLifecycleTest, DrainedWorkerDoesNotWaitForReadersAndJobsThatFollow
   EXPECT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::succeeded);
 }
 
+TEST_F(DatasetLifecycleTest, PreemptedSortDoesNotKeepTheReplicasThatARepairHasReplaced) {
+  start_sort_until(pb::RoundProgress::exchange);
+  get_leader().set_node_draining("w0", true);
+  pb::JobRequest repair;
+  repair.mutable_repair();
+  repair.set_priority(1);
+  repair.set_deadline_seconds(0.001);
+  ASSERT_EQ(cluster_.run_job(repair).state(), pb::JobStatus::succeeded);
+  cluster_.get_worker(1).is_merge_slow = true;
+  cluster_.run_for(1);
+  ASSERT_FALSE(get_leader().is_job_finished("sort"));
+  EXPECT_GT(cluster_.counters["replicas_discarded"], 0);
+  EXPECT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::succeeded);
+}
+
 TEST_F(DatasetLifecycleTest, HealthOfOlderLargeDatasetsIsUpdatedInTheBackground) {
   catalog::CatalogEntries entries = cluster_.store.entries;
   for (const std::int64_t night : {1, 2}) {

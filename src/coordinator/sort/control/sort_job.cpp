@@ -143,12 +143,13 @@ bool SortJob::is_output_complete() const {
 
 void SortJob::choose_next_step() {
   if (context_.get_membership().is_awaiting_workers()) return;
-  // A worker that restarts with another disk list changes the placement.
+  // A repair, or a worker that restarts with another disk list, changes the placement.
   if (std::ranges::any_of(parameters_.inputs, [this](const SortInput& input) {
         return context_.get_input(input.manifest->header().name()) != input.manifest;
       })) {
     parameters_ = resolve_parameters(request_, context_, progress_);
   }
+  context_.acknowledge_input_placement();
   if (is_output_complete()) {
     wait_start_seconds_.reset();
     start_commit();
