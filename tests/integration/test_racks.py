@@ -135,14 +135,17 @@ def test_repair_covers_racks_that_were_configured_later_and_again_after_losses(s
     assert "survives_rack_loss" not in cluster.list_datasets()["input"]
     cluster.stop()
     cluster.start(racks=RACK_COUNT)
-    assert cluster.run("ls").stdout.split()[-1] == b"no"
     cluster.run("repair")
+    # The automatic repair can finish before `cluster start` returns.
+    job_ids = [job["job_id"] for job in cluster.run_json("jobs", "--kind", "repair")["jobs"]]
+    assert any("parity_encoded" in cluster.run_json("status", job_id)["counters"] for job_id in job_ids)
     assert cluster.run("ls").stdout.split()[-1] == b"yes"
 
     # With one machine down, the other racks have more than an eighth of the workers.
     destroy_workers(cluster, [0])
     wait_until_down(cluster, 1)
     assert not survives_rack_loss(cluster, "input")
+    assert cluster.run("ls").stdout.split()[-1] == b"no"
     cluster.run("repair")
     assert survives_rack_loss(cluster, "input")
     destroy_rack(cluster)
