@@ -59,6 +59,8 @@ A comparison covered `get`, the mount, `verify`, lookups, the exported files, th
 On three other clusters, 0.4.0 read the output of a sort with slow runs, of one with failed runs, and of an import with a slow disk. All were exact, also with two workers killed.
 Workers with the minimum of 48 MiB and 4 to 32 disks still start and sort, although the lookup reserve is now per disk.
 
+The upgrade from 0.3.0, the rolling upgrade, the downgrades and the changes of release during a sort (below) passed again on ab6ef22.
+
 ## Mixed releases
 
 The protocol version stays 4. Raising it would force a full stop, and no new field can change a result:
