@@ -32,6 +32,9 @@ from sort_benchmark import inject_early_faults, run_with_faults, summarize
 
 RACK_COUNT = 8
 OVERSUBSCRIPTION = 3
+# The import and the repair run at this multiple of the disks' rate. Without a limit, noise makes some disks count as
+# slow, and the repair then puts several files on each of the others.
+LOAD_RATE_FACTOR = 10
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -101,7 +104,9 @@ def run_night(binary: Path, seed: int, profile: Profile, arguments: argparse.Nam
         cluster = NamespaceCluster(binary, directory, rig)
     try:
         start_cluster(cluster, profile, arguments, has_racks)
-        set_rates(cluster, unthrottled, has_racks)
+        set_rates(cluster, replace(unthrottled, disk_rate=LOAD_RATE_FACTOR * profile.disk_rate), has_racks)
+        # Otherwise the disks whose estimates rise last count as slow, and the import moves their files.
+        cluster.run("calibrate")
         if supports_racks:
             write_inputs(plan_inputs(cluster, profile.input_bytes, seed))
             cluster.run("import", "input", "--parity", "--glob", GLOB)
@@ -113,7 +118,7 @@ def run_night(binary: Path, seed: int, profile: Profile, arguments: argparse.Nam
         inject_early_faults(injector, kills)
         cluster.run("repair")
         set_rates(cluster, profile, has_racks)
-        # The unthrottled import has raised the estimates of all rates. This precedes the slow parts.
+        # This replaces the rates of the import, and precedes the slow parts.
         cluster.run("calibrate")
         later_faults = [fault for fault in faults if fault not in kills]
         status = run_with_faults(injector, later_faults, ["sort", "input", "output", "--json"])
