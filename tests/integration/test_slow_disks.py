@@ -1,6 +1,7 @@
 """A sort gets the input of a slow, hung or failed disk from replicas or parity, and keeps all its members."""
 
 import itertools
+from pathlib import Path
 
 import pytest
 from harness.corruption import corrupt_file
@@ -79,6 +80,36 @@ def test_slow_disk_reads_only_part_of_its_input(cluster, protection):
     finish_sort_in_one_round(cluster)
     nodes = {node["name"]: node for node in cluster.run_json("status", JOB_ID)["nodes"]}
     assert nodes[f"worker-{FAULTY_INDEX}"]["disks"][0]["bytes_read"] < DISK_INPUT_BYTES / 2
+
+
+@pytest.mark.parametrize("has_parity_files", [True, False])
+def test_idle_disks_rebuild_the_last_input_of_a_healthy_disk_with_a_double_share(cluster, has_parity_files):
+    cluster.set_disk_fault(FAULTY_INDEX, 1, "no_space")
+    cluster.restart("worker", FAULTY_INDEX)
+    cluster.put_bytes("input", RECORDS, "--parity")
+    cluster.set_disk_fault(FAULTY_INDEX, 1, "none")
+    if not has_parity_files:
+        partitions = cluster.run_json("manifest", "input")["partitions"]
+        data_paths = {Path(file["locations"][0]["path"]) for partition in partitions for file in partition["files"]}
+        parity_paths = {path for path in cluster.list_managed_files() if path.suffix == ".dat"} - data_paths
+        assert parity_paths
+        for path in parity_paths:
+            path.unlink()
+    cluster.throttle_workers("500kB/s")
+    submit_sort(cluster)
+    wait_for_passes(cluster, JOB_ID, 0.999)
+    cluster.throttle_workers("1GB/s")
+    assert 0 < finish_sort_in_one_round(cluster)["bytes_fetched"] < DISK_INPUT_BYTES
+
+
+def test_idle_disks_without_input_supply_no_columns(start_cluster):
+    cluster = start_cluster(nodes=3, disks=1, memory="64MiB", disk_bandwidth=BANDWIDTH, seek_time="0s")
+    cluster.throttle_workers("1GB/s")
+    cluster.put_bytes("input", RECORDS, "--parity")
+    cluster.start(nodes=7)
+    cluster.throttle_workers(BANDWIDTH)
+    submit_sort(cluster)
+    assert finish_sort_in_one_round(cluster).get("bytes_fetched", 0) < DISK_INPUT_BYTES
 
 
 def test_parity_does_not_replace_half_of_the_disks(cluster):

@@ -50,12 +50,17 @@ bool SourcePolicy::has_faster_source(std::size_t file_index) const {
 }
 
 // A replica costs no more than the read that it replaces, so it also shortens the last first reads of a healthy disk.
+// Parity does so only for a long backlog, because a rebuild waits for the slowest of many disks.
 bool SourcePolicy::should_fetch(const ChunkRead& read, std::uint64_t bytes) const {
   const std::size_t file_index = read.chunk.file_index;
+  const std::size_t disk_index = input_.get_disk_index(file_index);
+  if (read.step == 0 && advice_.has_idle_columns() && input_.is_fetched_from_parity(file_index) &&
+      estimate_read_seconds(disk_index, bytes) > std::max(kRateWindowSeconds, 2 * estimate_fetch_seconds())) {
+    return true;
+  }
   const bool has_idle_replica =
       read.step == 0 && advice_.has_idle_disks() && has_replica_below_rank(file_index, /*slowness_rank=*/1);
-  return (has_idle_replica || has_faster_source(file_index)) &&
-         is_late(input_.get_disk_index(file_index), read.step, bytes);
+  return (has_idle_replica || has_faster_source(file_index)) && is_late(disk_index, read.step, bytes);
 }
 
 bool SourcePolicy::should_duplicate(const ChunkRead& read) const {

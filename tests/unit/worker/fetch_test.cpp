@@ -77,13 +77,21 @@ TEST_F(FetchTest, SlowDiskReadsWhatItCanInTheTimeOfTheOthers) {
   EXPECT_EQ(count_fetches(0), kChunkCount);
 }
 
-TEST_F(FetchTest, OnlyAReplicaHelpsADiskThatIsNotSlowAndOnlyWhileOthersAreIdle) {
+TEST_F(FetchTest, ReplicaHelpsADiskThatIsNotSlowOnlyWhileMostOthersAreIdle) {
   advice_.set_has_idle_disks(true);
   EXPECT_EQ(count_fetches(0.7 * kTypicalRate), 0);
   add_replica();
   EXPECT_GT(count_fetches(0.7 * kTypicalRate), 0);
   advice_.set_has_idle_disks(false);
   EXPECT_EQ(count_fetches(0.7 * kTypicalRate), 0);
+}
+
+TEST_F(FetchTest, IdleColumnsHelpAHealthyDiskOnlyWithALongBacklog) {
+  advice_.set_has_idle_disks(true);
+  advice_.set_has_idle_columns(true);
+  // The disk keeps the 30 chunks that it reads in kRateWindowSeconds.
+  EXPECT_NEAR(count_fetches(kTypicalRate), kChunkCount - 30, 2);
+  EXPECT_FALSE(start_scan(10 * kTypicalRate).needs_parity_groups());
 }
 
 TEST_F(FetchTest, SourcesThatAreSlowTooAreNotUsed) {

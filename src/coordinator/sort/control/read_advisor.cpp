@@ -127,11 +127,27 @@ void ReadAdvisor::compare_disks() {
     slow_disk.set_disk_index(disk.disk_index);
   }
   advice.set_has_idle_disks(2 * idle_count > disks.size());
+  advice.set_has_idle_columns(has_idle_columns());
   const double input_seconds = parameters_.shape.get_bytes() / std::reduce(rates.begin(), rates.end());
   const pb::RereadPlan& reread = plan_.reread();
   advice.set_scan_seconds(input_seconds *
                           (reread.has_presorted_input() ? 1 - parameters_.shape.presorted_fraction : 1));
   advice.set_step_seconds(input_seconds * reread.step_fraction() * (1 + reread.output_disk_factor()));
+}
+
+// The busy disks also supply columns to each other. Below this limit that costs them at most half of what they save.
+bool ReadAdvisor::has_idle_columns() const {
+  std::size_t disk_count = 0;
+  std::size_t idle_count = 0;
+  for (std::uint32_t index = 0; index < members_.get_count(); ++index) {
+    const auto& backlogs = members_.get_progress(index).backlogs();
+    disk_count += inputs_[index].size();
+    for (int disk_index = 0; disk_index < backlogs.size(); ++disk_index) {
+      if (inputs_[index].contains(disk_index) && backlogs[disk_index].first_read_bytes() == 0) ++idle_count;
+    }
+  }
+  const std::size_t column_count = parameters_.shape.input_column_count;
+  return column_count > 0 && 2 * column_count * (disk_count - idle_count) <= disk_count;
 }
 
 void ReadAdvisor::weigh_second_reads() {
@@ -177,7 +193,8 @@ bool ReadAdvisor::is_update_due(double seconds) const {
   return differ(advice.typical_bytes_per_second(), sent.typical_bytes_per_second()) ||
          differ(advice.column_bytes_per_second(), sent.column_bytes_per_second()) ||
          differ(advice.low_bytes_per_second(), sent.low_bytes_per_second()) ||
-         advice.has_idle_disks() != sent.has_idle_disks() || list_slow_disks(advice) != list_slow_disks(sent) ||
+         advice.has_idle_disks() != sent.has_idle_disks() || advice.has_idle_columns() != sent.has_idle_columns() ||
+         list_slow_disks(advice) != list_slow_disks(sent) ||
          !std::ranges::equal(advice_.reread_weights, sent_advice_.reread_weights, are_similar);
 }
 

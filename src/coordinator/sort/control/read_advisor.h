@@ -38,6 +38,7 @@ class ReadAdvisor {
   };
 
   void compare_disks();
+  bool has_idle_columns() const;
   void weigh_second_reads();
 
   const SortParameters& parameters_;
