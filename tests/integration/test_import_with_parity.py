@@ -173,6 +173,17 @@ def test_import_fails_without_its_files(cluster, fault, message):
     assert cluster.list_datasets() == {}
 
 
+def test_repeated_copies_avoid_a_disk_that_has_filled_up_without_a_failed_write(cluster):
+    job_id, paths = start_slow_import(cluster)
+    cluster.kill("worker", 1)
+    cluster.set_disk_fault(1, 0, "no_space")
+    cluster.start()
+    cluster.throttle_workers("1GB/s", [1])
+    cluster.run("wait", job_id)
+    cluster.kill_workers_and_wait(1)
+    assert_same_records(cluster.get_bytes("input"), read_files(paths))
+
+
 def test_repeated_import_ignores_lost_files_and_workers_but_not_corrections(cluster):
     records = make_records(9000)
     paths = [cluster.write_import_file(0, 0, f"part-{index}", records) for index in range(2)]

@@ -29,6 +29,12 @@ pb::DataFile describe_range(const SourceRange& range, const std::string& reader,
               holder.worker(), holder.imported().path());
 }
 
+bool contains_disk(const ReplicaPlacement& placement, const pb::Replica& disk) {
+  return std::ranges::any_of(placement.get_nodes(), [&](const PlacementNode& node) {
+    return node.name == disk.worker() && std::ranges::count(node.disk_indexes, disk.disk_index()) > 0;
+  });
+}
+
 }  // namespace
 
 void Ingest::start(const pb::DatasetHeader& header, std::vector<ImportSource> sources) {
@@ -173,19 +179,28 @@ void Ingest::record_results(const TaskOutcomes& outcomes) {
 void Ingest::continue_copies() {
   const WorkerMap& workers = context_.get_workers();
   std::vector<IngestFile*> moving_files;
+  std::vector<IngestFile*> staying_files;
   for (std::size_t index = 0; index < files_.size(); ++index) {
     const pb::Replica& target = files_[index].target;
     Copy& copy = copies_[index];
     const bool is_usable = is_replica_usable(workers, copy.file_id, target);
     if (!is_usable) copy.tally.reset();
-    if (!copy.tally && (!is_usable || failed_workers_.contains(target.worker())))
-      moving_files.push_back(&files_[index]);
+    if (copy.tally) continue;
+    (is_usable && !failed_workers_.contains(target.worker()) ? staying_files : moving_files).push_back(&files_[index]);
   }
   if (std::ranges::all_of(copies_, [](const Copy& copy) { return copy.tally.has_value(); })) return commit();
   retries_.record_failure(failure_);
   // Otherwise the placement would use the full disks too.
   if (make_placement(workers, failed_workers_).get_nodes().empty()) failed_workers_.clear();
-  place_within_space([&](const ReplicaPlacement& placement) { place_ingest_files(moving_files, placement, workers); });
+  place_within_space([&](const ReplicaPlacement& placement) {
+    // A disk may have filled up although no write to it has failed.
+    std::erase_if(staying_files, [&](IngestFile* file) {
+      if (contains_disk(placement, file->target)) return false;
+      moving_files.push_back(file);
+      return true;
+    });
+    place_ingest_files(moving_files, placement, workers);
+  });
   context_.reserve_space(compute_space());
   context_.set_phase("copy");
   tasks_.run(plan_tasks(nullptr), [this](const TaskOutcomes& outcomes) {
