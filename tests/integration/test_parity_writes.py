@@ -280,3 +280,19 @@ def test_no_parity_file_outlives_its_dataset(cluster):
     for name in cluster.list_datasets():
         cluster.run("rm", name)
     wait_until(lambda: not cluster.list_managed_files(), "all files are deleted")
+
+
+@pytest.mark.parametrize("peer_index", range(1, 5))
+def test_replacement_gets_full_protection_despite_a_broken_link_between_parity_holders(start_cluster, peer_index):
+    """With five workers, every attempt of the encoding needs both ends of the link in its ring."""
+    cluster = start_small_cluster(start_cluster, nodes=5)
+    cluster.put_bytes("output", RECORDS[-3_000_000:], "--parity")
+    with closing(Network(cluster)) as network:
+        for index in range(5):
+            cluster.kill("worker", index)
+        cluster.start()
+        with network.block((0, peer_index), (peer_index, 0)):
+            status = cluster.put_bytes("output", RECORDS, "--parity", "--replace")
+            assert "task_retried" not in status["counters"] and get_tolerance(cluster) == 2
+        cluster.kill_workers_and_wait(1, 2)
+        assert_same_records(cluster.get_bytes("output"), RECORDS)

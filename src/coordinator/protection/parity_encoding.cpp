@@ -254,9 +254,12 @@ void ParityEncoding::record_failures(const TaskOutcomes& outcomes, bool are_accu
   for (const ReplicaFailure& failure : list_replica_failures(outcomes)) last_failure_ = failure.message;
   for (const auto& [worker, outcome] : outcomes) {
     const auto& groups = outcome.report.dataset_result().parity_groups();
-    const bool has_failed_disk =
-        std::ranges::any_of(groups, [](const pb::ParityGroup& group) { return group.files(0).replicas().empty(); });
-    if (are_accumulators && (has_failed_disk || !outcome.has_succeeded())) avoided_workers_.insert(worker);
+    // The second file is on a partner. A faulty partner is avoided after the first attempt, so a later failure of that
+    // file suggests a broken link.
+    const bool has_failed_file = std::ranges::any_of(groups, [this](const pb::ParityGroup& group) {
+      return group.files(0).replicas().empty() || (attempt_count_ > 1 && group.files().rbegin()->replicas().empty());
+    });
+    if (are_accumulators && (has_failed_file || !outcome.has_succeeded())) avoided_workers_.insert(worker);
   }
 }
 
