@@ -35,3 +35,32 @@ All runs but seed 411 on 0.4.1 counted `parity_reduced`.
 
 The last column is the sum over all 32 virtual CPUs for the whole script, including the import and the verification. The host was busy during seed 413, more so for 0.4.0,
 so that pair may overstate the gain. Seed 412 had the opposite bias, and the largest gain.
+
+## The default night on 64 workers
+
+The newer commit was d0e6905, which has the same `src/` as 2fd5221. The time sufficed for six seeds.
+
+```sh
+bench/night_benchmark.py --binary BINARY --seed SEED --directory /dev/shm
+```
+
+Cells with two values give 0.4.0 and then 0.4.1.
+
+| Seed | 0.4.0, s | 0.4.1, s | Ratio | Dry run, s | `recovery_exchange`, s | `recovery_merge`, s | `bytes_reread`, GB | `parity_bytes`, GB | `output_offloaded` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 511 | 116.8 | 124.6 | 1.07 | 76.4, 84.9 | 48.4, 57.6 | 51.4, 49.0 | 4.69, 5.35 | 2.70, 2.95 | 4, 13 |
+| 512 | 108.8 | 125.1 | 1.15 | 76.5, 79.2 | 43.2, 55.8 | 48.2, 51.3 | 4.70, 5.41 | 2.69, 2.85 | 5, 12 |
+| 513 | 117.4 | 129.9 | 1.11 | 76.5, 79.3 | 54.1, 61.8 | 45.9, 49.9 | 4.70, 5.41 | 2.68, 2.93 | 4, 15 |
+| 514 | 122.7 | 116.2 | 0.95 | 76.5, 84.0 | 54.8, 48.0 | 49.8, 49.3 | 4.70, 5.41 | 2.68, 3.04 | 4, 13 |
+| 515 | 131.6 | 151.1 | 1.15 | 76.5, 83.5 | 66.9, 79.1 | 48.4, 55.4 | 4.69, 5.34 | 2.69, 2.95 | 5, 13 |
+| 516 | 116.3 | 132.2 | 1.14 | 76.4, 82.1 | 50.6, 63.6 | 48.8, 50.7 | 4.70, 5.41 | 2.75, 2.99 | 6, 13 |
+
+**This is a regression: 0.4.1 was slower on five of six seeds, and the median rose from 117.1 s to 127.5 s, a ratio of 1.09.** The mean difference is 10.9 s, of which
+8.0 s are in `recovery_exchange` and 2.2 s in the merge. All twelve outputs were verified. Each sort removed only the worker with the slow link, and had one recovery round.
+The workers' CPU time was 325 to 371 s on 0.4.0 and 329 to 355 s on 0.4.1. The peak RSS was 117 to 119 MiB and 114 to 116 MiB.
+
+**The cause was not isolated.** On every seed, 0.4.1 already predicted 3 to 9 s more in the dry run, reread 14% to 15% more, and offloaded output at least twice as often.
+The adaptation to [spread disk rates](spread-disk-rates.md) should be inactive, because about 250 disks exceed its limit of 200. Untested hypotheses are the larger memory reserves
+(0792a46 and 1b2e337), which leave less of the 127 MB for records, and the changed placement of an import (5eedd4b and c2fc757).
+
+Neither comparison includes later commits, such as 9201ebd, which changes the memory budget again, and c60d99d, which rebuilds the last input of a healthy disk.
