@@ -156,6 +156,7 @@ called the accumulator.
 - [performance-0.3.0](performance-0.3.0.md): All figures of the manual of release 0.3.0.
 - [small-clusters-0.4.0](small-clusters-0.4.0.md): Times and peak memory of sorts on 8 and 16 workers.
 - [comparison-0.3.0-0.4.0](comparison-0.3.0-0.4.0.md): Wall time and CPU time of healthy sorts, alternating between the two releases.
+- [comparison-0.4.0-0.4.1](comparison-0.4.0-0.4.1.md): The ordinary night on both releases, alternately, and a regression that the comparison found.
 
 ## Tests and checks
 
@@ -165,12 +166,14 @@ called the accumulator.
 - [nights-under-faults](nights-under-faults.md): The nightly script under faults.
 - [power-loss-tests](power-loss-tests.md): Testing that every necessary sync is there.
 - [power-loss-check-0.4.0](power-loss-check-0.4.0.md): Power loss on six machines, with parity, merges, repair and exports.
+- [power-loss-and-upgrade-0.4.1](power-loss-and-upgrade-0.4.1.md): Power loss in continued partitions and redirected imports, upgrades and downgrades, and why the protocol version stays 4.
 - [separate-machine-faults](separate-machine-faults.md): Network partitions and power loss on separate machines.
 - [flaky-tests](flaky-tests.md): The causes of tests that failed only sometimes.
 - [operator-check](operator-check.md): Following the manual as a new operator.
 - [operator-check-0.3.0](operator-check-0.3.0.md): An upgrade to 0.3.0 and a week of nights, by the manual alone.
 - [independent-check-0.3.0](independent-check-0.3.0.md): A check of the promises of 0.3.0 with separate tools.
 - [independent-check-0.4.0](independent-check-0.4.0.md): A check of the promises of 0.4.0 under combined features and faults.
+- [independent-check-0.4.1](independent-check-0.4.1.md): Bugs under combined faults, and a second reading of the changed tests.
 - [independent-checks-0.4.0](independent-checks-0.4.0.md): A first reading of the manual, two upgrades from 0.3.0, and three weeks of nights.
 
 ## The code
