@@ -2,7 +2,7 @@
 
 The check covered the changes since a3b746e, without having written any of them. It ran on eight cores of a busy machine, with emulated
 disks and links and with fresh seeds. No read returned a wrong byte, and no acknowledged feed was lost or doubled. It found four bugs,
-of which three failed a job that could have succeeded. The fixes are its own, so nobody else has checked them.
+of which three failed a job that could have succeeded. The fixes are its own, so [a second check](#second-check) covered them.
 
 ## Method
 
@@ -27,7 +27,7 @@ workers as `ls` said the dataset survives, or a rack, and read it again.
 | | Chaos tests | 4 | 1,172 | 59 | | | 0 |
 
 With spread rates, the logs show unequal ranges, and sorts that both spilled and withheld records before their merge; no counter names the early spill itself.
-The nightly script passed 2 x 6 nights on the second build. Changes to `ReadAdvisor` and `SourcePolicy` after ab6ef22 were not in these builds.
+The nightly script passed 2 x 6 nights on the second build. Changes to `ReadAdvisor` and `SourcePolicy` after ab6ef22 were not in these builds, but in that of the second check.
 
 ## Promises
 
@@ -42,7 +42,7 @@ The nightly script passed 2 x 6 nights on the second build. Changes to `ReadAdvi
 | `SURVIVES` and the survival of a rack are true, also for redirected files of an import | The final kills | Held |
 | No run or unlisted file stays | Open descriptors, and files against the manifest | Held |
 | No healthy worker leaves a round | Events, `check_evictions` | Held in the driver's runs. Two chaos runs violated it; see below |
-| A worker stays within `memory` | `peak_rss_bytes` | **One bug, fixed** except near the minimum of 48 MiB |
+| A worker stays within `memory` | `peak_rss_bytes` | **One bug, fixed** except at 48 and 56 MiB, by up to 0.3 MiB |
 | Power loss, security, mounts, forecasts, times, packet loss | | Not checked |
 
 ## The bugs
@@ -87,3 +87,46 @@ The reservation covers one loss, so `full_disks`, with 1.15, can still fail in t
 | `kill_workers_and_wait` replaces local helpers; `SlownessTest` and `FetchTest` follow their interfaces | As strict |
 | The simulation keeps the output of half of the abandoned merges | The other half covers the former path |
 | The slow disk of an import has three files (c12a18b) | Accepted: the assertions are the same, and the former data passed only through a race |
+
+## Second check
+
+The second check covered the four fixes (9201ebd, 9b99f6d, 36f289d and e105fa1) and c60d99d, which rebuilds the last input of a healthy disk from parity. It had
+written none of them. It read the five commits, and ran 3f62848 with emulated disks and links and with fresh seeds. It found no wrong result, lost data, deadlock or data race, and changed no code.
+
+The driver got a third scenario, **uneven input**. One to three workers store all their input on one of their two to eight disks. The other disks need 8 to 10 s for an equal share of the data.
+Up to two faults follow 1 to 3 s after those have almost ended their first pass, while lookups and small sorts run. To save time, all but the first runs made the disks six times faster after 12 s of the merge.
+
+| Tool | Clusters | Commands | Faults | Sorts with `bytes_fetched` | Clusters with a violation |
+| --- | --- | --- | --- | --- | --- |
+| Driver, uneven input | 50 | 5,111 | 42 | 41 | 1 |
+| The same with ThreadSanitizer, and less data | 9 | 580 | 6 | 4 | 0 |
+| Driver, earlier scenarios: 17 imports and 6 sorts | 23 | 787 | 49 | 4 | 1 |
+| Chaos tests: every profile and combination of the short run | 17 | 3,842 | 395 | | 0 |
+
+Of the 45 sorts of uneven input that fetched, 31 had no disk fault, so no injected fault explains their fetches. No counter separates the new fetches from the others. The 45 combined them with:
+
+| Feature or fault | Sorts |
+| --- | --- |
+| Two or three workers with an overloaded disk | 37 |
+| `bytes_reread` | 22, of which 14 had 1.5 to 2 times their memory in data |
+| A sorted history as second input | 19 |
+| `--unique` | 24 |
+| The two-hop exchange | 7 |
+| Racks | 4 |
+| Two workers down from the start | 2. With one down, only the seed that exceeded the timeout fetched |
+| A slow, hung or failed disk | 14 |
+| A killed or restarted worker | 5 |
+| A restart of the leader | 4 |
+
+The three `test_idle_disks_*` cases passed with ThreadSanitizer. The test of e105fa1 also passed with four workers, where avoiding both ends of the link would leave too few failure domains.
+
+- **One sort exceeded the driver's timeout**, after 295 s in all. One of six workers was down, two disks at 0.7 MB/s had six times their share, and a disk hung. The job was in its recovery round, and its disks were still active.
+  The same seed ended correctly once the driver accelerated the disks.
+- **c60d99d may cost time while a worker is down.** The first pass of that seed took 104 and 111 s, and 99 s in one run of a build without it. The cause was not examined.
+- **A rebuilder does not learn that the owner has abandoned a fetch.** According to the code, a row with two hung columns can therefore occupy its buffers until `io_timeout`. Directed runs did not show that.
+  They hung two disks at the end of the first pass, in all nine pairs of two workers' disks. Eleven runs took 48 to 54 s, and three without c60d99d took 53 to 55 s.
+  A twelfth took 71 s, but two of its disks still counted as full from the setup, and got no output.
+- One worker with `memory` of 56 MiB and TLS reached 56.02 MiB. No other exceeded its setting in the driver's runs without ThreadSanitizer.
+- The violation of an import was the false alarm above: a long pause of a file's only holder.
+
+Power loss, security, mounts, forecasts, packet loss and the long chaos runs were not checked.
