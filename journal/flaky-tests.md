@@ -172,3 +172,18 @@ that the write of a first file moves the later ones.
 
 That case now has three files for each disk, and write buffers that are smaller than one file. Its assertions are unchanged, so the disk may keep one file of three, where it could keep
 none of one. All 48 runs under the same load passed. In 14 of them the disk was not yet known to be slow at the first buffer. By the second file it had been slow for at least 88% of the time, against a threshold of 50%.
+
+## 0.4.1: a range that was too small to abandon
+
+`test_merged_output_is_kept[groups]` failed in the second whole run: the sort succeeded without the expected further round. With two heavy groups, the faulty worker had an eighth of the
+records instead of a quarter. A trace showed 0.4 to 4.4 MB of runs on its disks, and a disk at 100 kB/s is abandoned only for more than about 1.4 MB. So waiting can be the right decision, and the test assumed that it never is.
+
+| Variant | Failures, with the fault delayed by up to 1 s |
+| --- | --- |
+| Unchanged | 2 of 4 |
+| Disks of 3 MB/s instead of 8, on my wrong guess that only the delay of the injection mattered | 3 of 12 |
+| 100 groups of equal size, so that the worker has a whole range. The delay was 0 or 0.7 s | 0 of 24 |
+
+The last variant is kept, with unchanged assertions. Its cut also falls inside a group of 16,000 records, where that worker's groups had about two.
+
+The log showed something else, which is left alone. The test's disks go from 1 GB/s to 8 MB/s together, and the [detector of correlated slowdowns](stalled-disks.md) then postpones all stalls, by calculation for 23 s. The slow disk was declared stalled after about that time.

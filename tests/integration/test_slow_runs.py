@@ -1,7 +1,13 @@
 """A worker whose spilled runs are on a bad disk keeps what it has merged, and the next round sorts the rest."""
 
 import pytest
-from harness.records import assert_same_records, keep_unique_records, make_records_with_duplicates, sort_records
+from harness.records import (
+    assert_same_records,
+    keep_unique_records,
+    make_records_with_duplicates,
+    make_records_with_ties,
+    sort_records,
+)
 
 JOB_ID = "nightly"
 RECORD_COUNT = 1_600_000
@@ -49,7 +55,11 @@ def finish_sort(cluster, expected_records):
     ids=["parity", "groups", "first", "last", "failed-parity", "failed-last"],
 )
 def test_merged_output_is_kept(start_cluster, fault, options, key_size, unique):
-    data = make_records_with_duplicates(RECORD_COUNT, key_size)
+    if "--group-prefix=1" in options:
+        # Heavy groups could leave the faulty worker a range so small that waiting for its runs is faster.
+        data = make_records_with_ties(RECORD_COUNT, key_count=100)
+    else:
+        data = make_records_with_duplicates(RECORD_COUNT, key_size)
     key = f"0:{key_size}"
     cluster = start_sort(start_cluster, data, *options, "--key", key, *["--unique", unique] * bool(unique))
     if fault == "slow":
