@@ -187,3 +187,17 @@ records instead of a quarter. A trace showed 0.4 to 4.4 MB of runs on its disks,
 The last variant is kept, with unchanged assertions. Its cut also falls inside a group of 16,000 records, where that worker's groups had about two.
 
 The log showed something else, which is left alone. The test's disks go from 1 GB/s to 8 MB/s together, and the [detector of correlated slowdowns](stalled-disks.md) then postpones all stalls, by calculation for 23 s. The slow disk was declared stalled after about that time.
+
+An independent review confirmed the cause: with the old records, the faulty worker received 200,154 records instead of about 400,000. It then repeated the tests, 12 at a time.
+Without a delay, all 88 runs passed: 8 of each of the 8 cases of `test_slow_runs.py` and the 3 of `test_idle_disks_*`. With a delay before the fault:
+
+| Case of `test_merged_output_is_kept` | Failures, delay of 0 to 0.7 s | Failures, delay of 1 s | Unread runs on the slow disk when it was abandoned |
+| --- | --- | --- | --- |
+| `groups`, old records | not run | 6 of 6 | never abandoned |
+| `groups` | 0 of 6 | 0 of 2 | 6.0 to 9.1 MB |
+| `parity` | 0 of 6 | 0 of 2 | 5.9 to 9.6 MB |
+| `last` | 0 of 6 | 0 of 2 | 5.2 to 9.9 MB |
+| `first` | 0 of 6 | 2 of 8 | 1.5 to 8.6 MB |
+
+So `first` has the same defect if the fault is about 1 s late: the sort succeeds in one round, and the wait for `recovery_round` times out. Its worker has a whole range, but the upper half is
+one heavy key, which yields one output record. The case is unchanged, because it failed only with the added delay, and without that key it would no longer cover a cut inside a divided key.
