@@ -148,6 +148,7 @@ called the accumulator.
 - [last-seconds](last-seconds.md): Where the time beyond the disks' work goes on 400 machines.
 - [night-on-400-machines](night-on-400-machines.md): The pilot, the healthy night, and two ordinary nights that did not finish.
 - [saturated-uplinks](saturated-uplinks.md): That night on 200 local workers behind real queues, and why healthy links were blamed.
+- [uneven-input](uneven-input.md): The tail of a first pass on healthy disks with extra input, and how much of it the benchmark had caused.
 - [ordinary-night](ordinary-night.md): Racks, slow disks, a slow link and a lost machine together, over 20 seeds.
 - [scaling-separate-machines](scaling-separate-machines.md): Bottlenecks on hundreds of separate machines.
 - [scaling-one-machine](scaling-one-machine.md): 1,000 workers on one machine.

@@ -64,3 +64,20 @@ The adaptation to [spread disk rates](spread-disk-rates.md) should be inactive, 
 (0792a46 and 1b2e337), which leave less of the 127 MB for records, and the changed placement of an import (5eedd4b and c2fc757).
 
 Neither comparison includes later commits, such as 9201ebd, which changes the memory budget again, and c60d99d, which rebuilds the last input of a healthy disk.
+
+## Twenty seeds after the benchmark was corrected
+
+Most of the regression on 64 workers came from [the way the benchmark loaded its input](uneven-input.md). With that corrected, a3b746e and d40b86f (0.4.1) ran seeds 801 to 820 in alternating batches of four
+concurrent clusters, on a machine of the same kind. All outputs were verified.
+
+| Seeds | 0.4.0, s | 0.4.1, s |
+| --- | --- | --- |
+| 801 to 804 | 109.2, 106.1, 110.0, 107.5 | 110.2, 114.8, 109.2, 110.8 |
+| 805 to 808 | 110.5, 109.8, 114.0, 110.5 | 137.6, 161.6, 161.9, 141.5 |
+| 809 to 812 | 139.1, 135.7, 134.9, 132.8 | 113.5, 115.2, 112.1, 132.3 |
+| 813 to 816 | 372.8, 390.5, 356.8, 342.9 | 114.5, 110.1, 118.2, 111.8 |
+| 817 to 820 | 110.4, 136.7, 108.4, 112.9 | 108.7, 125.5, 109.2, 113.3 |
+| Median | 113.4 | 114.0 |
+
+The medians are equal. Running four clusters at once was a mistake: in three batches all four slowed together, so the machine was probably the cause, and the worst times compare nothing.
+Its memory is the first suspect, but was not recorded. Version 0.4.1 still rereads 10% more, 5.15 GB against 4.69 GB. Its arena is about 4 MiB smaller, which fits that difference on workers of 127 MB, and is negligible on real ones.

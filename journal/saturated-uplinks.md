@@ -89,4 +89,4 @@ limited a worker to a fraction of almost nothing, and its heartbeats stopped. Th
 - **The night has not been run on 400 machines again.** Their network lost far more packets than this rig does.
 - Of the 110 s, 12 pass before the slow link is removed, 4 are the second sample, 38 the first pass, 46 the merge, and 3 to 7 the rebuilding of a file of the stalled disk. Rebuilding the input of the slow link adds 7% to the traffic
   of 200 workers, and the busiest source is in both of its rings. On 400 machines with 16 layouts, both are smaller.
-- Not tried: keeping what the first round has read, and rebuilding from parity for a healthy disk that merely has more input than the others.
+- Not tried: keeping what the first round has read. A healthy disk with more input than the others is [now helped by parity](uneven-input.md).
