@@ -201,3 +201,11 @@ Without a delay, all 88 runs passed: 8 of each of the 8 cases of `test_slow_runs
 
 So `first` has the same defect if the fault is about 1 s late: the sort succeeds in one round, and the wait for `recovery_round` times out. Its worker has a whole range, but the upper half is
 one heavy key, which yields one output record. The case is unchanged, because it failed only with the added delay, and without that key it would no longer cover a cut inside a divided key.
+
+## 0.4.1: second reads that ended before the fault
+
+`test_second_reads_of_a_disk_that_fails_in_the_merge_are_fetched` failed once under AddressSanitizer, beside about 20 other tests: the sort was correct, but fetched nothing.
+The test lowered the disks' rate in the middle of the first pass, which left it one second to do so. In the log, the merge had already run at the full rate for over 3 s.
+
+Delaying each `cluster throttle` by 0.4 or 1 s did not reproduce that in 12 runs, because the first slow worker paces the others. Delaying all of them by 5 s failed 4 of 4 runs.
+The test now lowers the rate before it submits the sort, and has the same fault and assertions. It passed 16 of 16 runs, and 4 of 4 with the fault delayed by 5 s.

@@ -63,9 +63,8 @@ def test_disk_that_answers_no_read_is_neither_sampled_nor_scanned(cluster, prote
 @pytest.mark.parametrize("fault", ["hang", "io_error"])
 def test_second_reads_of_a_disk_that_fails_in_the_merge_are_fetched(cluster, protection, fault):
     load_input(cluster, protection)
-    submit_sort(cluster)
-    wait_for_passes(cluster, JOB_ID, 0.5)
     cluster.throttle_workers("500kB/s")
+    submit_sort(cluster)
     wait_for_passes(cluster, JOB_ID, 0.999)
     cluster.set_disk_fault(FAULTY_INDEX, 0, fault)
     cluster.throttle_workers(BANDWIDTH)
