@@ -81,3 +81,15 @@ concurrent clusters, on a machine of the same kind. All outputs were verified.
 
 The medians are equal. Running four clusters at once was a mistake: in three batches all four slowed together, so the machine was probably the cause, and the worst times compare nothing.
 Its memory is the first suspect, but was not recorded. Version 0.4.1 still rereads 10% more, 5.15 GB against 4.69 GB. Its arena is about 4 MiB smaller, which fits that difference on workers of 127 MB, and is negligible on real ones.
+
+## 200 workers on the final code
+
+The first comparison was repeated with e1db86e and the corrected benchmark, alternately and with one cluster at a time. All outputs were verified.
+
+| Seed | 0.4.0, s | 0.4.1, s | `recovery_exchange`, s | Members removed besides the slow link | `straggler_detected` |
+| --- | --- | --- | --- | --- | --- |
+| 901 | 148.4 | 107.3 | 79.7, 38.0 | 1, 0 | 48, 3 |
+| 902 | 140.2 | 107.9 | 72.3, 40.6 | 1, 0 | 58, 3 |
+| 903 | 142.9 | 106.6 | 70.5, 40.5 | 2, 0 | 51, 3 |
+
+The ratio of the medians is 0.75. The merge took 41 to 43 s on both, and the dry run predicted 73 to 75 s. The night takes 1.28 times T2, where the target for 400 machines is 0.87.

@@ -209,3 +209,4 @@ The test lowered the disks' rate in the middle of the first pass, which left it 
 
 Delaying each `cluster throttle` by 0.4 or 1 s did not reproduce that in 12 runs, because the first slow worker paces the others. Delaying all of them by 5 s failed 4 of 4 runs.
 The test now lowers the rate before it submits the sort, and has the same fault and assertions. It passed 16 of 16 runs, and 4 of 4 with the fault delayed by 5 s.
+A second reading found it as strict. Without the fault, all four cases fail as they should.
