@@ -76,7 +76,7 @@ paths:
     post:
       operationId: commit_put
       x-role: writer
-      summary: Starts to publish the files of a put job.
+      summary: Starts to publish the files of a put job. A further request with another tally or source_fingerprint is refused.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/PutCommitRequest"}}}
@@ -407,6 +407,7 @@ components:
         remaining_is_lower_bound: {type: boolean, description: "remaining_seconds lacks a wait or a job of unknown duration."}
         record_size: {type: integer, minimum: 0, description: "Zero if unknown."}
         submitted_by: {type: string, description: "The client's name. Empty for an automatic repair, and for a job of release 0.3.0."}
+        is_upload_complete: {type: boolean, description: "A client of the put has requested the commit, so the job accepts no other records."}
         advice: {type: string, description: "Of a failed job: what to do next."}
         slowdowns: {type: array, items: {$ref: "#/components/schemas/Slowdown"}}
     Slowdown:
@@ -490,7 +491,16 @@ components:
         header: {$ref: "#/components/schemas/DatasetHeader"}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
         parity_groups: {type: array, items: {$ref: "#/components/schemas/ParityGroup"}}
-        contained_job_ids: {type: array, items: {type: string}, description: "The IDs that users gave to the sorts whose records the dataset has."}
+        contained_job_ids: {type: array, items: {type: string}, description: "The requested IDs of the sorts whose records the dataset has."}
+        source_files: {type: array, items: {$ref: "#/components/schemas/SourceFiles"}}
+    SourceFiles:
+      description: The files that an import with parity has listed on one disk.
+      type: object
+      additionalProperties: false
+      properties:
+        worker: {type: string}
+        disk_id: {$ref: "#/components/schemas/Id"}
+        fingerprints: {$ref: "#/components/schemas/HexBytes"}
     ParityGroup:
       description: "Rows of a Reed-Solomon code that share their parity files; see storage-format.md."
       type: object
@@ -527,7 +537,7 @@ components:
     ExpireRequest:
       description: >-
         Removes the datasets whose name starts with `prefix` and that are older than `older_than_seconds`, except for
-        the `keep_count` newest datasets with that prefix.
+        the `keep_count` newest datasets with that prefix and the `keep_count` last by name.
       type: object
       additionalProperties: false
       properties:
@@ -535,6 +545,7 @@ components:
         older_than_seconds: {type: number}
         keep_count: {type: integer, minimum: 0}
         dry_run: {type: boolean}
+        request_id: {$ref: "#/components/schemas/Id", description: "Random. A request that is sent again with it removes nothing, and gets the first one's result."}
     ExpireResult:
       type: object
       additionalProperties: false
@@ -817,6 +828,8 @@ components:
         replica_count: {type: integer, minimum: 0}
         created_unix_ms: {type: integer, format: int64}
         job_id: {type: string}
+        requested_job_id: {type: string, description: "The job ID in the request, which all attempts of a job share. Empty in datasets of release 0.4.1 and earlier."}
+        command_fingerprint: {$ref: "#/components/schemas/Id"}
         source_fingerprints: {type: object, additionalProperties: {$ref: "#/components/schemas/Id"}}
         parity_count: {type: integer, minimum: 0}
         parity_unit_record_count: {type: integer, format: int64, minimum: 0}
