@@ -9,7 +9,8 @@ declare -A packages_by_group=(
     etcd-server"
   [bench]="fio iproute2 xfsprogs"
   [test]="python3 python3-pytest python3-pytest-xdist python3-numpy python3-yaml python3-jsonschema
-    python3-selenium chromium chromium-driver bindfs etcd-client prometheus"
+    python3-selenium chromium chromium-driver bindfs etcd-client prometheus
+    xfsprogs e2fsprogs nftables iproute2 libfaketime"
   [lint]="git clang libclang-rt-14-dev clang-format clang-tidy flake8 mypy shellcheck"
   [package]="dpkg-dev patchelf etcd-client libstdc++-12-pic"
 )

@@ -64,7 +64,7 @@ std::string ControlLink::run_connection(const std::string& address, const std::s
   const std::unique_ptr<net::Channel> channel = connect(address);
   pb::WorkerMessage outgoing;
   pb::Registration& registration = *outgoing.mutable_registration() = handler_.create_registration();
-  registration.mutable_leader_revisions()->insert(leaders_.get_revisions().begin(), leaders_.get_revisions().end());
+  for (const auto& entry : leaders_.get_leaders()) *registration.add_known_leaders() = entry.second;
   channel->send(outgoing);
   Clock::time_point last_message_time = Clock::now();
   Clock::time_point last_heartbeat_time = last_message_time;
@@ -98,9 +98,9 @@ std::optional<std::string> ControlLink::apply_message(const std::string& address
     }
     return "the registration was refused";
   }
-  if (!leaders_.accept_leader(message.catalog_id(), message.leader_revision())) {
+  if (!leaders_.accept_leader(message.catalog_id(), message.leader_revision(), message.catalog_version())) {
     return fmt::format("leader_revision={} is below {}", message.leader_revision(),
-                       leaders_.get_revisions().at(message.catalog_id()));
+                       leaders_.get_leaders().at(message.catalog_id()).leader_revision());
   }
   if (message.failure_timeout_ms() > 0) failure_timeout_ = std::chrono::milliseconds(message.failure_timeout_ms());
   if (!std::exchange(is_registered_, true)) {

@@ -4,7 +4,6 @@
 
 #include "io/paths.h"
 #include "io/small_file.h"
-#include "proto/storage.pb.h"
 #include "util/clock.h"
 #include "util/error.h"
 #include "util/json.h"
@@ -39,8 +38,10 @@ LeaderStore::LeaderStore(DirectoryLister list_directories) : list_directories_(s
       if (leader.format_version() != kLeaderFileVersion) {
         throw CorruptionError("format_version={}, expected {}", leader.format_version(), kLeaderFileVersion);
       }
-      std::int64_t& revision = revisions_[leader.catalog_id()];
-      revision = std::max(revision, leader.leader_revision());
+      merge_leader(leader.catalog_id(), leader.leader_revision(), leader.catalog_version());
+      for (const pb::StoredLeader& other : leader.other_leaders()) {
+        merge_leader(other.catalog_id(), other.leader_revision(), other.catalog_version());
+      }
     } catch (const Error& error) {
       spdlog::warn("stored_leader_ignored path={} error={}", quote_log_value(path.string()),
                    quote_log_value(error.what()));
@@ -48,19 +49,38 @@ LeaderStore::LeaderStore(DirectoryLister list_directories) : list_directories_(s
   }
 }
 
-bool LeaderStore::accept_leader(std::uint64_t catalog_id, std::int64_t leader_revision) {
-  std::int64_t& revision = revisions_[catalog_id];
-  if (leader_revision <= revision) return leader_revision == revision;
-  revision = leader_revision;
-  pb::StoredLeader leader;
-  leader.set_format_version(kLeaderFileVersion);
+void LeaderStore::merge_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version) {
+  pb::StoredLeader& leader = leaders_[catalog_id];
   leader.set_catalog_id(catalog_id);
-  leader.set_leader_revision(leader_revision);
-  const std::vector<fs::path> directories = list_directories_();
-  for (const fs::path& directory : directories) {
-    std::future<void>& write = writes_[directory];
-    write = std::async(std::launch::async, write_leader, directory / kFileName, leader, std::move(write));
+  leader.set_leader_revision(std::max(leader.leader_revision(), leader_revision));
+  leader.set_catalog_version(std::max(leader.catalog_version(), catalog_version));
+}
+
+void LeaderStore::start_write(const fs::path& directory, std::uint64_t catalog_id) {
+  pb::StoredLeader leader = leaders_.at(catalog_id);
+  leader.set_format_version(kLeaderFileVersion);
+  for (const auto& [other_id, other] : leaders_) {
+    if (other_id != catalog_id) *leader.add_other_leaders() = other;
   }
+  std::future<void>& write = writes_[directory];
+  write = std::async(std::launch::async, write_leader, directory / kFileName, std::move(leader), std::move(write));
+}
+
+bool LeaderStore::accept_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version) {
+  const pb::StoredLeader& known = leaders_[catalog_id];
+  if (leader_revision < known.leader_revision()) return false;
+  const bool is_new_leader = leader_revision > known.leader_revision();
+  std::vector<fs::path> directories;
+  if (is_new_leader || catalog_version > known.catalog_version()) directories = list_directories_();
+  merge_leader(catalog_id, leader_revision, catalog_version);
+  outdated_directories_.insert(directories.begin(), directories.end());
+  std::erase_if(outdated_directories_, [&](const fs::path& directory) {
+    const std::future<void>& write = writes_[directory];
+    if (!is_new_leader && write.valid() && write.wait_for(Seconds(0)) != std::future_status::ready) return false;
+    start_write(directory, catalog_id);
+    return true;
+  });
+  if (!is_new_leader) return true;
   const Clock::time_point deadline = Clock::now() + kWriteTimeout;
   for (const fs::path& directory : directories) writes_.at(directory).wait_until(deadline);
   return true;

@@ -5,12 +5,15 @@
 #include <functional>
 #include <future>
 #include <map>
+#include <set>
 #include <vector>
+
+#include "proto/storage.pb.h"
 
 namespace pipesort::worker {
 
 // The newest leader that this worker has obeyed. Each disk keeps it in DISK/leader.json, so that a restarted worker
-// still rejects a deposed leader. Not thread-safe.
+// still rejects a deposed leader, and reveals an outdated catalog. Not thread-safe.
 class LeaderStore {
  public:
   using DirectoryLister = std::function<std::vector<std::filesystem::path>()>;
@@ -19,14 +22,21 @@ class LeaderStore {
   explicit LeaderStore(DirectoryLister list_directories);
 
   // By catalog ID.
-  const std::map<std::uint64_t, std::int64_t>& get_revisions() const { return revisions_; }
+  const std::map<std::uint64_t, pb::StoredLeader>& get_leaders() const { return leaders_; }
 
-  // Returns false for a deposed leader. Waits up to a second until the disks have stored a new one.
-  bool accept_leader(std::uint64_t catalog_id, std::int64_t leader_revision);
+  // Returns false for a deposed leader. Waits up to a second until the disks have stored a new one. A higher
+  // `catalog_version` is stored in the background; a disk that is still busy with the previous one gets it in a later
+  // call.
+  bool accept_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version = 0);
 
  private:
+  void merge_leader(std::uint64_t catalog_id, std::int64_t leader_revision, std::uint64_t catalog_version);
+  void start_write(const std::filesystem::path& directory, std::uint64_t catalog_id);
+
   const DirectoryLister list_directories_;
-  std::map<std::uint64_t, std::int64_t> revisions_;
+  std::map<std::uint64_t, pb::StoredLeader> leaders_;
+  // No write of the current state has started there.
+  std::set<std::filesystem::path> outdated_directories_;
   // The latest write to each directory. One disk that hangs does not delay the others.
   std::map<std::filesystem::path, std::future<void>> writes_;
 };

@@ -7,7 +7,8 @@ from pathlib import Path
 from random import Random
 
 import pytest
-from harness.api import Api, configure_coordinator, get_coordinator_config
+from harness.api import Api, configure_coordinator
+from harness.backups import list_data_files, restore_under_new_prefix, run_catalog_command, run_job_on_every_worker
 from harness.clients import NamedClient
 from harness.program import EXIT_INVALID_INPUT, EXIT_REFUSED, run_pipesort
 from harness.records import assert_same_records, make_records, sort_records
@@ -21,26 +22,6 @@ def cluster(start_cluster):
     cluster = start_cluster(nodes=2, disks=1)
     cluster.put_bytes("input", RECORDS)
     return cluster
-
-
-def run_catalog_command(cluster, command, path, **wait_options):
-    return run_pipesort("catalog", command, "--config", get_coordinator_config(cluster), path, **wait_options)
-
-
-def restore_under_new_prefix(cluster, backup_path):
-    cluster.kill("coordinator", 0)
-    configure_coordinator(cluster, catalog_prefix="/restored/")
-    run_catalog_command(cluster, "restore", backup_path)
-    cluster.start()
-
-
-def list_data_files(cluster):
-    return {path for path in cluster.list_managed_files() if path.suffix == ".dat"}
-
-
-def run_job_on_every_worker(cluster):
-    """Workers handle commands in order, so any deletion that the leader had ordered before is done afterwards."""
-    cluster.run("generate", "later", "--records", 1000, "--replicas", 2)
 
 
 @pytest.mark.core

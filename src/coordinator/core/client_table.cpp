@@ -1,5 +1,7 @@
 #include "coordinator/core/client_table.h"
 
+#include "util/utf8.h"
+
 namespace pipesort::coordinator {
 namespace {
 
@@ -28,8 +30,11 @@ void ClientTable::stage_use(const net::ClientIdentity& client) {
   status.set_role(std::string(net::get_role_name(client.role)));
   status.set_created_unix_ms(client.created_unix_ms);
   const net::TokenLimits& limits = client.limits;
-  status.mutable_read_prefixes()->Assign(limits.read_prefixes.begin(), limits.read_prefixes.end());
-  status.mutable_write_prefixes()->Assign(limits.write_prefixes.begin(), limits.write_prefixes.end());
+  status.clear_read_prefixes();
+  status.clear_write_prefixes();
+  // The prefixes in a token of release 0.4 can have any bytes.
+  for (const std::string& prefix : limits.read_prefixes) status.add_read_prefixes(replace_invalid_utf8(prefix));
+  for (const std::string& prefix : limits.write_prefixes) status.add_write_prefixes(replace_invalid_utf8(prefix));
   limits.max_priority ? status.set_max_priority(*limits.max_priority) : status.clear_max_priority();
   term_.catalog.put(make_catalog_key(kClientPrefix, client.name), status);
 }
@@ -52,6 +57,7 @@ pb::ClientStatus ClientTable::stage_revocation_until(const std::string& name, st
   status.set_name(name);
   status.set_revoked_unix_ms(std::max({unix_ms, status.created_unix_ms(), status.revoked_unix_ms()}));
   term_.catalog.put(make_catalog_key(kClientPrefix, name), status);
+  term_.stage_catalog_version();
   term_.catalog.run_after_commit([this] { membership_.set_revocations(encode_revocations(list_revocations())); });
   return status;
 }

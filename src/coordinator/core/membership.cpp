@@ -219,6 +219,7 @@ std::vector<std::string> Membership::detect_failures() {
     const double timeout_seconds = get_timeout_seconds(session);
     if (now - session.received_seconds < timeout_seconds) continue;
     if (!std::exchange(workers_.at(name).is_live, false) && awaited_names_.erase(name) == 0) continue;
+    workers_.at(name).lost_seconds = now;
     close_connection(session);
     mark_changed(name);
     term_.record_event("", "worker_lost",
@@ -249,8 +250,14 @@ void Membership::send(const std::string& name, pb::CoordinatorMessage& message) 
   if (!is_connected(name)) return;
   message.set_leader_revision(term_.leader_revision);
   message.set_catalog_id(term_.catalog_id);
+  message.set_catalog_version(term_.catalog_version);
   message.set_failure_timeout_ms(static_cast<std::uint32_t>(term_.options.failure_timeout_seconds * 1000));
   term_.environment.send_message(sessions_.at(name).connection, message);
+}
+
+void Membership::announce_catalog_version() {
+  pb::CoordinatorMessage message;
+  for (const auto& [name, worker] : workers_) send(name, message);
 }
 
 void Membership::set_revocations(pb::Revocations revocations) {

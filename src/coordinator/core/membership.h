@@ -54,6 +54,9 @@ class Membership {
   // Sets the leader's header in `message`. Does nothing if the worker is not connected.
   void send(const std::string& name, pb::CoordinatorMessage& message);
 
+  // Sends an empty message to all workers, for a commit that no other message follows.
+  void announce_catalog_version();
+
   // These send their argument to the connected workers, and to each that registers.
   void set_revocations(pb::Revocations revocations);
   void set_active_leases(pb::ActiveLeases leases);

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "coordinator/core/job_error.h"
 #include "net/transport/message.h"
 #include "plan/task_memory.h"
 
@@ -71,8 +72,19 @@ TaskId TaskDispatcher::start_task(TaskId task_id, const std::string& worker, pb:
   return task_id;
 }
 
+template <typename Message>
+Message* TaskDispatcher::build_message(const Task& task, const std::function<Message&()>& build) {
+  Message* message = nullptr;
+  if (const std::optional<Error> error = catch_job_error([&] { message = &build(); })) {
+    queue_failure(task, error->get_code(), error->what());
+  }
+  return message;
+}
+
 void TaskDispatcher::send_start(Task& task) {
-  pb::TaskSpec& spec = task.definition.build_spec();
+  pb::TaskSpec* const built_spec = build_message(task, task.definition.build_spec);
+  if (built_spec == nullptr) return;
+  pb::TaskSpec& spec = *built_spec;
   task.heap_bytes = estimate_heap_bytes(spec);
   if (task.heap_bytes == 0) return send_spec(task, spec);
   try {
@@ -107,10 +119,11 @@ void TaskDispatcher::send_update(TaskId task_id) {
   pb::CoordinatorMessage message;
   pb::TaskUpdate& update = *message.add_update_tasks();
   update.set_task_id(task_id);
-  pb::RoundUpdate& round = task->definition.build_update();
-  update.mutable_round()->Swap(&round);
+  pb::RoundUpdate* const round = build_message(*task, task->definition.build_update);
+  if (round == nullptr) return;
+  update.mutable_round()->Swap(round);
   membership_.send(task->definition.worker, message);
-  round.Swap(update.mutable_round());
+  round->Swap(update.mutable_round());
 }
 
 void TaskDispatcher::release_task(TaskId task_id) {
@@ -155,7 +168,7 @@ void TaskDispatcher::handle_report(const WorkerInfo& worker, const pb::TaskRepor
   task->is_acknowledged = true;
   if (report.needs_spec() && !task->is_spec_sent && !task->is_finished) {
     if (!task->definition.build_spec) return queue_loss(*task, "never got the task from the earlier leader");
-    send_spec(*task, task->definition.build_spec());
+    if (pb::TaskSpec* spec = build_message(*task, task->definition.build_spec)) send_spec(*task, *spec);
     send_update(report.task_id());
   }
   if (report.dataset_result().serialized_listing().empty()) return deliver_report(*task, report);

@@ -69,6 +69,9 @@ class TaskDispatcher {
   };
 
   std::shared_ptr<Task> find_task(TaskId task_id) const;
+  // Returns null, and queues a permanent failure of the task, if `build` throws.
+  template <typename Message>
+  Message* build_message(const Task& task, const std::function<Message&()>& build);
   // Sends the spec, or first a request for memory if it is large.
   void send_start(Task& task);
   void send_spec(Task& task, pb::TaskSpec& spec);

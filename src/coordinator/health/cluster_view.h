@@ -47,6 +47,8 @@ struct WorkerInfo {
   std::optional<pb::Slowness> slowness;
   // Registered, and heard from within the failure timeout.
   bool is_live = false;
+  // On the job clock. Zero if this leader has not declared the worker lost.
+  double lost_seconds = 0;
   bool is_draining = false;
   // Files of published datasets whose replica on this worker is missing or corrupt.
   std::set<std::uint64_t> bad_file_ids;

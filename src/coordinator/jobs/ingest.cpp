@@ -51,6 +51,8 @@ void Ingest::start(const pb::DatasetHeader& header, std::vector<ImportSource> so
     place_ingest_files(files, placement, context_.get_workers());
   });
   if (files_.empty()) return commit();
+  // The plan of the parity takes memory in proportion to the input's size, so it must follow this check.
+  context_.reserve_space(compute_space());
   for (std::size_t index = 0; index < files_.size(); ++index) {
     copies_[index].file_id = context_.generate_id();
     indexes_by_file_id_[copies_[index].file_id] = index;

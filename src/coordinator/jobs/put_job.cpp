@@ -4,7 +4,9 @@
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/protection/encoding_tasks.h"
 #include "coordinator/protection/pre_commit.h"
+#include "coordinator/protection/replica_tasks.h"
 #include "coordinator/tasks/needed_workers.h"
+#include "coordinator/tasks/retry_budget.h"
 #include "coordinator/tasks/worker_selection.h"
 #include "record/sort_key.h"
 #include "storage/input_selection.h"
@@ -17,6 +19,8 @@ namespace {
 
 // In one request.
 constexpr int kMaxAllocatedFileCount = 4096;
+// The parity of a larger commit is planned only after the workers have confirmed its files.
+constexpr std::uint64_t kMaxUnconfirmedBytes = 64 * kGiB;
 
 // Returns the size of the next file of a stream of unknown size, of which `allocated_bytes` have files already.
 std::uint64_t choose_stream_file_bytes(std::uint64_t allocated_bytes, std::size_t disk_count) {
@@ -141,8 +145,10 @@ class PutJob final : public Job {
       *partition.add_files() = file;
       partition.mutable_tally()->set_record_count(file.record_count());
     }
-    pre_commit_.start(std::move(manifest),
-                      [this](PreCommitResult result) { publish_or_fail(context_, std::move(result)); });
+    if (request_.parity() && request.tally().record_count() > kMaxUnconfirmedBytes / request_.record_size()) {
+      return confirm_file_sizes(std::move(manifest));
+    }
+    start_pre_commit(std::move(manifest));
   }
 
   void fill_status(pb::JobStatus& status) const override {
@@ -152,6 +158,29 @@ class PutJob final : public Job {
   }
 
  private:
+  // The plan of the parity takes memory in proportion to the files' sizes, for which there is only the client's word.
+  void confirm_file_sizes(pb::Manifest manifest) {
+    manifest.mutable_header()->set_dataset_id(context_.get_output_dataset_id());
+    confirmations_.run(
+        plan_confirmations(manifest, context_.get_workers(), /*scrub=*/false),
+        [this, manifest](const TaskOutcomes& outcomes) {
+          if (const std::vector<ReplicaFailure> failures = list_replica_failures(outcomes); !failures.empty()) {
+            throw Error(ErrorCode::kFailed,
+                        "put has committed file_count={} files that are missing or differ, among them on {}",
+                        failures.size(), failures.front().message);
+          }
+          const std::string failure = describe_first_failure(outcomes);
+          if (failure.empty()) return start_pre_commit(manifest);
+          retries_.record_failure(failure);
+          confirm_file_sizes(manifest);
+        });
+  }
+
+  void start_pre_commit(pb::Manifest manifest) {
+    pre_commit_.start(std::move(manifest),
+                      [this](PreCommitResult result) { publish_or_fail(context_, std::move(result)); });
+  }
+
   SpaceRequirement plan_expected_space(const ReplicaPlacement& placement) const {
     SpaceRequirement space;
     const std::uint64_t file_bytes = choose_record_count(placement) * request_.record_size();
@@ -240,6 +269,8 @@ class PutJob final : public Job {
 
   pb::PutRequest request_;
   JobContext& context_;
+  TaskGroup confirmations_{context_};
+  RetryBudget retries_{context_};
   PreCommit pre_commit_;
   pb::DatasetHeader header_;
   std::set<std::string> unneeded_workers_;

@@ -13,6 +13,7 @@
 #include "coordinator/leader/slow_worker_prober.h"
 #include "coordinator/leader/worker_protocol.h"
 #include "coordinator/sort/sort_admission.h"
+#include "coordinator/store/catalog_restore.h"
 #include "util/version.h"
 
 namespace pipesort::coordinator {
@@ -22,9 +23,29 @@ TermState begin_term(catalog::CatalogStore& store, CoordinatorEnvironment& envir
                      const CoordinatorOptions& options, const catalog::CatalogEntries& entries) {
   TermState term{environment, options, leader_revision, CatalogWriter(store),
                  TimeoutClock(environment.get_monotonic_seconds())};
-  term.catalog_id = entries.empty() ? environment.generate_id() : read_catalog_id(entries);
-  if (entries.empty()) term.catalog.put(kCatalogHeaderKey, make_catalog_header(term.catalog_id));
+  const pb::CatalogHeader header =
+      entries.empty() ? make_catalog_header(environment.generate_id()) : read_catalog_header(entries);
+  term.catalog_id = header.catalog_id();
+  term.catalog_version = term.initial_catalog_version = header.version();
+  if (entries.empty()) term.catalog.put(kCatalogHeaderKey, header);
   return term;
+}
+
+// If a worker knows a later leader or a later version of the catalog, either this leader has been deposed, and the
+// commit fails, or etcd has been restored from a snapshot. The next term then begins as after the restore of a backup.
+void end_term_if_outdated(TermState& term, catalog::CatalogStore& store, const pb::Registration& registration) {
+  const auto known = std::ranges::find(registration.known_leaders(), term.catalog_id, &pb::StoredLeader::catalog_id);
+  if (known == registration.known_leaders().end()) return;
+  const std::uint64_t version =
+      known->leader_revision() == term.leader_revision ? term.catalog_version : term.initial_catalog_version;
+  if (known->leader_revision() <= term.leader_revision && known->catalog_version() <= version) return;
+  commit_restored_catalog(store, term.environment.generate_id(), term.environment.get_unix_ms());
+  const std::string message = fmt::format(
+      "worker {} has seen leader_revision={} and catalog_version={}, but etcd is back at leader_revision={} and "
+      "catalog_version={}",
+      registration.worker(), known->leader_revision(), known->catalog_version(), term.leader_revision, version);
+  term.record_event("", "catalog_id_renewed", message);
+  throw catalog::LeadershipLost(message);
 }
 
 pb::NodeStatus make_node_status(const WorkerInfo& worker) {
@@ -49,7 +70,8 @@ pb::NodeStatus make_node_status(const WorkerInfo& worker) {
 struct Coordinator::State {
   State(catalog::CatalogStore& store, CoordinatorEnvironment& environment, std::int64_t leader_revision,
         const CoordinatorOptions& options, catalog::CatalogEntries entries)
-      : term(begin_term(store, environment, leader_revision, options, entries)),
+      : catalog_store(store),
+        term(begin_term(store, environment, leader_revision, options, entries)),
         cluster(term, entries),
         leases(term, cluster.membership, cluster.datasets,
                take_catalog_entries<pb::LeaseRecord>(entries, kLeasePrefix)),
@@ -71,6 +93,17 @@ struct Coordinator::State {
     term.catalog.commit();
   }
 
+  // Jobs look up the workers of their plans without a check. Throws RefusedError.
+  void refuse_referenced_worker(const std::string& name) const {
+    const auto worker = cluster.membership.get_workers().find(name);
+    if (worker == cluster.membership.get_workers().end() || worker->second.is_live) return;
+    for (const auto& [job_id, job] : queue.get_jobs()) {
+      if (!job->may_refer_to(worker->second)) continue;
+      throw RefusedError("job {} has been running since before the loss of worker {}: wait for its end, or cancel it",
+                         job_id, name);
+    }
+  }
+
   // Returns null if the job has succeeded. Throws its error if it has ended otherwise.
   JobRunner* find_put_job(const std::string& job_id) const {
     JobRunner* job = queue.find_job(job_id);
@@ -80,6 +113,7 @@ struct Coordinator::State {
     return job;
   }
 
+  catalog::CatalogStore& catalog_store;
   TermState term;
   ClusterState cluster;
   LeaseTable leases;
@@ -101,6 +135,7 @@ Coordinator::~Coordinator() = default;
 
 void Coordinator::handle_worker_message(ConnectionId connection, const pb::WorkerMessage& message) {
   state_->begin_input();
+  if (message.has_registration()) end_term_if_outdated(state_->term, state_->catalog_store, message.registration());
   const bool was_awaiting_workers = state_->cluster.membership.is_awaiting_workers();
   apply_worker_message(state_->cluster, connection, message);
   state_->end_input();
@@ -309,6 +344,7 @@ void Coordinator::set_node_draining(const std::string& worker, bool is_draining)
 
 void Coordinator::forget_node(const std::string& worker, bool force) {
   if (!force) state_->drain_monitor.refuse_remaining_exports(worker);
+  state_->refuse_referenced_worker(worker);
   state_->cluster.membership.forget_worker(worker);
   state_->drain_monitor.discard_listing(worker);
   state_->cluster.membership.stage_changed_records();

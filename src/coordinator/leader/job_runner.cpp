@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/core/job_error.h"
 #include "coordinator/jobs/create_job.h"
 #include "coordinator/jobs/export_job.h"
 #include "coordinator/leader/failure_advice.h"
@@ -85,19 +86,22 @@ std::unique_ptr<Job> JobRunner::make_job(pb::SortProgress progress) {
 }
 
 void JobRunner::validate_request() {
-  record_prediction(*make_job({}));
+  try {
+    record_prediction(*make_job({}));
+  } catch (const std::logic_error& error) {
+    throw make_internal_error(error);
+  }
   if (!pins_.empty()) record_.mutable_status()->set_record_size(pins_.front()->get_header().record_size());
 }
 
 void JobRunner::record_prediction(const Job& job) {
   if (record_.status().has_prediction() || cluster_.membership.is_awaiting_workers()) return;
-  try {
+  const std::optional<Error> error = catch_job_error([&] {
     pb::Prediction prediction = job.predict_time();
     if (prediction.seconds() > 0) *record_.mutable_status()->mutable_prediction() = std::move(prediction);
-  } catch (const Error& error) {
-    // start() fails the job for the same reason, unless the workers change until then.
-    term_.record_event(get_job_id(), "prediction_failed", error.what());
-  }
+  });
+  // start() fails the job for the same reason, unless the workers change until then.
+  if (error) term_.record_event(get_job_id(), "prediction_failed", error->what());
 }
 
 void JobRunner::stage_record() {
@@ -118,13 +122,7 @@ void JobRunner::stage_new_output_dataset() {
 }
 
 std::optional<Error> JobRunner::run_guarded(const std::function<void()>& action) {
-  try {
-    action();
-    return std::nullopt;
-  } catch (const Error& error) {
-    abort(error);
-    return error;
-  }
+  return catch_job_error(action, [this](const Error& error) { abort(error); });
 }
 
 void JobRunner::start(bool may_wait_for_space, pb::SortProgress progress) {
@@ -163,6 +161,10 @@ void JobRunner::resume(pb::SortProgress progress) {
   start(/*may_wait_for_space=*/false, std::move(progress));
 }
 
+bool JobRunner::may_refer_to(const WorkerInfo& worker) const {
+  return is_running() && start_seconds_ <= worker.lost_seconds;
+}
+
 bool JobRunner::is_waiting_for_budget() const {
   return is_running() ? interrupted_phase_.has_value() : !is_finished() && !starts_without_budget(get_request());
 }
@@ -171,12 +173,10 @@ std::optional<std::size_t> JobRunner::get_reserve_demand(std::size_t reserve_byt
   if (reserve_bytes == 0 || record_.needs_main_pool()) return std::nullopt;
   if (reserve_demand_ && reserve_demand_->reserve_bytes == reserve_bytes) return reserve_demand_->budget_bytes;
   ReserveDemand& demand = reserve_demand_.emplace(ReserveDemand{reserve_bytes, std::nullopt});
-  try {
-    demand.budget_bytes = choose_reserve_budget(*this, get_status(), cluster_.datasets, reserve_bytes);
-  } catch (const Error& error) {
-    // The inputs have changed since the submission, and start() fails the job for the same reason.
-    term_.record_event(get_job_id(), "prediction_failed", error.what());
-  }
+  const std::optional<Error> error = catch_job_error(
+      [&] { demand.budget_bytes = choose_reserve_budget(*this, get_status(), cluster_.datasets, reserve_bytes); });
+  // The inputs have changed since the submission, and start() fails the job for the same reason.
+  if (error) term_.record_event(get_job_id(), "prediction_failed", error->what());
   return demand.budget_bytes;
 }
 
@@ -436,7 +436,8 @@ pb::JobStatus JobRunner::get_status(const QueueWait& wait) const {
   add_phase_time(status);
   if (job_) {
     usage_.fill_nodes(status);
-    job_->fill_status(status);
+    // A job that has failed by a defect still needs a status.
+    catch_job_error([&] { job_->fill_status(status); });
     if (has_chart()) cluster_.utilization.fill_job_status(status);
   }
   status.set_reserve_bytes(budget_.reserve_bytes());
@@ -500,6 +501,7 @@ void JobRunner::stage_end(pb::JobStatus::State state) {
   final_record.clear_reserved_space();
   *final_record.mutable_status() = get_status();
   cluster_.history.stage_job(std::move(final_record));
+  if (state == pb::JobStatus::succeeded) term_.stage_catalog_version();
   cluster_.membership.stage_changed_records();
   term_.catalog.run_after_commit([this, state] {
     term_.environment.notify_job_changed(get_job_id());
@@ -531,14 +533,15 @@ void JobRunner::publish(pb::Manifest manifest) {
   const std::set<std::string> job_ids = list_contained_job_ids(cluster_.datasets, record_);
   manifest.mutable_contained_job_ids()->Assign(job_ids.begin(), job_ids.end());
   if (record_.has_put_commit()) (*header.mutable_source_fingerprints())[""] = record_.put_commit().source_fingerprint();
-  stage_end(pb::JobStatus::succeeded);
-  cluster_.datasets.stage_publication(std::move(manifest));
-  term_.catalog.commit();
+  term_.catalog.stage_and_commit([&] {
+    stage_end(pb::JobStatus::succeeded);
+    cluster_.datasets.stage_publication(std::move(manifest));
+  });
 }
 
 void JobRunner::succeed() {
-  stage_end(pb::JobStatus::succeeded);
-  term_.catalog.commit();
+  term_.catalog.stage_and_commit([this] { stage_end(pb::JobStatus::succeeded); });
+  cluster_.membership.announce_catalog_version();
 }
 
 void JobRunner::abort(const Error& error) {

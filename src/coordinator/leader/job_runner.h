@@ -29,6 +29,8 @@ class JobRunner final : public ResumableJobContext {
   bool is_running() const { return record_.status().state() == pb::JobStatus::running; }
   bool is_finished() const { return is_terminal_state(record_.status().state()); }
   pb::JobStatus get_status(const QueueWait& wait = {}) const;
+  // Returns whether the job has been running since before the loss of `worker`, so that its plans may name it.
+  bool may_refer_to(const WorkerInfo& worker) const;
 
   const pb::MemoryBudget& get_budget() const override { return budget_; }
   bool has_budget() const { return is_running() && budget_.pool() != pb::MemoryBudget::none; }
@@ -119,7 +121,7 @@ class JobRunner final : public ResumableJobContext {
   void wait_for_budget(const std::string& phase);
   void pin_inputs();
   std::unique_ptr<Job> make_job(pb::SortProgress progress);
-  // Runs code of the job. An Error fails the job, and is returned.
+  // Runs code of the job. The result of catch_job_error() fails the job, and is returned.
   std::optional<Error> run_guarded(const std::function<void()>& action);
   void run_put_request(const std::function<void()>& action);
   void handle_report(const std::string& worker, const TaskCallback& callback, const pb::TaskReport& report);

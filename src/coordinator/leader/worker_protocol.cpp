@@ -12,21 +12,6 @@ void reject_connection(ClusterState& cluster, ConnectionId connection, const std
   cluster.term.environment.close_connection(connection);
 }
 
-// If a worker knows a later leader, either this one has been deposed, and the commit fails, or etcd has been restored
-// from a snapshot. The workers then accept the lower revision under a new catalog ID.
-void check_leader_revision(ClusterState& cluster, const pb::Registration& registration) {
-  TermState& term = cluster.term;
-  const auto entry = registration.leader_revisions().find(term.catalog_id);
-  if (entry == registration.leader_revisions().end() || entry->second <= term.leader_revision) return;
-  term.catalog_id = term.environment.generate_id();
-  term.catalog.put(kCatalogHeaderKey, make_catalog_header(term.catalog_id));
-  cluster.clients.stage_revocation_of_all();
-  term.catalog.commit();
-  term.record_event("", "catalog_id_renewed",
-                    fmt::format("a worker has seen leader_revision={}, but etcd is back at leader_revision={}",
-                                entry->second, term.leader_revision));
-}
-
 // A copy that no manifest lists is of no concern, and a job confirms its unpublished files by itself.
 void record_damaged_files(ClusterState& cluster, const std::string& worker,
                           const google::protobuf::RepeatedPtrField<pb::DamagedFile>& files) {
@@ -45,7 +30,6 @@ void record_damaged_files(ClusterState& cluster, const std::string& worker,
 }
 
 void apply_registration(ClusterState& cluster, ConnectionId connection, const pb::Registration& registration) {
-  check_leader_revision(cluster, registration);
   const WorkerInfo* worker = nullptr;
   try {
     worker = &cluster.membership.register_worker(connection, registration);

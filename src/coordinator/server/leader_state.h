@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "catalog/leadership.h"
+#include "coordinator/core/job_error.h"
 #include "coordinator/leader/coordinator.h"
 #include "util/concurrency/mutex.h"
 #include "util/error.h"
@@ -14,8 +15,8 @@ namespace pipesort::coordinator {
 // Thread-safe.
 class LeaderState {
  public:
-  // Makes `coordinator` available until detach(). If it throws anything but an Error, its state is unknown: it becomes
-  // unavailable at once.
+  // Makes `coordinator` available until detach(). If an input throws anything but an Error, its state is unknown: it
+  // becomes unavailable at once.
   void attach(Coordinator& coordinator, const catalog::Leadership& leadership);
   // Waits for the call in progress, and wakes the waiting threads.
   void detach();
@@ -33,6 +34,10 @@ class LeaderState {
     } catch (const Error&) {
       throw;
     } catch (const std::exception& error) {
+      // A query has changed nothing, and its client would repeat it to each later leader.
+      if constexpr (std::is_invocable_v<Function, const Coordinator&, const Arguments&...>) {
+        if (dynamic_cast<const catalog::LeadershipLost*>(&error) == nullptr) throw make_internal_error(error);
+      }
       discard_coordinator(error);
     }
   }

@@ -7,6 +7,7 @@
 #include "coordinator/core/dataset_registry.h"
 #include "coordinator/server/api_routes.h"
 #include "coordinator/server/term_driver.h"
+#include "coordinator/store/backup_checks.h"
 #include "coordinator/store/catalog_restore.h"
 #include "util/concurrency/thread_group.h"
 #include "util/concurrency/wait.h"
@@ -95,8 +96,13 @@ void run_coordinator(const std::filesystem::path& config_path, const std::stop_t
 std::size_t back_up_catalog(const std::filesystem::path& config_path, const std::filesystem::path& backup_path) {
   const catalog::CatalogOptions catalog = load_coordinator_config(config_path).catalog;
   const catalog::CatalogEntries entries = catalog::read_catalog(catalog);
-  if (entries.empty()) throw RefusedError("catalog_prefix={} is empty: no backup was written", catalog.prefix);
-  catalog::write_backup_file(backup_path, catalog::CatalogCipher(catalog.etcd.credentials), entries);
+  if (!has_dataset_history(entries)) {
+    throw RefusedError("catalog_prefix={} is empty, since it has never had a dataset: no backup was written",
+                       catalog.prefix);
+  }
+  const catalog::CatalogCipher cipher(catalog.etcd.credentials);
+  check_backup_replacement(backup_path, cipher, entries);
+  catalog::write_backup_file(backup_path, cipher, entries);
   return entries.size();
 }
 

@@ -27,13 +27,14 @@ inline constexpr std::string_view kClientPrefix = "client/";
 std::string make_catalog_key(std::string_view prefix, std::string_view name);
 std::string make_catalog_key(std::string_view prefix, std::uint64_t id);
 
-// Throws CorruptionError.
+// Accepts every message that CatalogWriter can store: invalid UTF-8 in a string field, which Protocol Buffers
+// serializes but does not parse, becomes U+FFFD. Throws CorruptionError.
+void parse_catalog_entry(const catalog::CatalogEntries::value_type& entry, google::protobuf::Message& message);
+
 template <typename Message>
 Message parse_catalog_entry(const catalog::CatalogEntries::value_type& entry) {
   Message message;
-  if (!message.ParseFromString(entry.second)) {
-    throw CorruptionError("catalog key={} is not a valid {}", entry.first, message.GetTypeName());
-  }
+  parse_catalog_entry(entry, message);
   return message;
 }
 
@@ -60,6 +61,9 @@ class CatalogWriter {
 
   // Does not reach the store if there are no changes. Throws LeadershipLost.
   void commit();
+  // For changes that are valid only together. If `stage_changes` throws, this throws LeadershipLost, so that no later
+  // commit stores a part of them.
+  void stage_and_commit(const std::function<void()>& stage_changes);
 
  private:
   catalog::CatalogStore& store_;
@@ -68,9 +72,9 @@ class CatalogWriter {
   std::vector<std::function<void()>> effects_;
 };
 
-pb::CatalogHeader make_catalog_header(std::uint64_t catalog_id);
+pb::CatalogHeader make_catalog_header(std::uint64_t catalog_id, std::uint64_t version = 0);
 
 // Throws CorruptionError if the header of `entries` is missing or has another format version.
-std::uint64_t read_catalog_id(const catalog::CatalogEntries& entries);
+pb::CatalogHeader read_catalog_header(const catalog::CatalogEntries& entries);
 
 }  // namespace pipesort::coordinator

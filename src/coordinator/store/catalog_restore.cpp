@@ -7,7 +7,7 @@ namespace pipesort::coordinator {
 
 catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries, std::uint64_t new_catalog_id,
                                                  std::int64_t unix_ms) {
-  if (!entries.empty()) read_catalog_id(entries);
+  if (!entries.empty()) read_catalog_header(entries);
   entries[kCatalogHeaderKey] = make_catalog_header(new_catalog_id).SerializeAsString();
   pb::ClientStatus revocation;
   revocation.set_name(net::kAllClientNames);
@@ -26,6 +26,21 @@ catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries
     entries[make_catalog_key(kJobPrefix, status.job_id())] = record.SerializeAsString();
   }
   return entries;
+}
+
+void commit_restored_catalog(catalog::CatalogStore& store, std::uint64_t new_catalog_id, std::int64_t unix_ms) {
+  const catalog::CatalogEntries entries = store.load();
+  catalog::CatalogEntries puts = prepare_restored_catalog(entries, new_catalog_id, unix_ms);
+  std::vector<std::string> deletes;
+  for (const auto& [key, value] : entries) {
+    const auto entry = puts.find(key);
+    if (entry == puts.end()) {
+      deletes.push_back(key);
+    } else if (entry->second == value) {
+      puts.erase(entry);
+    }
+  }
+  store.commit(puts, deletes);
 }
 
 }  // namespace pipesort::coordinator

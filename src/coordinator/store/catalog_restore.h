@@ -13,4 +13,7 @@ namespace pipesort::coordinator {
 catalog::CatalogEntries prepare_restored_catalog(catalog::CatalogEntries entries, std::uint64_t new_catalog_id,
                                                  std::int64_t unix_ms);
 
+// Applies prepare_restored_catalog() to the entries of `store`, in one commit. Throws LeadershipLost.
+void commit_restored_catalog(catalog::CatalogStore& store, std::uint64_t new_catalog_id, std::int64_t unix_ms);
+
 }  // namespace pipesort::coordinator

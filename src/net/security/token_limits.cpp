@@ -5,6 +5,7 @@
 
 #include "util/error.h"
 #include "util/hex.h"
+#include "util/utf8.h"
 
 namespace pipesort::net {
 namespace {
@@ -15,6 +16,9 @@ std::string format_prefixes(char kind, const std::vector<std::string>& prefixes)
     if (prefix.empty() || prefix.starts_with('.') || prefix.find_first_of("*?[\\") != std::string::npos) {
       throw InvalidInputError("prefix={:?} must be the literal start of a name, without a wildcard or a leading dot",
                               prefix);
+    }
+    if (const std::string valid_prefix = replace_invalid_utf8(prefix); valid_prefix != prefix) {
+      throw InvalidInputError("prefix={:?} is not valid UTF-8", valid_prefix);
     }
     text += fmt::format("{}{}{}", kLimitSeparator, kind, encode_hex(prefix));
   }

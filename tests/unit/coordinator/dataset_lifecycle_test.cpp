@@ -62,7 +62,7 @@ TEST_F(DatasetLifecycleTest, RestoredCatalogKeepsWhatWasPublishedAfterTheBackup)
   ASSERT_EQ(cluster_.wait_for_job("sort").state(), pb::JobStatus::succeeded);
   const std::size_t file_count = count_files();
   replace_catalog(prepare_restored_catalog(backup, /*new_catalog_id=*/7, /*unix_ms=*/1));
-  EXPECT_EQ(read_catalog_id(cluster_.store.entries), 7);
+  EXPECT_EQ(read_catalog_header(cluster_.store.entries).catalog_id(), 7);
   EXPECT_EQ(get_leader().get_job_status("sort").state(), pb::JobStatus::failed);
   EXPECT_EQ(get_health(), pb::DatasetStatus::healthy);
   EXPECT_EQ(count_files(), file_count);

@@ -1,0 +1,42 @@
+"""Backups of the catalog, and copies of etcd."""
+
+import shutil
+
+from harness.api import configure_coordinator, get_coordinator_config
+from harness.program import run_pipesort
+
+
+def run_catalog_command(cluster, command, path, **wait_options):
+    return run_pipesort("catalog", command, "--config", get_coordinator_config(cluster), path, **wait_options)
+
+
+def restore_under_new_prefix(cluster, backup_path):
+    cluster.kill("coordinator", 0)
+    configure_coordinator(cluster, catalog_prefix="/restored/")
+    run_catalog_command(cluster, "restore", backup_path)
+    cluster.start()
+
+
+def copy_etcd_directory(cluster, path):
+    """Copies the data of the only etcd member, as a snapshot of its volume does."""
+    cluster.pause("etcd", 0)
+    shutil.copytree(cluster.directory / "etcd-0" / "data", path, ignore=shutil.ignore_patterns("*.tmp"))
+    cluster.resume("etcd", 0)
+
+
+def restart_from_etcd_copy(cluster, path):
+    """Restarts all processes with the data at `path` in etcd, or with none if that is None."""
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "etcd-0" / "data")
+    if path is not None:
+        shutil.copytree(path, cluster.directory / "etcd-0" / "data")
+    cluster.start()
+
+
+def list_data_files(cluster):
+    return {path for path in cluster.list_managed_files() if path.suffix == ".dat"}
+
+
+def run_job_on_every_worker(cluster):
+    """Workers handle commands in order, so any deletion that the leader had ordered before is done afterwards."""
+    cluster.run("generate", "later", "--records", 1000, "--replicas", 2)

@@ -1,0 +1,124 @@
+"""The catalog and its backups stay usable, and an etcd that has lost data destroys nothing."""
+
+import hmac
+import shutil
+import time
+
+import pytest
+from harness.api import Api
+from harness.backups import (
+    copy_etcd_directory,
+    list_data_files,
+    restart_from_etcd_copy,
+    restore_under_new_prefix,
+    run_catalog_command,
+    run_job_on_every_worker,
+)
+from harness.clients import NamedClient
+from harness.exports import list_export_directories, read_export
+from harness.program import EXIT_FAILED, EXIT_INVALID_INPUT, EXIT_REFUSED, run_pipesort
+from harness.records import assert_same_records, make_records, sort_records
+from harness.waiting import wait_until
+
+RECORDS = make_records(30_000)
+LATIN_1_PREFIX = "équipe-".encode("latin-1")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(nodes=2, disks=1)
+    cluster.put_bytes("input", RECORDS)
+    return cluster
+
+
+@pytest.fixture
+def etcd_copy(tmp_path):
+    yield tmp_path / "etcd"
+    shutil.rmtree(tmp_path / "etcd", ignore_errors=True)
+
+
+@pytest.mark.core
+def test_backup_after_the_loss_of_etcd_keeps_the_good_backup(cluster, tmp_path):
+    path = tmp_path / "backup"
+    run_catalog_command(cluster, "backup", path)
+    restart_from_etcd_copy(cluster, None)
+    for target in (path, tmp_path / "new"):
+        assert "is empty" in run_catalog_command(cluster, "backup", target, expected_exit_code=EXIT_REFUSED).stderr
+    cluster.put_bytes("other", RECORDS[:100])
+    assert "dataset_count=1" in run_catalog_command(cluster, "backup", path, expected_exit_code=EXIT_REFUSED).stderr
+
+    restore_under_new_prefix(cluster, path)
+    assert cluster.get_bytes("input") == RECORDS
+    cluster.run("rm", "input")
+    wait_until(lambda: run_catalog_command(cluster, "backup", path, expected_exit_code=None).exit_code == 0, "a backup")
+
+
+def test_backup_replaces_an_empty_file_but_no_unknown_one(cluster, tmp_path):
+    path = tmp_path / "backup"
+    path.write_bytes(RECORDS)
+    run_catalog_command(cluster, "backup", path, expected_exit_code=EXIT_REFUSED)
+    assert path.read_bytes() == RECORDS
+    path.write_bytes(b"")
+    run_catalog_command(cluster, "backup", path)
+    assert path.read_bytes().startswith(b"pipesort catalog backup")
+
+
+def test_token_prefix_must_be_utf_8(cluster, tmp_path):
+    arguments = ["--directory", cluster.directory / "credentials", "--role", "reader", "--name", "analyst"]
+    arguments += ["--read-prefix", LATIN_1_PREFIX.decode(errors="surrogateescape"), "--output", tmp_path / "client"]
+    creation = run_pipesort("credentials", "token", "create", *arguments, expected_exit_code=EXIT_INVALID_INPUT)
+    assert "UTF-8" in creation.stderr
+
+
+def test_existing_token_with_a_latin_1_prefix_leaves_the_catalog_loadable(cluster):
+    api = Api(cluster)
+    claims = f"analyst.reader.{time.time_ns() // 10**6}~r{LATIN_1_PREFIX.hex()}"
+    token = claims + "." + hmac.new(api.token.encode(), f"token {claims}".encode(), "sha256").hexdigest()
+    assert api.request("GET", "/v1/datasets", token=token).status == 200
+    cluster.restart("coordinator", 0)
+    assert cluster.get_bytes("input") == RECORDS
+
+
+def run_job_across_etcd_copy(cluster, etcd_copy, *arguments):
+    cluster.throttle_workers("50KB/s")
+    cluster.run(*arguments, "--job-id", "job", "--detach")
+    cluster.wait_for_status("job", lambda status: status["state"] == "running", "state=running")
+    copy_etcd_directory(cluster, etcd_copy)
+    cluster.throttle_workers("1GB/s")
+    cluster.run("wait", "job")
+
+
+@pytest.mark.core
+def test_etcd_snapshot_keeps_an_export_that_has_succeeded_since(cluster, etcd_copy):
+    run_job_across_etcd_copy(cluster, etcd_copy, "export", "input", "night")
+    cluster.run("rm", "input")
+    wait_until(lambda: not list_data_files(cluster), "the dataset is deleted")
+    for _ in range(2):
+        restart_from_etcd_copy(cluster, etcd_copy)
+        error = cluster.run("wait", "job", expected_exit_code=EXIT_FAILED).stderr
+        run_job_on_every_worker(cluster)
+        assert read_export(list_export_directories(cluster)) == RECORDS
+        assert "restored" in error
+
+
+def test_etcd_snapshot_keeps_the_output_of_a_sort_that_has_succeeded_since(cluster, etcd_copy, tmp_path):
+    run_job_across_etcd_copy(cluster, etcd_copy, "sort", "input", "output")
+    run_catalog_command(cluster, "backup", tmp_path / "backup")
+    expected_files = list_data_files(cluster)
+    restart_from_etcd_copy(cluster, etcd_copy)
+    cluster.run("wait", "job", expected_exit_code=None)
+    cluster.restart("coordinator", 0)
+    run_job_on_every_worker(cluster)
+    assert expected_files <= list_data_files(cluster)
+    run_catalog_command(cluster, "backup", tmp_path / "backup", expected_exit_code=EXIT_REFUSED)
+    restore_under_new_prefix(cluster, tmp_path / "backup")
+    assert_same_records(cluster.get_bytes("output"), sort_records(RECORDS))
+
+
+def test_etcd_snapshot_of_the_same_term_does_not_revive_a_token(cluster, etcd_copy):
+    client = NamedClient(cluster, "reader", "analyst")
+    client.run("ls")
+    copy_etcd_directory(cluster, etcd_copy)
+    cluster.run("credentials", "token", "revoke", "--name", "analyst")
+    restart_from_etcd_copy(cluster, etcd_copy)
+    client.run("ls", expected_exit_code=EXIT_REFUSED)
