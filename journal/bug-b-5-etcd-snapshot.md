@@ -1,0 +1,24 @@
+# B-5: After an etcd snapshot, finished jobs ran again and deleted their results
+
+**Found by.** Independent testers of the operator's tools and of the clients' history, which are models.
+
+**Symptom.** A snapshot from the middle of an export or a sort was restored after that job's success. The export ran
+again, failed, and deleted its files. The sort ran again under the same dataset ID, and the published files were deleted
+as surplus.
+
+**Cause.** A leader noticed a snapshot only if the workers had seen a later leader, and then renewed only the catalog's
+ID and the tokens. Unlike `catalog restore`, it kept the unfinished jobs and their cleanups.
+
+**Fix.** The catalog's header has a version, which grows with each success and each revocation. Messages to workers
+carry the committed version, and workers keep it in `leader.json`, for every catalog ID that they have seen. A leader
+that hears of a higher one applies the function of `catalog restore` to etcd, and ends its term. This also closes the
+part of K35 in which a snapshot revived a token.
+
+The first attempt broadcast the version after every success, which exceeded the message bound of `ScaleTest`. A
+publication already sends each worker a message, so only other jobs broadcast now.
+
+**Cost.** One more key in the commit of a success, and one small synced write on each disk after it, in the background.
+The network protocol version is 5. If all workers lose power before that write, and etcd is then restored, that last
+success goes unnoticed.
+
+**Tests.** The three `test_etcd_snapshot_*` tests in test_catalog_integrity.py, which fail on 0.4.1.
